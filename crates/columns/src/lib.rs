@@ -1,0 +1,1 @@
+//! Batches of columns, and the expressions evaluated over them.

@@ -1,0 +1,1 @@
+//! Reads a run's inputs: Parquet and CSV files, and streams of them.

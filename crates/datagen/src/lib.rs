@@ -1,0 +1,1 @@
+//! Makes the claims tables from a seed.

@@ -1,0 +1,101 @@
+//! The seam between a worker and its machine: tasks, threads, sockets and disk.
+//!
+//! Code above this crate reaches the outside only through a [`Host`], and the clock only through `tokio::time`. So
+//! the simulator can run the real worker, on one thread with a paused clock, and replay it from a seed. That also
+//! needs `biased` in every `select!`, and no iteration over a randomly seeded hash map.
+
+use std::{io, sync::Arc, time::SystemTime};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+/// Everything that a node can do to the world.
+#[derive(Clone)]
+pub struct Host {
+    /// Tasks and threads.
+    pub runtime: Arc<dyn Runtime>,
+    /// Sockets.
+    pub network: Arc<dyn Network>,
+    /// The node's own folder.
+    pub disk: Arc<dyn Disk>,
+}
+
+impl Host {
+    /// Runs a task until it ends or the node dies.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.spawn(Box::pin(task));
+    }
+
+    /// Runs `work` on a compute thread, so that a busy node still answers its peers. If the future is dropped first,
+    /// work that has not begun is skipped.
+    pub async fn compute<T: Send + 'static>(&self, turn: Turn, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        let job = move || {
+            if !sender.is_closed() {
+                let _ = sender.send(work());
+            }
+        };
+        self.runtime.compute(turn, Box::new(job));
+        match receiver.await {
+            Ok(result) => result,
+            // Jobs are dropped only when the node is going down, and this task with it.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}
+
+/// A job's place in the queue for the compute threads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Turn {
+    /// Whose job it is. Owners get equal shares of the threads' time.
+    pub owner: u64,
+    /// Among one owner's jobs, the lowest goes first.
+    pub rank: u64,
+}
+
+/// Tasks, threads, and what else differs between two runs of a program.
+pub trait Runtime: Send + Sync {
+    /// Starts a task.
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// Queues a job for the compute threads. Each caller waits for its job, which bounds the queue.
+    fn compute(&self, turn: Turn, job: Box<dyn FnOnce() + Send>);
+    /// How many compute threads there are.
+    fn threads(&self) -> usize;
+    /// A random number.
+    fn random(&self) -> u64;
+    /// The time of day. It is shown to people, and decides nothing.
+    fn wall_clock(&self) -> SystemTime;
+}
+
+/// An open connection.
+pub type Socket = Box<dyn Stream>;
+
+/// What a [`Socket`] can do.
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+/// Connections to and from other nodes.
+#[async_trait]
+pub trait Network: Send + Sync {
+    /// Connects to `host:port`. `ConnectionRefused` means that no process listens there.
+    async fn connect(&self, address: &str) -> io::Result<Socket>;
+    /// The next connection from another node.
+    async fn accept(&self) -> Socket;
+}
+
+/// Whole files in one folder. A path has `/` between its parts, and folders come and go with their files.
+#[async_trait]
+pub trait Disk: Send + Sync {
+    /// Creates or replaces a file, whole or not at all. A power cut may undo or damage it until `sync` has returned.
+    async fn write(&self, path: &str, contents: Bytes) -> io::Result<()>;
+    /// Makes a file and its name survive a power cut.
+    async fn sync(&self, path: &str) -> io::Result<()>;
+    /// All of a file.
+    async fn read(&self, path: &str) -> io::Result<Bytes>;
+    /// Removes a file, if it is there.
+    async fn remove(&self, path: &str) -> io::Result<()>;
+    /// The paths of all files below `folder`, in order.
+    async fn list(&self, folder: &str) -> io::Result<Vec<String>>;
+}

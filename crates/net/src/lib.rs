@@ -1,0 +1,1 @@
+//! Calls and ordered links between nodes.

@@ -1,0 +1,1 @@
+//! The relational operators that a stage is made of.

@@ -1,0 +1,136 @@
+//! Scalar expressions, fully typed: every coercion is an explicit [`ExprKind::Cast`].
+//!
+//! Text is always `Utf8`, and a list is always `List` with a nullable field named `item`. Views, large types and
+//! dictionaries are ways to store a column, and never appear in a plan.
+//!
+//! Whether an expression fails depends on the row alone, never on the batch that it is in: the right side of `AND`
+//! or `OR`, and a branch of `CASE`, can fail only for a row whose result is still open when it is reached.
+
+use std::{fmt::Debug, sync::Arc};
+
+use arrow::datatypes::DataType;
+use datafusion_common::ScalarValue;
+use datafusion_expr::{Operator, ScalarUDF};
+
+use crate::EvalError;
+
+/// An expression over the columns of one row.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Expr {
+    /// What is computed.
+    pub kind: ExprKind,
+    /// The type of the result.
+    pub data_type: DataType,
+}
+
+/// The forms of an [`Expr`]. `BETWEEN`, `IS TRUE`, `coalesce` and the like are written with these.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum ExprKind {
+    /// The input's column at this position.
+    Column(usize),
+    /// A constant.
+    Literal(ScalarValue),
+    /// `$iteration`, an `Int64`.
+    Iteration,
+    /// `$last`.
+    Last,
+    /// Arithmetic, comparison, logic, `||`, `LIKE` and regular expressions.
+    Binary(Operator, Box<Expr>, Box<Expr>),
+    /// `NOT x`.
+    Not(Box<Expr>),
+    /// `-x`.
+    Negate(Box<Expr>),
+    /// `x IS NULL`.
+    IsNull(Box<Expr>),
+    /// `CAST`, to [`Expr::data_type`].
+    Cast(Box<Expr>),
+    /// `TRY_CAST`: NULL where `CAST` would fail.
+    TryCast(Box<Expr>),
+    /// `CASE WHEN a THEN b ... ELSE c END`.
+    Case(Vec<(Expr, Expr)>, Box<Expr>),
+    /// `x IN (constants)`.
+    InList(Box<Expr>, Vec<ScalarValue>),
+    /// One of DataFusion's immutable scalar functions.
+    Function(Arc<ScalarUDF>, Vec<Expr>),
+    /// `rule_score` or `rules_hit`.
+    Rules(RuleCall),
+}
+
+/// A rule set applied to the current row. The rules are those of the version at hand.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct RuleCall {
+    /// Which function was called.
+    pub function: RuleFunction,
+    /// The position of the rule set in [`crate::Graph::state`].
+    pub state: usize,
+    /// The columns that a predicate may name: those of the query's `FROM`.
+    pub scope: Arc<[ScopeColumn]>,
+    /// The value of each column of `scope`, or `None` where the plan expects that no predicate names it.
+    pub arguments: Vec<Option<Expr>>,
+}
+
+/// What a [`RuleCall`] gives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum RuleFunction {
+    /// The weights of the true rules, added in the order of their ids: `Int64` for integer weights, else `Float64`.
+    Score,
+    /// The ids of the true rules, ascending, as a list of `Int64`.
+    Hit,
+}
+
+/// A column that a rule's predicate may name.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct ScopeColumn {
+    /// The name or alias of its table, if it has one.
+    pub table: Option<String>,
+    /// Its name.
+    pub name: String,
+    /// Its type.
+    pub data_type: DataType,
+}
+
+/// Reads a rule's predicate. Predicates are data, so this happens while the run goes on.
+pub trait PredicateParser: Debug + Send + Sync {
+    /// The boolean expression that `text` means. Its columns are positions in `scope`.
+    fn parse(&self, text: &str, scope: &Arc<[ScopeColumn]>) -> Result<Expr, EvalError>;
+}
+
+impl Expr {
+    /// The input's column at `position`.
+    pub fn column(position: usize, data_type: DataType) -> Self {
+        Self { kind: ExprKind::Column(position), data_type }
+    }
+
+    /// A constant.
+    pub fn literal(value: ScalarValue) -> Self {
+        Self { data_type: value.data_type(), kind: ExprKind::Literal(value) }
+    }
+
+    /// The expressions directly below this one.
+    pub fn children(&self) -> Vec<&Expr> {
+        use ExprKind::*;
+        match &self.kind {
+            Column(_) | Literal(_) | Iteration | Last => vec![],
+            Binary(_, left, right) => vec![left, right],
+            Not(x) | Negate(x) | IsNull(x) | Cast(x) | TryCast(x) | InList(x, _) => vec![x],
+            Case(arms, otherwise) => arms.iter().flat_map(|(when, then)| [when, then]).chain([&**otherwise]).collect(),
+            Function(_, arguments) => arguments.iter().collect(),
+            Rules(call) => call.arguments.iter().flatten().collect(),
+        }
+    }
+
+    /// The expressions directly below this one, to rewrite.
+    pub fn children_mut(&mut self) -> Vec<&mut Expr> {
+        use ExprKind::*;
+        match &mut self.kind {
+            Column(_) | Literal(_) | Iteration | Last => vec![],
+            Binary(_, left, right) => vec![left, right],
+            Not(x) | Negate(x) | IsNull(x) | Cast(x) | TryCast(x) | InList(x, _) => vec![x],
+            Case(arms, otherwise) => {
+                arms.iter_mut().flat_map(|(when, then)| [when, then]).chain([&mut **otherwise]).collect()
+            }
+            Function(_, arguments) => arguments.iter_mut().collect(),
+            Rules(call) => call.arguments.iter_mut().flatten().collect(),
+        }
+    }
+}

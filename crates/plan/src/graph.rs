@@ -1,0 +1,280 @@
+//! What a workflow computes: one graph of relational operators for all its queries.
+//!
+//! Columns are positions. A step that several queries read is one node with several readers.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, SchemaRef};
+use datafusion_common::ScalarValue;
+use datafusion_expr::WindowFrame;
+
+use crate::{Expr, PredicateParser};
+
+/// A position in [`Graph::nodes`].
+pub type NodeId = usize;
+
+/// A checked workflow.
+#[derive(Clone, Debug)]
+pub struct Graph {
+    /// The workflow's name.
+    pub name: String,
+    /// The most iterations that may run.
+    pub iterations: u64,
+    /// How many iterations run at once.
+    pub in_flight: u64,
+    /// The most bytes that one version of the state may take.
+    pub max_state_bytes: u64,
+    /// Every operator, each after those that it reads.
+    pub nodes: Vec<Node>,
+    /// The inputs, in the order of the file.
+    pub inputs: Vec<Input>,
+    /// The state tables.
+    pub state: Vec<StateTable>,
+    /// The carried tables.
+    pub carried: Vec<CarriedTable>,
+    /// The sinks.
+    pub sinks: Vec<Sink>,
+    /// One boolean column, over [`Relation::State`] only.
+    pub until: Option<NodeId>,
+    /// Reads the predicates of rule sets.
+    pub predicates: Arc<dyn PredicateParser>,
+}
+
+/// A table of files.
+#[derive(Clone, Debug)]
+pub struct Input {
+    /// Its name.
+    pub name: String,
+    /// Its columns.
+    pub schema: SchemaRef,
+    /// Whether each iteration reads another batch.
+    pub is_stream: bool,
+    /// About how many rows it has, or its first batch has.
+    pub rows: u64,
+    /// Tells these files from any others, so that what is prepared from them can be shared between runs.
+    pub fingerprint: u128,
+}
+
+/// A small table that travels in the markers.
+#[derive(Clone, Debug)]
+pub struct StateTable {
+    /// Its name.
+    pub name: String,
+    /// Its columns. `start` and `next` give exactly these types.
+    pub schema: SchemaRef,
+    /// Its first versions.
+    pub start: NodeId,
+    /// Its later versions. It reads the state as [`Relation::NewestState`], and may be just that.
+    pub next: NodeId,
+}
+
+/// A large keyed table that goes round the loop.
+#[derive(Clone, Debug)]
+pub struct CarriedTable {
+    /// Its name.
+    pub name: String,
+    /// Its columns. `start` and `update` give exactly these types.
+    pub schema: SchemaRef,
+    /// The positions of its key.
+    pub key: Vec<usize>,
+    /// Its first rows.
+    pub start: NodeId,
+    /// The rows to insert or replace after each iteration.
+    pub update: Option<NodeId>,
+}
+
+/// A table of output.
+#[derive(Clone, Debug)]
+pub struct Sink {
+    /// Its name.
+    pub name: String,
+    /// Its columns, without `_version`.
+    pub schema: SchemaRef,
+    /// Its rows.
+    pub from: NodeId,
+    /// The columns that order it, ahead of all the others.
+    pub order_by: Vec<usize>,
+}
+
+/// One operator.
+#[derive(Clone, Debug)]
+pub struct Node {
+    /// What it does.
+    pub relation: Relation,
+    /// Its columns. The names are for people only, and may repeat.
+    pub schema: SchemaRef,
+    /// The query that it came from, as an error would name it: ``step `scored` ``, ``next of `rules` ``.
+    pub origin: Arc<str>,
+    /// Whether it belongs to a `next` or an `update`, which the last iteration does not evaluate.
+    pub is_feedback: bool,
+}
+
+/// The operators.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Relation {
+    /// All columns of one of [`Graph::inputs`].
+    Input(usize),
+    /// One of [`Graph::state`], in the version at hand.
+    State(usize),
+    /// One of [`Graph::state`] as `next` sees it: in the newest version that has been made.
+    NewestState(usize),
+    /// One of [`Graph::carried`], as the iteration before left it.
+    Carried(usize),
+    /// Constant rows. There may be no row, or no column.
+    Values(Vec<Vec<ScalarValue>>),
+    /// One column for each expression.
+    Project(NodeId, Vec<Expr>),
+    /// The rows of which the condition is true.
+    Filter(NodeId, Expr),
+    /// A join of the first node, on the left, with the second.
+    Join(NodeId, NodeId, Join),
+    /// The keys, then the aggregates. Without keys there is exactly one row. Without aggregates this is `DISTINCT`.
+    Aggregate(NodeId, Aggregation),
+    /// The input's columns, then one for each call.
+    Window(NodeId, Window),
+    /// The list columns at these positions are replaced by their items, side by side; the shorter get NULLs.
+    Unnest(NodeId, Vec<usize>),
+    /// `ORDER BY ... LIMIT`.
+    Top(NodeId, Top),
+    /// `UNION ALL`, of nodes with the same types.
+    Union(Vec<NodeId>),
+    /// The input's one row, or a row of NULLs if it has none. Several rows are an error. For scalar subqueries.
+    Single(NodeId),
+}
+
+/// How two tables are matched.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Join {
+    /// Which rows come out.
+    pub kind: JoinKind,
+    /// Pairs of equal values, of the same type: one over the left's columns, one over the right's. A cross join has none.
+    pub keys: Vec<(Expr, Expr)>,
+    /// Whether a NULL key matches a NULL key, as in `INTERSECT`.
+    pub nulls_match: bool,
+    /// A further condition, over the left's columns followed by the right's.
+    pub condition: Option<Expr>,
+}
+
+/// The first four give the left's columns followed by the right's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum JoinKind {
+    /// Each matching pair.
+    Inner,
+    /// Those, and each left row without a match.
+    Left,
+    /// Those, and each right row without a match.
+    Right,
+    /// Those, and each row of either side without a match.
+    Full,
+    /// The left rows with a match.
+    Semi,
+    /// The left rows without a match.
+    Anti,
+    /// Each left row, and one more column, never NULL, that says whether it has a match.
+    Mark,
+}
+
+/// `GROUP BY`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Aggregation {
+    /// What the rows are grouped by. NULLs are one group, as are NaNs, and as are the two zeros.
+    pub keys: Vec<Expr>,
+    /// What is computed for each group.
+    pub calls: Vec<AggregateCall>,
+}
+
+/// One aggregate. `FILTER (WHERE c)` is written as the argument `CASE WHEN c THEN x END`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct AggregateCall {
+    /// Which one.
+    pub function: AggregateFunction,
+    /// Its argument, whose NULLs are skipped. `count(*)` has none.
+    pub argument: Option<Expr>,
+    /// Whether each distinct value counts once.
+    pub distinct: bool,
+    /// The type of the result.
+    pub data_type: DataType,
+}
+
+/// The aggregates. None depends on the order of the rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[allow(missing_docs)]
+pub enum AggregateFunction {
+    Count,
+    Sum,
+    Avg,
+    Min,
+    Max,
+    BoolAnd,
+    BoolOr,
+}
+
+/// One step of an order.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct SortKey {
+    /// What is compared.
+    pub value: Expr,
+    /// Whether the greatest comes first.
+    pub descending: bool,
+    /// Whether NULLs come first.
+    pub nulls_first: bool,
+}
+
+/// Window functions that share their partitions and their order.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Window {
+    /// `PARTITION BY`.
+    pub partition_by: Vec<Expr>,
+    /// `ORDER BY`. Rows that are equal in these are peers.
+    pub order_by: Vec<SortKey>,
+    /// The columns that order peers, ascending with NULLs last. Empty if no call can tell peers apart.
+    pub tie_breakers: Vec<usize>,
+    /// What is computed for each row.
+    pub calls: Vec<WindowCall>,
+}
+
+/// One window function.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct WindowCall {
+    /// Which one.
+    pub function: WindowFunction,
+    /// The rows that it sees, if it looks at a frame.
+    pub frame: WindowFrame,
+    /// The type of the result.
+    pub data_type: DataType,
+}
+
+/// The window functions.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[allow(missing_docs)]
+pub enum WindowFunction {
+    RowNumber,
+    Rank,
+    DenseRank,
+    PercentRank,
+    CumeDist,
+    Ntile(u64),
+    /// `lead`, or `lag` if the offset is negative.
+    Shift {
+        value: Expr,
+        offset: i64,
+        default: Expr,
+    },
+    /// `first_value` is position 1, and `last_value` is -1.
+    NthValue {
+        value: Expr,
+        position: i64,
+    },
+    Aggregate(AggregateCall),
+}
+
+/// A stretch of the rows in a given order.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Top {
+    /// The order. It leaves no tie between rows that a reader could tell apart.
+    pub order_by: Vec<SortKey>,
+    /// `OFFSET`.
+    pub skip: usize,
+    /// `LIMIT`.
+    pub limit: Option<usize>,
+}

@@ -1,0 +1,259 @@
+//! Where, and how often, a workflow's operators run.
+//!
+//! A **stage** is a tree of fused operators. It has one source, may look rows up in complete **tables**, and sends
+//! its rows down **edges**. An edge ends in another stage's source or in a table. A stage runs in **lanes**: each
+//! lane takes its own part of the source, on one thread at a time, and shares nothing with the others.
+//!
+//! No plan can deadlock. An edge that ends in a table never stops its sender, and an edge ends in a stage only if
+//! stopping its sender cannot hold up a table that the stage waits for.
+
+use std::{fmt::Debug, sync::Arc};
+
+use arrow::datatypes::SchemaRef;
+use datafusion_common::ScalarValue;
+
+use crate::{Aggregation, Expr, Graph, Join, SortKey, Top, Window};
+
+/// A position in [`Plan::stages`].
+pub type StageId = usize;
+/// A position in [`Plan::edges`].
+pub type EdgeId = usize;
+/// A position in [`Plan::tables`].
+pub type TableId = usize;
+
+/// What the planner is told about the run. All its workers use the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Sizing {
+    /// How many workers run it.
+    pub workers: usize,
+    /// How many shards its keys are hashed into; at least one for each worker.
+    pub shards: usize,
+    /// Keeps every column that a rule could name, and not only those that one is likely to.
+    pub all_rule_columns: bool,
+}
+
+/// A workflow, ready to run.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// What it was made from.
+    pub graph: Arc<Graph>,
+    /// What it was made for.
+    pub sizing: Sizing,
+    /// Every stage, each after those that feed it.
+    pub stages: Vec<Stage>,
+    /// Every edge.
+    pub edges: Vec<Edge>,
+    /// Every table.
+    pub tables: Vec<Table>,
+}
+
+/// How often a stage runs, or a table is filled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Scope {
+    /// Before the loop, and only if a table that it leads to is needed and missing. Such a table is **prepared**.
+    Once,
+    /// In each iteration.
+    EachVersion,
+    /// Inside Loop End, before a version opens. These stages read only the state and each other's tables.
+    Until,
+}
+
+/// Where a stage's lanes are, or where a table's rows are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Placement {
+    /// Each row is on one worker, no matter which. A stage has a lane for each thread.
+    Scattered,
+    /// Each row is in the shard that its key hashes to. A stage has a lane for each shard.
+    Sharded,
+    /// Every worker has all rows. A stage has one lane on each, and they all do the same work.
+    Replicated,
+    /// The worker that holds Loop End has all rows. A stage has one lane there, and its rows keep their order.
+    Lead,
+}
+
+/// Fused operators, between two exchanges.
+#[derive(Clone, Debug)]
+pub struct Stage {
+    /// How often it runs.
+    pub scope: Scope,
+    /// Where it runs.
+    pub placement: Placement,
+    /// Where its rows come from.
+    pub source: Source,
+    /// Each of these gets every row of the source.
+    pub pipes: Vec<Pipe>,
+}
+
+/// Where a stage's rows come from.
+#[derive(Clone, Debug)]
+pub enum Source {
+    /// These columns of all of these inputs, which have them at the same positions. The stage is scattered.
+    Inputs {
+        /// Positions in [`Graph::inputs`].
+        inputs: Vec<usize>,
+        /// Positions in their schema, ascending.
+        columns: Vec<usize>,
+    },
+    /// A complete table. It is placed as the stage is; but a scattered stage may also read a sharded table, and a
+    /// stage at the lead a replicated one.
+    Table(TableId),
+    /// The edges that end in this stage, as their rows arrive. They have the same scope as the stage.
+    Edges,
+    /// Constant rows. The stage is replicated, or at the lead.
+    Values(SchemaRef, Vec<Vec<ScalarValue>>),
+    /// The saved rows of one of [`Graph::carried`], each followed by the version that wrote it, as an `Int64`. The
+    /// stage is scattered.
+    Checkpoint(usize),
+}
+
+/// An operator, and those that read it.
+#[derive(Clone, Debug)]
+pub struct Pipe {
+    /// What it does.
+    pub operator: Operator,
+    /// The columns that it gives.
+    pub schema: SchemaRef,
+    /// The query that it came from; see [`crate::Node::origin`].
+    pub origin: Arc<str>,
+    /// Each of these gets every row that it gives.
+    pub readers: Vec<Pipe>,
+}
+
+/// What a lane does to its rows. Each is its [`crate::Relation`], applied to the lane's rows alone.
+#[derive(Clone, Debug)]
+pub enum Operator {
+    /// One column for each expression.
+    Project(Vec<Expr>),
+    /// The rows of which the condition is true.
+    Filter(Expr),
+    /// The lane's rows are the left side, and the table is the right: the lane's shard of it if it is sharded, and
+    /// else all that this worker has. A right or full join is used only where no other lane sees the same right rows
+    /// with other left rows.
+    Join(TableId, Join),
+    /// All rows of a group are in this lane.
+    Aggregate(Aggregation),
+    /// Gives the keys, then one column for each call that only [`Operator::MergeAggregate`] can read, and whose type
+    /// in [`Pipe::schema`] means nothing. It may give a group more than once. No call is `DISTINCT`.
+    PartialAggregate(Aggregation),
+    /// Completes the [`Operator::PartialAggregate`] that has the same aggregation.
+    MergeAggregate(Aggregation),
+    /// All rows of a partition are in this lane.
+    Window(Window),
+    /// Drops rows that cannot be among the first so many of their group, in the given order. It keeps those that tie
+    /// with the last of them, and may keep more.
+    Shortlist {
+        /// What the rows are grouped by.
+        keys: Vec<Expr>,
+        /// The order within a group.
+        order_by: Vec<SortKey>,
+        /// How many of each group matter.
+        limit: usize,
+    },
+    /// The list columns at these positions are replaced by their items.
+    Unnest(Vec<usize>),
+    /// Sorts, and gives a stretch of the rows, in order.
+    Top(Top),
+    /// One row, or an error.
+    Single,
+    /// Passes everything on, except in the last iteration, in which its readers do not run at all.
+    UnlessLast,
+    /// Sends the rows down an edge. It has no readers, and each edge has one.
+    Send(EdgeId),
+}
+
+/// A way from one stage's lanes to others.
+#[derive(Clone, Debug)]
+pub struct Edge {
+    /// The stage that sends. The edge has its scope.
+    pub from: StageId,
+    /// Who gets each row.
+    pub route: Route,
+    /// Where it ends. Several edges may end in one place.
+    pub to: Target,
+}
+
+/// Who gets a row.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Route {
+    /// The worker that made it; and the same shard, if both ends are sharded.
+    Local,
+    /// The shard that the columns at these positions hash to. Equal values of one type hash alike.
+    Hash(Vec<usize>),
+    /// Every worker.
+    Broadcast,
+    /// The worker that holds Loop End.
+    Lead,
+}
+
+/// Where an edge ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Target {
+    /// In a stage whose source is [`Source::Edges`].
+    Stage(StageId),
+    /// In a table, which is complete once all its edges have closed the version.
+    Table(TableId),
+}
+
+/// Rows at rest.
+#[derive(Clone, Debug)]
+pub struct Table {
+    /// What it is for.
+    pub role: Role,
+    /// How often it is filled.
+    pub scope: Scope,
+    /// Where its rows are.
+    pub placement: Placement,
+    /// Its columns.
+    pub schema: SchemaRef,
+    /// For a prepared table: two with the same fingerprint have the same rows, in whatever run. If they are sharded,
+    /// they have the same key too.
+    pub fingerprint: u128,
+}
+
+/// What a table is for. The numbers are positions in the lists of [`Graph`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Role {
+    /// Filled by edges, and read by stages.
+    Rows,
+    /// Given by the version's marker. Replicated. Stages of [`Scope::Until`] read it too.
+    State(usize),
+    /// Given by Loop End: the state that `next` reads. At the lead.
+    NewestState(usize),
+    /// Given by the worker: what the version before left. Sharded by its key.
+    Carried(usize),
+    /// Taken by Loop End: the first versions. Once, at the lead, ordered by all columns.
+    StartState(usize),
+    /// Taken by Loop End: the next version. At the lead, ordered by all columns.
+    NextState(usize),
+    /// Taken by Loop End: the rows of `until`. At the lead.
+    Until,
+    /// Taken by the worker, for a run that has saved nothing: the rows of `start`. Once, sharded by the key.
+    StartCarried(usize),
+    /// Taken by the worker, for any other run: the rows of [`Source::Checkpoint`]. Once, sharded by the key.
+    SavedCarried(usize),
+    /// Taken by the worker: the rows of `update`, if there is one. Sharded by the key.
+    Update(usize),
+    /// Taken by Loop End, to be saved. At the lead, in the sink's order.
+    Sink(usize),
+}
+
+impl Stage {
+    /// Every operator of the stage, each before its readers.
+    pub fn operators(&self) -> Vec<&Pipe> {
+        fn visit<'a>(pipes: &'a [Pipe], all: &mut Vec<&'a Pipe>) {
+            for pipe in pipes {
+                all.push(pipe);
+                visit(&pipe.readers, all);
+            }
+        }
+        let mut all = Vec::new();
+        visit(&self.pipes, &mut all);
+        all
+    }
+
+    /// The tables that its joins look rows up in. They must be complete before it starts.
+    pub fn lookups(&self) -> Vec<TableId> {
+        let table = |pipe: &Pipe| if let Operator::Join(table, _) = pipe.operator { Some(table) } else { None };
+        self.operators().into_iter().filter_map(table).collect()
+    }
+}

@@ -1,0 +1,181 @@
+//! What clients send and see. These are the bodies of the HTTP API.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Version};
+
+/// A request to run a workflow.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Submit {
+    /// Chosen by the client, so that a retry starts no second run: 1 to 128 letters, digits, `-`, `_` or `.`.
+    pub id: String,
+    /// The text of the workflow file.
+    pub workflow: String,
+    /// The data root: an absolute path that is the same on every worker.
+    pub data: String,
+    /// Who is waiting for it.
+    pub owner: String,
+    /// Spreads the run over this many workers, if there are as many. Left out, the size of the input decides.
+    pub workers: Option<usize>,
+}
+
+/// Where a run is in its life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Phase {
+    /// Accepted, and waiting for its turn.
+    Queued,
+    /// Under way.
+    Running,
+    /// Stopped at a saved version, for the reason given.
+    Paused,
+    /// Its last version is saved.
+    Finished,
+    /// An iteration failed. The versions before it are saved.
+    Failed,
+    /// A user ended it.
+    Cancelled,
+}
+
+impl Phase {
+    /// Whether no further version will ever be saved.
+    pub fn has_ended(self) -> bool {
+        matches!(self, Self::Finished | Self::Failed | Self::Cancelled)
+    }
+}
+
+/// A run, as `baton status` shows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunStatus {
+    /// Its id.
+    pub id: String,
+    /// Tells it from a deleted run that had the same id.
+    pub uid: String,
+    /// Its workflow's name.
+    pub name: String,
+    /// Who submitted it.
+    pub owner: String,
+    /// Where it is in its life.
+    pub phase: Phase,
+    /// Its newest saved version, or 0.
+    pub saved_version: Version,
+    /// Why it is waiting, paused or failed.
+    pub reason: Option<String>,
+    /// The most iterations that may run.
+    pub iterations: u64,
+    /// Its current epoch.
+    pub epoch: Epoch,
+    /// The worker that holds its Loop End.
+    pub lead: Option<String>,
+    /// The workers of this epoch.
+    pub workers: Vec<String>,
+    /// When it was accepted, in milliseconds since 1970.
+    pub submitted_at_ms: u64,
+    /// Set if the catalog had no quorum, so that this is only the newest that the workers in reach have seen.
+    pub unconfirmed: bool,
+}
+
+/// A worker, as `baton status` shows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerStatus {
+    /// Its name.
+    pub name: String,
+    /// Its machine's label. Two copies of a checkpoint never count on one machine.
+    pub machine: String,
+    /// The host that it really runs on.
+    pub host: String,
+    /// Where it listens.
+    pub address: String,
+    /// Whether it answered just now.
+    pub up: bool,
+    /// Whether it has been asked to hand over its work and its copies.
+    pub draining: bool,
+    /// Whether it has done so, and can be stopped.
+    pub drained: bool,
+}
+
+/// What a user can do to a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Control {
+    /// Stop at the saved version.
+    Pause,
+    /// Go on after a pause.
+    Resume,
+    /// End at the saved version.
+    Cancel,
+}
+
+/// Which saved versions a client wants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Read {
+    /// The first. Left out, the newest that is saved.
+    pub from: Option<Version>,
+    /// Whether it wants the sinks' rows as well as the state.
+    pub sinks: bool,
+    /// How long to wait if that version is not saved yet and the run has not ended.
+    pub wait_ms: u64,
+}
+
+/// The answer to a [`Read`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    /// The run, as of a moment when all of `versions` were saved.
+    pub status: RunStatus,
+    /// Every state table and sink, without rows, as version 0.
+    pub columns: SavedVersion,
+    /// Consecutive versions, from the one asked for. There may be more, or none yet.
+    pub versions: Vec<SavedVersion>,
+}
+
+/// One saved version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedVersion {
+    /// Its number.
+    pub version: Version,
+    /// The state that its iteration used.
+    pub state: Vec<NamedTable>,
+    /// The rows that its iteration released, in order.
+    pub sinks: Vec<NamedTable>,
+}
+
+/// A state table or a sink's rows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamedTable {
+    /// Its name in the workflow.
+    pub name: String,
+    /// An Arrow IPC stream, without the column `_version`.
+    pub arrow: Bytes,
+}
+
+/// A mistake in a workflow.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mistake {
+    /// Its line in the file, from 1.
+    pub line: usize,
+    /// Its column in that line, from 1.
+    pub column: usize,
+    /// What is wrong.
+    pub cause: String,
+    /// What to do about it.
+    pub hint: String,
+}
+
+/// Why a request was not carried out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Refusal {
+    /// The workflow has mistakes.
+    #[error("the workflow has {} mistake(s)", .0.len())]
+    Mistakes(Vec<Mistake>),
+    /// The request makes no sense, or does not fit the run's phase. Asking again will not help.
+    #[error("{0}")]
+    Invalid(String),
+    /// There is no such run or worker.
+    #[error("{0}")]
+    NotFound(String),
+    /// This node cannot answer now. Another may, or this one later. A change may or may not have been made.
+    #[error("{0}")]
+    Unavailable(String),
+}

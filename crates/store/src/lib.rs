@@ -1,0 +1,1 @@
+//! Checksummed files, kept on several machines.

@@ -1,0 +1,1 @@
+//! One node: its share of each run, Loop End, saving and recovery.
