@@ -1,1 +1,19 @@
 //! A client of the HTTP API that moves to another node when one fails.
+//!
+//! From the bottom: `nodes` knows whom to ask, `transport` makes one attempt and notices silence, `client` retries,
+//! `versions` reads a run's saved versions in order, and `download` writes them to an `output` folder.
+
+mod client;
+mod download;
+mod error;
+mod nodes;
+mod output;
+mod transport;
+mod versions;
+
+pub use client::Client;
+pub use download::Download;
+pub use error::Error;
+pub use output::Output;
+pub use transport::Transport;
+pub use versions::{Event, Until, Versions};

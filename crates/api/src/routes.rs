@@ -1,0 +1,148 @@
+//! One handler for each request.
+
+use axum::{
+    Json, Router,
+    extract::{
+        DefaultBodyLimit, Path, Query, Request, State,
+        rejection::{JsonRejection, PathRejection, QueryRejection},
+    },
+    http::{Uri, header},
+    middleware::{self, Next},
+    response::{IntoResponse, Response},
+    routing::{get, post},
+};
+use baton_protocol::{
+    Version,
+    view::{Control, Page, Read, Refusal, RunStatus, Submit, WorkerStatus},
+};
+use baton_worker::Worker;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::{
+    answer::{Answer, Refused},
+    state_json,
+};
+
+/// The only body is a submission, whose workflow must fit in one entry of the catalog.
+const MAX_BODY_BYTES: usize = 2 << 20;
+
+/// A client that wants to wait for longer asks again, which shows that it is still there.
+const MAX_WAIT_MS: u64 = 60_000;
+
+/// Every route.
+pub fn router(worker: Worker) -> Router {
+    Router::new()
+        .route("/health", get(health))
+        .route("/ready", get(ready))
+        .route("/v1/runs", get(runs).post(submit))
+        .route("/v1/runs/{id}", get(status).delete(delete))
+        .route("/v1/runs/{id}/state", get(state))
+        .route("/v1/runs/{id}/page", get(page))
+        .route("/v1/runs/{id}/{control}", post(control))
+        .route("/v1/workers", get(workers))
+        .route("/v1/workers/{name}/drain", post(drain))
+        .fallback(unknown)
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(middleware::from_fn(in_own_task))
+        .with_state(worker)
+}
+
+/// Lets a request run to its end though its client has gone, so that no change is left half made. It also keeps a
+/// panic, which is a broken invariant, from ending one connection only.
+async fn in_own_task(request: Request, next: Next) -> Response {
+    tokio::spawn(next.run(request)).await.unwrap_or_else(|_| std::process::abort())
+}
+
+async fn health() -> Json<Value> {
+    Json(json!({ "version": env!("CARGO_PKG_VERSION") }))
+}
+
+async fn ready(State(worker): State<Worker>) -> Answer<Json<Value>> {
+    tokio::time::timeout(std::time::Duration::from_secs(5), worker.ready())
+        .await
+        .map_err(|_| Refusal::Unavailable("this worker has not reached the catalog yet".into()))?;
+    Ok(health().await)
+}
+
+async fn submit(State(worker): State<Worker>, body: Result<Json<Submit>, JsonRejection>) -> Answer<Json<RunStatus>> {
+    Ok(Json(worker.submit(body?.0).await?))
+}
+
+async fn runs(State(worker): State<Worker>) -> Answer<Json<Vec<RunStatus>>> {
+    Ok(Json(worker.runs().await?))
+}
+
+async fn status(State(worker): State<Worker>, Path(id): Path<String>) -> Answer<Json<RunStatus>> {
+    Ok(Json(worker.status(&id).await?))
+}
+
+async fn control(
+    State(worker): State<Worker>,
+    path: Result<Path<(String, Control)>, PathRejection>,
+) -> Answer<Json<RunStatus>> {
+    let (id, control) = path?.0;
+    Ok(Json(worker.control(&id, control).await?))
+}
+
+async fn delete(State(worker): State<Worker>, Path(id): Path<String>) -> Answer<Json<()>> {
+    Ok(Json(worker.delete(&id).await?))
+}
+
+async fn workers(State(worker): State<Worker>) -> Answer<Json<Vec<WorkerStatus>>> {
+    Ok(Json(worker.workers().await?))
+}
+
+async fn drain(State(worker): State<Worker>, Path(name): Path<String>) -> Answer<Json<()>> {
+    Ok(Json(worker.drain(&name).await?))
+}
+
+async fn unknown(uri: Uri) -> Refused {
+    Refused(Refusal::Invalid(format!("this version of Baton has nothing at {}", uri.path())))
+}
+
+/// A [`Read`], in which everything may be left out.
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct ReadQuery {
+    from: Option<Version>,
+    sinks: bool,
+    wait_ms: u64,
+}
+
+impl ReadQuery {
+    async fn read(self, worker: &Worker, id: &str) -> Result<Page, Refusal> {
+        if self.from == Some(0) {
+            return Err(Refusal::Invalid("versions count from 1".into()));
+        }
+        worker.read(id, Read { from: self.from, sinks: self.sinks, wait_ms: self.wait_ms.min(MAX_WAIT_MS) }).await
+    }
+}
+
+async fn page(
+    State(worker): State<Worker>,
+    Path(id): Path<String>,
+    query: Result<Query<ReadQuery>, QueryRejection>,
+) -> Answer<Response> {
+    let page = query?.0.read(&worker, &id).await?;
+    let size = postcard::experimental::serialized_size(&page).expect("a page is plain data");
+    let body = postcard::to_extend(&page, Vec::with_capacity(size)).expect("a page is plain data");
+    Ok(([(header::CONTENT_TYPE, "application/x-postcard")], body).into_response())
+}
+
+async fn state(
+    State(worker): State<Worker>,
+    Path(id): Path<String>,
+    query: Result<Query<ReadQuery>, QueryRejection>,
+) -> Answer<Response> {
+    let page = ReadQuery { sinks: false, ..query?.0 }.read(&worker, &id).await?;
+    // Megabytes of JSON would hold up the threads that answer the other workers.
+    let body = tokio::task::spawn_blocking(move || page_json(&page)).await.expect("writing JSON does not panic")?;
+    Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
+}
+
+fn page_json(page: &Page) -> Result<String, Refusal> {
+    let versions: Result<Vec<String>, _> = page.versions.iter().map(state_json).collect();
+    let versions = versions.map_err(|error| Refusal::Invalid(format!("the state has no JSON form: {error}")))?;
+    Ok(format!(r#"{{"status":{},"versions":[{}]}}"#, json!(page.status), versions.join(",")))
+}

@@ -1,0 +1,94 @@
+//! A version of the loop state as JSON.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{Array, AsArray},
+    datatypes::{DataType, FieldRef, Float32Type, Float64Type},
+    error::ArrowError,
+    ipc::reader::StreamReader,
+    json::writer::{Encoder, EncoderFactory, EncoderOptions, JsonArray, NullableEncoder, WriterBuilder},
+};
+use baton_protocol::view::SavedVersion;
+use serde_json::json;
+
+/// `{"version":7,"tables":{"thresholds":[{"region":0,"cutoff":512}]}}`, on one line.
+pub fn state_json(saved: &SavedVersion) -> Result<String, ArrowError> {
+    let mut tables = Vec::new();
+    for table in &saved.state {
+        tables.push(format!("{}:{}", json!(table.name), rows_json(&table.arrow)?));
+    }
+    Ok(format!(r#"{{"version":{},"tables":{{{}}}}}"#, saved.version, tables.join(",")))
+}
+
+fn rows_json(arrow: &[u8]) -> Result<String, ArrowError> {
+    let builder = WriterBuilder::new().with_explicit_nulls(true).with_encoder_factory(Arc::new(ExactFloats));
+    let mut writer = builder.build::<_, JsonArray>(Vec::new());
+    for batch in StreamReader::try_new(arrow, None)? {
+        writer.write(&batch?)?;
+    }
+    writer.finish()?;
+    String::from_utf8(writer.into_inner()).map_err(|error| ArrowError::JsonError(error.to_string()))
+}
+
+/// JSON has no NaN and no infinity. Arrow would write them as `null`, which is another value, so we write text.
+#[derive(Debug)]
+struct ExactFloats;
+
+impl EncoderFactory for ExactFloats {
+    fn make_default_encoder<'a>(
+        &self,
+        _field: &'a FieldRef,
+        array: &'a dyn Array,
+        _options: &'a EncoderOptions,
+    ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
+        let values = match array.data_type() {
+            DataType::Float64 => array.as_primitive::<Float64Type>().values().to_vec(),
+            DataType::Float32 => array.as_primitive::<Float32Type>().values().iter().map(|&x| x.into()).collect(),
+            _ => return Ok(None),
+        };
+        Ok(Some(NullableEncoder::new(Box::new(Floats(values)), array.nulls().cloned())))
+    }
+}
+
+struct Floats(Vec<f64>);
+
+impl Encoder for Floats {
+    fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
+        let value = match self.0[row] {
+            f64::INFINITY => json!("Infinity"),
+            f64::NEG_INFINITY => json!("-Infinity"),
+            number if number.is_nan() => json!("NaN"),
+            number => json!(number),
+        };
+        out.extend_from_slice(value.to_string().as_bytes());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::{
+        array::{ArrayRef, Float64Array, RecordBatch},
+        ipc::writer::StreamWriter,
+    };
+    use baton_protocol::view::NamedTable;
+
+    use super::*;
+
+    fn table(name: &str, values: Vec<Option<f64>>) -> NamedTable {
+        let column: ArrayRef = Arc::new(Float64Array::from(values));
+        let batch = RecordBatch::try_from_iter([("x", column)]).unwrap();
+        let mut writer = StreamWriter::try_new(Vec::new(), &batch.schema()).unwrap();
+        writer.write(&batch).unwrap();
+        NamedTable { name: name.into(), arrow: writer.into_inner().unwrap().into() }
+    }
+
+    #[test]
+    fn keeps_nulls_non_finite_numbers_and_empty_tables() {
+        let state = vec![table("a", vec![Some(0.1), None, Some(f64::NAN), Some(-f64::INFINITY)]), table("b", vec![])];
+        assert_eq!(
+            state_json(&SavedVersion { version: 7, state, sinks: vec![] }).unwrap(),
+            r#"{"version":7,"tables":{"a":[{"x":0.1},{"x":null},{"x":"NaN"},{"x":"-Infinity"}],"b":[]}}"#
+        );
+    }
+}

@@ -1,0 +1,184 @@
+//! The API's calls, each tried on one node after another.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_protocol::view::{Control, Page, Read, Refusal, RunStatus, Submit, WorkerStatus};
+use parking_lot::Mutex;
+use reqwest::Method;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Error,
+    nodes::Nodes,
+    transport::{Request, Transport, stranger},
+};
+
+/// How long to go on trying when no address has anything listening. That is seldom a passing state.
+const GIVE_UP_WHEN_DOWN: Duration = Duration::from_secs(3);
+
+/// A cluster. Every call is safe to repeat, and is repeated until a node carries it out or time is up.
+#[derive(Clone)]
+pub struct Client {
+    transport: Transport,
+    nodes: Arc<Mutex<Nodes>>,
+    give_up_after: Duration,
+}
+
+impl Client {
+    /// `cluster` is `host:port,host:port` or the path of a `cluster.json`. No attempt begins after `give_up_after`.
+    pub fn new(cluster: &str, give_up_after: Duration) -> Result<Self, Error> {
+        let nodes = Arc::new(Mutex::new(Nodes::parse(cluster)?));
+        Ok(Self { transport: Transport::default(), nodes, give_up_after })
+    }
+
+    /// Returns once the submission is durable.
+    pub async fn submit(&self, submit: &Submit) -> Result<RunStatus, Error> {
+        let json = Some(serde_json::json!(submit));
+        // It may have to look at a great many input files.
+        let limit = Duration::from_secs(900);
+        self.call(Request { json, limit, ..Request::new(Method::POST, &["v1", "runs"]) }).await
+    }
+
+    /// A run's status. It is `unconfirmed` only if a second node can do no better than the first.
+    pub async fn status(&self, id: &str) -> Result<RunStatus, Error> {
+        let request = Request::new(Method::GET, &["v1", "runs", id]);
+        let status: RunStatus = self.persist(|failures| self.attempt_json(&request, failures)).await?;
+        if !status.unconfirmed || !self.move_on() {
+            return Ok(status);
+        }
+        Ok(match self.attempt_json::<RunStatus>(&request, 1).await {
+            Ok(other) if !other.unconfirmed || other.saved_version > status.saved_version => other,
+            _ => status,
+        })
+    }
+
+    /// Every run.
+    pub async fn runs(&self) -> Result<Vec<RunStatus>, Error> {
+        self.call(Request::new(Method::GET, &["v1", "runs"])).await
+    }
+
+    /// Every worker.
+    pub async fn workers(&self) -> Result<Vec<WorkerStatus>, Error> {
+        self.call(Request::new(Method::GET, &["v1", "workers"])).await
+    }
+
+    /// Pauses, resumes or cancels a run.
+    pub async fn control(&self, id: &str, control: Control) -> Result<RunStatus, Error> {
+        let verb = match control {
+            Control::Pause => "pause",
+            Control::Resume => "resume",
+            Control::Cancel => "cancel",
+        };
+        self.call(Request::new(Method::POST, &["v1", "runs", id, verb])).await
+    }
+
+    /// Removes a run and all that it released.
+    pub async fn delete(&self, id: &str) -> Result<(), Error> {
+        let request = &Request::new(Method::DELETE, &["v1", "runs", id]);
+        self.persist(|failures| async move {
+            match self.attempt_json(request, failures).await {
+                // An earlier attempt may have worked, and only its answer been lost.
+                Err(Error::Refused(Refusal::NotFound(_))) if failures > 0 => Ok(()),
+                outcome => outcome,
+            }
+        })
+        .await
+    }
+
+    /// Asks a worker to hand over its work and its copies.
+    pub async fn drain(&self, worker: &str) -> Result<(), Error> {
+        self.call(Request::new(Method::POST, &["v1", "workers", worker, "drain"])).await
+    }
+
+    /// One attempt to read a page, after `failures` others in a row.
+    pub(crate) async fn attempt_read(&self, id: &str, read: Read, failures: u32) -> Result<Page, Error> {
+        let mut request = Request::new(Method::GET, &["v1", "runs", id, "page"]);
+        request.query = vec![("sinks", read.sinks.to_string()), ("wait_ms", read.wait_ms.to_string())];
+        request.query.extend(read.from.map(|from| ("from", from.to_string())));
+        request.limit *= failures.min(10) + 1;
+        self.attempt(&request, failures, |body| postcard::from_bytes(body).ok()).await
+    }
+
+    /// Keeps up with the cluster's members, for ever, so that a follower outlives the nodes that it was told of.
+    pub(crate) async fn learn_addresses(self) {
+        if !self.nodes.lock().were_listed_by_hand() {
+            return;
+        }
+        loop {
+            let workers = self.workers().await.unwrap_or_default();
+            let pause = Duration::from_secs(if workers.is_empty() { 1 } else { 30 });
+            self.nodes.lock().learn(workers.into_iter().map(|worker| worker.address));
+            sleep(pause).await;
+        }
+    }
+
+    /// Asks another node next, and tells whether there is one.
+    pub(crate) fn move_on(&self) -> bool {
+        let mut nodes = self.nodes.lock();
+        let current = nodes.addresses()[0].clone();
+        nodes.avoid(&current);
+        nodes.addresses().len() > 1
+    }
+
+    /// Repeats `attempt`, which is told how often it has failed, through an outage of bounded length.
+    pub(crate) async fn persist<T, F>(&self, attempt: impl Fn(u32) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let started = Instant::now();
+        let mut failures = 0;
+        let mut limit = self.give_up_after.min(GIVE_UP_WHEN_DOWN);
+        let mut explanation = None;
+        loop {
+            let error = match attempt(failures).await {
+                Err(error) if error.is_outage() => error,
+                outcome => return outcome,
+            };
+            if !matches!(error, Error::Down(_)) {
+                limit = self.give_up_after;
+            }
+            // A node's own words say more than another's silence.
+            let error = match explanation.take() {
+                Some(said @ Error::Refused(_)) if !matches!(error, Error::Refused(_)) => said,
+                _ => error,
+            };
+            if started.elapsed() >= limit {
+                return Err(error);
+            }
+            explanation = Some(error);
+            failures += 1;
+        }
+    }
+
+    async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T, Error> {
+        self.persist(|failures| self.attempt_json(&request, failures)).await
+    }
+
+    async fn attempt_json<T: DeserializeOwned>(&self, request: &Request, failures: u32) -> Result<T, Error> {
+        self.attempt(request, failures, |body| serde_json::from_slice(body).ok()).await
+    }
+
+    async fn attempt<T>(&self, request: &Request, failures: u32, decode: fn(&[u8]) -> Option<T>) -> Result<T, Error> {
+        if failures > 1 {
+            sleep(Duration::from_millis(5 << failures.min(6))).await;
+            self.nodes.lock().reread();
+        }
+        // If every node seems silent they may only be busy, so each failure buys the next attempt more time.
+        let patience = Duration::from_millis(1000 + 500 * u64::from(failures.min(10)));
+        // A change is never sent blind: a frozen node would carry it out on waking, long after we had moved on.
+        let address = if failures == 0 && request.method == Method::GET {
+            self.nodes.lock().addresses()[0].clone()
+        } else {
+            let addresses = self.nodes.lock().addresses().to_vec();
+            self.transport.first_alive(&addresses, patience).await?.to_owned()
+        };
+        let body = self.transport.send(&address, request, patience).await;
+        let outcome = body.and_then(|body| decode(&body).ok_or_else(|| stranger(&address)));
+        match &outcome {
+            Err(error) if error.is_outage() => self.nodes.lock().avoid(&address),
+            _ => self.nodes.lock().prefer(&address),
+        }
+        outcome
+    }
+}

@@ -1,0 +1,122 @@
+//! The addresses of a cluster's workers, and the order in which to try them.
+
+use std::path::{Path, PathBuf};
+
+use rand::seq::SliceRandom;
+use serde::Deserialize;
+
+use crate::Error;
+
+/// Whom to ask, best first.
+pub struct Nodes {
+    addresses: Vec<String>,
+    /// The `cluster.json` that they came from, which changes when the cluster grows.
+    file: Option<PathBuf>,
+}
+
+#[derive(Deserialize)]
+struct ClusterFile {
+    nodes: Vec<ListedNode>,
+}
+
+#[derive(Deserialize)]
+struct ListedNode {
+    role: String,
+    address: String,
+}
+
+impl Nodes {
+    /// Reads `host:port,host:port`, the path of a `cluster.json`, or that of its folder.
+    pub fn parse(cluster: &str) -> Result<Self, Error> {
+        let path = Path::new(cluster);
+        if path.exists() {
+            let file = if path.is_dir() { path.join("cluster.json") } else { path.to_owned() };
+            let mut addresses = read_workers(&file)?;
+            // Many clients read the same file, and should not all ask its first worker.
+            addresses.shuffle(&mut rand::rng());
+            return Ok(Self { addresses, file: Some(file) });
+        }
+        let addresses: Vec<String> = cluster.split(',').map(|address| address.trim().to_owned()).collect();
+        match addresses.iter().find(|address| !is_address(address)) {
+            None => Ok(Self { addresses, file: None }),
+            Some(bad) => Err(Error::Address(format!(
+                "`{bad}` is neither host:port nor a file; give --cluster the workers' addresses, with commas between \
+                 them, or the path of the cluster.json that `baton up` wrote"
+            ))),
+        }
+    }
+
+    /// Every address, best first. There is at least one.
+    pub fn addresses(&self) -> &[String] {
+        &self.addresses
+    }
+
+    /// Whether only the cluster itself can tell of its other workers.
+    pub fn were_listed_by_hand(&self) -> bool {
+        self.file.is_none()
+    }
+
+    /// Asks this node first from now on.
+    pub fn prefer(&mut self, address: &str) {
+        if let Some(place) = self.addresses.iter().position(|known| known == address) {
+            self.addresses.rotate_left(place);
+        }
+    }
+
+    /// Asks every other node before this one.
+    pub fn avoid(&mut self, address: &str) {
+        self.prefer(address);
+        self.addresses.rotate_left(1);
+    }
+
+    /// Adds those of `addresses` that are new.
+    pub fn learn(&mut self, addresses: impl IntoIterator<Item = String>) {
+        for address in addresses {
+            if is_address(&address) && !self.addresses.contains(&address) {
+                self.addresses.push(address);
+            }
+        }
+    }
+
+    /// Picks up what has changed in `cluster.json`. The old addresses serve if it cannot be read just now.
+    pub fn reread(&mut self) {
+        if let Some(Ok(listed)) = self.file.as_deref().map(read_workers) {
+            self.addresses.retain(|address| listed.contains(address));
+            self.learn(listed);
+        }
+    }
+}
+
+fn read_workers(file: &Path) -> Result<Vec<String>, Error> {
+    let bad = |why: String| Error::Address(format!("{}: {why}; `baton up` writes this file", file.display()));
+    let text = std::fs::read(file).map_err(|error| bad(error.to_string()))?;
+    let cluster: ClusterFile = serde_json::from_slice(&text).map_err(|error| bad(error.to_string()))?;
+    let workers = cluster.nodes.into_iter().filter(|node| node.role == "worker" && is_address(&node.address));
+    let addresses: Vec<String> = workers.map(|node| node.address).collect();
+    if addresses.is_empty() { Err(bad("it names no worker".into())) } else { Ok(addresses) }
+}
+
+fn is_address(text: &str) -> bool {
+    let has_port = text.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+    has_port && !text.contains(['/', '?', '#', '@']) && reqwest::Url::parse(&format!("http://{text}")).is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failed_node_goes_last() {
+        let mut nodes = Nodes::parse("a:1, b:2,[::1]:3").unwrap();
+        nodes.avoid("a:1");
+        nodes.learn(["b:2".to_owned(), "d:4".to_owned()]);
+        assert_eq!(nodes.addresses(), ["b:2", "[::1]:3", "a:1", "d:4"]);
+    }
+
+    #[test]
+    fn refuses_what_is_no_address() {
+        for text in ["", "host", "a:1,", ":1", "a:99999", "no/such/cluster.json", "http://a:1"] {
+            assert!(Nodes::parse(text).is_err(), "{text}");
+        }
+    }
+}

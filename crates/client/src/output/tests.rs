@@ -1,0 +1,110 @@
+use std::{ops::RangeInclusive, sync::Arc};
+
+use arrow::{
+    array::{ArrayRef, AsArray, Int64Array, RecordBatch},
+    datatypes::Int64Type,
+    ipc::writer::StreamWriter,
+};
+use baton_protocol::view::{Phase, RunStatus};
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+
+use super::*;
+
+fn table(name: &str, rows: usize) -> NamedTable {
+    let column: ArrayRef = Arc::new(Int64Array::from_value(7, rows));
+    let batch = RecordBatch::try_from_iter([("x", column)]).unwrap();
+    let mut writer = StreamWriter::try_new(Vec::new(), &batch.schema()).unwrap();
+    writer.write(&batch).unwrap();
+    NamedTable { name: name.into(), arrow: writer.into_inner().unwrap().into() }
+}
+
+/// The state has a row in every version, and the sink in every third.
+fn saved(version: Version) -> SavedVersion {
+    let rows_in_every = |nth| usize::from(version > 0 && version.is_multiple_of(nth));
+    SavedVersion { version, state: vec![table("s", rows_in_every(1))], sinks: vec![table("q", rows_in_every(3))] }
+}
+
+fn page(uid: &str, versions: RangeInclusive<Version>) -> Page {
+    let status = RunStatus {
+        id: "run".into(),
+        uid: uid.into(),
+        name: "test".into(),
+        owner: "me".into(),
+        phase: Phase::Running,
+        saved_version: *versions.end(),
+        reason: None,
+        iterations: 100,
+        epoch: 1,
+        lead: None,
+        workers: vec![],
+        submitted_at_ms: 0,
+        unconfirmed: false,
+    };
+    Page { status, columns: saved(0), versions: versions.map(saved).collect() }
+}
+
+/// Does what `baton results` does when the run has saved `last`, and tells where it began.
+fn fetch(root: &Path, last: Version) -> Version {
+    let mut output = Output::open(root, "run").unwrap();
+    let first = output.next_version();
+    output.write(&[page("a", first..=last)]).unwrap();
+    output.finish().unwrap();
+    first
+}
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let mut paths: Vec<_> = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect();
+    paths.sort();
+    paths
+}
+
+fn versions_in(folder: &Path) -> Vec<i64> {
+    let read = |path| ParquetRecordBatchReaderBuilder::try_new(File::open(path).unwrap()).unwrap().build().unwrap();
+    let batches = files(folder).into_iter().flat_map(read).map(Result::unwrap);
+    batches.flat_map(|batch| batch.column(0).as_primitive::<Int64Type>().values().to_vec()).collect()
+}
+
+#[test]
+fn a_table_without_rows_has_one_empty_file_and_can_grow_later() {
+    let root = tempfile::tempdir().unwrap();
+    let sink = root.path().join("sinks/q");
+    fetch(root.path(), 1);
+    assert_eq!(fetch(root.path(), 2), 2);
+    assert_eq!((files(&sink).len(), versions_in(&sink)), (1, vec![]));
+    assert_eq!(fetch(root.path(), 10), 3);
+    assert_eq!(versions_in(&sink), [3, 6, 9]);
+}
+
+#[test]
+fn carries_on_after_a_kill_between_two_tables() {
+    for behind in ["sinks/q", "state/s"] {
+        let root = tempfile::tempdir().unwrap();
+        fetch(root.path(), 4);
+        fetch(root.path(), 7);
+        fs::remove_file(files(&root.path().join(behind)).pop().unwrap()).unwrap();
+        assert_eq!(fetch(root.path(), 9), 5);
+        assert_eq!(versions_in(&root.path().join("sinks/q")), [3, 6, 9]);
+        assert_eq!(versions_in(&root.path().join("state/s")), Vec::from_iter(1..=9));
+    }
+}
+
+#[test]
+fn refuses_another_runs_folder_until_it_is_cleared() {
+    let root = tempfile::tempdir().unwrap();
+    fetch(root.path(), 3);
+    assert!(Output::open(root.path(), "other").is_err());
+    assert!(Output::open(root.path(), "run").unwrap().write(&[page("b", 4..=4)]).is_err());
+    Output::clear(root.path()).unwrap();
+    assert_eq!(Output::open(root.path(), "other").unwrap().next_version(), 1);
+}
+
+#[test]
+fn refuses_strange_files_and_a_lost_one() {
+    let root = tempfile::tempdir().unwrap();
+    fetch(root.path(), 3);
+    fetch(root.path(), 6);
+    fs::remove_file(&files(&root.path().join("state/s"))[0]).unwrap();
+    assert!(Output::open(root.path(), "run").is_err());
+    fs::remove_dir_all(root.path().join(OWN)).unwrap();
+    assert!(Output::open(root.path(), "run").is_err());
+}

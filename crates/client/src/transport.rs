@@ -1,0 +1,169 @@
+//! One attempt at one request.
+//!
+//! No time limit fits both a frozen node, which should cost a second or two, and a submission that has a million
+//! files to look at. So while a request is open we ask the node for its health on another connection, and give up
+//! only when that goes unanswered too.
+
+use std::{error::Error as _, time::Duration};
+
+use baton_protocol::view::Refusal;
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use reqwest::{Method, Url};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Error;
+
+/// How often a node that owes an answer is asked whether it is alive.
+const PROBE_EVERY: Duration = Duration::from_millis(400);
+
+/// How long a node has for itself before the next one is probed as well.
+const HEAD_START: Duration = Duration::from_millis(100);
+
+/// A request, for whichever node will take it.
+pub(crate) struct Request {
+    pub method: Method,
+    pub path: Vec<String>,
+    pub query: Vec<(&'static str, String)>,
+    pub json: Option<serde_json::Value>,
+    /// How long even a healthy node may send nothing.
+    pub limit: Duration,
+}
+
+impl Request {
+    pub fn new(method: Method, path: &[&str]) -> Self {
+        let path = path.iter().map(|&part| part.to_owned()).collect();
+        Self { method, path, query: Vec::new(), json: None, limit: Duration::from_secs(30) }
+    }
+
+    fn url(&self, address: &str) -> Result<Url, Error> {
+        let bad = || Error::Address(format!("`{address}` is not host:port"));
+        let mut url = Url::parse(&format!("http://{address}")).map_err(|_| bad())?;
+        url.path_segments_mut().map_err(|()| bad())?.extend(&self.path);
+        if !self.query.is_empty() {
+            url.query_pairs_mut().extend_pairs(&self.query);
+        }
+        Ok(url)
+    }
+}
+
+/// Connections to nodes.
+#[derive(Clone)]
+pub struct Transport {
+    http: reqwest::Client,
+}
+
+impl Default for Transport {
+    fn default() -> Self {
+        // Keep-alives notice a connection that a power cut has ended without a word, though the node is back and
+        // answers its probes. A proxy would see the data, and hide whether a node is dead.
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .redirect(reqwest::redirect::Policy::none())
+            .tcp_keepalive(Duration::from_secs(2))
+            .tcp_keepalive_interval(Duration::from_secs(1))
+            .tcp_keepalive_retries(8)
+            .build()
+            .expect("a client without TLS has nothing to load");
+        Self { http }
+    }
+}
+
+impl Transport {
+    /// Returns once the worker at `address` has joined its cluster, or fails within a few seconds.
+    pub async fn ready(&self, address: &str) -> Result<(), Error> {
+        self.get(address, "ready", Duration::from_secs(10)).await
+    }
+
+    /// Whether the worker at `address` answers within `patience`.
+    pub async fn probe(&self, address: &str, patience: Duration) -> Result<(), Error> {
+        self.get(address, "health", patience).await
+    }
+
+    async fn get(&self, address: &str, path: &str, patience: Duration) -> Result<(), Error> {
+        let request = Request::new(Method::GET, &[path]);
+        let answer = timeout(patience, self.exchange(address, &request, &Mutex::new(Instant::now()))).await;
+        answer.map_err(|_| silent(address, patience))?.map(drop)
+    }
+
+    /// The first of `addresses` to answer a probe, with the earlier ones favoured.
+    pub(crate) async fn first_alive<'a>(&self, addresses: &'a [String], patience: Duration) -> Result<&'a str, Error> {
+        let mut untried = addresses.iter();
+        let mut probes = FuturesUnordered::new();
+        let mut failure = Error::Down(list_briefly(addresses));
+        loop {
+            // Twice as many each time, so that a thousand silent nodes take no longer than ten.
+            for address in untried.by_ref().take(probes.len().clamp(1, 128)) {
+                probes.push(async move { self.probe(address, patience).await.map(|()| address.as_str()) });
+            }
+            match timeout(HEAD_START, probes.next()).await {
+                Ok(Some(Ok(address))) => return Ok(address),
+                Ok(Some(Err(Error::Down(_)))) | Err(_) => {}
+                Ok(Some(Err(error))) => failure = error,
+                Ok(None) => return Err(failure),
+            }
+        }
+    }
+
+    /// The body of the answer, unless the node falls silent for `patience`.
+    pub(crate) async fn send(&self, address: &str, request: &Request, patience: Duration) -> Result<Vec<u8>, Error> {
+        let heard = Mutex::new(Instant::now());
+        let watch = async {
+            loop {
+                sleep(PROBE_EVERY).await;
+                let probed = self.probe(address, patience).await;
+                // On a slow line a large answer can crowd out the probes, so its own bytes count as signs of life.
+                let quiet = heard.lock().elapsed();
+                if (probed.is_err() && quiet > patience) || quiet > request.limit {
+                    return silent(address, quiet);
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            answer = self.exchange(address, request, &heard) => answer,
+            error = watch => Err(error),
+        }
+    }
+
+    async fn exchange(&self, address: &str, request: &Request, heard: &Mutex<Instant>) -> Result<Vec<u8>, Error> {
+        let mut builder = self.http.request(request.method.clone(), request.url(address)?);
+        if let Some(json) = &request.json {
+            builder = builder.json(json);
+        }
+        let mut response = builder.send().await.map_err(|error| broken(address, &error))?;
+        let mut body = Vec::with_capacity(response.content_length().unwrap_or(0).min(1 << 28) as usize);
+        while let Some(chunk) = response.chunk().await.map_err(|error| broken(address, &error))? {
+            body.extend_from_slice(&chunk);
+            *heard.lock() = Instant::now();
+        }
+        if response.status().is_success() {
+            return Ok(body);
+        }
+        Err(serde_json::from_slice::<Refusal>(&body).map_or_else(|_| stranger(address), Error::Refused))
+    }
+}
+
+/// The error for an answer that makes no sense.
+pub(crate) fn stranger(address: &str) -> Error {
+    Error::Unreachable(format!("what answers at {address} is not a worker of this version of Baton; check --cluster"))
+}
+
+fn silent(address: &str, quiet: Duration) -> Error {
+    Error::Unreachable(format!("{address} did not answer for {:.1} s", quiet.as_secs_f64()))
+}
+
+fn broken(address: &str, error: &reqwest::Error) -> Error {
+    let cause = std::iter::successors(error.source(), |&cause| cause.source()).last().unwrap_or(error);
+    match cause.downcast_ref::<std::io::Error>().map(std::io::Error::kind) {
+        Some(std::io::ErrorKind::ConnectionRefused) => Error::Down(address.to_owned()),
+        _ => Error::Unreachable(format!("{address}: {cause}")),
+    }
+}
+
+fn list_briefly(addresses: &[String]) -> String {
+    match addresses {
+        [first, others @ ..] if others.len() > 3 => format!("{first} or the {} other addresses", others.len()),
+        _ => addresses.join(", "),
+    }
+}
