@@ -7,7 +7,7 @@
 //! No plan can deadlock. An edge that ends in a table never stops its sender, and an edge ends in a stage only if
 //! stopping its sender cannot hold up a table that the stage waits for.
 
-use std::{fmt::Debug, sync::Arc};
+use std::{fmt::Debug, str::FromStr, sync::Arc};
 
 use arrow::datatypes::SchemaRef;
 use datafusion_common::ScalarValue;
@@ -30,6 +30,34 @@ pub struct Sizing {
     pub shards: usize,
     /// Keeps every column that a rule could name, and not only those that one is likely to.
     pub all_rule_columns: bool,
+    /// How it chooses where rows go.
+    pub strategy: Strategy,
+}
+
+/// How the planner chooses among the ways to move rows. All give the same answer, so tests try each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Strategy {
+    /// By estimated time.
+    #[default]
+    Cheapest,
+    /// Hashes wherever it can, as if no table were small.
+    Shuffle,
+    /// By chance, from this seed.
+    Random(u64),
+}
+
+impl FromStr for Strategy {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text {
+            "cheapest" => Ok(Self::Cheapest),
+            "shuffle" => Ok(Self::Shuffle),
+            seed => {
+                seed.parse().map(Self::Random).map_err(|_| format!("`{text}` is not `cheapest`, `shuffle` or a seed"))
+            }
+        }
+    }
 }
 
 /// A workflow, ready to run.
@@ -120,7 +148,7 @@ pub struct Pipe {
 }
 
 /// What a lane does to its rows. Each is its [`crate::Relation`], applied to the lane's rows alone.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Operator {
     /// One column for each expression.
     Project(Vec<Expr>),
