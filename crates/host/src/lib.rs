@@ -4,12 +4,22 @@
 //! the simulator can run the real worker, on one thread with a paused clock, and replay it from a seed. That also
 //! needs `biased` in every `select!`, and no iteration over a randomly seeded hash map.
 
+mod disk;
+mod pool;
+mod real;
+mod tcp;
+
 use std::{io, sync::Arc, time::SystemTime};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
+
+pub use crate::{disk::claim_folder, tcp::listen};
+
+/// The first byte on a connection between two nodes. No HTTP request or TLS handshake begins with it.
+pub const PEER_BYTE: u8 = 0xB7;
 
 /// Everything that a node can do to the world.
 #[derive(Clone)]

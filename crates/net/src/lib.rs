@@ -1,1 +1,134 @@
 //! Calls and ordered links between nodes.
+//!
+//! A node dials up to three connections to a peer, each when it is first needed: one for the link, and one for each
+//! class of calls, so that neither a checkpoint nor a shuffle holds up a vote. Messages and requests go from the end
+//! that dialled (`outbound`) to the end that accepted (`inbound`); replies and acknowledgements go back. Only the
+//! dialling end judges silence, and only while it waits for something. An idle connection has no timer and no buffer.
+
+mod connection;
+mod error;
+mod frame;
+mod hello;
+mod inbound;
+mod outbound;
+mod outbox;
+mod patience;
+mod reader;
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
+
+use async_trait::async_trait;
+use baton_host::Host;
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::connection::Connection;
+pub use crate::{
+    error::{Cause, NetError},
+    frame::MAX_MESSAGE_BYTES,
+};
+
+/// What a node does with what it is sent.
+#[async_trait]
+pub trait Service: Send + Sync {
+    /// Takes the next message of a link. It must not block.
+    fn message(&self, message: Bytes);
+    /// Answers a call. It runs in a task of its own, and to its end even if the caller has gone.
+    async fn request(&self, request: Bytes) -> Bytes;
+}
+
+/// Which connection a call takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Traffic {
+    /// Small, and in a hurry.
+    Control,
+    /// The request or the reply may be large.
+    Bulk,
+}
+
+/// A node's way to the other nodes, and to itself.
+#[derive(Clone)]
+pub struct Peers(Arc<Node>);
+
+struct Node {
+    host: Host,
+    own_address: String,
+    /// The accepting task owns the service, which usually owns a `Peers`.
+    service: Weak<dyn Service>,
+    /// By address: one table for each class of `Traffic`, and then the links.
+    connections: [Mutex<BTreeMap<String, Arc<Connection>>>; 3],
+}
+
+const LINKS: usize = 2;
+
+impl Peers {
+    /// Starts serving. Peers must dial `own_address`, letter for letter.
+    pub fn start(host: Host, own_address: String, service: Arc<dyn Service>) -> Peers {
+        let node = Node { host, own_address, service: Arc::downgrade(&service), connections: Default::default() };
+        node.host.spawn(inbound::accept_all(node.host.clone(), node.own_address.as_str().into(), service));
+        Peers(Arc::new(node))
+    }
+
+    /// Sends a request, and waits for the reply for as long as the peer shows signs of life. After an error, or if
+    /// the future is dropped, the peer may or may not act on the request, and never twice.
+    pub async fn call(&self, address: &str, traffic: Traffic, request: Bytes) -> Result<Bytes, NetError> {
+        self.connection(traffic as usize, address).call(request).await
+    }
+
+    /// The link to `address`. It is dialled now, unless there is one that has not broken.
+    pub fn link(&self, address: &str) -> Link {
+        Link(self.connection(LINKS, address))
+    }
+
+    fn connection(&self, table: usize, address: &str) -> Arc<Connection> {
+        let mut connections = self.0.connections[table].lock();
+        if let Some(connection) = connections.get(address).filter(|connection| connection.error().is_none()) {
+            return connection.clone();
+        }
+        let connection = Arc::new(Connection::new(address));
+        connections.insert(address.into(), connection.clone());
+        drop(connections);
+        self.0.host.spawn(self.0.clone().drive(table, connection.clone()));
+        connection
+    }
+}
+
+impl Node {
+    async fn drive(self: Arc<Self>, table: usize, connection: Arc<Connection>) {
+        let carry = async {
+            match self.service.upgrade().filter(|_| connection.address == self.own_address) {
+                Some(service) => outbound::loop_back(&self.host, service, &connection).await,
+                None => outbound::dial(&self.host, &connection).await,
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = connection.broken() => {}
+            cause = carry => connection.fail(cause),
+        }
+        let mut connections = self.connections[table].lock();
+        if connections.get(&connection.address).is_some_and(|current| Arc::ptr_eq(current, &connection)) {
+            connections.remove(&connection.address);
+        }
+    }
+}
+
+/// Messages to one peer, over one connection: they arrive in order and without a gap, up to where it breaks.
+#[derive(Clone)]
+pub struct Link(Arc<Connection>);
+
+impl Link {
+    /// Queues one message, made of `parts`. If the link has broken, or breaks now because its backlog is beyond all
+    /// reason, the message is dropped.
+    pub fn send(&self, parts: &[Bytes]) {
+        self.0.send(parts);
+    }
+
+    /// Waits until the link breaks, which is for good.
+    pub async fn broken(&self) -> NetError {
+        self.0.broken().await
+    }
+}

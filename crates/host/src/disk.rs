@@ -1,0 +1,213 @@
+//! A real folder. Names that begin with a dot are its own: the lock, and files that are still being written.
+
+use std::{
+    fs::{self, File, TryLockError},
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+
+use crate::Disk;
+
+const LOCK: &str = ".lock";
+const INCOMING: &str = ".incoming";
+
+#[derive(Clone)]
+pub(crate) struct Folder(Arc<Files>);
+
+struct Files {
+    root: PathBuf,
+    lock: Mutex<File>,
+    /// Held exclusively to remove empty folders, so that none goes just as a file is moving in.
+    layout: RwLock<()>,
+    writes: AtomicU64,
+}
+
+/// Creates a folder durably, and keeps other processes from claiming it while the returned file is open.
+pub fn claim_folder(root: &Path) -> io::Result<File> {
+    let root = std::path::absolute(root)?;
+    let missing = root.ancestors().take_while(|folder| !folder.exists()).count();
+    fs::create_dir_all(&root)?;
+    for parent in root.ancestors().skip(1).take(missing) {
+        File::open(parent)?.sync_all()?;
+    }
+    let lock = File::create(root.join(LOCK))?;
+    // A process that has just been killed holds on to its locks while its memory is freed.
+    for _ in 0..200 {
+        match lock.try_lock() {
+            Ok(()) => return Ok(lock),
+            Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(10)),
+            Err(TryLockError::Error(error)) => return Err(error),
+        }
+    }
+    let message = format!("{} is in use by another process; give each node a folder of its own", root.display());
+    Err(io::Error::new(ErrorKind::ResourceBusy, message))
+}
+
+impl Folder {
+    pub fn open(root: &Path) -> io::Result<Folder> {
+        let lock = Mutex::new(claim_folder(root)?);
+        unless_absent(fs::remove_dir_all(root.join(INCOMING)))?;
+        let root = std::path::absolute(root)?;
+        Ok(Folder(Arc::new(Files { root, lock, layout: RwLock::new(()), writes: AtomicU64::new(0) })))
+    }
+
+    /// Does `work` on a thread that may block.
+    async fn at<T: Send + 'static>(
+        &self,
+        path: &str,
+        work: impl FnOnce(&Files, &Path) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        if path.starts_with('/') || path.split('/').any(|part| part.starts_with('.')) {
+            return Err(io::Error::new(ErrorKind::InvalidInput, format!("{path:?} is not a path within the folder")));
+        }
+        let (files, path) = (self.0.clone(), self.0.root.join(path));
+        tokio::task::spawn_blocking(move || work(&files, &path)).await?
+    }
+}
+
+#[async_trait]
+impl Disk for Folder {
+    async fn write(&self, path: &str, contents: Bytes) -> io::Result<()> {
+        self.at(path, move |files, path| files.write(path, &contents)).await
+    }
+
+    async fn sync(&self, path: &str) -> io::Result<()> {
+        self.at(path, |files, path| {
+            let mut file_and_folders = path.ancestors().take_while(|name| name.starts_with(&files.root));
+            file_and_folders.try_for_each(|name| File::open(name)?.sync_all())
+        })
+        .await
+    }
+
+    async fn read(&self, path: &str) -> io::Result<Bytes> {
+        self.at(path, |_, path| fs::read(path).map(Bytes::from)).await
+    }
+
+    async fn remove(&self, path: &str) -> io::Result<()> {
+        self.at(path, Files::remove).await
+    }
+
+    async fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.at(folder, |files, folder| {
+            let mut paths = Vec::new();
+            files.collect(folder, &mut paths)?;
+            paths.sort();
+            Ok(paths)
+        })
+        .await
+    }
+}
+
+impl Files {
+    fn write(&self, path: &Path, contents: &[u8]) -> io::Result<()> {
+        let temporary = self.root.join(INCOMING).join(self.writes.fetch_add(1, Ordering::Relaxed).to_string());
+        let attempt = || fs::write(&temporary, contents).and_then(|()| self.move_in(&temporary, path));
+        let outcome = match attempt() {
+            Err(error) if error.kind() == ErrorKind::NotFound => self.recreate().and_then(|()| attempt()),
+            outcome => outcome,
+        };
+        outcome.inspect_err(|_| drop(fs::remove_file(&temporary)))
+    }
+
+    fn move_in(&self, temporary: &Path, path: &Path) -> io::Result<()> {
+        let _layout = self.layout.read();
+        match fs::rename(temporary, path) {
+            Err(error) if error.kind() == ErrorKind::NotFound && temporary.exists() => {
+                fs::create_dir_all(path.parent().unwrap_or(&self.root))?;
+                fs::rename(temporary, path)
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// For the first write, and for the first after somebody has emptied or removed the folder.
+    fn recreate(&self) -> io::Result<()> {
+        let mut lock = self.lock.lock();
+        if !self.root.join(LOCK).exists() {
+            *lock = claim_folder(&self.root)?;
+        }
+        fs::create_dir_all(self.root.join(INCOMING))
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        unless_absent(fs::remove_file(path))?;
+        let _layout = self.layout.write();
+        let mut folders =
+            path.ancestors().skip(1).take_while(|&name| name != self.root && name.starts_with(&self.root));
+        // The first folder that is not empty ends it.
+        let _ = folders.try_for_each(fs::remove_dir);
+        Ok(())
+    }
+
+    fn collect(&self, folder: &Path, paths: &mut Vec<String>) -> io::Result<()> {
+        for entry in unless_absent(fs::read_dir(folder))?.into_iter().flatten() {
+            let entry = entry?;
+            if entry.file_name().as_encoded_bytes().starts_with(b".") {
+                continue;
+            }
+            let path = entry.path();
+            if unless_absent(entry.file_type())?.is_some_and(|kind| kind.is_dir()) {
+                self.collect(&path, paths)?;
+            } else {
+                paths.extend(path.strip_prefix(&self.root).ok().and_then(Path::to_str).map(String::from));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn unless_absent<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn folders_come_and_go_with_their_files() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = Folder::open(dir.path()).unwrap();
+        for path in ["runs/b/2", "runs/a/1", "top", "runs/a/1"] {
+            disk.write(path, Bytes::from(path)).await.unwrap();
+            disk.sync(path).await.unwrap();
+        }
+        assert_eq!(disk.list("").await.unwrap(), ["runs/a/1", "runs/b/2", "top"]);
+        assert_eq!(disk.read("runs/b/2").await.unwrap(), "runs/b/2");
+        for path in ["runs/b/2", "runs/b/2"] {
+            disk.remove(path).await.unwrap();
+        }
+        assert!(!dir.path().join("runs/b").exists());
+        assert_eq!(disk.list("runs/").await.unwrap(), ["runs/a/1"]);
+        assert!(disk.list("runs/b").await.unwrap().is_empty());
+        assert_eq!(disk.sync("runs/b/2").await.unwrap_err().kind(), ErrorKind::NotFound);
+        assert_eq!(disk.read("runs/../../x").await.unwrap_err().kind(), ErrorKind::InvalidInput);
+    }
+
+    #[tokio::test]
+    async fn a_folder_has_one_user_even_after_it_was_removed() {
+        let dir = tempfile::tempdir().unwrap();
+        let root = dir.path().join("worker");
+        let disk = Folder::open(&root).unwrap();
+        fs::remove_dir_all(&root).unwrap();
+        disk.write("a/b", Bytes::new()).await.unwrap();
+        assert_eq!(Folder::open(&root).err().unwrap().kind(), ErrorKind::ResourceBusy);
+
+        drop(disk);
+        fs::write(root.join(INCOMING).join("7"), "half a file").unwrap();
+        assert_eq!(Folder::open(&root).unwrap().list("").await.unwrap(), ["a/b"]);
+        assert!(!root.join(INCOMING).exists());
+    }
+}

@@ -1,0 +1,68 @@
+//! The host of a real process.
+
+use std::{io, panic::AssertUnwindSafe, path::Path, sync::Arc, time::SystemTime};
+
+use futures::{FutureExt, future::BoxFuture};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    runtime::Handle,
+    sync::mpsc,
+};
+
+use crate::{Host, Runtime, Turn, disk::Folder, pool::Pool, tcp::Tcp};
+
+impl Host {
+    /// This machine, with tasks on the current tokio runtime, files in `dir` and `threads` compute threads.
+    ///
+    /// One port serves nodes and clients. A connection that begins with [`PEER_BYTE`](crate::PEER_BYTE) comes out of
+    /// [`Network::accept`](crate::Network::accept), and any other out of the receiver, with nothing read from either.
+    /// Fails if another process is using `dir`.
+    pub fn real(dir: &Path, listener: TcpListener, threads: usize) -> io::Result<(Host, mpsc::Receiver<TcpStream>)> {
+        raise_open_file_limit();
+        let disk = Folder::open(dir)?;
+        let runtime = Threads { tasks: Handle::current(), pool: Pool::start(threads.max(1))? };
+        let (network, clients) = Tcp::start(listener);
+        Ok((Host { runtime: Arc::new(runtime), network: Arc::new(network), disk: Arc::new(disk) }, clients))
+    }
+}
+
+struct Threads {
+    tasks: Handle,
+    pool: Pool,
+}
+
+impl Runtime for Threads {
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        // Tokio would swallow a panic. A node that lacks a task yet answers its peers is worse than a dead one.
+        self.tasks
+            .spawn(AssertUnwindSafe(task).catch_unwind().map(|end| end.unwrap_or_else(|_| std::process::abort())));
+    }
+
+    fn compute(&self, turn: Turn, job: Box<dyn FnOnce() + Send>) {
+        self.pool.push(turn, job);
+    }
+
+    fn threads(&self) -> usize {
+        self.pool.threads()
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn wall_clock(&self) -> SystemTime {
+        SystemTime::now()
+    }
+}
+
+/// A shell's usual allowance of 1,024 files is less than the connections of a large cluster.
+fn raise_open_file_limit() {
+    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: both calls get a pointer to a live `rlimit`.
+    unsafe {
+        if libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) == 0 {
+            limit.rlim_cur = limit.rlim_max;
+            libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
+        }
+    }
+}

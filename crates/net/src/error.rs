@@ -1,0 +1,57 @@
+//! Why a connection broke.
+
+use std::io::{self, ErrorKind};
+
+/// A call failed, or a link broke.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{address} {cause}")]
+pub struct NetError {
+    /// The peer.
+    pub address: String,
+    /// What happened.
+    pub cause: Cause,
+}
+
+impl NetError {
+    /// Whether the process is known to be dead, and not merely silent. Another may have taken its address since.
+    pub fn is_gone(&self) -> bool {
+        self.cause == Cause::Gone
+    }
+}
+
+/// What happened to a connection.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Cause {
+    /// Refused, reset or closed.
+    #[error("is gone")]
+    Gone,
+    /// No sign of life in time: dead, paused or cut off.
+    #[error("is silent")]
+    Silent,
+    /// Some other trouble with the socket, perhaps on this machine.
+    #[error("cannot be reached: {0}")]
+    Unreachable(String),
+    /// The peer hung up, and gave this reason.
+    #[error("hung up: {0}")]
+    Rejected(String),
+    /// The peer's bytes are damaged, or not of this protocol.
+    #[error("sent {0}")]
+    Garbled(&'static str),
+    /// One message, or the backlog of them, passed its bound.
+    #[error("was sent more than a connection may hold")]
+    Overflow,
+}
+
+impl From<io::Error> for Cause {
+    fn from(error: io::Error) -> Cause {
+        match error.kind() {
+            ErrorKind::ConnectionRefused
+            | ErrorKind::ConnectionReset
+            | ErrorKind::BrokenPipe
+            | ErrorKind::NotConnected
+            | ErrorKind::UnexpectedEof => Cause::Gone,
+            ErrorKind::TimedOut => Cause::Silent,
+            _ => Cause::Unreachable(error.to_string()),
+        }
+    }
+}
