@@ -1,0 +1,57 @@
+//! An input's columns: their types as a plan knows them, and where each is in a file.
+
+use std::{collections::HashMap, sync::Arc};
+
+use arrow::{
+    array::{ArrayRef, RecordBatch, RecordBatchOptions},
+    datatypes::{DataType, Field, Schema},
+};
+
+use crate::{InputError, error::Result};
+
+/// The type without the details of how it is stored.
+pub(crate) fn plain(stored: &DataType) -> DataType {
+    use DataType::*;
+    match stored {
+        LargeUtf8 | Utf8View => Utf8,
+        LargeBinary | BinaryView | FixedSizeBinary(_) => Binary,
+        Float16 => Float32,
+        Dictionary(_, value) => plain(value),
+        List(item) | LargeList(item) | FixedSizeList(item, _) => DataType::new_list(plain(item.data_type()), true),
+        Struct(fields) => {
+            Struct(fields.iter().map(|field| Field::new(field.name(), plain(field.data_type()), true)).collect())
+        }
+        other => other.clone(),
+    }
+}
+
+/// For each of an input's columns, its position among those that the file at `path` has. Both must have the same.
+pub(crate) fn positions(path: &str, wanted: &[&str], found: &[&str]) -> Result<Vec<usize>> {
+    let mut by_name = HashMap::with_capacity(found.len());
+    for (position, &name) in found.iter().enumerate() {
+        if by_name.insert(name, position).is_some() {
+            return Err(InputError::path(path, format!("has two columns named `{name}`")));
+        }
+    }
+    let find = |name| by_name.remove(name).ok_or_else(|| InputError::columns(path, format!("it lacks `{name}`")));
+    let positions = wanted.iter().map(find).collect::<Result<_>>()?;
+    match by_name.values().min() {
+        Some(&extra) => Err(InputError::columns(path, format!("it also has `{}`", found[extra]))),
+        None => Ok(positions),
+    }
+}
+
+pub(crate) fn names(schema: &Schema) -> Vec<&str> {
+    schema.fields().iter().map(|field| field.name().as_str()).collect()
+}
+
+/// A batch of the given columns of `schema`, each stored in whichever way its array is.
+pub(crate) fn batch(schema: &Schema, columns: &[usize], arrays: Vec<ArrayRef>, rows: usize) -> RecordBatch {
+    let field = |(&column, array): (&usize, &ArrayRef)| match &schema.fields()[column] {
+        field if field.data_type() == array.data_type() && field.is_nullable() => field.clone(),
+        field => Arc::new(Field::new(field.name(), array.data_type().clone(), true)),
+    };
+    let stored = Schema::new(columns.iter().zip(&arrays).map(field).collect::<Vec<_>>());
+    RecordBatch::try_new_with_options(Arc::new(stored), arrays, &RecordBatchOptions::new().with_row_count(Some(rows)))
+        .expect("a decoder gives columns of one length")
+}

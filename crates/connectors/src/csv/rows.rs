@@ -1,0 +1,85 @@
+//! Decodes a piece of a CSV file.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{ArrayRef, RecordBatch},
+    compute::{CastOptions, cast_with_options},
+    datatypes::{DataType, Field},
+};
+
+use super::{records::Records, values::Builder};
+use crate::{
+    BATCH_ROWS, InputError, columns,
+    error::Result,
+    folder::OpenFile,
+    reader::{Decoder, Wanted},
+    split::Piece,
+};
+
+/// Ends a batch of long rows early.
+const BATCH_BYTES: u64 = 8 << 20;
+
+/// The rows of one piece.
+pub(crate) struct Rows {
+    path: String,
+    records: Records,
+    end: u64,
+    wanted: Wanted,
+    /// For each field of a record, its position in the input's schema, if it is wanted.
+    columns: Vec<Option<usize>>,
+}
+
+impl Rows {
+    pub fn new(file: Arc<OpenFile>, piece: &Piece, wanted: Wanted) -> Result<Self> {
+        let path = file.path.clone();
+        let (header, mut records) = Records::open(file)?;
+        records.skip_to(piece.start);
+        let found: Vec<&str> = header.iter().map(String::as_str).collect();
+        let positions = columns::positions(&path, &columns::names(&wanted.schema), &found)?;
+        let mut columns = vec![None; header.len()];
+        wanted.columns.iter().for_each(|&column| columns[positions[column]] = Some(column));
+        Ok(Self { path, records, end: piece.end, wanted, columns })
+    }
+
+    fn misfit(&self, column: usize, text: &str) -> InputError {
+        let (field, start) = (self.wanted.schema.field(column), self.records.start());
+        let (name, data_type) = (field.name(), field.data_type());
+        InputError::columns(
+            &self.path,
+            format!("`{name}` is {data_type}, but the row at byte {start} has `{text:.60}`"),
+        )
+    }
+
+    fn finish(&self, builder: Builder, field: &Field) -> Result<ArrayRef> {
+        let array = builder.finish();
+        if [array.data_type(), &DataType::Utf8].contains(&field.data_type()) {
+            return Ok(array);
+        }
+        cast_with_options(&array, field.data_type(), &CastOptions { safe: false, ..Default::default() })
+            .map_err(|error| InputError::columns(&self.path, format!("in `{}`: {error}", field.name())))
+    }
+}
+
+impl Decoder for Rows {
+    fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
+        let schema = &self.wanted.schema;
+        let builder = |column: usize| (column, Builder::new(schema.field(column).data_type()));
+        let mut builders: Vec<_> = self.columns.iter().map(|column| column.map(builder)).collect();
+        let (first, mut rows) = (self.records.offset(), 0);
+        while rows < BATCH_ROWS && self.records.offset() - first < BATCH_BYTES && self.records.advance(self.end)? {
+            for (builder, text) in builders.iter_mut().zip(self.records.fields()?) {
+                if let Some((column, builder)) = builder {
+                    builder.push(text).ok_or_else(|| self.misfit(*column, text))?;
+                }
+            }
+            rows += 1;
+        }
+        let mut arrays = vec![None; schema.fields().len()];
+        for (column, builder) in builders.into_iter().flatten() {
+            arrays[column] = Some(self.finish(builder, schema.field(column))?);
+        }
+        let arrays = self.wanted.columns.iter().filter_map(|&column| arrays[column].clone()).collect();
+        Ok((rows > 0).then(|| columns::batch(schema, &self.wanted.columns, arrays, rows)))
+    }
+}

@@ -1,0 +1,89 @@
+//! Reads all of an input's CSV files, to learn the columns' types and where the files can be cut.
+//!
+//! A line break inside quotes looks like any other, so only a parser that began at the top knows where a record begins.
+//! To use every core all the same, each block is parsed on the guess that its first line begins a record. The guess is
+//! right if the block before ended there; if not, the block is parsed again from where that one did end.
+
+use std::{ops::Range, path::Path, sync::Arc};
+
+use arrow::datatypes::{Field, Schema};
+
+use super::{records::Records, values::Candidates};
+use crate::{File, columns, error::Result, file::Layout, folder::OpenFile, parallel};
+
+const BLOCK_BYTES: u64 = 1 << 20;
+/// Bounds the size of a snapshot, which every worker is sent.
+const MAX_BLOCKS_PER_FILE: u64 = 1024;
+
+/// What the records that begin in a block are like.
+struct Survey {
+    header: Vec<String>,
+    tail_hash: u64,
+    /// From the start of the first to the end of the last.
+    bytes: Range<u64>,
+    rows: u64,
+    types: Vec<Candidates>,
+}
+
+enum Start {
+    Known(u64),
+    FirstLineFrom(u64),
+}
+
+/// Completes the `files`, and gives their common columns and their rows.
+pub(crate) fn survey(root: &Path, files: &mut [File]) -> Result<(Schema, u64)> {
+    let blocks: Vec<(usize, Range<u64>)> =
+        files.iter().enumerate().flat_map(|(index, file)| blocks(file).map(move |block| (index, block))).collect();
+    let guesses = parallel::map(&blocks, 2, |(index, block)| {
+        let start = if block.start == 0 { Start::Known(0) } else { Start::FirstLineFrom(block.start) };
+        scan(root, &files[*index], start, block.end)
+    });
+    let (mut names, mut types, mut rows, mut reached) = (Vec::new(), Vec::new(), 0, 0);
+    for ((index, block), guess) in blocks.into_iter().zip(guesses) {
+        let file = &mut files[index];
+        let survey = match guess {
+            guess if block.start == 0 => guess?,
+            Ok(guess) if guess.bytes.start == reached => guess,
+            _ => scan(root, file, Start::Known(reached), block.end)?,
+        };
+        if names.is_empty() {
+            (names, types) = (survey.header.clone(), survey.types.clone());
+        }
+        let [wanted, found] =
+            [&names, &survey.header].map(|names| names.iter().map(String::as_str).collect::<Vec<_>>());
+        for (known, position) in types.iter_mut().zip(columns::positions(&file.path, &wanted, &found)?) {
+            known.intersect(survey.types[position]);
+        }
+        if let (Layout::Csv { cuts }, true) = (&mut file.layout, block.start > 0 && survey.rows > 0) {
+            cuts.push(survey.bytes.start);
+        }
+        file.tail_hash = Some(survey.tail_hash);
+        (rows, reached) = (rows + survey.rows, survey.bytes.end);
+    }
+    let fields = names.iter().zip(types).map(|(name, candidates)| Field::new(name, candidates.data_type(), true));
+    Ok((Schema::new(fields.collect::<Vec<_>>()), rows))
+}
+
+fn blocks(file: &File) -> impl Iterator<Item = Range<u64>> {
+    let size = BLOCK_BYTES.max(file.bytes.div_ceil(MAX_BLOCKS_PER_FILE));
+    (0..file.bytes.div_ceil(size).max(1)).map(move |block| block * size..(block + 1) * size)
+}
+
+fn scan(root: &Path, file: &File, start: Start, end: u64) -> Result<Survey> {
+    let open = Arc::new(OpenFile::open(root, file)?);
+    let (header, mut records) = Records::open(open.clone())?;
+    match start {
+        Start::Known(offset) => records.skip_to(offset),
+        Start::FirstLineFrom(offset) => {
+            records.skip_to(offset - 1);
+            records.skip_line()?;
+        }
+    }
+    let (first, mut rows, mut types) = (records.offset(), 0, vec![Candidates::ANY; header.len()]);
+    while records.advance(end)? {
+        types.iter_mut().zip(records.fields()?).for_each(|(candidates, field)| candidates.observe(field));
+        rows += 1;
+    }
+    open.check_unchanged()?;
+    Ok(Survey { header, tail_hash: open.tail_hash(), bytes: first..records.offset(), rows, types })
+}

@@ -1,0 +1,82 @@
+//! What can go wrong with an input.
+
+use std::{fmt::Display, io};
+
+/// An input cannot be read. Paths are relative to the data root.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InputError {
+    /// The data root or a path in it is wrong, or does not hold what it should.
+    #[error("`{path}` {problem}")]
+    Path {
+        /// The root or path.
+        path: String,
+        /// What is wrong with it, as the rest of a sentence.
+        problem: String,
+    },
+    /// A file is not as it was when it was pinned.
+    #[error("`{path}` has changed since it became part of the run: {how}")]
+    Changed {
+        /// The file.
+        path: String,
+        /// What gave it away.
+        how: String,
+    },
+    /// A file is not valid Parquet or CSV.
+    #[error("`{path}` is damaged: {cause}")]
+    Damaged {
+        /// The file.
+        path: String,
+        /// What the decoder found.
+        cause: String,
+    },
+    /// A file's columns are not those of its input.
+    #[error("`{path}` has other columns than the rest of its input: {difference}")]
+    Columns {
+        /// The file.
+        path: String,
+        /// The first difference.
+        difference: String,
+    },
+    /// The operating system refused.
+    #[error("cannot read `{path}`: {cause}")]
+    Io {
+        /// The file or folder.
+        path: String,
+        /// The system's message.
+        cause: String,
+        /// See [`InputError::is_transient`].
+        transient: bool,
+    },
+}
+
+impl InputError {
+    /// Whether this is the machine's trouble and not the data's, so that trying again, or elsewhere, may work.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Io { transient: true, .. })
+    }
+
+    pub(crate) fn path(path: &str, problem: impl Display) -> Self {
+        Self::Path { path: path.into(), problem: problem.to_string() }
+    }
+
+    pub(crate) fn changed(path: &str, how: impl Display) -> Self {
+        Self::Changed { path: path.into(), how: how.to_string() }
+    }
+
+    pub(crate) fn damaged(path: &str, cause: impl Display) -> Self {
+        Self::Damaged { path: path.into(), cause: cause.to_string() }
+    }
+
+    pub(crate) fn columns(path: &str, difference: impl Display) -> Self {
+        Self::Columns { path: path.into(), difference: difference.to_string() }
+    }
+
+    pub(crate) fn io(path: &str, error: io::Error) -> Self {
+        use libc::{EACCES, EINVAL, EISDIR, ELOOP, ENAMETOOLONG, ENOENT, ENOTDIR, EPERM};
+        let lasting = [EACCES, EINVAL, EISDIR, ELOOP, ENAMETOOLONG, ENOENT, ENOTDIR, EPERM];
+        let transient = error.raw_os_error().is_some_and(|code| !lasting.contains(&code));
+        Self::Io { path: path.into(), cause: error.to_string(), transient }
+    }
+}
+
+pub(crate) type Result<T, E = InputError> = std::result::Result<T, E>;

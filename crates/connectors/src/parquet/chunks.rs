@@ -1,0 +1,106 @@
+//! Hands the Parquet library the bytes of a row group, with few system calls.
+
+use std::{
+    io::{self, Read},
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
+
+use bytes::{Buf, Bytes};
+use parquet::{
+    errors::ParquetError,
+    file::reader::{ChunkReader, Length},
+};
+
+use crate::{InputError, error::Result, folder::OpenFile};
+
+/// Column chunks that are larger together are read a page at a time.
+const PREFETCH_BYTES: u64 = 16 << 20;
+/// Copying this much costs about as much as another system call.
+const GAP_BYTES: u64 = 4096;
+/// Enough for nearly every page header.
+const HEADER_BYTES: u64 = 4096;
+
+/// A file, with the column chunks that will be needed already in memory.
+#[derive(Clone)]
+pub(super) struct Chunks(Arc<Shared>);
+
+struct Shared {
+    file: Arc<OpenFile>,
+    fetched: Vec<(u64, Bytes)>,
+    /// The library turns errors into text, which would lose whether they are transient.
+    failure: OnceLock<InputError>,
+}
+
+impl Chunks {
+    pub fn fetch(file: Arc<OpenFile>, mut ranges: Vec<Range<u64>>) -> Result<Self> {
+        ranges.sort_unstable_by_key(|range| range.start);
+        ranges.dedup_by(|next, last| {
+            let is_near = next.start <= last.end.saturating_add(GAP_BYTES);
+            last.end = if is_near { last.end.max(next.end) } else { last.end };
+            is_near
+        });
+        if ranges.iter().fold(0_u64, |sum, range| sum.saturating_add(range.end - range.start)) > PREFETCH_BYTES {
+            ranges.clear();
+        }
+        let fetch = |range: Range<u64>| Ok((range.start, file.read(range.start, range.end - range.start)?));
+        let fetched = ranges.into_iter().map(fetch).collect::<Result<_>>()?;
+        Ok(Self(Arc::new(Shared { file, fetched, failure: OnceLock::new() })))
+    }
+
+    /// The error behind one that the library reported.
+    pub fn explain(&self, error: impl std::fmt::Display) -> InputError {
+        self.0.failure.get().cloned().unwrap_or_else(|| InputError::damaged(&self.0.file.path, error))
+    }
+
+    /// What is in memory from `offset` on.
+    fn fetched_from(&self, offset: u64) -> Bytes {
+        let found = self.0.fetched.iter().rfind(|(start, _)| *start <= offset);
+        found.map_or_else(Bytes::new, |(start, bytes)| bytes.slice(bytes.len().min((offset - start) as usize)..))
+    }
+
+    fn read(&self, offset: u64, length: u64) -> io::Result<Bytes> {
+        self.0.file.read(offset, length).map_err(|error| io::Error::other(self.0.failure.get_or_init(|| error).clone()))
+    }
+}
+
+impl Length for Chunks {
+    fn len(&self) -> u64 {
+        self.0.file.bytes
+    }
+}
+
+impl ChunkReader for Chunks {
+    type T = Cursor;
+
+    fn get_read(&self, start: u64) -> Result<Cursor, ParquetError> {
+        let ahead = self.fetched_from(start);
+        Ok(Cursor { chunks: self.clone(), next: start.saturating_add(ahead.len() as u64), ahead })
+    }
+
+    fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
+        match self.fetched_from(start) {
+            fetched if fetched.len() >= length => Ok(fetched.slice(..length)),
+            _ => Ok(self.read(start, length as u64)?),
+        }
+    }
+}
+
+/// Reads a page header, whose length is not known beforehand.
+pub(super) struct Cursor {
+    chunks: Chunks,
+    ahead: Bytes,
+    next: u64,
+}
+
+impl Read for Cursor {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.ahead.is_empty() {
+            self.ahead = self.chunks.read(self.next, HEADER_BYTES.min(self.chunks.len().saturating_sub(self.next)))?;
+            self.next += self.ahead.len() as u64;
+        }
+        let length = buffer.len().min(self.ahead.len());
+        self.ahead.copy_to_slice(&mut buffer[..length]);
+        Ok(length)
+    }
+}

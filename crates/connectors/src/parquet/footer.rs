@@ -1,0 +1,103 @@
+//! A Parquet file's footer: its columns and row groups.
+
+use std::{path::Path, sync::Arc};
+
+use arrow::datatypes::{DataType, Field, Schema};
+use parquet::{
+    arrow::parquet_to_arrow_schema,
+    file::metadata::{ParquetMetaData, ParquetMetaDataOptions, ParquetMetaDataReader, ParquetStatisticsPolicy},
+};
+
+use super::guarded;
+use crate::{
+    File, InputError,
+    columns::{names, plain, positions},
+    error::Result,
+    file::Layout,
+    folder::OpenFile,
+    parallel,
+};
+
+/// Bounds the schemas that are in memory at once.
+const FILES_AT_ONCE: usize = 2048;
+
+pub(super) struct Footer {
+    pub metadata: Arc<ParquetMetaData>,
+    /// From the Parquet types alone. What an Arrow writer adds to them would make the answer depend on the writer.
+    pub schema: Schema,
+    pub rows: u64,
+}
+
+impl Footer {
+    pub fn read(file: &OpenFile) -> Result<Self> {
+        let damaged = |cause: &dyn std::fmt::Display| InputError::damaged(&file.path, cause);
+        let Some(&[a, b, c, d, b'P', b'A', b'R', b'1']) = file.tail.last_chunk() else {
+            return Err(damaged(&"it does not end as a Parquet file does; it may be cut short, or encrypted"));
+        };
+        let length = u64::from(u32::from_le_bytes([a, b, c, d]));
+        let encoded = file.read((file.bytes - 8).wrapping_sub(length), length)?;
+        let options = ParquetMetaDataOptions::new()
+            .with_column_stats_policy(ParquetStatisticsPolicy::SkipAll)
+            .with_size_stats_policy(ParquetStatisticsPolicy::SkipAll);
+        guarded(&file.path, || {
+            let metadata = ParquetMetaDataReader::decode_metadata_with_options(&encoded, Some(&options));
+            let metadata = Arc::new(metadata.map_err(|error| damaged(&error))?);
+            let whole = metadata.file_metadata();
+            let schema = parquet_to_arrow_schema(whole.schema_descr(), None).map_err(|error| damaged(&error))?;
+            let mut groups = metadata.row_groups().iter();
+            let rows = groups.try_fold(0_u64, |sum, group| {
+                // A count of rows is all that some queries read, so it must agree with the columns' own counts.
+                let fits = group.columns().iter().all(|chunk| chunk.num_values() >= group.num_rows());
+                sum.checked_add(group.num_rows().try_into().ok().filter(|_| fits)?)
+            });
+            let rows = rows.filter(|&rows| Ok(rows) == whole.num_rows().try_into());
+            Ok(Self { rows: rows.ok_or_else(|| damaged(&"its counts of rows disagree"))?, schema, metadata })
+        })
+    }
+
+    /// How many row groups it has, where a small one at the end counts for little.
+    fn full_row_groups(&self) -> u64 {
+        let largest = self.metadata.row_groups().iter().map(|group| group.num_rows() as u64).max().unwrap_or(0).max(1);
+        ((self.rows + largest / 2) / largest).max(1)
+    }
+}
+
+/// Reads every footer. It completes the `files`, and gives their common columns and their rows.
+pub(crate) fn survey(root: &Path, files: &mut [File]) -> Result<(Schema, u64)> {
+    let mut common: Option<Schema> = None;
+    let mut rows = 0_u64;
+    for files in files.chunks_mut(FILES_AT_ONCE) {
+        let surveys = parallel::map(files, 32, |file| {
+            let open = OpenFile::open(root, file)?;
+            let footer = Footer::read(&open)?;
+            Ok((open.tail_hash(), footer.full_row_groups(), footer.rows, footer.schema))
+        });
+        for (file, survey) in files.iter_mut().zip(surveys) {
+            let (tail_hash, row_groups, file_rows, schema): (_, _, _, Schema) = survey?;
+            (file.tail_hash, file.layout) = (Some(tail_hash), Layout::Parquet { row_groups: Some(row_groups) });
+            rows = rows.saturating_add(file_rows);
+            if common.as_ref() != Some(&schema) {
+                common = Some(merge(&file.path, common.as_ref().unwrap_or(&schema), &schema)?);
+            }
+        }
+    }
+    Ok((common.unwrap_or_else(Schema::empty), rows))
+}
+
+fn merge(path: &str, known: &Schema, found: &Schema) -> Result<Schema> {
+    let merged = known.fields().iter().zip(positions(path, &names(known), &names(found))?).map(|(field, position)| {
+        let stored = found.field(position).data_type();
+        let data_type = plain(if field.data_type().is_null() { stored } else { field.data_type() });
+        let field = Field::new(field.name(), data_type, true);
+        check_type(path, &field, stored).map(|()| field)
+    });
+    Ok(Schema::new(merged.collect::<Result<Vec<_>>>()?))
+}
+
+/// Some writers give no type to a column that is NULL throughout a file, and such a column fits any input.
+pub(super) fn check_type(path: &str, wanted: &Field, stored: &DataType) -> Result<()> {
+    match plain(stored) {
+        found if found.is_null() || found == *wanted.data_type() => Ok(()),
+        found => Err(InputError::columns(path, format!("`{}` is {found}, not {}", wanted.name(), wanted.data_type()))),
+    }
+}

@@ -1,0 +1,175 @@
+//! Decodes a piece of a Parquet file.
+
+use std::{collections::VecDeque, ops::Range, sync::Arc};
+
+use arrow::{
+    array::{ArrayRef, RecordBatch, new_null_array},
+    compute::cast,
+    datatypes::{DataType, FieldRef, Schema},
+};
+use parquet::{
+    arrow::{
+        ProjectionMask,
+        arrow_reader::{
+            ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
+        },
+    },
+    basic::Encoding,
+    file::metadata::ColumnChunkMetaData,
+};
+
+use super::{
+    chunks::Chunks,
+    footer::{Footer, check_type},
+    guarded,
+};
+use crate::{
+    BATCH_ROWS, columns,
+    error::Result,
+    folder::OpenFile,
+    reader::{Decoder, Wanted},
+    split::{Piece, share},
+};
+
+/// The rows of one piece.
+pub(crate) struct Rows {
+    file: Arc<OpenFile>,
+    footer: Footer,
+    wanted: Wanted,
+    /// The positions in the file of the columns to decode, ascending.
+    decoded: Vec<usize>,
+    /// For each wanted column, its place in `decoded`.
+    order: Vec<usize>,
+    spans: VecDeque<Span>,
+    current: Option<Current>,
+}
+
+/// Some rows of a row group.
+struct Span {
+    group: usize,
+    rows: Range<u64>,
+}
+
+struct Current {
+    batches: ParquetRecordBatchReader,
+    chunks: Chunks,
+    rows_left: u64,
+}
+
+impl Rows {
+    pub fn new(file: Arc<OpenFile>, piece: &Piece, wanted: Wanted) -> Result<Self> {
+        let footer = Footer::read(&file)?;
+        let positions =
+            columns::positions(&file.path, &columns::names(&wanted.schema), &columns::names(&footer.schema))?;
+        for (field, &position) in wanted.schema.fields().iter().zip(&positions) {
+            check_type(&file.path, field, footer.schema.field(position).data_type())?;
+        }
+        let mut decoded: Vec<usize> = wanted.columns.iter().map(|&column| positions[column]).collect();
+        decoded.sort_unstable();
+        decoded.dedup();
+        let order = wanted.columns.iter().map(|&column| decoded.partition_point(|&p| p < positions[column])).collect();
+        let spans = spans(&footer, piece);
+        Ok(Self { file, footer, wanted, decoded, order, spans, current: None })
+    }
+
+    fn advance(&mut self) -> Result<Option<RecordBatch>> {
+        loop {
+            if let Some(current) = self.current.as_mut().filter(|current| current.rows_left > 0) {
+                let chunks = &current.chunks;
+                let batch = current.batches.next().transpose().map_err(|error| chunks.explain(error))?;
+                let batch = batch.filter(|batch| (1..=current.rows_left).contains(&(batch.num_rows() as u64)));
+                let batch = batch.ok_or_else(|| chunks.explain("a row group has other rows than the footer says"))?;
+                current.rows_left -= batch.num_rows() as u64;
+                let arrays = self.order.iter().zip(self.wanted.columns.iter()).map(|(&place, &column)| {
+                    conform(batch.column(place), self.wanted.schema.field(column).data_type())
+                });
+                let arrays = arrays.collect::<Result<_, _>>().map_err(|error| chunks.explain(error))?;
+                return Ok(Some(columns::batch(&self.wanted.schema, &self.wanted.columns, arrays, batch.num_rows())));
+            }
+            self.current = None;
+            let Some(span) = self.spans.pop_front() else { return Ok(None) };
+            self.current = Some(self.open(span)?);
+        }
+    }
+
+    fn open(&self, Span { group, rows }: Span) -> Result<Current> {
+        let metadata = &self.footer.metadata;
+        let leaves = metadata.file_metadata().schema_descr();
+        let mut fields: Vec<FieldRef> = self.footer.schema.fields().to_vec();
+        let mut ranges = Vec::new();
+        for (leaf, chunk) in metadata.row_group(group).columns().iter().enumerate() {
+            let position = leaves.get_column_root_idx(leaf);
+            if self.decoded.binary_search(&position).is_err() {
+                continue;
+            }
+            let (start, length) = chunk.byte_range();
+            ranges.push(start..start.saturating_add(length));
+            if fields[position].data_type() == &DataType::Utf8 {
+                fields[position] = Arc::new(fields[position].as_ref().clone().with_data_type(text_type(chunk)));
+            }
+        }
+        let chunks = Chunks::fetch(self.file.clone(), ranges)?;
+        let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields)));
+        let typed = ArrowReaderMetadata::try_new(metadata.clone(), options).map_err(|error| chunks.explain(error))?;
+        let mut builder = ParquetRecordBatchReaderBuilder::new_with_metadata(chunks.clone(), typed)
+            .with_projection(ProjectionMask::roots(leaves, self.decoded.iter().copied()))
+            .with_row_groups(vec![group])
+            .with_batch_size(BATCH_ROWS);
+        let rows_left = rows.end - rows.start;
+        if rows_left < metadata.row_group(group).num_rows() as u64 {
+            builder = builder.with_offset(rows.start as usize).with_limit(rows_left as usize);
+        }
+        Ok(Current { batches: builder.build().map_err(|error| chunks.explain(error))?, chunks, rows_left })
+    }
+}
+
+impl Decoder for Rows {
+    fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
+        let file = self.file.clone();
+        guarded(&file.path, || self.advance())
+    }
+}
+
+/// The rows of a piece. A boundary between pieces moves to the edge of a row group, unless the group is much larger
+/// than a piece. It depends on the boundary and the file alone, so that two pieces agree on the one between them.
+fn spans(footer: &Footer, piece: &Piece) -> VecDeque<Span> {
+    let piece_rows = footer.rows.div_ceil(piece.count.max(1)).max(1);
+    let ours = share(footer.rows, piece.start, piece.file.bytes)..share(footer.rows, piece.end, piece.file.bytes);
+    let (mut spans, mut first) = (VecDeque::new(), 0);
+    for (group, metadata) in footer.metadata.row_groups().iter().enumerate() {
+        let rows = metadata.num_rows() as u64;
+        let slices = ((rows + piece_rows / 4) / piece_rows).max(1);
+        let mut slices = (0..slices)
+            .map(|slice| share(rows, slice, slices)..share(rows, slice + 1, slices))
+            .filter(|slice| !slice.is_empty() && ours.contains(&(first + slice.start.midpoint(slice.end))));
+        if let Some(slice) = slices.next() {
+            spans.push_back(Span { group, rows: slice.start..slices.next_back().unwrap_or(slice).end });
+        }
+        first += rows;
+    }
+    spans
+}
+
+/// Text with few values stays a dictionary. Other text is viewed where it lies in its page. Neither is copied.
+fn text_type(chunk: &ColumnChunkMetaData) -> DataType {
+    let is_dictionary = |encoding| matches!(encoding, Encoding::RLE_DICTIONARY | Encoding::PLAIN_DICTIONARY);
+    let is_all_dictionary = match chunk.page_encoding_stats_mask() {
+        Some(pages) => pages.encodings().all(is_dictionary),
+        None => chunk.encodings().any(is_dictionary),
+    };
+    // A key takes up to two bytes, so with more than twice that for each row, values seldom repeat.
+    if is_all_dictionary && chunk.uncompressed_size() / 4 < chunk.num_values() {
+        DataType::Dictionary(Box::new(DataType::Int32), Box::new(DataType::Utf8))
+    } else {
+        DataType::Utf8View
+    }
+}
+
+fn conform(array: &ArrayRef, wanted: &DataType) -> Result<ArrayRef, arrow::error::ArrowError> {
+    match array.data_type() {
+        DataType::Utf8View | DataType::Dictionary(..) => Ok(array.clone()),
+        DataType::Null => Ok(new_null_array(wanted, array.len())),
+        stored if stored == wanted => Ok(array.clone()),
+        _ => cast(array, wanted),
+    }
+}
