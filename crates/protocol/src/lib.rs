@@ -1,9 +1,36 @@
 //! Versions, markers, alignment, credit and commit, as pure state machines.
+//!
+//! Nothing here opens a socket, reads a clock or knows what a row is. A version's life, in the order of the modules:
+//! Loop End opens it ([`ledger`]); its markers and rows go down channels ([`frame`], [`credit`]) and meet again at each
+//! fan-in ([`align`]); its checkpoint ([`checkpoint`]) is copied to several machines ([`copies`]); and one write to the
+//! run's [`record`] makes it saved.
 
+pub mod align;
+pub mod balance;
+pub mod checkpoint;
+pub mod codec;
+pub mod copies;
+pub mod credit;
+mod digest;
+pub mod frame;
+pub mod ledger;
+pub mod record;
 pub mod view;
 
-/// Version `i` is the state that iteration `i` uses. They count from 1; 0 stands for the work before the loop.
+pub use digest::Digest;
+
+/// Version `i` is the state that iteration `i` uses. They count from 1.
 pub type Version = u64;
+
+/// Stands for the work before the loop, which has markers like any iteration.
+pub const BEFORE_LOOP: Version = 0;
 
 /// One attempt at a run, by one set of workers. A failure ends it, and the next goes on from the last saved version.
 pub type Epoch = u64;
+
+/// A random number that names one epoch of one run. Every message of the epoch carries it, and so does the run's
+/// record: a worker that wakes in an old epoch can neither be heard nor commit.
+pub type Fence = u64;
+
+/// A worker's position among the workers of an epoch.
+pub type Rank = usize;

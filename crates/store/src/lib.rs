@@ -1,1 +1,10 @@
 //! Checksummed files, kept on several machines.
+//!
+//! Each worker has a [`Shelf`] of files on its own disk. A [`Store`] writes to, reads from and repairs the shelves of
+//! the whole fleet.
+
+mod shelf;
+mod spread;
+
+pub use shelf::{Reply, Request, Shelf};
+pub use spread::{NotDurable, Shelves, Store};

@@ -1,0 +1,154 @@
+//! The files that a checkpoint is made of.
+//!
+//! ```text
+//! record (in the catalog) ──► Head ──► segments: the state and the sinks' rows of every saved version
+//!                                 └──► carried: a snapshot of the carried tables, and the changes since
+//! ```
+//!
+//! A file never changes, and its name holds its digest. So a worker with an old, empty or damaged disk can fail to
+//! supply a file, but cannot supply a wrong one.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, Epoch, Version};
+
+/// Carried tables are saved whole this often, so that the changes before can be removed.
+const SNAPSHOT_EVERY: Version = 16;
+
+/// Whether the checkpoint of `version` holds all the rows of the carried tables, and not only those that changed.
+pub fn is_snapshot(version: Version) -> bool {
+    version % SNAPSHOT_EVERY == 1
+}
+
+/// Names a run for good: an id can be used again after a delete, with the next generation.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RunKey {
+    /// The run's id.
+    pub id: String,
+    /// How many runs have had that id, this one included.
+    pub generation: u64,
+}
+
+/// Whether `id` can be a run's id. It becomes part of a path.
+pub fn is_valid_id(id: &str) -> bool {
+    (1..=128).contains(&id.len())
+        && !id.starts_with('.')
+        && id.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
+}
+
+/// The name of one of a run's files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FileName {
+    /// Files with the same number are kept on the same machines. Loop End's have 0, and each worker has its own.
+    pub group: usize,
+    /// The epoch that wrote it.
+    pub epoch: Epoch,
+    /// The newest version that it covers.
+    pub version: Version,
+    /// The digest of its contents.
+    pub digest: Digest,
+}
+
+/// The root of a checkpoint.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// The newest version that it saves.
+    pub version: Version,
+    /// The states of the next `in_flight` versions: for each state table, an Arrow IPC stream.
+    pub pending: Vec<Vec<Bytes>>,
+    /// The output of versions 1 to `version`, in order.
+    pub segments: Vec<Segment>,
+    /// Files that each hold a list of [`CarriedBatch`].
+    pub carried: Vec<FileName>,
+}
+
+/// The output of consecutive versions: a list of [`VersionOutput`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment {
+    /// The first version in it.
+    pub first: Version,
+    /// The last version in it.
+    pub last: Version,
+    /// Its bytes, cut into files of bounded size.
+    pub files: Vec<FileName>,
+}
+
+/// What clients get of one version. Each table is an Arrow IPC stream.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionOutput {
+    /// The state that it used.
+    pub state: Vec<Bytes>,
+    /// Its sinks' rows.
+    pub sinks: Vec<Bytes>,
+}
+
+/// Rows of a carried table, as an iteration left them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CarriedBatch {
+    /// Which carried table.
+    pub table: usize,
+    /// That iteration. Of two rows with one key, the later counts.
+    pub version: Version,
+    /// The rows.
+    pub rows: Bytes,
+}
+
+/// A worker's share of a checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CarriedRows {
+    /// A few rows, which Loop End saves with everyone else's.
+    Inline(CarriedBatch),
+    /// Many rows, which the worker has made durable itself.
+    Stored(FileName),
+}
+
+impl CarriedRows {
+    /// How much of Loop End's memory it takes.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Inline(batch) => batch.rows.len(),
+            Self::Stored(_) => size_of::<FileName>(),
+        }
+    }
+}
+
+impl VersionOutput {
+    /// Its size.
+    pub fn bytes(&self) -> usize {
+        self.state.iter().chain(&self.sinks).map(Bytes::len).sum()
+    }
+}
+
+impl Head {
+    /// The files that it names.
+    pub fn files(&self) -> BTreeSet<FileName> {
+        self.segments.iter().flat_map(|segment| &segment.files).chain(&self.carried).copied().collect()
+    }
+}
+
+impl FileName {
+    /// Whether a head that is committed after `head` might be the first to name this file.
+    pub fn is_after(&self, head: &FileName) -> bool {
+        (self.epoch, self.version) > (head.epoch, head.version)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::codec;
+
+    proptest! {
+        #[test]
+        fn no_bytes_make_a_decoder_panic(bytes in prop::collection::vec(prop_oneof![0u8..4, any::<u8>()], 0..200)) {
+            let _ = codec::decode::<Head>(&bytes);
+            let _ = codec::decode::<Vec<VersionOutput>>(&bytes);
+            let _ = codec::decode::<Vec<CarriedBatch>>(&bytes);
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! Which machines keep a file, and when it counts as durable.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, checkpoint::RunKey};
+
+/// A file is durable once this many machines have fsynced it.
+pub const DURABLE_COPIES: usize = 2;
+/// It is sent to this many, so that one slow machine delays nothing and one lost machine leaves it durable.
+pub const WANTED_COPIES: usize = 3;
+
+/// A worker, as it is listed in the catalog. Being listed does not mean being alive.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Its name, which is unique.
+    pub name: String,
+    /// Its machine's label. Workers with one label are taken to fail together.
+    pub machine: String,
+    /// The host that it really runs on.
+    pub host: String,
+    /// Where it listens.
+    pub address: String,
+    /// Its compute threads.
+    pub threads: usize,
+    /// Whether it is handing over its work and its copies.
+    pub draining: bool,
+}
+
+/// All members, in the order in which they are asked to keep a group of a run's files; those that drain come last.
+/// Everyone works out the same order, and it hardly changes when members come and go, so no one records where files are.
+pub fn keepers<'a>(members: &'a [Member], run: &RunKey, group: usize) -> Vec<&'a Member> {
+    let seed = Digest::of(run.id.as_bytes()).then(Digest(group as u128));
+    let mut order: Vec<&Member> = members.iter().collect();
+    order.sort_by_cached_key(|member| (member.draining, seed.then(Digest::of(member.name.as_bytes()))));
+    order
+}
+
+/// The progress of one file toward [`WANTED_COPIES`].
+#[derive(Debug)]
+pub struct Copies<'a> {
+    untried: Vec<&'a Member>,
+    /// Asked, and expected to answer soon.
+    asked: Vec<&'a Member>,
+    fsynced: BTreeSet<String>,
+}
+
+impl<'a> Copies<'a> {
+    /// Will try `keepers`, in order.
+    pub fn new(keepers: Vec<&'a Member>) -> Self {
+        Self { untried: keepers, asked: Vec::new(), fsynced: BTreeSet::new() }
+    }
+
+    /// Another member to ask, if more copies are wanted than are made or being made.
+    pub fn poll(&mut self) -> Option<&'a Member> {
+        if self.fsynced.len() + self.asked.len() >= WANTED_COPIES {
+            return None;
+        }
+        let is_new_machine = |member: &&Member| {
+            !self.fsynced.contains(&member.machine) && self.asked.iter().all(|asked| asked.machine != member.machine)
+        };
+        let member = self.untried.remove(self.untried.iter().position(is_new_machine)?);
+        self.asked.push(member);
+        Some(member)
+    }
+
+    /// `member` has answered: with the label of the machine that fsynced the file, or that it could not. The label
+    /// comes from the answer and not from the list, which may be out of date.
+    pub fn answered(&mut self, member: &Member, fsynced_on: Option<String>) {
+        self.asked.retain(|asked| asked.name != member.name);
+        self.fsynced.extend(fsynced_on);
+    }
+
+    /// Those asked so far are slow, so others may be asked too. A late answer still counts.
+    pub fn lose_patience(&mut self) {
+        self.asked.clear();
+    }
+
+    /// How many machines have fsynced the file.
+    pub fn machines(&self) -> usize {
+        self.fsynced.len()
+    }
+
+    /// Whether a checkpoint may name the file.
+    pub fn is_durable(&self) -> bool {
+        self.machines() >= DURABLE_COPIES
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn members(machines: &str) -> Vec<Member> {
+        let member = |(number, machine): (usize, char)| Member {
+            name: number.to_string(),
+            machine: machine.into(),
+            host: String::new(),
+            address: String::new(),
+            threads: 1,
+            draining: false,
+        };
+        machines.chars().enumerate().map(member).collect()
+    }
+
+    #[test]
+    fn two_workers_of_one_machine_are_one_copy() {
+        let members = members("aab");
+        let mut copies = Copies::new(members.iter().collect());
+        assert_eq!([copies.poll(), copies.poll(), copies.poll()], [Some(&members[0]), Some(&members[2]), None]);
+        copies.lose_patience();
+        assert_eq!(copies.poll(), Some(&members[1]));
+        copies.answered(&members[0], Some("a".into()));
+        copies.answered(&members[1], Some("a".into()));
+        assert!(!copies.is_durable());
+        copies.answered(&members[2], Some("b".into()));
+        assert!(copies.is_durable());
+    }
+
+    #[test]
+    fn a_refusal_is_made_up_for() {
+        let members = members("abcd");
+        let mut copies = Copies::new(members.iter().collect());
+        assert_eq!(std::iter::from_fn(|| copies.poll()).count(), WANTED_COPIES);
+        copies.answered(&members[1], None);
+        assert_eq!([copies.poll(), copies.poll()], [Some(&members[3]), None]);
+    }
+}

@@ -1,0 +1,230 @@
+//! Loop End's books for one epoch: which version may open, which are ready to be saved, and how the run ends.
+//!
+//! `S` is a version of the state, and `O` is what a version puts out.
+
+use std::collections::BTreeMap;
+
+use crate::{Version, checkpoint::CarriedRows};
+
+/// The loop waits once this many versions are open or unsaved, unless `in_flight` asks for more.
+const MAX_UNSAVED_VERSIONS: u64 = 256;
+/// It also waits once their output takes this much.
+const MAX_UNSAVED_BYTES: usize = 128 << 20;
+
+/// How a run ends.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// With its last version.
+    Finished,
+    /// With an error in the iteration after the saved ones.
+    Failed(String),
+}
+
+/// A version that every worker has finished.
+#[derive(Debug)]
+pub struct Complete<O> {
+    /// Its number.
+    pub version: Version,
+    /// What it put out.
+    pub output: O,
+    /// What the workers' `Checkpoint` markers brought.
+    pub carried: Vec<CarriedRows>,
+}
+
+/// What one checkpoint saves.
+#[derive(Debug)]
+pub struct Cut<S, O> {
+    /// The versions after those of the cut before. There may be none, if the run ends.
+    pub versions: Vec<Complete<O>>,
+    /// The back edge: the states of the versions after these, which have been made and not yet been saved.
+    pub pending: Vec<S>,
+    /// Set if this is the last cut.
+    pub ending: Option<Ending>,
+}
+
+#[derive(Debug)]
+struct Underway<O> {
+    checkpoints: usize,
+    carried: Vec<CarriedRows>,
+    output: Option<O>,
+}
+
+/// See the module.
+#[derive(Debug)]
+pub struct Ledger<S, O> {
+    workers: usize,
+    in_flight: u64,
+    states: BTreeMap<Version, S>,
+    underway: BTreeMap<Version, Underway<O>>,
+    unsaved_bytes: BTreeMap<Version, usize>,
+    opened: Version,
+    cut: Version,
+    saved: Version,
+    last: Option<Version>,
+    failure: Option<(Version, String)>,
+}
+
+impl<S: Clone, O> Ledger<S, O> {
+    /// Begins after `saved`. Nothing opens until [`Ledger::set_state`] has given the first states.
+    pub fn new(workers: usize, in_flight: u64, saved: Version) -> Self {
+        let (states, underway, unsaved_bytes) = Default::default();
+        let (opened, cut) = (saved, saved);
+        Self { workers, in_flight, states, underway, unsaved_bytes, opened, cut, saved, last: None, failure: None }
+    }
+
+    /// Notes a version of the state: from `start`, a checkpoint, or the iteration `in_flight` before it.
+    pub fn set_state(&mut self, version: Version, state: S) {
+        let known = self.states.insert(version, state);
+        assert!(known.is_none() && version > self.opened, "version {version} of the state was made twice");
+    }
+
+    /// The state that `next` reads in iteration `version`, once it has been made.
+    pub fn newest_state(&self, version: Version) -> Option<S> {
+        self.states.get(&(version + self.in_flight - 1)).cloned()
+    }
+
+    /// The next version and its state, if it may open now.
+    pub fn openable(&self) -> Option<(Version, S)> {
+        let version = self.opened + 1;
+        let has_room = version - self.saved <= MAX_UNSAVED_VERSIONS.max(self.in_flight)
+            && self.unsaved_bytes.values().sum::<usize>() < MAX_UNSAVED_BYTES;
+        let state = self.states.get(&version)?;
+        (has_room && self.last.is_none() && self.failure.is_none()).then(|| (version, state.clone()))
+    }
+
+    /// The version that [`Ledger::openable`] gave is on its way.
+    pub fn open(&mut self, version: Version, last: bool) {
+        assert_eq!(version, self.opened + 1, "versions open in order");
+        self.opened = version;
+        self.last = last.then_some(version);
+        self.underway.insert(version, Underway { checkpoints: 0, carried: Vec::new(), output: None });
+    }
+
+    /// Loop End has the version's output.
+    pub fn set_output(&mut self, version: Version, output: O, bytes: usize) {
+        self.underway.get_mut(&version).expect("only an open version has output").output = Some(output);
+        *self.unsaved_bytes.entry(version).or_default() += bytes;
+    }
+
+    /// One worker's `Checkpoint` marker has arrived.
+    pub fn checkpoint(&mut self, version: Version, carried: Vec<CarriedRows>) {
+        let Some(underway) = self.underway.get_mut(&version) else { return };
+        *self.unsaved_bytes.entry(version).or_default() += carried.iter().map(CarriedRows::bytes).sum::<usize>();
+        underway.checkpoints += 1;
+        underway.carried.extend(carried);
+    }
+
+    /// An iteration has failed. Those before it go on, and may fail too: the earliest decides, whichever is first.
+    pub fn fail(&mut self, version: Version, cause: String) {
+        if self.failure.as_ref().is_none_or(|(earliest, _)| version < *earliest) {
+            self.failure = Some((version, cause));
+        }
+    }
+
+    /// Whether [`Ledger::cut`] would end the run.
+    pub fn is_ending(&self) -> bool {
+        self.ending_after(self.complete_through()).is_some()
+    }
+
+    /// Takes every version that is complete, if there is anything to save.
+    pub fn cut(&mut self) -> Option<Cut<S, O>> {
+        let through = self.complete_through();
+        let ending = self.ending_after(through);
+        if through == self.cut && ending.is_none() {
+            return None;
+        }
+        let later = self.underway.split_off(&(through + 1));
+        let complete =
+            |(version, Underway { output, carried, .. })| Some(Complete { version, output: output?, carried });
+        let versions = std::mem::replace(&mut self.underway, later).into_iter().filter_map(complete).collect();
+        self.states = self.states.split_off(&(through + 1));
+        self.cut = through;
+        let pending: Vec<S> = self.states.range(..=through + self.in_flight).map(|(_, state)| state.clone()).collect();
+        assert!(ending.is_some() || pending.len() as u64 == self.in_flight, "a checkpoint holds the whole back edge");
+        Some(Cut { versions, pending, ending })
+    }
+
+    /// The last cut is durable, so its versions no longer hold the loop back.
+    pub fn saved(&mut self) {
+        self.saved = self.cut;
+        self.unsaved_bytes = self.unsaved_bytes.split_off(&(self.saved + 1));
+    }
+
+    fn complete_through(&self) -> Version {
+        let is_complete = |(version, underway): &(&Version, &Underway<O>)| {
+            let has_failed = self.failure.as_ref().is_some_and(|(failed, _)| failed <= *version);
+            underway.checkpoints == self.workers && underway.output.is_some() && !has_failed
+        };
+        self.cut + self.underway.iter().take_while(is_complete).count() as u64
+    }
+
+    fn ending_after(&self, version: Version) -> Option<Ending> {
+        match &self.failure {
+            Some((failed, cause)) if *failed <= version + 1 => Some(Ending::Failed(cause.clone())),
+            _ => (self.last == Some(version)).then_some(Ending::Finished),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two workers, and three versions open. A state is its own number.
+    fn three_in_flight() -> Ledger<Version, ()> {
+        let mut ledger = Ledger::new(2, 3, 36);
+        for version in 37..=39 {
+            ledger.set_state(version, version);
+            assert_eq!(ledger.openable(), Some((version, version)));
+            ledger.open(version, false);
+        }
+        ledger
+    }
+
+    fn complete(ledger: &mut Ledger<Version, ()>, version: Version) {
+        ledger.set_state(version + 3, version + 3);
+        ledger.set_output(version, (), 0);
+        ledger.checkpoint(version, vec![]);
+        ledger.checkpoint(version, vec![]);
+    }
+
+    fn numbers(cut: &Cut<Version, ()>) -> Vec<Version> {
+        cut.versions.iter().map(|complete| complete.version).collect()
+    }
+
+    #[test]
+    fn a_cut_has_no_gap_and_holds_the_back_edge() {
+        let mut ledger = three_in_flight();
+        assert_eq!(ledger.openable(), None);
+        complete(&mut ledger, 38);
+        assert!(ledger.cut().is_none());
+        complete(&mut ledger, 37);
+        let cut = ledger.cut().unwrap();
+        assert_eq!((numbers(&cut), cut.pending, cut.ending), (vec![37, 38], vec![39, 40, 41], None));
+    }
+
+    #[test]
+    fn the_earliest_failure_decides_even_if_it_comes_later() {
+        let mut ledger = three_in_flight();
+        ledger.fail(39, "late".into());
+        complete(&mut ledger, 37);
+        assert!(!ledger.is_ending());
+        ledger.fail(38, "early".into());
+        let cut = ledger.cut().unwrap();
+        assert_eq!((numbers(&cut), cut.ending), (vec![37], Some(Ending::Failed("early".into()))));
+    }
+
+    #[test]
+    fn the_loop_runs_ahead_of_saving_only_so_far() {
+        let mut ledger = three_in_flight();
+        (37..=39).for_each(|version| complete(&mut ledger, version));
+        while let Some((version, _)) = ledger.openable() {
+            ledger.open(version, false);
+            complete(&mut ledger, version);
+        }
+        assert_eq!(ledger.cut().unwrap().versions.len() as u64, MAX_UNSAVED_VERSIONS);
+        assert_eq!(ledger.openable(), None);
+        ledger.saved();
+        assert!(ledger.openable().is_some());
+    }
+}

@@ -1,0 +1,245 @@
+//! A run's entry in the catalog, and every change that may be made to it.
+//!
+//! Each change is one compare-and-swap of the whole record, so the record alone says what is saved and who may save more.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Digest, Epoch, Fence, Version,
+    checkpoint::{FileName, RunKey},
+    ledger::Ending,
+    view::{Control, Phase, Refusal, RunStatus},
+};
+
+/// See the module.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunRecord {
+    /// Which run.
+    pub run: RunKey,
+    /// What never changes.
+    pub facts: Facts,
+    /// Counts the writes to this id. It shows that the lead is alive, and that the catalog has not gone back in time.
+    pub sequence: u64,
+    /// Where the run is in its life.
+    pub phase: Phase,
+    /// Why it is waiting, paused or failed.
+    pub reason: Option<String>,
+    /// The newest epoch that was begun.
+    pub epoch: Epoch,
+    /// Who alone may save versions.
+    pub lead: Option<Lead>,
+    /// The workers of the newest epoch.
+    pub workers: Vec<String>,
+    /// What is saved.
+    pub saved: Option<Saved>,
+    /// A user has paused it, so it does not resume by itself.
+    pub held: bool,
+    /// A saved file that seems to be out of everyone's reach. If it is, the saved versions are computed again.
+    pub missing: Option<FileName>,
+    /// A rule has named a column that the plan left out.
+    pub all_rule_columns: bool,
+    /// The record stays after a delete, to tell workers that were away that the files may go.
+    pub deleted: bool,
+}
+
+/// What is fixed when a run is submitted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Facts {
+    /// The workflow's name.
+    pub name: String,
+    /// Who submitted it.
+    pub owner: String,
+    /// The most iterations that may run.
+    pub iterations: u64,
+    /// When, in milliseconds since 1970.
+    pub submitted_at_ms: u64,
+    /// The digest of the submission: the workflow, the pinned inputs, and a random number.
+    pub submission: Digest,
+}
+
+/// The worker that holds Loop End.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lead {
+    /// Its name.
+    pub name: String,
+    /// Where it listens.
+    pub address: String,
+    /// Its epoch's fence.
+    pub fence: Fence,
+}
+
+/// The newest committed checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Saved {
+    /// Its head, whose version is the newest saved one.
+    pub head: FileName,
+    /// The digest of every row up to that version. Whatever is computed again must match it.
+    pub history: Digest,
+}
+
+impl RunRecord {
+    /// A new run, in place of the deleted one that had its id, if any.
+    pub fn new(id: String, facts: Facts, deleted: Option<&RunRecord>) -> Self {
+        Self {
+            run: RunKey { id, generation: deleted.map_or(1, |old| old.run.generation + 1) },
+            facts,
+            sequence: deleted.map_or(0, |old| old.sequence),
+            phase: Phase::Queued,
+            reason: None,
+            epoch: 0,
+            lead: None,
+            workers: Vec::new(),
+            saved: None,
+            held: false,
+            missing: None,
+            all_rule_columns: false,
+            deleted: false,
+        }
+    }
+
+    /// The newest saved version, or 0.
+    pub fn saved_version(&self) -> Version {
+        self.saved.map_or(0, |saved| saved.head.version)
+    }
+
+    /// The name of the submission's spare copy, which is kept with the checkpoint in case the catalog loses it.
+    pub fn submission_file(&self) -> FileName {
+        FileName { group: 0, epoch: 0, version: 0, digest: self.facts.submission }
+    }
+
+    /// Whether no further version may be saved, for now or for good.
+    pub fn is_stopped(&self) -> bool {
+        self.held || self.phase.has_ended()
+    }
+
+    /// Whether some worker should be leading it.
+    pub fn wants_lead(&self) -> bool {
+        !self.deleted && (self.missing.is_some() || !self.is_stopped())
+    }
+
+    /// Whether the epoch with this fence is still the run's own.
+    pub fn is_led_under(&self, fence: Fence) -> bool {
+        self.lead.as_ref().is_some_and(|lead| lead.fence == fence)
+    }
+
+    /// Begins a new epoch, which fences off every earlier one.
+    pub fn claim(&mut self, lead: Lead, workers: Vec<String>) {
+        self.epoch += 1;
+        self.lead = Some(lead);
+        self.workers = workers;
+        self.report(Phase::Running, None);
+    }
+
+    /// Says how an unfinished run is doing.
+    pub fn report(&mut self, phase: Phase, reason: Option<String>) {
+        if !self.is_stopped() {
+            (self.phase, self.reason) = (phase, reason);
+        }
+    }
+
+    /// Makes versions saved. The caller holds the fence, and the checkpoint is durable.
+    pub fn commit(&mut self, saved: Saved) {
+        assert!(saved.head.version >= self.saved_version(), "a saved version stays saved");
+        assert!(saved.head.version == self.saved_version() || !self.is_stopped(), "a stopped run saves nothing new");
+        self.saved = Some(saved);
+        self.report(Phase::Running, None);
+    }
+
+    /// The lead's work is done.
+    pub fn end(&mut self, ending: Ending) {
+        self.lead = None;
+        self.missing = None;
+        match ending {
+            Ending::Finished => self.report(Phase::Finished, None),
+            Ending::Failed(cause) => self.report(Phase::Failed, Some(cause)),
+        }
+    }
+
+    /// Does as a user asks. Asking twice is no error, so a client may retry.
+    pub fn control(&mut self, control: Control) -> Result<(), Refusal> {
+        let (phase, reason) = match control {
+            Control::Cancel if self.phase == Phase::Cancelled => return Ok(()),
+            _ if self.phase.has_ended() => return Err(Refusal::Invalid(format!("run {} has ended", self.run.id))),
+            Control::Resume if !self.held => return Ok(()),
+            Control::Resume => (Phase::Queued, None),
+            Control::Pause => (Phase::Paused, Some("paused by a user; `baton resume` goes on".into())),
+            Control::Cancel => (Phase::Cancelled, None),
+        };
+        (self.phase, self.reason) = (phase, reason);
+        self.held = control == Control::Pause;
+        // Without its fence, the lead can save nothing from this write on.
+        self.lead = None;
+        Ok(())
+    }
+
+    /// Deletes the run, whatever its phase.
+    pub fn delete(&mut self) {
+        self.deleted = true;
+        self.lead = None;
+        self.saved = None;
+        self.workers.clear();
+    }
+
+    /// Orders the records that one id has had.
+    pub fn age(&self) -> impl Ord + use<> {
+        (self.run.generation, self.deleted, self.saved_version(), self.sequence)
+    }
+
+    /// What to write to a catalog that has gone back in time to `found`, if this record was once read from it.
+    pub fn brought_forward(&self, found: Option<&RunRecord>) -> Self {
+        let (epoch, sequence) = found.map_or((0, 0), |found| (found.epoch, found.sequence));
+        Self { epoch: self.epoch.max(epoch), sequence: self.sequence.max(sequence), lead: None, ..self.clone() }
+    }
+
+    /// The run as clients see it.
+    pub fn status(&self) -> RunStatus {
+        RunStatus {
+            id: self.run.id.clone(),
+            uid: self.facts.submission.to_string(),
+            name: self.facts.name.clone(),
+            owner: self.facts.owner.clone(),
+            phase: self.phase,
+            saved_version: self.saved_version(),
+            reason: self.reason.clone(),
+            iterations: self.facts.iterations,
+            epoch: self.epoch,
+            lead: self.lead.as_ref().map(|lead| lead.name.clone()),
+            workers: self.workers.clone(),
+            submitted_at_ms: self.facts.submitted_at_ms,
+            unconfirmed: false,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn led_under(fence: Fence) -> RunRecord {
+        let (name, owner) = Default::default();
+        let facts = Facts { name, owner, iterations: 9, submitted_at_ms: 0, submission: Digest(1) };
+        let mut record = RunRecord::new("run".into(), facts, None);
+        record.claim(Lead { name: "a".into(), address: String::new(), fence }, vec![]);
+        record
+    }
+
+    #[test]
+    fn a_pause_takes_the_fence_and_only_a_user_ends_it() {
+        let mut record = led_under(7);
+        record.control(Control::Pause).unwrap();
+        record.report(Phase::Running, None);
+        assert!(!record.is_led_under(7) && !record.wants_lead() && record.phase == Phase::Paused);
+        record.control(Control::Resume).unwrap();
+        assert!(!record.is_led_under(7) && record.wants_lead());
+    }
+
+    #[test]
+    fn computing_a_finished_run_again_leaves_it_finished() {
+        let mut record = led_under(7);
+        record.end(Ending::Finished);
+        record.missing = Some(FileName { group: 0, epoch: 1, version: 1, digest: Digest(2) });
+        assert!(record.wants_lead());
+        record.end(Ending::Failed("an input has changed".into()));
+        assert!(!record.wants_lead() && record.phase == Phase::Finished);
+    }
+}

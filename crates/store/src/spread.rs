@@ -1,0 +1,152 @@
+//! Writing a file to several machines, finding it again, and replacing lost copies.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use baton_host::Host;
+use baton_protocol::{
+    Digest,
+    checkpoint::{FileName, RunKey},
+    copies::{Copies, DURABLE_COPIES, Member, WANTED_COPIES, keepers},
+};
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::{sync::oneshot, time::timeout};
+
+use crate::{Reply, Request, Shelf};
+
+/// After this long without an answer, another machine is asked as well.
+const PATIENCE: Duration = Duration::from_millis(400);
+/// How long the spare copy is waited for once a file is durable. After that it is left to repair.
+const SPARE_COPY_TIME: Duration = Duration::from_secs(5);
+/// Repair passes over a shelf that takes longer than this to answer.
+const REPAIR_PATIENCE: Duration = Duration::from_secs(20);
+
+/// The way to the fleet's shelves, this worker's own among them.
+#[async_trait]
+pub trait Shelves: Send + Sync {
+    /// The members, as far as they are known.
+    async fn members(&self) -> Arc<[Member]>;
+    /// Whether the last call to `member` failed.
+    fn is_suspect(&self, member: &Member) -> bool;
+    /// Asks a member's shelf. One that is dead or silent gives [`Reply::Failed`].
+    async fn ask(&self, member: &Member, request: Request) -> Reply;
+}
+
+/// Too few machines could keep a file.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("a checkpoint needs {DURABLE_COPIES} machines, and only {machines} could keep it{detail}")]
+pub struct NotDurable {
+    machines: usize,
+    detail: String,
+}
+
+/// See the module.
+#[derive(Clone)]
+pub struct Store {
+    host: Host,
+    shelf: Arc<Shelf>,
+    shelves: Arc<dyn Shelves>,
+}
+
+impl Store {
+    /// A store for the worker that has `shelf`.
+    pub fn new(host: Host, shelf: Arc<Shelf>, shelves: Arc<dyn Shelves>) -> Self {
+        Self { host, shelf, shelves }
+    }
+
+    /// Returns once the file is durable. The spare copy is finished in the background.
+    pub async fn put(&self, run: &RunKey, name: FileName, contents: Bytes) -> Result<(), NotDurable> {
+        let (report, outcome) = oneshot::channel();
+        self.host.spawn(self.clone().spread(run.clone(), name, contents, report));
+        outcome.await.unwrap_or(Err(NotDurable { machines: 0, detail: String::new() }))
+    }
+
+    /// The file, from whichever member has it. `None` if every member that answers lacks it.
+    pub async fn get(&self, run: &RunKey, name: FileName) -> Option<Bytes> {
+        if let Some(contents) = self.shelf.get(run, &name).await {
+            return Some(contents);
+        }
+        let members = self.shelves.members().await;
+        let mut untried = self.likely_keepers(&members, run, name.group).into_iter();
+        let mut asked = FuturesUnordered::new();
+        loop {
+            asked.extend(untried.next().map(|member| self.shelves.ask(member, Request::Get(run.clone(), name))));
+            match timeout(PATIENCE, asked.next()).await {
+                Ok(Some(Reply::Contents(contents))) if Digest::of(&contents) == name.digest => return Some(contents),
+                Ok(None) => return None,
+                _ => {}
+            }
+        }
+    }
+
+    /// Sees to it that the first machines in reach have these files of one group, which this worker has. Gives on how
+    /// many machines they all are, not counting members that drain.
+    pub async fn repair(&self, run: &RunKey, group: usize, names: &[FileName]) -> usize {
+        let members = self.shelves.members().await;
+        let mut machines = BTreeSet::new();
+        for member in keepers(&members, run, group) {
+            if machines.len() == WANTED_COPIES || member.draining {
+                break;
+            }
+            let is_worth_asking = !machines.contains(&member.machine) && !self.shelves.is_suspect(member);
+            if is_worth_asking && self.supply(member, run, names).await {
+                machines.insert(&member.machine);
+            }
+        }
+        machines.len()
+    }
+
+    async fn supply(&self, member: &Member, run: &RunKey, names: &[FileName]) -> bool {
+        let ask = |request| timeout(REPAIR_PATIENCE, self.shelves.ask(member, request));
+        let Ok(Reply::Lacking(lacking)) = ask(Request::Lacks(run.clone(), names.to_vec())).await else { return false };
+        for name in lacking {
+            // Our own copy has turned out damaged. Another keeper's repair will supply it.
+            let Some(contents) = self.shelf.get(run, &name).await else { continue };
+            if !matches!(ask(Request::Put(run.clone(), name, contents)).await, Ok(Reply::Fsynced(_))) {
+                return false;
+            }
+        }
+        true
+    }
+
+    async fn spread(
+        self,
+        run: RunKey,
+        name: FileName,
+        contents: Bytes,
+        report: oneshot::Sender<Result<(), NotDurable>>,
+    ) {
+        let members = self.shelves.members().await;
+        let mut copies = Copies::new(self.likely_keepers(&members, &run, name.group));
+        let mut asked = FuturesUnordered::new();
+        let mut detail = String::new();
+        while !copies.is_durable() && !report.is_closed() {
+            while let Some(member) = copies.poll() {
+                let reply = self.shelves.ask(member, Request::Put(run.clone(), name, contents.clone()));
+                asked.push(async move { (member, reply.await) });
+            }
+            match timeout(PATIENCE + Duration::from_micros(contents.len() as u64 / 10), asked.next()).await {
+                Ok(Some((member, Reply::Fsynced(machine)))) => copies.answered(member, Some(machine)),
+                Ok(Some((member, reply))) => {
+                    copies.answered(member, None);
+                    if let Reply::Failed(cause) = reply {
+                        detail = format!(" ({}: {cause})", member.name);
+                    }
+                }
+                Ok(None) => break,
+                Err(_) => copies.lose_patience(),
+            }
+        }
+        let shortfall = NotDurable { machines: copies.machines(), detail };
+        let _ = report.send(if copies.is_durable() { Ok(()) } else { Err(shortfall) });
+        let _ = timeout(SPARE_COPY_TIME, asked.count()).await;
+    }
+
+    /// The keepers in order, but for those that have just failed, which come last.
+    fn likely_keepers<'a>(&self, members: &'a [Member], run: &RunKey, group: usize) -> Vec<&'a Member> {
+        let mut order = keepers(members, run, group);
+        order.sort_by_cached_key(|member| self.shelves.is_suspect(member));
+        order
+    }
+}
