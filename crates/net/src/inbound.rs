@@ -16,7 +16,7 @@ use crate::{
     frame::{Frame, Kind},
     hello,
     outbox::{self, Outbox},
-    patience::TICK,
+    patience::{Patience, TICK},
     reader::Reader,
 };
 
@@ -32,10 +32,13 @@ pub(crate) async fn accept_all(host: Host, own_address: Arc<str>, service: Arc<d
 }
 
 async fn serve(host: Host, own_address: Arc<str>, service: Arc<dyn Service>, mut socket: Socket) {
-    match timeout(HELLO_WITHIN, hello::expect(&mut socket, &own_address)).await {
-        Ok(Ok(())) => {}
-        Ok(Err(reason)) => return hang_up(socket, reason).await,
-        Err(_) => return hang_up(socket, "no hello came".into()).await,
+    let greeting = tokio::select! {
+        biased;
+        greeting = hello::expect(&mut socket, &own_address) => greeting,
+        () = Patience::lasting(HELLO_WITHIN).run_out() => Err("no hello came".into()),
+    };
+    if let Err(reason) = greeting {
+        return hang_up(socket, reason).await;
     }
     let caller = Arc::new(Caller::default());
     let (mut reading, mut writing) = tokio::io::split(socket);

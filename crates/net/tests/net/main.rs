@@ -1,0 +1,199 @@
+//! Calls and links, on a paused clock unless a test needs real sockets.
+
+mod wires;
+
+use std::{sync::Arc, time::Duration};
+
+use baton_host::{Host, Network};
+use baton_net::{Cause, MAX_MESSAGE_BYTES, Peers, Traffic};
+use bytes::Bytes;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    time::{Instant, advance, sleep, timeout},
+};
+use wires::{Echo, Node, Wires};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn pair() -> (Wires, Node, Node) {
+    let wires = Wires::default();
+    let (a, b) = (wires.node("a"), wires.node("b"));
+    (wires, a, b)
+}
+
+/// Begins with 0, so that as a request it is answered at once.
+fn pattern(length: usize) -> Bytes {
+    (0..length).map(|index| (index * 31 % 251) as u8).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn messages_of_any_size_arrive_in_order_at_a_peer_and_at_oneself() {
+    let (_wires, a, b) = pair();
+    let messages = [0, 1, 24, 25, 4095, 4096, 32 << 10, 7, (1 << 20) + 1, 9 << 20, 3].map(pattern);
+    for (address, receiver) in [("b", &b), ("a", &a)] {
+        for message in &messages {
+            a.peers.link(address).send(&[message.slice(..message.len() / 3), message.slice(message.len() / 3..)]);
+        }
+        assert!(timeout(MINUTE, a.peers.link(address).broken()).await.is_err());
+        assert!(*receiver.echo.0.lock() == messages);
+        assert_eq!(a.peers.call(address, Traffic::Bulk, pattern(3 << 20)).await, Ok(pattern(3 << 20)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_takes_one_packet_and_one_acknowledgement_and_idling_takes_none() {
+    let (wires, a, b) = pair();
+    let link = a.peers.link("b");
+    sleep(MINUTE).await;
+    wires.conditions.lock().packets = 0;
+    (0..500).for_each(|_| link.send(&[pattern(20)]));
+    sleep(60 * MINUTE).await;
+    assert_eq!((b.echo.0.lock().len(), wires.conditions.lock().packets), (500, 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_answer_is_waited_for_and_holds_up_no_other() {
+    let (_wires, a, _b) = pair();
+    let call = |seconds| a.peers.call("b", Traffic::Control, Bytes::from(vec![seconds]));
+    assert!(timeout(Duration::from_secs(1), call(5)).await.is_err());
+    let started = Instant::now();
+    let (slow, quick) = tokio::join!(call(200), async { (call(0).await, started.elapsed().as_secs()) });
+    assert_eq!((slow, quick), (Ok(vec![200].into()), (Ok(vec![0].into()), 0)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn progress_within_a_large_frame_is_a_sign_of_life() {
+    let (wires, a, _b) = pair();
+    wires.conditions.lock().packet_time = Duration::from_millis(200);
+    assert_eq!(a.peers.call("b", Traffic::Bulk, pattern(8 << 20)).await, Ok(pattern(8 << 20)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_link_stays_broken_and_the_next_one_dials_again() {
+    let (wires, a, b) = pair();
+    let link = a.peers.link("b");
+    sleep(MINUTE).await;
+    wires.conditions.lock().hold_forward = true;
+    let started = Instant::now();
+    link.send(&["first".into()]);
+    assert_eq!(link.broken().await.cause, Cause::Silent);
+    assert!((1400..1800).contains(&started.elapsed().as_millis()));
+
+    wires.conditions.lock().hold_forward = false;
+    link.send(&["dropped".into()]);
+    sleep(MINUTE).await;
+    a.peers.link("b").send(&["anew".into()]);
+    sleep(MINUTE).await;
+    assert_eq!(*b.echo.0.lock(), ["first", "anew"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_that_talks_but_does_not_hear_is_silent() {
+    let (wires, a, _b) = pair();
+    let later = async {
+        sleep(Duration::from_secs(5)).await;
+        wires.conditions.lock().hold_forward = true;
+        timeout(Duration::from_secs(2), a.peers.call("b", Traffic::Control, pattern(1))).await.unwrap()
+    };
+    let (_, outcome) = tokio::join!(a.peers.call("b", Traffic::Control, vec![200].into()), later);
+    assert_eq!(outcome.unwrap_err().cause, Cause::Silent);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_was_paused_gives_its_peer_time() {
+    let (wires, a, _b) = pair();
+    wires.conditions.lock().hold_forward = true;
+    let pause = async {
+        sleep(Duration::from_millis(1400)).await;
+        advance(MINUTE).await;
+        sleep(Duration::from_millis(800)).await;
+        wires.conditions.lock().hold_forward = false;
+    };
+    assert!(tokio::join!(a.peers.call("b", Traffic::Control, pattern(1)), pause).0.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_dead_are_told_from_the_silent() {
+    let (wires, a, b) = pair();
+    let link = a.peers.link("b");
+    sleep(MINUTE).await;
+    wires.kill("b", &b);
+    assert!(timeout(Duration::from_millis(10), link.broken()).await.unwrap().is_gone());
+    assert!(a.peers.call("b", Traffic::Control, pattern(1)).await.unwrap_err().is_gone());
+    assert_eq!(a.peers.link("black hole").broken().await.cause, Cause::Silent);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_has_a_bound() {
+    let (_wires, a, _b) = pair();
+    let parts = vec![pattern(1 << 20); MAX_MESSAGE_BYTES >> 20];
+    for address in ["a", "b"] {
+        let link = a.peers.link(address);
+        (0..3).for_each(|_| link.send(&parts));
+        assert_eq!(link.broken().await.cause, Cause::Overflow);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_wrong_node_and_the_wrong_version_are_refused_in_words() {
+    let (wires, a, _b) = pair();
+    let _c = wires.node_known_as("d", "c");
+    let error = a.peers.call("d", Traffic::Bulk, pattern(1 << 20)).await.unwrap_err();
+    assert_eq!(error.to_string(), "d hung up: this is c, not d");
+
+    let (mut socket, mut answer) = (a.machine.connect("b").await.unwrap(), Vec::new());
+    socket.write_all(b"\xB7baton\xFF\x00\x01\x00b").await.unwrap();
+    socket.read_to_end(&mut answer).await.unwrap();
+    assert!(String::from_utf8_lossy(&answer).contains("and its caller version 255"));
+}
+
+/// What a link with these messages puts on the wire to "b".
+async fn recording(messages: &[Bytes]) -> Vec<u8> {
+    let (wires, mut bytes) = (Wires::default(), Vec::new());
+    let (a, b) = (wires.node("a"), wires.node("b"));
+    b.machine.stop_tasks();
+    messages.iter().for_each(|message| a.peers.link("b").send(std::slice::from_ref(message)));
+    b.machine.accept().await.read_to_end(&mut bytes).await.unwrap();
+    bytes
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_at_any_byte_closes_that_connection_alone_and_delivers_only_what_came_before() {
+    let messages = [5, 0, 40, 9].map(pattern);
+    let intact = recording(&messages).await;
+    let (_wires, a, b) = pair();
+    let bystander = a.peers.link("b");
+    for (index, bit) in (0..intact.len()).flat_map(|index| (0..8).map(move |bit| (index, bit))) {
+        let mut bytes = intact.clone();
+        bytes[index] ^= 1 << bit;
+        let mut socket = a.machine.connect("b").await.unwrap();
+        socket.write_all(&bytes).await.unwrap();
+        socket.read_to_end(&mut Vec::new()).await.unwrap();
+        let delivered = std::mem::take(&mut *b.echo.0.lock());
+        assert!(delivered.len() < messages.len() && messages.starts_with(&delivered), "byte {index}, bit {bit}");
+    }
+    assert!(timeout(MINUTE, bystander.broken()).await.is_err());
+}
+
+#[tokio::test]
+async fn real_sockets_carry_a_large_call_and_shrug_off_random_bytes() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut nodes = Vec::new();
+    for name in ["a", "b"] {
+        let listener = baton_host::listen("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let (host, _) = Host::real(&dir.path().join(name), listener, 1).unwrap();
+        nodes.push((Peers::start(host.clone(), address.clone(), Arc::new(Echo::default())), address, host));
+    }
+    let ((peers, _, host), (_, address, _)) = (&nodes[0], &nodes[1]);
+    let hello = [b"\xB7baton\x01\x00", &[address.len() as u8, 0][..], address.as_bytes()].concat();
+    for kept in 1..=hello.len() {
+        let noise: Vec<u8> = (0..500).map(|_| host.runtime.random() as u8).collect();
+        let mut socket = host.network.connect(address).await.unwrap();
+        socket.write_all(&[&hello[..kept], &noise].concat()).await.unwrap();
+        socket.shutdown().await.unwrap();
+        assert!(socket.read_to_end(&mut Vec::new()).await.unwrap() > 0);
+    }
+    let request = pattern(200 << 20);
+    assert!(peers.call(address, Traffic::Bulk, request.clone()).await.unwrap() == request);
+}

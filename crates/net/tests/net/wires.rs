@@ -1,0 +1,178 @@
+//! Nodes joined by pipes in memory, whose bytes a test can slow down, hold and count.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use async_trait::async_trait;
+use baton_host::{Host, Network, Runtime, Socket, Turn};
+use baton_net::{Peers, Service};
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex, split},
+    sync::mpsc,
+    task::JoinSet,
+    time::sleep,
+};
+
+#[derive(Default)]
+pub struct Conditions {
+    /// Nothing gets from the dialling end to the other.
+    pub hold_forward: bool,
+    /// The time for each packet of up to 64 KiB.
+    pub packet_time: Duration,
+    pub packets: usize,
+}
+
+#[derive(Clone, Default)]
+pub struct Wires {
+    pub conditions: Arc<Mutex<Conditions>>,
+    listeners: Arc<Mutex<BTreeMap<String, mpsc::UnboundedSender<Socket>>>>,
+}
+
+/// Keeps the messages that it gets. Echoes a request, after as many seconds as its first byte says.
+#[derive(Default)]
+pub struct Echo(pub Mutex<Vec<Bytes>>);
+
+#[async_trait]
+impl Service for Echo {
+    fn message(&self, message: Bytes) {
+        self.0.lock().push(message);
+    }
+
+    async fn request(&self, request: Bytes) -> Bytes {
+        if request[0] > 0 {
+            sleep(Duration::from_secs(request[0].into())).await;
+        }
+        request
+    }
+}
+
+pub struct Node {
+    pub peers: Peers,
+    pub echo: Arc<Echo>,
+    pub machine: Arc<Machine>,
+}
+
+pub struct Machine {
+    wires: Wires,
+    incoming: tokio::sync::Mutex<mpsc::UnboundedReceiver<Socket>>,
+    tasks: Mutex<JoinSet<()>>,
+}
+
+impl Machine {
+    pub fn stop_tasks(&self) {
+        self.tasks.lock().abort_all();
+    }
+}
+
+impl Wires {
+    pub fn node(&self, address: &str) -> Node {
+        self.node_known_as(address, address)
+    }
+
+    pub fn node_known_as(&self, address: &str, own_address: &str) -> Node {
+        let (sender, incoming) = mpsc::unbounded_channel();
+        self.listeners.lock().insert(address.into(), sender);
+        let machine = Arc::new(Machine { wires: self.clone(), incoming: incoming.into(), tasks: Mutex::default() });
+        let host = Host { runtime: machine.clone(), network: machine.clone(), disk: Arc::new(NoDisk) };
+        let echo = Arc::new(Echo::default());
+        Node { peers: Peers::start(host, own_address.into(), echo.clone()), echo, machine }
+    }
+
+    pub fn kill(&self, address: &str, node: &Node) {
+        self.listeners.lock().remove(address);
+        node.machine.stop_tasks();
+    }
+
+    async fn carry(self, mut from: impl AsyncRead + Unpin, mut to: impl AsyncWrite + Unpin, forward: bool) {
+        let mut packet = vec![0; 64 << 10];
+        while let Ok(count @ 1..) = from.read(&mut packet).await {
+            while forward && self.conditions.lock().hold_forward {
+                sleep(Duration::from_millis(10)).await;
+            }
+            let packet_time = self.conditions.lock().packet_time;
+            sleep(packet_time).await;
+            self.conditions.lock().packets += 1;
+            if to.write_all(&packet[..count]).await.is_err() {
+                break;
+            }
+        }
+        let _ = to.shutdown().await;
+    }
+}
+
+#[async_trait]
+impl Network for Machine {
+    async fn connect(&self, address: &str) -> io::Result<Socket> {
+        if address == "black hole" {
+            std::future::pending::<()>().await;
+        }
+        let listener = self.wires.listeners.lock().get(address).cloned().ok_or(io::ErrorKind::ConnectionRefused)?;
+        let ((near, near_wire), (far, far_wire)) = (duplex(64 << 10), duplex(64 << 10));
+        let ((from_near, to_near), (from_far, to_far)) = (split(near_wire), split(far_wire));
+        tokio::spawn(self.wires.clone().carry(from_near, to_far, true));
+        tokio::spawn(self.wires.clone().carry(from_far, to_near, false));
+        let _ = listener.send(Box::new(far));
+        Ok(Box::new(near))
+    }
+
+    async fn accept(&self) -> Socket {
+        match self.incoming.lock().await.recv().await {
+            Some(socket) => socket,
+            None => std::future::pending().await,
+        }
+    }
+}
+
+impl Runtime for Machine {
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.tasks.lock().spawn(task);
+    }
+
+    fn compute(&self, _: Turn, job: Box<dyn FnOnce() + Send>) {
+        job();
+    }
+
+    fn threads(&self) -> usize {
+        1
+    }
+
+    fn random(&self) -> u64 {
+        0
+    }
+
+    fn wall_clock(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH
+    }
+}
+
+struct NoDisk;
+
+#[async_trait]
+impl baton_host::Disk for NoDisk {
+    async fn write(&self, _: &str, _: Bytes) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    async fn sync(&self, _: &str) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    async fn read(&self, _: &str) -> io::Result<Bytes> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    async fn remove(&self, _: &str) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    async fn list(&self, _: &str) -> io::Result<Vec<String>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+}
