@@ -1,0 +1,111 @@
+//! Rows, held as columns.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{RecordBatch, RecordBatchOptions},
+    buffer::BooleanBuffer,
+    datatypes::SchemaRef,
+};
+use baton_plan::EvalError;
+
+use crate::{Column, Selection, plain};
+
+/// Columns of one length. There may be rows and no column. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    columns: Arc<[Column]>,
+    rows: usize,
+}
+
+impl Batch {
+    /// A batch of these columns, each of which has `rows` rows.
+    pub fn new(columns: Vec<Column>, rows: usize) -> Self {
+        assert!(columns.iter().all(|column| column.rows() == rows), "the columns of a batch differ in length");
+        Self { columns: columns.into(), rows }
+    }
+
+    /// No rows, in these columns.
+    pub fn empty(schema: &SchemaRef) -> Self {
+        Self::new(schema.fields().iter().map(|field| Column::null(field.data_type(), 0)).collect(), 0)
+    }
+
+    /// See [`Column::from_arrow`].
+    pub fn from_arrow(batch: &RecordBatch) -> Self {
+        Self::new(batch.columns().iter().map(Column::from_arrow).collect(), batch.num_rows())
+    }
+
+    /// The rows, in exactly the types of `schema`.
+    pub fn to_arrow(&self, schema: &SchemaRef) -> Result<RecordBatch, EvalError> {
+        if self.columns.len() != schema.fields().len() {
+            let (found, wanted) = (self.columns.len(), schema.fields().len());
+            return Err(EvalError::Invalid(format!("a batch has {found} columns where {wanted} are expected")));
+        }
+        let typed = self.columns.iter().zip(schema.fields());
+        let arrays = typed.map(|(column, field)| plain::conform(column.to_arrow()?, field.data_type()));
+        let options = RecordBatchOptions::new().with_row_count(Some(self.rows));
+        Ok(RecordBatch::try_new_with_options(schema.clone(), arrays.collect::<Result<_, _>>()?, &options)?)
+    }
+
+    /// How many rows it has.
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    /// About how much memory its rows take; see [`Column::bytes`].
+    pub fn bytes(&self) -> usize {
+        self.columns.iter().map(Column::bytes).sum()
+    }
+
+    /// Its columns.
+    pub fn columns(&self) -> &[Column] {
+        &self.columns
+    }
+
+    /// One of its columns.
+    pub fn column(&self, position: usize) -> &Column {
+        &self.columns[position]
+    }
+
+    /// The columns at these positions.
+    pub fn project(&self, positions: &[usize]) -> Self {
+        Self { columns: positions.iter().map(|&position| self.columns[position].clone()).collect(), rows: self.rows }
+    }
+
+    /// A stretch of its rows, without copying.
+    pub fn slice(&self, offset: usize, rows: usize) -> Self {
+        assert!(offset + rows <= self.rows, "a slice ends beyond its batch");
+        if rows == self.rows { self.clone() } else { self.map(rows, |column| column.slice(offset, rows)) }
+    }
+
+    /// The rows whose bit is set; see [`Column::true_rows`]. A column is copied only when it is read.
+    pub fn filter(&self, mask: &BooleanBuffer) -> Self {
+        assert_eq!(mask.len(), self.rows, "a mask has a bit for each row");
+        if mask.has_false() { self.take(&Selection::from_mask(mask)) } else { self.clone() }
+    }
+
+    /// See [`Column::take`].
+    pub fn take(&self, selection: &Selection) -> Self {
+        self.map(selection.rows(), |column| column.take(selection))
+    }
+
+    /// The rows of all parts, in order, materialised. There is at least one part, and they have the same types.
+    pub fn concat(parts: &[Batch]) -> Self {
+        let column = |at: usize| Column::concat(&parts.iter().map(|part| part.columns[at].clone()).collect::<Vec<_>>());
+        Self { columns: (0..parts[0].columns.len()).map(column).collect(), rows: parts.iter().map(Batch::rows).sum() }
+    }
+
+    /// See [`Column::materialise`].
+    pub fn materialise(&self) -> Self {
+        self.map(self.rows, Column::materialise)
+    }
+
+    /// See [`Column::compact`].
+    pub fn compact(&self) -> Self {
+        self.map(self.rows, Column::compact)
+    }
+
+    fn map(&self, rows: usize, f: impl Fn(&Column) -> Column) -> Self {
+        Self { columns: self.columns.iter().map(f).collect(), rows }
+    }
+}

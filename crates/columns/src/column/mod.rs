@@ -1,0 +1,295 @@
+//! One column of a batch, and the ways in which it can be stored.
+
+mod compact;
+mod concat;
+mod convert;
+mod dictionary;
+pub(crate) mod gather;
+mod ints;
+mod selection;
+
+use std::{
+    fmt,
+    sync::{Arc, OnceLock},
+};
+
+use arrow::{
+    array::{Array, ArrayRef, StringViewArray},
+    buffer::{BooleanBuffer, NullBuffer, ScalarBuffer},
+    datatypes::DataType,
+};
+pub use convert::is_stored_as_ints;
+pub(crate) use convert::{int_scalar, to_stored_arrow};
+use datafusion_common::ScalarValue;
+pub use dictionary::Dictionary;
+pub use ints::{Int, IntSlice, Ints};
+pub(crate) use ints::{Width, with_width};
+pub use selection::Selection;
+
+/// Values of one of the plan's types. Cheap to clone.
+///
+/// A constant, or the result of [`Column::take`], is written out only when [`Column::values`] or [`Column::nulls`] is
+/// first called, and then once for all its clones.
+#[derive(Clone)]
+pub struct Column(Arc<Inner>);
+
+struct Inner {
+    data_type: DataType,
+    rows: usize,
+    origin: Origin,
+    stored: OnceLock<Stored>,
+}
+
+enum Origin {
+    Stored,
+    Constant(ScalarValue),
+    Taken(Column, Selection),
+}
+
+#[derive(Clone, Debug)]
+struct Stored {
+    values: Values,
+    /// `None` if no row is NULL.
+    nulls: Option<NullBuffer>,
+}
+
+/// How a column's values are stored. Only [`Column::nulls`] says which rows are NULL; their slots hold anything.
+#[derive(Clone, Debug)]
+pub enum Values {
+    /// Every type of which [`is_stored_as_ints`] is true; and `UInt64`, if all its values are below 2^63.
+    Int(Ints),
+    /// `Float64`. A NaN may have any bits: see [`crate::canonical_bits`].
+    Float(ScalarBuffer<f64>),
+    /// `Boolean`.
+    Bool(BooleanBuffer),
+    /// `Utf8`, as positions in a dictionary. The slot under a NULL is a position too.
+    Dictionary(Ints, Arc<Dictionary>),
+    /// `Utf8`, row by row. The array has no NULLs of its own.
+    Text(StringViewArray),
+    /// Any other type, as an array of exactly that type, with the column's NULLs.
+    Arrow(ArrayRef),
+}
+
+impl Column {
+    /// A column from its parts. `values` must be a way to store `data_type`.
+    pub fn new(data_type: DataType, values: Values, nulls: Option<NullBuffer>) -> Self {
+        let rows = values.len();
+        assert!(nulls.as_ref().is_none_or(|nulls| nulls.len() == rows), "values and NULLs differ in length");
+        Self(Arc::new(Inner { data_type, rows, origin: Origin::Stored, stored: Stored::new(values, nulls).into() }))
+    }
+
+    /// An integer, date or timestamp column.
+    pub fn from_ints(data_type: DataType, ints: Ints, nulls: Option<NullBuffer>) -> Self {
+        Self::new(data_type, Values::Int(ints), nulls)
+    }
+
+    /// A `Float64` column.
+    pub fn from_floats(floats: impl Into<ScalarBuffer<f64>>, nulls: Option<NullBuffer>) -> Self {
+        Self::new(DataType::Float64, Values::Float(floats.into()), nulls)
+    }
+
+    /// A `Boolean` column.
+    pub fn from_bools(bools: BooleanBuffer, nulls: Option<NullBuffer>) -> Self {
+        Self::new(DataType::Boolean, Values::Bool(bools), nulls)
+    }
+
+    /// One value in every row.
+    pub fn constant(value: ScalarValue, rows: usize) -> Self {
+        let value = convert::plan_scalar(value);
+        Self::deferred(value.data_type(), rows, Origin::Constant(value))
+    }
+
+    /// NULL in every row.
+    pub fn null(data_type: &DataType, rows: usize) -> Self {
+        match ScalarValue::try_new_null(data_type) {
+            Ok(null) if null.data_type() == *data_type => Self::constant(null, rows),
+            _ => Self::from_arrow(&arrow::array::new_null_array(data_type, rows)),
+        }
+    }
+
+    fn deferred(data_type: DataType, rows: usize, origin: Origin) -> Self {
+        Self(Arc::new(Inner { data_type, rows, origin, stored: OnceLock::new() }))
+    }
+
+    /// Its type in the plan.
+    pub fn data_type(&self) -> &DataType {
+        &self.0.data_type
+    }
+
+    /// How many rows it has.
+    pub fn rows(&self) -> usize {
+        self.0.rows
+    }
+
+    /// Its values.
+    pub fn values(&self) -> &Values {
+        &self.stored().values
+    }
+
+    /// Which rows are valid, or `None` if all are.
+    pub fn nulls(&self) -> Option<&NullBuffer> {
+        match &self.0.origin {
+            Origin::Constant(value) if !value.is_null() => None,
+            _ => self.stored().nulls.as_ref(),
+        }
+    }
+
+    /// The value of every row, if the column is known to be constant. Costs nothing.
+    pub fn as_constant(&self) -> Option<&ScalarValue> {
+        if let Origin::Constant(value) = &self.0.origin { Some(value) } else { None }
+    }
+
+    /// Its values, if they are [`Values::Int`].
+    pub fn ints(&self) -> Option<&Ints> {
+        if let Values::Int(ints) = self.values() { Some(ints) } else { None }
+    }
+
+    /// Its values, if it is a `Float64` column.
+    pub fn floats(&self) -> Option<&ScalarBuffer<f64>> {
+        if let Values::Float(floats) = self.values() { Some(floats) } else { None }
+    }
+
+    /// Its values, if it is a `Boolean` column.
+    pub fn bools(&self) -> Option<&BooleanBuffer> {
+        if let Values::Bool(bools) = self.values() { Some(bools) } else { None }
+    }
+
+    /// Its values row by row, if it is a `Utf8` column. The array has no NULLs of its own.
+    pub fn text(&self) -> Option<StringViewArray> {
+        match self.values() {
+            Values::Text(text) => Some(text.clone()),
+            Values::Dictionary(codes, dictionary) => Some(gather::text(dictionary.values(), codes)),
+            _ => None,
+        }
+    }
+
+    /// The rows of a condition that are true, and neither false nor NULL.
+    pub fn true_rows(&self) -> BooleanBuffer {
+        match (self.bools(), self.nulls()) {
+            (Some(bools), None) => bools.clone(),
+            (Some(bools), Some(nulls)) => bools & nulls.inner(),
+            (None, _) => {
+                assert_eq!(self.data_type(), &DataType::Null, "a condition is boolean");
+                BooleanBuffer::new_unset(self.rows())
+            }
+        }
+    }
+
+    /// The selected rows, NULL where the selection is. Nothing is copied until the result is read.
+    pub fn take(&self, selection: &Selection) -> Self {
+        let rows = selection.rows();
+        match (&self.0.origin, selection.nulls()) {
+            (Origin::Constant(value), None) => Self::constant(value.clone(), rows),
+            _ if self.rows() == 0 => {
+                assert_eq!(selection.nulls().map_or(0, NullBuffer::null_count), rows, "rows taken from no rows");
+                Self::null(self.data_type(), rows)
+            }
+            (_, None) if self.rows() == 1 && !self.data_type().is_nested() => self.repeat(0, rows),
+            _ => Self::deferred(self.data_type().clone(), rows, Origin::Taken(self.clone(), selection.clone())),
+        }
+    }
+
+    /// The value of one row, `rows` times.
+    pub fn repeat(&self, row: usize, rows: usize) -> Self {
+        match self.scalar(row) {
+            Ok(value) if value.data_type() == *self.data_type() => Self::constant(value, rows),
+            _ => {
+                let selection = Selection::from_ints(Ints::repeat(row as i64, rows), None);
+                Self::deferred(self.data_type().clone(), rows, Origin::Taken(self.clone(), selection))
+            }
+        }
+    }
+
+    /// A stretch of its rows, without copying.
+    pub fn slice(&self, offset: usize, rows: usize) -> Self {
+        assert!(offset + rows <= self.rows(), "a slice ends beyond its column");
+        match (&self.0.origin, self.0.stored.get()) {
+            _ if rows == self.rows() => self.clone(),
+            (Origin::Constant(value), _) => Self::constant(value.clone(), rows),
+            (Origin::Taken(from, selection), None) => from.take(&selection.slice(offset, rows)),
+            _ => {
+                let nulls = self.nulls().map(|nulls| nulls.slice(offset, rows));
+                Self::new(self.data_type().clone(), self.values().slice(offset, rows), nulls)
+            }
+        }
+    }
+
+    /// About how much memory its own rows take. For a column that has not been read yet, how much they will.
+    pub fn bytes(&self) -> usize {
+        match (&self.0.origin, self.0.stored.get()) {
+            (Origin::Constant(value), _) => value.size(),
+            (Origin::Taken(from, _), None) => from.bytes() * self.rows() / from.rows().max(1),
+            _ => self.values().bytes() + self.nulls().map_or(0, |nulls| nulls.len().div_ceil(8)),
+        }
+    }
+
+    /// Whether both are clones of one column.
+    pub fn ptr_eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
+    #[inline]
+    fn stored(&self) -> &Stored {
+        self.0.stored.get_or_init(|| match &self.0.origin {
+            Origin::Stored => unreachable!("a stored column is made with its values"),
+            Origin::Constant(value) => convert::expand(value, self.rows()),
+            Origin::Taken(from, selection) => gather::take(from, selection),
+        })
+    }
+}
+
+impl fmt::Debug for Column {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.to_arrow() {
+            Ok(array) => array.fmt(f),
+            Err(error) => write!(f, "{} rows of {} ({error})", self.rows(), self.data_type()),
+        }
+    }
+}
+
+impl Stored {
+    fn new(values: Values, nulls: Option<NullBuffer>) -> Self {
+        Self { values, nulls: nulls.filter(|nulls| nulls.null_count() > 0) }
+    }
+}
+
+impl Values {
+    fn len(&self) -> usize {
+        match self {
+            Self::Int(ints) | Self::Dictionary(ints, _) => ints.len(),
+            Self::Float(floats) => floats.len(),
+            Self::Bool(bools) => bools.len(),
+            Self::Text(text) => text.len(),
+            Self::Arrow(array) => array.len(),
+        }
+    }
+
+    fn slice(&self, offset: usize, rows: usize) -> Self {
+        match self {
+            Self::Int(ints) => Self::Int(ints.slice(offset, rows)),
+            Self::Float(floats) => Self::Float(floats.slice(offset, rows)),
+            Self::Bool(bools) => Self::Bool(bools.slice(offset, rows)),
+            Self::Dictionary(codes, dictionary) => Self::Dictionary(codes.slice(offset, rows), dictionary.clone()),
+            Self::Text(text) => Self::Text(text.slice(offset, rows)),
+            Self::Arrow(array) => Self::Arrow(array.slice(offset, rows)),
+        }
+    }
+
+    fn bytes(&self) -> usize {
+        match self {
+            Self::Int(ints) => ints.bytes(),
+            Self::Float(floats) => floats.inner().len(),
+            Self::Bool(bools) => bools.len().div_ceil(8),
+            Self::Dictionary(codes, dictionary) => codes.bytes() + text_bytes(dictionary.values()),
+            Self::Text(text) => text_bytes(text),
+            Self::Arrow(array) => {
+                array.to_data().get_slice_memory_size().unwrap_or_else(|_| array.get_buffer_memory_size())
+            }
+        }
+    }
+}
+
+fn text_bytes(text: &StringViewArray) -> usize {
+    let long = if text.data_buffers().is_empty() { 0 } else { text.total_buffer_bytes_used() };
+    text.views().inner().len() + long
+}

@@ -1,0 +1,103 @@
+//! Which rows to take from a column.
+
+use std::sync::{Arc, Weak};
+
+use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
+use parking_lot::Mutex;
+
+use super::{Ints, gather};
+use crate::simd::vectorised;
+
+/// Row positions, in any order and with any repeats; some may be NULL. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Selection(Arc<Inner>);
+
+#[derive(Debug)]
+struct Inner {
+    positions: Ints,
+    nulls: Option<NullBuffer>,
+    /// The results of [`Selection::after`], one for each earlier selection among a batch's columns.
+    composed: Mutex<Vec<(Weak<Inner>, Selection)>>,
+}
+
+impl Selection {
+    /// These rows.
+    pub fn new(positions: Vec<u32>) -> Self {
+        Self::with_nulls(positions, None)
+    }
+
+    /// These rows, and a NULL wherever `nulls` says so. The position under a NULL may be anything.
+    pub fn with_nulls(positions: Vec<u32>, nulls: Option<NullBuffer>) -> Self {
+        let positions = ScalarBuffer::<i32>::from(ScalarBuffer::from(positions).into_inner());
+        Self::from_ints(Ints::new(positions), nulls)
+    }
+
+    /// As [`Selection::with_nulls`], without a copy or a pass: a narrow key can serve as the positions.
+    pub fn from_ints(positions: Ints, nulls: Option<NullBuffer>) -> Self {
+        let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
+        Self(Arc::new(Inner { positions, nulls, composed: Mutex::default() }))
+    }
+
+    /// The rows whose bit is set, ascending.
+    pub fn from_mask(mask: &BooleanBuffer) -> Self {
+        let mut positions = Vec::with_capacity(mask.count_set_bits());
+        vectorised(
+            #[inline(always)]
+            |_| {
+                for position in mask.set_indices_u32() {
+                    positions.push(position as i32);
+                }
+            },
+        );
+        Self::from_ints(Ints::bounded(positions, 0, mask.len().max(1) as i64 - 1), None)
+    }
+
+    /// How many rows it gives.
+    pub fn rows(&self) -> usize {
+        self.0.positions.len()
+    }
+
+    /// The position of each.
+    pub fn positions(&self) -> &Ints {
+        &self.0.positions
+    }
+
+    /// Which of them are rows, or `None` if all are.
+    pub fn nulls(&self) -> Option<&NullBuffer> {
+        self.0.nulls.as_ref()
+    }
+
+    pub(super) fn slice(&self, offset: usize, rows: usize) -> Self {
+        Self::from_ints(self.positions().slice(offset, rows), self.nulls().map(|nulls| nulls.slice(offset, rows)))
+    }
+
+    /// The one selection that does what `earlier` and then this one do.
+    pub(super) fn after(&self, earlier: &Selection) -> Self {
+        let mut composed = self.0.composed.lock();
+        if let Some((_, both)) = composed.iter().find(|(known, _)| known.as_ptr() == Arc::as_ptr(&earlier.0)) {
+            return both.clone();
+        }
+        self.assert_within(earlier.rows());
+        let positions = gather::ints(earlier.positions(), self.positions());
+        let both = Self::from_ints(positions, gather::nulls(earlier.nulls(), self));
+        composed.retain(|(known, _)| known.strong_count() > 0);
+        composed.push((Arc::downgrade(&earlier.0), both.clone()));
+        both
+    }
+
+    /// The gathers clamp each position, because one under a NULL may be anything. That must not hide a bug.
+    pub(super) fn assert_within(&self, rows: usize) {
+        let (positions, rows) = (self.positions(), 0..rows as i64);
+        if rows.contains(&positions.min()) && rows.contains(&positions.max()) {
+            return;
+        }
+        let within = crate::with_ints!(positions, |slots| {
+            let is_row = |at: usize| rows.contains(&super::Int::wide(slots[at]));
+            match self.nulls() {
+                Some(nulls) => nulls.valid_indices().all(is_row),
+                None => (0..slots.len()).all(is_row),
+            }
+        });
+        assert!(within, "a selection names a row that its column does not have");
+    }
+}

@@ -1,0 +1,63 @@
+//! What an expression may know of the loop.
+
+use std::sync::{Arc, OnceLock};
+
+use arrow::array::RecordBatch;
+use baton_plan::{EvalError, ScopeColumn};
+use parking_lot::Mutex;
+
+use crate::rules::{RuleCache, RuleSet};
+
+/// One version's number and state. Version 0, with no state, stands for the work before the loop.
+pub struct Iteration {
+    version: u64,
+    last: bool,
+    state: Vec<RecordBatch>,
+    cache: Arc<RuleCache>,
+    bindings: Mutex<Vec<Arc<Binding>>>,
+}
+
+/// A rule set as the queries with one scope see it. The first lane to ask binds it, and the others wait.
+struct Binding {
+    state: usize,
+    scope: Arc<[ScopeColumn]>,
+    rules: OnceLock<Result<Arc<RuleSet>, EvalError>>,
+}
+
+impl Iteration {
+    /// `state` has one table for each of [`baton_plan::Graph::state`].
+    pub fn new(version: u64, last: bool, state: Vec<RecordBatch>, rules: Arc<RuleCache>) -> Self {
+        Self { version, last, state, cache: rules, bindings: Mutex::default() }
+    }
+
+    /// `$iteration`.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    /// `$last`.
+    pub fn is_last(&self) -> bool {
+        self.last
+    }
+
+    /// The state tables.
+    pub fn state(&self) -> &[RecordBatch] {
+        &self.state
+    }
+
+    pub(crate) fn rules(&self, state: usize, scope: &Arc<[ScopeColumn]>) -> Result<Arc<RuleSet>, EvalError> {
+        let binding = {
+            let mut bindings = self.bindings.lock();
+            let is_wanted = |known: &&Arc<Binding>| {
+                known.state == state && (Arc::ptr_eq(&known.scope, scope) || known.scope == *scope)
+            };
+            bindings.iter().find(is_wanted).cloned().unwrap_or_else(|| {
+                let binding = Arc::new(Binding { state, scope: scope.clone(), rules: OnceLock::new() });
+                bindings.push(binding.clone());
+                binding
+            })
+        };
+        let table = self.state.get(state).expect("rules are applied inside the loop");
+        binding.rules.get_or_init(|| self.cache.bind(state, table, scope)).clone()
+    }
+}

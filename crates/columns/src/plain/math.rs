@@ -1,0 +1,73 @@
+//! Transcendental functions that give the same bits on every machine.
+//!
+//! DataFusion calls the system's C library, which picks its code by the processor, and differs between releases.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{ArrayRef, AsArray, Float64Array},
+    compute,
+    datatypes::{DataType, Float64Type},
+};
+use baton_plan::EvalError;
+use datafusion_expr::ColumnarValue;
+
+use super::conform;
+
+/// The function of this name, or `None` if DataFusion's own is exact.
+pub(super) fn apply(
+    name: &str,
+    arguments: &[ColumnarValue],
+    data_type: &DataType,
+    rows: usize,
+) -> Result<Option<ArrayRef>, EvalError> {
+    let floats = |value: &ColumnarValue| -> Result<Float64Array, EvalError> {
+        Ok(conform(value.to_array(rows)?, &DataType::Float64)?.as_primitive::<Float64Type>().clone())
+    };
+    let result: Float64Array = match (arguments, unary(name), binary(name)) {
+        _ if !data_type.is_floating() => return Ok(None),
+        ([x], Some(function), _) => floats(x)?.unary(function),
+        ([x, y], _, Some(function)) => {
+            let (x, y) = (floats(x)?, floats(y)?);
+            if name == "power" && x.iter().zip(&y).any(|(x, y)| x == Some(0.0) && y.is_some_and(|y| y < 0.0)) {
+                return Err(EvalError::Invalid("zero raised to a negative power is undefined".into()));
+            }
+            compute::binary(&x, &y, function)?
+        }
+        _ => return Ok(None),
+    };
+    Ok(Some(Arc::new(result)))
+}
+
+fn unary(name: &str) -> Option<fn(f64) -> f64> {
+    Some(match name {
+        "exp" => libm::exp,
+        "ln" => libm::log,
+        "log2" => libm::log2,
+        "log" | "log10" => libm::log10,
+        "cbrt" => libm::cbrt,
+        "sin" => libm::sin,
+        "cos" => libm::cos,
+        "tan" => libm::tan,
+        "cot" => |x| 1.0 / libm::tan(x),
+        "asin" => libm::asin,
+        "acos" => libm::acos,
+        "atan" => libm::atan,
+        "sinh" => libm::sinh,
+        "cosh" => libm::cosh,
+        "tanh" => libm::tanh,
+        "asinh" => libm::asinh,
+        "acosh" => libm::acosh,
+        "atanh" => libm::atanh,
+        _ => return None,
+    })
+}
+
+fn binary(name: &str) -> Option<fn(f64, f64) -> f64> {
+    Some(match name {
+        "power" => libm::pow,
+        "atan2" => libm::atan2,
+        "log" => |base, x| libm::log10(x) / libm::log10(base),
+        _ => return None,
+    })
+}

@@ -1,0 +1,148 @@
+//! The plain path: every function of every type, by Arrow's and DataFusion's kernels. It defines what the results
+//! are, and it alone reports errors.
+
+mod compare;
+mod control;
+mod math;
+
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{Arc, LazyLock},
+};
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt32Array},
+    compute::{self, CastOptions},
+    datatypes::{DataType, Decimal128Type, Decimal256Type, Field, Schema},
+};
+use baton_plan::EvalError;
+pub(crate) use compare::comparable;
+pub(crate) use control::{choose, logic, rows_equal_to};
+use datafusion_common::config::ConfigOptions;
+use datafusion_expr::{ColumnarValue, Operator, ScalarFunctionArgs, ScalarUDF};
+use datafusion_physical_expr::{PhysicalExpr, expressions as physical};
+
+use crate::{Column, eval::Function};
+
+/// A function where it stands in an expression.
+pub(crate) struct Call<'a> {
+    pub function: &'a Function,
+    /// Which arguments read no column. Only those are given to DataFusion as scalars, which it may treat differently:
+    /// a column that just happens to be stored as a constant must behave like any other.
+    pub is_literal: &'a [bool],
+    pub data_type: &'a DataType,
+}
+
+impl Call<'_> {
+    /// The function of at least one row.
+    pub fn apply(&self, arguments: &[Column], rows: usize) -> Result<Column, EvalError> {
+        let arguments = arguments.iter().zip(self.is_literal).map(|(column, &is_literal)| argument(column, is_literal));
+        let arguments = arguments.collect::<Result<Vec<_>, _>>()?;
+        let attempt = || {
+            let value = self.dispatch(arguments, rows)?;
+            let is_scalar = matches!(value, ColumnarValue::Scalar(_));
+            let array = conform(value.into_array(if is_scalar { 1 } else { rows })?, self.data_type)?;
+            check_precision(&array)?;
+            let column = Column::from_arrow(&array);
+            Ok(if is_scalar { column.repeat(0, rows) } else { column })
+        };
+        catch_unwind(AssertUnwindSafe(attempt)).unwrap_or_else(|panic| {
+            let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+            Err(EvalError::Invalid(format!(
+                "a function cannot handle its input: {}",
+                text.unwrap_or("no reason given")
+            )))
+        })
+    }
+
+    fn dispatch(&self, arguments: Vec<ColumnarValue>, rows: usize) -> Result<ColumnarValue, EvalError> {
+        let array = || arguments[0].to_array(rows);
+        let array: ArrayRef = match self.function {
+            Function::Binary(operator) => return binary(*operator, arguments, rows),
+            Function::Scalar(function) => return scalar_function(function, arguments, self.data_type, rows),
+            Function::Cast => return Ok(arguments[0].cast_to(self.data_type, None)?),
+            Function::TryCast => compute::cast(&array()?, self.data_type)?,
+            Function::Not => Arc::new(compute::not(conform(array()?, &DataType::Boolean)?.as_boolean())?),
+            Function::Negate if self.data_type.is_null() => array()?,
+            Function::Negate => compute::kernels::numeric::neg(&array()?)?,
+            Function::IsNull => Arc::new(compute::is_null(&array()?)?),
+            Function::InList(list) => compare::in_list(&array()?, list)?,
+        };
+        Ok(ColumnarValue::Array(array))
+    }
+}
+
+/// `array` in exactly the given type.
+pub(crate) fn conform(array: ArrayRef, data_type: &DataType) -> Result<ArrayRef, EvalError> {
+    if array.data_type() == data_type {
+        return Ok(array);
+    }
+    Ok(compute::cast_with_options(&array, data_type, &CastOptions { safe: false, ..Default::default() })?)
+}
+
+fn argument(column: &Column, is_literal: bool) -> Result<ColumnarValue, EvalError> {
+    if is_literal {
+        return Ok(ColumnarValue::Scalar(column.scalar(0)?));
+    }
+    let array = column.to_arrow()?;
+    if !array.data_type().is_nested() {
+        return Ok(ColumnarValue::Array(array));
+    }
+    // A slice of a list keeps the items of other rows, and a cast would fail for them too.
+    Ok(ColumnarValue::Array(compute::take(&array, &UInt32Array::from_iter_values(0..array.len() as u32), None)?))
+}
+
+fn binary(operator: Operator, mut arguments: Vec<ColumnarValue>, rows: usize) -> Result<ColumnarValue, EvalError> {
+    use Operator::*;
+    if matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom) {
+        arguments = arguments.into_iter().map(compare::comparable_value).collect::<Result<_, _>>()?;
+    }
+    let (mut fields, mut arrays) = (Vec::new(), Vec::new());
+    let mut operand = |value: &ColumnarValue| -> Arc<dyn PhysicalExpr> {
+        match value {
+            ColumnarValue::Scalar(value) => Arc::new(physical::Literal::new(value.clone())),
+            ColumnarValue::Array(array) => {
+                fields.push(Field::new("operand", array.data_type().clone(), true));
+                arrays.push(array.clone());
+                Arc::new(physical::Column::new("operand", arrays.len() - 1))
+            }
+        }
+    };
+    let expression = physical::BinaryExpr::new(operand(&arguments[0]), operator, operand(&arguments[1]));
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    let operands = RecordBatch::try_new_with_options(Arc::new(Schema::new(fields)), arrays, &options)?;
+    Ok(expression.with_fail_on_overflow(true).evaluate(&operands)?)
+}
+
+fn scalar_function(
+    function: &ScalarUDF,
+    args: Vec<ColumnarValue>,
+    data_type: &DataType,
+    rows: usize,
+) -> Result<ColumnarValue, EvalError> {
+    static OPTIONS: LazyLock<Arc<ConfigOptions>> = LazyLock::new(Arc::default);
+    if let Some(result) = math::apply(function.name(), &args, data_type, rows)? {
+        return Ok(ColumnarValue::Array(result));
+    }
+    if function.name() == "nullif" && data_type.is_floating() {
+        return Ok(ColumnarValue::Array(compare::null_if(&args[0].to_array(rows)?, &args[1].to_array(rows)?)?));
+    }
+    let field = |data_type: DataType| Arc::new(Field::new("value", data_type, true));
+    Ok(function.invoke_with_args(ScalarFunctionArgs {
+        arg_fields: args.iter().map(|argument| field(argument.data_type())).collect(),
+        args,
+        number_rows: rows,
+        return_field: field(data_type.clone()),
+        config_options: OPTIONS.clone(),
+    })?)
+}
+
+/// Arrow notices only when a decimal outgrows its storage, and not when it outgrows its digits.
+fn check_precision(array: &ArrayRef) -> Result<(), EvalError> {
+    match *array.data_type() {
+        DataType::Decimal128(digits, _) => array.as_primitive::<Decimal128Type>().validate_decimal_precision(digits)?,
+        DataType::Decimal256(digits, _) => array.as_primitive::<Decimal256Type>().validate_decimal_precision(digits)?,
+        _ => {}
+    }
+    Ok(())
+}

@@ -1,0 +1,122 @@
+//! Reads a version's rule set, and remembers the predicates that it has parsed.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, RecordBatch},
+    datatypes::{DataType, Float64Type, Int64Type},
+};
+use baton_plan::{EvalError, Expr, Graph, PredicateParser, ScopeColumn};
+use hashbrown::HashMap;
+use parking_lot::Mutex;
+
+use super::set::{RuleSet, Weights};
+use crate::plain::conform;
+
+/// The bytes of predicate text after which a generation is full. Parsed, a text takes some twenty times as much.
+const GENERATION_BYTES: usize = 256 * 1024;
+
+/// What one run knows of its rules across versions.
+#[derive(Debug)]
+pub struct RuleCache {
+    parser: Arc<dyn PredicateParser>,
+    state_names: Vec<String>,
+    /// One for each scope in the workflow.
+    scopes: Mutex<HashMap<Arc<[ScopeColumn]>, Arc<Mutex<Parsed>>>>,
+}
+
+/// Predicates by their text. When the newer generation is full the older is dropped, so that one in use stays.
+#[derive(Debug, Default)]
+struct Parsed {
+    newer: HashMap<String, Arc<Expr>>,
+    newer_bytes: usize,
+    older: HashMap<String, Arc<Expr>>,
+}
+
+impl RuleCache {
+    /// An empty cache for a run of `graph`.
+    pub fn new(graph: &Graph) -> Self {
+        Self::with_parser(graph.predicates.clone(), graph.state.iter().map(|table| table.name.clone()).collect())
+    }
+
+    /// An empty cache, for state tables of these names.
+    pub fn with_parser(parser: Arc<dyn PredicateParser>, state_names: Vec<String>) -> Self {
+        Self { parser, state_names, scopes: Mutex::default() }
+    }
+
+    pub(crate) fn bind(
+        &self,
+        state: usize,
+        table: &RecordBatch,
+        scope: &Arc<[ScopeColumn]>,
+    ) -> Result<Arc<RuleSet>, EvalError> {
+        let name = format!("rule set `{}`", self.state_names[state]);
+        self.read(table, scope, &name).map(Arc::new).map_err(|error| error.within(&name))
+    }
+
+    fn read(&self, table: &RecordBatch, scope: &Arc<[ScopeColumn]>, name: &str) -> Result<RuleSet, EvalError> {
+        let ids = conform(column(table, "rule_id")?, &DataType::Int64)?;
+        let ids = ids.as_primitive::<Int64Type>().values();
+        let mut order: Vec<usize> = (0..ids.len()).collect();
+        order.sort_unstable_by_key(|&row| ids[row]);
+        if let Some(pair) = order.windows(2).find(|pair| ids[pair[0]] == ids[pair[1]]) {
+            return Err(EvalError::Invalid(format!("two rules have the rule_id {}", ids[pair[0]])));
+        }
+        let weights = weights(column(table, "weight")?, &order)?;
+        let texts = conform(column(table, "predicate")?, &DataType::Utf8)?;
+        let parsed = self.scopes.lock().entry(scope.clone()).or_default().clone();
+        let predicate = |&row: &usize| {
+            let text = texts.as_string::<i32>().value(row);
+            self.parse(text, scope, &parsed).map_err(|error| error.within(&format!("rule {}", ids[row])))
+        };
+        let predicates = order.iter().map(predicate).collect::<Result<Vec<_>, _>>()?;
+        Ok(RuleSet::new(name, order.iter().map(|&row| ids[row]).collect(), weights, &predicates))
+    }
+
+    fn parse(&self, text: &str, scope: &Arc<[ScopeColumn]>, parsed: &Mutex<Parsed>) -> Result<Arc<Expr>, EvalError> {
+        if let Some(known) = parsed.lock().get(text) {
+            return Ok(known);
+        }
+        let predicate = Arc::new(self.parser.parse(text, scope)?);
+        parsed.lock().insert(text.into(), predicate.clone());
+        Ok(predicate)
+    }
+}
+
+impl Parsed {
+    fn get(&mut self, text: &str) -> Option<Arc<Expr>> {
+        if let Some(known) = self.newer.get(text) {
+            return Some(known.clone());
+        }
+        let (text, known) = self.older.remove_entry(text)?;
+        self.insert(text, known.clone());
+        Some(known)
+    }
+
+    fn insert(&mut self, text: String, predicate: Arc<Expr>) {
+        if self.newer_bytes >= GENERATION_BYTES {
+            self.older = std::mem::take(&mut self.newer);
+            self.newer_bytes = 0;
+        }
+        self.newer_bytes += text.len();
+        self.newer.insert(text, predicate);
+    }
+}
+
+fn column(table: &RecordBatch, name: &str) -> Result<ArrayRef, EvalError> {
+    match table.column_by_name(name) {
+        None => Err(EvalError::Invalid(format!("it has no column `{name}`"))),
+        Some(column) if column.logical_null_count() > 0 => Err(EvalError::Invalid(format!("a rule's {name} is NULL"))),
+        Some(column) => Ok(column.clone()),
+    }
+}
+
+fn weights(column: ArrayRef, order: &[usize]) -> Result<Weights, EvalError> {
+    if column.data_type().is_integer() {
+        let weights = conform(column, &DataType::Int64)?;
+        Ok(Weights::Int(order.iter().map(|&row| weights.as_primitive::<Int64Type>().value(row)).collect()))
+    } else {
+        let weights = conform(column, &DataType::Float64)?;
+        Ok(Weights::Float(order.iter().map(|&row| weights.as_primitive::<Float64Type>().value(row)).collect()))
+    }
+}

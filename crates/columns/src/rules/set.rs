@@ -1,0 +1,104 @@
+//! One version of a rule set, compiled for one scope.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{ArrayRef, Int64Array, ListArray},
+    buffer::{BooleanBuffer, OffsetBuffer},
+    datatypes::{DataType, Field},
+};
+use baton_plan::{EvalError, Expr, RuleFunction};
+
+use crate::{
+    Batch, Column, Ints, Iteration,
+    eval::{Dag, DagBuilder, Frame, NodeId},
+};
+
+/// The rules, in the order of their ids. Their predicates are one graph, so what they share is computed once.
+#[derive(Debug)]
+pub(crate) struct RuleSet {
+    name: String,
+    ids: Vec<i64>,
+    weights: Weights,
+    predicates: Vec<NodeId>,
+    dag: Dag,
+    columns: Vec<usize>,
+}
+
+#[derive(Debug)]
+pub(super) enum Weights {
+    Int(Vec<i64>),
+    Float(Vec<f64>),
+}
+
+impl RuleSet {
+    pub(super) fn new(name: &str, ids: Vec<i64>, weights: Weights, predicates: &[Arc<Expr>]) -> Self {
+        let mut builder = DagBuilder::default();
+        let predicates = predicates.iter().map(|predicate| builder.add(predicate)).collect();
+        let columns = builder.renumber_columns();
+        Self { name: name.into(), ids, weights, predicates, dag: builder.finish(), columns }
+    }
+
+    /// The positions in the scope of the columns that the rules name.
+    pub fn columns(&self) -> &[usize] {
+        &self.columns
+    }
+
+    /// `batch` has the [`RuleSet::columns`].
+    pub fn apply(&self, function: RuleFunction, batch: &Batch, iteration: &Iteration) -> Result<Column, EvalError> {
+        let mut frame = Frame::new(&self.dag, batch, iteration);
+        let hits = self.predicates.iter().zip(&self.ids).map(|(&predicate, id)| match frame.value(predicate) {
+            Ok(value) => Ok(value.true_rows()),
+            Err(error) => Err(error.within(&format!("{}: rule {id}", self.name))),
+        });
+        let hits = hits.collect::<Result<Vec<_>, _>>()?;
+        match (function, &self.weights) {
+            (RuleFunction::Hit, _) => self.lists(&hits, batch.rows()),
+            (RuleFunction::Score, Weights::Int(weights)) => self.int_scores(&hits, weights, batch.rows()),
+            (RuleFunction::Score, Weights::Float(weights)) => Ok(float_scores(&hits, weights, batch.rows())),
+        }
+    }
+
+    fn int_scores(&self, hits: &[BooleanBuffer], weights: &[i64], rows: usize) -> Result<Column, EvalError> {
+        let mut scores = vec![0i64; rows];
+        for (hit, &weight) in hits.iter().zip(weights) {
+            for row in hit.set_indices() {
+                let overflow = || EvalError::Invalid(format!("{}: overflow in the sum of the weights", self.name));
+                scores[row] = scores[row].checked_add(weight).ok_or_else(overflow)?;
+            }
+        }
+        Ok(Column::from_ints(DataType::Int64, Ints::new(scores), None))
+    }
+
+    fn lists(&self, hits: &[BooleanBuffer], rows: usize) -> Result<Column, EvalError> {
+        let total: usize = hits.iter().map(BooleanBuffer::count_set_bits).sum();
+        if total > i32::MAX as usize {
+            return Err(EvalError::Invalid(format!("{}: too many rules are hit to list them", self.name)));
+        }
+        // `ends[row + 1]` is first the row's count, then its start, and is then moved to its end.
+        let mut ends = vec![0i32; rows + 1];
+        hits.iter().for_each(|hit| hit.set_indices().for_each(|row| ends[row + 1] += 1));
+        let mut start = 0;
+        for end in &mut ends {
+            start += std::mem::replace(end, start);
+        }
+        let mut ids = vec![0; total];
+        for (hit, &id) in hits.iter().zip(&self.ids) {
+            for row in hit.set_indices() {
+                ids[ends[row + 1] as usize] = id;
+                ends[row + 1] += 1;
+            }
+        }
+        let item = Arc::new(Field::new_list_field(DataType::Int64, true));
+        let lists = ListArray::new(item, OffsetBuffer::new(ends.into()), Arc::new(Int64Array::from(ids)), None);
+        Ok(Column::from_arrow(&(Arc::new(lists) as ArrayRef)))
+    }
+}
+
+fn float_scores(hits: &[BooleanBuffer], weights: &[f64], rows: usize) -> Column {
+    let mut scores = vec![0.0; rows];
+    for (hit, weight) in hits.iter().zip(weights) {
+        hit.set_indices().for_each(|row| scores[row] += weight);
+    }
+    Column::from_floats(scores, None)
+}

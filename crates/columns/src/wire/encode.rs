@@ -1,0 +1,164 @@
+//! Writes a batch.
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, RecordBatch, StringViewArray},
+    buffer::BooleanBuffer,
+    datatypes::{DataType, Decimal128Type, Field, ToByteSlice},
+    ipc::writer::StreamWriter,
+};
+use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{MAX_DEPTH, SIMPLE_TYPES, form};
+use crate::{
+    Batch, Column, Int, Ints, Values,
+    column::{Width, to_stored_arrow, with_width},
+    simd, with_ints,
+};
+
+const _: () = assert!(cfg!(target_endian = "little"), "buffers are written as they lie in memory");
+
+impl Batch {
+    /// The batch as bytes that describe themselves. Equal rows that are stored differently may give different bytes.
+    pub fn encode(&self) -> Bytes {
+        let mut out = Writer(Vec::with_capacity(64 + self.rows() * self.columns().len() * 2));
+        out.count(self.rows());
+        out.count(self.columns().len());
+        self.columns().iter().for_each(|column| out.column(column, 0));
+        let checksum = xxh3_64(&out.0);
+        out.0.extend(checksum.to_le_bytes());
+        out.0.shrink_to_fit();
+        out.0.into()
+    }
+}
+
+struct Writer(Vec<u8>);
+
+impl Writer {
+    fn column(&mut self, column: &Column, depth: usize) {
+        if column.as_constant().is_some() && column.rows() > 1 && depth == 0 {
+            self.0.push(form::CONSTANT);
+            return self.column(&column.slice(0, 1), 1);
+        }
+        let simple = SIMPLE_TYPES.iter().position(|simple| simple == column.data_type());
+        match (simple, column.values(), column.data_type()) {
+            (Some(simple), Values::Arrow(array), DataType::Binary) => {
+                self.head(&[simple as u8], column);
+                self.strings(array.as_binary::<i32>().iter().map(Option::unwrap_or_default));
+            }
+            (_, Values::Arrow(array), DataType::List(item))
+                if depth < MAX_DEPTH && **item == Field::new_list_field(item.data_type().clone(), true) =>
+            {
+                self.head(&[form::LIST], column);
+                self.lists(array, depth);
+            }
+            (_, Values::Arrow(array), &DataType::Decimal128(precision, scale)) => {
+                self.head(&[form::DECIMAL, precision, scale as u8], column);
+                let values = array.as_primitive::<Decimal128Type>().values();
+                self.ints(&Ints::new(simd::map(values, |value| value as i64)));
+                self.ints(&Ints::new(simd::map(values, |value| (value >> 64) as i64)));
+            }
+            (None, ..) | (_, Values::Arrow(_), _) => self.ipc(to_stored_arrow(column)),
+            (Some(simple), values, _) => {
+                self.head(&[simple as u8], column);
+                self.simple(values, column.rows());
+            }
+        }
+    }
+
+    fn head(&mut self, form: &[u8], column: &Column) {
+        self.0.extend(form);
+        self.0.push(column.nulls().is_some().into());
+        if let Some(nulls) = column.nulls() {
+            self.bits(nulls.inner());
+        }
+    }
+
+    fn simple(&mut self, values: &Values, rows: usize) {
+        match values {
+            Values::Int(ints) => self.ints(ints),
+            Values::Float(floats) => self.0.extend_from_slice(floats.inner()),
+            Values::Bool(bools) => self.bits(bools),
+            Values::Dictionary(codes, dictionary) if dictionary.values().len() < rows => {
+                self.count(dictionary.values().len());
+                self.text(dictionary.values());
+                self.ints(codes);
+            }
+            Values::Dictionary(codes, dictionary) => {
+                self.count(0);
+                self.text(&crate::column::gather::text(dictionary.values(), codes));
+            }
+            Values::Text(text) => {
+                self.count(0);
+                self.text(text);
+            }
+            Values::Arrow(_) => unreachable!("an array has a form of its own"),
+        }
+    }
+
+    fn ints(&mut self, ints: &Ints) {
+        let (min, max) = ints.exact_bounds();
+        let width = match max.abs_diff(min) {
+            0 => None,
+            1..0x100 => Some(Width::I8),
+            0x100..0x1_0000 => Some(Width::I16),
+            0x1_0000..0x1_0000_0000 => Some(Width::I32),
+            _ => Some(Width::I64),
+        };
+        self.0.push(width.map_or(0, |width| width as u8));
+        for bound in [min, max] {
+            self.count((bound << 1 ^ bound >> 63) as usize);
+        }
+        let Some(width) = width else { return };
+        with_width!(width, |T| with_ints!(ints, |slots| {
+            let distances = simd::map(slots, |slot| T::wrap(slot.wide().wrapping_sub(min)));
+            self.0.extend_from_slice(distances.to_byte_slice());
+        }))
+    }
+
+    fn bits(&mut self, bits: &BooleanBuffer) {
+        self.0.extend_from_slice(&bits.sliced()[..bits.len().div_ceil(8)]);
+        if let (Some(last), spare @ 1..) = (self.0.last_mut(), bits.len().wrapping_neg() % 8) {
+            *last &= 0xff >> spare;
+        }
+    }
+
+    fn text(&mut self, text: &StringViewArray) {
+        self.ints(&Ints::new(simd::map(text.views(), |view| i64::from(view as u32))));
+        text.bytes_iter().for_each(|text| self.0.extend_from_slice(text));
+    }
+
+    fn strings<'a>(&mut self, strings: impl Iterator<Item = &'a [u8]>) {
+        let strings: Vec<&[u8]> = strings.collect();
+        self.ints(&Ints::new(simd::map(&strings, |string| string.len() as i64)));
+        strings.iter().for_each(|string| self.0.extend_from_slice(string));
+    }
+
+    fn lists(&mut self, array: &ArrayRef, depth: usize) {
+        let lists = array.as_list::<i32>();
+        let offsets = lists.offsets();
+        self.ints(&Ints::new(offsets.windows(2).map(|ends| ends[1] - ends[0]).collect::<Vec<_>>()));
+        let items = lists.values().slice(offsets[0] as usize, (offsets[lists.len()] - offsets[0]) as usize);
+        self.column(&Column::from_arrow(&items), depth + 1);
+    }
+
+    fn ipc(&mut self, array: ArrayRef) {
+        let stream = RecordBatch::try_from_iter_with_nullable([("", array, true)]).and_then(|batch| {
+            let mut writer = StreamWriter::try_new(Vec::new(), &batch.schema())?;
+            writer.write(&batch)?;
+            writer.into_inner()
+        });
+        let stream = stream.expect("Arrow can write any array to memory");
+        self.0.push(form::IPC);
+        self.count(stream.len());
+        self.0.extend(stream);
+    }
+
+    fn count(&mut self, mut count: usize) {
+        while count >= 0x80 {
+            self.0.push(count as u8 | 0x80);
+            count >>= 7;
+        }
+        self.0.push(count as u8);
+    }
+}
