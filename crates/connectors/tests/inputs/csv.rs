@@ -1,0 +1,84 @@
+use baton_connectors::{pin_batch, split};
+
+use crate::*;
+
+#[test]
+fn types_are_the_narrowest_that_every_value_fits() {
+    let data = Data::new();
+    let lines = [
+        "i,f,b,d,t,zip,none,mixed",
+        "1,2,true,2024-02-29,2024-01-01,01234,,1",
+        "-7,2.5,FALSE,,2024-01-01 10:30:00,5,,x",
+    ];
+    data.write("t.csv", lines.join("\n"));
+    let wanted = ["Int64", "Float64", "Boolean", "Date32", "Timestamp(µs)", "Utf8", "Utf8", "Utf8"];
+    assert_eq!(types(&data.pin("t.csv").unwrap()), wanted);
+    assert_eq!(
+        data.rows("t.csv", 1).unwrap(),
+        ["1|2.0|true|2024-02-29|2024-01-01T00:00:00|01234|NULL|1", "-7|2.5|false|NULL|2024-01-01T10:30:00|5|NULL|x"]
+    );
+}
+
+#[test]
+fn types_do_not_depend_on_how_rows_are_split_into_files() {
+    let data = Data::new();
+    data.write("one/all.csv", "a,b\n1,\n2.5,true\n");
+    data.write("many/0.csv", "a,b\n1,\n");
+    data.write("many/1.csv", "a,b\n");
+    data.write("many/2.csv", "b,a\ntrue,2.5\n");
+    assert_eq!(data.pin("one").unwrap().schema(), data.pin("many").unwrap().schema());
+    assert_eq!(data.rows("one", 1), data.rows("many", 1));
+}
+
+#[test]
+fn quotes_line_breaks_and_byte_order_marks() {
+    let data = Data::new();
+    data.write("t.csv", "\u{feff}\"a\",b\r\n\"x,\"\"y\"\"\r\nz\",1\r\n\r\n5\" pipe,2");
+    assert_eq!(data.rows("t.csv", 1).unwrap(), ["x,\"y\"\r\nz|1", "5\" pipe|2"]);
+    assert_eq!(data.pin("t.csv").unwrap().schema().field(0).name(), "a");
+    data.write("lone.csv", "a\r\n1\r\n\r\n2\r\n");
+    assert_eq!(data.rows("lone.csv", 1).unwrap(), ["1", "NULL", "2"]);
+}
+
+#[test]
+fn a_large_file_is_cut_only_between_records() {
+    // Nearly every line inside the quotes looks like a record, so a wrong guess at a boundary parses well.
+    let data = Data::new();
+    let text = |id: usize| format!("{}end", "7,fake\r\n".repeat(id % 9));
+    let lines: String = (0..120_000).map(|id| format!("{id},\"{}\"\r\n", text(id))).collect();
+    data.write("t.csv", format!("id,text\r\n{lines}"));
+    let snapshot = data.pin("t.csv").unwrap();
+    assert_eq!(snapshot.rows, 120_000);
+    assert!(split(&snapshot.files, 1 << 20).len() >= 4);
+    let wanted: Vec<String> = (0..120_000).map(|id| format!("{id}|{}", text(id))).collect();
+    for target_bytes in [100_000, 1 << 21, u64::MAX / 2] {
+        assert!(rows(data.root(), &snapshot.files, &snapshot.schema(), target_bytes).unwrap() == wanted);
+    }
+}
+
+#[test]
+fn a_malformed_file_is_refused() {
+    let data = Data::new();
+    for (contents, cause) in [
+        (&b"a,b\n1\n"[..], "byte 4 has 1 fields"),
+        (b"a,b\n1,\"open\n2,3\n", "never closed"),
+        (b"a,b\n\xC3,\xA9\n", "UTF-8"),
+        (b"a,a\n1,2\n", "two columns"),
+        (b"", "no header"),
+    ] {
+        data.write("t.csv", contents);
+        assert_fails(data.pin("t.csv"), &["t.csv", cause]);
+    }
+}
+
+#[test]
+fn a_later_batch_must_fit_the_first_ones_types() {
+    let data = Data::new();
+    for (batch, contents) in [(1, "a\n1\n"), (2, "a\nx\n")] {
+        data.write(&format!("s/{batch}/p.csv"), contents);
+        data.write(&format!("s/{batch}/_SUCCESS"), "");
+    }
+    let schema = data.pin("s/{iteration}/").unwrap().schema();
+    let files = pin_batch(data.root(), "s/{iteration}/", 2).unwrap().unwrap();
+    assert_fails(rows(data.root(), &files, &schema, 100), &["s/2/p.csv", "`a` is Int64", "`x`"]);
+}

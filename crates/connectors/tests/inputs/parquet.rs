@@ -1,0 +1,127 @@
+use ::parquet::basic::Compression;
+use arrow::{
+    array::{
+        Decimal128Array, DictionaryArray, Int32Array, LargeListArray, LargeStringArray, NullArray, StringArray,
+        TimestampMillisecondArray,
+    },
+    datatypes::{DataType, Int8Type, Int32Type},
+};
+use baton_connectors::pin_batch;
+
+use crate::*;
+
+fn sample(rows: i64) -> Vec<(&'static str, ArrayRef)> {
+    let lists = (0..rows as i32).map(|id| (id % 5 > 0).then(|| (0..id % 3).map(Some)));
+    vec![
+        ("id", longs(0..rows)),
+        ("kind", Arc::new(StringArray::from_iter((0..rows).map(|id| (id % 7 > 0).then(|| format!("k{}", id % 3)))))),
+        ("note", Arc::new(LargeStringArray::from_iter_values((0..rows).map(|id| format!("a long note about {id}"))))),
+        ("list", Arc::new(LargeListArray::from_iter_primitive::<Int32Type, _, _>(lists))),
+    ]
+}
+
+#[test]
+fn every_row_is_read_once_however_a_file_is_cut() {
+    let data = Data::new();
+    let columns = sample(5000);
+    let wanted = render(&RecordBatch::try_from_iter(columns.clone()).unwrap());
+    data.write("s/1/_SUCCESS", "");
+    for group_rows in [70, 1200, 4999, 5000] {
+        let properties = WriterProperties::builder()
+            .set_max_row_group_row_count(Some(group_rows))
+            .set_write_batch_size(100)
+            .set_data_page_row_count_limit(300);
+        data.write("s/1/t.parquet", encode(&columns, Some(properties.build())));
+        let snapshot = data.pin("s/1").unwrap();
+        for files in [snapshot.files.clone(), pin_batch(data.root(), "s/{iteration}", 1).unwrap().unwrap()] {
+            for target_bytes in [900, 7001, 30_000, 70_000, 1 << 30] {
+                assert!(rows(data.root(), &files, &snapshot.schema(), target_bytes).unwrap() == wanted);
+                let batches = split(&files, target_bytes).into_iter();
+                let batches = batches.flat_map(|split| read(data.root(), &split, &snapshot.schema(), &[]).unwrap());
+                assert_eq!(batches.map(|batch| batch.unwrap().num_rows()).sum::<usize>(), 5000);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_row_group_too_large_to_fetch_at_once_is_read_by_pages() {
+    let data = Data::new();
+    let texts = || (0..300).map(|id| format!("{id:060000}"));
+    data.write("t.parquet", encode(&[("text", Arc::new(StringArray::from_iter_values(texts())))], None));
+    assert!(data.rows("t.parquet", 6 << 20).unwrap().into_iter().eq(texts()));
+}
+
+#[test]
+fn every_codec_is_read() {
+    let data = Data::new();
+    let (gzip, brotli, zstd) = Default::default();
+    use Compression::*;
+    for codec in [UNCOMPRESSED, SNAPPY, GZIP(gzip), BROTLI(brotli), ZSTD(zstd), LZ4, LZ4_RAW] {
+        let properties = WriterProperties::builder().set_compression(codec).build();
+        data.write("t.parquet", encode(&[("a", longs([4, 5]))], Some(properties)));
+        assert_eq!(data.rows("t.parquet", 1 << 20).unwrap(), ["4", "5"], "{codec}");
+    }
+}
+
+#[test]
+fn types_are_those_of_a_plan() {
+    let data = Data::new();
+    let mut columns = sample(1);
+    columns.push(("code", Arc::new(DictionaryArray::<Int8Type>::from_iter(["x"]))));
+    columns.push(("price", Arc::new(Decimal128Array::from(vec![150]).with_precision_and_scale(9, 2).unwrap())));
+    columns.push(("at", Arc::new(TimestampMillisecondArray::from(vec![0]))));
+    data.write("t.parquet", encode(&columns, None));
+    let snapshot = data.pin("t.parquet").unwrap();
+    assert_eq!(types(&snapshot), ["Int64", "Utf8", "Utf8", "List(Int32)", "Utf8", "Decimal128(9, 2)", "Timestamp(ms)"]);
+    assert!(snapshot.schema().fields().iter().all(|field| field.is_nullable()));
+}
+
+#[test]
+fn columns_come_in_the_order_asked_for_and_repeated_text_as_a_dictionary() {
+    let data = Data::new();
+    data.write("t.parquet", encode(&sample(1000), None));
+    let snapshot = data.pin("t.parquet").unwrap();
+    let mut reader = read(data.root(), &split(&snapshot.files, 1 << 30)[0], &snapshot.schema(), &[2, 0, 1, 0]).unwrap();
+    let batch = reader.next().unwrap().unwrap();
+    assert_eq!(render(&batch)[1], "a long note about 1|1|k1|1");
+    assert_eq!(batch.column(0).data_type(), &DataType::Utf8View);
+    assert!(matches!(batch.column(2).data_type(), DataType::Dictionary(..)));
+}
+
+#[test]
+fn columns_are_matched_by_name() {
+    let data = Data::new();
+    data.write("t/0.parquet", encode(&[("a", longs([1])), ("b", Arc::new(NullArray::new(1)))], None));
+    data.write("t/1.parquet", encode(&[("b", longs([4])), ("a", longs([3]))], None));
+    assert_eq!(data.rows("t", 1 << 20).unwrap(), ["1|NULL", "3|4"]);
+    let narrow: ArrayRef = Arc::new(Int32Array::from(vec![1]));
+    for (columns, difference) in [
+        (vec![("a", longs([1]))], "lacks `b`"),
+        (vec![("a", longs([1])), ("b", longs([1])), ("c", longs([1]))], "also has `c`"),
+        (vec![("a", longs([1])), ("b", narrow)], "`b` is Int32, not Int64"),
+    ] {
+        data.write("t/2.parquet", encode(&columns, None));
+        assert_fails(data.pin("t"), &["t/2.parquet", difference]);
+    }
+}
+
+#[test]
+fn damage_anywhere_gives_rows_or_an_error_that_names_the_file() {
+    let data = Data::new();
+    let properties = WriterProperties::builder().set_max_row_group_row_count(Some(25));
+    let whole = encode(&sample(40), Some(properties.set_compression(Compression::SNAPPY).build()));
+    for position in 0..whole.len() {
+        for flip in [0x01, 0x80, 0xFF] {
+            let mut damaged = whole.clone();
+            damaged[position] ^= flip;
+            data.write("t.parquet", damaged);
+            match data.rows("t.parquet", 1 << 20) {
+                Ok(rows) => assert_eq!(rows.len(), 40, "byte {position} ^ {flip}"),
+                failed => assert_fails(failed, &["t.parquet"]),
+            }
+        }
+        data.write("t.parquet", &whole[..position]);
+        assert_fails(data.pin("t.parquet"), &["t.parquet", "damaged"]);
+    }
+}
