@@ -2,13 +2,41 @@
 //!
 //! `baton-sql` makes a [`Graph`]: what the workflow computes. This crate turns it into a [`Plan`]: where, and how
 //! often. Every worker of a run plans for itself, so both steps are deterministic.
+//!
+//! [`plan`] has four phases, each in its own folder:
+//!
+//! 1. `rewrite` changes the graph, and decides which nodes run only once.
+//! 2. `analysis` finds which columns matter, and guesses how many rows there are.
+//! 3. `layout` chooses where each node runs, by the estimated time of the whole run.
+//! 4. `cut` fuses the nodes into stages, and makes sure that they cannot deadlock.
 
+mod analysis;
+mod cut;
 mod error;
+mod explain;
 mod expr;
+mod expr_tools;
+mod fingerprint;
 mod graph;
+mod graph_tools;
+mod layout;
+mod rewrite;
 mod stage;
+mod validate;
+
+use std::sync::Arc;
 
 pub use error::*;
 pub use expr::*;
 pub use graph::*;
 pub use stage::*;
+
+/// Plans a workflow. The same arguments give the same plan, in any process.
+pub fn plan(graph: Arc<Graph>, sizing: Sizing) -> Plan {
+    let facts = analysis::Facts::of(rewrite::rewrite(&graph, sizing));
+    let layout = layout::lay_out(&facts, sizing);
+    let mut plan = cut::cut(graph, sizing, &facts, &layout);
+    plan.validate();
+    fingerprint::fingerprint_tables(&mut plan);
+    plan
+}

@@ -1,0 +1,43 @@
+//! What the planner works out about each node before it places any.
+
+mod domains;
+mod estimate;
+mod needs;
+mod shortlist;
+
+pub(crate) use estimate::{Estimate, is_free_text};
+pub(crate) use needs::Needs;
+
+use crate::{Graph, NodeId, rewrite::Scoped};
+
+/// A rewritten graph, and what is known or guessed of its nodes.
+pub(crate) struct Facts {
+    /// The graph.
+    pub scoped: Scoped,
+    /// The columns that matter.
+    pub needs: Needs,
+    /// The size of each node.
+    pub estimates: Vec<Estimate>,
+    /// For a window or a top: how many rows of each partition, from its start, can reach any reader.
+    pub limits: Vec<Option<usize>>,
+}
+
+impl Facts {
+    /// Runs each analysis.
+    pub fn of(scoped: Scoped) -> Self {
+        let limits = shortlist::limits(&scoped.graph);
+        Self { needs: Needs::of(&scoped.graph), estimates: estimate::estimates(&scoped.graph, &limits), limits, scoped }
+    }
+
+    /// The graph.
+    pub fn graph(&self) -> &Graph {
+        &self.scoped.graph
+    }
+
+    /// About how many bytes a row has when `reader` takes it from its input at position `side`.
+    pub fn row_bytes(&self, reader: NodeId, side: usize) -> f64 {
+        let input = self.graph().nodes[reader].relation.inputs()[side];
+        let schema = &self.graph().nodes[input].schema;
+        self.needs.inputs[reader][side].iter().map(|column| estimate::value_bytes(schema.field(*column))).sum()
+    }
+}

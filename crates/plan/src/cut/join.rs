@@ -1,0 +1,90 @@
+//! A join: one side becomes a table, and the other side's stage looks its rows up there.
+
+use super::{
+    Cutter, Home,
+    flow::{Flow, Stored},
+};
+use crate::{
+    Join, JoinKind, NodeId, Operator, Placement, Role, Scope, Source, TableId,
+    graph_tools::{fields_of, schema_of},
+    layout::Move,
+};
+
+impl Cutter<'_> {
+    /// Adds the join to the stage of its probing side.
+    pub(super) fn join(&mut self, node: NodeId, join: &Join, home: Home) -> Flow {
+        let is_flipped = self.layout[node].method.is_flipped;
+        let (probe_side, lookup_side) = if is_flipped { (1, 0) } else { (0, 1) };
+        let placement = self.placement(node, home);
+        let stored = self.lookup_table(node, lookup_side, placement);
+        let probe = match self.prepare_moved(node, probe_side) {
+            Some(Stored { table, columns }) => {
+                Flow { tap: self.draft.read(table, self.scope(node), placement), columns }
+            }
+            None => self.arrive(node, probe_side, home),
+        };
+        let probe = self.free_to_wait(node, probe_side, probe, stored.table);
+
+        let mut fields = fields_of(&self.draft.taps[probe.tap].schema);
+        let probe_width = fields.len();
+        let lookup = Flow { tap: probe.tap, columns: stored.columns };
+        let looked_up: Vec<_> = lookup.columns.iter().map(|column| column.map(|at| at + probe_width)).collect();
+        let pair = if is_flipped { [looked_up, probe.columns.clone()] } else { [probe.columns.clone(), looked_up] };
+        let pair = Flow { tap: probe.tap, columns: pair.concat() };
+        let key = |(left, right): &(_, _)| match is_flipped {
+            false => (probe.bind(left), lookup.bind(right)),
+            true => (probe.bind(right), lookup.bind(left)),
+        };
+        let bound = Join {
+            kind: if is_flipped { join.kind.flipped().expect("the layout flipped it") } else { join.kind },
+            keys: join.keys.iter().map(key).collect(),
+            nulls_match: join.nulls_match,
+            condition: join.condition.as_ref().map(|condition| pair.bind(condition)),
+        };
+
+        let mut columns = if join.kind.gives_right_columns() { pair.columns } else { probe.columns };
+        if join.kind.gives_right_columns() {
+            fields.extend(fields_of(&self.draft.tables[stored.table].schema));
+        } else if join.kind == JoinKind::Mark {
+            fields.extend(fields_of(&self.graph.nodes[node].schema).pop());
+            columns.push(Some(probe_width));
+        }
+        let operator = Operator::Join(stored.table, bound);
+        Flow { tap: self.draft.attach(probe.tap, operator, schema_of(fields), &self.owner(node)), columns }
+    }
+
+    /// The rows of the input at position `side`, in a table that a stage with this placement can look them up in.
+    fn lookup_table(&mut self, node: NodeId, side: usize, placement: Placement) -> Stored {
+        if let Some(prepared) = self.prepare_moved(node, side) {
+            return prepared;
+        }
+        let how = &self.layout[node].method.moves[side];
+        let home = if *how == Move::Stay && placement != Placement::Lead { Home::EachWorker } else { Home::Lead };
+        let flow = self.flow(self.graph.nodes[node].relation.inputs()[side], home);
+        self.draft.store(&flow, &self.facts.needs.inputs[node][side], how, &self.owner(node))
+    }
+
+    /// The probing rows, in a stage that may wait for `table`.
+    fn free_to_wait(&mut self, node: NodeId, side: usize, probe: Flow, table: TableId) -> Flow {
+        let (kept, owner) = (&self.facts.needs.inputs[node][side], self.owner(node));
+        let own_stage = self.draft.taps[probe.tap].stage;
+        let stage = self.draft.stage(probe.tap);
+        let (scope, placement, is_scan) = (stage.scope, stage.placement, matches!(stage.source, Source::Inputs { .. }));
+        if self.draft.any_upstream(table, |stage| stage == own_stage) {
+            // A diamond: the table is complete only once the probing rows have all been made, so they must be kept.
+            let Stored { table, columns } = self.draft.store(&probe, kept, &Move::Stay, &owner);
+            return Flow { tap: self.draft.read(table, scope, placement), columns };
+        }
+        if is_scan && scope == Scope::EachVersion && self.follows_carried(table) {
+            // The next day's files can be decoded while this day's update is still under way.
+            return self.draft.stream(&probe, kept, &Move::Stay, &owner);
+        }
+        probe
+    }
+
+    /// Whether a table must wait for the iteration before.
+    fn follows_carried(&self, table: TableId) -> bool {
+        let is_carried = |table: TableId| matches!(self.draft.tables[table].role, Role::Carried(_));
+        is_carried(table) || self.draft.any_upstream(table, |stage| self.draft.awaited(stage).any(is_carried))
+    }
+}

@@ -1,0 +1,50 @@
+//! An expression as SQL. Casts are left out, since most were never written.
+
+use arrow::datatypes::Schema;
+use datafusion_common::ScalarValue;
+
+use super::list;
+use crate::{Expr, ExprKind, Graph, RuleFunction};
+
+/// The text of an expression over rows with these columns.
+pub(super) fn sql(graph: &Graph, expr: &Expr, columns: &Schema) -> String {
+    let plain = |expr: &Expr| sql(graph, expr, columns);
+    let operand = |expr: &Expr| if is_compound(expr) { format!("({})", plain(expr)) } else { plain(expr) };
+    match &expr.kind {
+        ExprKind::Column(column) => columns.field(*column).name().clone(),
+        ExprKind::Literal(value) => constant(value),
+        ExprKind::Iteration => "$iteration".into(),
+        ExprKind::Last => "$last".into(),
+        ExprKind::Binary(operator, left, right) => format!("{} {operator} {}", operand(left), operand(right)),
+        ExprKind::Not(value) => format!("NOT {}", operand(value)),
+        ExprKind::Negate(value) => format!("-{}", operand(value)),
+        ExprKind::IsNull(value) => format!("{} IS NULL", operand(value)),
+        ExprKind::Cast(value) | ExprKind::TryCast(value) => plain(value),
+        ExprKind::Case(arms, otherwise) => {
+            let arms: String =
+                arms.iter().map(|(when, then)| format!("WHEN {} THEN {} ", plain(when), plain(then))).collect();
+            format!("CASE {arms}ELSE {} END", plain(otherwise))
+        }
+        ExprKind::InList(value, constants) => {
+            format!("{} IN ({})", operand(value), list(constants.iter().map(constant)))
+        }
+        ExprKind::Function(function, arguments) => {
+            format!("{}({})", function.name(), list(arguments.iter().map(plain)))
+        }
+        ExprKind::Rules(call) => {
+            let function = if call.function == RuleFunction::Score { "rule_score" } else { "rules_hit" };
+            format!("{function}({})", graph.state[call.state].name)
+        }
+    }
+}
+
+fn is_compound(expr: &Expr) -> bool {
+    match &expr.kind {
+        ExprKind::Cast(value) | ExprKind::TryCast(value) => is_compound(value),
+        kind => matches!(kind, ExprKind::Binary(..) | ExprKind::Not(_) | ExprKind::IsNull(_) | ExprKind::InList(..)),
+    }
+}
+
+fn constant(value: &ScalarValue) -> String {
+    if let ScalarValue::Utf8(Some(text)) = value { format!("'{text}'") } else { value.to_string() }
+}

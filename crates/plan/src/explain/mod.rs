@@ -1,0 +1,137 @@
+//! A plan in words, for `baton explain`.
+
+mod expr;
+mod operator;
+
+use std::fmt::{self, Display, Formatter};
+
+use arrow::datatypes::SchemaRef;
+
+use crate::{Operator, Pipe, Placement, Plan, Role, Route, Scope, Source, StageId, TableId, Target};
+
+impl Display for Plan {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let in_loop = |stage: StageId| self.stages[stage].scope == Scope::EachVersion;
+        let stages = (0..self.stages.len()).filter(|stage| in_loop(*stage)).count();
+        let exchanges = self.edges.iter().filter(|edge| in_loop(edge.from) && edge.route != Route::Local).count();
+        writeln!(f, "{}, on {} workers", self.graph.name, self.sizing.workers)?;
+        writeln!(f, "In each iteration, stages: {stages}; places where rows cross the network (==>): {exchanges}.")?;
+        for (scope, title) in [
+            (Scope::Once, "Once, before the loop"),
+            (Scope::EachVersion, "In each iteration"),
+            (Scope::Until, "Before each iteration, to see whether it is the last"),
+        ] {
+            let mut stages = self.stages.iter().enumerate().filter(|(_, stage)| stage.scope == scope).peekable();
+            if stages.peek().is_some() {
+                writeln!(f, "\n{title}")?;
+            }
+            for (id, stage) in stages {
+                writeln!(f, "\n  {}", self.describe_stage(id))?;
+                self.write_branches(f, &stage.pipes, &self.source_schema(id), "    ", "")?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Plan {
+    /// One line: where a stage runs, and what it reads.
+    pub fn describe_stage(&self, id: StageId) -> String {
+        let stage = &self.stages[id];
+        let place = match stage.placement {
+            Placement::Scattered => "shared among all workers",
+            Placement::Sharded => "shard by shard",
+            Placement::Replicated => "on each worker alike",
+            Placement::Lead => "on the lead worker",
+        };
+        let source = match &stage.source {
+            Source::Inputs { inputs, .. } => {
+                let name = &self.graph.inputs[inputs[0]].name;
+                let others =
+                    if inputs.len() > 1 { format!(" and {} more inputs", inputs.len() - 1) } else { String::new() };
+                format!("`{name}`{others} ({})", list(self.source_schema(id).fields().iter().map(|field| field.name())))
+            }
+            Source::Table(table) => self.table_name(*table),
+            Source::Edges => {
+                let senders = self.edges.iter().filter(|edge| edge.to == Target::Stage(id));
+                format!("the rows of stage {}", list(senders.map(|edge| edge.from)))
+            }
+            Source::Values(_, rows) if rows.len() == 1 => "one constant row".into(),
+            Source::Values(_, rows) => format!("{} constant rows", rows.len()),
+            Source::Checkpoint(carried) => {
+                format!("what was saved of `{}`, after a failure", self.graph.carried[*carried].name)
+            }
+        };
+        format!("stage {id}, {place}, reads {source}")
+    }
+
+    /// The columns that a stage's first operators get.
+    pub fn source_schema(&self, id: StageId) -> SchemaRef {
+        let sent_to = |target: Target| {
+            let edge = self.edges.iter().position(|edge| edge.to == target).expect("an edge ends there");
+            let mut pipes = self.stages[self.edges[edge].from].operators().into_iter();
+            pipes.find(|pipe| pipe.operator == Operator::Send(edge)).expect("each edge has a sender").schema.clone()
+        };
+        match &self.stages[id].source {
+            Source::Inputs { inputs, columns } => {
+                self.graph.inputs[inputs[0]].schema.project(columns).expect("the input has them").into()
+            }
+            Source::Table(table) => self.tables[*table].schema.clone(),
+            Source::Edges => sent_to(Target::Stage(id)),
+            Source::Values(schema, _) => schema.clone(),
+            Source::Checkpoint(carried) => {
+                let saved = self.tables.iter().find(|table| table.role == Role::SavedCarried(*carried));
+                saved.expect("each carried table can be restored").schema.clone()
+            }
+        }
+    }
+
+    /// Draws the readers of some rows: one below its input, several as a tree. An origin is named where it changes.
+    fn write_branches(
+        &self,
+        f: &mut Formatter<'_>,
+        pipes: &[Pipe],
+        input: &SchemaRef,
+        indent: &str,
+        origin: &str,
+    ) -> fmt::Result {
+        for (position, pipe) in pipes.iter().enumerate() {
+            let (first, rest) = match pipes.len() {
+                1 => ("", ""),
+                count if position + 1 == count => ("└ ", "  "),
+                _ => ("├ ", "│ "),
+            };
+            let mut line = self.describe_operator(pipe, input);
+            if *pipe.origin != *origin {
+                line = format!("{line}  [{}]", pipe.origin);
+            }
+            writeln!(f, "{indent}{first}{line}")?;
+            self.write_branches(f, &pipe.readers, &pipe.schema, &format!("{indent}{rest}"), &pipe.origin)?;
+        }
+        Ok(())
+    }
+
+    fn table_name(&self, id: TableId) -> String {
+        let state = |state: usize| &self.graph.state[state].name;
+        let carried = |carried: usize| &self.graph.carried[carried].name;
+        match self.tables[id].role {
+            Role::Rows if self.tables[id].scope == Scope::Once => format!("prepared table {id}"),
+            Role::Rows => format!("table {id}"),
+            Role::State(table) => format!("the state `{}`", state(table)),
+            Role::NewestState(table) => format!("the newest `{}`", state(table)),
+            Role::Carried(table) => format!("the carried `{}`", carried(table)),
+            Role::StartState(table) => format!("the first `{}`", state(table)),
+            Role::NextState(table) => format!("the next `{}`", state(table)),
+            Role::Until => "the answer of `until`".into(),
+            Role::StartCarried(table) => format!("the first `{}`", carried(table)),
+            Role::SavedCarried(table) => format!("the restored `{}`", carried(table)),
+            Role::Update(table) => format!("the update of `{}`", carried(table)),
+            Role::Sink(sink) => format!("the sink `{}`", self.graph.sinks[sink].name),
+        }
+    }
+}
+
+/// The items, with commas between them.
+fn list(items: impl IntoIterator<Item = impl Display>) -> String {
+    items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(", ")
+}

@@ -1,0 +1,206 @@
+//! What the planner asks of a graph, whatever its operators are.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+
+use crate::{Expr, Graph, JoinKind, NodeId, Relation, WindowFunction};
+
+/// A schema of nullable columns.
+pub(crate) fn schema_of(columns: impl IntoIterator<Item = (String, DataType)>) -> SchemaRef {
+    let fields = columns.into_iter().map(|(name, data_type)| Field::new(name, data_type, true));
+    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+}
+
+/// The name and the type of each column.
+pub(crate) fn fields_of(schema: &Schema) -> Vec<(String, DataType)> {
+    schema.fields().iter().map(|field| (field.name().clone(), field.data_type().clone())).collect()
+}
+
+impl Graph {
+    /// How many columns a node has.
+    pub(crate) fn width(&self, node: NodeId) -> usize {
+        self.nodes[node].schema.fields().len()
+    }
+
+    /// One of a node's columns, as its readers name it.
+    pub(crate) fn column(&self, node: NodeId, position: usize) -> Expr {
+        Expr::column(position, self.nodes[node].schema.field(position).data_type().clone())
+    }
+
+    /// All of a node's columns, as its readers name them.
+    pub(crate) fn columns(&self, node: NodeId) -> Vec<Expr> {
+        (0..self.width(node)).map(|position| self.column(node, position)).collect()
+    }
+
+    /// The nodes whose rows are a result: of a `start`, a `next`, an `update`, a sink or `until`.
+    pub(crate) fn roots(&self) -> Vec<NodeId> {
+        let state = self.state.iter().flat_map(|table| [table.start, table.next]);
+        let carried = self.carried.iter().flat_map(|table| [table.start].into_iter().chain(table.update));
+        state.chain(carried).chain(self.sinks.iter().map(|sink| sink.from)).chain(self.until).collect()
+    }
+
+    /// [`Graph::roots`], to rewrite.
+    pub(crate) fn roots_mut(&mut self) -> Vec<&mut NodeId> {
+        let state = self.state.iter_mut().flat_map(|table| [&mut table.start, &mut table.next]);
+        let carried = self.carried.iter_mut().flat_map(|table| [&mut table.start].into_iter().chain(&mut table.update));
+        state.chain(carried).chain(self.sinks.iter_mut().map(|sink| &mut sink.from)).chain(&mut self.until).collect()
+    }
+
+    /// For each node, how many times it is read, by other nodes or as a root.
+    pub(crate) fn reader_counts(&self) -> Vec<usize> {
+        let mut counts = vec![0; self.nodes.len()];
+        let reads = self.nodes.iter().flat_map(|node| node.relation.inputs()).chain(self.roots());
+        reads.for_each(|node| counts[node] += 1);
+        counts
+    }
+
+    /// What one column of a node is made of: expressions, each over one of the node's inputs.
+    pub(crate) fn makers(&self, node: NodeId, position: usize) -> Vec<(NodeId, Expr)> {
+        use Relation::*;
+        let passed = |input: NodeId, position: usize| (input, self.column(input, position));
+        match &self.nodes[node].relation {
+            Input(_) | State(_) | NewestState(_) | Carried(_) | Values(_) => vec![],
+            Project(input, exprs) => vec![(*input, exprs[position].clone())],
+            Filter(input, _) | Unnest(input, _) | Top(input, _) | Single(input) => vec![passed(*input, position)],
+            Join(left, ..) if position < self.width(*left) => vec![passed(*left, position)],
+            Join(_, _, join) if join.kind == JoinKind::Mark => vec![],
+            Join(left, right, _) => vec![passed(*right, position - self.width(*left))],
+            Aggregate(input, aggregation) => {
+                let call = || aggregation.calls[position - aggregation.keys.len()].argument.as_ref();
+                aggregation.keys.get(position).or_else(call).map(|expr| (*input, expr.clone())).into_iter().collect()
+            }
+            Window(input, _) if position < self.width(*input) => vec![passed(*input, position)],
+            Window(input, window) => {
+                let arguments = window.calls[position - self.width(*input)].function.arguments();
+                arguments.into_iter().map(|expr| (*input, expr.clone())).collect()
+            }
+            Union(inputs) => inputs.iter().map(|input| passed(*input, position)).collect(),
+        }
+    }
+}
+
+impl Relation {
+    /// The nodes that it reads.
+    pub(crate) fn inputs(&self) -> Vec<NodeId> {
+        use Relation::*;
+        match self {
+            Input(_) | State(_) | NewestState(_) | Carried(_) | Values(_) => vec![],
+            Project(x, _) | Filter(x, _) | Aggregate(x, _) | Window(x, _) | Unnest(x, _) | Top(x, _) | Single(x) => {
+                vec![*x]
+            }
+            Join(left, right, _) => vec![*left, *right],
+            Union(inputs) => inputs.clone(),
+        }
+    }
+
+    /// [`Relation::inputs`], to rewrite.
+    pub(crate) fn inputs_mut(&mut self) -> Vec<&mut NodeId> {
+        use Relation::*;
+        match self {
+            Input(_) | State(_) | NewestState(_) | Carried(_) | Values(_) => vec![],
+            Project(x, _) | Filter(x, _) | Aggregate(x, _) | Window(x, _) | Unnest(x, _) | Top(x, _) | Single(x) => {
+                vec![x]
+            }
+            Join(left, right, _) => vec![left, right],
+            Union(inputs) => inputs.iter_mut().collect(),
+        }
+    }
+
+    /// Every expression that it evaluates.
+    pub(crate) fn exprs(&self) -> Vec<&Expr> {
+        use Relation::*;
+        match self {
+            Input(_) | State(_) | NewestState(_) | Carried(_) | Values(_) | Unnest(..) | Union(_) | Single(_) => vec![],
+            Project(_, exprs) => exprs.iter().collect(),
+            Filter(_, condition) => vec![condition],
+            Join(_, _, join) => {
+                join.keys.iter().flat_map(|(left, right)| [left, right]).chain(&join.condition).collect()
+            }
+            Aggregate(_, aggregation) => {
+                aggregation.keys.iter().chain(aggregation.calls.iter().flat_map(|call| &call.argument)).collect()
+            }
+            Window(_, window) => {
+                let keys = window.partition_by.iter().chain(window.order_by.iter().map(|key| &key.value));
+                keys.chain(window.calls.iter().flat_map(|call| call.function.arguments())).collect()
+            }
+            Top(_, top) => top.order_by.iter().map(|key| &key.value).collect(),
+        }
+    }
+
+    /// [`Relation::exprs`], to rewrite.
+    pub(crate) fn exprs_mut(&mut self) -> Vec<&mut Expr> {
+        use Relation::*;
+        match self {
+            Input(_) | State(_) | NewestState(_) | Carried(_) | Values(_) | Unnest(..) | Union(_) | Single(_) => vec![],
+            Project(_, exprs) => exprs.iter_mut().collect(),
+            Filter(_, condition) => vec![condition],
+            Join(_, _, join) => {
+                join.keys.iter_mut().flat_map(|(left, right)| [left, right]).chain(&mut join.condition).collect()
+            }
+            Aggregate(_, aggregation) => {
+                let arguments = aggregation.calls.iter_mut().flat_map(|call| &mut call.argument);
+                aggregation.keys.iter_mut().chain(arguments).collect()
+            }
+            Window(_, window) => {
+                let keys = window.partition_by.iter_mut().chain(window.order_by.iter_mut().map(|key| &mut key.value));
+                keys.chain(window.calls.iter_mut().flat_map(|call| call.function.arguments_mut())).collect()
+            }
+            Top(_, top) => top.order_by.iter_mut().map(|key| &mut key.value).collect(),
+        }
+    }
+
+    /// Its input and the columns that it picks, if that is all that it does.
+    pub(crate) fn as_renaming(&self) -> Option<(NodeId, Vec<usize>)> {
+        let Relation::Project(input, exprs) = self else { return None };
+        Some((*input, exprs.iter().map(Expr::as_column).collect::<Option<_>>()?))
+    }
+}
+
+impl WindowFunction {
+    /// The expressions that it evaluates.
+    pub(crate) fn arguments(&self) -> Vec<&Expr> {
+        match self {
+            Self::Shift { value, default, .. } => vec![value, default],
+            Self::NthValue { value, .. } => vec![value],
+            Self::Aggregate(call) => call.argument.iter().collect(),
+            Self::RowNumber | Self::Rank | Self::DenseRank | Self::PercentRank | Self::CumeDist | Self::Ntile(_) => {
+                vec![]
+            }
+        }
+    }
+
+    /// [`WindowFunction::arguments`], to rewrite.
+    pub(crate) fn arguments_mut(&mut self) -> Vec<&mut Expr> {
+        match self {
+            Self::Shift { value, default, .. } => vec![value, default],
+            Self::NthValue { value, .. } => vec![value],
+            Self::Aggregate(call) => call.argument.iter_mut().collect(),
+            Self::RowNumber | Self::Rank | Self::DenseRank | Self::PercentRank | Self::CumeDist | Self::Ntile(_) => {
+                vec![]
+            }
+        }
+    }
+}
+
+impl JoinKind {
+    /// Whether the right's columns come out.
+    pub(crate) fn gives_right_columns(self) -> bool {
+        matches!(self, Self::Inner | Self::Left | Self::Right | Self::Full)
+    }
+
+    /// Whether a right row without a match comes out.
+    pub(crate) fn keeps_right_rows(self) -> bool {
+        matches!(self, Self::Right | Self::Full)
+    }
+
+    /// The kind that gives the same rows when the sides change places, if there is one.
+    pub(crate) fn flipped(self) -> Option<Self> {
+        match self {
+            Self::Inner | Self::Full => Some(self),
+            Self::Left => Some(Self::Right),
+            Self::Right => Some(Self::Left),
+            Self::Semi | Self::Anti | Self::Mark => None,
+        }
+    }
+}

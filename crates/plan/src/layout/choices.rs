@@ -1,0 +1,212 @@
+//! The ways in which each kind of node can run. Every one of them gives the right answer.
+
+use super::{
+    Choice, Method,
+    cost::{self, Load, Prices},
+    spread::{Move, Spread},
+};
+use crate::{Aggregation, Expr, NodeId, Relation, analysis::Facts, expr_tools::columns_of};
+
+/// Lists the choices of one node.
+pub(super) struct Chooser<'a> {
+    /// The graph.
+    pub facts: &'a Facts,
+    /// The cluster.
+    pub prices: &'a Prices,
+    /// The choices of the nodes before it.
+    pub placed: &'a [Choice],
+    /// The node.
+    pub node: NodeId,
+}
+
+impl Chooser<'_> {
+    /// At least one.
+    pub fn choices(&self) -> Vec<Choice> {
+        let graph = self.facts.graph();
+        if let Some(prepared) = self.facts.scoped.handed_over(self.node) {
+            return self.handover(prepared);
+        }
+        let leaf = |spread| vec![Choice { method: Method::moving(vec![]), spread, cost: 0.0 }];
+        match &graph.nodes[self.node].relation {
+            Relation::Input(_) => leaf(Spread::Scattered),
+            Relation::State(_) | Relation::Values(_) => leaf(Spread::Everywhere),
+            Relation::NewestState(_) => leaf(Spread::Lead),
+            Relation::Carried(carried) => {
+                let key: Vec<_> = graph.carried[*carried].key.iter().map(|key| graph.column(self.node, *key)).collect();
+                leaf(Spread::hashed(&key, 0.0))
+            }
+            Relation::Project(input, exprs) => self.row_by_row(*input, self.spread(*input).projected(exprs)),
+            Relation::Filter(input, _) => self.row_by_row(*input, self.spread(*input).clone()),
+            Relation::Unnest(input, lists) => {
+                let is_kept = |expr: &&Expr| !lists.iter().any(|list| columns_of([*expr]).contains(list));
+                self.row_by_row(
+                    *input,
+                    self.spread(*input).renamed(|part| part.iter().filter(is_kept).cloned().collect()),
+                )
+            }
+            Relation::Join(left, right, join) => self.join([*left, *right], join),
+            Relation::Aggregate(input, aggregation) => self.aggregate(*input, aggregation),
+            Relation::Window(input, window) => self.sorted(*input, &window.partition_by),
+            Relation::Top(input, _) | Relation::Single(input) => self.sorted(*input, &[]),
+            Relation::Union(inputs) => self.union(inputs),
+        }
+    }
+
+    /// Where the rows of an earlier node are.
+    pub fn spread(&self, node: NodeId) -> &Spread {
+        &self.placed[node].spread
+    }
+
+    /// The rows that the node takes from its input at position `side`.
+    pub fn load(&self, input: NodeId, side: usize) -> Load {
+        Load { rows: self.facts.estimates[input].rows, row_bytes: self.facts.row_bytes(self.node, side) }
+    }
+
+    /// Where the rows of `input` are after a move.
+    pub fn after(&self, input: NodeId, how: &Move) -> Spread {
+        let estimate = &self.facts.estimates[input];
+        match how {
+            Move::Stay => self.spread(input).clone(),
+            Move::Lead => Spread::Lead,
+            Move::Broadcast => Spread::Everywhere,
+            Move::Hash(keys) => Spread::hashed(keys, cost::hottest(estimate, estimate.groups(keys))),
+        }
+    }
+
+    /// What a cost that is paid before the loop comes to in each iteration.
+    pub fn amortised(&self, cost: f64) -> f64 {
+        cost / self.facts.graph().iterations.max(1) as f64
+    }
+
+    fn row_by_row(&self, input: NodeId, spread: Spread) -> Vec<Choice> {
+        let is_free = self.facts.graph().nodes[self.node].relation.as_renaming().is_some();
+        let cost = if is_free { 0.0 } else { self.prices.work(&spread, self.facts.estimates[input].rows * cost::SCAN) };
+        vec![Choice { method: Method::moving(vec![Move::Stay]), spread, cost }]
+    }
+
+    /// A prepared table stays where it was made, or is sharded by a column that has no hot values. It is never left
+    /// at the lead, where no later epoch could use it.
+    fn handover(&self, prepared: NodeId) -> Vec<Choice> {
+        let from = self.spread(prepared);
+        let choice = |how: Move, spread: Spread| {
+            let cost = self.amortised(self.prices.moving(self.load(prepared, 0), from, &how, &spread));
+            let keeps_shards = matches!(spread, Spread::Sharded(_));
+            Choice { method: Method { keeps_shards, ..Method::moving(vec![how]) }, spread, cost }
+        };
+        let mut choices = match from {
+            Spread::Everywhere => return vec![choice(Move::Stay, Spread::Everywhere)],
+            Spread::Lead => vec![choice(Move::Broadcast, Spread::Everywhere)],
+            Spread::Scattered => vec![choice(Move::Stay, Spread::Scattered)],
+            Spread::Sharded(_) => vec![choice(Move::Stay, Spread::Scattered), choice(Move::Stay, from.clone())],
+        };
+        let estimate = &self.facts.estimates[prepared];
+        for column in &self.facts.needs.outputs[self.node] {
+            let key = vec![self.facts.graph().column(prepared, *column)];
+            if !cost::is_crowded(estimate, estimate.groups(&key)) && !from.is_hashed_by(&key) {
+                let how = Move::Hash(key);
+                choices.push(choice(how.clone(), self.after(prepared, &how)));
+            }
+        }
+        choices
+    }
+
+    /// The moves that bring the rows with equal `keys` into one lane.
+    fn gatherings(&self, input: NodeId, keys: &[Expr]) -> Vec<Move> {
+        let from = self.spread(input);
+        if from.is_one_lane() || from.sharded_by(keys).is_some() {
+            return vec![Move::Stay];
+        }
+        let mut moves = vec![Move::Lead];
+        if !keys.is_empty() {
+            moves.push(Move::Hash(keys.to_vec()));
+        }
+        if keys.len() > 1 {
+            // A part of the key will do, and may be what a later node needs.
+            moves.extend(keys.iter().map(|key| Move::Hash(vec![key.clone()])));
+        }
+        moves
+    }
+
+    fn aggregate(&self, input: NodeId, aggregation: &Aggregation) -> Vec<Choice> {
+        let (from, load) = (self.spread(input), self.load(input, 0));
+        let groups = self.facts.estimates[self.node].rows;
+        let aggregating = |spread: &Spread, rows: f64, groups: f64| {
+            self.prices.work(spread, rows * cost::PROBE + groups * cost::INSERT)
+        };
+        let mut choices = Vec::new();
+        for how in self.gatherings(input, &aggregation.keys) {
+            let method = Method::moving(vec![how.clone()]);
+            if how != Move::Stay {
+                let row_bytes = 4.0 * aggregation.keys.len() as f64 + 8.0 * aggregation.calls.len() as f64;
+                let partials = Load { rows: load.rows.min(groups * self.prices.lanes(from)), row_bytes };
+                let to = match &how {
+                    Move::Hash(keys) => {
+                        let values = self.facts.estimates[input].groups(keys);
+                        Spread::hashed(keys, cost::hottest(&self.facts.estimates[self.node], values))
+                    }
+                    _ => Spread::Lead,
+                };
+                let cost = aggregating(from, load.rows, partials.rows)
+                    + self.prices.moving(partials, from, &how, &to)
+                    + aggregating(&to, partials.rows, groups);
+                let method = Method { is_partial: true, ..method.clone() };
+                choices.push(Choice { method, spread: to.projected(&aggregation.keys), cost });
+            }
+            // Only partial aggregation is safe from a hot key, and it costs little where it does not help.
+            if how == Move::Stay || load.rows < groups * 2.0 {
+                let to = self.after(input, &how);
+                let cost = self.prices.moving(load, from, &how, &to) + aggregating(&to, load.rows, groups);
+                choices.push(Choice { method, spread: to.projected(&aggregation.keys), cost });
+            }
+        }
+        choices
+    }
+
+    /// A window, a top or a single row: each partition is put in order in one lane.
+    fn sorted(&self, input: NodeId, partition_by: &[Expr]) -> Vec<Choice> {
+        let (from, mut load) = (self.spread(input), self.load(input, 0));
+        if self.facts.limits[self.node].is_some() {
+            load.rows = load.rows.min(self.facts.estimates[self.node].rows * self.prices.lanes(from));
+        }
+        let choice = |how: Move| {
+            let spread = self.after(input, &how);
+            let cost =
+                self.prices.moving(load, from, &how, &spread) + self.prices.work(&spread, load.rows * cost::SORT);
+            Choice { method: Method::moving(vec![how]), spread, cost }
+        };
+        self.gatherings(input, partition_by).into_iter().map(choice).collect()
+    }
+
+    fn union(&self, inputs: &[NodeId]) -> Vec<Choice> {
+        let spreads = || inputs.iter().map(|input| self.spread(*input));
+        let spread = if spreads().all(|spread| *spread == Spread::Everywhere) {
+            Spread::Everywhere
+        } else if spreads().all(Spread::is_one_lane) {
+            Spread::Lead
+        } else {
+            Spread::Scattered
+        };
+        vec![Choice { method: Method::moving(vec![Move::Stay; inputs.len()]), spread, cost: 0.0 }]
+    }
+}
+
+/// The time, in each iteration, to take the results where they are wanted.
+pub(super) fn deliveries(facts: &Facts, prices: &Prices, placed: &[Choice]) -> f64 {
+    let graph = facts.graph();
+    let load = |node: NodeId| Load { rows: facts.estimates[node].rows, row_bytes: 4.0 * graph.width(node) as f64 };
+    let mut cost = 0.0;
+    for node in graph.state.iter().map(|table| table.next).chain(graph.sinks.iter().map(|sink| sink.from)) {
+        if !placed[node].spread.is_one_lane() {
+            cost += prices.moving(load(node), &placed[node].spread, &Move::Lead, &Spread::Lead);
+        }
+    }
+    for table in &graph.carried {
+        let Some(node) = table.update else { continue };
+        let key: Vec<_> = table.key.iter().map(|key| graph.column(node, *key)).collect();
+        if !placed[node].spread.is_hashed_by(&key) {
+            cost +=
+                prices.moving(load(node), &placed[node].spread, &Move::Hash(key.clone()), &Spread::hashed(&key, 0.0));
+        }
+    }
+    cost
+}

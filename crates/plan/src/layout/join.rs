@@ -1,0 +1,98 @@
+//! The ways in which a join can run: which side is looked up, and how the two sides meet.
+
+use super::{
+    Choice, Method,
+    choices::Chooser,
+    cost,
+    spread::{Move, Spread},
+};
+use crate::{Expr, Join, JoinKind, NodeId, Relation};
+
+impl Chooser<'_> {
+    /// For each side that can be looked up: all of it to the other's lanes, both to the lead, or both hashed.
+    pub(super) fn join(&self, inputs: [NodeId; 2], join: &Join) -> Vec<Choice> {
+        let mut choices = Vec::new();
+        for (is_flipped, kind) in [(false, Some(join.kind)), (true, join.kind.flipped())] {
+            let Some(kind) = kind else { continue };
+            let (probe, lookup) = if is_flipped { (1, 0) } else { (0, 1) };
+            let mut meetings = self.meetings(inputs, join);
+            // A lane that has all looked-up rows but not all others cannot tell which have no match.
+            if !self.spread(inputs[probe]).is_one_lane() && !kind.keeps_right_rows() {
+                let mut moves = [Move::Stay, Move::Stay];
+                if *self.spread(inputs[lookup]) != Spread::Everywhere {
+                    moves[lookup] = Move::Broadcast;
+                }
+                meetings.insert(0, moves);
+            }
+            choices.extend(meetings.into_iter().map(|moves| self.priced(inputs, join, moves, is_flipped)));
+        }
+        choices
+    }
+
+    /// The moves after which each row of either side is in just one lane, together with all its matches.
+    fn meetings(&self, inputs: [NodeId; 2], join: &Join) -> Vec<[Move; 2]> {
+        let spreads = inputs.map(|input| self.spread(input));
+        let mut meetings = vec![spreads.map(|spread| if spread.is_one_lane() { Move::Stay } else { Move::Lead })];
+        if join.keys.is_empty() || spreads == [&Spread::Everywhere; 2] {
+            return meetings;
+        }
+        let (left, right): (Vec<Expr>, Vec<Expr>) = join.keys.iter().cloned().unzip();
+        let keys = [left, right];
+        let all = Some((0..join.keys.len()).collect());
+        for chosen in [spreads[0].sharded_by(&keys[0]), spreads[1].sharded_by(&keys[1]), all].into_iter().flatten() {
+            let moves = [0, 1].map(|side| {
+                let keys: Vec<_> = chosen.iter().map(|key| keys[side][*key].clone()).collect();
+                if spreads[side].is_hashed_by(&keys) { Move::Stay } else { Move::Hash(keys) }
+            });
+            if !meetings.contains(&moves) {
+                meetings.push(moves);
+            }
+        }
+        meetings
+    }
+
+    fn priced(&self, inputs: [NodeId; 2], join: &Join, moves: [Move; 2], is_flipped: bool) -> Choice {
+        let (probe, lookup) = if is_flipped { (1, 0) } else { (0, 1) };
+        let after = [0, 1].map(|side| self.after(inputs[side], &moves[side]));
+        let place = if after[probe] == Spread::Everywhere { &after[lookup] } else { &after[probe] };
+        let rows = |node: NodeId| self.facts.estimates[node].rows;
+        let mut cost = self.prices.work(place, rows(inputs[probe]).max(rows(self.node)) * cost::PROBE);
+        for side in [0, 1] {
+            let (input, how) = (inputs[side], &moves[side]);
+            let mut effort = self.prices.moving(self.load(input, side), self.spread(input), how, &after[side]);
+            if side == lookup {
+                effort += self.prices.work(&after[side], rows(input) * cost::INSERT);
+                effort += if *how == Move::Stay && !self.is_stored(input) { cost::STAGE } else { 0.0 };
+            }
+            // A prepared side is moved before the loop, and keeps its index.
+            cost += if self.facts.scoped.prepared(input).is_some() { self.amortised(effort) } else { effort };
+        }
+        let spread = joined_spread(place, is_flipped, self.facts.graph().width(inputs[0]), join);
+        Choice { method: Method { is_flipped, ..Method::moving(moves.into()) }, spread, cost }
+    }
+
+    /// Whether a node's rows are in a table already, so that looking them up needs no stage.
+    fn is_stored(&self, mut node: NodeId) -> bool {
+        let nodes = &self.facts.graph().nodes;
+        while let Some((input, _)) = nodes[node].relation.as_renaming() {
+            node = input;
+        }
+        matches!(nodes[node].relation, Relation::State(_) | Relation::NewestState(_) | Relation::Carried(_))
+    }
+}
+
+/// A joined row stays where its probing side was. The key holds for each side that is never filled with NULLs.
+fn joined_spread(place: &Spread, is_flipped: bool, left_width: usize, join: &Join) -> Spread {
+    let has_left = !join.kind.keeps_right_rows();
+    let has_right = matches!(join.kind, JoinKind::Inner | JoinKind::Right);
+    place.renamed(|part| {
+        let partner = |(left, right): &(Expr, Expr)| match is_flipped {
+            false => part.contains(left).then(|| right.clone()),
+            true => part.contains(right).then(|| left.clone()),
+        };
+        let (own, partners) = (part.to_vec(), join.keys.iter().filter_map(partner).collect::<Vec<_>>());
+        let (left, right) = if is_flipped { (partners, own) } else { (own, partners) };
+        let right = right.into_iter().filter(|_| has_right).map(|expr| expr.renumbered(|column| column + left_width));
+        left.into_iter().filter(|_| has_left).chain(right).collect()
+    })
+}

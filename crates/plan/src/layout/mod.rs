@@ -1,0 +1,131 @@
+//! Chooses where each node runs, and so which rows cross the network.
+//!
+//! Each node offers its [`Choice`]s, given where its inputs are, and takes the cheapest. That is short-sighted: to
+//! shard a prepared table costs something now, and pays only in a later join. So each other choice is then tried in
+//! turn, and kept if the whole run becomes cheaper.
+
+mod choices;
+mod cost;
+mod join;
+mod spread;
+
+pub(crate) use spread::{Move, Spread};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use self::{choices::Chooser, cost::Prices};
+use crate::{NodeId, Scope, Sizing, Strategy, analysis::Facts};
+
+/// How many nodes the search may place before it settles for what it has; some tens of milliseconds.
+const SEARCH_BUDGET: usize = 50_000;
+
+/// One way to run a node.
+#[derive(Clone, Debug)]
+pub(crate) struct Choice {
+    /// What is done.
+    pub method: Method,
+    /// Where its rows then are.
+    pub spread: Spread,
+    /// The time that it takes, each time that the node runs.
+    cost: f64,
+}
+
+/// How a node gets its inputs.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Method {
+    /// How each input reaches it.
+    pub moves: Vec<Move>,
+    /// For a join: that its left input is the one that is looked up.
+    pub is_flipped: bool,
+    /// For an aggregate: that each lane aggregates its rows before it sends them.
+    pub is_partial: bool,
+    /// For a handover: that the loop reads the prepared table shard by shard.
+    pub keeps_shards: bool,
+}
+
+impl Method {
+    fn moving(moves: Vec<Move>) -> Self {
+        Self { moves, is_flipped: false, is_partial: false, keeps_shards: false }
+    }
+}
+
+/// The choice for each node.
+pub(crate) fn lay_out(facts: &Facts, sizing: Sizing) -> Vec<Choice> {
+    let search = Search { facts, prices: Prices::new(sizing) };
+    match sizing.strategy {
+        Strategy::Cheapest => search.cheapest(),
+        Strategy::Shuffle => search.complete(Vec::new(), |_, choices| {
+            let is_hashed = |choice: &Choice| matches!(choice.spread, Spread::Sharded(_));
+            cheapest(choices, |choice| (!is_hashed(choice), choice.cost))
+        }),
+        Strategy::Random(seed) => search.complete(Vec::new(), |node, choices| {
+            (xxh3_64_with_seed(&(node as u64).to_le_bytes(), seed) % choices.len() as u64) as usize
+        }),
+    }
+}
+
+struct Search<'a> {
+    facts: &'a Facts,
+    prices: Prices,
+}
+
+impl Search<'_> {
+    fn cheapest(&self) -> Vec<Choice> {
+        let count = self.facts.graph().nodes.len();
+        let mut pinned: Vec<Option<Method>> = vec![None; count];
+        let mut best = self.with_pins(Vec::new(), &pinned);
+        let mut budget = SEARCH_BUDGET;
+        let mut has_improved = true;
+        while std::mem::take(&mut has_improved) {
+            for node in 0..count {
+                for choice in self.choices(node, &best) {
+                    if choice.method == best[node].method {
+                        continue;
+                    }
+                    let Some(left) = budget.checked_sub(count) else { return best };
+                    budget = left;
+                    let before = pinned[node].replace(choice.method);
+                    let tried = self.with_pins(best[..node].to_vec(), &pinned);
+                    if self.total(&tried) < self.total(&best) * 0.999 {
+                        (best, has_improved) = (tried, true);
+                    } else {
+                        pinned[node] = before;
+                    }
+                }
+            }
+        }
+        best
+    }
+
+    /// Places the remaining nodes: each as it is pinned, if that is still on offer, and else in the cheapest way.
+    fn with_pins(&self, placed: Vec<Choice>, pinned: &[Option<Method>]) -> Vec<Choice> {
+        self.complete(placed, |node, choices| {
+            cheapest(choices, |choice| (pinned[node].as_ref() != Some(&choice.method), choice.cost))
+        })
+    }
+
+    fn complete(&self, mut placed: Vec<Choice>, pick: impl Fn(NodeId, &[Choice]) -> usize) -> Vec<Choice> {
+        for node in placed.len()..self.facts.graph().nodes.len() {
+            let mut choices = self.choices(node, &placed);
+            placed.push(choices.swap_remove(pick(node, &choices)));
+        }
+        placed
+    }
+
+    fn choices(&self, node: NodeId, placed: &[Choice]) -> Vec<Choice> {
+        Chooser { facts: self.facts, prices: &self.prices, placed, node }.choices()
+    }
+
+    /// The time of the whole run.
+    fn total(&self, placed: &[Choice]) -> f64 {
+        let iterations = self.facts.graph().iterations as f64;
+        let times = |node: NodeId| if self.facts.scoped.scopes[node] == Scope::Once { 1.0 } else { iterations };
+        let nodes: f64 = placed.iter().enumerate().map(|(node, choice)| choice.cost * times(node)).sum();
+        nodes + choices::deliveries(self.facts, &self.prices, placed) * iterations
+    }
+}
+
+/// The position of the first choice with the least `rank`.
+fn cheapest(choices: &[Choice], rank: impl Fn(&Choice) -> (bool, f64)) -> usize {
+    let ranks = choices.iter().map(rank).enumerate();
+    ranks.min_by(|(_, a), (_, b)| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).expect("every node can run somehow").0
+}

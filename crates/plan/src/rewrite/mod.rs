@@ -1,0 +1,69 @@
+//! Rewrites of the graph. Each gives a graph with the same answer.
+//!
+//! None may add an error: an expression that can fail never sees a row that it would not have seen. None looks at the
+//! number of workers, so whether a run fails does not depend on it.
+
+mod distinct;
+mod join_keys;
+mod merge;
+mod rule_columns;
+mod scopes;
+mod unions;
+
+pub(crate) use scopes::Scoped;
+
+use crate::{Graph, Node, NodeId, Sizing};
+
+/// Applies every rewrite, and decides how often each node runs.
+pub(crate) fn rewrite(graph: &Graph, sizing: Sizing) -> Scoped {
+    let mut graph = merge::merge_equal_nodes(graph.clone());
+    if !sizing.all_rule_columns {
+        rule_columns::prune_rule_columns(&mut graph);
+    }
+    let graph = unions::flatten_unions(graph);
+    let graph = join_keys::compute_varying_keys(graph);
+    let graph = distinct::split_distinct_aggregates(graph);
+    scopes::assign_scopes(merge::merge_equal_nodes(graph))
+}
+
+/// Builds the graph anew, node by node, and drops what is then unread.
+///
+/// `replace` gets the graph so far, a node's old position, and the node, which already reads the new graph. It adds
+/// whatever takes the node's place, and gives the position of that.
+fn rebuild(mut graph: Graph, mut replace: impl FnMut(&mut Graph, NodeId, Node) -> NodeId) -> Graph {
+    let mut moved = Vec::new();
+    for (old, mut node) in std::mem::take(&mut graph.nodes).into_iter().enumerate() {
+        node.relation.inputs_mut().into_iter().for_each(|input| *input = moved[*input]);
+        moved.push(replace(&mut graph, old, node));
+    }
+    graph.roots_mut().into_iter().for_each(|root| *root = moved[*root]);
+    drop_unread(graph)
+}
+
+fn drop_unread(mut graph: Graph) -> Graph {
+    let mut is_read = vec![false; graph.nodes.len()];
+    graph.roots().into_iter().for_each(|root| is_read[root] = true);
+    for (id, node) in graph.nodes.iter().enumerate().rev() {
+        if is_read[id] {
+            node.relation.inputs().into_iter().for_each(|input| is_read[input] = true);
+        }
+    }
+    let mut moved = Vec::new();
+    for (mut node, is_read) in std::mem::take(&mut graph.nodes).into_iter().zip(is_read) {
+        moved.push(graph.nodes.len());
+        if is_read {
+            node.relation.inputs_mut().into_iter().for_each(|input| *input = moved[*input]);
+            graph.nodes.push(node);
+        }
+    }
+    graph.roots_mut().into_iter().for_each(|root| *root = moved[*root]);
+    graph
+}
+
+impl Graph {
+    /// Adds a node after all others.
+    fn add(&mut self, node: Node) -> NodeId {
+        self.nodes.push(node);
+        self.nodes.len() - 1
+    }
+}
