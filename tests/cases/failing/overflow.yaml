@@ -1,0 +1,26 @@
+# One row overflows in iteration 5. The healthy sink stops at version 4 too.
+name: overflow
+inputs:
+  sales: sales/
+loop:
+  iterations: 12
+  in_flight: 3
+state:
+  knob:
+    start: SELECT 0 AS k
+    next: SELECT k + 7 FROM knob
+steps:
+  healthy: SELECT count(*) AS n FROM sales CROSS JOIN knob WHERE qty > k
+  blown: SELECT id, 9223372036854775504 + id + $iteration AS x FROM sales
+sinks:
+  healthy: {from: healthy}
+  blown: {from: blown}
+---
+data:
+  sales/: |
+    SELECT i AS id, nullif(i * 7 % 13, 5) AS shop_id, nullif(i * 37 % 101 - 30, 11) AS qty,
+           CASE WHEN i % 11 <> 0 THEN (i * 53 % 400) * 0.25e0 - 20 END AS price,
+           ['red', 'green', '', 'Blue', NULL, 'grün', 'red '][1 + i * 3 % 7] AS colour, [true, false, NULL][1 + i % 3] AS paid
+    FROM range(300) t(i)
+fails_at: 5
+mentions: ["blown", "overflow"]

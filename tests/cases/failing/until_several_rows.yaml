@@ -1,0 +1,27 @@
+# until may not give several rows.
+name: until_several_rows
+inputs:
+  sales: sales/
+loop:
+  iterations: 12
+  until: SELECT x > 5 FROM grown
+state:
+  knob:
+    start: SELECT 0 AS k
+    next: SELECT k + 7 FROM knob
+  grown:
+    start: SELECT 1 AS x
+    next: SELECT x FROM grown UNION SELECT 2 WHERE $iteration = 3
+steps:
+  healthy: SELECT count(*) AS n FROM sales CROSS JOIN knob WHERE qty > k
+sinks:
+  healthy: {from: healthy}
+---
+data:
+  sales/: |
+    SELECT i AS id, nullif(i * 7 % 13, 5) AS shop_id, nullif(i * 37 % 101 - 30, 11) AS qty,
+           CASE WHEN i % 11 <> 0 THEN (i * 53 % 400) * 0.25e0 - 20 END AS price,
+           ['red', 'green', '', 'Blue', NULL, 'grün', 'red '][1 + i * 3 % 7] AS colour, [true, false, NULL][1 + i % 3] AS paid
+    FROM range(300) t(i)
+fails_at: 4
+mentions: ["until", "row"]

@@ -1,0 +1,19 @@
+# Steps may not form a cycle.
+name: cycle
+inputs:
+  sales: sales/
+loop:
+  iterations: 5
+state:
+  bar:
+    start: SELECT 0 AS height
+    next: SELECT height + 1 FROM bar
+steps:
+  above: SELECT id FROM below
+  below: SELECT id FROM above
+sinks:
+  queue: {from: above, order_by: [id]}
+---
+data:
+  sales/: SELECT i AS id, i * 3 AS qty, 'red' AS colour FROM range(9) t(i)
+mentions: ["cycle|circle|itself|each other"]

@@ -1,0 +1,19 @@
+# At least one iteration is in flight.
+name: in_flight_zero
+inputs:
+  sales: sales/
+loop:
+  iterations: 5
+  in_flight: 0  # <- here
+state:
+  bar:
+    start: SELECT 0 AS height
+    next: SELECT height + 1 FROM bar
+steps:
+  above: SELECT id, qty FROM sales CROSS JOIN bar WHERE qty > height
+sinks:
+  queue: {from: above, order_by: [id]}
+---
+data:
+  sales/: SELECT i AS id, i * 3 AS qty, 'red' AS colour FROM range(9) t(i)
+mentions: ["in_flight|at least"]

@@ -1,0 +1,18 @@
+# LIMIT without ORDER BY could differ between two runs.
+name: limit_without_order
+inputs:
+  sales: sales/
+loop:
+  iterations: 5
+state:
+  bar:
+    start: SELECT 0 AS height
+    next: SELECT height + 1 FROM bar
+steps:
+  above: SELECT id FROM (SELECT id FROM sales LIMIT 3) s  # <- here
+sinks:
+  queue: {from: above, order_by: [id]}
+---
+data:
+  sales/: SELECT i AS id, i * 3 AS qty, 'red' AS colour FROM range(9) t(i)
+mentions: ["ORDER BY"]

@@ -1,0 +1,19 @@
+# A step has the name of an input.
+name: name_used_twice
+inputs:
+  sales: sales/
+loop:
+  iterations: 5
+state:
+  bar:
+    start: SELECT 0 AS height
+    next: SELECT height + 1 FROM bar
+steps:
+  sales: SELECT 1 AS id, 2 AS qty
+  above: SELECT id, qty FROM sales CROSS JOIN bar WHERE qty > height
+sinks:
+  queue: {from: above, order_by: [id]}
+---
+data:
+  sales/: SELECT i AS id, i * 3 AS qty, 'red' AS colour FROM range(9) t(i)
+mentions: ["sales"]

@@ -1,0 +1,18 @@
+# A sink names a step that does not exist.
+name: sink_from_nowhere
+inputs:
+  sales: sales/
+loop:
+  iterations: 5
+state:
+  bar:
+    start: SELECT 0 AS height
+    next: SELECT height + 1 FROM bar
+steps:
+  above: SELECT id, qty FROM sales CROSS JOIN bar WHERE qty > height
+sinks:
+  queue: {from: abovee, order_by: [id]}  # <- here
+---
+data:
+  sales/: SELECT i AS id, i * 3 AS qty, 'red' AS colour FROM range(9) t(i)
+mentions: ["abovee"]

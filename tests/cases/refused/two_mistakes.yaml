@@ -1,0 +1,20 @@
+# Every mistake is reported, not only the first.
+name: two_mistakes
+inputs:
+  sales: sales/
+loop:
+  iterations: 5
+state:
+  bar:
+    start: SELECT 0 AS height
+    next: SELECT height + 1 FROM bar
+steps:
+  above: SELECT id, quantity FROM sales  # <- here
+  other: SELECT hue FROM sales  # <- here
+sinks:
+  hues: {from: other}
+  queue: {from: above, order_by: [id]}
+---
+data:
+  sales/: SELECT i AS id, i * 3 AS qty, 'red' AS colour FROM range(9) t(i)
+mentions: ["quantity", "hue"]

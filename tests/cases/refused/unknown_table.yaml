@@ -1,0 +1,18 @@
+# A misspelt table.
+name: unknown_table
+inputs:
+  sales: sales/
+loop:
+  iterations: 5
+state:
+  bar:
+    start: SELECT 0 AS height
+    next: SELECT height + 1 FROM bar
+steps:
+  above: SELECT id, qty FROM sails  # <- here
+sinks:
+  queue: {from: above, order_by: [id]}
+---
+data:
+  sales/: SELECT i AS id, i * 3 AS qty, 'red' AS colour FROM range(9) t(i)
+mentions: ["sails"]

@@ -1,0 +1,19 @@
+# until reads only state tables.
+name: until_reads_step
+inputs:
+  sales: sales/
+loop:
+  iterations: 5
+  until: SELECT count(*) = 0 FROM above  # <- here
+state:
+  bar:
+    start: SELECT 0 AS height
+    next: SELECT height + 1 FROM bar
+steps:
+  above: SELECT id, qty FROM sales CROSS JOIN bar WHERE qty > height
+sinks:
+  queue: {from: above, order_by: [id]}
+---
+data:
+  sales/: SELECT i AS id, i * 3 AS qty, 'red' AS colour FROM range(9) t(i)
+mentions: ["above"]

@@ -1,0 +1,19 @@
+# Names are lower case.
+name: upper_case_name
+inputs:
+  sales: sales/
+loop:
+  iterations: 5
+state:
+  bar:
+    start: SELECT 0 AS height
+    next: SELECT height + 1 FROM bar
+steps:
+  above: SELECT id, qty FROM sales CROSS JOIN bar WHERE qty > height
+  Extra: SELECT 1 AS x  # <- here
+sinks:
+  queue: {from: above, order_by: [id]}
+---
+data:
+  sales/: SELECT i AS id, i * 3 AS qty, 'red' AS colour FROM range(9) t(i)
+mentions: ["lower"]

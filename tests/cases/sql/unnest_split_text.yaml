@@ -1,0 +1,23 @@
+# Words of a text, counted.
+name: unnest_split_text
+inputs:
+  sales: sales/
+loop:
+  iterations: 2
+state:
+  knob:
+    start: SELECT 0 AS k
+    next: SELECT k + 7 FROM knob
+steps:
+  v: SELECT s.id, s.shop_id, s.qty + k.k AS qty, s.price, s.colour, s.paid FROM sales s CROSS JOIN knob k
+  words: SELECT id, unnest(string_to_array(colour || ' ' || CAST(qty % 3 AS VARCHAR), ' ')) AS word FROM v
+  out: SELECT word, count(*) AS n FROM words GROUP BY word
+sinks:
+  out: {from: out}
+---
+data:
+  sales/: |
+    SELECT i AS id, nullif(i * 7 % 13, 5) AS shop_id, nullif(i * 37 % 101 - 30, 11) AS qty,
+           CASE WHEN i % 11 <> 0 THEN (i * 53 % 400) * 0.25e0 - 20 END AS price,
+           ['red', 'green', '', 'Blue', NULL, 'grün', 'red '][1 + i * 3 % 7] AS colour, [true, false, NULL][1 + i % 3] AS paid
+    FROM range(300) t(i)

@@ -1,0 +1,69 @@
+"""Runs the binary, and keeps track of the processes that it leaves behind."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import time
+import uuid
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+BATON = Path(os.environ.get("BATON", ROOT / "target/release/baton")).resolve()
+
+# Tells a hang from a slow machine. No test asserts a speed.
+PATIENCE_S = 240
+
+
+def baton(*arguments, check=True, env=None, timeout=PATIENCE_S, binary=BATON):
+    """Runs one command to its end. Whatever `check` says, a panic or a death by signal fails the test."""
+    command = [str(word) for word in (binary, *arguments)]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=timeout, env=env, stdin=subprocess.DEVNULL)
+    done.output = done.stdout + done.stderr
+    crashed = done.returncode < 0 or "panicked at" in done.output
+    assert not crashed and (done.returncode == 0 or not check), (
+        f"{' '.join(command)} exited with {done.returncode}:\n{done.output[-3000:]}"
+    )
+    return done
+
+
+def wait_for(what, probe, timeout=PATIENCE_S):
+    """Returns the first true value of `probe()`."""
+    deadline = time.monotonic() + timeout
+    while not (value := probe()):
+        assert time.monotonic() < deadline, f"waited {timeout} s for {what}"
+        time.sleep(0.02)
+    return value
+
+
+class Processes:
+    """Every process started with `self.env`, and their children, even those that went into the background."""
+
+    def __init__(self, **variables):
+        tag = uuid.uuid4().hex
+        self.env = os.environ | variables | {"STARTED_BY_TEST": tag}
+        self._mark = f"STARTED_BY_TEST={tag}".encode()
+
+    def alive(self):
+        pids = []
+        for environment in Path("/proc").glob("[0-9]*/environ"):
+            with contextlib.suppress(OSError):
+                if self._mark in environment.read_bytes():
+                    pids.append(int(environment.parent.name))
+        return pids
+
+    def kill(self):
+        for pid in self.alive():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, failure, *_):
+        """Fails the test if anything is left running."""
+        try:
+            if not failure:
+                wait_for("stray processes to end", lambda: not self.alive(), timeout=10)
+        finally:
+            self.kill()

@@ -1,0 +1,7 @@
+"""The right answer to a workflow, worked out one iteration at a time on DuckDB. It shares no code with the engine."""
+
+from .compare import Difference, compare, read_output
+from .program import IterationFailed, run
+from .workflow import Workflow
+
+__all__ = ["Difference", "IterationFailed", "Workflow", "compare", "read_output", "run"]
