@@ -1,13 +1,25 @@
 //! The cluster's small, linearizable key-value store: etcd or embedded.
+//!
+//! Workers reach either through [`connect`], and a catalog machine runs [`serve`]. `embedded` is one process with one
+//! file. `etcd` is the client of a real etcd cluster, and `launcher` keeps one member of that cluster running.
 
+mod embedded;
+mod etcd;
+mod http;
+mod launcher;
+
+use std::{path::PathBuf, sync::Arc};
+
+use anyhow::Context;
 use async_trait::async_trait;
 use bytes::Bytes;
 
-/// Tells one write of a key from another. Revisions can only be compared for equality.
+/// Tells one write of a key from another. Revisions can only be compared for equality. They are drawn at random, so
+/// none comes round again when a catalog loses its disks or goes back in time.
 pub type Revision = u64;
 
 /// A key, and what was last written to it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Entry {
     /// The key.
     pub key: String,
@@ -34,4 +46,44 @@ pub trait Catalog: Send + Sync {
     async fn swap(&self, key: &str, expected: Option<Revision>, value: Bytes) -> Result<Option<Revision>, Unavailable>;
     /// Removes `key`, whatever its revision.
     async fn remove(&self, key: &str) -> Result<(), Unavailable>;
+}
+
+/// A catalog's address is not understood.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0:?} is not a catalog's address; write embedded://HOST:PORT or etcd://HOST:PORT,HOST:PORT,...")]
+pub struct BadSpec(pub String);
+
+/// A client of the catalog at `embedded://host:port` or `etcd://host:port,host:port,...`. It dials when it is used.
+pub fn connect(spec: &str) -> Result<Arc<dyn Catalog>, BadSpec> {
+    let (kind, addresses) = spec.split_once("://").ok_or_else(|| BadSpec(spec.into()))?;
+    let addresses: Option<Vec<_>> = addresses.split(',').map(|address| http::Address::parse(address.trim())).collect();
+    match (kind, addresses.as_deref()) {
+        ("embedded", Some([address])) => Ok(Arc::new(embedded::Client::new(address.clone()))),
+        ("etcd", Some(addresses)) => Ok(Arc::new(etcd::Client::new(addresses))),
+        _ => Err(BadSpec(spec.into())),
+    }
+}
+
+/// What `baton catalog` is told.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Everything that this node keeps on disk.
+    pub dir: PathBuf,
+    /// Where clients reach this node, as `host:port`. An etcd member also takes the next two ports.
+    pub listen: String,
+    /// The `listen` of every etcd member, this one included. With none, this is the embedded catalog.
+    pub members: Vec<String>,
+}
+
+/// Runs a catalog node, and returns only if it cannot. Call it outside any async runtime, on a thread that lasts:
+/// etcd dies with the thread that started it.
+pub fn serve(options: Options) -> anyhow::Result<()> {
+    let _lock =
+        baton_host::claim_folder(&options.dir).with_context(|| format!("cannot use {}", options.dir.display()))?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    if options.members.is_empty() {
+        runtime.block_on(embedded::serve(&options))
+    } else {
+        runtime.block_on(launcher::serve(&options))
+    }
 }

@@ -1,0 +1,69 @@
+//! The catalog of a laptop: one process with one file, reached over HTTP.
+
+mod server;
+mod table;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+pub(crate) use self::server::serve;
+use crate::{
+    Catalog, Entry, Revision, Unavailable,
+    http::{self, Address},
+};
+
+const PATH: &str = "/catalog/v1";
+
+/// Answered with what the method of `Catalog` of the same name gives.
+#[derive(Serialize, Deserialize)]
+enum Request {
+    Get { key: String },
+    List { prefix: String },
+    Swap { key: String, expected: Option<Revision>, value: Bytes },
+    Remove { key: String },
+}
+
+pub(crate) struct Client {
+    http: reqwest::Client,
+    address: Address,
+}
+
+impl Client {
+    pub fn new(address: Address) -> Client {
+        Client { http: http::client(), address }
+    }
+
+    async fn ask<T: DeserializeOwned>(&self, request: Request) -> Result<T, Unavailable> {
+        let unavailable = |cause: &str| Unavailable(format!("{}: {cause:.200}", self.address));
+        let body = postcard::to_stdvec(&request).expect("a request is plain data");
+        let exchange = async {
+            let response = self.http.post(format!("http://{}{PATH}", self.address)).body(body).send().await?;
+            Ok((response.status(), response.bytes().await?))
+        };
+        let (status, body) = exchange.await.map_err(|error| unavailable(&http::explain(&error)))?;
+        if !status.is_success() {
+            return Err(unavailable(&format!("{status} {}", String::from_utf8_lossy(&body))));
+        }
+        postcard::from_bytes(&body).map_err(|_| unavailable("this is not an embedded catalog"))
+    }
+}
+
+#[async_trait]
+impl Catalog for Client {
+    async fn get(&self, key: &str) -> Result<Option<Entry>, Unavailable> {
+        self.ask(Request::Get { key: key.into() }).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<Entry>, Unavailable> {
+        self.ask(Request::List { prefix: prefix.into() }).await
+    }
+
+    async fn swap(&self, key: &str, expected: Option<Revision>, value: Bytes) -> Result<Option<Revision>, Unavailable> {
+        self.ask(Request::Swap { key: key.into(), expected, value }).await
+    }
+
+    async fn remove(&self, key: &str) -> Result<(), Unavailable> {
+        self.ask(Request::Remove { key: key.into() }).await
+    }
+}

@@ -1,0 +1,84 @@
+//! Gets an answer from whichever member can give one.
+//!
+//! A paused or cut-off member looks just like a slow one. So a request is not given up after a short wait: the next
+//! member is asked as well, and the first answer wins. Only what is safe to do twice may be sent this way.
+
+use std::{
+    sync::atomic::{AtomicUsize, Ordering},
+    time::Duration,
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::time::{Instant, sleep_until};
+
+use super::gateway::{Failure, Gateway};
+use crate::Unavailable;
+
+/// The wait before a second member is asked. It doubles once, so that an overloaded cluster is not buried.
+const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(200);
+
+pub(super) struct Members {
+    gateways: Vec<Gateway>,
+    /// The member that last answered first.
+    preferred: AtomicUsize,
+}
+
+pub(super) struct Answer<'a, T> {
+    pub value: T,
+    pub from: &'a Gateway,
+    /// Whether another attempt may have reached a member too.
+    pub repeated: bool,
+}
+
+impl Members {
+    pub fn new(gateways: Vec<Gateway>) -> Members {
+        Members { preferred: AtomicUsize::new(rand::random_range(0..gateways.len())), gateways }
+    }
+
+    pub async fn ask<'a, T, F: Future<Output = Result<T, Failure>>>(
+        &'a self,
+        deadline: Instant,
+        attempt: impl Fn(&'a Gateway) -> F,
+    ) -> Result<Answer<'a, T>, Unavailable> {
+        let (count, first) = (self.gateways.len(), self.preferred.load(Ordering::Relaxed));
+        let mut attempts = FuturesUnordered::new();
+        let (mut begun, mut never_sent, mut next_at) = (0, 0, Instant::now());
+        let mut reason = String::from("no member answered in time");
+        loop {
+            let is_due = async {
+                // A timer would round the first attempt's wait up to a millisecond.
+                if next_at > Instant::now() {
+                    sleep_until(next_at).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                Some((index, outcome)) = attempts.next() => match outcome {
+                    Ok(value) => {
+                        self.preferred.store(index, Ordering::Relaxed);
+                        return Ok(Answer { value, from: &self.gateways[index], repeated: begun - never_sent > 1 });
+                    }
+                    Err(Failure { reason: latest, in_doubt }) => {
+                        never_sent += usize::from(!in_doubt);
+                        if never_sent == count && begun == count {
+                            return Err(Unavailable(latest));
+                        }
+                        reason = if attempts.is_empty() { latest } else { reason };
+                        // Straight on to the next member, with a rest after each round.
+                        if begun % count != 0 {
+                            next_at = Instant::now();
+                        }
+                    }
+                },
+                () = sleep_until(deadline) => return Err(Unavailable(reason)),
+                () = is_due => {
+                    let index = (first + begun) % count;
+                    let outcome = attempt(&self.gateways[index]);
+                    attempts.push(async move { (index, outcome.await) });
+                    begun += 1;
+                    next_at = Instant::now() + ASK_ANOTHER_AFTER * begun.min(2) as u32;
+                }
+            }
+        }
+    }
+}

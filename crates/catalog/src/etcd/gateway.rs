@@ -1,0 +1,57 @@
+//! One etcd member's JSON gateway, which needs neither gRPC nor `protoc`.
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use serde_json::{Value, json};
+
+use super::record::NAMESPACE;
+use crate::http::{self, Address};
+
+#[derive(Clone)]
+pub(crate) struct Gateway {
+    pub http: reqwest::Client,
+    pub address: Address,
+}
+
+/// A request was not answered, or was answered with an error.
+#[derive(Debug, thiserror::Error)]
+#[error("{reason}")]
+pub(crate) struct Failure {
+    pub reason: String,
+    /// Unless no connection was made, a write may have happened, or may yet.
+    pub in_doubt: bool,
+}
+
+impl Gateway {
+    /// Calls a method such as `kv/range`. In the answer, fields that are zero, false or empty are left out, and
+    /// 64-bit numbers are strings.
+    pub async fn call(&self, method: &str, request: &Value) -> Result<Value, Failure> {
+        let exchange = async {
+            let response = self.http.post(format!("http://{}/v3/{method}", self.address)).json(request).send().await?;
+            Ok((response.status(), response.json::<Value>().await?))
+        };
+        let failure = |cause: &str, in_doubt| Failure { reason: format!("{}: {cause}", self.address), in_doubt };
+        match exchange.await {
+            Ok((status, answer)) if status.is_success() && answer["header"].is_object() => Ok(answer),
+            Ok((_, answer)) => Err(failure(answer["error"].as_str().unwrap_or("this is not etcd"), true)),
+            Err(error) => Err(failure(&http::explain(&error), !error.is_connect())),
+        }
+    }
+
+    /// Succeeds only if this member votes, has caught up, and is in touch with a quorum.
+    pub async fn probe(&self) -> Result<(), Failure> {
+        self.call("kv/range", &json!({ "key": encode(NAMESPACE) })).await.map(drop)
+    }
+}
+
+pub(super) fn encode(bytes: impl AsRef<[u8]>) -> String {
+    BASE64_STANDARD.encode(bytes)
+}
+
+pub(super) fn decode(field: &Value) -> Option<Vec<u8>> {
+    BASE64_STANDARD.decode(field.as_str()?).ok()
+}
+
+/// The items of a repeated field.
+pub(crate) fn items(field: &Value) -> &[Value] {
+    field.as_array().map_or(&[], Vec::as_slice)
+}

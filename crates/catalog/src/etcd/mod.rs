@@ -1,0 +1,114 @@
+//! The catalog of a fleet: a client of etcd. Its reads are linearizable, which is etcd's default.
+
+mod failover;
+pub(crate) mod gateway;
+pub(crate) mod record;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde_json::{Value, json};
+use tokio::time::{Instant, timeout_at};
+
+use self::{
+    failover::Members,
+    gateway::{Gateway, decode, encode, items},
+    record::{REVISIONS, VALUES, seal, unseal},
+};
+use crate::{
+    Catalog, Entry, Revision, Unavailable,
+    http::{self, Address, CALL_WITHIN},
+};
+
+pub(crate) struct Client {
+    members: Members,
+}
+
+impl Client {
+    pub fn new(addresses: &[Address]) -> Client {
+        let http = http::client();
+        let gateways = addresses.iter().map(|address| Gateway { http: http.clone(), address: address.clone() });
+        Client { members: Members::new(gateways.collect()) }
+    }
+
+    async fn range(&self, range: Value) -> Result<Vec<Entry>, Unavailable> {
+        let answer = self.members.ask(Instant::now() + CALL_WITHIN, |member| member.call("kv/range", &range)).await?;
+        items(&answer.value["kvs"]).iter().map(|pair| entry(VALUES, pair)).collect()
+    }
+
+    /// For a write that could take effect twice if it were sent twice: a late copy of a removal would remove the
+    /// key's next life, and a late copy of a creation would bring it back. It goes to a member that has just answered.
+    async fn send_once(&self, transaction: &Value) -> Result<Value, Unavailable> {
+        let deadline = Instant::now() + CALL_WITHIN;
+        let member = self.members.ask(deadline, Gateway::probe).await?.from;
+        let answer = timeout_at(deadline, member.call("kv/txn", transaction)).await;
+        let answer = answer.map_err(|_| Unavailable(format!("{} did not answer in time", member.address)))?;
+        answer.map_err(|failure| Unavailable(failure.reason))
+    }
+
+    /// For a swap from one revision to another. The old one never returns, so at most one copy takes effect.
+    async fn replace(&self, transaction: &Value, revision: Revision) -> Result<bool, Unavailable> {
+        let answer =
+            self.members.ask(Instant::now() + CALL_WITHIN, |member| member.call("kv/txn", transaction)).await?;
+        if answer.value["succeeded"] == true {
+            return Ok(true);
+        }
+        let current = items(&answer.value["responses"][0]["response_range"]["kvs"]).first();
+        if current.map(|pair| entry(REVISIONS, pair)).transpose()?.is_some_and(|entry| entry.revision == revision) {
+            Ok(true)
+        } else if answer.repeated {
+            // Another copy may have succeeded, and have been overwritten since.
+            Err(Unavailable("a member stopped answering in the middle of a write".into()))
+        } else {
+            Ok(false)
+        }
+    }
+}
+
+#[async_trait]
+impl Catalog for Client {
+    async fn get(&self, key: &str) -> Result<Option<Entry>, Unavailable> {
+        Ok(self.range(json!({ "key": encode([VALUES, key].concat()) })).await?.pop())
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<Entry>, Unavailable> {
+        let start = [VALUES, prefix].concat();
+        // No text has this byte in it.
+        let end = [start.as_bytes(), &[0xFF]].concat();
+        self.range(json!({ "key": encode(start), "range_end": encode(end) })).await
+    }
+
+    async fn swap(&self, key: &str, expected: Option<Revision>, value: Bytes) -> Result<Option<Revision>, Unavailable> {
+        let revision = rand::random();
+        let (value_key, revision_key) = ([VALUES, key].concat(), [REVISIONS, key].concat());
+        let put = |key: &str, value: &[u8]| json!({ "request_put": { "key": encode(key), "value": encode(seal(key, revision, value)) } });
+        let mut condition = match expected {
+            Some(expected) => json!({ "target": "VALUE", "value": encode(seal(&revision_key, expected, &[])) }),
+            None => json!({ "target": "VERSION", "version": 0 }),
+        };
+        condition["key"] = encode(&revision_key).into();
+        let transaction = json!({
+            "compare": [condition],
+            "success": [put(&value_key, &value), put(&revision_key, &[])],
+            "failure": [{ "request_range": { "key": encode(&revision_key) } }],
+        });
+        let written = match expected {
+            Some(_) => self.replace(&transaction, revision).await?,
+            None => self.send_once(&transaction).await?["succeeded"] == true,
+        };
+        Ok(written.then_some(revision))
+    }
+
+    async fn remove(&self, key: &str) -> Result<(), Unavailable> {
+        let delete = |family| json!({ "request_delete_range": { "key": encode([family, key].concat()) } });
+        self.send_once(&json!({ "success": [delete(VALUES), delete(REVISIONS)] })).await.map(drop)
+    }
+}
+
+fn entry(family: &str, pair: &Value) -> Result<Entry, Unavailable> {
+    let entry = || {
+        let key = String::from_utf8(decode(&pair["key"])?).ok()?;
+        let (revision, value) = unseal(key.as_bytes(), &decode(&pair["value"])?)?;
+        Some(Entry { key: key.strip_prefix(family)?.into(), value, revision })
+    };
+    entry().ok_or_else(|| Unavailable("a member gave a damaged record".into()))
+}

@@ -1,0 +1,31 @@
+//! How an entry is kept in etcd.
+//!
+//! etcd's own revisions count up, and so repeat after a cluster is rebuilt. Ours are random, and are part of what is
+//! stored. As etcd compares only whole values, an entry takes two keys: one with the revision and the value, and one
+//! with the revision alone, for swaps to compare. Both end in a checksum, since etcd's database has none.
+
+use bytes::Bytes;
+
+use crate::Revision;
+
+/// What all our keys begin with.
+pub(crate) const NAMESPACE: &str = "baton/";
+pub(super) const VALUES: &str = "baton/value/";
+pub(super) const REVISIONS: &str = "baton/revision/";
+
+pub(super) fn seal(key: &str, revision: Revision, value: &[u8]) -> Vec<u8> {
+    let mut record = [&revision.to_le_bytes(), value].concat();
+    record.extend(checksum(key.as_bytes(), &record));
+    record
+}
+
+/// The revision and the value, unless the record is damaged.
+pub(crate) fn unseal(key: &[u8], record: &[u8]) -> Option<(Revision, Bytes)> {
+    let (contents, _) = record.split_last_chunk().filter(|(contents, sum)| checksum(key, contents) == **sum)?;
+    let (revision, value) = contents.split_first_chunk()?;
+    Some((Revision::from_le_bytes(*revision), Bytes::copy_from_slice(value)))
+}
+
+fn checksum(key: &[u8], contents: &[u8]) -> [u8; 4] {
+    crc32c::crc32c_append(crc32c::crc32c(key), contents).to_le_bytes()
+}

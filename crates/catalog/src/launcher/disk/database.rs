@@ -1,0 +1,114 @@
+//! Checks etcd's database, a bbolt file, whose pages have no checksums: etcd would serve a damaged value as it is.
+//!
+//! The file is a B+ tree of buckets, each a B+ tree itself. The walk checks the shape of all of them, and the checksum
+//! of every record of ours.
+
+use std::{fs::File, os::unix::fs::FileExt, path::Path};
+
+use anyhow::{Context, bail, ensure};
+use prost::Message;
+
+use crate::etcd::record::{NAMESPACE, unseal};
+
+const MAGIC: u64 = 0xED0C_DAED;
+const BRANCH: u64 = 1;
+const LEAF: u64 = 2;
+const HEADER_BYTES: usize = 16;
+const ELEMENT_BYTES: usize = 16;
+const MAX_DEPTH: usize = 32;
+/// The bucket that maps each of etcd's revisions to a `Pair`.
+const HISTORY: &[u8] = b"key";
+
+#[derive(Message)]
+struct Pair {
+    #[prost(bytes = "vec", tag = 1)]
+    key: Vec<u8>,
+    #[prost(uint64, tag = 3)]
+    revision: u64,
+    #[prost(bytes = "vec", tag = 5)]
+    value: Vec<u8>,
+}
+
+struct Database {
+    file: File,
+    page_bytes: u64,
+    pages: u64,
+}
+
+pub(super) fn check(path: &Path) -> anyhow::Result<()> {
+    let file = File::open(path)?;
+    // Two pages point at a root. bbolt writes them in turns, and follows the newer one that is whole.
+    let first = read(&file, 0, 80)?;
+    ensure!(is_whole(&first)?, "the first page is damaged");
+    let page_bytes = number(&first, 24, 4)?;
+    let second = read(&file, page_bytes, 80)?;
+    ensure!(is_whole(&second)?, "the second page is damaged");
+    let newest = if number(&second, 64, 8)? > number(&first, 64, 8)? { second } else { first };
+    let database = Database { file, page_bytes, pages: number(&newest, 56, 8)? };
+    database.walk(&database.page(number(&newest, 32, 8)?)?, &[], 0)
+}
+
+/// Such a page's fields lie within one sector, so a power cut cannot tear them.
+fn is_whole(page: &[u8]) -> anyhow::Result<bool> {
+    let fnv = |hash: u64, &byte: &u8| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01B3);
+    Ok(number(page, 16, 4)? == MAGIC && number(page, 72, 8)? == page[16..72].iter().fold(0xCBF2_9CE4_8422_2325, fnv))
+}
+
+impl Database {
+    fn page(&self, id: u64) -> anyhow::Result<Vec<u8>> {
+        ensure!(id < self.pages, "there is no page {id}");
+        let header = read(&self.file, id * self.page_bytes, HEADER_BYTES as u64)?;
+        let length = 1 + number(&header, 12, 4)?;
+        ensure!(number(&header, 0, 8)? == id && id + length <= self.pages, "page {id} is damaged");
+        read(&self.file, id * self.page_bytes, length * self.page_bytes)
+    }
+
+    fn walk(&self, page: &[u8], bucket: &[u8], depth: usize) -> anyhow::Result<()> {
+        ensure!(depth < MAX_DEPTH, "the pages form a cycle");
+        for index in 0..number(page, 10, 2)? as usize {
+            let element = page.get(HEADER_BYTES + index * ELEMENT_BYTES..).context("a page is too short")?;
+            match number(page, 8, 2)? {
+                BRANCH => self.walk(&self.page(number(element, 8, 8)?)?, bucket, depth + 1)?,
+                LEAF => self.check_element(element, bucket, depth)?,
+                _ => bail!("a page is of an unknown kind"),
+            }
+        }
+        Ok(())
+    }
+
+    fn check_element(&self, element: &[u8], bucket: &[u8], depth: usize) -> anyhow::Result<()> {
+        let [is_bucket, offset, key_bytes, value_bytes] = [0, 4, 8, 12].map(|at| number(element, at, 4));
+        let (offset, key_bytes) = (offset? as usize, key_bytes? as usize);
+        let (key, value) =
+            (field(element, offset, key_bytes)?, field(element, offset + key_bytes, value_bytes? as usize)?);
+        if is_bucket? != 0 {
+            return match number(value, 0, 8)? {
+                0 => self.walk(value.get(16..).context("a bucket is too short")?, key, depth + 1),
+                root => self.walk(&self.page(root)?, key, depth + 1),
+            };
+        }
+        // A longer key marks a deletion, which has no value.
+        if bucket == HISTORY && key.len() != 18 {
+            let pair = Pair::decode(value)?;
+            let is_foreign = !pair.key.starts_with(NAMESPACE.as_bytes());
+            let is_intact = key.starts_with(&pair.revision.to_be_bytes())
+                && (is_foreign || unseal(&pair.key, &pair.value).is_some());
+            ensure!(is_intact, "a record is damaged");
+        }
+        Ok(())
+    }
+}
+
+fn read(file: &File, offset: u64, length: u64) -> anyhow::Result<Vec<u8>> {
+    let mut bytes = vec![0; length as usize];
+    file.read_exact_at(&mut bytes, offset)?;
+    Ok(bytes)
+}
+
+fn field(bytes: &[u8], offset: usize, length: usize) -> anyhow::Result<&[u8]> {
+    bytes.get(offset..offset + length).context("a field lies outside its page")
+}
+
+fn number(bytes: &[u8], offset: usize, length: usize) -> anyhow::Result<u64> {
+    Ok(field(bytes, offset, length)?.iter().rev().fold(0, |number, &byte| number << 8 | u64::from(byte)))
+}

@@ -1,0 +1,82 @@
+//! What an etcd member has on its disk.
+
+mod database;
+mod wal;
+
+use std::{
+    fs::{self, File},
+    io,
+    path::PathBuf,
+};
+
+use anyhow::Context;
+
+use self::wal::Log;
+pub(super) use self::wal::Position;
+
+/// A file that says that the data beside it is a learner's, which has never voted and has promised nothing.
+const LEARNER_MARK: &str = "learner";
+
+#[derive(Clone)]
+pub(super) struct Disk {
+    pub root: PathBuf,
+}
+
+impl Disk {
+    /// etcd's data directory.
+    pub fn data(&self) -> PathBuf {
+        self.root.join("etcd")
+    }
+
+    /// How far the log goes, if a member could vote with it: not if it is missing, damaged or has never met a leader.
+    pub fn inspect(&self) -> Option<Position> {
+        if !self.data().join("member").exists() || self.data().join(LEARNER_MARK).exists() {
+            return None;
+        }
+        let inspection =
+            database::check(&self.data().join("member/snap/db")).context("the database").and(self.position());
+        let position = inspection.inspect_err(|error| tracing::warn!("etcd's data is damaged: {error:#}")).ok();
+        // Term 1 has only the list of founders, which each of them writes for itself.
+        position.filter(|position| position.term > 1)
+    }
+
+    /// How far the log goes. etcd may be running.
+    pub fn position(&self) -> anyhow::Result<Position> {
+        Ok(self.log()?.last)
+    }
+
+    /// Readies the log to be the only one of a rebuilt cluster.
+    pub fn commit_all(&self) -> anyhow::Result<()> {
+        self.log()?.commit_all()
+    }
+
+    fn log(&self) -> anyhow::Result<Log> {
+        Log::read(&self.data().join("member/wal"))
+    }
+
+    /// Leaves an empty data directory. What was there is kept for an operator, until the next time.
+    pub fn set_aside(&self) -> io::Result<()> {
+        let (data, aside) = (self.data(), self.root.join("etcd.old"));
+        if data.join(LEARNER_MARK).exists() {
+            // Renamed first, lest a crash leave the data without its mark.
+            self.discard(data.clone())?;
+        } else if data.join("member").exists() {
+            self.discard(aside.clone())?;
+            fs::rename(&data, aside)?;
+        }
+        fs::create_dir_all(&data)?;
+        File::open(&self.root)?.sync_all()
+    }
+
+    fn discard(&self, folder: PathBuf) -> io::Result<()> {
+        let bin = self.root.join("etcd.deleted");
+        let _ = fs::remove_dir_all(&bin);
+        if folder.exists() { fs::rename(folder, &bin).and_then(|()| fs::remove_dir_all(&bin)) } else { Ok(()) }
+    }
+
+    pub fn mark_learner(&self, is_learner: bool) -> io::Result<()> {
+        let mark = self.data().join(LEARNER_MARK);
+        if is_learner { fs::write(mark, "") } else { fs::remove_file(mark) }?;
+        File::open(self.data())?.sync_all()
+    }
+}

@@ -1,0 +1,232 @@
+//! Keeps one etcd member running, and brings it back safely after whatever happened to it or its disk.
+//!
+//! Each launcher reports its stage and the end of its log to the others. `decide` turns the reports into a step, and
+//! this file carries the step out. Whenever etcd stops, for whatever reason, it all begins again with a look at the disk.
+
+mod decide;
+mod disk;
+#[cfg(target_os = "linux")]
+mod fate;
+mod membership;
+mod process;
+mod roster;
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use anyhow::{bail, ensure};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use self::{
+    decide::{Report, Stage, Step, decide},
+    disk::Disk,
+    membership::Seat,
+    process::{Etcd, Start},
+    roster::{Port, Roster},
+};
+use crate::{Options, http};
+
+const POLL: Duration = Duration::from_millis(40);
+const PROBE_EVERY: Duration = Duration::from_millis(250);
+const PROBE_WITHIN: Duration = Duration::from_secs(1);
+/// An election takes less, so a member that lacks a quorum for this long looks around.
+const LOOK_AROUND_AFTER: Duration = Duration::from_secs(3);
+/// A member that stays outside a working quorum for this long knows too few of its members to find its way back.
+const LEFT_OUT_AFTER: Duration = Duration::from_secs(15);
+const CATCH_UP_WITHIN: Duration = Duration::from_secs(120);
+
+pub(crate) async fn serve(options: &Options) -> anyhow::Result<()> {
+    let roster = Roster::new(options)?;
+    process::check_installed().await?;
+    let listener = http::listen(&roster.address(roster.me, Port::Launchers).to_string()).await?;
+    let disk = Disk { root: options.dir.clone() };
+    let report = Arc::new(Mutex::new(Report { stage: Stage::Waiting, log: disk.inspect(), failing: false }));
+    let (router, bound) = (roster.router(report.clone()), listener.local_addr()?);
+    let mut launcher =
+        Launcher { roster, bound, disk, report, most_present: 0, waiting_since: Instant::now(), setbacks: 0 };
+    tokio::select! {
+        outcome = http::serve(listener, router) => outcome,
+        outcome = launcher.run() => outcome,
+    }
+}
+
+struct Launcher {
+    roster: Roster,
+    bound: SocketAddr,
+    disk: Disk,
+    report: Arc<Mutex<Report>>,
+    /// The most members that have answered at once, since there last was a quorum or no majority.
+    most_present: usize,
+    waiting_since: Instant,
+    /// The steps that have failed since this member was last part of a quorum.
+    setbacks: u32,
+}
+
+impl Launcher {
+    async fn run(&mut self) -> anyhow::Result<()> {
+        let (mut last_step, mut last_error) = (None, String::new());
+        loop {
+            let step = self.next_step().await;
+            if last_step.replace(step) != Some(step) {
+                tracing::info!("etcd member {}: {step}", self.roster.address(self.roster.me, Port::Clients));
+            }
+            if let Step::Wait(_) = step {
+                sleep(POLL).await;
+                continue;
+            }
+            let outcome = self.take(step).await;
+            // The disk first: an empty member that waits is one that the others may do without.
+            let log = self.on_disk(Disk::inspect).await;
+            self.update(|report| (report.stage, report.log) = (Stage::Waiting, log));
+            if let Err(error) = outcome {
+                if std::mem::replace(&mut last_error, format!("{error:#}")) != last_error {
+                    tracing::warn!("etcd member will try again: {last_error}");
+                }
+                // Partly at random, so that two members that got in each other's way do not do so again.
+                self.setbacks += 1;
+                sleep(POLL * (rand::random_range(1..5) + self.setbacks.min(7).pow(2))).await;
+            }
+        }
+    }
+
+    async fn next_step(&mut self) -> Step {
+        let (roster, own) = (&self.roster, *self.report.lock());
+        let ask = async |member| if member == roster.me { Some(own) } else { roster.report(member).await };
+        let reports = join_all((0..roster.len()).map(ask)).await;
+        let present = reports.iter().flatten().count();
+        let has_quorum = reports.iter().flatten().any(|report| report.stage == Stage::Serving);
+        if has_quorum || present <= roster.len() / 2 || present > self.most_present {
+            (self.most_present, self.waiting_since) = (if has_quorum { 0 } else { present }, Instant::now());
+        }
+        decide(&reports, roster.me, self.waiting_since.elapsed())
+    }
+
+    /// Returns when etcd is no longer running.
+    async fn take(&mut self, step: Step) -> anyhow::Result<()> {
+        let mut seat = None;
+        let start = match step {
+            Step::Wait(_) => return Ok(()),
+            Step::Yield => return Ok(self.on_disk(Disk::set_aside).await?),
+            Step::Found => {
+                self.enter(Stage::Founding);
+                self.on_disk(Disk::set_aside).await?;
+                Start::New
+            }
+            Step::Resume => {
+                self.enter(Stage::Seeking);
+                Start::FromDisk
+            }
+            Step::Rebuild => {
+                self.enter(Stage::Seeking);
+                self.on_disk(Disk::commit_all).await?;
+                Start::Alone
+            }
+            Step::Rejoin(through) => {
+                self.enter(Stage::Learning);
+                let seat = seat.insert(membership::take_seat(&self.roster, &self.roster.gateway(through)).await?);
+                // Only now: a majority of the others have logged the change, and so all that came before it.
+                self.update(|report| report.log = None);
+                self.on_disk(|disk| disk.set_aside().and_then(|()| disk.mark_learner(true))).await?;
+                Start::Join(seat.members.clone())
+            }
+        };
+        let mut etcd = Etcd::start(&self.roster, self.bound, &self.disk.data(), start)?;
+        let attend = async {
+            if let Some(seat) = &seat {
+                self.catch_up(seat).await?;
+            }
+            self.watch(step).await;
+            Ok(())
+        };
+        tokio::select! {
+            status = etcd.exit() => {
+                // A learner's end says nothing about any disk that counts.
+                self.update(|report| report.failing = report.stage != Stage::Learning);
+                bail!("etcd stopped: {}", status?)
+            }
+            outcome = attend => {
+                etcd.stop().await;
+                outcome
+            }
+        }
+    }
+
+    /// Waits until the learner has the whole log, and gets it a vote.
+    async fn catch_up(&mut self, seat: &Seat) -> anyhow::Result<()> {
+        let (own, began) = (self.roster.gateway(self.roster.me), Instant::now());
+        let (mut quorum_at, mut has_caught_up) = (began, false);
+        loop {
+            // etcd serves nothing until it has applied its own announcement, which is behind all earlier entries.
+            let status = async { own.call("maintenance/status", &serde_json::json!({})).await.is_ok() };
+            let (answers, step) = tokio::join!(timeout(PROBE_WITHIN, status), self.next_step());
+            if !has_caught_up && answers == Ok(true) {
+                self.on_disk(|disk| disk.mark_learner(false)).await?;
+                has_caught_up = true;
+            }
+            if let Step::Rejoin(through) = step {
+                quorum_at = Instant::now();
+                if has_caught_up && seat.promote(&self.roster.gateway(through)).await {
+                    return Ok(());
+                }
+            }
+            ensure!(quorum_at.elapsed() < LOOK_AROUND_AFTER, "the quorum was lost while this member caught up");
+            ensure!(began.elapsed() < CATCH_UP_WITHIN, "this member did not catch up in time");
+            sleep(POLL).await;
+        }
+    }
+
+    /// Tells the others whether this member has a quorum. Returns if it has none, and must stop for one to come about.
+    async fn watch(&mut self, started_by: Step) {
+        let own = self.roster.gateway(self.roster.me);
+        let (mut quorum_at, mut is_rebuilding) = (Instant::now(), started_by == Step::Rebuild);
+        let mut left_out_since = None;
+        loop {
+            if let Ok(Ok(())) = timeout(PROBE_WITHIN, own.probe()).await {
+                if self.report.lock().stage != Stage::Serving {
+                    tracing::info!("etcd member {}: part of a quorum", own.address);
+                }
+                self.update(|report| (report.stage, report.failing) = (Stage::Serving, false));
+                (quorum_at, is_rebuilding, left_out_since) = (Instant::now(), false, None);
+                (self.most_present, self.setbacks) = (0, 0);
+                sleep(PROBE_EVERY).await;
+                continue;
+            }
+            if self.report.lock().stage != Stage::Founding {
+                self.enter(Stage::Seeking);
+                if quorum_at.elapsed() > LOOK_AROUND_AFTER
+                    && !is_rebuilding
+                    && self.must_stop(&mut left_out_since).await
+                {
+                    return;
+                }
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// The step itself is decided again once etcd has stopped, when the log can grow no more.
+    async fn must_stop(&mut self, left_out_since: &mut Option<Instant>) -> bool {
+        if let Ok(position) = self.on_disk(Disk::position).await {
+            self.update(|report| report.log = Some(position));
+        }
+        let step = self.next_step().await;
+        *left_out_since = matches!(step, Step::Rejoin(_)).then(|| left_out_since.unwrap_or_else(Instant::now));
+        matches!(step, Step::Yield | Step::Rebuild)
+            || left_out_since.is_some_and(|since| since.elapsed() > LEFT_OUT_AFTER)
+    }
+
+    fn enter(&self, stage: Stage) {
+        self.update(|report| report.stage = stage);
+    }
+
+    fn update(&self, change: impl FnOnce(&mut Report)) {
+        change(&mut self.report.lock());
+    }
+
+    /// On another thread, so that a slow disk does not make this launcher look absent.
+    async fn on_disk<T: Send + 'static>(&self, work: impl FnOnce(&Disk) -> T + Send + 'static) -> T {
+        let disk = self.disk.clone();
+        tokio::task::spawn_blocking(move || work(&disk)).await.expect("work on the disk does not panic")
+    }
+}

@@ -1,0 +1,89 @@
+//! The members, their ports, and the asking of their launchers.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, ensure};
+use axum::{Json, Router, routing::get};
+use parking_lot::Mutex;
+
+use super::decide::Report;
+use crate::{
+    Options,
+    etcd::gateway::Gateway,
+    http::{self, Address},
+};
+
+const REPORT_PATH: &str = "/member";
+const REPORT_WITHIN: Duration = Duration::from_millis(500);
+
+/// The ports of a member, counted from the one that it was given.
+#[derive(Clone, Copy)]
+pub(super) enum Port {
+    Clients,
+    Peers,
+    Launchers,
+}
+
+pub(super) struct Roster {
+    /// Sorted, so that all launchers number the members alike.
+    members: Vec<Address>,
+    pub me: usize,
+    http: reqwest::Client,
+}
+
+impl Roster {
+    pub fn new(options: &Options) -> anyhow::Result<Roster> {
+        let parse = |text: &String| {
+            let address = Address::parse(text.trim()).filter(|address| (1..=u16::MAX - 2).contains(&address.port));
+            address.with_context(|| format!("{text:?} is not HOST:PORT, with two more ports free after it"))
+        };
+        let mut members = options.members.iter().map(parse).collect::<anyhow::Result<Vec<_>>>()?;
+        members.sort();
+        for pair in members.windows(2) {
+            let is_apart = pair[0].host != pair[1].host || pair[1].port - pair[0].port > 2;
+            ensure!(is_apart, "the members {} and {} overlap: each takes three ports", pair[0], pair[1]);
+        }
+        let own = parse(&options.listen)?;
+        let me = members.binary_search(&own).ok().with_context(|| format!("{own} must be one of the members"))?;
+        Ok(Roster { members, me, http: http::client() })
+    }
+
+    pub fn len(&self) -> usize {
+        self.members.len()
+    }
+
+    pub fn address(&self, member: usize, port: Port) -> Address {
+        Address { host: self.members[member].host.clone(), port: self.members[member].port + port as u16 }
+    }
+
+    /// What etcd knows a member by.
+    pub fn peer_url(&self, member: usize) -> String {
+        format!("http://{}", self.address(member, Port::Peers))
+    }
+
+    pub fn gateway(&self, member: usize) -> Gateway {
+        Gateway { http: self.http.clone(), address: self.address(member, Port::Clients) }
+    }
+
+    /// Answers the other launchers. The list of members goes along, as counting majorities of two lists is unsound.
+    pub fn router(&self, report: Arc<Mutex<Report>>) -> Router {
+        let members = self.names();
+        Router::new().route(REPORT_PATH, get(async move || Json((members, *report.lock()))))
+    }
+
+    pub async fn report(&self, member: usize) -> Option<Report> {
+        let address = self.address(member, Port::Launchers);
+        let response = self.http.get(format!("http://{address}{REPORT_PATH}")).timeout(REPORT_WITHIN).send().await;
+        let (members, report): (String, Report) = response.ok()?.json().await.ok()?;
+        if members != self.names() {
+            tracing::warn!("{address} was given other members ({members}); give every member the same list");
+            tokio::time::sleep(REPORT_WITHIN).await;
+            return None;
+        }
+        Some(report)
+    }
+
+    fn names(&self) -> String {
+        self.members.iter().map(Address::to_string).collect::<Vec<_>>().join(",")
+    }
+}

@@ -1,0 +1,193 @@
+//! Catalog nodes in processes of their own, and the things that can happen to them.
+
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    sync::Arc,
+    time::Duration,
+};
+
+use baton_catalog::{Catalog, Options, connect};
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
+
+/// Beyond this, something is stuck. It is no measure of speed.
+pub const STUCK: Duration = Duration::from_secs(90);
+
+/// Not a test: `Cluster::start` runs this binary again, to be a node.
+#[test]
+fn node() {
+    let Ok(settings) = std::env::var("BATON_TEST_CATALOG_NODE") else { return };
+    let (dir, listen, members) = serde_json::from_str(&settings).unwrap();
+    tracing_subscriber::fmt().with_ansi(false).with_writer(std::io::stderr).init();
+    baton_catalog::serve(Options { dir, listen, members }).unwrap();
+}
+
+/// What a node finds on its disk when it returns.
+#[derive(Clone, Copy, Debug)]
+pub enum Disk {
+    Intact,
+    Empty,
+    /// As it was at `back_up`.
+    Old,
+    DamagedDatabase,
+    DamagedLog,
+}
+
+pub struct Cluster {
+    dir: TempDir,
+    is_etcd: bool,
+    addresses: Vec<String>,
+    processes: Vec<Option<Child>>,
+}
+
+impl Cluster {
+    pub async fn embedded() -> Cluster {
+        Cluster::new(1, false).await
+    }
+
+    pub async fn etcd(members: usize) -> Cluster {
+        Cluster::new(members, true).await
+    }
+
+    async fn new(members: usize, is_etcd: bool) -> Cluster {
+        // A loopback address of its own, so that no other test takes the port of a node that is down.
+        let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255));
+        let addresses = (0..members).map(|member| format!("127.{a}.{b}.{c}:{}", 7400 + 3 * member)).collect();
+        let processes = (0..members).map(|_| None).collect();
+        let mut cluster = Cluster { dir: tempfile::tempdir().unwrap(), is_etcd, addresses, processes };
+        cluster.start_all().await;
+        cluster
+    }
+
+    pub fn client(&self) -> Arc<dyn Catalog> {
+        self.connect(&self.addresses.join(","))
+    }
+
+    pub fn client_of(&self, member: usize) -> Arc<dyn Catalog> {
+        self.connect(&self.addresses[member])
+    }
+
+    fn connect(&self, addresses: &str) -> Arc<dyn Catalog> {
+        connect(&format!("{}://{addresses}", if self.is_etcd { "etcd" } else { "embedded" })).unwrap()
+    }
+
+    pub fn start(&mut self, member: usize) {
+        let members = if self.is_etcd { &self.addresses[..] } else { &[] };
+        let settings = serde_json::to_string(&(self.path(member, "disk"), &self.addresses[member], members)).unwrap();
+        let log = File::options().create(true).append(true).open(self.path(member, "log")).unwrap();
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.args(["--exact", "cluster::node", "--nocapture"]).env("BATON_TEST_CATALOG_NODE", settings);
+        self.processes[member] = Some(command.stdout(Stdio::null()).stderr(log).spawn().unwrap());
+    }
+
+    /// Starts those that are down, and waits until every node answers.
+    pub async fn start_all(&mut self) {
+        for member in 0..self.processes.len() {
+            if self.processes[member].is_none() {
+                self.start(member);
+            }
+        }
+        for member in 0..self.processes.len() {
+            self.answers(member).await;
+        }
+    }
+
+    pub async fn answers(&self, member: usize) {
+        let client = self.client_of(member);
+        let asking = async {
+            while client.get("anything").await.is_err() {
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        timeout(STUCK, asking).await.unwrap_or_else(|_| panic!("member {member} does not come back"));
+    }
+
+    pub fn signal(&self, member: usize, signal: i32) {
+        send(self.processes[member].as_ref().unwrap().id(), signal);
+    }
+
+    /// Kills them all at one moment, and waits for their etcd to die with them.
+    pub async fn kill(&mut self, members: &[usize]) {
+        members.iter().for_each(|&member| self.signal(member, libc::SIGKILL));
+        for &member in members {
+            self.processes[member].take().unwrap().wait().unwrap();
+            let dying = async {
+                while self.etcd_of(member).is_some() {
+                    sleep(Duration::from_millis(5)).await;
+                }
+            };
+            timeout(STUCK, dying).await.expect("etcd outlives its launcher");
+        }
+    }
+
+    pub fn etcd_of(&self, member: usize) -> Option<u32> {
+        let wanted = format!("--advertise-client-urls=http://{}\0", self.addresses[member]);
+        let mut ids = fs::read_dir("/proc").unwrap().filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+        ids.find(|id| fs::read_to_string(format!("/proc/{id}/cmdline")).is_ok_and(|line| line.contains(&wanted)))
+    }
+
+    /// Copies the disk of a running node, as a snapshot of its volume would.
+    pub async fn back_up(&self, member: usize) {
+        self.signal(member, libc::SIGSTOP);
+        sleep(Duration::from_millis(200)).await;
+        let _ = fs::remove_dir_all(self.path(member, "backup"));
+        copy(&self.path(member, "disk"), &self.path(member, "backup"));
+        self.signal(member, libc::SIGCONT);
+    }
+
+    pub fn change(&self, member: usize, change: Disk) {
+        let disk = self.path(member, "disk");
+        match change {
+            Disk::Intact => {}
+            Disk::Empty => fs::remove_dir_all(disk).unwrap(),
+            Disk::Old => {
+                fs::remove_dir_all(&disk).unwrap();
+                copy(&self.path(member, "backup"), &disk);
+            }
+            Disk::DamagedDatabase => damage_values(&disk.join("etcd/member/snap/db")),
+            Disk::DamagedLog => {
+                let files = fs::read_dir(disk.join("etcd/member/wal")).unwrap().map(|entry| entry.unwrap().path());
+                files.filter(|path| path.extension().unwrap() == "wal").for_each(|path| damage_values(&path));
+            }
+        }
+    }
+
+    pub fn log(&self, member: usize) -> String {
+        fs::read_to_string(self.path(member, "log")).unwrap()
+    }
+
+    fn path(&self, member: usize, what: &str) -> PathBuf {
+        self.dir.path().join(format!("{member}.{what}"))
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for mut process in self.processes.iter_mut().filter_map(Option::take) {
+            let _ = process.kill().and_then(|()| process.wait());
+        }
+        if std::thread::panicking() {
+            (0..self.addresses.len()).for_each(|member| eprintln!("--- member {member}\n{}", self.log(member)));
+        }
+    }
+}
+
+pub fn send(process: u32, signal: i32) {
+    // SAFETY: the call takes no pointer.
+    assert_eq!(unsafe { libc::kill(process as i32, signal) }, 0);
+}
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+/// Changes the load's values, and leaves the file's structure sound: the damage that is hardest to notice.
+fn damage_values(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    let end = bytes.len().min(4 << 20);
+    let places: Vec<_> = (0..end - 4).filter(|&at| bytes[at..].starts_with(crate::load::HEAD)).collect();
+    places.into_iter().for_each(|at| bytes[at] ^= 1);
+    fs::write(path, bytes).unwrap();
+}

@@ -1,0 +1,191 @@
+//! etcd members are killed, paused and given bad disks under load. No acknowledged write may be lost.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use libc::{SIGCONT, SIGKILL, SIGSTOP};
+use tokio::time::sleep;
+
+use crate::{
+    cluster::{Cluster, Disk, send},
+    load::Load,
+};
+
+const DISKS: [Disk; 5] = [Disk::Intact, Disk::Empty, Disk::Old, Disk::DamagedDatabase, Disk::DamagedLog];
+
+async fn loaded(members: usize) -> (Cluster, Load) {
+    let cluster = Cluster::etcd(members).await;
+    let load = Load::start(&cluster).await;
+    (cluster, load)
+}
+
+#[tokio::test]
+async fn a_member_returns_as_a_learner_whatever_its_disk() {
+    let (mut cluster, mut load) = loaded(3).await;
+    for (disk, member) in DISKS.into_iter().zip((0..3).cycle()) {
+        cluster.back_up(member).await;
+        load.advances().await;
+        cluster.kill(&[member]).await;
+        cluster.change(member, disk);
+        load.advances().await;
+        let logged = cluster.log(member).len();
+        cluster.start_all().await;
+        assert!(
+            cluster.log(member)[logged..].contains("as a learner") && !cluster.log(member).contains("from its disk")
+        );
+    }
+    load.finish(&cluster, 3).await;
+}
+
+#[tokio::test]
+async fn a_member_catches_up_from_a_snapshot_and_the_cluster_restarts_from_one() {
+    let (mut cluster, load) = loaded(3).await;
+    let catalog = &*cluster.client();
+    let create = async |key: usize| while catalog.swap(&format!("many/{key}"), None, "x".into()).await.is_err() {};
+    stream::iter(0..11_000).for_each_concurrent(64, create).await;
+    for members in [&[1][..], &[0, 1, 2]] {
+        cluster.kill(members).await;
+        cluster.start_all().await;
+        assert_eq!(cluster.client_of(1).list("many/").await.unwrap().len(), 11_000);
+    }
+    assert!((0..3).all(|member| !cluster.log(member).contains("damaged")));
+    load.finish(&cluster, 3).await;
+}
+
+#[tokio::test]
+async fn two_of_five_return_at_once() {
+    let (mut cluster, mut load) = loaded(5).await;
+    for pair in [[0, 1], [2, 3], [4, 0]] {
+        cluster.back_up(pair[0]).await;
+        load.advances().await;
+        cluster.kill(&pair).await;
+        cluster.change(pair[0], Disk::Old);
+        cluster.change(pair[1], Disk::Empty);
+        cluster.start_all().await;
+    }
+    load.finish(&cluster, 5).await;
+}
+
+#[tokio::test]
+async fn the_cluster_returns_from_a_power_cut_with_one_bad_disk() {
+    let (mut cluster, mut load) = loaded(3).await;
+    for (disk, member) in DISKS.into_iter().zip((0..3).cycle()) {
+        cluster.back_up(member).await;
+        load.advances().await;
+        cluster.kill(&[0, 1, 2]).await;
+        cluster.change(member, disk);
+        cluster.start_all().await;
+        load.advances().await;
+    }
+    load.finish(&cluster, 3).await;
+}
+
+#[tokio::test]
+async fn an_old_disk_and_a_laggard_do_not_outvote_the_only_copy_of_a_write() {
+    let (mut cluster, mut load) = loaded(3).await;
+    cluster.back_up(1).await;
+    cluster.kill(&[0]).await;
+    load.advances().await;
+    cluster.kill(&[1, 2]).await;
+    cluster.change(1, Disk::Old);
+    cluster.start(0);
+    cluster.start(1);
+    sleep(Duration::from_secs(4)).await;
+    cluster.start_all().await;
+    load.finish(&cluster, 3).await;
+}
+
+#[tokio::test]
+async fn a_majority_returns_with_one_bad_disk() {
+    let (mut cluster, mut load) = loaded(3).await;
+    for (disk, pair) in [(Disk::Old, [0, 1]), (Disk::Empty, [1, 2]), (Disk::DamagedDatabase, [2, 0])] {
+        cluster.back_up(pair[0]).await;
+        load.advances().await;
+        cluster.kill(&pair).await;
+        cluster.change(pair[0], disk);
+        cluster.start_all().await;
+    }
+    load.finish(&cluster, 3).await;
+}
+
+#[tokio::test]
+async fn a_majority_goes_on_without_a_member_that_stays_away() {
+    let (mut cluster, load) = loaded(3).await;
+    cluster.kill(&[1, 2]).await;
+    cluster.start(1);
+    load.finish(&cluster, 2).await;
+}
+
+#[tokio::test]
+async fn empty_members_found_no_second_cluster_but_wait_for_the_last_disk() {
+    let (mut cluster, mut load) = loaded(3).await;
+    // With one member down, each of the other two has every write.
+    cluster.kill(&[0]).await;
+    load.advances().await;
+    cluster.kill(&[1, 2]).await;
+    for member in [0, 1] {
+        cluster.change(member, Disk::Empty);
+        cluster.start(member);
+    }
+    sleep(Duration::from_secs(12)).await;
+    assert!(cluster.etcd_of(0).is_none() && cluster.etcd_of(1).is_none());
+    cluster.start_all().await;
+    load.finish(&cluster, 3).await;
+}
+
+#[tokio::test]
+async fn two_disks_of_five_rebuild_the_cluster() {
+    let (mut cluster, mut load) = loaded(5).await;
+    cluster.kill(&[0, 1]).await;
+    load.advances().await;
+    cluster.kill(&[2]).await;
+    (0..3).for_each(|member| cluster.change(member, Disk::Empty));
+    cluster.start_all().await;
+    load.finish(&cluster, 5).await;
+}
+
+#[tokio::test]
+async fn a_member_may_die_at_any_moment_of_its_return() {
+    let (mut cluster, mut load) = loaded(3).await;
+    for (milliseconds, victims) in
+        [20, 60, 120, 250, 500, 900].into_iter().zip([&[2][..], &[0, 1, 2]].into_iter().cycle())
+    {
+        cluster.kill(&[2]).await;
+        load.advances().await;
+        cluster.start(2);
+        sleep(Duration::from_millis(milliseconds)).await;
+        cluster.kill(victims).await;
+        cluster.start_all().await;
+    }
+    load.finish(&cluster, 3).await;
+}
+
+#[tokio::test]
+async fn pausing_a_launcher_pauses_its_member() {
+    let (cluster, mut load) = loaded(3).await;
+    for member in 0..3 {
+        cluster.signal(member, SIGSTOP);
+        load.advances().await;
+        cluster.signal(member, SIGCONT);
+        cluster.answers(member).await;
+    }
+    (0..2).for_each(|member| cluster.signal(member, SIGSTOP));
+    sleep(Duration::from_secs(1)).await;
+    assert!(cluster.client().get("anything").await.is_err());
+    (0..2).for_each(|member| cluster.signal(member, SIGCONT));
+    load.finish(&cluster, 3).await;
+}
+
+#[tokio::test]
+async fn a_launcher_brings_back_an_etcd_that_crashed() {
+    let (cluster, mut load) = loaded(3).await;
+    for members in [&[0][..], &[0, 1, 2]] {
+        let processes: Vec<_> = members.iter().map(|&member| cluster.etcd_of(member).unwrap()).collect();
+        processes.into_iter().for_each(|process| send(process, SIGKILL));
+        load.advances().await;
+        for member in 0..3 {
+            cluster.answers(member).await;
+        }
+    }
+    load.finish(&cluster, 3).await;
+}

@@ -1,0 +1,107 @@
+//! What every catalog must do.
+
+use baton_catalog::{Catalog, Entry, connect};
+use bytes::Bytes;
+use futures::future::join_all;
+
+use crate::{
+    cluster::{Cluster, Disk},
+    load::Load,
+};
+
+#[tokio::test]
+async fn the_embedded_catalog_keeps_the_interface() {
+    check(Cluster::embedded().await, &[0]).await;
+}
+
+#[tokio::test]
+async fn etcd_keeps_the_interface() {
+    check(Cluster::etcd(3).await, &[0, 1, 2]).await;
+}
+
+#[tokio::test]
+async fn one_etcd_member_keeps_the_interface() {
+    check(Cluster::etcd(1).await, &[0]).await;
+}
+
+#[test]
+fn a_bad_address_is_refused() {
+    for spec in ["", "a:1", "etcd://", "etcd://a", "etcd://a:1,", "embedded://a:1,b:2", "http://a:1", "etcd://a/b:1"] {
+        assert!(connect(spec).is_err(), "{spec}");
+    }
+    assert!(connect("etcd://a:1, [::1]:2").is_ok());
+}
+
+async fn check(mut cluster: Cluster, all: &[usize]) {
+    let catalog = &*cluster.client();
+    swaps_need_the_right_revision(catalog).await;
+    lists_are_by_prefix_and_in_order(catalog).await;
+    one_of_many_racing_swaps_wins(catalog).await;
+    acknowledged_writes_survive_kills(&mut cluster, all).await;
+    revisions_do_not_return_with_a_new_disk(&mut cluster, all).await;
+}
+
+async fn swaps_need_the_right_revision(catalog: &dyn Catalog) {
+    let swap = async |expected, value: &'static str| catalog.swap("key", expected, value.into()).await.unwrap();
+    assert_eq!((catalog.get("key").await.unwrap(), swap(Some(0), "no").await), (None, None));
+    let first = swap(None, "").await.unwrap();
+    assert_eq!(swap(None, "no").await, None);
+    let entry = Entry { key: "key".into(), value: Bytes::new(), revision: first };
+    assert_eq!(catalog.get("key").await.unwrap(), Some(entry));
+
+    let second = swap(Some(first), "").await.unwrap();
+    assert_eq!(swap(Some(first), "no").await, None);
+    for _ in 0..2 {
+        catalog.remove("key").await.unwrap();
+    }
+    assert_eq!((catalog.get("key").await.unwrap(), swap(Some(second), "no").await), (None, None));
+    swap(None, "again").await.unwrap();
+    assert_eq!((swap(Some(first), "no").await, swap(Some(second), "no").await), (None, None));
+}
+
+async fn lists_are_by_prefix_and_in_order(catalog: &dyn Catalog) {
+    let large: Bytes = (0..1 << 20).map(|index| (index % 251) as u8).collect();
+    for key in ["runs/é", "runs/b", "runs0", "runs/", "runs", "runs/a/1", "runs/a", "runs/\u{10FFFF}"] {
+        catalog.swap(key, None, large.clone()).await.unwrap().unwrap();
+    }
+    let entries = catalog.list("runs/").await.unwrap();
+    let keys: Vec<_> = entries.iter().map(|entry| &entry.key).collect();
+    assert_eq!(keys, ["runs/", "runs/a", "runs/a/1", "runs/b", "runs/é", "runs/\u{10FFFF}"]);
+    assert!(entries.iter().all(|entry| entry.value == large));
+    assert_eq!((catalog.list("").await.unwrap().len(), catalog.list("none").await.unwrap().len()), (9, 0));
+}
+
+async fn one_of_many_racing_swaps_wins(catalog: &dyn Catalog) {
+    let mut expected = None;
+    for _ in 0..5 {
+        let outcomes = join_all((0..20u8).map(|racer| catalog.swap("race", expected, vec![racer].into()))).await;
+        let entry = catalog.get("race").await.unwrap().unwrap();
+        for (racer, outcome) in outcomes.into_iter().enumerate() {
+            let Ok(outcome) = outcome else { continue };
+            assert_eq!(outcome, (entry.value[0] == racer as u8).then_some(entry.revision));
+        }
+        assert_ne!(expected.replace(entry.revision), Some(entry.revision));
+    }
+}
+
+async fn acknowledged_writes_survive_kills(cluster: &mut Cluster, all: &[usize]) {
+    let mut load = Load::start(cluster).await;
+    for _ in 0..2 {
+        cluster.kill(all).await;
+        assert!(cluster.client().get("key").await.is_err());
+        cluster.start_all().await;
+        load.advances().await;
+    }
+    load.finish(cluster, all.len()).await;
+}
+
+async fn revisions_do_not_return_with_a_new_disk(cluster: &mut Cluster, all: &[usize]) {
+    let mut stale = None;
+    for _ in 0..2 {
+        cluster.kill(all).await;
+        all.iter().for_each(|&member| cluster.change(member, Disk::Empty));
+        cluster.start_all().await;
+        let revision = cluster.client().swap("key", None, "same".into()).await.unwrap().unwrap();
+        assert_eq!(cluster.client().swap("key", stale.replace(revision), "no".into()).await.unwrap(), None);
+    }
+}
