@@ -1,1 +1,34 @@
 //! The relational operators that a stage is made of.
+//!
+//! A [`Program`] is a plan, compiled. It starts a [`Lane`] for each stage and version: a tree of operators that takes
+//! batches and gives [`Output`]s. A lane has one version for life, so no operator can mix two. Its joins look rows up
+//! in [`Part`]s, which keep their indexes for as long as they live.
+//!
+//! No result depends on the order of the rows, on how they are cut into batches, or on how a column is stored. This
+//! crate knows nothing of threads, sockets or disks.
+
+mod aggregate;
+mod canonical;
+pub mod carried;
+mod join;
+mod kernels;
+mod keys;
+mod lane;
+mod order;
+mod part;
+mod program;
+mod rowwise;
+mod send;
+mod shortlist;
+mod sum;
+mod top;
+mod unnest;
+mod waiting;
+mod window;
+
+pub use kernels::Kernels;
+pub use lane::{Lane, OperatorStats, Output};
+pub use part::Part;
+pub use program::Program;
+
+type Result<T, E = baton_plan::EvalError> = std::result::Result<T, E>;

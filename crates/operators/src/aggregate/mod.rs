@@ -1,0 +1,150 @@
+//! `GROUP BY`: in one lane, or in two halves with a shuffle between them.
+
+mod call;
+mod extreme;
+mod fold;
+mod grouping;
+mod int_sum;
+mod sums;
+
+use std::sync::Arc;
+
+use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration};
+use baton_plan::{Aggregation, Expr};
+
+use self::{call::Call, grouping::Grouping};
+use crate::{
+    Kernels, Result,
+    keys::KeyTable,
+    lane::{Downstream, Operation},
+};
+
+/// A partial aggregate with this many groups asks itself whether it still pays.
+const TRIAL_GROUPS: usize = 3 * BATCH_ROWS;
+/// It gives its groups and starts afresh when it has this many.
+const MOST_PARTIAL_GROUPS: usize = 32 * BATCH_ROWS;
+/// After a trial that did not pay, this many rows pass unaggregated before the next.
+const PASSING_ROWS: usize = 64 * BATCH_ROWS;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Phase {
+    /// From rows to results.
+    Whole,
+    /// From rows to states.
+    Partial,
+    /// From states to results.
+    Merge,
+}
+
+pub(crate) struct AggregateSpec {
+    aggregation: Aggregation,
+    phase: Phase,
+    /// The keys, then the arguments of the calls that have one.
+    values: Evaluator,
+    kernels: Kernels,
+}
+
+impl AggregateSpec {
+    pub fn new(aggregation: &Aggregation, phase: Phase, kernels: Kernels) -> Self {
+        let arguments = aggregation.calls.iter().filter_map(|call| call.argument.as_ref());
+        let values: Vec<Expr> =
+            aggregation.keys.iter().chain(arguments).filter(|_| phase != Phase::Merge).cloned().collect();
+        Self { aggregation: aggregation.clone(), phase, values: Evaluator::new(&values), kernels }
+    }
+
+    /// The argument of each call, given those that were evaluated.
+    fn arguments<'a>(&'a self, evaluated: &'a [Column]) -> impl Iterator<Item = Option<&'a Column>> {
+        let mut evaluated = evaluated.iter();
+        self.aggregation.calls.iter().map(move |call| call.argument.as_ref().and_then(|_| evaluated.next()))
+    }
+}
+
+pub(crate) struct Aggregate {
+    spec: Arc<AggregateSpec>,
+    groups: KeyTable,
+    calls: Vec<Call>,
+    /// How many rows went into these groups.
+    rows: usize,
+    /// How many more rows a partial aggregate will pass on as they are.
+    passing_rows: usize,
+}
+
+impl Aggregate {
+    pub fn new(spec: Arc<AggregateSpec>) -> Self {
+        let groups = KeyTable::new(spec.aggregation.keys.iter().map(|key| &key.data_type), spec.kernels);
+        let calls = spec.aggregation.calls.iter().map(|call| Call::new(call, groups.len(), spec.kernels)).collect();
+        Self { spec, groups, calls, rows: 0, passing_rows: 0 }
+    }
+
+    fn group(&mut self, keys: &[Column], rows: usize) -> Result<Grouping> {
+        self.rows += rows;
+        Ok(if keys.is_empty() { Grouping::One(rows) } else { Grouping::Ids(self.groups.insert(keys, rows)?) })
+    }
+
+    fn merge(&mut self, batch: &Batch) -> Result<()> {
+        let (keys, mut states) = batch.columns().split_at(self.spec.aggregation.keys.len());
+        let grouping = self.group(keys, batch.rows())?;
+        for call in &mut self.calls {
+            let state = states.split_off(..call.width()).expect("each call has its state");
+            call.merge(&grouping, self.groups.len(), state)?;
+        }
+        Ok(())
+    }
+
+    /// Gives each row as a partial group of its own.
+    fn pass(&mut self, keys: &[Column], arguments: &[Column], rows: usize, next: &mut Downstream) -> Result<()> {
+        self.passing_rows = self.passing_rows.saturating_sub(rows);
+        let mut columns = keys.to_vec();
+        for (call, argument) in self.calls.iter().zip(self.spec.arguments(arguments)) {
+            columns.extend(call.state_of_rows(argument, rows)?);
+        }
+        next.emit(Batch::new(columns, rows))
+    }
+
+    /// Gives the groups so far, and forgets them.
+    fn flush(&mut self, next: &mut Downstream) -> Result<()> {
+        let Self { spec, groups, calls, .. } = std::mem::replace(self, Self::new(self.spec.clone()));
+        let mut columns = groups.keys()?;
+        for (call, described) in calls.into_iter().zip(&spec.aggregation.calls) {
+            match spec.phase {
+                Phase::Partial => columns.extend(call.into_state()?),
+                Phase::Whole | Phase::Merge => columns.push(call.into_results(described)?),
+            }
+        }
+        next.emit(Batch::new(columns, groups.len()))
+    }
+}
+
+impl Operation for Aggregate {
+    fn bind(&self, iteration: &Iteration) -> Result<()> {
+        self.spec.values.bind(iteration)
+    }
+
+    fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
+        if self.spec.phase == Phase::Merge {
+            return self.merge(&batch);
+        }
+        let values = self.spec.values.evaluate(&batch, next.iteration)?;
+        let (keys, arguments) = values.split_at(self.spec.aggregation.keys.len());
+        if self.passing_rows > 0 {
+            return self.pass(keys, arguments, batch.rows(), next);
+        }
+        let grouping = self.group(keys, batch.rows())?;
+        for (call, argument) in self.calls.iter_mut().zip(self.spec.arguments(arguments)) {
+            call.update(&grouping, self.groups.len(), argument)?;
+        }
+        let groups = self.groups.len();
+        // Four new groups from five rows, this far in, means that there are too many groups for any to fill up.
+        let pays = groups < TRIAL_GROUPS || 5 * groups < 4 * self.rows;
+        if self.spec.phase == Phase::Partial && (!pays || groups >= MOST_PARTIAL_GROUPS) {
+            self.flush(next)?;
+            self.passing_rows = if pays { 0 } else { PASSING_ROWS };
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, next: &mut Downstream) -> Result<()> {
+        let has_a_row_anyway = self.spec.aggregation.keys.is_empty() && self.spec.phase != Phase::Partial;
+        if self.rows > 0 || has_a_row_anyway { self.flush(next) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,124 @@
+//! `sum` and `avg` of everything but the integers that fit in 64 bits.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{ArrayRef, AsArray, BinaryArray, Decimal256Array},
+    buffer::NullBuffer,
+    datatypes::{DataType, i256},
+};
+use baton_columns::Column;
+use baton_plan::AggregateCall;
+
+use super::{fold::Fold, grouping::Grouping, int_sum::int64_column};
+use crate::{
+    Result,
+    sum::{FloatSum, WideSum, float_results, float_terms, whole_results, wide_terms},
+};
+
+#[derive(Default)]
+pub(super) struct FloatSums(Vec<FloatSum>);
+
+impl Fold for FloatSums {
+    fn width(&self) -> usize {
+        3
+    }
+
+    fn resize(&mut self, groups: usize) {
+        self.0.resize_with(groups, FloatSum::default);
+    }
+
+    fn update(&mut self, grouping: &Grouping, values: &Column) -> Result<()> {
+        grouping.each(&mut self.0, &float_terms(values)?, |sum, &term| sum.add(term));
+        Ok(())
+    }
+
+    fn merge(&mut self, grouping: &Grouping, state: &[Column]) -> Result<()> {
+        self.update(grouping, &state[0])?;
+        if state[1].as_constant() != Some(&0f64.into()) {
+            self.update(grouping, &state[1])?;
+        }
+        if !state[2].as_constant().is_some_and(|rest| rest.is_null()) {
+            let rests = state[2].to_arrow()?;
+            grouping.each(&mut self.0, rests.as_binary::<i32>(), |sum, rest| {
+                rest.into_iter().for_each(|rest| sum.add_rest(rest))
+            });
+        }
+        Ok(())
+    }
+
+    fn into_state(self: Box<Self>, nulls: Option<NullBuffer>) -> Result<Vec<Column>> {
+        let terms = |at: usize| self.0.iter().map(|sum| sum.terms()[at]).collect::<Vec<_>>();
+        let rests = match self.0.iter().any(FloatSum::has_rest) {
+            true => {
+                Column::from_arrow(&(Arc::new(self.0.iter().map(FloatSum::rest).collect::<BinaryArray>()) as ArrayRef))
+            }
+            false => Column::null(&DataType::Binary, self.0.len()),
+        };
+        Ok(vec![Column::from_floats(terms(0), nulls), Column::from_floats(terms(1), None), rests])
+    }
+
+    fn state_of_rows(&self, values: &Column) -> Result<Vec<Column>> {
+        let (terms, rows) = (Column::from_floats(float_terms(values)?, values.nulls().cloned()), values.rows());
+        Ok(vec![terms, Column::constant(0f64.into(), rows), Column::null(&DataType::Binary, rows)])
+    }
+
+    fn into_results(
+        self: Box<Self>,
+        call: &AggregateCall,
+        counts: Option<&[i64]>,
+        nulls: Option<NullBuffer>,
+    ) -> Result<Column> {
+        float_results(call, self.0.iter().map(FloatSum::round).collect(), counts, nulls)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct WideSums(Vec<WideSum>);
+
+fn wide_column(values: Vec<i256>, nulls: Option<NullBuffer>) -> Column {
+    let array = Decimal256Array::new(values.into(), nulls).with_data_type(DataType::Decimal256(76, 0));
+    Column::from_arrow(&(Arc::new(array) as ArrayRef))
+}
+
+impl Fold for WideSums {
+    fn width(&self) -> usize {
+        2
+    }
+
+    fn resize(&mut self, groups: usize) {
+        self.0.resize(groups, WideSum::default());
+    }
+
+    fn update(&mut self, grouping: &Grouping, values: &Column) -> Result<()> {
+        grouping.each(&mut self.0, wide_terms(values)?, WideSum::add);
+        Ok(())
+    }
+
+    fn merge(&mut self, grouping: &Grouping, state: &[Column]) -> Result<()> {
+        let carries = state[1].ints().expect("an integer is stored as one").to_buffer::<i64>();
+        grouping.each(&mut self.0, &carries, |sum, carries| sum.carries += carries);
+        self.update(grouping, &state[0])
+    }
+
+    fn into_state(self: Box<Self>, nulls: Option<NullBuffer>) -> Result<Vec<Column>> {
+        let (lows, carries) = self.0.iter().map(|sum| (sum.low, sum.carries)).unzip();
+        Ok(vec![wide_column(lows, nulls), int64_column(carries, None)])
+    }
+
+    fn state_of_rows(&self, values: &Column) -> Result<Vec<Column>> {
+        Ok(vec![
+            wide_column(wide_terms(values)?, values.nulls().cloned()),
+            Column::constant(0i64.into(), values.rows()),
+        ])
+    }
+
+    fn into_results(
+        self: Box<Self>,
+        call: &AggregateCall,
+        counts: Option<&[i64]>,
+        nulls: Option<NullBuffer>,
+    ) -> Result<Column> {
+        whole_results(call, &self.0, counts, nulls)
+    }
+}

@@ -1,0 +1,63 @@
+//! One form for values that SQL calls equal: the two zeros, and all NaNs.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, make_array},
+    datatypes::{ArrowPrimitiveType, DataType, Float16Type, Float32Type, Float64Type},
+};
+
+type F16 = <Float16Type as ArrowPrimitiveType>::Native;
+
+/// Whether two values of this type can be equal and yet differ in some bit.
+pub(crate) fn has_floats(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::List(item)
+        | DataType::LargeList(item)
+        | DataType::FixedSizeList(item, _)
+        | DataType::Map(item, _) => has_floats(item.data_type()),
+        DataType::Struct(fields) => fields.iter().any(|field| has_floats(field.data_type())),
+        other => other.is_floating(),
+    }
+}
+
+/// At every depth, the positive zero for both zeros, and for every NaN the one that sorts above infinity.
+pub(crate) fn canonical(array: &ArrayRef) -> ArrayRef {
+    match array.data_type() {
+        other if !has_floats(other) => array.clone(),
+        DataType::Float64 => {
+            let float = |value: f64| f64::from_bits(baton_columns::canonical_bits(value));
+            Arc::new(array.as_primitive::<Float64Type>().unary::<_, Float64Type>(float))
+        }
+        DataType::Float32 => {
+            let float = |value: f32| if value.is_nan() { f32::NAN } else { value + 0.0 };
+            Arc::new(array.as_primitive::<Float32Type>().unary::<_, Float32Type>(float))
+        }
+        DataType::Float16 => {
+            let float = |value: F16| if value.is_nan() { F16::NAN } else { value + F16::ZERO };
+            Arc::new(array.as_primitive::<Float16Type>().unary::<_, Float16Type>(float))
+        }
+        _ => {
+            let data = array.to_data();
+            let children =
+                data.child_data().iter().map(|child| canonical(&make_array(child.clone())).to_data()).collect();
+            make_array(data.into_builder().child_data(children).build().expect("the children keep their shape"))
+        }
+    }
+}
+
+/// An integer that orders floats by value, with -0.0 just below 0.0, and all NaNs alike above infinity.
+#[inline(always)]
+pub(crate) fn float_to_ordinal(float: f64) -> i64 {
+    flip_negative(if float.is_nan() { f64::NAN } else { float }.to_bits() as i64)
+}
+
+/// The opposite of [`float_to_ordinal`].
+pub(crate) fn ordinal_to_float(ordinal: i64) -> f64 {
+    f64::from_bits(flip_negative(ordinal) as u64)
+}
+
+#[inline(always)]
+fn flip_negative(bits: i64) -> i64 {
+    bits ^ ((bits >> 63) as u64 >> 1) as i64
+}

@@ -1,0 +1,213 @@
+//! Numbers integers in the order in which they are first seen.
+
+use super::{Id, MISSING, next_id};
+
+/// An array indexed by the value is used while it has at most this many places, or this many for each value.
+const DIRECT_PLACES: u64 = 1 << 14;
+const DIRECT_PLACES_PER_VALUE: u64 = 16;
+/// A hash table of more slots than this has left the fast caches, so it is kept fuller and read ahead.
+const CACHED_SLOTS: usize = 1 << 15;
+const READ_AHEAD_ROWS: usize = 16;
+
+/// The distinct integers so far. It moves between a direct array and a hash table as their spread changes.
+#[derive(Default)]
+pub(super) struct IntIds {
+    /// The value of each id.
+    values: Vec<i64>,
+    /// An id that no value finds.
+    blank: Option<Id>,
+    /// The id of `base + i`. Empty while `slots` is in use.
+    direct: Vec<Id>,
+    base: i64,
+    /// Open addressing with linear probing; the length is a power of two.
+    slots: Vec<Slot>,
+    /// How many values fit in `slots`.
+    room: usize,
+}
+
+#[derive(Clone, Copy)]
+#[repr(C, packed(4))]
+struct Slot {
+    value: i64,
+    id: Id,
+}
+
+/// Two rounds, because the values of one shard, and pairs of ids, are far from random.
+#[inline(always)]
+fn home(value: i64, slots: usize) -> usize {
+    let mixed = (value as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    ((mixed ^ mixed >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93) >> 32) as usize & (slots - 1)
+}
+
+#[inline(always)]
+fn read_ahead(slot: &Slot) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch has no effect on memory, and every x86-64 processor has the instruction.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(std::ptr::from_ref(slot).cast(), std::arch::x86_64::_MM_HINT_T0);
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = slot;
+}
+
+/// The slot that holds `value`, or else the empty one in which it belongs.
+#[inline(always)]
+fn probe(slots: &[Slot], value: i64) -> usize {
+    let mut at = home(value, slots.len());
+    while { slots[at].value } != value && slots[at].id != MISSING {
+        at = (at + 1) & (slots.len() - 1);
+    }
+    at
+}
+
+impl IntIds {
+    pub fn len(&self) -> usize {
+        self.values.len()
+    }
+
+    pub fn values(&self) -> &[i64] {
+        &self.values
+    }
+
+    /// An id that no value finds, for NULL.
+    pub fn insert_blank(&mut self) -> Id {
+        self.values.push(0);
+        *self.blank.insert(next_id(self.values.len() - 1))
+    }
+
+    /// Writes the id of each value, or [`MISSING`].
+    pub fn find<T: Copy>(&self, values: &[T], widen: impl Fn(T) -> i64, ids: &mut [Id]) {
+        if self.slots.is_empty() {
+            for (id, &value) in ids.iter_mut().zip(values) {
+                *id = self.direct.get(widen(value).wrapping_sub(self.base) as usize).copied().unwrap_or(MISSING);
+            }
+            return;
+        }
+        for (row, (id, &value)) in ids.iter_mut().zip(values).enumerate() {
+            self.read_ahead(values, &widen, row);
+            *id = self.slots[probe(&self.slots, widen(value))].id;
+        }
+    }
+
+    /// Writes the id of each value, and gives new values the next ids.
+    pub fn insert<T: Copy>(&mut self, values: &[T], widen: impl Fn(T) -> i64 + Copy, ids: &mut [Id]) {
+        let (mut done, mut bounds) = (0, None);
+        loop {
+            done += if self.slots.is_empty() {
+                self.insert_direct(&values[done..], widen, &mut ids[done..])
+            } else {
+                self.insert_hashed(&values[done..], widen, &mut ids[done..])
+            };
+            if done == values.len() {
+                return;
+            }
+            let rest = values[done..].iter().map(|&value| widen(value));
+            let widest = |(low, high): (i64, i64), value: i64| (low.min(value), high.max(value));
+            self.grow(*bounds.get_or_insert_with(|| rest.fold((i64::MAX, i64::MIN), widest)), values.len() - done);
+        }
+    }
+
+    /// Stops at the first value that has no place, and returns how many it has done.
+    fn insert_direct<T: Copy>(&mut self, values: &[T], widen: impl Fn(T) -> i64, ids: &mut [Id]) -> usize {
+        let (direct, base) = (self.direct.as_mut_slice(), self.base);
+        for (row, (id, &value)) in ids.iter_mut().zip(values).enumerate() {
+            let Some(place) = direct.get_mut(widen(value).wrapping_sub(base) as usize) else { return row };
+            if *place == MISSING {
+                *place = push(&mut self.values, widen(value));
+            }
+            *id = *place;
+        }
+        values.len()
+    }
+
+    /// Stops when the table is full, and returns how many it has done.
+    fn insert_hashed<T: Copy>(&mut self, values: &[T], widen: impl Fn(T) -> i64, ids: &mut [Id]) -> usize {
+        for (row, (id, &value)) in ids.iter_mut().zip(values).enumerate() {
+            self.read_ahead(values, &widen, row);
+            let value = widen(value);
+            let at = probe(&self.slots, value);
+            if self.slots[at].id == MISSING {
+                if self.values.len() >= self.room {
+                    return row;
+                }
+                self.slots[at] = Slot { value, id: push(&mut self.values, value) };
+            }
+            *id = self.slots[at].id;
+        }
+        values.len()
+    }
+
+    #[inline(always)]
+    fn read_ahead<T: Copy>(&self, values: &[T], widen: impl Fn(T) -> i64, row: usize) {
+        if self.slots.len() > CACHED_SLOTS
+            && let Some(&value) = values.get(row + READ_AHEAD_ROWS)
+        {
+            read_ahead(&self.slots[home(widen(value), self.slots.len())]);
+        }
+    }
+
+    /// Makes room for more: `rows` values are waiting, all within `bounds`.
+    fn grow(&mut self, bounds: (i64, i64), rows: usize) {
+        let blank = self.blank;
+        let known = self.values.iter().copied().zip(0..).filter(|&(_, id)| Some(id) != blank);
+        let (low, high) = known.clone().fold(bounds, |(low, high), (value, _)| (low.min(value), high.max(value)));
+        let span = high.abs_diff(low);
+        if span < DIRECT_PLACES.max(DIRECT_PLACES_PER_VALUE * (self.values.len() + rows) as u64) {
+            // Values that keep rising, or falling, must not cost a new array in each batch.
+            let margin = if self.values.is_empty() { 0 } else { span as i64 / 2 };
+            let was_below = self.direct.is_empty() || low < self.base;
+            self.base = if was_below { low.saturating_sub(margin) } else { self.base };
+            self.slots = Vec::new();
+            self.direct = vec![MISSING; high.saturating_add(margin).abs_diff(self.base) as usize + 1];
+            known.for_each(|(value, id)| self.direct[value.abs_diff(self.base) as usize] = id);
+            return;
+        }
+        self.room = (2 * self.values.len()).max(rows.min(256)).next_power_of_two();
+        let slots = if 4 * self.room <= CACHED_SLOTS { 4 * self.room } else { 2 * self.room };
+        self.direct = Vec::new();
+        self.slots = vec![Slot { value: 0, id: MISSING }; slots];
+        for (value, id) in known {
+            let at = probe(&self.slots, value);
+            self.slots[at] = Slot { value, id };
+        }
+    }
+}
+
+#[inline(always)]
+fn push(values: &mut Vec<i64>, value: i64) -> Id {
+    values.push(value);
+    next_id(values.len() - 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    #[test]
+    fn agrees_with_a_map_however_the_spread_changes() {
+        let mut random = StdRng::seed_from_u64(1);
+        for _ in 0..100 {
+            let (mut table, mut model) = (IntIds::default(), HashMap::new());
+            let mut centre = [0, i64::MIN, i64::MAX, -70_000][random.random_range(0..4)];
+            for _ in 0..12 {
+                let spread = 1i64 << [3, 10, 16, 18, 18, 62][random.random_range(0..6)];
+                centre = centre.saturating_add(random.random_range(-5000..5000));
+                let values: Vec<i64> = (0..random.random_range(0..6000))
+                    .map(|_| centre.saturating_add(random.random_range(-spread..spread)))
+                    .collect();
+                let mut ids = vec![0; values.len()];
+                table.find(&values, |value| value, &mut ids);
+                assert!(values.iter().zip(&ids).all(|(value, id)| model.get(value).unwrap_or(&MISSING) == id));
+                table.insert(&values, |value| value, &mut ids);
+                for (value, id) in values.iter().zip(ids) {
+                    let next = model.len() as Id;
+                    assert_eq!(*model.entry(*value).or_insert(next), id);
+                }
+            }
+        }
+    }
+}

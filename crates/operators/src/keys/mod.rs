@@ -1,0 +1,98 @@
+//! Gives each distinct key a small number, its id. Groups, joins, partitions and carried tables all start here.
+//!
+//! Each column of a key is numbered by itself, in the way that suits its type. The ids of two columns are then packed
+//! into one integer, which is numbered in turn. So there is one fast table, for integers, and any key ends up in it.
+
+mod bytes;
+mod column;
+mod ints;
+mod pairs;
+mod text;
+
+use arrow::datatypes::DataType;
+use baton_columns::{Column, Selection};
+
+use self::{column::ColumnIds, pairs::PairIds};
+use crate::{Kernels, Result};
+
+/// Ids count from zero, in the order in which keys are first seen.
+pub(crate) type Id = u32;
+
+/// The answer for a key that is not there.
+pub(crate) const MISSING: Id = Id::MAX;
+
+#[inline(always)]
+fn next_id(count: usize) -> Id {
+    assert!(count < i32::MAX as usize, "one lane has fewer than 2^31 keys");
+    count as Id
+}
+
+/// The distinct keys so far. NULL is a value, all NaNs are one, and so are the two zeros.
+pub(crate) struct KeyTable {
+    columns: Vec<ColumnIds>,
+    /// `pairs[i]` numbers the key's first `i + 2` columns.
+    pairs: Vec<PairIds>,
+}
+
+impl KeyTable {
+    /// A table for keys of these types. With no column there is one key, which is there from the start.
+    pub fn new<'a>(types: impl IntoIterator<Item = &'a DataType>, kernels: Kernels) -> Self {
+        let columns: Vec<_> = types.into_iter().map(|data_type| ColumnIds::new(data_type, kernels)).collect();
+        Self { pairs: columns.iter().skip(1).map(|_| PairIds::default()).collect(), columns }
+    }
+
+    /// A table of these keys, and the id of each row.
+    pub fn of(key: &[Column], rows: usize, kernels: Kernels) -> Result<(Self, Vec<Id>)> {
+        let mut table = Self::new(key.iter().map(Column::data_type), kernels);
+        let ids = table.insert(key, rows)?;
+        Ok((table, ids))
+    }
+
+    pub fn len(&self) -> usize {
+        self.pairs.last().map(PairIds::len).or(self.columns.first().map(ColumnIds::len)).unwrap_or(1)
+    }
+
+    /// The id of each row's key. New keys are added.
+    pub fn insert(&mut self, key: &[Column], rows: usize) -> Result<Vec<Id>> {
+        let Some((first, others)) = self.columns.split_first_mut() else { return Ok(vec![0; rows]) };
+        let mut ids = first.insert(&key[0])?;
+        for ((table, pairs), column) in others.iter_mut().zip(&mut self.pairs).zip(&key[1..]) {
+            let seconds = table.insert(column)?;
+            pairs.insert(&mut ids, &seconds, table.len());
+        }
+        Ok(ids)
+    }
+
+    /// The id of each row's key, or [`MISSING`]. Unless `nulls_match`, a key with a NULL in it is always missing.
+    pub fn find(&self, key: &[Column], rows: usize, nulls_match: bool) -> Result<Vec<Id>> {
+        let Some((first, others)) = self.columns.split_first() else { return Ok(vec![0; rows]) };
+        let mut ids = first.find(&key[0], nulls_match)?;
+        for ((table, pairs), column) in others.iter().zip(&self.pairs).zip(&key[1..]) {
+            pairs.find(&mut ids, &table.find(column, nulls_match)?);
+        }
+        Ok(ids)
+    }
+
+    /// The keys, in the order of their ids.
+    pub fn keys(&self) -> Result<Vec<Column>> {
+        let mut keys = self.columns.iter().map(ColumnIds::values).collect::<Result<Vec<_>>>()?;
+        for (index, pairs) in self.pairs.iter().enumerate() {
+            let (firsts, seconds) = pairs.halves();
+            let firsts = Selection::new(firsts);
+            keys[..=index].iter_mut().for_each(|key| *key = key.take(&firsts));
+            keys[index + 1] = keys[index + 1].take(&Selection::new(seconds));
+        }
+        Ok(keys)
+    }
+}
+
+/// The rows that brought a new key, given their ids and how many keys there were before.
+pub(crate) fn first_rows(ids: &[Id], known: usize) -> Vec<u32> {
+    let mut rows = Vec::new();
+    for (row, &id) in ids.iter().enumerate() {
+        if id as usize == known + rows.len() {
+            rows.push(row as u32);
+        }
+    }
+    rows
+}

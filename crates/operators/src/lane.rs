@@ -1,0 +1,181 @@
+//! Runs one stage's tree of operators, for one version, depth first.
+
+use std::{sync::Arc, time::Instant};
+
+use baton_columns::{BATCH_ROWS, Batch, Iteration};
+use baton_plan::EdgeId;
+
+use crate::Result;
+
+/// Rows on their way down an edge.
+#[derive(Clone, Debug)]
+pub struct Output {
+    /// The edge.
+    pub edge: EdgeId,
+    /// The shard that they hash to, if the edge's route is by hash.
+    pub shard: Option<usize>,
+    /// The rows: materialised, and at least one.
+    pub batch: Batch,
+}
+
+/// What one operator did in one lane.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct OperatorStats {
+    /// The rows that it was given.
+    pub rows_in: u64,
+    /// The rows that it gave, or sent.
+    pub rows_out: u64,
+    /// Its own time. A column is copied by the first operator that reads it, and that one pays.
+    pub nanoseconds: u64,
+}
+
+/// One operator of one lane, with whatever it has accumulated.
+pub(crate) trait Operation: Send {
+    /// Binds the rule sets that it calls, so that a bad predicate fails even where no row meets it.
+    fn bind(&self, _iteration: &Iteration) -> Result<()> {
+        Ok(())
+    }
+
+    /// Takes between one and [`BATCH_ROWS`] rows.
+    fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()>;
+
+    /// Gives what it has held back. No more rows will come.
+    fn finish(&mut self, _next: &mut Downstream) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// An operator and its readers. Those that do not run in this version are left out.
+pub(crate) struct Node {
+    pub operation: Box<dyn Operation>,
+    /// Its place in [`baton_plan::Stage::operators`].
+    pub position: usize,
+    pub origin: Arc<str>,
+    pub readers: Vec<Node>,
+}
+
+/// One thread's share of a stage, for one version. After an error it must be dropped.
+pub struct Lane {
+    nodes: Vec<Node>,
+    iteration: Arc<Iteration>,
+    stats: Vec<OperatorStats>,
+    is_bound: bool,
+}
+
+impl Lane {
+    pub(crate) fn new(nodes: Vec<Node>, operators: usize, iteration: Arc<Iteration>) -> Self {
+        Self { nodes, iteration, stats: vec![OperatorStats::default(); operators], is_bound: false }
+    }
+
+    /// Takes rows of the stage's source, and appends whatever is ready to be sent.
+    pub fn push(&mut self, batch: Batch, outputs: &mut Vec<Output>) -> Result<()> {
+        self.drive(outputs, |source| source.emit(batch))
+    }
+
+    /// Ends the source, and appends all that is left. The figures are in the order of [`baton_plan::Stage::operators`].
+    pub fn finish(&mut self, outputs: &mut Vec<Output>) -> Result<Vec<OperatorStats>> {
+        self.drive(outputs, |source| source.finish_readers())?;
+        self.nodes.clear();
+        Ok(self.stats.clone())
+    }
+
+    fn drive(&mut self, outputs: &mut Vec<Output>, work: impl FnOnce(&mut Downstream) -> Result<()>) -> Result<()> {
+        if !self.is_bound {
+            bind(&self.nodes, &self.iteration)?;
+            self.is_bound = true;
+        }
+        let mut ledger = Ledger { stats: &mut self.stats, outputs, since: Instant::now(), has_named_error: false };
+        work(&mut Downstream {
+            iteration: &self.iteration,
+            position: None,
+            readers: &mut self.nodes,
+            ledger: &mut ledger,
+        })
+    }
+}
+
+fn bind(nodes: &[Node], iteration: &Iteration) -> Result<()> {
+    nodes.iter().try_for_each(|node| {
+        node.operation.bind(iteration).map_err(|error| error.within(&node.origin))?;
+        bind(&node.readers, iteration)
+    })
+}
+
+/// What all operators of a lane write to, during one call.
+struct Ledger<'a> {
+    stats: &'a mut [OperatorStats],
+    outputs: &'a mut Vec<Output>,
+    /// The time up to here has been charged to some operator.
+    since: Instant,
+    /// An error passes through every operator above its own, and only the first may name it.
+    has_named_error: bool,
+}
+
+impl Ledger<'_> {
+    fn charge(&mut self, position: usize) {
+        let now = Instant::now();
+        self.stats[position].nanoseconds += (now - self.since).as_nanos() as u64;
+        self.since = now;
+    }
+}
+
+/// An operator's view of its lane: the version, and where its rows go.
+pub(crate) struct Downstream<'a, 'lane> {
+    pub iteration: &'lane Iteration,
+    /// The operator's place, or `None` for the source.
+    position: Option<usize>,
+    readers: &'a mut [Node],
+    ledger: &'a mut Ledger<'lane>,
+}
+
+impl Downstream<'_, '_> {
+    /// Runs the readers on these rows, a slice at a time, so that each slice is still in the cache for the last of them.
+    pub fn emit(&mut self, batch: Batch) -> Result<()> {
+        if let Some(position) = self.position {
+            self.ledger.stats[position].rows_out += batch.rows() as u64;
+            self.ledger.charge(position);
+        }
+        for offset in (0..batch.rows()).step_by(BATCH_ROWS) {
+            let slice = batch.slice(offset, BATCH_ROWS.min(batch.rows() - offset));
+            for reader in 0..self.readers.len() {
+                self.ledger.stats[self.readers[reader].position].rows_in += slice.rows() as u64;
+                self.run(reader, |operation, next| operation.push(slice.clone(), next))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Hands rows to the worker.
+    pub fn send(&mut self, output: Output) {
+        if let Some(position) = self.position {
+            self.ledger.stats[position].rows_out += output.batch.rows() as u64;
+        }
+        self.ledger.outputs.push(output);
+    }
+
+    fn finish_readers(&mut self) -> Result<()> {
+        (0..self.readers.len()).try_for_each(|reader| {
+            self.run(reader, |operation, next| {
+                operation.finish(next)?;
+                next.position.inspect(|&position| next.ledger.charge(position));
+                next.finish_readers()
+            })
+        })
+    }
+
+    fn run(
+        &mut self,
+        reader: usize,
+        work: impl FnOnce(&mut dyn Operation, &mut Downstream) -> Result<()>,
+    ) -> Result<()> {
+        let Node { operation, position, origin, readers } = &mut self.readers[reader];
+        let mut next =
+            Downstream { iteration: self.iteration, position: Some(*position), readers, ledger: self.ledger };
+        let result = work(operation.as_mut(), &mut next);
+        self.ledger.charge(*position);
+        result.map_err(|error| match std::mem::replace(&mut self.ledger.has_named_error, true) {
+            true => error,
+            false => error.within(origin),
+        })
+    }
+}

@@ -1,0 +1,107 @@
+//! Turns a column of any type into unsigned integers that sort as its rows should.
+
+use arrow::{
+    array::{Array, ArrayRef, make_comparator},
+    compute::{SortOptions, sort_to_indices},
+};
+use baton_columns::{Column, Int, Ints, Values, with_ints};
+use baton_plan::SortKey;
+
+use crate::{
+    Kernels, Result,
+    canonical::{canonical, float_to_ordinal},
+    keys::KeyTable,
+};
+
+/// How one column is compared.
+#[derive(Clone, Copy)]
+pub(crate) struct Direction {
+    pub descending: bool,
+    pub nulls_first: bool,
+    /// Whether -0.0 is less than 0.0. In SQL it is not, but a reader can tell them apart.
+    pub splits_zeros: bool,
+}
+
+impl Direction {
+    pub const ASCENDING: Self = Self { descending: false, nulls_first: false, splits_zeros: false };
+    pub const BY_BITS: Self = Self { splits_zeros: true, ..Self::ASCENDING };
+
+    pub fn of(key: &SortKey) -> Self {
+        Self { descending: key.descending, nulls_first: key.nulls_first, splits_zeros: false }
+    }
+}
+
+/// One number for each row, less than 2^`bits`.
+pub(crate) struct Digits {
+    pub values: Vec<u64>,
+    pub bits: u32,
+}
+
+impl Digits {
+    pub fn new(column: &Column, direction: Direction, kernels: Kernels) -> Result<Self> {
+        let has_nulls = column.nulls().is_some();
+        let ordinals = match fixed_ordinals(column, direction).filter(|_| kernels == Kernels::Fast) {
+            Some(ints) if !has_nulls || ints.max().abs_diff(ints.min()) < u64::MAX => ints,
+            _ if kernels == Kernels::Fast && matches!(column.values(), Values::Text(_) | Values::Dictionary(..)) => {
+                text_ranks(column)?
+            }
+            _ if direction.splits_zeros => ranks(&column.to_arrow()?)?,
+            _ => ranks(&canonical(&column.to_arrow()?))?,
+        };
+        let span = ordinals.max().abs_diff(ordinals.min());
+        let (flip, first) = if direction.descending { (-1, !ordinals.max()) } else { (0, ordinals.min()) };
+        let first = first.wrapping_sub((has_nulls && direction.nulls_first).into());
+        let digit = |ordinal: i64| (ordinal ^ flip).wrapping_sub(first) as u64;
+        let mut values: Vec<u64> = with_ints!(ordinals, |slots| slots.iter().map(|slot| digit(slot.wide())).collect());
+        if let Some(nulls) = column.nulls() {
+            let null = if direction.nulls_first { 0 } else { span + 1 };
+            (!nulls.inner()).set_indices().for_each(|row| values[row] = null);
+        }
+        Ok(Self { values, bits: u64::BITS - (span + u64::from(has_nulls)).leading_zeros() })
+    }
+
+    /// Lets `less_significant` decide between equal values. Both must fit in 64 bits together.
+    pub fn append(&mut self, less_significant: &Self) {
+        for (value, low) in self.values.iter_mut().zip(&less_significant.values) {
+            *value = *value << less_significant.bits | low;
+        }
+        self.bits += less_significant.bits;
+    }
+}
+
+/// Integers that ascend with the values, and mean the same in every batch, if the type has such.
+pub(crate) fn fixed_ordinals(column: &Column, direction: Direction) -> Option<Ints> {
+    match column.values() {
+        Values::Int(ints) => Some(ints.clone()),
+        Values::Bool(bools) => Some(Ints::bounded(bools.iter().map(i8::from).collect::<Vec<_>>(), 0, 1)),
+        Values::Float(floats) => {
+            // Adding 0.0 makes both zeros positive, and adding -0.0 changes nothing.
+            let zero = if direction.splits_zeros { -0.0 } else { 0.0 };
+            Some(Ints::new(floats.iter().map(|float| float_to_ordinal(float + zero)).collect::<Vec<_>>()))
+        }
+        _ => None,
+    }
+}
+
+/// Compares each distinct text only once.
+fn text_ranks(column: &Column) -> Result<Ints> {
+    let (table, ids) = KeyTable::of(std::slice::from_ref(column), column.rows(), Kernels::Fast)?;
+    let Some(texts) = table.keys()?[0].text() else { unreachable!("the keys of a text column are texts") };
+    let mut rank_of = vec![0; texts.len()];
+    for (rank, &id) in sort_to_indices(&texts, None, None)?.values().iter().enumerate() {
+        rank_of[id as usize] = rank as i32;
+    }
+    Ok(Ints::new(ids.iter().map(|&id| rank_of[id as usize]).collect::<Vec<_>>()))
+}
+
+/// For each row, how many distinct values are less. Inside a list, NULLs come last.
+fn ranks(array: &ArrayRef) -> Result<Ints> {
+    let compare = make_comparator(array, array, SortOptions { descending: false, nulls_first: false })?;
+    let mut order: Vec<usize> = (0..array.len()).collect();
+    order.sort_unstable_by(|&a, &b| compare(a, b));
+    let mut ranks = vec![0i32; array.len()];
+    for pair in order.windows(2) {
+        ranks[pair[1]] = ranks[pair[0]] + i32::from(compare(pair[0], pair[1]).is_ne());
+    }
+    Ok(Ints::new(ranks))
+}

@@ -1,0 +1,148 @@
+//! Sorts rows, one column at a time. A column is read only for the rows that the columns before it leave tied, so the
+//! many tie-breakers that make an order total cost almost nothing.
+
+mod buckets;
+mod digits;
+
+use std::ops::Range;
+
+use baton_columns::{Column, Selection, is_stored_as_ints};
+pub(crate) use buckets::Buckets;
+pub(crate) use digits::{Digits, Direction, fixed_ordinals};
+
+use crate::{Kernels, Result, canonical::has_floats};
+
+/// Row numbers, sorted as far as the columns so far can tell.
+pub(crate) struct Order {
+    rows: Vec<u32>,
+    ties: Vec<Tie>,
+    kernels: Kernels,
+}
+
+/// Two or more neighbours in [`Order::rows`] that are equal so far.
+struct Tie {
+    places: Range<usize>,
+    /// How many of the first of them matter. The others are left in no order, unless they tie with one that does.
+    wanted: usize,
+}
+
+impl Order {
+    /// Rows that are sorted by their bucket, of each of which the first `wanted` matter.
+    pub fn new(Buckets { rows, starts }: &Buckets, wanted: usize, kernels: Kernels) -> Self {
+        let stretches = starts.windows(2).map(|ends| ends[0] as usize..ends[1] as usize);
+        let ties = stretches.filter(|places| places.len() > 1 && wanted > 0).map(|places| Tie { places, wanted });
+        Self { rows: rows.clone(), ties: ties.collect(), kernels }
+    }
+
+    pub fn into_rows(self) -> Vec<u32> {
+        self.rows
+    }
+
+    /// For each place, whether its row ties with the one before.
+    pub fn is_tied(&self) -> Vec<bool> {
+        let mut is_tied = vec![false; self.rows.len()];
+        self.ties.iter().for_each(|tie| is_tied[tie.places.start + 1..tie.places.end].fill(true));
+        is_tied
+    }
+
+    /// Sorts the rows that are still tied by these columns, the first being the most significant.
+    pub fn refine<'a>(&mut self, keys: impl IntoIterator<Item = (&'a Column, Direction)>) -> Result<()> {
+        let mut keys = keys.into_iter().peekable();
+        while let Some(longest) = self.ties.iter().map(|tie| tie.places.len()).max()
+            && let Some((column, direction)) = keys.next()
+        {
+            let tied: Vec<u32> = self.ties.iter().flat_map(|tie| &self.rows[tie.places.clone()]).copied().collect();
+            let selection = Selection::new(tied.clone());
+            let place_bits = longest.next_power_of_two().ilog2();
+            let mut digits = Digits::new(&column.take(&selection), direction, self.kernels)?;
+            // While many ties are likely to remain, it is cheaper to sort by the next integers in the same pass.
+            while self.kernels == Kernels::Fast
+                && digits.bits < place_bits + 4
+                && let Some((column, direction)) =
+                    keys.peek().filter(|(column, _)| is_stored_as_ints(column.data_type()))
+            {
+                let next = Digits::new(&column.take(&selection), *direction, self.kernels)?;
+                if digits.bits + next.bits + place_bits > u64::BITS {
+                    break;
+                }
+                digits.append(&next);
+                keys.next();
+            }
+            if digits.bits > 0 {
+                self.sort_ties(&tied, &digits, place_bits);
+            }
+        }
+        Ok(())
+    }
+
+    /// Orders the rows that differ only in the sign of a zero, so that no tie is left that a reader could notice.
+    pub fn split_zeros<'a>(&mut self, columns: impl IntoIterator<Item = &'a Column>) -> Result<()> {
+        let floats = columns.into_iter().filter(|column| has_floats(column.data_type()));
+        self.refine(floats.map(|column| (column, Direction::BY_BITS)))
+    }
+
+    /// `tied` and `digits` list the rows of all ties, end to end.
+    fn sort_ties(&mut self, tied: &[u32], digits: &Digits, place_bits: u32) {
+        let (mut words, mut offset) = (Vec::new(), 0);
+        let packing = Packing { place_bits, dropped_bits: (digits.bits + place_bits).saturating_sub(u64::BITS) };
+        for Tie { places, wanted } in std::mem::take(&mut self.ties) {
+            let own = offset..offset + places.len();
+            offset = own.end;
+            let (rows, values) = (&tied[own.clone()], &digits.values[own]);
+            let sorted = packing.sort(values, wanted, &mut words);
+            for (row, &word) in self.rows[places.clone()].iter_mut().zip(&words) {
+                *row = rows[packing.place(word)];
+            }
+            let mut start = 0;
+            for run in words[..sorted].chunk_by(|&a, &b| packing.is_tie(a, b, values)) {
+                if run.len() > 1 && start < wanted {
+                    let first = places.start + start;
+                    self.ties.push(Tie { places: first..first + run.len(), wanted: wanted - start });
+                }
+                start += run.len();
+            }
+        }
+    }
+}
+
+/// A value and its place share one word, because plain integers sort fastest. The value may lose its lowest bits.
+#[derive(Clone, Copy)]
+struct Packing {
+    place_bits: u32,
+    dropped_bits: u32,
+}
+
+impl Packing {
+    fn place(self, word: u64) -> usize {
+        (word & ((1 << self.place_bits) - 1)) as usize
+    }
+
+    fn is_tie(self, a: u64, b: u64, values: &[u64]) -> bool {
+        (a ^ b) >> self.place_bits == 0 && (self.dropped_bits == 0 || values[self.place(a)] == values[self.place(b)])
+    }
+
+    /// Fills `words`, and returns how many of them are sorted: the least `wanted`, and any that tie with those.
+    fn sort(self, values: &[u64], wanted: usize, words: &mut Vec<u64>) -> usize {
+        words.clear();
+        words
+            .extend(values.iter().zip(0..).map(|(value, place)| value >> self.dropped_bits << self.place_bits | place));
+        let mut sorted = words.len();
+        if wanted < words.len() / 2 {
+            let last = *words.select_nth_unstable(wanted - 1).1 >> self.place_bits;
+            sorted = wanted;
+            for at in wanted..words.len() {
+                if words[at] >> self.place_bits == last {
+                    words.swap(at, sorted);
+                    sorted += 1;
+                }
+            }
+        }
+        words[..sorted].sort_unstable();
+        if self.dropped_bits > 0 {
+            for run in words[..sorted].chunk_by_mut(|a, b| (a ^ b) >> self.place_bits == 0) {
+                run.sort_unstable_by_key(|&word| values[self.place(word)]);
+            }
+        }
+        sorted
+    }
+}

@@ -1,0 +1,82 @@
+//! Rows at rest, and the indexes that joins have built over them.
+
+use std::sync::{Arc, OnceLock};
+
+use arrow::datatypes::SchemaRef;
+use baton_columns::Batch;
+use baton_plan::Expr;
+use parking_lot::Mutex;
+
+use crate::{Kernels, Result, join::Index};
+
+/// The rows of one table on one worker, or of one shard of it. They never change.
+pub struct Part {
+    schema: SchemaRef,
+    batches: Vec<Batch>,
+    whole: OnceLock<Batch>,
+    indexes: Mutex<Vec<(IndexName, SharedIndex)>>,
+}
+
+/// What tells one index of a part from another. The planner makes no join key that depends on the version.
+#[derive(PartialEq)]
+pub(crate) struct IndexName {
+    pub key: Arc<[Expr]>,
+    pub kernels: Kernels,
+}
+
+type SharedIndex = Arc<OnceLock<Result<Arc<Index>>>>;
+
+impl Part {
+    /// A part of these rows. Nothing is copied.
+    pub fn new(schema: SchemaRef, mut batches: Vec<Batch>) -> Self {
+        batches.retain(|batch| batch.rows() > 0);
+        Self { schema, batches, whole: OnceLock::new(), indexes: Mutex::default() }
+    }
+
+    /// Its columns.
+    pub fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    /// Its rows. No batch is empty.
+    pub fn batches(&self) -> &[Batch] {
+        &self.batches
+    }
+
+    /// How many rows it has.
+    pub fn rows(&self) -> usize {
+        self.batches.iter().map(Batch::rows).sum()
+    }
+
+    /// About how much memory its rows take, without any index.
+    pub fn bytes(&self) -> usize {
+        self.batches.iter().map(Batch::bytes).sum()
+    }
+
+    /// All rows in one batch.
+    pub(crate) fn whole(&self) -> &Batch {
+        self.whole.get_or_init(|| match &self.batches[..] {
+            [] => Batch::empty(&self.schema),
+            [only] => only.clone(),
+            several => Batch::concat(several),
+        })
+    }
+
+    /// The index of this name. The first caller builds it, and any others wait for that.
+    pub(crate) fn index(&self, name: IndexName, build: impl FnOnce(&Batch) -> Result<Index>) -> Result<Arc<Index>> {
+        let mut indexes = self.indexes.lock();
+        let position = indexes.iter().position(|(known, _)| *known == name).unwrap_or_else(|| {
+            indexes.push((name, Arc::default()));
+            indexes.len() - 1
+        });
+        let index = indexes[position].1.clone();
+        drop(indexes);
+        index.get_or_init(|| build(self.whole()).map(Arc::new)).clone()
+    }
+}
+
+impl std::fmt::Debug for Part {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Part({} rows in {} batches)", self.rows(), self.batches.len())
+    }
+}

@@ -1,0 +1,138 @@
+//! A plan with its expressions compiled, so that starting a lane only allocates.
+
+use std::sync::Arc;
+
+use baton_columns::{Evaluator, Iteration};
+use baton_plan::{Operator, Pipe, Plan, StageId};
+
+use crate::{
+    Kernels, Lane, Part,
+    aggregate::{Aggregate, AggregateSpec, Phase},
+    join::{Join, JoinSpec},
+    lane::{Node, Operation},
+    rowwise::{Filter, Pass, Project, Single},
+    send::{Sender, SenderSpec},
+    shortlist::{Shortlist, ShortlistSpec},
+    top::{Top, TopSpec},
+    unnest::Unnest,
+    window::{Window, WindowSpec},
+};
+
+/// A plan, ready to start lanes.
+pub struct Program {
+    stages: Vec<CompiledStage>,
+}
+
+struct CompiledStage {
+    pipes: Vec<CompiledPipe>,
+    operators: usize,
+    lookups: usize,
+}
+
+struct CompiledPipe {
+    start: Starter,
+    position: usize,
+    origin: Arc<str>,
+    skips_readers_at_last: bool,
+    readers: Vec<CompiledPipe>,
+}
+
+/// Makes an operator with nothing accumulated, given the stage's lookups.
+type Starter = Box<dyn Fn(&[Arc<Part>]) -> Box<dyn Operation> + Send + Sync>;
+
+impl Program {
+    /// Compiles every stage, with the kernels that the environment asks for.
+    pub fn new(plan: Arc<Plan>) -> Arc<Self> {
+        Self::with_kernels(plan, Kernels::from_env())
+    }
+
+    /// Compiles every stage. The answers are the same with any kernels.
+    pub fn with_kernels(plan: Arc<Plan>, kernels: Kernels) -> Arc<Self> {
+        let stages = plan.stages.iter().map(|stage| {
+            let mut compiler = Compiler { plan: &plan, kernels, operators: 0, lookups: 0 };
+            let pipes = compiler.pipes(&stage.pipes);
+            CompiledStage { pipes, operators: compiler.operators, lookups: compiler.lookups }
+        });
+        Arc::new(Self { stages: stages.collect() })
+    }
+
+    /// A lane of `stage` for one version. `lookups` are in the order of [`baton_plan::Stage::lookups`].
+    pub fn lane(&self, stage: StageId, iteration: Arc<Iteration>, lookups: Vec<Arc<Part>>) -> Lane {
+        let stage = &self.stages[stage];
+        assert_eq!(lookups.len(), stage.lookups, "a lane needs one part for each join");
+        Lane::new(start(&stage.pipes, &lookups, iteration.is_last()), stage.operators, iteration)
+    }
+}
+
+fn start(pipes: &[CompiledPipe], lookups: &[Arc<Part>], is_last: bool) -> Vec<Node> {
+    let node = |pipe: &CompiledPipe| Node {
+        operation: (pipe.start)(lookups),
+        position: pipe.position,
+        origin: pipe.origin.clone(),
+        readers: if is_last && pipe.skips_readers_at_last {
+            Vec::new()
+        } else {
+            start(&pipe.readers, lookups, is_last)
+        },
+    };
+    pipes.iter().map(node).collect()
+}
+
+/// Walks one stage, and counts its operators and its joins.
+struct Compiler<'a> {
+    plan: &'a Plan,
+    kernels: Kernels,
+    operators: usize,
+    lookups: usize,
+}
+
+impl Compiler<'_> {
+    fn pipes(&mut self, pipes: &[Pipe]) -> Vec<CompiledPipe> {
+        let compile = |pipe: &Pipe| {
+            self.operators += 1;
+            CompiledPipe {
+                position: self.operators - 1,
+                start: self.operator(pipe),
+                origin: pipe.origin.clone(),
+                skips_readers_at_last: matches!(pipe.operator, Operator::UnlessLast),
+                readers: self.pipes(&pipe.readers),
+            }
+        };
+        pipes.iter().map(compile).collect()
+    }
+
+    fn operator(&mut self, pipe: &Pipe) -> Starter {
+        let kernels = self.kernels;
+        let aggregate = |aggregation, phase| starter(AggregateSpec::new(aggregation, phase, kernels), Aggregate::new);
+        match &pipe.operator {
+            Operator::Project(values) => starter(Evaluator::new(values), Project),
+            Operator::Filter(condition) => starter(Evaluator::new(std::slice::from_ref(condition)), Filter),
+            Operator::Join(_, join) => {
+                let (spec, lookup) = (Arc::new(JoinSpec::new(join, &pipe.schema, kernels)), self.lookups);
+                self.lookups += 1;
+                Box::new(move |lookups| Box::new(Join::new(spec.clone(), lookups[lookup].clone())))
+            }
+            Operator::Aggregate(aggregation) => aggregate(aggregation, Phase::Whole),
+            Operator::PartialAggregate(aggregation) => aggregate(aggregation, Phase::Partial),
+            Operator::MergeAggregate(aggregation) => aggregate(aggregation, Phase::Merge),
+            Operator::Window(window) => starter(WindowSpec::new(window, kernels), Window::new),
+            Operator::Shortlist { keys, order_by, limit } => {
+                starter(ShortlistSpec::new(keys, order_by, *limit, kernels), Shortlist::new)
+            }
+            Operator::Unnest(positions) => starter(positions.clone(), Unnest),
+            Operator::Top(top) => starter(TopSpec::new(top, kernels), Top::new),
+            Operator::Single => starter(pipe.schema.clone(), Single::new),
+            Operator::UnlessLast => starter((), |_| Pass),
+            Operator::Send(edge) => starter(SenderSpec::new(self.plan, *edge), Sender::new),
+        }
+    }
+}
+
+fn starter<Spec, Op>(spec: Spec, new: impl Fn(Arc<Spec>) -> Op + Send + Sync + 'static) -> Starter
+where
+    Spec: Send + Sync + 'static,
+    Op: Operation + 'static,
+{
+    let spec = Arc::new(spec);
+    Box::new(move |_| Box::new(new(spec.clone())))
+}

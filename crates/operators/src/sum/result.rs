@@ -1,0 +1,75 @@
+//! From exact sums to the column that a `sum` or an `avg` gives.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{ArrayRef, Decimal256Array},
+    buffer::NullBuffer,
+    compute::{CastOptions, cast, cast_with_options},
+    datatypes::{DataType, Decimal256Type, i256},
+};
+use baton_columns::Column;
+use baton_plan::{AggregateCall, EvalError};
+
+use super::WideSum;
+use crate::Result;
+
+/// How many digits a decimal type has after the point.
+pub(crate) fn decimal_scale(data_type: &DataType) -> Option<i8> {
+    use DataType::*;
+    match data_type {
+        Decimal32(_, scale) | Decimal64(_, scale) | Decimal128(_, scale) | Decimal256(_, scale) => Some(*scale),
+        _ => None,
+    }
+}
+
+/// The results of `call`, from rounded sums. An `avg` has `counts`.
+pub(crate) fn float_results(
+    call: &AggregateCall,
+    mut sums: Vec<f64>,
+    counts: Option<&[i64]>,
+    nulls: Option<NullBuffer>,
+) -> Result<Column> {
+    sums.iter_mut().zip(counts.into_iter().flatten()).for_each(|(sum, &count)| *sum /= count.max(1) as f64);
+    let results = Column::from_floats(sums, nulls);
+    match &call.data_type {
+        DataType::Float64 => Ok(results),
+        other => Ok(Column::from_arrow(&cast(&results.to_arrow()?, other)?)),
+    }
+}
+
+/// The results of `call`, from sums in the least unit of its argument. An `avg` has `counts`, and rounds toward zero.
+pub(crate) fn whole_results(
+    call: &AggregateCall,
+    sums: &[WideSum],
+    counts: Option<&[i64]>,
+    nulls: Option<NullBuffer>,
+) -> Result<Column> {
+    let overflow = || EvalError::Invalid(format!("overflow: a sum does not fit in {}", call.data_type));
+    let mut sums = sums.iter().map(WideSum::get).collect::<Option<Vec<i256>>>().ok_or_else(overflow)?;
+    let scale = call.argument.as_ref().and_then(|argument| decimal_scale(&argument.data_type)).unwrap_or(0);
+    if call.data_type.is_floating() {
+        let float =
+            |sum: &i256| sum.to_i128().map_or_else(|| sum.to_string().parse().unwrap_or(f64::NAN), |sum| sum as f64);
+        let unit: f64 = format!("1e{scale}").parse().expect("this is a number");
+        return float_results(call, sums.iter().map(|sum| float(sum) / unit).collect(), counts, nulls);
+    }
+    let result_scale = decimal_scale(&call.data_type).unwrap_or(0).max(scale);
+    let factor = i256::from(10).checked_pow(result_scale.abs_diff(scale).into()).ok_or_else(overflow)?;
+    if factor != i256::ONE {
+        sums = sums.iter().map(|sum| sum.checked_mul(factor)).collect::<Option<_>>().ok_or_else(overflow)?;
+    }
+    sums.iter_mut().zip(counts.into_iter().flatten()).for_each(|(sum, &count)| *sum = *sum / i256::from(count.max(1)));
+    let exact = Decimal256Array::new(sums.into(), nulls).with_data_type(DataType::Decimal256(76, result_scale));
+    exact
+        .validate_decimal_precision(<Decimal256Type as arrow::datatypes::DecimalType>::MAX_PRECISION)
+        .map_err(|_| overflow())?;
+    let strictly = |array: &ArrayRef, to: &DataType| {
+        cast_with_options(array, to, &CastOptions { safe: false, ..CastOptions::default() }).map_err(|_| overflow())
+    };
+    let mut results: ArrayRef = Arc::new(exact);
+    if matches!(call.data_type, DataType::Duration(_)) {
+        results = strictly(&results, &DataType::Int64)?;
+    }
+    Ok(Column::from_arrow(&strictly(&results, &call.data_type)?))
+}

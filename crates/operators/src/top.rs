@@ -1,0 +1,78 @@
+//! `ORDER BY`, with or without a limit.
+
+use std::sync::Arc;
+
+use baton_columns::{Batch, Iteration, Selection};
+
+use crate::{
+    Kernels, Result,
+    lane::{Downstream, Operation},
+    order::{Buckets, Order},
+    shortlist::{Shortlist, ShortlistSpec},
+    waiting::Waiting,
+};
+
+pub(crate) struct TopSpec {
+    order: Arc<ShortlistSpec>,
+    skip: usize,
+    /// The place after the last row that is given, if there is a limit.
+    end: Option<usize>,
+}
+
+impl TopSpec {
+    pub fn new(top: &baton_plan::Top, kernels: Kernels) -> Self {
+        let end = top.limit.map(|limit| limit.saturating_add(top.skip));
+        let order = ShortlistSpec::new(&[], &top.order_by, end.unwrap_or(usize::MAX), kernels);
+        Self { order: Arc::new(order), skip: top.skip, end }
+    }
+}
+
+pub(crate) struct Top {
+    spec: Arc<TopSpec>,
+    rows: Rows,
+}
+
+enum Rows {
+    All(Waiting),
+    Best(Shortlist),
+}
+
+impl Top {
+    pub fn new(spec: Arc<TopSpec>) -> Self {
+        let rows = match spec.end {
+            Some(_) => Rows::Best(Shortlist::new(spec.order.clone())),
+            None => Rows::All(Waiting::default()),
+        };
+        Self { spec, rows }
+    }
+}
+
+impl Operation for Top {
+    fn bind(&self, iteration: &Iteration) -> Result<()> {
+        self.spec.order.values.bind(iteration)
+    }
+
+    fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
+        match &mut self.rows {
+            Rows::All(all) => all.add(batch),
+            Rows::Best(best) => best.add(batch, next.iteration)?,
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, next: &mut Downstream) -> Result<()> {
+        let batch = match &mut self.rows {
+            Rows::All(all) => all.take(),
+            Rows::Best(best) => best.take(next.iteration)?,
+        };
+        let Some(batch) = batch else { return Ok(()) };
+        let ShortlistSpec { values, directions, kernels, .. } = &*self.spec.order;
+        let values = values.evaluate(&batch, next.iteration)?;
+        let end = self.spec.end.unwrap_or(usize::MAX).min(batch.rows());
+        let mut order = Order::new(&Buckets::single(batch.rows()), end, *kernels);
+        order.refine(values.iter().zip(directions.iter().copied()))?;
+        order.split_zeros(values.iter().chain(batch.columns()))?;
+        let rows = order.into_rows()[self.spec.skip.min(end)..end].to_vec();
+        next.emit(batch.take(&Selection::new(rows)))
+    }
+}

@@ -1,0 +1,133 @@
+//! Aggregates over frames. Because sums are exact, a frame can slide, taking out the rows that it leaves.
+
+use std::ops::Range;
+
+use arrow::{
+    buffer::{BooleanBuffer, NullBuffer},
+    datatypes::DataType,
+};
+use baton_columns::{Column, Ints, is_stored_as_ints};
+use baton_plan::{AggregateCall, AggregateFunction};
+
+use super::position::pick;
+use crate::{
+    Kernels, Result,
+    keys::{Id, KeyTable},
+    order::{Digits, Direction},
+    sum::{FloatSum, WideSum, float_results, float_terms, whole_results, wide_terms},
+};
+
+/// The result of `call` over each frame. `count(*)` has no values.
+pub(super) fn over(
+    frames: &[Range<u32>],
+    call: &AggregateCall,
+    values: Option<&Column>,
+    kernels: Kernels,
+) -> Result<Column> {
+    use AggregateFunction::*;
+    let Some(values) = values else { return Ok(int64(frames.iter().map(|frame| frame.len() as i64).collect(), None)) };
+    if matches!(call.function, Min | Max | BoolAnd | BoolOr) {
+        return extremes(frames, values, matches!(call.function, Max | BoolOr), kernels);
+    }
+    let distinct =
+        call.distinct.then(|| KeyTable::of(std::slice::from_ref(values), values.rows(), kernels)).transpose()?;
+    let slider = Slider { frames, nulls: values.nulls(), distinct: distinct.map(|(table, ids)| (ids, table.len())) };
+    let counts = slider.slide(0, |count, _, sign| *count += sign, |&count| count);
+    if call.function == Count {
+        return Ok(int64(counts, None));
+    }
+    let nulls = Some(NullBuffer::new(BooleanBuffer::collect_bool(counts.len(), |row| counts[row] > 0)));
+    let counts = (call.function == Avg).then_some(&counts[..]);
+    if values.data_type().is_floating() {
+        let terms = float_terms(values)?;
+        let step =
+            |sum: &mut FloatSum, row: usize, sign| if sign > 0 { sum.add(terms[row]) } else { sum.remove(terms[row]) };
+        return float_results(call, slider.slide(FloatSum::default(), step, FloatSum::round), counts, nulls);
+    }
+    let cannot_overflow = |ints: &&Ints| ints.min().unsigned_abs().max(ints.max().unsigned_abs()) < 1 << 32;
+    let is_plain_sum = is_stored_as_ints(values.data_type()) && call.data_type == DataType::Int64 && counts.is_none();
+    if let Some(ints) = values.ints().filter(cannot_overflow).filter(|_| is_plain_sum && kernels == Kernels::Fast) {
+        let terms = ints.to_buffer::<i64>();
+        return Ok(int64(slider.slide(0, |sum, row, sign| *sum += sign * terms[row], |&sum| sum), nulls));
+    }
+    let terms = wide_terms(values)?;
+    let step =
+        |sum: &mut WideSum, row: usize, sign| sum.add(if sign > 0 { terms[row] } else { terms[row].wrapping_neg() });
+    whole_results(call, &slider.slide(WideSum::default(), step, |&sum| sum), counts, nulls)
+}
+
+fn int64(values: Vec<i64>, nulls: Option<NullBuffer>) -> Column {
+    Column::from_ints(DataType::Int64, Ints::new(values), nulls)
+}
+
+/// Moves from each frame to the next. That is linear in all, as frames hardly ever move backwards.
+struct Slider<'a> {
+    frames: &'a [Range<u32>],
+    nulls: Option<&'a NullBuffer>,
+    /// For `DISTINCT`, the id of each row's value, and how many ids there are.
+    distinct: Option<(Vec<Id>, usize)>,
+}
+
+impl Slider<'_> {
+    /// Calls `step` with 1 for each value that enters and with -1 for each that leaves, and `read` for each frame.
+    fn slide<S, R: Copy>(
+        &self,
+        mut total: S,
+        mut step: impl FnMut(&mut S, usize, i64),
+        read: impl Fn(&S) -> R,
+    ) -> Vec<R> {
+        let mut copies = vec![0; self.distinct.as_ref().map_or(0, |(_, count)| *count)];
+        let mut apply = |total: &mut S, rows: Range<u32>, sign: i64| {
+            for row in rows.map(|row| row as usize).filter(|&row| self.nulls.is_none_or(|nulls| nulls.is_valid(row))) {
+                if let Some((ids, _)) = &self.distinct {
+                    let copies = &mut copies[ids[row] as usize];
+                    *copies += sign;
+                    if *copies != sign.max(0) {
+                        continue;
+                    }
+                }
+                step(total, row, sign);
+            }
+        };
+        let (mut held, mut result) = (0..0, read(&total));
+        let advance = |frame: &Range<u32>| {
+            if *frame != held {
+                apply(&mut total, held.end..frame.end, 1);
+                apply(&mut total, frame.start..held.start, 1);
+                apply(&mut total, held.start..frame.start, -1);
+                apply(&mut total, frame.end..held.end, -1);
+                (held, result) = (frame.clone(), read(&total));
+            }
+            result
+        };
+        self.frames.iter().map(advance).collect()
+    }
+}
+
+/// The least or the greatest value of each frame, from a tree in which each node names the best row below it.
+fn extremes(frames: &[Range<u32>], values: &Column, is_max: bool, kernels: Kernels) -> Result<Column> {
+    let digits = Digits::new(values, Direction { descending: is_max, ..Direction::BY_BITS }, kernels)?.values;
+    let better = |a: u32, b: u32| if digits[b as usize] < digits[a as usize] { b } else { a };
+    let rows = values.rows();
+    let mut tree: Vec<u32> = (0..rows as u32).chain(0..rows as u32).collect();
+    for node in (1..rows).rev() {
+        tree[node] = better(tree[2 * node], tree[2 * node + 1]);
+    }
+    let (mut held, mut best) = (0..0, None);
+    let search = |frame: &Range<u32>| {
+        // A frame that has only grown at its end keeps its best row so far.
+        if frame.start != held.start || frame.end < held.end {
+            (held, best) = (frame.start..frame.start, None);
+        }
+        let (mut low, mut high) = (rows + held.end as usize, rows + frame.end as usize);
+        while low < high {
+            for node in [(low % 2 == 1).then_some(low), (high % 2 == 1).then_some(high - 1)].into_iter().flatten() {
+                best = Some(best.map_or(tree[node], |best| better(best, tree[node])));
+            }
+            (low, high) = (low.div_ceil(2), high / 2);
+        }
+        held = frame.clone();
+        best
+    };
+    Ok(pick(values, &frames.iter().map(search).collect::<Vec<_>>()))
+}

@@ -1,0 +1,139 @@
+//! Which rows a window function sees. Rows are numbered in the window's order.
+
+use std::ops::Range;
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, make_comparator},
+    compute::{SortOptions, cast, kernels::numeric},
+    datatypes::{DataType, Decimal256Type, Float64Type, Int64Type, i256},
+};
+use baton_plan::EvalError;
+use datafusion_common::ScalarValue;
+use datafusion_expr::{WindowFrame, WindowFrameBound, WindowFrameUnits};
+
+use super::layout::{Layout, Place};
+use crate::canonical::canonical;
+
+/// The one `ORDER BY` value that a `RANGE` frame with an offset measures, in the window's order.
+pub(super) struct RangeKey {
+    pub values: ArrayRef,
+    pub options: SortOptions,
+}
+
+/// Whether `frame` needs a [`RangeKey`].
+pub(super) fn measures_values(frame: &WindowFrame) -> bool {
+    let has_offset = |bound: &WindowFrameBound| !bound.is_unbounded() && *bound != WindowFrameBound::CurrentRow;
+    frame.units == WindowFrameUnits::Range && (has_offset(&frame.start_bound) || has_offset(&frame.end_bound))
+}
+
+/// The frame of each row. It may be empty, but it never ends before it starts.
+pub(super) fn frames(
+    frame: &WindowFrame,
+    layout: &Layout,
+    key: Option<&RangeKey>,
+) -> Result<Vec<Range<u32>>, EvalError> {
+    let starts = edges(frame.units, &frame.start_bound, Side::Start, layout, key)?;
+    let ends = edges(frame.units, &frame.end_bound, Side::End, layout, key)?;
+    Ok(starts.into_iter().zip(ends).map(|(start, end)| start..end.max(start)).collect())
+}
+
+/// A start is the first row inside the frame, and an end the first one past it.
+#[derive(Clone, Copy, PartialEq)]
+enum Side {
+    Start = 0,
+    End = 1,
+}
+
+fn edges(
+    units: WindowFrameUnits,
+    bound: &WindowFrameBound,
+    side: Side,
+    layout: &Layout,
+    key: Option<&RangeKey>,
+) -> Result<Vec<u32>, EvalError> {
+    let (offset, is_ahead) = match bound {
+        WindowFrameBound::CurrentRow => return Ok(counted(units, 0, side, layout)),
+        WindowFrameBound::Preceding(offset) => (offset, false),
+        WindowFrameBound::Following(offset) => (offset, true),
+    };
+    if offset.is_null() {
+        return Ok(layout.map(|place| if is_ahead { place.partition.end } else { place.partition.start }));
+    }
+    if units == WindowFrameUnits::Range {
+        let key = key.ok_or_else(|| EvalError::Invalid("RANGE with an offset needs one ORDER BY column".into()))?;
+        return measured(key, offset, is_ahead, side, layout);
+    }
+    let count = cast(&offset.to_array()?, &DataType::Int64)?;
+    let count = count.as_primitive::<Int64Type>().iter().flatten().next().unwrap_or(i64::MAX).min(u32::MAX.into());
+    Ok(counted(units, if is_ahead { count } else { -count }, side, layout))
+}
+
+/// The edge that is `steps` rows, or groups of peers, from each row.
+fn counted(units: WindowFrameUnits, steps: i64, side: Side, layout: &Layout) -> Vec<u32> {
+    let step = |from: u32, within: &Range<u32>| {
+        (i64::from(from) + steps + side as i64).clamp(within.start.into(), within.end.into()) as u32
+    };
+    match units {
+        WindowFrameUnits::Rows => layout.map(|place| step(place.row, &place.partition)),
+        _ => layout.map(|place| layout.group_start(step(place.group, &place.groups))),
+    }
+}
+
+/// The edge at which the key differs from each row's by `offset`. The NULLs have their peers for neighbours.
+fn measured(
+    key: &RangeKey,
+    offset: &ScalarValue,
+    is_ahead: bool,
+    side: Side,
+    layout: &Layout,
+) -> Result<Vec<u32>, EvalError> {
+    let (values, targets) = shifted(&key.values, &offset.to_array()?, is_ahead != key.options.descending)?;
+    let compare = make_comparator(&canonical(&values), &canonical(&targets), key.options)?;
+    let edge = |place: &Place| {
+        let (mut low, mut high) = (place.partition.start, place.partition.end);
+        while low < high {
+            let middle = low + (high - low) / 2;
+            let order = compare(middle as usize, place.row as usize);
+            if order.is_lt() || (order.is_eq() && side == Side::End) { low = middle + 1 } else { high = middle }
+        }
+        low
+    };
+    let mut latest = 0;
+    Ok(layout.map(|place| {
+        if place.row == place.peers.start {
+            latest = edge(place);
+        }
+        latest
+    }))
+}
+
+/// The values, and the values plus or minus `offset`, in a type in which that cannot overflow.
+fn shifted(values: &ArrayRef, offset: &ArrayRef, adds: bool) -> Result<(ArrayRef, ArrayRef), EvalError> {
+    let data_type = values.data_type();
+    if data_type.is_floating() {
+        let values = cast(values, &DataType::Float64)?;
+        let offset = cast(offset, &DataType::Float64)?.as_primitive::<Float64Type>().value(0);
+        let offset = if adds { offset } else { -offset };
+        let targets = values.as_primitive::<Float64Type>().unary::<_, Float64Type>(|value| value + offset);
+        return Ok((values, std::sync::Arc::new(targets)));
+    }
+    if data_type.is_numeric() {
+        let scale = |data_type| crate::sum::decimal_scale(data_type).unwrap_or(0);
+        let wide = DataType::Decimal256(76, scale(data_type).max(scale(offset.data_type())));
+        let values = cast(values, &wide)?;
+        let offset: i256 = cast(offset, &wide)?.as_primitive::<Decimal256Type>().value(0);
+        let offset = if adds { offset } else { offset.wrapping_neg() };
+        let targets = values.as_primitive::<Decimal256Type>().unary::<_, Decimal256Type>(|v| v.wrapping_add(offset));
+        return Ok((values, std::sync::Arc::new(targets.with_data_type(wide))));
+    }
+    // A date less some hours is not a date, so dates are measured as the instants at which they begin.
+    let values = match data_type {
+        DataType::Date32 | DataType::Date64 => {
+            cast(values, &DataType::Timestamp(arrow::datatypes::TimeUnit::Millisecond, None))?
+        }
+        _ => values.clone(),
+    };
+    let offset = arrow::array::Scalar::new(offset.clone());
+    let targets = if adds { numeric::add(&values, &offset)? } else { numeric::sub(&values, &offset)? };
+    Ok((values, targets))
+}

@@ -1,0 +1,148 @@
+//! Window functions. The rows are sorted once, by partition and order, and each call then takes one pass over them.
+
+mod aggregate;
+mod frame;
+mod layout;
+mod position;
+
+use std::sync::Arc;
+
+use arrow::compute::SortOptions;
+use baton_columns::{Batch, Column, Evaluator, Iteration, Selection};
+use baton_plan::{Expr, WindowCall, WindowFunction};
+
+use self::{frame::RangeKey, layout::Layout};
+use crate::{
+    Kernels, Result,
+    keys::KeyTable,
+    lane::{Downstream, Operation},
+    order::{Buckets, Direction, Order},
+    waiting::Waiting,
+};
+
+pub(crate) struct WindowSpec {
+    window: baton_plan::Window,
+    /// `PARTITION BY`, then `ORDER BY`.
+    keys: Evaluator,
+    /// The arguments of each call.
+    arguments: Vec<Evaluator>,
+    kernels: Kernels,
+}
+
+impl WindowSpec {
+    pub fn new(window: &baton_plan::Window, kernels: Kernels) -> Self {
+        let keys: Vec<Expr> =
+            window.partition_by.iter().chain(window.order_by.iter().map(|key| &key.value)).cloned().collect();
+        let arguments = window.calls.iter().map(|call| Evaluator::new(&arguments(&call.function))).collect();
+        Self { window: window.clone(), keys: Evaluator::new(&keys), arguments, kernels }
+    }
+
+    /// The rows in the window's order, and where its partitions and peers then lie.
+    fn sort(&self, batch: &Batch, keys: &[Column]) -> Result<(Selection, Layout)> {
+        let (partition_by, order_by) = keys.split_at(self.window.partition_by.len());
+        let (table, ids) = KeyTable::of(partition_by, batch.rows(), self.kernels)?;
+        let partitions = Buckets::new(&ids, table.len());
+        let mut order = Order::new(&partitions, usize::MAX, self.kernels);
+        order.refine(order_by.iter().zip(self.window.order_by.iter().map(Direction::of)))?;
+        let firsts = order.is_tied().into_iter().chain([false]).zip(0..).filter(|(is_tied, _)| !is_tied);
+        let layout = Layout { partition_starts: partitions.starts, group_starts: firsts.map(|(_, row)| row).collect() };
+        if !self.window.tie_breakers.is_empty() || self.window.calls.iter().any(tells_peers_apart) {
+            let tie_breakers = || self.window.tie_breakers.iter().map(|&position| batch.column(position));
+            order.refine(tie_breakers().map(|column| (column, Direction::ASCENDING)))?;
+            order.split_zeros(keys.iter().chain(tie_breakers()))?;
+        }
+        Ok((Selection::new(order.into_rows()), layout))
+    }
+
+    /// `arguments` and `first_key` are in the window's order, and so is the result.
+    fn compute(
+        &self,
+        call: &WindowCall,
+        arguments: &[Column],
+        first_key: Option<&Column>,
+        layout: &Layout,
+    ) -> Result<Column> {
+        let frames = || {
+            let key = first_key.zip(self.window.order_by.first()).filter(|_| frame::measures_values(&call.frame));
+            let key = key.map(|(column, key)| {
+                let options = SortOptions { descending: key.descending, nulls_first: key.nulls_first };
+                column.to_arrow().map(|values| RangeKey { values, options })
+            });
+            frame::frames(&call.frame, layout, key.transpose()?.as_ref())
+        };
+        let results = match &call.function {
+            WindowFunction::RowNumber => position::row_number(layout),
+            WindowFunction::Rank => position::rank(layout),
+            WindowFunction::DenseRank => position::dense_rank(layout),
+            WindowFunction::PercentRank => position::percent_rank(layout),
+            WindowFunction::CumeDist => position::cume_dist(layout),
+            WindowFunction::Ntile(tiles) => position::ntile(layout, *tiles),
+            WindowFunction::Shift { offset, .. } => position::shift(layout, *offset, &arguments[0], &arguments[1]),
+            WindowFunction::NthValue { position, .. } => position::nth_value(&frames()?, *position, &arguments[0]),
+            WindowFunction::Aggregate(call) => aggregate::over(&frames()?, call, arguments.first(), self.kernels)?,
+        };
+        Ok(match results.ints() {
+            _ if *results.data_type() == call.data_type => results,
+            Some(ints) if call.data_type == arrow::datatypes::DataType::UInt64 => {
+                Column::from_ints(call.data_type.clone(), ints.clone(), None)
+            }
+            _ => Column::from_arrow(&arrow::compute::cast(&results.to_arrow()?, &call.data_type)?),
+        })
+    }
+}
+
+fn arguments(function: &WindowFunction) -> Vec<Expr> {
+    match function {
+        WindowFunction::Shift { value, default, .. } => vec![value.clone(), default.clone()],
+        WindowFunction::NthValue { value, .. } => vec![value.clone()],
+        WindowFunction::Aggregate(call) => call.argument.iter().cloned().collect(),
+        _ => Vec::new(),
+    }
+}
+
+/// Even with no column left to break a tie, peers may differ in the sign of a zero among their keys.
+fn tells_peers_apart(call: &WindowCall) -> bool {
+    use WindowFunction::*;
+    match call.function {
+        Rank | DenseRank | PercentRank | CumeDist => false,
+        Aggregate(_) => call.frame.units == datafusion_expr::WindowFrameUnits::Rows,
+        RowNumber | Ntile(_) | Shift { .. } | NthValue { .. } => true,
+    }
+}
+
+pub(crate) struct Window {
+    spec: Arc<WindowSpec>,
+    rows: Waiting,
+}
+
+impl Window {
+    pub fn new(spec: Arc<WindowSpec>) -> Self {
+        Self { spec, rows: Waiting::default() }
+    }
+}
+
+impl Operation for Window {
+    fn bind(&self, iteration: &Iteration) -> Result<()> {
+        self.spec.arguments.iter().chain([&self.spec.keys]).try_for_each(|evaluator| evaluator.bind(iteration))
+    }
+
+    fn push(&mut self, batch: Batch, _next: &mut Downstream) -> Result<()> {
+        self.rows.add(batch);
+        Ok(())
+    }
+
+    fn finish(&mut self, next: &mut Downstream) -> Result<()> {
+        let Some(batch) = self.rows.take() else { return Ok(()) };
+        let spec = &self.spec;
+        let keys = spec.keys.evaluate(&batch, next.iteration)?;
+        let (order, layout) = spec.sort(&batch, &keys)?;
+        let first_key = keys.get(spec.window.partition_by.len()).map(|key| key.take(&order));
+        let sorted = batch.take(&order);
+        let mut columns = sorted.columns().to_vec();
+        for (call, arguments) in spec.window.calls.iter().zip(&spec.arguments) {
+            let arguments = arguments.evaluate(&sorted, next.iteration)?;
+            columns.push(spec.compute(call, &arguments, first_key.as_ref(), &layout)?);
+        }
+        next.emit(Batch::new(columns, sorted.rows()))
+    }
+}
