@@ -65,7 +65,7 @@ pub fn connect(spec: &str) -> Result<Arc<dyn Catalog>, BadSpec> {
 }
 
 /// What `baton catalog` is told.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct Options {
     /// Everything that this node keeps on disk.
     pub dir: PathBuf,
@@ -73,6 +73,8 @@ pub struct Options {
     pub listen: String,
     /// The `listen` of every etcd member, this one included. With none, this is the embedded catalog.
     pub members: Vec<String>,
+    /// For the embedded catalog: a non-blocking socket that already listens at `listen`.
+    pub listener: Option<std::net::TcpListener>,
 }
 
 /// Runs a catalog node, and returns only if it cannot. Call it outside any async runtime, on a thread that lasts:
@@ -82,7 +84,7 @@ pub fn serve(options: Options) -> anyhow::Result<()> {
         baton_host::claim_folder(&options.dir).with_context(|| format!("cannot use {}", options.dir.display()))?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     if options.members.is_empty() {
-        runtime.block_on(embedded::serve(&options))
+        runtime.block_on(embedded::serve(options))
     } else {
         runtime.block_on(launcher::serve(&options))
     }

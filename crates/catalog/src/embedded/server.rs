@@ -11,8 +11,11 @@ const MAX_WAITING: usize = 1024;
 
 type Waiting = (Request, oneshot::Sender<Result<Vec<u8>, String>>);
 
-pub(crate) async fn serve(options: &Options) -> anyhow::Result<()> {
-    let listener = http::listen(&options.listen).await?;
+pub(crate) async fn serve(options: Options) -> anyhow::Result<()> {
+    let listener = match options.listener {
+        Some(listener) => tokio::net::TcpListener::from_std(listener)?,
+        None => http::listen(&options.listen).await?,
+    };
     let table = Table::open(&options.dir)?;
     let (queue, waiting) = mpsc::channel(MAX_WAITING);
     let owner = tokio::task::spawn_blocking(move || answer_all(table, waiting));

@@ -21,7 +21,7 @@ fn node() {
     let Ok(settings) = std::env::var("BATON_TEST_CATALOG_NODE") else { return };
     let (dir, listen, members) = serde_json::from_str(&settings).unwrap();
     tracing_subscriber::fmt().with_ansi(false).with_writer(std::io::stderr).init();
-    baton_catalog::serve(Options { dir, listen, members }).unwrap();
+    baton_catalog::serve(Options { dir, listen, members, listener: None }).unwrap();
 }
 
 /// What a node finds on its disk when it returns.
