@@ -10,8 +10,7 @@ const QUEUED_PAGES: usize = 8;
 
 /// All of a run's output has arrived, and the last of it is being written.
 pub struct Download {
-    /// The run, as of the last page.
-    pub status: RunStatus,
+    status: RunStatus,
     writer: JoinHandle<Result<u64, Error>>,
 }
 
@@ -54,9 +53,9 @@ impl Client {
 }
 
 impl Download {
-    /// Waits until every file is in place, and tells how many rows of sinks were new.
-    pub async fn written(self) -> Result<u64, Error> {
-        join(self.writer).await
+    /// Waits until every file is in place, and gives the run's last status and how many rows of sinks were new.
+    pub async fn written(self) -> Result<(RunStatus, u64), Error> {
+        Ok((self.status, join(self.writer).await?))
     }
 }
 

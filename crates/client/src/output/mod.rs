@@ -44,6 +44,8 @@ pub struct Output {
     tables: Vec<Table>,
     /// Every table without its rows, once a page has come.
     columns: Option<SavedVersion>,
+    /// Whether the folder was made for this.
+    is_new: bool,
     _lock: File,
 }
 
@@ -58,9 +60,11 @@ struct Owner {
 impl Output {
     /// Opens or makes the folder for the run `id`, and refuses one that holds anything else's output.
     pub fn open(root: &Path, id: &str) -> Result<Self, Error> {
-        let lock = lock(root)?;
-        let owner: Option<Owner> = read_json(&root.join(OWNER));
-        match &owner {
+        let is_new = !root.exists();
+        let _lock = lock(root)?;
+        let owner = read_json(&root.join(OWNER));
+        let mut output = Self { root: root.to_owned(), owner, tables: Vec::new(), columns: None, is_new, _lock };
+        match &output.owner {
             Some(owner) if owner.id != id => return Err(taken(root, &format!("the output of run {}", owner.id))),
             None if holds_files(&root.join("sinks")) || holds_files(&root.join("state")) => {
                 return Err(taken(root, "other files under sinks/ or state/"));
@@ -69,7 +73,6 @@ impl Output {
         }
         remove(&root.join(TEMPORARY))?;
         fs::create_dir(root.join(TEMPORARY)).map_err(failed(root))?;
-        let mut output = Self { root: root.to_owned(), owner, tables: Vec::new(), columns: None, _lock: lock };
         output.open_tables()?;
         Ok(output)
     }
@@ -155,6 +158,18 @@ impl Output {
         if self.tables.iter().any(|table| table.progress().seen > table.progress().in_files) {
             let noted: BTreeMap<_, _> = self.tables.iter().map(|table| (table.name(), table.progress())).collect();
             let _ = fs::write(self.root.join(PROGRESS), serde_json::json!(noted).to_string());
+        }
+    }
+}
+
+impl Drop for Output {
+    /// A run that was refused leaves nothing behind.
+    fn drop(&mut self) {
+        if self.owner.is_none() {
+            let _ = fs::remove_dir_all(self.root.join(OWN));
+            if self.is_new {
+                let _ = fs::remove_dir(&self.root);
+            }
         }
     }
 }
