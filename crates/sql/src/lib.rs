@@ -1,1 +1,89 @@
 //! Reads a workflow's YAML and SQL, and points at the line of each mistake.
+//!
+//! [`Workflow::parse`] reads the file (`file`), and [`Workflow::compile`] makes the [`Graph`] once the inputs' columns
+//! are known (`compile`). Each query goes from text to DataFusion's logical plan (`query`), from there to our own
+//! algebra (`lower`), in which subqueries become joins and conditions find their place (`algebra`), and into the graph.
+//! A graph that compiles can be run: whatever the engine cannot do is refused here.
+
+mod algebra;
+mod compile;
+mod file;
+mod lower;
+mod predicate;
+mod problem;
+mod query;
+mod types;
+
+use arrow::datatypes::SchemaRef;
+use baton_plan::Graph;
+use baton_protocol::view::Mistake;
+
+use crate::file::{Kind, Sections};
+pub use crate::predicate::Predicates;
+
+/// A workflow file, read far enough to know its inputs. Only [`Self::compile`] says that it is free of mistakes.
+#[derive(Clone, Debug)]
+pub struct Workflow {
+    sections: Sections,
+    inputs: Vec<InputPath>,
+    bytes: usize,
+}
+
+/// An input as the file gives it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct InputPath {
+    /// Its name.
+    pub name: String,
+    /// Its path, relative to the data root.
+    pub path: String,
+    /// Whether the path has `{iteration}`.
+    pub is_stream: bool,
+    /// The line of the path in the file, from 1.
+    pub line: usize,
+    /// Its column, from 1.
+    pub column: usize,
+}
+
+/// What the files of an input, or of a stream's first batch, turned out to hold.
+#[derive(Clone, Debug)]
+pub struct InputFacts {
+    /// Their columns, in the plan's types.
+    pub schema: SchemaRef,
+    /// About how many rows they have.
+    pub rows: u64,
+    /// Tells these files from any others.
+    pub fingerprint: u128,
+}
+
+impl Workflow {
+    /// Fails only if the text is no workflow at all. Other mistakes wait, to be reported together.
+    pub fn parse(text: &str) -> Result<Self, Vec<Mistake>> {
+        let sections = Sections::read(text).map_err(|mistake| vec![mistake])?;
+        let inputs = sections.tables.iter().filter(|table| table.kind.is_input()).filter_map(|input| {
+            let (name, path) = (input.name.value.to_string(), input.source.as_ref()?);
+            let is_stream = input.kind == Kind::Stream;
+            Some(InputPath { name, path: path.value.trim().into(), is_stream, line: path.line, column: path.column })
+        });
+        Ok(Self { inputs: inputs.collect(), sections, bytes: text.len() })
+    }
+
+    /// The inputs, in the order of the file.
+    pub fn inputs(&self) -> &[InputPath] {
+        &self.inputs
+    }
+
+    /// The graph, or every mistake, in the order of the file. `facts` has one entry for each of [`Self::inputs`].
+    pub fn compile(&self, facts: &[InputFacts]) -> Result<Graph, Vec<Mistake>> {
+        self.compile_with(&facts.iter().map(Some).collect::<Vec<_>>())
+    }
+
+    /// The mistakes that can be found although some inputs could not be read.
+    pub fn mistakes(&self, facts: &[Option<&InputFacts>]) -> Vec<Mistake> {
+        self.compile_with(facts).err().unwrap_or_default()
+    }
+
+    fn compile_with(&self, facts: &[Option<&InputFacts>]) -> Result<Graph, Vec<Mistake>> {
+        assert_eq!(facts.len(), self.inputs.len(), "there are facts for each input");
+        query::with_stack_for(self.bytes, || compile::compile(&self.sections, facts))
+    }
+}

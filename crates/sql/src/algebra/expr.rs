@@ -1,0 +1,192 @@
+//! Making and inspecting scalar expressions.
+
+use std::collections::HashMap;
+
+use arrow::datatypes::DataType;
+use baton_plan::{AggregateCall, AggregateFunction, Expr, ExprKind, SortKey};
+use datafusion_common::ScalarValue;
+use datafusion_expr::Operator;
+
+/// What to put in place of some columns.
+pub type Substitution = HashMap<usize, Expr>;
+
+pub fn boolean(value: bool) -> Expr {
+    Expr::literal(value.into())
+}
+
+pub fn integer(value: i64) -> Expr {
+    Expr::literal(value.into())
+}
+
+pub fn null(data_type: &DataType) -> Expr {
+    let untyped = || Box::new(Expr::literal(ScalarValue::Null));
+    ScalarValue::try_new_null(data_type)
+        .map_or_else(|_| Expr { kind: ExprKind::Cast(untyped()), data_type: data_type.clone() }, Expr::literal)
+}
+
+/// Gives a bare `NULL` a type, so that no operator meets a column without one.
+pub fn stored(value: Expr) -> Expr {
+    if value.data_type.is_null() { null(&DataType::Int64) } else { value }
+}
+
+/// A comparison, `AND` or `OR`.
+pub fn test(left: Expr, operator: Operator, right: Expr) -> Expr {
+    Expr {
+        kind: ExprKind::Binary(operator, Box::new(stored(left)), Box::new(stored(right))),
+        data_type: DataType::Boolean,
+    }
+}
+
+pub fn not(value: Expr) -> Expr {
+    match value.kind {
+        ExprKind::Not(inner) => *inner,
+        ExprKind::Literal(ScalarValue::Boolean(known)) => {
+            Expr::literal(ScalarValue::Boolean(known.map(|known| !known)))
+        }
+        _ => Expr { kind: ExprKind::Not(Box::new(value)), data_type: DataType::Boolean },
+    }
+}
+
+pub fn is_null(value: Expr) -> Expr {
+    match &value.kind {
+        ExprKind::Literal(known) => boolean(known.is_null()),
+        _ => Expr { kind: ExprKind::IsNull(Box::new(value)), data_type: DataType::Boolean },
+    }
+}
+
+pub fn case(arms: Vec<(Expr, Expr)>, otherwise: Expr) -> Expr {
+    if arms.is_empty() || otherwise.data_type.is_null() {
+        return otherwise;
+    }
+    Expr { data_type: otherwise.data_type.clone(), kind: ExprKind::Case(arms, Box::new(otherwise)) }
+}
+
+/// `value` where `condition` is true, and NULL elsewhere.
+pub fn only_if(condition: Expr, value: Expr) -> Expr {
+    let otherwise = null(&value.data_type);
+    case(vec![(condition, value)], otherwise)
+}
+
+pub fn coalesce(value: Expr, fallback: Expr) -> Expr {
+    case(vec![(not(is_null(value.clone())), value)], fallback)
+}
+
+/// A cast, done at once on a constant. One that would fail is left to fail when a row reaches it.
+pub fn cast(value: Expr, data_type: &DataType) -> Expr {
+    if value.data_type == *data_type {
+        return value;
+    }
+    if value.data_type.is_null() || data_type.is_null() {
+        return null(data_type);
+    }
+    if let ExprKind::Literal(known) = &value.kind
+        && let Ok(converted) = known.cast_to(data_type)
+    {
+        return Expr::literal(converted);
+    }
+    Expr { kind: ExprKind::Cast(Box::new(value)), data_type: data_type.clone() }
+}
+
+/// Joins `terms` with `AND` or `OR`, in order, as a shallow tree.
+pub fn chain(operator: Operator, mut terms: Vec<Expr>) -> Expr {
+    if terms.len() <= 1 {
+        return terms.pop().unwrap_or_else(|| boolean(operator == Operator::And));
+    }
+    let right = terms.split_off(terms.len().div_ceil(2));
+    test(chain(operator, terms), operator, chain(operator, right))
+}
+
+pub fn all(conjuncts: Vec<Expr>) -> Expr {
+    chain(Operator::And, conjuncts)
+}
+
+/// The terms of a tree of `AND`s, in order, without those that are always true.
+pub fn conjuncts(condition: Expr) -> Vec<Expr> {
+    match condition.kind {
+        ExprKind::Binary(Operator::And, left, right) => [*left, *right].into_iter().flat_map(conjuncts).collect(),
+        ExprKind::Literal(ScalarValue::Boolean(Some(true))) => vec![],
+        _ => vec![condition],
+    }
+}
+
+/// The order that decides ties.
+pub fn ascending(value: Expr) -> SortKey {
+    SortKey { value, descending: false, nulls_first: false }
+}
+
+/// `count`, or an aggregate that gives one of its arguments.
+pub fn aggregate(function: AggregateFunction, argument: Option<Expr>) -> AggregateCall {
+    let data_type = match &argument {
+        Some(argument) if function != AggregateFunction::Count => argument.data_type.clone(),
+        _ => DataType::Int64,
+    };
+    AggregateCall { function, argument, distinct: false, data_type }
+}
+
+fn walk(expr: &Expr, visit: &mut dyn FnMut(&Expr)) {
+    visit(expr);
+    expr.children().into_iter().for_each(|child| walk(child, visit));
+}
+
+fn contains(expr: &Expr, is_wanted: fn(&Expr) -> bool) -> bool {
+    is_wanted(expr) || expr.children().into_iter().any(|child| contains(child, is_wanted))
+}
+
+pub fn size(expr: &Expr) -> usize {
+    let mut size = 0;
+    walk(expr, &mut |_| size += 1);
+    size
+}
+
+pub fn columns_of(expr: &Expr) -> Vec<usize> {
+    let mut ids = vec![];
+    walk(expr, &mut |part| {
+        if let ExprKind::Column(id) = part.kind {
+            ids.push(id);
+        }
+    });
+    ids
+}
+
+pub fn substitute(expr: &mut Expr, values: &Substitution) {
+    match expr.kind {
+        ExprKind::Column(id) if values.contains_key(&id) => *expr = values[&id].clone(),
+        _ => expr.children_mut().into_iter().for_each(|child| substitute(child, values)),
+    }
+}
+
+pub fn substituted(expr: &Expr, values: &Substitution) -> Expr {
+    let mut expr = expr.clone();
+    substitute(&mut expr, values);
+    expr
+}
+
+/// Whether it may give another value for the same row in another iteration.
+pub fn varies(expr: &Expr) -> bool {
+    contains(expr, |part| matches!(part.kind, ExprKind::Iteration | ExprKind::Last | ExprKind::Rules(_)))
+}
+
+/// Whether some row could make it fail. Such an expression must not be moved to where it meets more rows.
+pub fn can_fail(expr: &Expr) -> bool {
+    use Operator::*;
+    contains(expr, |part| match &part.kind {
+        ExprKind::Binary(Plus | Minus | Multiply | Divide | Modulo, ..) | ExprKind::Negate(_) => {
+            !part.data_type.is_floating()
+        }
+        ExprKind::Binary(RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch, ..) => true,
+        ExprKind::Cast(value) => {
+            let (from, to) = (&value.data_type, &part.data_type);
+            let widens = from.is_integer() && to.is_signed_integer() && from.primitive_width() < to.primitive_width();
+            !(widens || from.is_numeric() && to.is_floating())
+        }
+        ExprKind::Function(..) | ExprKind::Rules(_) => true,
+        _ => false,
+    })
+}
+
+pub fn constant_of(expr: &Expr) -> Option<&ScalarValue> {
+    match &expr.kind {
+        ExprKind::Literal(value) => Some(value),
+        _ => None,
+    }
+}

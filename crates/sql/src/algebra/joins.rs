@@ -1,0 +1,122 @@
+//! Places conditions in and below joins, and orders comma joins so that each has a key if it can.
+//!
+//! A conjunct that can fail never moves ahead of one written before it, nor below a join, which may be its guard.
+
+use baton_plan::{Expr, ExprKind, JoinKind};
+use datafusion_expr::Operator;
+
+use super::{
+    Column, Op, Rel,
+    expr::{can_fail, columns_of, varies},
+};
+
+/// An equality between the two sides of a join.
+pub struct Key<'a> {
+    pub left: &'a Expr,
+    pub right: &'a Expr,
+    pub nulls_match: bool,
+}
+
+impl<'a> Key<'a> {
+    pub fn of(conjunct: &'a Expr, left: &Rel, right: &Rel) -> Option<Self> {
+        let ExprKind::Binary(operator @ (Operator::Eq | Operator::IsNotDistinctFrom), a, b) = &conjunct.kind else {
+            return None;
+        };
+        let is_of = |side: &Rel, value: &Expr| side.feeds(value) && side.covers(value);
+        let nulls_match = *operator == Operator::IsNotDistinctFrom;
+        [(a, b), (b, a)]
+            .into_iter()
+            .find(|(a, b)| a.data_type == b.data_type && is_of(left, a) && is_of(right, b))
+            .map(|(left, right)| Self { left, right, nulls_match })
+    }
+}
+
+impl Rel {
+    /// The rows of which every conjunct is true.
+    pub fn filter(self, mut conjuncts: Vec<Expr>) -> Rel {
+        if conjuncts.is_empty() {
+            return self;
+        }
+        let below = match self.op.clone() {
+            Op::Join { kind: JoinKind::Inner, .. } => {
+                // A correlated conjunct stays on top, where it can be lifted out of the subquery.
+                let own = take_in_order(&mut conjuncts, |conjunct| self.covers(conjunct), |_| false);
+                let (tables, on) = self.inner_join_parts();
+                join_all(tables, [on, own].concat())
+            }
+            Op::Join { left, right, kind: JoinKind::Right, on, mark } => {
+                let right = right.absorb(&mut conjuncts);
+                Rel::new(Op::Join { left, right, kind: JoinKind::Right, on, mark })
+            }
+            Op::Join { left, right, kind, on, mark } if kind != JoinKind::Full => {
+                Rel::new(Op::Join { left: left.absorb(&mut conjuncts), right, kind, on, mark })
+            }
+            _ => self,
+        };
+        if conjuncts.is_empty() { below } else { Rel::new(Op::Filter(below, conjuncts)) }
+    }
+
+    /// A join with a right side that does not depend on this one. `mark` goes with [`JoinKind::Mark`].
+    pub fn join(self, mut right: Rel, kind: JoinKind, mut on: Vec<Expr>, mark: Option<Column>) -> Rel {
+        let mut left = self;
+        match kind {
+            JoinKind::Inner => return Rel::new(Op::Join { left, right, kind, on: vec![], mark }).filter(on),
+            JoinKind::Full => {}
+            JoinKind::Right => left = left.absorb(&mut on),
+            JoinKind::Left | JoinKind::Semi | JoinKind::Anti | JoinKind::Mark => right = right.absorb(&mut on),
+        }
+        Rel::new(Op::Join { left, right, kind, on, mark })
+    }
+
+    pub fn cross_join(self, right: Rel) -> Rel {
+        self.join(right, JoinKind::Inner, vec![], None)
+    }
+
+    /// Applies those conjuncts that need only this table. One that varies stays above the join, so that the join
+    /// may still be done once for all iterations.
+    fn absorb(self, conjuncts: &mut Vec<Expr>) -> Rel {
+        let own = conjuncts.extract_if(.., |it| self.covers(it) && !can_fail(it) && !varies(it)).collect();
+        self.filter(own)
+    }
+
+    /// The tables and the conjuncts of a chain of inner joins.
+    fn inner_join_parts(&self) -> (Vec<Rel>, Vec<Expr>) {
+        let Op::Join { left, right, kind: JoinKind::Inner, on, .. } = &self.op else {
+            return (vec![self.clone()], vec![]);
+        };
+        let (mut tables, mut conjuncts) = left.inner_join_parts();
+        tables.push(right.clone());
+        conjuncts.extend(on.iter().cloned());
+        (tables, conjuncts)
+    }
+}
+
+/// Joins the tables as written, except that one without a key to those before it waits for one that has.
+fn join_all(tables: Vec<Rel>, mut conjuncts: Vec<Expr>) -> Rel {
+    let mut tables: Vec<Rel> = tables.into_iter().map(|table| table.absorb(&mut conjuncts)).collect();
+    let mut left = tables.remove(0);
+    while !tables.is_empty() {
+        let has_key = |table: &Rel| conjuncts.iter().any(|conjunct| Key::of(conjunct, &left, table).is_some());
+        let right = tables.remove(tables.iter().position(has_key).unwrap_or(0));
+        let is_at_hand = |id| left.column(id).or(right.column(id)).is_some();
+        let is_ready = |it: &Expr| tables.is_empty() || columns_of(it).into_iter().all(is_at_hand);
+        let on = take_in_order(&mut conjuncts, is_ready, |it| Key::of(it, &left, &right).is_some());
+        left = Rel::new(Op::Join { left, right, kind: JoinKind::Inner, on, mark: None });
+    }
+    left
+}
+
+/// Removes the conjuncts that are ready. One that can fail passes none that stays, unless it is urgent.
+fn take_in_order(
+    conjuncts: &mut Vec<Expr>,
+    is_ready: impl Fn(&Expr) -> bool,
+    is_urgent: impl Fn(&Expr) -> bool,
+) -> Vec<Expr> {
+    let mut some_stay = false;
+    let take = |conjunct: &mut Expr| {
+        let goes = is_ready(conjunct) && (!some_stay || !can_fail(conjunct) || is_urgent(conjunct));
+        some_stay |= !goes;
+        goes
+    };
+    conjuncts.extract_if(.., take).collect()
+}

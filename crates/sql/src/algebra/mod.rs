@@ -1,0 +1,14 @@
+//! One query as relational algebra whose columns have identities instead of positions.
+//!
+//! With identities an operator can move without renumbering anything, and a correlated subquery is simply a
+//! [`Rel`] that names columns which it does not produce. [`emit`] turns identities into positions at the end.
+
+mod domain;
+mod emit;
+pub mod expr;
+mod joins;
+mod rel;
+mod subquery;
+
+pub use emit::Emitter;
+pub use rel::{Column, Op, Rel};

@@ -1,0 +1,116 @@
+//! The parts of the graph that are about the loop: state, carried tables, sinks and `until`.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, SchemaRef};
+use baton_plan::{CarriedTable, Graph, Input, NodeId, Sink, StateTable};
+
+use super::{Compiler, Role, tables};
+use crate::{
+    Predicates,
+    algebra::{Emitter, expr::cast},
+    file::{Kind, SinkSection, Text},
+};
+
+impl Compiler<'_> {
+    /// Every part is looked at, also after one has failed.
+    pub(super) fn graph(&mut self) -> Option<Graph> {
+        let sections = self.sections;
+        let of = |is_wanted: fn(Kind) -> bool| {
+            (0..sections.tables.len()).filter(move |at| is_wanted(sections.tables[*at].kind))
+        };
+        let inputs: Vec<_> = of(Kind::is_input).map(|at| self.input_part(at)).collect();
+        let steps: Vec<_> = of(|kind| kind == Kind::Step).map(|at| self.table(at)).collect();
+        let state: Vec<_> = of(|kind| kind == Kind::State).map(|at| self.state_part(at)).collect();
+        let carried: Vec<_> = of(|kind| kind == Kind::Carried).map(|at| self.carried_part(at)).collect();
+        let sinks: Vec<_> = sections.sinks.iter().map(|sink| self.sink(sink)).collect();
+        let until = match &sections.until {
+            Some(sql) => Some(self.until(sql)?),
+            None => None,
+        };
+        steps.into_iter().collect::<Option<Vec<_>>>()?;
+        Some(Graph {
+            name: sections.name.clone(),
+            iterations: sections.iterations,
+            in_flight: sections.in_flight,
+            max_state_bytes: sections.max_state_bytes,
+            nodes: std::mem::take(&mut self.nodes),
+            inputs: inputs.into_iter().collect::<Option<_>>()?,
+            state: state.into_iter().collect::<Option<_>>()?,
+            carried: carried.into_iter().collect::<Option<_>>()?,
+            sinks: sinks.into_iter().collect::<Option<_>>()?,
+            until,
+            predicates: Arc::new(Predicates),
+        })
+    }
+
+    fn input_part(&mut self, position: usize) -> Option<Input> {
+        let (definition, table) = (&self.sections.tables[position], self.table(position)?);
+        let facts = self.facts[self.ordinal(position)]?;
+        Some(Input {
+            name: definition.name.value.to_string(),
+            schema: self.nodes[table.node].schema.clone(),
+            is_stream: definition.kind == Kind::Stream,
+            rows: facts.rows,
+            fingerprint: facts.fingerprint,
+        })
+    }
+
+    fn state_part(&mut self, position: usize) -> Option<StateTable> {
+        let (name, table) = (&self.sections.tables[position].name.value, self.table(position));
+        let next = self.feedback(position, Role::Next, table.as_ref().map(|table| &table.schema));
+        let table = table?;
+        Some(StateTable {
+            name: name.to_string(),
+            schema: table.schema.clone(),
+            start: table.start,
+            next: next?.unwrap_or(table.newest),
+        })
+    }
+
+    fn carried_part(&mut self, position: usize) -> Option<CarriedTable> {
+        let (definition, table) = (&self.sections.tables[position], self.table(position));
+        let update = self.feedback(position, Role::Update, table.as_ref().map(|table| &table.schema));
+        let (name, table) = (&definition.name.value, table?);
+        let key = tables::positions(&definition.key, name, &table.schema, &mut self.mistakes);
+        Some(CarriedTable {
+            name: name.to_string(),
+            schema: table.schema.clone(),
+            key,
+            start: table.start,
+            update: update?,
+        })
+    }
+
+    /// The table's `next` or `update`, if it has one. The outer `None` stands for a mistake.
+    fn feedback(&mut self, position: usize, role: Role, schema: Option<&SchemaRef>) -> Option<Option<NodeId>> {
+        let definition = &self.sections.tables[position];
+        let Some(sql) = &definition.feedback else { return Some(None) };
+        let origin = role.origin(&definition.name.value);
+        let query = self.parse(sql, &origin)?;
+        let (lowered, schema) = (self.lower(query, role, sql, &origin)?, schema?);
+        let values =
+            tables::conform(lowered.values, schema).map_err(|problem| self.report(sql, &origin, [problem])).ok()?;
+        Some(Some(Emitter::new(&mut self.nodes, &origin, true).project(&lowered.rel, &values, schema.clone())))
+    }
+
+    fn until(&mut self, sql: &Text) -> Option<NodeId> {
+        let origin = Role::Until.origin("");
+        let query = self.parse(sql, &origin)?;
+        let mut lowered = self.lower(query, Role::Until, sql, &origin)?;
+        tables::check_until(&lowered.values).map_err(|problem| self.report(sql, &origin, [problem])).ok()?;
+        let value = cast(lowered.values.remove(0), &DataType::Boolean);
+        let schema = tables::schema([(&"until".to_owned(), DataType::Boolean)]);
+        Some(Emitter::new(&mut self.nodes, &origin, false).project(&lowered.rel, &[value], schema))
+    }
+
+    fn sink(&mut self, sink: &SinkSection) -> Option<Sink> {
+        let (origin, from) = (format!("sink `{}`", sink.name.value), &sink.from);
+        let position = self.find(&from.value).map_err(|problem| self.report(from, &origin, [problem])).ok()?;
+        let table = self.table(position)?;
+        let schema = self.nodes[table.node].schema.clone();
+        let order_by = tables::positions(&sink.order_by, &from.value, &schema, &mut self.mistakes);
+        tables::check_output(&table.names).map_err(|problem| self.report(from, &origin, [problem])).ok()?;
+        Some(Sink { name: sink.name.value.to_string(), schema, from: table.node, order_by })
+    }
+}

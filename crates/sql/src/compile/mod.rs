@@ -1,0 +1,277 @@
+//! Compiles every query of a workflow, each after those that it reads, and links them into one graph.
+//!
+//! A query that reads a broken table is passed over in silence: that table's own mistake has been reported.
+
+mod access;
+mod assemble;
+mod tables;
+
+use std::{collections::HashMap, rc::Rc};
+
+use arrow::datatypes::{DataType, SchemaRef};
+use baton_plan::{Expr, Graph, Node, NodeId, Relation};
+use baton_protocol::view::Mistake;
+
+use self::access::Role;
+use crate::{
+    InputFacts,
+    algebra::{Emitter, Rel, expr::stored},
+    file::{Definition, Kind, Sections, Text},
+    lower,
+    problem::{Problem, suggest},
+    query::{Binder, Mention, Query, RuleSetFunction},
+    types::{normalise, storable},
+};
+
+pub fn compile(sections: &Sections, facts: &[Option<&InputFacts>]) -> Result<Graph, Vec<Mistake>> {
+    let mut compiler = Compiler::new(sections, facts);
+    let graph = compiler.graph();
+    let mut mistakes = compiler.mistakes;
+    mistakes.sort_by_key(|mistake| (mistake.line, mistake.column));
+    mistakes.dedup();
+    graph.filter(|_| mistakes.is_empty()).ok_or(mistakes)
+}
+
+/// Tables go by their position in [`Sections::tables`].
+struct Compiler<'a> {
+    sections: &'a Sections,
+    facts: &'a [Option<&'a InputFacts>],
+    positions: HashMap<&'a str, usize>,
+    /// The query of each step and each `start`, until it is compiled.
+    queries: Vec<Option<Query>>,
+    /// For each step, something in the loop that it depends on.
+    varies_with: Vec<Option<String>>,
+    /// The tables that have been compiled, with `None` for a broken one.
+    tables: HashMap<usize, Option<Rc<Table>>>,
+    /// The tables that are being compiled, each waiting for the next.
+    waiting: Vec<usize>,
+    nodes: Vec<Node>,
+    mistakes: Vec<Mistake>,
+}
+
+/// A table that queries can read.
+struct Table {
+    node: NodeId,
+    /// The node that `next` reads.
+    newest: NodeId,
+    /// The node that gives its first rows.
+    start: NodeId,
+    /// Its columns as SQL sees them. Those of a step may be a bare `NULL`, which fits any type.
+    schema: SchemaRef,
+    /// The names of its columns as they were written, which may repeat.
+    names: Vec<String>,
+}
+
+/// A query that is ready to be written into the graph.
+struct Lowered {
+    rel: Rel,
+    values: Vec<Expr>,
+    names: Vec<String>,
+}
+
+impl<'a> Compiler<'a> {
+    fn new(sections: &'a Sections, facts: &'a [Option<&'a InputFacts>]) -> Self {
+        let mut compiler = Self {
+            sections,
+            facts,
+            positions: sections.tables.iter().enumerate().map(|(at, table)| (&*table.name.value, at)).collect(),
+            queries: vec![],
+            varies_with: vec![None; sections.tables.len()],
+            tables: HashMap::new(),
+            waiting: vec![],
+            nodes: vec![],
+            mistakes: sections.mistakes.clone(),
+        };
+        for table in &sections.tables {
+            let sql = table.source.as_ref().filter(|_| !table.kind.is_input());
+            let query = sql.and_then(|sql| compiler.parse(sql, &role_of(table).origin(&table.name.value)));
+            compiler.queries.push(query);
+        }
+        compiler.find_varying_steps();
+        compiler
+    }
+
+    fn parse(&mut self, sql: &Text, origin: &str) -> Option<Query> {
+        Query::parse(&sql.value).map_err(|problems| self.report(sql, origin, problems)).ok()
+    }
+
+    fn report(&mut self, sql: &Text, origin: &str, problems: impl IntoIterator<Item = Problem>) {
+        self.mistakes.extend(problems.into_iter().map(|problem| sql.locate(origin, problem)));
+    }
+
+    fn find_varying_steps(&mut self) {
+        let tables = &self.sections.tables;
+        let mut readers: HashMap<&str, Vec<usize>> = HashMap::new();
+        for (at, query) in self.queries.iter().enumerate().filter(|(at, _)| tables[*at].kind == Kind::Step) {
+            let surveys = query.iter().map(|query| &query.survey);
+            for mention in surveys.flat_map(|it| [&it.tables, &it.rule_sets, &it.variables]).flatten() {
+                readers.entry(&mention.name).or_default().push(at);
+            }
+        }
+        let in_loop = tables.iter().filter(|table| matches!(table.kind, Kind::Stream | Kind::State | Kind::Carried));
+        for cause in in_loop.map(|table| &*table.name.value).chain(["$iteration", "$last"]) {
+            let mut reached = vec![cause];
+            while let Some(name) = reached.pop() {
+                for step in readers.remove(name).unwrap_or_default() {
+                    self.varies_with[step].get_or_insert_with(|| cause.into());
+                    reached.push(&tables[step].name.value);
+                }
+            }
+        }
+    }
+
+    /// The table at `position`, compiled if it has not been.
+    fn table(&mut self, position: usize) -> Option<Rc<Table>> {
+        if !self.tables.contains_key(&position) {
+            self.waiting.push(position);
+            let is_input = self.sections.tables[position].kind.is_input();
+            let table = if is_input { self.input(position) } else { self.computed(position) };
+            self.waiting.pop();
+            self.tables.insert(position, table.map(Rc::new));
+        }
+        self.tables[&position].clone()
+    }
+
+    /// The position of a table among the inputs, the state tables or the carried tables.
+    fn ordinal(&self, position: usize) -> usize {
+        let (before, kind) = (&self.sections.tables[..position], self.sections.tables[position].kind);
+        let is_alike = |other: &&Definition| match kind.is_input() {
+            true => other.kind.is_input() && other.source.is_some(),
+            false => other.kind == kind,
+        };
+        before.iter().filter(is_alike).count()
+    }
+
+    fn leaf(&mut self, relation: Relation, position: usize, schema: &SchemaRef) -> NodeId {
+        let table = &self.sections.tables[position];
+        let origin = format!("{} `{}`", table.kind.noun(), table.name.value).into();
+        let is_feedback = matches!(relation, Relation::NewestState(_));
+        self.nodes.push(Node { relation, schema: schema.clone(), origin, is_feedback });
+        self.nodes.len() - 1
+    }
+
+    fn input(&mut self, position: usize) -> Option<Table> {
+        self.sections.tables[position].source.as_ref()?;
+        let ordinal = self.ordinal(position);
+        let found = &self.facts[ordinal]?.schema;
+        let names: Vec<_> = found.fields().iter().map(|field| field.name().clone()).collect();
+        let types = || found.fields().iter().map(|field| normalise(field.data_type()));
+        let node = self.leaf(Relation::Input(ordinal), position, &tables::schema(names.iter().zip(types())));
+        let schema = tables::schema(tables::distinct_names(&names).iter().zip(types()));
+        Some(Table { node, newest: node, start: node, schema, names })
+    }
+
+    /// A step, or a table with a `start`.
+    fn computed(&mut self, position: usize) -> Option<Table> {
+        let table = &self.sections.tables[position];
+        let (role, sql, query) = (role_of(table), table.source.as_ref()?, self.queries[position].take()?);
+        let origin = role.origin(&table.name.value);
+        let Lowered { rel, values, names } = self.lower(query, role, sql, &origin)?;
+        if table.kind != Kind::Step {
+            tables::check_output(&names).map_err(|problem| self.report(sql, &origin, [problem])).ok()?;
+        }
+        let distinct = tables::distinct_names(&names);
+        let types: Vec<DataType> = values.iter().map(|value| value.data_type.clone()).collect();
+        let schema = tables::schema(distinct.iter().zip(types.iter().map(storable)));
+        let values: Vec<_> = values.into_iter().map(stored).collect();
+        let start = Emitter::new(&mut self.nodes, &origin, false).project(&rel, &values, schema.clone());
+        let ordinal = self.ordinal(position);
+        Some(match table.kind {
+            Kind::State => {
+                let node = self.leaf(Relation::State(ordinal), position, &schema);
+                Table {
+                    node,
+                    newest: self.leaf(Relation::NewestState(ordinal), position, &schema),
+                    start,
+                    schema,
+                    names,
+                }
+            }
+            Kind::Carried => {
+                let node = self.leaf(Relation::Carried(ordinal), position, &schema);
+                Table { node, newest: node, start, schema, names }
+            }
+            _ => Table { node: start, newest: start, start, schema: tables::schema(distinct.iter().zip(types)), names },
+        })
+    }
+
+    fn lower(&mut self, query: Query, role: Role, sql: &Text, origin: &str) -> Option<Lowered> {
+        let (mut binder, mut nodes, mut is_broken) = (Binder::default(), HashMap::new(), false);
+        let mut problems: Vec<_> =
+            query.survey.variables.iter().filter_map(|it| role.check_variable(it).err()).collect();
+        for mention in &query.survey.tables {
+            match self.read(mention, role) {
+                Ok(Some(table)) => {
+                    binder.tables.insert(mention.name.clone(), table.schema.clone());
+                    nodes.insert(mention.name.clone(), if role == Role::Next { table.newest } else { table.node });
+                }
+                Ok(None) => is_broken = true,
+                Err(problem) => problems.push(problem.at(mention.span)),
+            }
+        }
+        for mention in &query.survey.rule_sets {
+            match self.rule_set(mention, role) {
+                Ok(Some((state, weight))) => {
+                    binder.rule_functions.extend(RuleSetFunction::both(&mention.name, state, &weight))
+                }
+                Ok(None) => is_broken = true,
+                Err(problem) => problems.push(problem.at(mention.span)),
+            }
+        }
+        if is_broken || !problems.is_empty() {
+            self.report(sql, origin, problems);
+            return None;
+        }
+        let lowered = binder.query(query).and_then(|plan| {
+            let (rel, values) =
+                lower::query(&plan, &|name| nodes.get(name).copied()).map_err(|problem| vec![problem])?;
+            Ok(Lowered {
+                rel,
+                values,
+                names: plan.schema().fields().iter().map(|field| field.name().clone()).collect(),
+            })
+        });
+        lowered.map_err(|problems| self.report(sql, origin, problems)).ok()
+    }
+
+    fn find(&self, name: &str) -> Result<usize, Problem> {
+        self.positions.get(name).copied().ok_or_else(|| {
+            let known = self.sections.tables.iter().map(|table| &*table.name.value);
+            Problem::new(format!("there is no table `{name}`"), suggest(name, "tables", known))
+        })
+    }
+
+    /// The table that a query names, or `None` if that is broken.
+    fn read(&mut self, mention: &Mention, role: Role) -> Result<Option<Rc<Table>>, Problem> {
+        let (position, tables) = (self.find(&mention.name)?, &self.sections.tables);
+        role.check_table(&tables[position], self.varies_with[position].as_deref())?;
+        if let Some(first) = self.waiting.iter().position(|waiting| *waiting == position) {
+            let cycle: Vec<_> =
+                self.waiting[first..].iter().chain([&position]).map(|at| &*tables[*at].name.value).collect();
+            let hint = "only `state` and `carry` can take a result into the next iteration";
+            return Err(Problem::new(format!("the steps form a cycle: {}", cycle.join(" -> ")), hint));
+        }
+        Ok(self.table(position))
+    }
+
+    /// A rule set's position in the state, and the type of its weights.
+    fn rule_set(&mut self, mention: &Mention, role: Role) -> Result<Option<(usize, DataType)>, Problem> {
+        let (name, position) = (&mention.name, self.find(&mention.name)?);
+        let definition = &self.sections.tables[position];
+        if definition.kind != Kind::State {
+            let cause = format!("a rule set is a state table, and `{name}` is not");
+            return Err(Problem::new(cause, "define it under `state`, with its query as `start`"));
+        }
+        // Rules are applied in the version at hand, and `next` sees a newer one.
+        if role == Role::Next && self.sections.in_flight > 1 && definition.feedback.is_some() {
+            let cause = format!("with `in_flight` above 1 it cannot apply the changing rule set `{name}`");
+            return Err(Problem::new(cause, "apply the rules in a step, and read that step here"));
+        }
+        let Some(table) = self.read(mention, role)? else { return Ok(None) };
+        Ok(Some((self.ordinal(position), tables::check_rule_set(name, &table.schema)?)))
+    }
+}
+
+fn role_of(table: &Definition) -> Role {
+    if table.kind == Kind::Step { Role::Step } else { Role::Start }
+}

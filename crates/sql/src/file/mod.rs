@@ -1,0 +1,8 @@
+//! The workflow file: its YAML, its sections, and the way back from a place in a query to a line of the file.
+
+mod sections;
+mod text;
+mod yaml;
+
+pub use sections::{Definition, Kind, Sections, SinkSection};
+pub use text::Text;

@@ -1,0 +1,264 @@
+//! The sections of a workflow file. Reading goes on after a mistake, to find the others.
+
+use std::ops::RangeInclusive;
+
+use baton_protocol::view::Mistake;
+
+use super::{
+    Text,
+    yaml::{self, Shape, Yaml},
+};
+use crate::problem::suggest;
+
+const MAX_FILE_BYTES: usize = 4 << 20;
+const MAX_TABLES: usize = 2000;
+const MAX_ITERATIONS: u64 = 1_000_000_000;
+const MAX_IN_FLIGHT: u64 = 1024;
+const DEFAULT_STATE_BYTES: u64 = 16 << 20;
+const MAX_STATE_BYTES: u64 = 1 << 30;
+
+/// What the file says. Where it has a mistake, something harmless stands in.
+#[derive(Clone, Debug, Default)]
+pub struct Sections {
+    pub name: String,
+    pub iterations: u64,
+    pub in_flight: u64,
+    pub max_state_bytes: u64,
+    pub until: Option<Text>,
+    /// Everything that SQL can name, each kind in the order of the file.
+    pub tables: Vec<Definition>,
+    pub sinks: Vec<SinkSection>,
+    pub mistakes: Vec<Mistake>,
+}
+
+/// An input, state table, carried table or step.
+#[derive(Clone, Debug)]
+pub struct Definition {
+    pub name: Text,
+    pub kind: Kind,
+    /// An input's path, a step's query, or a `start`. `None` after a mistake.
+    pub source: Option<Text>,
+    /// A `next` or an `update`.
+    pub feedback: Option<Text>,
+    pub key: Vec<Text>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    FixedInput,
+    Stream,
+    State,
+    Carried,
+    Step,
+}
+
+impl Kind {
+    pub fn is_input(self) -> bool {
+        matches!(self, Self::FixedInput | Self::Stream)
+    }
+
+    pub fn noun(self) -> &'static str {
+        match self {
+            Self::FixedInput => "input",
+            Self::Stream => "stream",
+            Self::State => "state table",
+            Self::Carried => "carried table",
+            Self::Step => "step",
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct SinkSection {
+    pub name: Text,
+    pub from: Text,
+    pub order_by: Vec<Text>,
+}
+
+impl Sections {
+    pub fn read(source: &str) -> Result<Self, Mistake> {
+        if source.len() > MAX_FILE_BYTES {
+            let (cause, hint) =
+                ("the file is larger than 4 MiB".into(), "put large tables of values in an input".into());
+            return Err(Mistake { line: 1, column: 1, cause, hint });
+        }
+        let root = yaml::parse(source.trim_start_matches('\u{feff}'))?;
+        if !matches!(root.shape, Shape::Mapping(_)) {
+            return Err(root.text.mistake("this is not a workflow", "start from one of the workflows in examples/"));
+        }
+        let mut sections = Self { name: "workflow".into(), ..Self::default() };
+        let keys = ["name", "inputs", "loop", "state", "carry", "steps", "sinks"];
+        let [name, inputs, settings, state, carry, steps, sinks] = sections.fields(Some(&root), "a workflow", keys);
+        if let Some(name) = name.and_then(|name| sections.scalar(name, "the workflow's name")) {
+            sections.name = name.value.to_string();
+        }
+        sections.read_loop(&root.text, settings);
+        sections.each(inputs, "`inputs`", Self::read_input);
+        sections.each(state, "`state`", Self::read_state);
+        sections.each(carry, "`carry`", Self::read_carried);
+        sections.each(steps, "`steps`", |sections, name, query| {
+            let source = sections.scalar(query, "a query");
+            sections.define(Definition { name: name.clone(), kind: Kind::Step, source, feedback: None, key: vec![] });
+        });
+        sections.each(sinks, "`sinks`", Self::read_sink);
+        Ok(sections)
+    }
+
+    fn read_loop(&mut self, file: &Text, settings: Option<&Yaml>) {
+        let keys = ["iterations", "in_flight", "until", "max_state_bytes"];
+        let [iterations, in_flight, until, state_bytes] = self.fields(settings, "`loop`", keys);
+        if iterations.is_none() {
+            let place = settings.map_or(file, |settings| &settings.text);
+            self.mistakes.push(
+                place.mistake("`loop.iterations` is missing", "add `loop: {iterations: 10}`, or however many may run"),
+            );
+        }
+        self.iterations = self.number(iterations, "iterations", 1..=MAX_ITERATIONS).unwrap_or(1);
+        self.in_flight = self.number(in_flight, "in_flight", 1..=MAX_IN_FLIGHT).unwrap_or(1);
+        self.max_state_bytes =
+            self.number(state_bytes, "max_state_bytes", 1..=MAX_STATE_BYTES).unwrap_or(DEFAULT_STATE_BYTES);
+        self.until = until.and_then(|until| self.scalar(until, "a query"));
+    }
+
+    fn read_input(&mut self, name: &Text, path: &Yaml) {
+        let source = self.scalar(path, "a path");
+        let is_stream = source.as_ref().is_some_and(|path| path.value.contains("{iteration}"));
+        let kind = if is_stream { Kind::Stream } else { Kind::FixedInput };
+        self.define(Definition { name: name.clone(), kind, source, feedback: None, key: vec![] });
+    }
+
+    fn read_state(&mut self, name: &Text, table: &Yaml) {
+        let [start, next] = self.fields(Some(table), "a state table", ["start", "next"]);
+        let source = self.required(name, "start", start).and_then(|start| self.scalar(start, "a query"));
+        let feedback = next.and_then(|next| self.scalar(next, "a query"));
+        self.define(Definition { name: name.clone(), kind: Kind::State, source, feedback, key: vec![] });
+    }
+
+    fn read_carried(&mut self, name: &Text, table: &Yaml) {
+        let [key, start, update] = self.fields(Some(table), "a carried table", ["key", "start", "update"]);
+        let key = key.filter(|key| !matches!(&key.shape, Shape::List(columns) if columns.is_empty()));
+        let key = self.required(name, "key", key).map(|key| self.column_names(key)).unwrap_or_default();
+        let source = self.required(name, "start", start).and_then(|start| self.scalar(start, "a query"));
+        let feedback = update.and_then(|update| self.scalar(update, "a query"));
+        self.define(Definition { name: name.clone(), kind: Kind::Carried, source, feedback, key });
+    }
+
+    fn read_sink(&mut self, name: &Text, sink: &Yaml) {
+        let [from, order_by] = self.fields(Some(sink), "a sink", ["from", "order_by"]);
+        let order_by = order_by.map(|columns| self.column_names(columns)).unwrap_or_default();
+        if let Some(from) = self.required(name, "from", from).and_then(|from| self.scalar(from, "a table's name")) {
+            self.sinks.push(SinkSection { name: name.clone(), from, order_by });
+        }
+    }
+
+    fn define(&mut self, table: Definition) {
+        match self.tables.iter().find(|other| other.name.value == table.name.value) {
+            Some(other) => {
+                let (first, second) =
+                    if other.name.line <= table.name.line { (other, &table) } else { (&table, other) };
+                let (name, noun, line) = (&first.name.value, first.kind.noun(), first.name.line);
+                let cause = format!("`{name}` is already the name of the {noun} on line {line}");
+                self.mistakes
+                    .push(second.name.mistake(cause, "inputs, state, carried tables and steps need distinct names"));
+            }
+            None => self.tables.push(table),
+        }
+    }
+
+    /// Reads each entry of a section whose keys are names.
+    fn each(&mut self, section: Option<&Yaml>, what: &str, read: impl Fn(&mut Self, &Text, &Yaml)) {
+        for (name, value) in self.entries(section, what) {
+            let is_allowed = |it: char| it.is_ascii_lowercase() || it.is_ascii_digit() || it == '_' || it == '-';
+            if name.value.is_empty() || name.value.len() > 128 || !name.value.chars().all(is_allowed) {
+                let hint = "a name is lower case letters, digits and underscores, at most 128 of them";
+                self.mistakes.push(name.mistake(format!("`{}` is not a valid name", name.value), hint));
+            }
+            // Readers of a name in capitals get no second complaint.
+            read(self, &Text { value: name.value.to_ascii_lowercase().into(), ..name.clone() }, value);
+        }
+    }
+
+    fn entries<'a>(&mut self, mapping: Option<&'a Yaml>, what: &str) -> Vec<(&'a Text, &'a Yaml)> {
+        let items = match mapping {
+            None | Some(Yaml { shape: Shape::Null, .. }) => return vec![],
+            Some(Yaml { shape: Shape::Mapping(items), .. }) if items.len() <= 2 * MAX_TABLES => items,
+            Some(other) => {
+                let cause = format!("{what} must be a mapping, of at most {MAX_TABLES} entries");
+                self.mistakes.push(other.text.mistake(cause, "write `key: value` on each line, indented"));
+                return vec![];
+            }
+        };
+        let mut entries: Vec<(&Text, &Yaml)> = vec![];
+        for [key, value] in items.as_chunks().0 {
+            match entries.iter().find(|(earlier, _)| earlier.value == key.text.value) {
+                Some((earlier, _)) => {
+                    let cause = format!("`{}` is already given on line {}", earlier.value, earlier.line);
+                    self.mistakes.push(key.text.mistake(cause, "remove or rename one of the two"));
+                }
+                None => entries.push((&key.text, value)),
+            }
+        }
+        entries
+    }
+
+    /// The value of each of `keys`. Any other key is a mistake.
+    fn fields<'a, const N: usize>(
+        &mut self,
+        mapping: Option<&'a Yaml>,
+        what: &str,
+        keys: [&str; N],
+    ) -> [Option<&'a Yaml>; N] {
+        let mut values = [None; N];
+        for (key, value) in self.entries(mapping, what) {
+            let mut position = keys.iter().position(|known| **known == *key.value);
+            if position.is_none() {
+                let hint = suggest(&key.value, "keys", keys);
+                // Reading on as if the hint had been taken spares a row of complaints about what then seems missing.
+                position = keys
+                    .iter()
+                    .position(|known| hint.contains(&format!("`{known}`")))
+                    .filter(|at| values[*at].is_none());
+                self.mistakes.push(key.mistake(format!("unknown key `{}` in {what}", key.value), hint));
+            }
+            if let Some(position) = position.filter(|_| !matches!(value.shape, Shape::Null)) {
+                values[position] = Some(value);
+            }
+        }
+        values
+    }
+
+    fn required<'a>(&mut self, owner: &Text, key: &str, value: Option<&'a Yaml>) -> Option<&'a Yaml> {
+        if value.is_none() {
+            self.mistakes
+                .push(owner.mistake(format!("`{}` has no `{key}`", owner.value), format!("add `{key}: ...` to it")));
+        }
+        value
+    }
+
+    fn scalar(&mut self, value: &Yaml, what: &str) -> Option<Text> {
+        if matches!(value.shape, Shape::Scalar) && !value.text.value.trim().is_empty() {
+            return Some(value.text.clone());
+        }
+        let hint = "write it as plain text, in quotes if it starts with `{` or `[`";
+        self.mistakes.push(value.text.mistake(format!("expected {what} here"), hint));
+        None
+    }
+
+    fn column_names(&mut self, columns: &Yaml) -> Vec<Text> {
+        let columns = match &columns.shape {
+            Shape::List(columns) => columns,
+            _ => std::slice::from_ref(columns),
+        };
+        columns.iter().filter_map(|column| self.scalar(column, "a column's name")).collect()
+    }
+
+    fn number(&mut self, value: Option<&Yaml>, key: &str, range: RangeInclusive<u64>) -> Option<u64> {
+        let text = &value?.text;
+        let number = text.value.parse().ok().filter(|number| range.contains(number));
+        if number.is_none() {
+            let hint = format!("give a whole number from {} to {}", range.start(), range.end());
+            self.mistakes.push(text.mistake(format!("`{key}` cannot be `{}`", text.value), hint));
+        }
+        number
+    }
+}

@@ -1,0 +1,65 @@
+//! A piece of text that knows where in the file it stands.
+
+use std::sync::Arc;
+
+use baton_protocol::view::Mistake;
+
+use crate::problem::{Place, Problem};
+
+/// A YAML scalar, or the start of a list or mapping.
+#[derive(Clone, Debug)]
+pub struct Text {
+    pub value: Arc<str>,
+    pub line: usize,
+    pub column: usize,
+    /// The scalar as it is in the file, with its quotes and indentation.
+    pub(super) written: Arc<str>,
+}
+
+impl Text {
+    pub fn mistake(&self, cause: impl Into<String>, hint: impl Into<String>) -> Mistake {
+        Mistake { line: self.line, column: self.column, cause: cause.into(), hint: hint.into() }
+    }
+
+    /// A problem in this SQL, as a mistake in the file. `origin` names the query.
+    pub fn locate(&self, origin: &str, problem: Problem) -> Mistake {
+        let (line, column) = self.position(self.offset(&problem.place));
+        Mistake { line, column, cause: format!("{origin}: {}", problem.cause), hint: problem.hint }
+    }
+
+    /// The number of characters of the value before `place`.
+    fn offset(&self, place: &Place) -> usize {
+        match place {
+            Place::Start => 0,
+            Place::End => self.value.trim_end().chars().count().saturating_sub(1),
+            Place::At(line, column) => {
+                let lines = self.value.split('\n').take(line.saturating_sub(1));
+                lines.map(|line| line.chars().count() + 1).sum::<usize>() + column.saturating_sub(1)
+            }
+            Place::Near(word) => {
+                let (sql, word) = (self.value.to_ascii_lowercase(), word.to_ascii_lowercase());
+                let is_name = |character: char| character.is_alphanumeric() || character == '_';
+                let is_whole =
+                    |&at: &usize| !sql[..at].ends_with(is_name) && !sql[at + word.len()..].starts_with(is_name);
+                let found = sql.match_indices(&word).map(|(at, _)| at).find(is_whole).filter(|_| !word.is_empty());
+                sql[..found.unwrap_or(0)].chars().count()
+            }
+        }
+    }
+
+    /// YAML folds lines and drops quotes, but keeps the visible characters in order, so they can be matched up.
+    fn position(&self, offset: usize) -> (usize, usize) {
+        let mut wanted = self.value.chars().enumerate().filter(|(_, character)| !character.is_whitespace()).peekable();
+        let (mut here, mut found) = ((self.line, self.column), (self.line, self.column));
+        for written in self.written.chars() {
+            if let Some((at, _)) = wanted.next_if(|(_, character)| *character == written) {
+                found = here;
+                if at >= offset {
+                    break;
+                }
+            }
+            here = if written == '\n' { (here.0 + 1, 1) } else { (here.0, here.1 + 1) };
+        }
+        found
+    }
+}

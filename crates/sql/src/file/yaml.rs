@@ -1,0 +1,95 @@
+//! YAML as a tree with positions. Deserialising would stop at the first mistake, and we report them all.
+
+use std::{collections::HashMap, rc::Rc};
+
+use baton_protocol::view::Mistake;
+use granit_parser::{Event, Parser, ScalarStyle, Span};
+
+use super::Text;
+
+/// A workflow needs four levels.
+const MAX_DEPTH: usize = 16;
+
+/// A value, and where it starts. An alias shares the value of its anchor.
+#[derive(Clone)]
+pub struct Yaml {
+    pub text: Text,
+    pub shape: Shape,
+}
+
+#[derive(Clone)]
+pub enum Shape {
+    Null,
+    Scalar,
+    List(Rc<[Yaml]>),
+    /// Keys and values, in turn.
+    Mapping(Rc<[Yaml]>),
+}
+
+/// A list or mapping whose end has not come yet.
+struct Open {
+    text: Text,
+    anchor: usize,
+    items: Vec<Yaml>,
+}
+
+pub fn parse(source: &str) -> Result<Yaml, Mistake> {
+    let (mut open, mut anchors, mut root) = (Vec::<Open>::new(), HashMap::<usize, Yaml>::new(), None);
+    for next in Parser::new_from_str(source) {
+        let (event, span) = next.map_err(|error| Mistake {
+            line: error.marker().line(),
+            column: error.marker().col() + 1,
+            cause: format!("bad YAML: {}", error.info()),
+            hint: "check the indentation; SQL that has `: ` or ` #` in it, or spans lines, goes below a `|`".into(),
+        })?;
+        let is_list = matches!(event, Event::SequenceEnd { .. });
+        let (node, anchor) = match event {
+            Event::Scalar { value, style, anchor_id, .. } => {
+                let is_null = matches!(style, ScalarStyle::Plain { .. }) && matches!(&*value, "" | "~" | "null");
+                let shape = if is_null { Shape::Null } else { Shape::Scalar };
+                (Yaml { text: text(source, span, &value), shape }, anchor_id)
+            }
+            Event::Alias { anchor_id, .. } => {
+                let circular = || text(source, span, "").mistake("this alias is inside its own anchor", "write it out");
+                (anchors.get(&anchor_id).cloned().ok_or_else(circular)?, 0)
+            }
+            Event::SequenceStart { anchor_id, .. } | Event::MappingStart { anchor_id, .. } => {
+                let text = text(source, span, "");
+                if open.len() == MAX_DEPTH {
+                    return Err(
+                        text.mistake("this is nested too deeply", "docs/workflows.md shows a workflow's sections")
+                    );
+                }
+                open.push(Open { text, anchor: anchor_id, items: vec![] });
+                continue;
+            }
+            Event::SequenceEnd { .. } | Event::MappingEnd { .. } => {
+                let Some(Open { text, anchor, items }) = open.pop() else { continue };
+                (
+                    Yaml {
+                        text,
+                        shape: if is_list { Shape::List(items.into()) } else { Shape::Mapping(items.into()) },
+                    },
+                    anchor,
+                )
+            }
+            _ => continue,
+        };
+        if anchor != 0 {
+            anchors.insert(anchor, node.clone());
+        }
+        match open.last_mut() {
+            Some(parent) => parent.items.push(node),
+            None if root.is_none() => root = Some(node),
+            None if matches!(node.shape, Shape::Null) => {}
+            None => return Err(node.text.mistake("a second YAML document starts here", "a file holds one workflow")),
+        }
+    }
+    let (cause, hint) = ("the file is empty".into(), "start from one of the workflows in examples/".into());
+    root.ok_or(Mistake { line: 1, column: 1, cause, hint })
+}
+
+fn text(source: &str, span: Span, value: &str) -> Text {
+    let written = span.slice(source).unwrap_or_default().into();
+    Text { value: value.into(), line: span.start.line(), column: span.start.col() + 1, written }
+}

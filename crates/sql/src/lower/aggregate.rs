@@ -1,0 +1,160 @@
+//! `GROUP BY`. Grouping sets become a union of one aggregate for each set.
+
+use arrow::datatypes::DataType;
+use baton_plan::{AggregateCall, AggregateFunction, Expr};
+use datafusion_expr::{self as df, GroupingSet, utils::grouping_set_to_exprlist};
+
+use super::{Lowered, Lowering, Result, Site};
+use crate::{
+    algebra::{Column, Op, Rel, expr::*},
+    problem::Problem,
+    query::aggregate_named,
+    types::{normalise, storable},
+};
+
+const MAX_GROUPING_SETS: usize = 256;
+
+/// One column of the result, after the keys.
+enum Output {
+    Call(Column, AggregateCall),
+    /// `grouping(..)`, of the keys at these positions.
+    Grouping(Vec<usize>),
+}
+
+impl Lowering<'_> {
+    pub(super) fn aggregate(&mut self, plan: &df::Aggregate) -> Result<Lowered> {
+        let input = self.relation(&plan.input)?;
+        let mut site = self.site(&input);
+        let written = grouping_set_to_exprlist(&plan.group_expr)?;
+        let fields = plan.schema.fields();
+        let mut keys = vec![];
+        for (key, field) in written.iter().zip(fields) {
+            let key = stored(site.expr(key)?);
+            keys.push((Column::new(field.name(), key.data_type.clone()), key));
+        }
+        // With grouping sets DataFusion has a column of its own here, which no query can name.
+        let hidden = fields.len() - keys.len() - plan.aggr_expr.len();
+        let mut outputs: Vec<_> = (0..hidden).map(|_| Output::Grouping(vec![])).collect();
+        for (call, field) in plan.aggr_expr.iter().zip(&fields[keys.len() + hidden..]) {
+            let df::Expr::AggregateFunction(call) = unaliased(call) else {
+                return Err(Problem::unsupported(&format!("`{call}`")));
+            };
+            let params = &call.params;
+            outputs.push(if call.func.name() == "grouping" {
+                Output::Grouping(positions(&params.args, &written)?)
+            } else {
+                let (filter, data_type) = (params.filter.as_deref(), field.data_type());
+                let call = site.aggregate_call(call.func.name(), &params.args, params.distinct, filter, data_type)?;
+                Output::Call(Column::new(field.name(), call.data_type.clone()), call)
+            });
+        }
+        let rel = site.rel;
+        let sets = grouping_sets(&plan.group_expr, &written)?;
+        let mut parts: Vec<_> = sets.iter().map(|set| aggregate_set(&rel, &keys, set, &outputs)).collect();
+        let (rel, columns) = if let [_] = parts[..] {
+            let (rel, values) = parts.remove(0);
+            rel.compute(fields.iter().map(|field| field.name().as_str()).zip(values))
+        } else {
+            let values = fields.iter().zip(&parts[0].1);
+            let columns: Vec<_> = values.map(|(field, it)| Column::new(field.name(), it.data_type.clone())).collect();
+            (Rel::new(Op::Union(parts, columns.clone())), columns)
+        };
+        // From here on a rule can name only the columns that the rows are grouped by.
+        let from = input.scope.from.as_deref().unwrap_or_default().iter().filter_map(|(name, column)| {
+            let position = keys.iter().position(|(_, key)| *key == column.expr())?;
+            Some((name.clone(), columns[position].clone()))
+        });
+        let from = Some(from.collect());
+        let mut grouped = input.then(rel, &plan.schema, columns);
+        grouped.scope.from = from;
+        Ok(grouped)
+    }
+}
+
+impl Site<'_, '_> {
+    pub(super) fn aggregate_call(
+        &mut self,
+        name: &str,
+        arguments: &[df::Expr],
+        distinct: bool,
+        filter: Option<&df::Expr>,
+        data_type: &DataType,
+    ) -> Result<AggregateCall> {
+        let function = aggregate_named(name).ok_or_else(|| Problem::unknown_aggregate(name).near(name))?;
+        let data_type = storable(&normalise(data_type));
+        let mut argument = match &self.exprs(arguments)?[..] {
+            [] => integer(1),
+            [only] if only.data_type.is_null() => null(&data_type),
+            [only] => only.clone(),
+            _ => return Err(Problem::unsupported(&format!("`{name}` of several arguments")).near(name)),
+        };
+        if let Some(filter) = filter {
+            argument = only_if(self.condition(filter)?, argument);
+        }
+        let is_constant = constant_of(&argument).is_some_and(|value| !value.is_null());
+        let counts_rows = function == AggregateFunction::Count && !distinct && is_constant;
+        let sees_repeats =
+            matches!(function, AggregateFunction::Count | AggregateFunction::Sum | AggregateFunction::Avg);
+        let (argument, distinct) = ((!counts_rows).then_some(argument), distinct && sees_repeats);
+        Ok(AggregateCall { function, argument, distinct, data_type })
+    }
+}
+
+pub(super) fn unaliased(expr: &df::Expr) -> &df::Expr {
+    match expr {
+        df::Expr::Alias(alias) => unaliased(&alias.expr),
+        other => other,
+    }
+}
+
+/// The aggregate by the keys at the positions in `set`, and the value of each column of the whole result.
+fn aggregate_set(input: &Rel, keys: &[(Column, Expr)], set: &[usize], outputs: &[Output]) -> (Rel, Vec<Expr>) {
+    let (mut used, mut calls, mut values) = (vec![], vec![], vec![]);
+    for (position, (column, key)) in keys.iter().enumerate() {
+        values.push(if set.contains(&position) { column.expr() } else { null(&column.data_type) });
+        used.extend(set.contains(&position).then(|| (column.clone(), key.clone())));
+    }
+    for output in outputs {
+        values.push(match output {
+            Output::Call(column, call) => {
+                calls.push((column.clone(), call.clone()));
+                column.expr()
+            }
+            Output::Grouping(of) => integer(of.iter().fold(0, |bits, key| bits << 1 | i64::from(!set.contains(key)))),
+        });
+    }
+    (Rel::new(Op::Aggregate(input.clone(), used, calls)), values)
+}
+
+fn positions(of: &[df::Expr], keys: &[&df::Expr]) -> Result<Vec<usize>> {
+    let position = |wanted: &df::Expr| {
+        keys.iter().position(|key| unaliased(key) == unaliased(wanted)).ok_or_else(|| {
+            Problem::new(format!("`{wanted}` is not in the GROUP BY"), "give `grouping` only keys").near("grouping")
+        })
+    };
+    of.iter().map(position).collect()
+}
+
+/// The positions of the keys in each set.
+fn grouping_sets(group_by: &[df::Expr], keys: &[&df::Expr]) -> Result<Vec<Vec<usize>>> {
+    let too_many = || Problem::unsupported(&format!("a GROUP BY with over {MAX_GROUPING_SETS} sets")).near("group");
+    let sets: Vec<_> = match group_by {
+        [df::Expr::GroupingSet(GroupingSet::Rollup(of))] => {
+            let of = positions(of, keys)?;
+            (0..=of.len()).map(|length| of[..length].to_vec()).collect()
+        }
+        [df::Expr::GroupingSet(GroupingSet::Cube(of))] if of.len() > MAX_GROUPING_SETS.ilog2() as usize => {
+            return Err(too_many());
+        }
+        [df::Expr::GroupingSet(GroupingSet::Cube(of))] => {
+            let of = positions(of, keys)?;
+            let subset = |bits: usize| (0..of.len()).filter(|at| bits >> at & 1 == 1).map(|at| of[at]).collect();
+            (0..1 << of.len()).map(subset).collect()
+        }
+        [df::Expr::GroupingSet(GroupingSet::GroupingSets(sets))] => {
+            sets.iter().map(|set| positions(set, keys)).collect::<Result<_>>()?
+        }
+        _ => vec![(0..keys.len()).collect()],
+    };
+    if (1..=MAX_GROUPING_SETS).contains(&sets.len()) { Ok(sets) } else { Err(too_many()) }
+}

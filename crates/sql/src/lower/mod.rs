@@ -1,0 +1,123 @@
+//! From DataFusion's logical plan, with its types coerced, to our [`algebra`](crate::algebra).
+//!
+//! DataFusion's optimizer is not run: it folds constants with wrapping arithmetic, moves expressions out of the
+//! `CASE` or `AND` that guards them, and leaves subqueries that it cannot turn into joins.
+
+mod aggregate;
+mod join;
+mod pattern;
+mod relation;
+mod scalar;
+mod subquery;
+mod window;
+
+use std::rc::Rc;
+
+use baton_plan::{Expr, NodeId, ScopeColumn, SortKey};
+use datafusion_common::DFSchemaRef;
+use datafusion_expr::LogicalPlan;
+
+use crate::{
+    algebra::{Column, Rel, expr::cast},
+    problem::Problem,
+    types::normalise,
+};
+
+type Result<T> = std::result::Result<T, Problem>;
+
+/// The rows of `plan`, and the value of each of its columns. `node_of` finds a table in the graph.
+pub fn query(plan: &LogicalPlan, node_of: &dyn Fn(&str) -> Option<NodeId>) -> Result<(Rel, Vec<Expr>)> {
+    let lowered = Lowering { node_of, outer: vec![] }.relation(plan)?;
+    let values = lowered.scope.values();
+    match lowered.rel.free.is_empty() {
+        true => Ok((lowered.rel, values)),
+        false => Err(Problem::unsupported("a subquery that names the outer query from this place")),
+    }
+}
+
+/// An expression without subqueries, in which the columns of `schema` stand for `columns`.
+pub fn expression(expr: &datafusion_expr::Expr, schema: DFSchemaRef, columns: Vec<Column>) -> Result<Expr> {
+    let lowered = Lowered::table(Rel::unit(), schema, columns);
+    Lowering { node_of: &|_| None, outer: vec![] }.site(&lowered).expr(expr)
+}
+
+/// The lowering of one query.
+struct Lowering<'a> {
+    node_of: &'a dyn Fn(&str) -> Option<NodeId>,
+    /// What the queries around the one at hand can name, outermost first.
+    outer: Vec<Scope>,
+}
+
+/// What an expression can name.
+#[derive(Clone)]
+struct Scope {
+    /// The columns as DataFusion knows them.
+    schema: DFSchemaRef,
+    /// Ours, one for each of those.
+    columns: Vec<Column>,
+    /// The columns of the query's `FROM`, which a rule may name. `None` without a `FROM`.
+    from: Option<Rc<[(ScopeColumn, Column)]>>,
+}
+
+impl Scope {
+    /// The column at `position`, with the type that DataFusion expects of it.
+    fn value(&self, position: usize) -> Expr {
+        cast(self.columns[position].expr(), &normalise(self.schema.field(position).data_type()))
+    }
+
+    fn values(&self) -> Vec<Expr> {
+        (0..self.columns.len()).map(|position| self.value(position)).collect()
+    }
+
+    fn position(&self, column: &datafusion_common::Column) -> Option<usize> {
+        self.schema.maybe_index_of_column(column)
+    }
+}
+
+/// One of DataFusion's operators, lowered.
+struct Lowered {
+    rel: Rel,
+    scope: Scope,
+    /// The query's `ORDER BY`, made total. It has no effect unless a `LIMIT` follows.
+    order: Vec<SortKey>,
+}
+
+impl Lowered {
+    /// Something that a `FROM` can read.
+    fn table(rel: Rel, schema: DFSchemaRef, columns: Vec<Column>) -> Self {
+        let from = schema.iter().zip(&columns).map(|((table, field), column)| {
+            let (table, data_type) = (table.map(|table| table.table().to_owned()), column.data_type.clone());
+            (ScopeColumn { table, name: field.name().clone(), data_type }, column.clone())
+        });
+        let from = Some(from.collect());
+        Self { rel, scope: Scope { schema, columns, from }, order: vec![] }
+    }
+
+    /// A later clause of the same query.
+    fn then(self, rel: Rel, schema: &DFSchemaRef, columns: Vec<Column>) -> Self {
+        Self { rel, scope: Scope { schema: schema.clone(), columns, from: self.scope.from }, order: self.order }
+    }
+}
+
+/// The place where expressions are evaluated. Each subquery in them is joined to its rows.
+struct Site<'a, 'b> {
+    lowering: &'a mut Lowering<'b>,
+    scope: &'a Scope,
+    rel: Rel,
+    /// In the `ON` of an outer join: the left side, with `rel` the right.
+    left: Option<Rel>,
+}
+
+impl<'b> Lowering<'b> {
+    fn site<'a>(&'a mut self, input: &'a Lowered) -> Site<'a, 'b> {
+        Site { lowering: self, scope: &input.scope, rel: input.rel.clone(), left: None }
+    }
+
+    /// Lowers a plan that may name the columns of `scope`.
+    fn nested(&mut self, plan: &LogicalPlan, scope: Scope) -> Result<Lowered> {
+        self.outer.push(scope);
+        let lowered = self.relation(plan);
+        self.outer.pop();
+        lowered
+    }
+}

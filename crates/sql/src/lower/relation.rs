@@ -1,0 +1,198 @@
+//! The operators that need little explanation.
+
+use arrow::datatypes::DataType;
+use baton_plan::{Expr, ExprKind, SortKey, Top};
+use datafusion_common::{NullHandling, ScalarValue};
+use datafusion_expr::{self as df, Distinct, LogicalPlan, Operator};
+
+use super::{Lowered, Lowering, Result};
+use crate::{
+    algebra::{Column, Op, Rel, expr::*},
+    problem::Problem,
+    types::{normalise, storable},
+};
+
+impl Lowering<'_> {
+    pub(super) fn relation(&mut self, plan: &LogicalPlan) -> Result<Lowered> {
+        let schema = plan.schema();
+        match plan {
+            LogicalPlan::TableScan(scan) => {
+                let node = (self.node_of)(scan.table_name.table()).ok_or_else(|| Problem::unsupported("this table"))?;
+                let columns = new_columns(plan);
+                Ok(Lowered::table(Rel::new(Op::Node(node, columns.clone())), schema.clone(), columns))
+            }
+            LogicalPlan::EmptyRelation(empty) if empty.produce_one_row => {
+                let mut unit = Lowered::table(Rel::unit(), schema.clone(), vec![]);
+                unit.scope.from = None;
+                Ok(unit)
+            }
+            LogicalPlan::SubqueryAlias(alias) => {
+                let input = self.relation(&alias.input)?;
+                Ok(Lowered::table(input.rel, schema.clone(), input.scope.columns))
+            }
+            LogicalPlan::Subquery(subquery) => self.relation(&subquery.subquery),
+            LogicalPlan::Filter(filter) => {
+                let input = self.relation(&filter.input)?;
+                Ok(Lowered { rel: self.site(&input).filter(&[&filter.predicate])?, ..input })
+            }
+            LogicalPlan::Projection(projection) => {
+                let input = self.relation(&projection.input)?;
+                let (rel, columns) = self.site(&input).compute(&projection.expr, schema)?;
+                Ok(input.then(rel, schema, columns))
+            }
+            LogicalPlan::Sort(sort) => {
+                let input = self.relation(&sort.input)?;
+                let mut site = self.site(&input);
+                let order = total_order(site.sort_keys(&sort.expr)?, &input.scope.columns);
+                Ok(Lowered { rel: site.rel, order, scope: input.scope })
+            }
+            LogicalPlan::Distinct(Distinct::All(input)) => {
+                let input = self.relation(input)?;
+                let rel = input.rel.distinct(&input.scope.columns);
+                Ok(Lowered::table(rel.clone(), schema.clone(), rel.columns.clone()))
+            }
+            LogicalPlan::Distinct(Distinct::On(distinct)) => self.distinct_on(distinct),
+            LogicalPlan::Values(values) => self.values(values, new_columns(plan)),
+            LogicalPlan::Union(union) => self.union(union, new_columns(plan)),
+            LogicalPlan::Limit(limit) => self.limit(limit),
+            LogicalPlan::Unnest(unnest) => self.unnest(unnest),
+            LogicalPlan::Join(join) => self.join(join),
+            LogicalPlan::Aggregate(aggregate) => self.aggregate(aggregate),
+            LogicalPlan::Window(window) => self.window(window),
+            LogicalPlan::AsOfJoin(_) => Err(Problem::unsupported("ASOF JOIN").near("asof")),
+            other => Err(Problem::unsupported(&format!("`{}`", other.display()))),
+        }
+    }
+
+    /// Constant rows are one table, and each other row is computed on its own.
+    fn values(&mut self, values: &df::Values, columns: Vec<Column>) -> Result<Lowered> {
+        let unit = self.relation(&df::LogicalPlanBuilder::empty(true).build()?)?;
+        let (mut constant, mut computed) = (vec![], vec![]);
+        for row in &values.values {
+            let mut site = self.site(&unit);
+            let row = site.exprs(row)?.into_iter().zip(&columns).map(|(value, column)| cast(value, &column.data_type));
+            let row: Vec<_> = row.collect();
+            match row.iter().map(|value| constant_of(value).cloned()).collect() {
+                Some(row) => constant.push(row),
+                None => computed.push((site.rel, row)),
+            }
+        }
+        let mut rel = Rel::new(Op::Values(constant, columns.clone()));
+        if !computed.is_empty() {
+            computed.push((rel, columns.iter().map(Column::expr).collect()));
+            rel = Rel::new(Op::Union(computed, columns.iter().map(Column::twin).collect()));
+        }
+        Ok(Lowered::table(rel.clone(), values.schema.clone(), rel.columns.clone()))
+    }
+
+    fn union(&mut self, union: &df::Union, columns: Vec<Column>) -> Result<Lowered> {
+        let mut inputs = vec![];
+        for input in &union.inputs {
+            let Lowered { rel, scope, .. } = self.relation(input)?;
+            let values = scope.values().into_iter().zip(&columns).map(|(value, column)| cast(value, &column.data_type));
+            let values: Vec<_> = values.collect();
+            match &rel.op {
+                Op::Union(nested, own) if own.iter().map(Column::expr).eq(values.iter().cloned()) => {
+                    inputs.extend(nested.iter().cloned());
+                }
+                _ => inputs.push((rel, values)),
+            }
+        }
+        Ok(Lowered::table(Rel::new(Op::Union(inputs, columns.clone())), union.schema.clone(), columns))
+    }
+
+    fn distinct_on(&mut self, distinct: &df::DistinctOn) -> Result<Lowered> {
+        let input = self.relation(&distinct.input)?;
+        let mut site = self.site(&input);
+        let partition_by = site.exprs(&distinct.on_expr)?.into_iter().map(stored).collect();
+        let keys = site.sort_keys(distinct.sort_expr.as_deref().unwrap_or_default())?;
+        let (rel, columns) = site.compute(&distinct.select_expr, &distinct.schema)?;
+        let order = total_order(keys, &columns);
+        let (numbered, number) = rel.numbered(partition_by, order.clone());
+        let first = numbered.filter(vec![test(number.expr(), Operator::LtEq, integer(1))]);
+        Ok(Lowered { order, ..input.then(first, &distinct.schema, columns) })
+    }
+
+    fn limit(&mut self, limit: &df::Limit) -> Result<Lowered> {
+        let input = self.relation(&limit.input)?;
+        if input.order.is_empty() {
+            return Err(Problem::unordered_limit().near("limit"));
+        }
+        let mut site = self.site(&input);
+        let mut rows = |clause: &Option<Box<df::Expr>>| clause.as_ref().map(|rows| site.expr(rows)).transpose();
+        let (skip, fetch) = (rows(&limit.skip)?, rows(&limit.fetch)?);
+        let rel = match (row_count(skip.as_ref())?, row_count(fetch.as_ref())?) {
+            (Some(skip), Some(limit)) => {
+                Rel::new(Op::Top(site.rel, Top { order_by: input.order.clone(), skip: skip.unwrap_or(0), limit }))
+            }
+            _ => {
+                let (numbered, number) = site.rel.numbered(vec![], input.order.clone());
+                let skip = coalesce(skip.unwrap_or(integer(0)), integer(0));
+                let kind = ExprKind::Binary(Operator::Minus, Box::new(number.expr()), Box::new(skip));
+                let place = Expr { kind, data_type: DataType::Int64 };
+                let fetch = coalesce(fetch.unwrap_or(integer(i64::MAX)), integer(i64::MAX));
+                numbered.filter(vec![test(place.clone(), Operator::Gt, integer(0)), test(place, Operator::LtEq, fetch)])
+            }
+        };
+        Ok(Lowered { rel, ..input })
+    }
+
+    fn unnest(&mut self, unnest: &df::Unnest) -> Result<Lowered> {
+        if !unnest.struct_type_columns.is_empty() || unnest.options.null_handling != NullHandling::Drop {
+            return Err(Problem::unsupported("`unnest` of a struct, or `unnest_outer`,").near("unnest"));
+        }
+        let input = self.relation(&unnest.input)?;
+        let lists = &unnest.list_type_columns;
+        let mut items: Vec<Column> = lists.iter().map(|(at, _)| input.scope.columns[*at].clone()).collect();
+        let mut rel = input.rel.clone();
+        // `unnest(unnest(x))` goes down a level at a time, and shallower lists join in as their level comes.
+        for level in (1..=lists.iter().map(|(_, list)| list.depth).max().unwrap_or(0)).rev() {
+            let (mut copies, mut replaced) = (vec![], vec![]);
+            for (column, _) in items.iter_mut().zip(lists).filter(|(_, (_, list))| list.depth >= level) {
+                let item_type = match &column.data_type {
+                    DataType::List(item) if !item.data_type().is_null() => item.data_type().clone(),
+                    _ => DataType::Int64,
+                };
+                let copy = Column::new(&column.name, DataType::new_list(item_type.clone(), true));
+                copies.push((copy.clone(), cast(column.expr(), &copy.data_type)));
+                *column = Column::new("unnest", item_type);
+                replaced.push((copy.id, column.clone()));
+            }
+            rel = Rel::new(Op::Unnest(rel.extend(copies), replaced));
+        }
+        let columns = unnest.schema.fields().iter().zip(&unnest.dependency_indices).map(|(field, source)| {
+            let list = lists.iter().position(|(at, list)| at == source && list.output_column.name == *field.name());
+            list.map_or(&input.scope.columns[*source], |list| &items[list]).clone()
+        });
+        let columns = columns.collect();
+        Ok(input.then(rel, &unnest.schema, columns))
+    }
+}
+
+fn new_columns(plan: &LogicalPlan) -> Vec<Column> {
+    let fields = plan.schema().fields().iter();
+    fields.map(|field| Column::new(field.name(), storable(&normalise(field.data_type())))).collect()
+}
+
+/// Lets the remaining columns decide ties, left to right.
+fn total_order(mut keys: Vec<SortKey>, columns: &[Column]) -> Vec<SortKey> {
+    for value in columns.iter().map(Column::expr) {
+        if keys.iter().all(|key| key.value != value) {
+            keys.push(ascending(value));
+        }
+    }
+    keys
+}
+
+/// A `LIMIT` or `OFFSET`, if it is constant. The inner `None` stands for a clause that is absent or NULL.
+fn row_count(rows: Option<&Expr>) -> Result<Option<Option<usize>>> {
+    match rows.map(constant_of) {
+        None | Some(Some(ScalarValue::Int64(None))) => Ok(Some(None)),
+        Some(Some(&ScalarValue::Int64(Some(rows)))) if rows >= 0 => Ok(Some(Some(rows as usize))),
+        Some(Some(other)) => {
+            Err(Problem::new(format!("`{other}` is not a number of rows"), "give LIMIT and OFFSET 0 or more")
+                .near("limit"))
+        }
+        Some(None) => Ok(None),
+    }
+}

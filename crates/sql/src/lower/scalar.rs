@@ -1,0 +1,286 @@
+//! Scalar expressions.
+
+use arrow::{
+    compute::{can_cast_types, kernels::numeric},
+    datatypes::DataType,
+};
+use baton_plan::{Expr, ExprKind, RuleCall, SortKey};
+use datafusion_common::{DFSchema, ScalarValue};
+use datafusion_expr::{
+    self as df, ExprSchemable, Operator, Volatility,
+    binary::BinaryTypeCoercer,
+    expr::ScalarFunction,
+    simplify::{ExprSimplifyResult, SimplifyContext},
+};
+
+use super::{Result, Site, aggregate::unaliased};
+use crate::{
+    algebra::{Column, Rel, expr::*},
+    problem::Problem,
+    query::{RuleSetFunction, SIDE},
+    types::{normalise, type_name},
+};
+
+/// `BETWEEN`, `coalesce` and the like repeat their operand, so nesting them doubles an expression at each level.
+const MAX_REPEATED_SIZE: usize = 50_000;
+
+/// The functions that DataFusion cannot call, and expects to be rewritten as `CASE` or `CAST`.
+const SHORTHANDS: [&str; 5] = ["nvl2", "arrow_cast", "arrow_try_cast", "cast_to_type", "try_cast_to_type"];
+
+impl Site<'_, '_> {
+    pub(super) fn expr(&mut self, expr: &df::Expr) -> Result<Expr> {
+        use df::Expr::*;
+        let negate = |negated, value| if negated { not(value) } else { value };
+        let is_true = |value| case(vec![(value, boolean(true))], boolean(false));
+        Ok(match expr {
+            Alias(alias) => self.expr(&alias.expr)?,
+            Column(column) => self.scope.value(self.position(column)?),
+            OuterReferenceColumn(field, column) => cast(self.outer_column(column)?, &normalise(field.data_type())),
+            Literal(value, _) => cast(Expr::literal(value.clone()), &normalise(&value.data_type())),
+            ScalarVariable(field, _) => {
+                let kind = if *field.data_type() == DataType::Boolean { ExprKind::Last } else { ExprKind::Iteration };
+                Expr { kind, data_type: field.data_type().clone() }
+            }
+            BinaryExpr(it) => binary(self.expr(&it.left)?, it.op, self.expr(&it.right)?)?,
+            Like(like) => self.like(like)?,
+            SimilarTo(like) => self.similar_to(like)?,
+            Not(value) => not(self.condition(value)?),
+            IsNull(value) | IsUnknown(value) => is_null(self.expr(value)?),
+            IsNotNull(value) | IsNotUnknown(value) => not(is_null(self.expr(value)?)),
+            IsTrue(value) => is_true(self.condition(value)?),
+            IsNotTrue(value) => not(is_true(self.condition(value)?)),
+            IsFalse(value) => is_true(not(self.condition(value)?)),
+            IsNotFalse(value) => not(is_true(not(self.condition(value)?))),
+            Negative(value) => negative(self.expr(value)?),
+            Between(it) => {
+                let value = repeatable(self.expr(&it.expr)?, 2)?;
+                let above = test(value.clone(), Operator::GtEq, self.expr(&it.low)?);
+                negate(it.negated, all(vec![above, test(value, Operator::LtEq, self.expr(&it.high)?)]))
+            }
+            Case(it) => self.case(it)?,
+            Cast(it) => self.cast(&it.expr, it.field.data_type())?,
+            TryCast(it) => try_cast(self.expr(&it.expr)?, normalise(it.field.data_type()))?,
+            InList(it) => negate(it.negated, in_list(self.expr(&it.expr)?, self.exprs(&it.list)?)?),
+            ScalarFunction(call) => self.function(call, &normalise(&expr.get_type(&self.scope.schema)?))?,
+            Exists(it) => negate(it.negated, self.exists(&it.subquery)?),
+            InSubquery(it) => negate(it.negated, self.in_subquery(it)?),
+            SetComparison(it) => self.set_comparison(it)?,
+            ScalarSubquery(it) => self.scalar_subquery(it)?,
+            AggregateFunction(call) => return Err(misplaced(call.func.name())),
+            WindowFunction(call) => return Err(misplaced(call.fun.name())),
+            other => return Err(Problem::unsupported(&format!("`{other}` in this place"))),
+        })
+    }
+
+    pub(super) fn exprs(&mut self, exprs: &[df::Expr]) -> Result<Vec<Expr>> {
+        exprs.iter().map(|expr| self.expr(expr)).collect()
+    }
+
+    pub(super) fn condition(&mut self, expr: &df::Expr) -> Result<Expr> {
+        Ok(cast(self.expr(expr)?, &DataType::Boolean))
+    }
+
+    pub(super) fn sort_keys(&mut self, keys: &[df::SortExpr]) -> Result<Vec<SortKey>> {
+        let mut lower = |key: &df::SortExpr| {
+            Ok(SortKey { value: stored(self.uncast(&key.expr)?), descending: !key.asc, nulls_first: key.nulls_first })
+        };
+        keys.iter().map(&mut lower).collect()
+    }
+
+    /// A select list, with the names in `schema`.
+    pub(super) fn compute(mut self, exprs: &[df::Expr], schema: &DFSchema) -> Result<(Rel, Vec<Column>)> {
+        let values = exprs.iter().map(|expr| self.uncast(expr)).collect::<Result<Vec<_>>>()?;
+        Ok(self.rel.compute(schema.fields().iter().map(|field| field.name().as_str()).zip(values)))
+    }
+
+    /// Leaves a bare column in the type that it has. That of a ranking is `Int64`, where DataFusion's is unsigned.
+    fn uncast(&mut self, expr: &df::Expr) -> Result<Expr> {
+        match unaliased(expr) {
+            df::Expr::Column(column) if self.scope.value(self.position(column)?).data_type == DataType::UInt64 => {
+                Ok(self.scope.columns[self.position(column)?].expr())
+            }
+            other => self.expr(other),
+        }
+    }
+
+    fn position(&self, column: &datafusion_common::Column) -> Result<usize> {
+        self.scope.position(column).ok_or_else(|| out_of_reach(column))
+    }
+
+    fn outer_column(&self, column: &datafusion_common::Column) -> Result<Expr> {
+        let mut scopes = self.lowering.outer.iter().rev();
+        scopes.find_map(|scope| Some(scope.columns[scope.position(column)?].expr())).ok_or_else(|| out_of_reach(column))
+    }
+
+    fn cast(&mut self, value: &df::Expr, data_type: &DataType) -> Result<Expr> {
+        let (value, data_type) = (self.uncast(value)?, normalise(data_type));
+        check_cast(&value.data_type, &data_type)?;
+        Ok(cast(value, &data_type))
+    }
+
+    fn case(&mut self, written: &df::Case) -> Result<Expr> {
+        let operand = written.expr.as_ref().map(|operand| self.expr(operand)).transpose()?;
+        let operand = operand.map(|operand| repeatable(operand, written.when_then_expr.len())).transpose()?;
+        let mut arms = vec![];
+        for (when, then) in &written.when_then_expr {
+            let when = match &operand {
+                Some(operand) => test(operand.clone(), Operator::Eq, self.expr(when)?),
+                None => self.condition(when)?,
+            };
+            arms.push((when, self.expr(then)?));
+        }
+        let otherwise = written.else_expr.as_ref().map_or(Ok(null(&DataType::Null)), |it| self.expr(it))?;
+        let mut types = arms.iter().map(|(_, then)| &then.data_type);
+        let data_type = types.find(|data_type| !data_type.is_null()).unwrap_or(&otherwise.data_type).clone();
+        let arms = arms.into_iter().map(|(when, then)| (when, cast(then, &data_type))).collect();
+        Ok(case(arms, cast(otherwise, &data_type)))
+    }
+
+    fn function(&mut self, call: &ScalarFunction, data_type: &DataType) -> Result<Expr> {
+        let name = call.func.name();
+        if let Some(rules) = call.func.inner().downcast_ref::<RuleSetFunction>() {
+            return self.rules(rules, data_type);
+        }
+        if name == SIDE {
+            return Ok(cast(self.side(&call.args[0])?, data_type));
+        }
+        if call.func.signature().volatility != Volatility::Immutable {
+            return Err(Problem::unrepeatable(name).near(name));
+        }
+        if name == "coalesce" || name == "nvl" {
+            let mut values = self.exprs(&call.args)?.into_iter().map(|value| cast(value, data_type));
+            let last = values.next_back().unwrap_or_else(|| null(data_type));
+            let arms = values.map(|value| Ok((not(is_null(repeatable(value.clone(), 2)?)), value)));
+            return Ok(case(arms.collect::<Result<_>>()?, last));
+        }
+        if SHORTHANDS.contains(&name) {
+            let context = SimplifyContext::builder().with_schema(self.scope.schema.clone()).build();
+            return match call.func.simplify(call.args.clone(), &context)? {
+                ExprSimplifyResult::Simplified(simple) => Ok(cast(self.expr(&simple)?, data_type)),
+                ExprSimplifyResult::Original(_) => Err(Problem::unsupported(&format!("this `{name}`")).near(name)),
+            };
+        }
+        if data_type.is_null() {
+            return Ok(null(data_type));
+        }
+        Ok(Expr { kind: ExprKind::Function(call.func.clone(), self.exprs(&call.args)?), data_type: data_type.clone() })
+    }
+
+    /// A query without a `FROM` applies the rules to the row of the query around it.
+    fn rules(&self, call: &RuleSetFunction, data_type: &DataType) -> Result<Expr> {
+        let mut scopes = [self.scope].into_iter().chain(self.lowering.outer.iter().rev());
+        let from = scopes.find_map(|scope| scope.from.as_deref());
+        if from.is_some_and(<[_]>::is_empty) {
+            let cause = format!("`{}` is about one row, but here the rows are already grouped", call.name);
+            let problem = Problem::new(cause, format!("put it inside an aggregate, as in `sum({})`", call.name));
+            return Err(problem.near(call.name.split('(').next().unwrap_or_default()));
+        }
+        let from = from.unwrap_or_default();
+        let scope = from.iter().map(|(name, _)| name.clone()).collect();
+        let arguments = from.iter().map(|(_, column)| Some(column.expr())).collect();
+        let call = RuleCall { function: call.function, state: call.state, scope, arguments };
+        Ok(Expr { kind: ExprKind::Rules(call), data_type: data_type.clone() })
+    }
+
+    /// A `USING` column as one side of the join has it.
+    fn side(&mut self, reference: &df::Expr) -> Result<Expr> {
+        let (column, scope) = match reference {
+            df::Expr::Column(column) => (column, Some(self.scope)),
+            df::Expr::OuterReferenceColumn(_, column) => {
+                (column, self.lowering.outer.iter().rev().find(|scope| scope.position(column).is_some()))
+            }
+            other => return self.expr(other),
+        };
+        let table = column.relation.as_ref().map(|table| table.table());
+        let mut from = scope.and_then(|scope| scope.from.as_deref()).unwrap_or_default().iter();
+        let own = from.find(|(name, _)| name.table.as_deref() == table && name.name == column.name);
+        own.map(|(_, own)| own.expr()).ok_or_else(|| out_of_reach(column))
+    }
+}
+
+fn misplaced(function: &str) -> Problem {
+    Problem::new(format!("`{function}` cannot be used here"), "compute it in a subquery or a step of its own")
+        .near(function)
+}
+
+fn out_of_reach(column: &datafusion_common::Column) -> Problem {
+    let hint = "after a GROUP BY, only its keys and aggregates can be named";
+    Problem::new(format!("the column `{column}` cannot be named here"), hint).near(&column.name)
+}
+
+fn repeatable(value: Expr, times: usize) -> Result<Expr> {
+    if size(&value) * times > MAX_REPEATED_SIZE { Err(Problem::too_large()) } else { Ok(value) }
+}
+
+fn check_cast(from: &DataType, to: &DataType) -> Result<()> {
+    if to.is_null() || can_cast_types(from, to) {
+        return Ok(());
+    }
+    let cause = format!("{} cannot be cast to {}", type_name(from), type_name(to));
+    Err(Problem::new(cause, "check the types of the values, or convert with a function").near("cast"))
+}
+
+fn try_cast(value: Expr, data_type: DataType) -> Result<Expr> {
+    check_cast(&value.data_type, &data_type)?;
+    Ok(match value.data_type.is_null() || value.data_type == data_type {
+        true => cast(value, &data_type),
+        false => Expr { kind: ExprKind::TryCast(Box::new(value)), data_type },
+    })
+}
+
+fn negative(value: Expr) -> Expr {
+    let folded = constant_of(&value).and_then(|known| numeric::neg(&known.to_array().ok()?).ok());
+    match folded.and_then(|negated| ScalarValue::try_from_array(&negated, 0).ok()) {
+        Some(known) => Expr::literal(known),
+        None if value.data_type.is_null() => value,
+        None => Expr { data_type: value.data_type.clone(), kind: ExprKind::Negate(Box::new(value)) },
+    }
+}
+
+fn binary(left: Expr, operator: Operator, right: Expr) -> Result<Expr> {
+    use Operator::*;
+    let data_type = normalise(&BinaryTypeCoercer::new(&left.data_type, &operator, &right.data_type).get_result_type()?);
+    match operator {
+        Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom => {
+            return Ok(test(left, operator, right));
+        }
+        And | Or => return Ok(test(cast(left, &data_type), operator, cast(right, &data_type))),
+        Plus | Minus | Multiply | Divide | Modulo | StringConcat => {}
+        RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch => {}
+        LikeMatch | ILikeMatch | NotLikeMatch | NotILikeMatch => {}
+        BitwiseAnd | BitwiseOr | BitwiseXor | BitwiseShiftLeft | BitwiseShiftRight => {}
+        other => return Err(Problem::unsupported(&format!("the operator `{other}`")).near(&other.to_string())),
+    }
+    if left.data_type.is_null() || right.data_type.is_null() {
+        return Ok(null(&data_type));
+    }
+    let folded = fold(&left, operator, &right).map(Expr::literal);
+    Ok(folded.unwrap_or_else(|| Expr { kind: ExprKind::Binary(operator, Box::new(left), Box::new(right)), data_type }))
+}
+
+/// Arithmetic on two constants, unless it fails: then the error belongs to the first row that reaches it.
+fn fold(left: &Expr, operator: Operator, right: &Expr) -> Option<ScalarValue> {
+    use ScalarValue::{Float64, Int64, Utf8};
+    Some(match (constant_of(left)?, operator, constant_of(right)?) {
+        (&Int64(Some(a)), Operator::Plus, &Int64(Some(b))) => a.checked_add(b)?.into(),
+        (&Int64(Some(a)), Operator::Minus, &Int64(Some(b))) => a.checked_sub(b)?.into(),
+        (&Int64(Some(a)), Operator::Multiply, &Int64(Some(b))) => a.checked_mul(b)?.into(),
+        (&Int64(Some(a)), Operator::Divide, &Int64(Some(b))) => a.checked_div(b)?.into(),
+        (&Float64(Some(a)), Operator::Plus, &Float64(Some(b))) => (a + b).into(),
+        (&Float64(Some(a)), Operator::Minus, &Float64(Some(b))) => (a - b).into(),
+        (&Float64(Some(a)), Operator::Multiply, &Float64(Some(b))) => (a * b).into(),
+        (&Float64(Some(a)), Operator::Divide, &Float64(Some(b))) if b != 0.0 => (a / b).into(),
+        (Utf8(Some(a)), Operator::StringConcat, Utf8(Some(b))) => Utf8(Some(format!("{a}{b}"))),
+        _ => return None,
+    })
+}
+
+fn in_list(value: Expr, list: Vec<Expr>) -> Result<Expr> {
+    let value = stored(value);
+    let list: Vec<_> = list.into_iter().map(|item| cast(item, &value.data_type)).collect();
+    if let Some(constants) = list.iter().map(|item| constant_of(item).cloned()).collect() {
+        return Ok(Expr { kind: ExprKind::InList(Box::new(value), constants), data_type: DataType::Boolean });
+    }
+    let value = repeatable(value, list.len())?;
+    Ok(chain(Operator::Or, list.into_iter().map(|item| test(value.clone(), Operator::Eq, item)).collect()))
+}

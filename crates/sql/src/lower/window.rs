@@ -1,0 +1,136 @@
+//! Window functions.
+
+use arrow::datatypes::DataType;
+use baton_plan::{Expr, Window, WindowCall, WindowFunction};
+use datafusion_common::ScalarValue;
+use datafusion_expr::{self as df, WindowFrameUnits, WindowFunctionDefinition, expr::NullTreatment};
+
+use super::{Lowered, Lowering, Result, Site, aggregate::unaliased};
+use crate::{
+    algebra::{Column, Op, Rel, expr::*},
+    problem::Problem,
+    types::{normalise, storable},
+};
+
+impl Lowering<'_> {
+    pub(super) fn window(&mut self, plan: &df::Window) -> Result<Lowered> {
+        let input = self.relation(&plan.input)?;
+        let mut site = self.site(&input);
+        let mut columns = input.scope.columns.clone();
+        let mut windows: Vec<(Window, Vec<Column>)> = vec![];
+        for (written, field) in plan.window_expr.iter().zip(&plan.schema.fields()[columns.len()..]) {
+            let df::Expr::WindowFunction(written) = unaliased(written) else {
+                return Err(Problem::unsupported(&format!("`{written}`")));
+            };
+            let partition_by: Vec<_> = site.exprs(&written.params.partition_by)?.into_iter().map(stored).collect();
+            let order_by = site.sort_keys(&written.params.order_by)?;
+            let call = site.window_call(written, field.data_type())?;
+            let column = Column::new(written.fun.name(), call.data_type.clone());
+            columns.push(column.clone());
+            match windows.iter_mut().find(|(it, _)| it.partition_by == partition_by && it.order_by == order_by) {
+                Some((window, added)) => {
+                    window.calls.push(call);
+                    added.push(column);
+                }
+                None => {
+                    windows.push((
+                        Window { partition_by, order_by, tie_breakers: vec![], calls: vec![call] },
+                        vec![column],
+                    ));
+                }
+            }
+        }
+        // Earlier windows' results come last among the tie breakers, so equal rows keep one order in all windows.
+        let (mut rel, mut deciding) = (site.rel, input.scope.columns.clone());
+        for (mut window, added) in windows {
+            if window.calls.iter().any(tells_peers_apart) {
+                window.tie_breakers = tie_breakers(&window, &deciding);
+            }
+            deciding.extend(added.iter().cloned());
+            rel = Rel::new(Op::Window(rel, window, added));
+        }
+        Ok(input.then(rel, &plan.schema, columns))
+    }
+}
+
+impl Site<'_, '_> {
+    fn window_call(&mut self, written: &df::expr::WindowFunction, data_type: &DataType) -> Result<WindowCall> {
+        let (name, params) = (written.fun.name(), &written.params);
+        if params.null_treatment == Some(NullTreatment::IgnoreNulls) {
+            return Err(Problem::unsupported("IGNORE NULLS").near("ignore"));
+        }
+        let mut data_type = storable(&normalise(data_type));
+        let function = if let WindowFunctionDefinition::AggregateUDF(_) = written.fun {
+            let filter = params.filter.as_deref();
+            WindowFunction::Aggregate(self.aggregate_call(name, &params.args, params.distinct, filter, &data_type)?)
+        } else if params.filter.is_some() || params.distinct {
+            return Err(Problem::unsupported(&format!("`{name}` with FILTER or DISTINCT")).near(name));
+        } else {
+            window_function(name, &self.exprs(&params.args)?, &data_type).map_err(|problem| problem.near(name))?
+        };
+        if let WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank | WindowFunction::Ntile(_) =
+            function
+        {
+            data_type = DataType::Int64;
+        }
+        Ok(WindowCall { function, frame: params.window_frame.clone(), data_type })
+    }
+}
+
+fn window_function(name: &str, arguments: &[Expr], data_type: &DataType) -> Result<WindowFunction> {
+    let typed = |value: &Expr| cast(value.clone(), data_type);
+    let whole = |value: &Expr, least: i64| match constant_of(&cast(value.clone(), &DataType::Int64)) {
+        Some(&ScalarValue::Int64(Some(number))) if number >= least && value.data_type.is_integer() => Ok(number),
+        _ => {
+            let kind = if least > 0 { "positive whole" } else { "whole" };
+            Err(Problem::new(format!("`{name}` needs a constant, {kind} number"), "write the number itself, such as 4"))
+        }
+    };
+    Ok(match (name, arguments) {
+        ("row_number", []) => WindowFunction::RowNumber,
+        ("rank", []) => WindowFunction::Rank,
+        ("dense_rank", []) => WindowFunction::DenseRank,
+        ("percent_rank", []) => WindowFunction::PercentRank,
+        ("cume_dist", []) => WindowFunction::CumeDist,
+        ("ntile", [groups]) => WindowFunction::Ntile(whole(groups, 1)? as u64),
+        ("lead" | "lag", [value, rest @ ..]) => {
+            let rows = rest.first().map_or(Ok(1), |rows| whole(rows, -i64::MAX))?;
+            let default = rest.get(1).map_or_else(|| null(data_type), typed);
+            WindowFunction::Shift { value: typed(value), offset: if name == "lag" { -rows } else { rows }, default }
+        }
+        ("first_value", [value]) => WindowFunction::NthValue { value: typed(value), position: 1 },
+        ("last_value", [value]) => WindowFunction::NthValue { value: typed(value), position: -1 },
+        ("nth_value", [value, nth]) => {
+            let position =
+                whole(nth, -i64::MAX).and_then(|position| if position == 0 { whole(nth, 1) } else { Ok(position) })?;
+            WindowFunction::NthValue { value: typed(value), position }
+        }
+        _ => return Err(Problem::unsupported(&format!("`{name}` with {} argument(s)", arguments.len()))),
+    })
+}
+
+fn tells_peers_apart(call: &WindowCall) -> bool {
+    use WindowFunction::*;
+    let frame = &call.frame;
+    match call.function {
+        Rank | DenseRank | PercentRank | CumeDist => false,
+        RowNumber | Ntile(_) | Shift { .. } | NthValue { .. } => true,
+        Aggregate(_) => {
+            frame.units == WindowFrameUnits::Rows
+                && !(frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded())
+        }
+    }
+}
+
+/// The columns in which peers can differ.
+fn tie_breakers(window: &Window, columns: &[Column]) -> Vec<usize> {
+    let mut ids = vec![];
+    for column in columns {
+        let mut equal = window.partition_by.iter().chain(window.order_by.iter().map(|key| &key.value));
+        let can_differ = !equal.any(|key| *key == column.expr());
+        if can_differ && !ids.contains(&column.id) {
+            ids.push(column.id);
+        }
+    }
+    ids
+}

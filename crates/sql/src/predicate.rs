@@ -1,0 +1,86 @@
+//! Reads the predicates of rule sets while a run goes on.
+
+use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc};
+
+use arrow::datatypes::{DataType, Field, Schema};
+use baton_plan::{EvalError, Expr, PredicateParser, ScopeColumn};
+use datafusion_common::DFSchema;
+use datafusion_sql::sqlparser::ast::{self, Ident, visit_expressions_mut};
+
+use crate::{
+    algebra::{Column, expr::cast},
+    lower,
+    problem::Problem,
+    query::{Binder, folded, parse_condition, with_stack_for},
+    types::type_name,
+};
+
+/// Reads a predicate exactly as the same words would be read after `WHERE`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Predicates;
+
+impl PredicateParser for Predicates {
+    fn parse(&self, text: &str, scope: &Arc<[ScopeColumn]>) -> Result<Expr, EvalError> {
+        with_stack_for(text.len(), || predicate(text, scope)).map_err(|problem| {
+            let shown: String = text.chars().take(200).collect();
+            EvalError::Invalid(format!("bad predicate `{shown}`: {} ({})", problem.cause, problem.hint))
+        })
+    }
+}
+
+fn predicate(text: &str, scope: &[ScopeColumn]) -> Result<Expr, Problem> {
+    let (mut syntax, survey) = parse_condition(text).map_err(|mut problems| problems.swap_remove(0))?;
+    if survey.has_query || !survey.rule_sets.is_empty() || !survey.variables.is_empty() {
+        let cause = "a predicate cannot hold a subquery, a rule set, `$iteration` or `$last`";
+        return Err(Problem::new(cause, "compute that in a step, and name its column"));
+    }
+    // DataFusion sees only the columns that are named, so a wide `FROM` costs nothing.
+    let name_of = |position: usize| match &scope[position] {
+        ScopeColumn { table: Some(table), name, .. } => format!("{table}.{name}"),
+        ScopeColumn { name, .. } => name.clone(),
+    };
+    let mut named = BTreeSet::new();
+    let resolved = visit_expressions_mut(&mut syntax, |expr| {
+        let position = match expr {
+            ast::Expr::Identifier(name) => resolve(std::slice::from_ref(name), scope),
+            ast::Expr::CompoundIdentifier(path) => resolve(path, scope),
+            _ => return ControlFlow::Continue(()),
+        };
+        let position = position.map_or_else(ControlFlow::Break, ControlFlow::Continue)?;
+        named.insert(position);
+        *expr = ast::Expr::Identifier(Ident::with_quote('"', name_of(position)));
+        ControlFlow::Continue(())
+    });
+    resolved.break_value().map_or(Ok(()), Err)?;
+    let column = |&id: &usize| Column { id, name: name_of(id).into(), data_type: scope[id].data_type.clone() };
+    let columns: Vec<_> = named.iter().map(column).collect();
+    let fields: Vec<_> =
+        columns.iter().map(|column| Field::new(&*column.name, column.data_type.clone(), true)).collect();
+    let schema = Arc::new(DFSchema::try_from(Schema::new(fields))?);
+    let condition = lower::expression(&Binder::default().expression(syntax, &schema)?, schema, columns)?;
+    match &condition.data_type {
+        DataType::Boolean | DataType::Null => Ok(cast(condition, &DataType::Boolean)),
+        other => {
+            Err(Problem::new(format!("it is a {}, not a condition", type_name(other)), "compare it with something"))
+        }
+    }
+}
+
+fn resolve(path: &[Ident], scope: &[ScopeColumn]) -> Result<usize, Problem> {
+    let mut parts: Vec<_> = path.iter().map(folded).collect();
+    let written = parts.join(".");
+    let name = parts.pop().unwrap_or_default();
+    let table = (!parts.is_empty()).then(|| parts.join("."));
+    // A `USING` column is in the scope once for each side, and once without a table.
+    if let Some(exact) = scope.iter().position(|column| column.name == name && column.table == table) {
+        return Ok(exact);
+    }
+    let mut candidates = (0..scope.len()).filter(|&at| table.is_none() && scope[at].name == name);
+    match (candidates.next(), candidates.next()) {
+        (Some(only), None) => Ok(only),
+        (Some(_), Some(_)) => {
+            Err(Problem::new(format!("`{name}` could mean more than one column"), "put its table's name before it"))
+        }
+        (None, _) => Err(Problem::unknown_column(&written, &name, scope.iter().map(|column| column.name.as_str()))),
+    }
+}

@@ -1,0 +1,99 @@
+//! Has DataFusion resolve names and coerce types.
+
+use std::{collections::HashMap, sync::Arc};
+
+use arrow::datatypes::{DataType, SchemaRef};
+use datafusion_common::{
+    DFSchema, Result, TableReference, config::ConfigOptions, plan_datafusion_err, tree_node::TreeNode,
+};
+use datafusion_expr::{
+    AggregateUDF, Expr, HigherOrderUDF, LogicalPlan, LogicalTableSource, ScalarUDF, TableSource, WindowUDF,
+    planner::{ContextProvider, ExprPlanner},
+};
+use datafusion_optimizer::analyzer::{
+    AnalyzerRule,
+    type_coercion::{TypeCoercion, TypeCoercionRewriter},
+};
+use datafusion_sql::{
+    planner::{PlannerContext, SqlToRel},
+    sqlparser::ast,
+};
+
+use super::{Query, functions::REGISTRY};
+use crate::problem::Problem;
+
+/// The tables and rule sets that one query reads.
+#[derive(Default)]
+pub struct Binder {
+    pub tables: HashMap<String, SchemaRef>,
+    pub rule_functions: Vec<Arc<ScalarUDF>>,
+}
+
+impl Binder {
+    pub fn query(&self, query: Query) -> Result<LogicalPlan, Vec<Problem>> {
+        SqlToRel::new(self)
+            .sql_statement_to_plan(ast::Statement::Query(query.syntax))
+            .and_then(|plan| TypeCoercion::new().analyze(plan, &REGISTRY.options))
+            .map_err(|errors| errors.iter().map(Problem::from).collect())
+    }
+
+    pub fn expression(&self, syntax: ast::Expr, schema: &DFSchema) -> Result<Expr, Problem> {
+        let expr = SqlToRel::new(self).sql_to_expr(syntax, schema, &mut PlannerContext::new())?;
+        Ok(expr.rewrite(&mut TypeCoercionRewriter::new(schema))?.data)
+    }
+}
+
+impl ContextProvider for Binder {
+    fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
+        let schema = self.tables.get(name.table()).ok_or_else(|| plan_datafusion_err!("there is no table '{name}'"))?;
+        Ok(Arc::new(LogicalTableSource::new(schema.clone())))
+    }
+
+    fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
+        &REGISTRY.planners
+    }
+
+    fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
+        REGISTRY.scalars.get(name).or_else(|| self.rule_functions.iter().find(|it| it.name() == name)).cloned()
+    }
+
+    fn get_higher_order_meta(&self, _: &str) -> Option<Arc<HigherOrderUDF>> {
+        None
+    }
+
+    fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
+        REGISTRY.aggregates.get(name).cloned()
+    }
+
+    fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {
+        REGISTRY.windows.get(name).cloned()
+    }
+
+    fn get_variable_type(&self, path: &[String]) -> Option<DataType> {
+        match path {
+            [name] if name == "@iteration" => Some(DataType::Int64),
+            [name] if name == "@last" => Some(DataType::Boolean),
+            _ => None,
+        }
+    }
+
+    fn options(&self) -> &ConfigOptions {
+        &REGISTRY.options
+    }
+
+    fn udf_names(&self) -> Vec<String> {
+        REGISTRY.scalars.keys().cloned().collect()
+    }
+
+    fn higher_order_function_names(&self) -> Vec<String> {
+        vec![]
+    }
+
+    fn udaf_names(&self) -> Vec<String> {
+        REGISTRY.aggregates.keys().cloned().collect()
+    }
+
+    fn udwf_names(&self) -> Vec<String> {
+        REGISTRY.windows.keys().cloned().collect()
+    }
+}

@@ -1,0 +1,177 @@
+//! The functions that SQL can name: DataFusion's, and a few that only exist until a query is lowered.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, LazyLock},
+};
+
+use arrow::datatypes::DataType;
+use baton_plan::{AggregateFunction, RuleFunction};
+use datafusion_common::{Result, config::ConfigOptions, internal_err};
+use datafusion_expr::{
+    AggregateUDF, ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, WindowUDF,
+    planner::ExprPlanner,
+};
+
+/// Marks a reference to one side's `USING` column.
+pub const SIDE: &str = "one side";
+
+/// The list functions that may also stand in a `FROM`.
+pub const SERIES: [&str; 2] = ["generate_series", "range"];
+
+/// Built once: it takes longer than compiling a workflow does.
+pub static REGISTRY: LazyLock<Registry> = LazyLock::new(Registry::new);
+
+/// DataFusion's functions, by name and by alias, and its settings.
+pub struct Registry {
+    pub scalars: BTreeMap<String, Arc<ScalarUDF>>,
+    pub aggregates: BTreeMap<String, Arc<AggregateUDF>>,
+    pub windows: BTreeMap<String, Arc<WindowUDF>>,
+    pub planners: Vec<Arc<dyn ExprPlanner>>,
+    pub options: ConfigOptions,
+}
+
+impl Registry {
+    fn new() -> Self {
+        let mut scalars = datafusion_functions::all_default_functions();
+        scalars.extend(datafusion_functions_nested::all_default_nested_functions());
+        scalars.push(Arc::new(Side(Signature::any(1, Volatility::Immutable)).into()));
+        let mut options = ConfigOptions::default();
+        options.sql_parser.collect_spans = true;
+        options.sql_parser.map_string_types_to_utf8view = false;
+        options.sql_parser.enable_subquery_sort_elimination = false;
+        Self {
+            scalars: by_name(scalars, |it| (it.name(), it.aliases())),
+            aggregates: by_name(datafusion_functions_aggregate::all_default_aggregate_functions(), |it| {
+                (it.name(), it.aliases())
+            }),
+            windows: by_name(datafusion_functions_window::all_default_window_functions(), |it| {
+                (it.name(), it.aliases())
+            }),
+            planners: vec![
+                Arc::new(datafusion_functions::core::planner::CoreFunctionPlanner::default()),
+                Arc::new(datafusion_functions_nested::planner::NestedFunctionPlanner),
+                Arc::new(datafusion_functions_nested::planner::FieldAccessPlanner),
+                Arc::new(datafusion_functions::datetime::planner::DatetimeFunctionPlanner),
+                Arc::new(datafusion_functions::unicode::planner::UnicodeFunctionPlanner),
+                Arc::new(datafusion_functions_aggregate::planner::AggregateFunctionPlanner),
+                Arc::new(datafusion_functions_window::planner::WindowFunctionPlanner),
+            ],
+            options,
+        }
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        let known = self.aggregates.keys().chain(self.windows.keys()).chain(self.scalars.keys());
+        known.map(String::as_str).chain(["rule_score", "rules_hit", "unnest"])
+    }
+
+    /// Whether it counts in `UInt64`, which would turn arithmetic with any other integer into decimal arithmetic.
+    pub fn is_unsigned(&self, name: &str) -> bool {
+        let name = self.scalars.get(name).map_or(name, |function| function.name());
+        matches!(name, "row_number" | "rank" | "dense_rank" | "ntile")
+            || matches!(name, "cardinality" | "array_length" | "array_ndims" | "array_position")
+    }
+}
+
+fn by_name<T>(functions: Vec<Arc<T>>, names: fn(&T) -> (&str, &[String])) -> BTreeMap<String, Arc<T>> {
+    let mut table = BTreeMap::new();
+    for function in &functions {
+        let (name, aliases) = names(function);
+        table.extend(aliases.iter().cloned().chain([name.to_owned()]).map(|name| (name, function.clone())));
+    }
+    table
+}
+
+pub fn aggregate_named(name: &str) -> Option<AggregateFunction> {
+    Some(match name {
+        "count" => AggregateFunction::Count,
+        "sum" => AggregateFunction::Sum,
+        "avg" => AggregateFunction::Avg,
+        "min" => AggregateFunction::Min,
+        "max" => AggregateFunction::Max,
+        "bool_and" => AggregateFunction::BoolAnd,
+        "bool_or" => AggregateFunction::BoolOr,
+        _ => return None,
+    })
+}
+
+const RULE_FUNCTIONS: [(&str, RuleFunction); 2] =
+    [("rule_score", RuleFunction::Score), ("rules_hit", RuleFunction::Hit)];
+
+pub fn rule_function_named(name: &str) -> Option<RuleFunction> {
+    RULE_FUNCTIONS.into_iter().find(|(known, _)| *known == name).map(|(_, function)| function)
+}
+
+/// `rule_score` or `rules_hit` of one rule set. To DataFusion it has no arguments; lowering adds the `FROM`'s columns.
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub struct RuleSetFunction {
+    /// The whole call, as in `rule_score(rules)`.
+    pub name: String,
+    pub function: RuleFunction,
+    pub state: usize,
+    data_type: DataType,
+    signature: Signature,
+}
+
+impl RuleSetFunction {
+    /// Both functions of the state table at position `state`.
+    pub fn both(table: &str, state: usize, weight: &DataType) -> [Arc<ScalarUDF>; 2] {
+        RULE_FUNCTIONS.map(|(name, function)| {
+            let data_type = match function {
+                RuleFunction::Hit => DataType::new_list(DataType::Int64, true),
+                RuleFunction::Score if weight.is_integer() => DataType::Int64,
+                RuleFunction::Score => DataType::Float64,
+            };
+            let (name, signature) = (Self::name_for(name, table), Signature::nullary(Volatility::Immutable));
+            Arc::new(Self { name, function, state, data_type, signature }.into())
+        })
+    }
+
+    pub fn name_for(function: &str, table: &str) -> String {
+        format!("{function}({table})")
+    }
+}
+
+impl ScalarUDFImpl for RuleSetFunction {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn schema_name(&self, _: &[Expr]) -> Result<String> {
+        Ok(self.name.clone())
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(self.data_type.clone())
+    }
+
+    fn invoke_with_args(&self, _: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        internal_err!("{} is lowered, and never called", self.name)
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Side(Signature);
+
+impl ScalarUDFImpl for Side {
+    fn name(&self) -> &str {
+        SIDE
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.0
+    }
+
+    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+        Ok(arguments[0].clone())
+    }
+
+    fn invoke_with_args(&self, _: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        internal_err!("{SIDE} is lowered, and never called")
+    }
+}

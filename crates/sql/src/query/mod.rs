@@ -1,0 +1,44 @@
+//! From SQL text to DataFusion's logical plan: parse, [`survey`], [`rewrite`], [`bind`].
+
+mod bind;
+mod functions;
+mod parse;
+mod rewrite;
+mod survey;
+mod using;
+
+pub use bind::Binder;
+pub use functions::{RuleSetFunction, SIDE, aggregate_named};
+pub use parse::{Query, parse_condition, with_stack_for};
+pub use survey::{Mention, Survey};
+
+use datafusion_sql::sqlparser::ast::{self, Ident, ObjectName};
+
+/// A name as DataFusion compares it: in lower case, unless it is quoted.
+pub fn folded(ident: &Ident) -> String {
+    if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
+}
+
+fn folded_path(name: &ObjectName) -> String {
+    name.0.iter().map(|part| part.as_ident().map_or_else(|| part.to_string(), folded)).collect::<Vec<_>>().join(".")
+}
+
+/// The call `name(arguments)`.
+fn call(name: Ident, arguments: Vec<ast::FunctionArg>) -> ast::Expr {
+    let list = ast::FunctionArgumentList { duplicate_treatment: None, args: arguments, clauses: vec![] };
+    ast::Expr::Function(ast::Function {
+        name: vec![name].into(),
+        uses_odbc_syntax: false,
+        parameters: ast::FunctionArguments::None,
+        args: ast::FunctionArguments::List(list),
+        within_group: vec![],
+        filter: None,
+        null_treatment: None,
+        over: None,
+    })
+}
+
+/// Takes an expression out of the tree, to put something in its place.
+fn take(expr: &mut ast::Expr) -> ast::Expr {
+    std::mem::replace(expr, ast::Expr::value(ast::Value::Null))
+}

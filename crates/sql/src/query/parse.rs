@@ -1,0 +1,81 @@
+//! Parsing, within bounds that keep every later pass off the end of its stack.
+
+use datafusion_sql::sqlparser::{
+    ast,
+    dialect::GenericDialect,
+    parser::{Parser, ParserError},
+    tokenizer::Token,
+};
+
+use super::{Survey, rewrite::rewrite};
+use crate::problem::{Place, Problem};
+
+const MAX_SQL_BYTES: usize = 1 << 20;
+/// Of parentheses and subqueries. Chains such as `a + b + c` are bounded by the [`Survey`].
+const MAX_NESTING: usize = 100;
+
+/// A query that is fit for DataFusion's planner.
+#[derive(Clone, Debug)]
+pub struct Query {
+    pub syntax: Box<ast::Query>,
+    pub survey: Survey,
+}
+
+impl Query {
+    pub fn parse(sql: &str) -> Result<Self, Vec<Problem>> {
+        let mut syntax = parse(sql, "a query is one SELECT", Parser::parse_query)?;
+        let survey = Survey::of(&syntax)?;
+        rewrite(&mut syntax)?;
+        Ok(Self { syntax, survey })
+    }
+}
+
+/// A rule's predicate, fit for DataFusion's planner.
+pub fn parse_condition(sql: &str) -> Result<(ast::Expr, Survey), Vec<Problem>> {
+    let mut syntax = parse(sql, "a predicate is one condition, as after WHERE", Parser::parse_expr)?;
+    let survey = Survey::of(&syntax)?;
+    rewrite(&mut syntax)?;
+    Ok((syntax, survey))
+}
+
+/// Runs `work` with room for the deepest tree that so many bytes of SQL can make. Unused stack costs no memory.
+pub fn with_stack_for<T>(sql_bytes: usize, work: impl FnOnce() -> T) -> T {
+    let bytes = (512 << 10) + sql_bytes.min(32 << 10) * (8 << 10);
+    stacker::maybe_grow(bytes, bytes, work)
+}
+
+fn parse<T>(
+    sql: &str,
+    hint: &str,
+    rule: impl FnOnce(&mut Parser<'static>) -> Result<T, ParserError>,
+) -> Result<T, Vec<Problem>> {
+    if sql.len() > MAX_SQL_BYTES {
+        return Err(vec![Problem::too_large()]);
+    }
+    let parsed =
+        Parser::new(&GenericDialect).with_recursion_limit(MAX_NESTING).try_with_sql(sql).and_then(|mut parser| {
+            let syntax = rule(&mut parser)?;
+            while parser.consume_token(&Token::SemiColon) {}
+            match parser.peek_token() {
+                next if next.token == Token::EOF => Ok(syntax),
+                next => parser.expected("the end", next),
+            }
+        });
+    parsed.map_err(|error| vec![syntax_problem(error, hint)])
+}
+
+fn syntax_problem(error: ParserError, hint: &str) -> Problem {
+    let (ParserError::ParserError(message) | ParserError::TokenizerError(message)) = error else {
+        return Problem::too_large();
+    };
+    // The parser gives its position only as text.
+    let located = message.rsplit_once(" at Line: ").and_then(|(cause, position)| {
+        let (line, column) = position.split_once(", Column: ")?;
+        Some((cause, Place::At(line.parse().ok()?, column.parse().ok()?)))
+    });
+    let (cause, place) = located.unwrap_or((&message, Place::End));
+    let cause =
+        cause.replace("Expected: ", "expected ").replace("found: EOF", "found the end").replace("found: ", "found ");
+    let hint = format!("look for a misspelt keyword, or a missing comma, quote or parenthesis; {hint}");
+    Problem { place, ..Problem::new(format!("bad SQL: {cause}"), hint) }
+}

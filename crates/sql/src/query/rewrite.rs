@@ -1,0 +1,124 @@
+//! Restates what DataFusion's planner would refuse, or would give a type that surprises.
+
+use std::{collections::HashSet, ops::ControlFlow};
+
+use datafusion_sql::sqlparser::ast::{self, Ident, VisitMut, VisitorMut};
+
+use super::{
+    call, folded, folded_path,
+    functions::{REGISTRY, RuleSetFunction, SERIES, rule_function_named},
+    survey::rule_set_of,
+    take, using,
+};
+use crate::problem::Problem;
+
+pub fn rewrite(syntax: &mut impl VisitMut) -> Result<(), Vec<Problem>> {
+    syntax.visit(&mut Rewriter { unnamed_tables: 0 }).break_value().map_or(Ok(()), |problem| Err(vec![problem]))
+}
+
+struct Rewriter {
+    unnamed_tables: usize,
+}
+
+impl VisitorMut for Rewriter {
+    type Break = Problem;
+
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Problem> {
+        // Every `WITH` query is computed once anyway.
+        query.with.iter_mut().flat_map(|with| &mut with.cte_tables).for_each(|cte| cte.materialized = None);
+        if let Some(fetch) = query.fetch.take() {
+            let limit = Some(fetch.quantity.unwrap_or(ast::Expr::value(ast::Value::Number("1".into(), false))));
+            let offset = match query.limit_clause.take() {
+                Some(ast::LimitClause::LimitOffset { offset, .. }) => offset,
+                _ => None,
+            };
+            query.limit_clause = Some(ast::LimitClause::LimitOffset { limit, offset, limit_by: vec![] });
+        }
+        if let (ast::SetExpr::Select(select), Some(order_by)) = (&*query.body, &mut query.order_by) {
+            using::mark_order_by(select, order_by);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Problem> {
+        for join in select.from.iter_mut().flat_map(|from| &mut from.joins) {
+            match &join.join_operator {
+                ast::JoinOperator::Semi(on) => join.join_operator = ast::JoinOperator::LeftSemi(on.clone()),
+                ast::JoinOperator::Anti(on) => join.join_operator = ast::JoinOperator::LeftAnti(on.clone()),
+                _ => {}
+            }
+        }
+        name_repeated_items(&mut select.projection);
+        using::mark_select(select).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+    }
+
+    fn post_visit_table_factor(&mut self, table: &mut ast::TableFactor) -> ControlFlow<Problem> {
+        match table {
+            // The alias shows where the `FROM` of the enclosing query begins.
+            ast::TableFactor::Derived { alias: alias @ None, .. }
+            | ast::TableFactor::UNNEST { alias: alias @ None, .. } => {
+                self.unnamed_tables += 1;
+                *alias = Some(table_alias(Ident::new(format!("subquery_{}", self.unnamed_tables))));
+            }
+            ast::TableFactor::Table { name, alias, args: Some(arguments), .. }
+                if SERIES.contains(&&*folded_path(name)) =>
+            {
+                let name = Ident::new(folded_path(name));
+                let mut alias = alias.take().unwrap_or_else(|| table_alias(name.clone()));
+                if alias.columns.is_empty() {
+                    alias.columns.push(ast::TableAliasColumnDef::from_name("value"));
+                }
+                *table = ast::TableFactor::UNNEST {
+                    alias: Some(alias),
+                    array_exprs: vec![call(name, std::mem::take(&mut arguments.args))],
+                    with_offset: false,
+                    with_offset_alias: None,
+                    with_ordinality: false,
+                };
+            }
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Problem> {
+        match expr {
+            // DataFusion's variables have a type and are never taken for constants.
+            ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), span }) => {
+                *expr = ast::Expr::Identifier(Ident::with_span(*span, name.replace('$', "@")));
+            }
+            ast::Expr::Function(function) => {
+                let name = folded_path(&function.name);
+                if let Some(table) = rule_function_named(&name).and(rule_set_of(function)) {
+                    *expr = call(Ident::with_quote('"', RuleSetFunction::name_for(&name, &folded(table))), vec![]);
+                } else if REGISTRY.is_unsigned(&name) {
+                    let (kind, data_type) = (ast::CastKind::Cast, ast::DataType::BigInt(None));
+                    *expr = ast::Expr::Cast { kind, expr: Box::new(take(expr)), data_type, format: None };
+                }
+            }
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn table_alias(name: Ident) -> ast::TableAlias {
+    ast::TableAlias { explicit: true, name, columns: vec![], at: None }
+}
+
+/// DataFusion refuses `SELECT id, 0, 0`, which is natural where columns go by position.
+fn name_repeated_items(items: &mut [ast::SelectItem]) {
+    let mut seen = HashSet::new();
+    for (position, item) in items.iter_mut().enumerate() {
+        let ast::SelectItem::UnnamedExpr(expr) = item else { continue };
+        let mut bare = &*expr;
+        while let ast::Expr::Cast { expr: inner, .. } | ast::Expr::Nested(inner) = bare {
+            bare = inner;
+        }
+        let name = bare.to_string();
+        if !seen.insert(name.clone()) {
+            let alias = Ident::with_quote('"', format!("{name}:{}", position + 1));
+            *item = ast::SelectItem::ExprWithAlias { expr: take(expr), alias };
+        }
+    }
+}

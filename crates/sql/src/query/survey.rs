@@ -1,0 +1,224 @@
+//! Finds what a query reads, and refuses what its syntax alone rules out, with exact positions.
+
+use std::{collections::VecDeque, ops::ControlFlow};
+
+use datafusion_expr::Volatility;
+use datafusion_sql::sqlparser::{
+    ast::{self, Spanned, Visit, Visitor},
+    tokenizer::Span,
+};
+
+use super::{
+    folded, folded_path,
+    functions::{REGISTRY, SERIES, aggregate_named, rule_function_named},
+};
+use crate::problem::{Problem, suggest};
+
+/// Of expressions in each other, and of set operations in a row.
+const MAX_DEPTH: usize = 1000;
+/// Of tables in one query, with a `WITH` query's counted each time that it is read.
+const MAX_TABLES: usize = 2000;
+const MAX_JOINED: usize = 100;
+
+/// A name in the SQL.
+#[derive(Clone, Debug)]
+pub struct Mention {
+    pub name: String,
+    pub span: Span,
+}
+
+/// What a query depends on.
+#[derive(Clone, Debug, Default)]
+pub struct Survey {
+    /// The tables in its `FROM`s, apart from its own `WITH` queries.
+    pub tables: Vec<Mention>,
+    /// The arguments of `rule_score` and `rules_hit`.
+    pub rule_sets: Vec<Mention>,
+    /// `$iteration` and `$last`.
+    pub variables: Vec<Mention>,
+    /// Whether it is or has a `SELECT`.
+    pub has_query: bool,
+}
+
+impl Survey {
+    pub fn of(syntax: &impl Visit) -> Result<Self, Vec<Problem>> {
+        let mut surveyor = Surveyor::default();
+        if syntax.visit(&mut surveyor).is_break() {
+            return Err(vec![Problem::too_large()]);
+        }
+        if surveyor.problems.is_empty() { Ok(surveyor.survey) } else { Err(surveyor.problems) }
+    }
+}
+
+#[derive(Default)]
+struct Surveyor {
+    survey: Survey,
+    problems: Vec<Problem>,
+    queries: Vec<Enclosing>,
+    depth: usize,
+    tables: usize,
+}
+
+/// A query that is being visited. Its `WITH` queries are visited first, in order.
+struct Enclosing {
+    coming: VecDeque<String>,
+    /// With the number of tables in each.
+    defined: Vec<(String, usize)>,
+    tables_before: usize,
+}
+
+fn stop_if(is_too_large: bool) -> ControlFlow<()> {
+    if is_too_large { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+}
+
+impl Visitor for Surveyor {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
+        self.survey.has_query = true;
+        let names = query.with.iter().flat_map(|with| &with.cte_tables).map(|cte| folded(&cte.alias.name));
+        self.queries.push(Enclosing { coming: names.collect(), defined: vec![], tables_before: self.tables });
+        let (mut body, mut chained) = (&*query.body, 0);
+        while let ast::SetExpr::SetOperation { left, .. } = body {
+            (body, chained) = (left, chained + 1);
+        }
+        stop_if(chained > MAX_DEPTH)
+    }
+
+    fn post_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
+        let tables = self.tables - self.queries.pop().map_or(0, |done| done.tables_before);
+        if let Some(parent) = self.queries.last_mut() {
+            parent.defined.extend(parent.coming.pop_front().map(|name| (name, tables)));
+        }
+        if let Some(with) = query.with.as_ref().filter(|with| with.recursive) {
+            let hint = "the workflow's loop does the recursion: keep what has been found so far in a carried table";
+            self.problems.push(Problem::new("WITH RECURSIVE is not supported", hint).at(with.with_token.0.span));
+        }
+        if query.order_by.is_none() && (query.limit_clause.is_some() || query.fetch.is_some()) {
+            let span = query.limit_clause.as_ref().map_or(Span::empty(), Spanned::span);
+            self.problems.push(Problem::unordered_limit().near("fetch").at(span));
+        }
+        if query.fetch.as_ref().is_some_and(|fetch| fetch.with_ties || fetch.percent) {
+            self.problems.push(Problem::unsupported("FETCH with PERCENT or WITH TIES").near("fetch"));
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<()> {
+        // DataFusion would pass over some of these in silence.
+        let has_modifiers = matches!(&select.group_by, ast::GroupByExpr::Expressions(_, it) | ast::GroupByExpr::All(it) if !it.is_empty());
+        let clauses = [
+            (select.into.is_some(), "SELECT INTO"),
+            (select.prewhere.is_some(), "PREWHERE"),
+            (!select.connect_by.is_empty(), "CONNECT BY"),
+            (has_modifiers, "GROUP BY ... WITH"),
+        ];
+        for (_, clause) in clauses.into_iter().filter(|(is_there, _)| *is_there) {
+            self.problems.push(Problem::unsupported(clause).at(select.select_token.0.span));
+        }
+        self.tables += usize::from(select.from.is_empty());
+        stop_if(
+            select.from.iter().map(|from| 1 + from.joins.len()).sum::<usize>() > MAX_JOINED || self.tables > MAX_TABLES,
+        )
+    }
+
+    fn pre_visit_table_factor(&mut self, table: &ast::TableFactor) -> ControlFlow<()> {
+        match table {
+            ast::TableFactor::Table { sample: Some(_), .. } | ast::TableFactor::Derived { sample: Some(_), .. } => {
+                self.problems.push(Problem::unrepeatable("TABLESAMPLE").near("tablesample"));
+            }
+            ast::TableFactor::Table { name, args: None, .. } => {
+                let mention = Mention { name: folded_path(name), span: name.span() };
+                let mut defined = self.queries.iter().flat_map(|query| &query.defined);
+                match defined.rfind(|(name, _)| *name == mention.name) {
+                    Some((_, tables)) => self.tables += tables,
+                    None => self.survey.tables.push(mention),
+                }
+            }
+            ast::TableFactor::Table { name, with_ordinality: false, .. } if SERIES.contains(&&*folded_path(name)) => {}
+            ast::TableFactor::Table { name, .. } | ast::TableFactor::Function { name, .. } => {
+                self.problems.push(Problem::unsupported(&format!("the table function `{name}`")).at(name.span()));
+            }
+            _ => {}
+        }
+        self.tables += 1;
+        stop_if(self.tables > MAX_TABLES)
+    }
+
+    fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<()> {
+        let checked = match expr {
+            ast::Expr::Function(function) => self.function(function).map_err(|it| it.at(function.name.span())),
+            ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), span }) => {
+                self.variable(name, *span)
+            }
+            ast::Expr::Identifier(name) if name.quote_style.is_none() && name.value.starts_with('@') => {
+                self.variable(&name.value, name.span)
+            }
+            _ => Ok(()),
+        };
+        self.problems.extend(checked.err());
+        self.depth += 1;
+        stop_if(self.depth > MAX_DEPTH)
+    }
+
+    fn post_visit_expr(&mut self, _: &ast::Expr) -> ControlFlow<()> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+}
+
+impl Surveyor {
+    fn variable(&mut self, name: &str, span: Span) -> Result<(), Problem> {
+        let known = ["$iteration", "$last"];
+        if !known.contains(&name) {
+            return Err(
+                Problem::new(format!("there is no variable `{name}`"), suggest(name, "variables", known)).at(span)
+            );
+        }
+        self.survey.variables.push(Mention { name: name.into(), span });
+        Ok(())
+    }
+
+    fn function(&mut self, function: &ast::Function) -> Result<(), Problem> {
+        let name = folded_path(&function.name);
+        if rule_function_named(&name).is_some() {
+            let hint = format!("write `{name}(rules)`, where `rules` is a state table");
+            let table =
+                rule_set_of(function).ok_or_else(|| Problem::new(format!("`{name}` takes a rule set"), hint))?;
+            self.survey.rule_sets.push(Mention { name: folded(table), span: table.span });
+        } else if let Some(scalar) = REGISTRY.scalars.get(&name) {
+            // The version names the processor's architecture.
+            if scalar.signature().volatility != Volatility::Immutable || name == "version" {
+                return Err(Problem::unrepeatable(&name));
+            }
+            if function.over.is_some() || function.filter.is_some() {
+                return Err(Problem::new(format!("`{name}` is not an aggregate"), "remove its OVER or FILTER"));
+            }
+        } else if REGISTRY.windows.contains_key(&name) {
+            if function.over.is_none() {
+                return Err(Problem::new(format!("`{name}` is a window function"), "add OVER (ORDER BY ...)"));
+            }
+        } else if let Some(aggregate) = REGISTRY.aggregates.get(&name) {
+            if aggregate_named(aggregate.name()).is_none() && name != "grouping" {
+                return Err(Problem::unknown_aggregate(&name));
+            }
+        } else if !["unnest", "make_map"].contains(&&*name) && function.args != ast::FunctionArguments::None {
+            let hint = Some(suggest(&name, "functions", REGISTRY.names())).filter(|hint| hint.starts_with("did you"));
+            let hint = hint.unwrap_or("the functions are those of DataFusion; see docs/workflows.md".into());
+            return Err(Problem::new(format!("there is no function `{name}`"), hint));
+        }
+        Ok(())
+    }
+}
+
+/// The table in `rule_score(table)`.
+pub fn rule_set_of(function: &ast::Function) -> Option<&ast::Ident> {
+    let ast::FunctionArguments::List(list) = &function.args else { return None };
+    let is_plain = function.over.is_none() && function.filter.is_none();
+    match &list.args[..] {
+        [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(ast::Expr::Identifier(table)))] if is_plain => {
+            Some(table)
+        }
+        _ => None,
+    }
+}
