@@ -39,12 +39,12 @@ impl Call<'_> {
         let arguments = arguments.iter().zip(self.is_literal).map(|(column, &is_literal)| argument(column, is_literal));
         let arguments = arguments.collect::<Result<Vec<_>, _>>()?;
         let attempt = || {
-            let value = self.dispatch(arguments, rows)?;
-            let is_scalar = matches!(value, ColumnarValue::Scalar(_));
-            let array = conform(value.into_array(if is_scalar { 1 } else { rows })?, self.data_type)?;
+            let computed = if self.is_literal.contains(&false) { rows } else { 1 };
+            let array = conform(self.dispatch(arguments, computed)?.into_array(computed)?, self.data_type)?;
+            assert_eq!(array.len(), computed, "it gives the wrong number of rows");
             check_precision(&array)?;
             let column = Column::from_arrow(&array);
-            Ok(if is_scalar { column.repeat(0, rows) } else { column })
+            Ok(if computed < rows { column.repeat(0, rows) } else { column })
         };
         catch_unwind(AssertUnwindSafe(attempt)).unwrap_or_else(|panic| {
             let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
