@@ -67,7 +67,8 @@ impl Sender {
     }
 
     fn split(&mut self, next: &mut Downstream) {
-        let (Some(key), Some(batch)) = (&self.spec.key, self.unsplit.take()) else { return };
+        let Some(key) = &self.spec.key else { return };
+        let Some(batch) = self.unsplit.take() else { return };
         let shards = self.spec.shards;
         self.by_shard.resize_with(shards, Waiting::default);
         if shards == 1 {
