@@ -2,8 +2,9 @@
 
 use arrow::{
     buffer::NullBuffer,
+    compute::SortOptions,
     datatypes::DataType,
-    row::{RowConverter, SortField},
+    row::{RowConverter, Rows, SortField},
 };
 use baton_columns::{Column, Int, Ints, with_ints};
 use baton_plan::AggregateCall;
@@ -11,7 +12,7 @@ use baton_plan::AggregateCall;
 use super::{fold::Fold, grouping::Grouping};
 use crate::{
     Result,
-    canonical::ordinal_to_float,
+    canonical::{canonical, has_floats, ordinal_to_float},
     order::{Direction, fixed_ordinals},
 };
 
@@ -96,17 +97,24 @@ impl EncodedExtremes {
         Self { data_type: data_type.clone(), is_max, best: Vec::new() }
     }
 
+    /// Values that hold floats are compared as SQL does, and then by their bits. So they are encoded twice.
     fn converter(&self) -> Result<RowConverter> {
-        let options = arrow::compute::SortOptions { descending: false, nulls_first: false };
-        Ok(RowConverter::new(vec![SortField::new_with_options(self.data_type.clone(), options)])?)
+        let field = SortField::new_with_options(self.data_type.clone(), SortOptions::default().nulls_last());
+        Ok(RowConverter::new(vec![field; 1 + usize::from(has_floats(&self.data_type))])?)
+    }
+
+    fn encode(&self, converter: &RowConverter, values: &Column) -> Result<Rows> {
+        let array = values.to_arrow()?;
+        let arrays = if has_floats(&self.data_type) { vec![canonical(&array), array] } else { vec![array] };
+        Ok(converter.convert_columns(&arrays)?)
     }
 
     fn column(&self) -> Result<Column> {
         let converter = self.converter()?;
-        let null = converter.convert_columns(&[Column::null(&self.data_type, 1).to_arrow()?])?;
-        let parser = converter.parser();
+        let (null, parser) = (self.encode(&converter, &Column::null(&self.data_type, 1))?, converter.parser());
         let rows = self.best.iter().map(|best| if best.is_empty() { null.row(0) } else { parser.parse(best) });
-        Ok(Column::from_arrow(&converter.convert_rows(rows)?[0]))
+        let arrays = converter.convert_rows(rows)?;
+        Ok(Column::from_arrow(&arrays[arrays.len() - 1]))
     }
 }
 
@@ -120,7 +128,7 @@ impl Fold for EncodedExtremes {
     }
 
     fn update(&mut self, grouping: &Grouping, values: &Column) -> Result<()> {
-        let (rows, is_max) = (self.converter()?.convert_columns(&[values.to_arrow()?])?, self.is_max);
+        let (rows, is_max) = (self.encode(&self.converter()?, values)?, self.is_max);
         grouping.each(&mut self.best, &rows, |best, row| {
             if best.is_empty() || if is_max { row.data() > &best[..] } else { row.data() < &best[..] } {
                 row.data().clone_into(best);

@@ -1,5 +1,7 @@
 //! Turns a column of any type into unsigned integers that sort as its rows should.
 
+use std::cmp::Ordering;
+
 use arrow::{
     array::{Array, ArrayRef, make_comparator},
     compute::{SortOptions, sort_to_indices},
@@ -45,8 +47,7 @@ impl Digits {
             _ if kernels == Kernels::Fast && matches!(column.values(), Values::Text(_) | Values::Dictionary(..)) => {
                 text_ranks(column)?
             }
-            _ if direction.splits_zeros => ranks(&column.to_arrow()?)?,
-            _ => ranks(&canonical(&column.to_arrow()?))?,
+            _ => ranks(&column.to_arrow()?, direction)?,
         };
         let span = ordinals.max().abs_diff(ordinals.min());
         let (flip, first) = if direction.descending { (-1, !ordinals.max()) } else { (0, ordinals.min()) };
@@ -95,8 +96,13 @@ fn text_ranks(column: &Column) -> Result<Ints> {
 }
 
 /// For each row, how many distinct values are less. Inside a list, NULLs come last.
-fn ranks(array: &ArrayRef) -> Result<Ints> {
-    let compare = make_comparator(array, array, SortOptions { descending: false, nulls_first: false })?;
+fn ranks(array: &ArrayRef, direction: Direction) -> Result<Ints> {
+    let comparator = |array: &ArrayRef| make_comparator(array, array, SortOptions::default().nulls_last());
+    let (by_value, by_bits) = (comparator(&canonical(array))?, comparator(array)?);
+    let compare = |a, b| match by_value(a, b) {
+        Ordering::Equal if direction.splits_zeros => by_bits(a, b),
+        order => order,
+    };
     let mut order: Vec<usize> = (0..array.len()).collect();
     order.sort_unstable_by(|&a, &b| compare(a, b));
     let mut ranks = vec![0i32; array.len()];

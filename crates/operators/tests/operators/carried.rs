@@ -1,0 +1,65 @@
+use arrow::datatypes::DataType;
+use baton_operators::{Part, carried};
+use baton_plan::CarriedTable;
+use rand::Rng;
+
+use crate::{
+    model::{self, assert_same_rows},
+    table::{Row, Table, any_types, for_seeds, null, rows_of, schema},
+};
+
+fn described(types: &[DataType], keys: usize) -> CarriedTable {
+    CarriedTable { name: "history".into(), schema: schema(types), key: (0..keys).collect(), start: 0, update: None }
+}
+
+fn rows(part: &Part) -> Vec<Row> {
+    part.batches().iter().flat_map(rows_of).collect()
+}
+
+#[test]
+fn updates_and_a_restore_keep_each_keys_newest_row() {
+    for_seeds(300, |random| {
+        let (types, keys) = (any_types(random, 3..4), random.random_range(1..3));
+        let (table, mut all) = (described(&types, keys), Table::random(random, types.clone(), 200).rows);
+        all.retain(|row| !row[..keys].iter().any(|value| value.is_null()));
+        let mut saved = Table { types: [&types[..], &[DataType::Int64]].concat(), rows: Vec::new() };
+        let mut part = None;
+        for version in 0..6i64 {
+            let some: Vec<Row> = all.iter().filter(|_| random.random_bool(0.3)).cloned().collect();
+            let unique = model::groups(&some, keys).into_iter().map(|group| group[0].clone()).collect();
+            let update = Table { types: types.clone(), rows: unique };
+            saved.rows.extend(update.rows.iter().map(|row| [&row[..], &[version.into()]].concat()));
+            let new = match &part {
+                None => carried::start(&table, &update.part(random)),
+                Some(old) => carried::update(&table, old, &update.part(random)),
+            };
+            let newest = |group: Vec<Row>| group[group.len() - 1][..3].to_vec();
+            let want: Vec<Row> = model::groups(&saved.rows, keys).into_iter().map(newest).collect();
+            assert_same_rows(rows(part.insert(new.unwrap())), want.clone());
+            assert_same_rows(rows(&carried::restore(&table, &saved.part(random))), want);
+        }
+    });
+}
+
+#[test]
+fn a_repeated_or_null_key_is_an_error() {
+    for_seeds(5, |random| {
+        let good = Table::of_ints([[1, 0], [2, 0]]);
+        let table = described(&good.types, 1);
+        let old = carried::start(&table, &good.part(random)).unwrap();
+        let mut with_null = Table::of_ints([[1, 0], [2, 0]]);
+        with_null.rows[1][0] = null(&DataType::Int64);
+        for (bad, cause) in [
+            (Table::of_ints([[1, 0], [2, 1], [2, 2]]), "two rows have the same key, (2)"),
+            (Table::of_ints([[1, 0], [7, 1], [7, 1]]), "two rows have the same key, (7)"),
+            (with_null, "a row has a NULL key"),
+        ] {
+            let part = bad.part(random);
+            assert_eq!(carried::start(&table, &part).unwrap_err().to_string(), format!("start of `history`: {cause}"));
+            assert_eq!(
+                carried::update(&table, &old, &part).unwrap_err().to_string(),
+                format!("update of `history`: {cause}")
+            );
+        }
+    });
+}

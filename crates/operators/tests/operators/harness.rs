@@ -1,0 +1,99 @@
+//! Runs a chain of operators as a stage.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use baton_columns::{Batch, Iteration, RuleCache};
+use baton_operators::{Kernels, Lane, Output, Part, Program};
+use baton_plan::*;
+use rand::rngs::StdRng;
+
+use crate::table::{Row, Table, rows_of, schema};
+
+pub const KERNELS: [Kernels; 2] = [Kernels::Fast, Kernels::Plain];
+pub const SHARDS: usize = 7;
+
+#[derive(Debug)]
+struct NoRules;
+
+impl PredicateParser for NoRules {
+    fn parse(&self, text: &str, _: &Arc<[ScopeColumn]>) -> Result<Expr, EvalError> {
+        Err(EvalError::Invalid(format!("cannot read `{text}`")))
+    }
+}
+
+/// Operators in a row, the first from ``step `0` ``, and then a `Send`.
+pub struct Chain {
+    pub operators: Vec<Operator>,
+    /// The columns of the result, for the operators that need to know.
+    pub types: Vec<DataType>,
+    pub route: Route,
+    pub lookups: Vec<Arc<Part>>,
+    pub is_last: bool,
+}
+
+impl Chain {
+    pub fn new(operators: Vec<Operator>) -> Self {
+        Self { operators, types: Vec::new(), route: Route::Local, lookups: Vec::new(), is_last: false }
+    }
+
+    pub fn lane(&self, kernels: Kernels) -> Lane {
+        let operators = self.operators.iter().cloned().chain([Operator::Send(0)]).enumerate().collect::<Vec<_>>();
+        let pipes = operators.into_iter().rev().fold(Vec::new(), |readers, (at, operator)| {
+            vec![Pipe { operator, schema: schema(&self.types), origin: format!("step `{at}`").into(), readers }]
+        });
+        let graph = Arc::new(Graph {
+            name: "test".into(),
+            iterations: 2,
+            in_flight: 1,
+            max_state_bytes: 0,
+            nodes: Vec::new(),
+            inputs: Vec::new(),
+            state: Vec::new(),
+            carried: Vec::new(),
+            sinks: Vec::new(),
+            until: None,
+            predicates: Arc::new(NoRules),
+        });
+        let iteration = Iteration::new(1, self.is_last, Vec::new(), RuleCache::new(&graph).into());
+        let plan = Plan {
+            graph,
+            sizing: Sizing { workers: 1, shards: SHARDS, all_rule_columns: false, strategy: Strategy::default() },
+            stages: vec![Stage { scope: Scope::EachVersion, placement: Placement::Lead, source: Source::Edges, pipes }],
+            edges: vec![Edge { from: 0, route: self.route.clone(), to: Target::Stage(1) }],
+            tables: Vec::new(),
+        };
+        Program::with_kernels(Arc::new(plan), kernels).lane(0, Arc::new(iteration), self.lookups.clone())
+    }
+
+    pub fn outputs(&self, kernels: Kernels, batches: Vec<Batch>) -> Result<Vec<Output>, EvalError> {
+        let (mut lane, mut outputs) = (self.lane(kernels), Vec::new());
+        batches.into_iter().try_for_each(|batch| lane.push(batch, &mut outputs))?;
+        lane.finish(&mut outputs)?;
+        assert!(outputs.iter().all(|output| output.batch.rows() > 0));
+        Ok(outputs)
+    }
+
+    /// The result, after a trip over the wire.
+    pub fn batches(&self, kernels: Kernels, batches: Vec<Batch>) -> Result<Vec<Batch>, EvalError> {
+        Ok(self.outputs(kernels, batches)?.iter().map(|output| Batch::decode(output.batch.encode()).unwrap()).collect())
+    }
+
+    pub fn rows(&self, kernels: Kernels, batches: Vec<Batch>) -> Result<Vec<Row>, EvalError> {
+        Ok(self.batches(kernels, batches)?.iter().flat_map(rows_of).collect())
+    }
+
+    /// The result of each kind of kernel, each given the rows in another way. They must agree to the last bit.
+    pub fn agreed_rows(&self, random: &mut StdRng, table: &Table) -> Result<Vec<Row>, EvalError> {
+        let [fast, plain] = KERNELS.map(|kernels| self.rows(kernels, table.batches(random)));
+        let bits = |rows: &[Row]| {
+            let mut lines: Vec<String> = rows.iter().map(|row| format!("{row:?}")).collect();
+            if !matches!(self.operators.last(), Some(Operator::Top(_))) {
+                lines.sort();
+            }
+            lines
+        };
+        assert_eq!(fast.as_deref().map(bits).ok(), plain.as_deref().map(bits).ok());
+        fast
+    }
+}

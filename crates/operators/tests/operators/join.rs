@@ -1,0 +1,112 @@
+use arrow::datatypes::DataType;
+use baton_columns::BATCH_ROWS;
+use baton_operators::Kernels;
+use baton_plan::{Expr, ExprKind, Join, JoinKind, Operator};
+use datafusion_expr::Operator as Binary;
+use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
+
+use crate::{
+    harness::Chain,
+    model::{self, assert_same_rows},
+    table::{Row, Table, any_types, for_seeds, null},
+};
+
+const KINDS: [JoinKind; 7] = {
+    use JoinKind::*;
+    [Inner, Left, Right, Full, Semi, Anti, Mark]
+};
+
+fn binary(left: Expr, operator: Binary, right: Expr, data_type: DataType) -> Expr {
+    Expr { kind: ExprKind::Binary(operator, left.into(), right.into()), data_type }
+}
+
+fn chain(random: &mut StdRng, left: &Table, right: &Table, join: Join) -> Chain {
+    let types = [&left.types[..], &right.types].concat();
+    Chain { types, lookups: vec![right.part(random)], ..Chain::new(vec![Operator::Join(0, join)]) }
+}
+
+/// Joins on all columns but the last, and perhaps on the left's last being less than the right's.
+fn check(random: &mut StdRng, left: &Table, right: &Table) {
+    let (last, kind, nulls_match) = (left.types.len() - 1, *KINDS.choose(random).unwrap(), random.random_bool(0.3));
+    let right_last = Expr::column(2 * last + 1, DataType::Int64);
+    let condition =
+        random.random_bool(0.4).then(|| binary(left.column(last), Binary::Lt, right_last, DataType::Boolean));
+    let matches = |a: &Row, b: &Row| {
+        model::compare_rows(&a[..last], &b[..last]).is_eq()
+            && (nulls_match || !a[..last].iter().any(|value| value.is_null()))
+            && (condition.is_none() || (!b[last].is_null() && model::compare(&a[last], &b[last]).is_lt()))
+    };
+    let nulls: Row = left.types.iter().map(null).collect();
+    let mut want = Vec::new();
+    for a in &left.rows {
+        let pairs: Vec<Row> = right.rows.iter().filter(|b| matches(a, b)).map(|b| [&a[..], b].concat()).collect();
+        match kind {
+            JoinKind::Left | JoinKind::Full if pairs.is_empty() => want.push([&a[..], &nulls].concat()),
+            JoinKind::Semi | JoinKind::Anti => {
+                want.extend((pairs.is_empty() == (kind == JoinKind::Anti)).then(|| a.clone()))
+            }
+            JoinKind::Mark => want.push([&a[..], &[(!pairs.is_empty()).into()]].concat()),
+            _ => want.extend(pairs),
+        }
+    }
+    if matches!(kind, JoinKind::Right | JoinKind::Full) {
+        let alone = right.rows.iter().filter(|b| !left.rows.iter().any(|a| matches(a, b)));
+        want.extend(alone.map(|b| [&nulls[..], b].concat()));
+    }
+    let keys = left.columns(0..last).into_iter().zip(right.columns(0..last)).collect();
+    let chain = chain(random, left, right, Join { kind, keys, nulls_match, condition: condition.clone() });
+    assert_same_rows(chain.agreed_rows(random, left).unwrap(), want);
+}
+
+#[test]
+fn any_kind_on_any_keys() {
+    for_seeds(2000, |random| {
+        let keys = random.random_range(0..4);
+        let types = [any_types(random, keys..keys + 1), vec![DataType::Int64]].concat();
+        let mut left = Table::random(random, types.clone(), 80);
+        let mut right = Table { types, rows: left.rows.split_off(random.random_range(0..=left.rows.len())) };
+        if random.random() {
+            right.rows = model::groups(&right.rows, keys).into_iter().map(|group| group[0].clone()).collect();
+        }
+        if random.random_bool(0.3) {
+            left.rows.retain(|a| right.rows.iter().any(|b| model::compare_rows(&a[..keys], &b[..keys]).is_eq()));
+        }
+        check(random, &left, &right);
+    });
+}
+
+#[test]
+fn consecutive_keys() {
+    for_seeds(500, |random| {
+        let first = *[0, 1, -20, 1000, i64::MIN + 1, i64::MAX - 41].choose(random).unwrap();
+        let (rows, stray) = (random.random_range(1..40), random.random_range(0..2));
+        let right = Table::of_ints((0..rows).map(|at| [first + at, at % 5]));
+        let left = Table::of_ints((0..60).map(|at| [first + random.random_range(-stray..rows + stray), at % 5]));
+        check(random, &left, &right);
+    });
+}
+
+#[test]
+fn a_condition_sees_only_rows_with_equal_keys() {
+    let (left, right) = (Table::of_ints([[1, 1], [2, 0]]), Table::of_ints([[1, 1], [3, 0]]));
+    let product = binary(left.column(1), Binary::Multiply, Expr::column(3, DataType::Int64), DataType::Int64);
+    let quotient = binary(left.column(0), Binary::Divide, product, DataType::Int64);
+    let condition = Some(binary(quotient, Binary::Eq, left.column(0), DataType::Boolean));
+    for_seeds(30, |random| {
+        let keys = vec![(left.column(0), right.column(0))];
+        let join =
+            Join { kind: *KINDS.choose(random).unwrap(), keys, nulls_match: false, condition: condition.clone() };
+        chain(random, &left, &right, join).agreed_rows(random, &left).unwrap();
+    });
+}
+
+#[test]
+fn a_large_cross_join_comes_in_bounded_batches() {
+    for_seeds(1, |random| {
+        let (left, right) = (Table::of_ints((0..9).map(|at| [at])), Table::of_ints((0..50_000).map(|at| [at])));
+        let join = Join { kind: JoinKind::Inner, keys: Vec::new(), nulls_match: false, condition: None };
+        let batches = chain(random, &left, &right, join).batches(Kernels::Fast, left.batches(random)).unwrap();
+        assert!(batches.iter().all(|batch| batch.rows() <= BATCH_ROWS));
+        assert_eq!(batches.iter().map(|batch| batch.rows()).sum::<usize>(), 450_000);
+    });
+}

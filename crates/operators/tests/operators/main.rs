@@ -1,0 +1,12 @@
+//! Each operator against a slow model that works a row at a time, with fast and with plain kernels, on random tables
+//! whose rows are shuffled, cut into batches and stored in every way.
+
+mod aggregate;
+mod carried;
+mod harness;
+mod join;
+mod lane;
+mod model;
+mod order;
+mod table;
+mod window;

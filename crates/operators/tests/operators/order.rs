@@ -1,0 +1,54 @@
+use baton_plan::{Operator, Top};
+use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
+
+use crate::{
+    harness::{Chain, KERNELS},
+    model::{self, assert_same_order, assert_same_rows},
+    table::{Row, Table, any_types, for_seeds},
+};
+
+/// A few are large enough to be pruned on the way.
+fn any_table(random: &mut StdRng) -> Table {
+    let (types, most_rows) = (any_types(random, 4..5), if random.random_bool(0.05) { 30_000 } else { 300 });
+    let has_lists = types.iter().any(|data_type| data_type.is_nested());
+    Table::random(random, types, if has_lists { 300 } else { most_rows })
+}
+
+#[test]
+fn top_gives_a_stretch_of_the_order() {
+    for_seeds(1000, |random| {
+        let table = any_table(random);
+        let (skip, limit) =
+            (random.random_range(0..3) * 5, *[None, Some(0), Some(1), Some(40)].choose(random).unwrap());
+        let order_by = table.any_order(random, 0..4);
+        let mut want = table.rows.clone();
+        want.sort_by(|a, b| model::compare_by(&order_by, a, b));
+        let want: Vec<Row> = want.into_iter().skip(skip).take(limit.unwrap_or(usize::MAX)).collect();
+        let got = Chain::new(vec![Operator::Top(Top { order_by, skip, limit })]).agreed_rows(random, &table);
+        assert_same_order(&got.unwrap(), &want);
+    });
+}
+
+#[test]
+fn a_shortlist_keeps_the_first_rows_and_their_ties() {
+    for_seeds(1000, |random| {
+        let table = any_table(random);
+        let (keys, limit) = (random.random_range(0..3), *[1, 3, 20].choose(random).unwrap());
+        let ordered = random.random_range(keys..5);
+        let order_by = table.any_order(random, keys..ordered);
+        let first_rows = |rows: &[Row]| {
+            let first = |mut group: Vec<Row>| {
+                group.sort_by(|a, b| model::compare_by(&order_by, a, b));
+                let last = group[limit.min(group.len()) - 1].clone();
+                group.retain(|row| model::compare_by(&order_by, row, &last).is_le());
+                group
+            };
+            model::groups(rows, keys).into_iter().flat_map(first).collect::<Vec<_>>()
+        };
+        let chain =
+            Chain::new(vec![Operator::Shortlist { keys: table.columns(0..keys), order_by: order_by.clone(), limit }]);
+        for kernels in KERNELS {
+            assert_same_rows(first_rows(&chain.rows(kernels, table.batches(random)).unwrap()), first_rows(&table.rows));
+        }
+    });
+}
