@@ -35,6 +35,8 @@ pub enum Disk {
     DamagedLog,
 }
 
+pub const DISKS: [Disk; 5] = [Disk::Intact, Disk::Empty, Disk::Old, Disk::DamagedDatabase, Disk::DamagedLog];
+
 pub struct Cluster {
     dir: TempDir,
     is_etcd: bool,
@@ -54,11 +56,15 @@ impl Cluster {
     async fn new(members: usize, is_etcd: bool) -> Cluster {
         // A loopback address of its own, so that no other test takes the port of a node that is down.
         let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255));
-        let addresses = (0..members).map(|member| format!("127.{a}.{b}.{c}:{}", 7400 + 3 * member)).collect();
+        let addresses = (0..members).map(|member| format!("127.{a}.{b}.{c}:{}", first_port(member))).collect();
         let processes = (0..members).map(|_| None).collect();
         let mut cluster = Cluster { dir: tempfile::tempdir().unwrap(), is_etcd, addresses, processes };
         cluster.start_all().await;
         cluster
+    }
+
+    pub fn address(&self, member: usize) -> &str {
+        &self.addresses[member]
     }
 
     pub fn client(&self) -> Arc<dyn Catalog> {
@@ -79,6 +85,7 @@ impl Cluster {
         let log = File::options().create(true).append(true).open(self.path(member, "log")).unwrap();
         let mut command = Command::new(std::env::current_exe().unwrap());
         command.args(["--exact", "cluster::node", "--nocapture"]).env("BATON_TEST_CATALOG_NODE", settings);
+        crate::partition::label(&mut command, member);
         self.processes[member] = Some(command.stdout(Stdio::null()).stderr(log).spawn().unwrap());
     }
 
@@ -172,6 +179,10 @@ impl Drop for Cluster {
             (0..self.addresses.len()).for_each(|member| eprintln!("--- member {member}\n{}", self.log(member)));
         }
     }
+}
+
+pub fn first_port(member: usize) -> usize {
+    7400 + 3 * member
 }
 
 pub fn send(process: u32, signal: i32) {

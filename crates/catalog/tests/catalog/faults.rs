@@ -7,11 +7,9 @@ use libc::{SIGCONT, SIGKILL, SIGSTOP};
 use tokio::time::sleep;
 
 use crate::{
-    cluster::{Cluster, Disk, send},
+    cluster::{Cluster, DISKS, Disk, send},
     load::Load,
 };
-
-const DISKS: [Disk; 5] = [Disk::Intact, Disk::Empty, Disk::Old, Disk::DamagedDatabase, Disk::DamagedLog];
 
 async fn loaded(members: usize) -> (Cluster, Load) {
     let cluster = Cluster::etcd(members).await;

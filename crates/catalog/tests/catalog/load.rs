@@ -6,7 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicU32, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use baton_catalog::Catalog;
@@ -45,6 +45,8 @@ impl History {
 struct Record {
     lists: [Mutex<History>; LISTS],
     tokens: AtomicU32,
+    last_write: Mutex<Option<Instant>>,
+    longest_wait: Mutex<Duration>,
 }
 
 pub struct Load {
@@ -71,6 +73,11 @@ impl Load {
 
     pub fn acknowledged(&self) -> usize {
         self.record.lists.iter().map(|history| history.lock().acknowledged).sum()
+    }
+
+    /// The longest time between two acknowledged writes, since this was last asked.
+    pub fn take_longest_wait(&self) -> Duration {
+        std::mem::take(&mut self.record.longest_wait.lock())
     }
 
     /// Waits for more writes than can have been under way, and for long enough that etcd has put some in its database.
@@ -126,6 +133,9 @@ async fn append(catalog: &dyn Catalog, record: &Record, list: usize) {
         Ok(Some(_)) => {
             history.learn(&value);
             history.acknowledged += 1;
+            let wait = record.last_write.lock().replace(Instant::now()).map(|last| last.elapsed());
+            let mut longest = record.longest_wait.lock();
+            *longest = wait.unwrap_or_default().max(*longest);
         }
         Ok(None) => history.refused.push(token),
         Err(_) => {}

@@ -1,6 +1,9 @@
 //! Both catalogs, as real processes. The etcd tests need `etcd` on the path.
 
+mod chaos;
 mod cluster;
+mod doubt;
 mod faults;
 mod interface;
 mod load;
+mod partition;
