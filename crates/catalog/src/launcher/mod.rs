@@ -9,11 +9,12 @@ mod disk;
 mod fate;
 mod membership;
 mod process;
+mod rejoin;
 mod roster;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use anyhow::{bail, ensure};
+use anyhow::bail;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -21,7 +22,6 @@ use tokio::time::{Instant, sleep, timeout};
 use self::{
     decide::{Report, Stage, Step, decide},
     disk::Disk,
-    membership::Seat,
     process::{Etcd, Start},
     roster::{Port, Roster},
 };
@@ -34,7 +34,6 @@ const PROBE_WITHIN: Duration = Duration::from_secs(1);
 const LOOK_AROUND_AFTER: Duration = Duration::from_secs(3);
 /// A member that stays outside a working quorum for this long knows too few of its members to find its way back.
 const LEFT_OUT_AFTER: Duration = Duration::from_secs(15);
-const CATCH_UP_WITHIN: Duration = Duration::from_secs(120);
 
 pub(crate) async fn serve(options: &Options) -> anyhow::Result<()> {
     let roster = Roster::new(options)?;
@@ -104,10 +103,10 @@ impl Launcher {
 
     /// Returns when etcd is no longer running.
     async fn take(&mut self, step: Step) -> anyhow::Result<()> {
-        let mut seat = None;
         let start = match step {
             Step::Wait(_) => return Ok(()),
             Step::Yield => return Ok(self.on_disk(Disk::set_aside).await?),
+            Step::Rejoin(through) => return self.rejoin(through).await,
             Step::Found => {
                 self.enter(Stage::Founding);
                 self.on_disk(Disk::set_aside).await?;
@@ -122,65 +121,34 @@ impl Launcher {
                 self.on_disk(Disk::commit_all).await?;
                 Start::Alone
             }
-            Step::Rejoin(through) => {
-                self.enter(Stage::Learning);
-                let seat = seat.insert(membership::take_seat(&self.roster, &self.roster.gateway(through)).await?);
-                // Only now: a majority of the others have logged the change, and so all that came before it.
-                self.update(|report| report.log = None);
-                self.on_disk(|disk| disk.set_aside().and_then(|()| disk.mark_learner(true))).await?;
-                Start::Join(seat.members.clone())
-            }
         };
+        self.run_etcd(start, async |launcher| launcher.watch(step == Step::Rebuild).await).await
+    }
+
+    /// Runs etcd until it exits, which is an error, or until `attend` returns.
+    async fn run_etcd(
+        &mut self,
+        start: Start,
+        attend: impl AsyncFnOnce(&mut Self) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
         let mut etcd = Etcd::start(&self.roster, self.bound, &self.disk.data(), start)?;
-        let attend = async {
-            if let Some(seat) = &seat {
-                self.catch_up(seat).await?;
-            }
-            self.watch(step).await;
-            Ok(())
-        };
         tokio::select! {
             status = etcd.exit() => {
                 // A learner's end says nothing about any disk that counts.
                 self.update(|report| report.failing = report.stage != Stage::Learning);
                 bail!("etcd stopped: {}", status?)
             }
-            outcome = attend => {
+            outcome = attend(self) => {
                 etcd.stop().await;
                 outcome
             }
         }
     }
 
-    /// Waits until the learner has the whole log, and gets it a vote.
-    async fn catch_up(&mut self, seat: &Seat) -> anyhow::Result<()> {
-        let (own, began) = (self.roster.gateway(self.roster.me), Instant::now());
-        let (mut quorum_at, mut has_caught_up) = (began, false);
-        loop {
-            // etcd serves nothing until it has applied its own announcement, which is behind all earlier entries.
-            let status = async { own.call("maintenance/status", &serde_json::json!({})).await.is_ok() };
-            let (answers, step) = tokio::join!(timeout(PROBE_WITHIN, status), self.next_step());
-            if !has_caught_up && answers == Ok(true) {
-                self.on_disk(|disk| disk.mark_learner(false)).await?;
-                has_caught_up = true;
-            }
-            if let Step::Rejoin(through) = step {
-                quorum_at = Instant::now();
-                if has_caught_up && seat.promote(&self.roster.gateway(through)).await {
-                    return Ok(());
-                }
-            }
-            ensure!(quorum_at.elapsed() < LOOK_AROUND_AFTER, "the quorum was lost while this member caught up");
-            ensure!(began.elapsed() < CATCH_UP_WITHIN, "this member did not catch up in time");
-            sleep(POLL).await;
-        }
-    }
-
     /// Tells the others whether this member has a quorum. Returns if it has none, and must stop for one to come about.
-    async fn watch(&mut self, started_by: Step) {
+    async fn watch(&mut self, mut is_rebuilding: bool) -> anyhow::Result<()> {
         let own = self.roster.gateway(self.roster.me);
-        let (mut quorum_at, mut is_rebuilding) = (Instant::now(), started_by == Step::Rebuild);
-        let mut left_out_since = None;
+        let (mut quorum_at, mut left_out_since) = (Instant::now(), None);
         loop {
             if let Ok(Ok(())) = timeout(PROBE_WITHIN, own.probe()).await {
                 if self.report.lock().stage != Stage::Serving {
@@ -198,7 +166,7 @@ impl Launcher {
                     && !is_rebuilding
                     && self.must_stop(&mut left_out_since).await
                 {
-                    return;
+                    return Ok(());
                 }
             }
             sleep(POLL).await;

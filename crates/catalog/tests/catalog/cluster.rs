@@ -20,6 +20,8 @@ pub const STUCK: Duration = Duration::from_secs(90);
 fn node() {
     let Ok(settings) = std::env::var("BATON_TEST_CATALOG_NODE") else { return };
     let (dir, listen, members) = serde_json::from_str(&settings).unwrap();
+    // SAFETY: the call takes no pointer. It leaves no node behind if the tests are killed.
+    unsafe { libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL) };
     tracing_subscriber::fmt().with_ansi(false).with_writer(std::io::stderr).init();
     baton_catalog::serve(Options { dir, listen, members, listener: None }).unwrap();
 }

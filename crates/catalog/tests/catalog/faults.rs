@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use crate::{
     cluster::{Cluster, DISKS, Disk, send},
-    load::Load,
+    load::{HEAD, Load},
 };
 
 async fn loaded(members: usize) -> (Cluster, Load) {
@@ -90,6 +90,19 @@ async fn an_old_disk_and_a_laggard_do_not_outvote_the_only_copy_of_a_write() {
     cluster.start(1);
     sleep(Duration::from_secs(4)).await;
     cluster.start_all().await;
+    load.finish(&cluster, 3).await;
+}
+
+#[tokio::test]
+async fn a_damaged_value_is_not_served_even_if_its_log_is_the_best() {
+    let (mut cluster, mut load) = loaded(3).await;
+    cluster.client().swap("written once", None, HEAD.into()).await.unwrap().unwrap();
+    cluster.kill(&[0]).await;
+    load.advances().await;
+    cluster.kill(&[1, 2]).await;
+    cluster.change(1, Disk::DamagedDatabase);
+    cluster.start_all().await;
+    assert_eq!(cluster.client_of(1).get("written once").await.unwrap().unwrap().value, HEAD);
     load.finish(&cluster, 3).await;
 }
 

@@ -6,6 +6,7 @@ mod wal;
 use std::{
     fs::{self, File},
     io,
+    os::unix::fs::DirBuilderExt,
     path::PathBuf,
 };
 
@@ -45,6 +46,12 @@ impl Disk {
         Ok(self.log()?.last)
     }
 
+    /// Whether etcd has taken or been sent a snapshot.
+    pub fn has_snapshot(&self) -> bool {
+        let mut files = fs::read_dir(self.data().join("member/snap")).into_iter().flatten().flatten();
+        files.any(|file| file.path().extension().is_some_and(|extension| extension == "snap"))
+    }
+
     /// Readies the log to be the only one of a rebuilt cluster.
     pub fn commit_all(&self) -> anyhow::Result<()> {
         self.log()?.commit_all()
@@ -64,7 +71,7 @@ impl Disk {
             self.discard(aside.clone())?;
             fs::rename(&data, aside)?;
         }
-        fs::create_dir_all(&data)?;
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&data)?;
         File::open(&self.root)?.sync_all()
     }
 

@@ -1,0 +1,96 @@
+//! The way back into a working cluster: leave it, come back empty as a learner, catch up, and only then get a vote.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use serde_json::json;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{
+    LOOK_AROUND_AFTER, Launcher, POLL, PROBE_WITHIN,
+    decide::{Stage, Step},
+    membership::{self, Seat},
+    process::Start,
+};
+use crate::etcd::gateway::Gateway;
+
+const CATCH_UP_WITHIN: Duration = Duration::from_secs(120);
+const RESTART_AFTER_SNAPSHOT: Duration = Duration::from_millis(400);
+
+impl Launcher {
+    /// Returns when etcd is no longer running.
+    pub(super) async fn rejoin(&mut self, through: usize) -> anyhow::Result<()> {
+        self.enter(Stage::Learning);
+        let through = self.roster.gateway(through);
+        let seat = timeout(self.change_within(), membership::take_seat(&self.roster, &through)).await;
+        let seat = seat.context("the change of members was not answered")??;
+        // Only now: a majority of the others have logged the change, and so all that came before it.
+        self.update(|report| report.log = None);
+        self.on_disk(|disk| disk.set_aside().and_then(|()| disk.mark_learner(true))).await?;
+
+        // etcd serves nothing until it has applied its own announcement. If that arrives inside a snapshot, it goes
+        // unnoticed, and is repeated only after seven seconds. A restart repeats it at once.
+        let mut is_stalled = false;
+        let first_run = async |launcher: &mut Launcher| {
+            let disk = launcher.disk.clone();
+            let stall = async {
+                while !disk.has_snapshot() {
+                    sleep(POLL).await;
+                }
+                sleep(RESTART_AFTER_SNAPSHOT).await;
+            };
+            tokio::select! {
+                outcome = launcher.catch_up() => outcome?,
+                () = stall => {
+                    is_stalled = true;
+                    return Ok(());
+                }
+            }
+            launcher.vote(&seat).await
+        };
+        self.run_etcd(Start::Join(seat.members.clone()), first_run).await?;
+        if !is_stalled {
+            return Ok(());
+        }
+        let second_run = async |launcher: &mut Launcher| {
+            launcher.catch_up().await?;
+            launcher.vote(&seat).await
+        };
+        self.run_etcd(Start::FromDisk, second_run).await
+    }
+
+    /// Raft silently drops a change of members while another is under way, or while it has no leader. So the first wait
+    /// is short, and only grows in case the disks are slow.
+    fn change_within(&self) -> Duration {
+        Duration::from_millis(500) * 2u32.pow(self.setbacks.min(5))
+    }
+
+    /// Waits until etcd answers. Its announcement is behind all earlier entries, so it then has them all.
+    async fn catch_up(&mut self) -> anyhow::Result<()> {
+        let (own, request) = (self.roster.gateway(self.roster.me), json!({}));
+        self.while_there_is_a_quorum(async |_| own.call("maintenance/status", &request).await.is_ok()).await
+    }
+
+    async fn vote(&mut self, seat: &Seat) -> anyhow::Result<()> {
+        // First, since a promotion may take effect although its answer is lost.
+        self.on_disk(|disk| disk.mark_learner(false)).await?;
+        self.while_there_is_a_quorum(async |through| seat.promote(&through).await).await?;
+        self.watch(false).await
+    }
+
+    /// Repeats `attempt`, which is given a member with a quorum, until it succeeds.
+    async fn while_there_is_a_quorum(&mut self, attempt: impl AsyncFn(Gateway) -> bool) -> anyhow::Result<()> {
+        let (began, mut quorum_at) = (Instant::now(), Instant::now());
+        loop {
+            if let Step::Rejoin(through) = self.next_step().await {
+                if timeout(PROBE_WITHIN, attempt(self.roster.gateway(through))).await == Ok(true) {
+                    return Ok(());
+                }
+                quorum_at = Instant::now();
+            }
+            ensure!(quorum_at.elapsed() < LOOK_AROUND_AFTER, "the quorum was lost while this member caught up");
+            ensure!(began.elapsed() < CATCH_UP_WITHIN, "this member did not catch up in time");
+            sleep(POLL).await;
+        }
+    }
+}
