@@ -23,6 +23,22 @@ pub fn is_snapshot(version: Version) -> bool {
     version % SNAPSHOT_EVERY == 1
 }
 
+/// Groups items, in order, into lists that each fit a file. An item that is larger than a file has a list of its own.
+pub fn pack<T>(items: Vec<T>, file_bytes: usize, bytes_of: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
+    let (mut lists, mut bytes) = (Vec::<Vec<T>>::new(), 0);
+    for item in items {
+        bytes += bytes_of(&item);
+        match lists.last_mut() {
+            Some(list) if bytes <= file_bytes => list.push(item),
+            _ => {
+                bytes = bytes_of(&item);
+                lists.push(vec![item]);
+            }
+        }
+    }
+    lists
+}
+
 /// Names a run for good: an id can be used again after a delete, with the next generation.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RunKey {

@@ -26,7 +26,7 @@ const REPAIR_PATIENCE: Duration = Duration::from_secs(20);
 #[async_trait]
 pub trait Shelves: Send + Sync {
     /// The members, as far as they are known.
-    async fn members(&self) -> Arc<[Member]>;
+    fn members(&self) -> Arc<[Member]>;
     /// Whether the last call to `member` failed.
     fn is_suspect(&self, member: &Member) -> bool;
     /// Asks a member's shelf. One that is dead or silent gives [`Reply::Failed`].
@@ -67,7 +67,7 @@ impl Store {
         if let Some(contents) = self.shelf.get(run, &name).await {
             return Some(contents);
         }
-        let members = self.shelves.members().await;
+        let members = self.shelves.members();
         let mut untried = self.likely_keepers(&members, run, name.group).into_iter();
         let mut asked = FuturesUnordered::new();
         loop {
@@ -83,7 +83,7 @@ impl Store {
     /// Sees to it that the first machines in reach have these files of one group, which this worker has. Gives on how
     /// many machines they all are, not counting members that drain.
     pub async fn repair(&self, run: &RunKey, group: usize, names: &[FileName]) -> usize {
-        let members = self.shelves.members().await;
+        let members = self.shelves.members();
         let mut machines = BTreeSet::new();
         for member in keepers(&members, run, group) {
             if machines.len() == WANTED_COPIES || member.draining {
@@ -117,7 +117,7 @@ impl Store {
         contents: Bytes,
         report: oneshot::Sender<Result<(), NotDurable>>,
     ) {
-        let members = self.shelves.members().await;
+        let members = self.shelves.members();
         let mut copies = Copies::new(self.likely_keepers(&members, &run, name.group));
         let mut asked = FuturesUnordered::new();
         let mut detail = String::new();

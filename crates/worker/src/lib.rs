@@ -1,1 +1,22 @@
 //! One node: its share of each run, Loop End, saving and recovery.
+//!
+//! All workers are alike. For each epoch of a run one of them is the **lead**: it picks the **crew**, holds Loop End and
+//! saves versions (`lead`). Every worker of the crew, the lead too, runs its **share** of the stages (`share`). In the
+//! background each worker looks for runs that have lost their lead and files that have lost a copy (`cluster`). Any
+//! worker answers any client (`requests`, `pages`).
+
+mod cluster;
+mod ipc;
+mod lead;
+mod message;
+mod node;
+mod pages;
+mod requests;
+mod share;
+mod shared;
+mod submission;
+mod tuning;
+
+pub use node::{Config, Worker};
+pub use submission::check;
+pub use tuning::Tuning;

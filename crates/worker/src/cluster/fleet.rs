@@ -1,0 +1,143 @@
+//! The other workers. The catalog lists them, and only calling one tells whether it is alive.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use baton_catalog::{Catalog, Unavailable};
+use baton_net::{NetError, Peers, Traffic};
+use baton_protocol::{codec, copies::Member};
+use baton_store::Shelves;
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use crate::message::{Reply, Request};
+
+const PREFIX: &str = "members/";
+/// A worker whose last call failed gets only this long to answer, so that recovery does not wait for the dead twice.
+const SUSPECT_PATIENCE: Duration = Duration::from_millis(50);
+
+pub(crate) struct Fleet {
+    pub me: Member,
+    pub peers: Peers,
+    catalog: Arc<dyn Catalog>,
+    /// By name. No one is ever dropped, so a catalog that has lost its list does not take ours with it.
+    members: Mutex<Arc<[Member]>>,
+    suspects: Mutex<BTreeSet<String>>,
+}
+
+/// On how many machines these workers are.
+pub(crate) fn machines<'a>(members: impl IntoIterator<Item = &'a Member>) -> usize {
+    members.into_iter().map(|member| &member.machine).collect::<BTreeSet<_>>().len()
+}
+
+impl Fleet {
+    pub fn new(me: Member, peers: Peers, catalog: Arc<dyn Catalog>) -> Self {
+        Self { members: Mutex::new(Arc::new([me.clone()])), me, peers, catalog, suspects: Mutex::default() }
+    }
+
+    /// The members, as last read.
+    pub fn known(&self) -> Arc<[Member]> {
+        self.members.lock().clone()
+    }
+
+    pub async fn refresh(&self) -> Result<Arc<[Member]>, Unavailable> {
+        let entries = self.catalog.list(PREFIX).await?;
+        let listed = entries.iter().filter_map(|entry| serde_json::from_slice(&entry.value).ok());
+        Ok(self.merge(|known| known.iter().cloned().chain(listed).collect()))
+    }
+
+    /// Adds members that someone else has heard of.
+    pub fn learn(&self, members: &[Member]) {
+        self.merge(|known| [members, known].concat());
+    }
+
+    /// Makes sure that the catalog lists this worker, as `member`.
+    pub async fn register(&self, member: &Member) -> Result<(), Unavailable> {
+        let key = format!("{PREFIX}{}", member.name);
+        let value = serde_json::to_vec(member).expect("a member is plain data");
+        loop {
+            let entry = self.catalog.get(&key).await?;
+            if entry.as_ref().is_some_and(|entry| entry.value == value)
+                || self.catalog.swap(&key, entry.map(|entry| entry.revision), value.clone().into()).await?.is_some()
+            {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Lists this worker again if the catalog has lost it, and keeps a request to drain.
+    pub async fn stay_registered(&self) -> Result<(), Unavailable> {
+        let entry = self.catalog.get(&format!("{PREFIX}{}", self.me.name)).await?;
+        let listed: Option<Member> = entry.and_then(|entry| serde_json::from_slice(&entry.value).ok());
+        let me = Member { draining: listed.as_ref().is_some_and(|listed| listed.draining), ..self.me.clone() };
+        if listed.as_ref() == Some(&me) { Ok(()) } else { self.register(&me).await }
+    }
+
+    pub async fn drain(&self, member: &Member) -> Result<(), Unavailable> {
+        self.register(&Member { draining: true, ..member.clone() }).await
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.members.lock().iter().any(|member| member.draining && member.name == self.me.name)
+    }
+
+    pub fn suspect(&self, name: &str) {
+        self.suspects.lock().insert(name.into());
+    }
+
+    pub async fn call(&self, member: &Member, request: &Request) -> Result<Reply, NetError> {
+        self.call_at(&member.name, &member.address, request).await
+    }
+
+    pub async fn call_at(&self, name: &str, address: &str, request: &Request) -> Result<Reply, NetError> {
+        let traffic = if matches!(request, Request::Shelf(_)) { Traffic::Bulk } else { Traffic::Control };
+        let answer = self.peers.call(address, traffic, codec::encode(request)).await;
+        match answer {
+            Ok(_) => drop(self.suspects.lock().remove(name)),
+            Err(_) => self.suspect(name),
+        }
+        Ok(codec::decode(&answer?).unwrap_or_else(|error| Reply::Failed(error.to_string())))
+    }
+
+    /// Whether `member` answers and will take work.
+    pub async fn is_available(&self, member: &Member) -> bool {
+        matches!(self.call(member, &Request::Ping).await, Ok(Reply::Alive { draining: false, .. }))
+    }
+
+    /// The same, with little patience for a suspect.
+    pub async fn is_promptly_available(&self, member: &Member) -> bool {
+        let patience = if self.is_suspect(member) { SUSPECT_PATIENCE } else { Duration::MAX };
+        timeout(patience, self.is_available(member)).await.unwrap_or(false)
+    }
+
+    /// Replaces the list. Of two members with one name, the later counts.
+    fn merge(&self, list: impl FnOnce(&[Member]) -> Vec<Member>) -> Arc<[Member]> {
+        let mut members = self.members.lock();
+        let by_name: BTreeMap<_, _> = list(&members).into_iter().map(|member| (member.name.clone(), member)).collect();
+        *members = by_name.into_values().collect();
+        members.clone()
+    }
+}
+
+#[async_trait]
+impl Shelves for Fleet {
+    fn members(&self) -> Arc<[Member]> {
+        self.known()
+    }
+
+    fn is_suspect(&self, member: &Member) -> bool {
+        self.suspects.lock().contains(&member.name)
+    }
+
+    async fn ask(&self, member: &Member, request: baton_store::Request) -> baton_store::Reply {
+        match self.call(member, &Request::Shelf(request)).await {
+            Ok(Reply::Shelf(reply)) => reply,
+            Ok(_) => baton_store::Reply::Failed("it did not understand".into()),
+            Err(error) => baton_store::Reply::Failed(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,20 @@
+//! A worker as a member of the cluster: whom and which runs it knows, and its chores in the background.
+
+mod fleet;
+mod patrol;
+mod registry;
+mod upkeep;
+
+use std::sync::Arc;
+
+pub(crate) use fleet::{Fleet, machines};
+pub(crate) use registry::{Entry, Registry};
+
+use crate::node::Node;
+
+pub(crate) fn start_chores(node: &Arc<Node>) {
+    node.host.spawn(patrol::run(node.clone()));
+    node.host.spawn(upkeep::run(node.clone()));
+    let witness = node.clone();
+    node.host.spawn(async move { witness.registry.keep_on_disk().await });
+}

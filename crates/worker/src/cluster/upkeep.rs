@@ -1,0 +1,116 @@
+//! Keeps this worker's checkpoint files in order: removes those that are no longer needed, checks the rest, and copies
+//! them to keepers that lack them. Every holder of a file does so, and so a lost copy is made again while any is left.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use baton_protocol::{
+    checkpoint::{FileName, Head, RunKey},
+    copies::DURABLE_COPIES,
+    record::RunRecord,
+};
+use baton_store::Shelves;
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use crate::{node::Node, pages::load};
+
+const PAUSE: Duration = Duration::from_secs(1);
+/// A shelf with many runs is gone through more slowly, so that upkeep stays cheap.
+const PAUSE_PER_RUN: Duration = Duration::from_millis(20);
+/// How much is read back in one round, to find damage before a reader does.
+const SCRUB_BYTES: usize = 4 << 20;
+const SCRUB_FILES: usize = 32;
+
+pub(super) async fn run(node: Arc<Node>) {
+    let mut heads = BTreeMap::new();
+    let mut scrubbed = 0;
+    loop {
+        if let Err(error) = node.shelf.discover().await {
+            tracing::warn!(%error, "cannot list the checkpoint files");
+        }
+        sleep(PAUSE).await;
+        let inventory = node.shelf.inventory();
+        heads.retain(|run, _| inventory.iter().any(|(held, _)| held == run));
+        scrub(&node, &inventory, &mut scrubbed).await;
+        if !inventory.is_empty() {
+            recheck_suspects(&node).await;
+        }
+        for (run, files) in inventory {
+            let files = remove_garbage(&node, &run, files, &mut heads).await;
+            repair(&node, &run, &files).await;
+            sleep(PAUSE_PER_RUN).await;
+        }
+    }
+}
+
+async fn scrub(node: &Node, inventory: &[(RunKey, Vec<FileName>)], position: &mut usize) {
+    let files = inventory.iter().flat_map(|(run, files)| files.iter().map(move |file| (run, file)));
+    let next: Vec<_> = files.skip(*position).take(SCRUB_FILES).collect();
+    let mut bytes = 0;
+    for (run, file) in &next {
+        bytes += node.shelf.get(run, file).await.map_or(0, |contents| contents.len());
+        *position += 1;
+        if bytes >= SCRUB_BYTES {
+            return;
+        }
+    }
+    if next.len() < SCRUB_FILES {
+        *position = 0;
+    }
+}
+
+/// Repair passes over suspects, so those that are back must be cleared.
+async fn recheck_suspects(node: &Node) {
+    let members = node.fleet.known();
+    let suspects = members.iter().filter(|member| node.fleet.is_suspect(member));
+    join_all(suspects.map(|member| node.fleet.is_available(member)).collect::<Vec<_>>()).await;
+}
+
+/// Gives the files that are worth keeping. An out-of-date record is safe to go by: it only keeps more.
+async fn remove_garbage(
+    node: &Node,
+    run: &RunKey,
+    files: Vec<FileName>,
+    heads: &mut BTreeMap<RunKey, (FileName, BTreeSet<FileName>)>,
+) -> Vec<FileName> {
+    let Some(record) = node.registry.recall(&run.id).await.filter(|record| record.run >= *run) else { return files };
+    let is_deleted = record.deleted || record.run != *run;
+    let mut named = &BTreeSet::new();
+    if let Some(saved) = record.saved.filter(|_| !is_deleted) {
+        if heads.get(run).is_none_or(|(head, _)| *head != saved.head) {
+            let Ok(head) = load::<Head>(&node.store, run, &[saved.head]).await else { return files };
+            heads.insert(run.clone(), (saved.head, head.files()));
+        }
+        named = &heads[run].1;
+    }
+    let (kept, garbage): (Vec<_>, Vec<_>) =
+        files.into_iter().partition(|file| !is_deleted && (named.contains(file) || may_be_needed(&record, file)));
+    for file in &garbage {
+        node.shelf.remove(run, file).await;
+    }
+    kept
+}
+
+/// Whether a file that the committed head does not name must stay all the same.
+fn may_be_needed(record: &RunRecord, file: &FileName) -> bool {
+    let head = record.saved.map(|saved| saved.head);
+    let may_yet_be_committed =
+        (record.wants_lead() || file.epoch > record.epoch) && head.is_none_or(|head| file.is_after(&head));
+    *file == record.submission_file() || Some(*file) == head || may_yet_be_committed
+}
+
+async fn repair(node: &Node, run: &RunKey, files: &[FileName]) {
+    for group in files.chunk_by(|a, b| a.group == b.group) {
+        // Asked first: had this worker learnt of it halfway, it might have counted its own copy.
+        let is_draining = node.fleet.is_draining();
+        if node.store.repair(run, group[0].group, group).await >= DURABLE_COPIES && is_draining {
+            for file in group {
+                node.shelf.remove(run, file).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Picks the workers of an epoch.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use baton_plan::Sizing;
+use baton_protocol::{
+    Rank,
+    copies::{DURABLE_COPIES, Member, keepers},
+    record::RunRecord,
+};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use tokio::time::Instant;
+
+use crate::{Tuning, cluster::machines, message::Setback, node::Node, submission::Submission};
+
+/// A worker that is alive, and yet has had a part in this many setbacks, is left out for a while.
+const STRIKES_TO_SHUN: u32 = 2;
+/// A lead cannot leave itself out. After this many it lets another lead.
+const STRIKES_TO_RESIGN: u32 = 4;
+const STRIKE_TIME: Duration = Duration::from_secs(30);
+
+/// Blame for setbacks that no death explains, such as two workers that cannot reach each other while the lead reaches both.
+#[derive(Default)]
+pub(super) struct Strikes(BTreeMap<String, (u32, Instant)>);
+
+impl Strikes {
+    pub fn note(&mut self, node: &Node, crew: &[Member], reporter: Rank, setback: &Setback) {
+        let mut blamed = Vec::new();
+        match setback {
+            Setback::Lost { worker, is_dead, .. } => {
+                let lost = crew.get(*worker).unwrap_or(&crew[reporter]);
+                node.fleet.suspect(&lost.name);
+                if !is_dead {
+                    blamed.extend([lost, &crew[reporter]].into_iter().filter(|member| member.name != node.config.name));
+                }
+            }
+            Setback::Local(_) => blamed.push(&crew[reporter]),
+            Setback::Missing(_) | Setback::PrunedRuleColumn | Setback::Regroup => {}
+        }
+        for member in blamed {
+            self.0.insert(member.name.clone(), (self.against(&member.name) + 1, Instant::now()));
+        }
+    }
+
+    pub fn should_resign(&self, name: &str) -> bool {
+        self.against(name) >= STRIKES_TO_RESIGN
+    }
+
+    fn against(&self, name: &str) -> u32 {
+        self.0.get(name).filter(|(_, newest)| newest.elapsed() < STRIKE_TIME).map_or(0, |(strikes, _)| *strikes)
+    }
+}
+
+pub(super) fn names(crew: &[Member]) -> Vec<String> {
+    crew.iter().map(|member| member.name.clone()).collect()
+}
+
+pub(super) fn wanted(tuning: &Tuning, submission: &Submission) -> usize {
+    submission.workers.unwrap_or((submission.rows / tuning.rows_per_worker) as usize).max(DURABLE_COPIES)
+}
+
+/// This worker and others that answer, in the order of their names; or why there are too few.
+pub(super) async fn gather(
+    node: &Node,
+    record: &RunRecord,
+    submission: &Submission,
+    strikes: &Strikes,
+) -> Result<Vec<Member>, String> {
+    let fleet = &node.fleet;
+    let members = fleet.refresh().await.unwrap_or_else(|_| fleet.known());
+    let mut others = keepers(&members, &record.run, 0);
+    others.retain(|member| !member.draining && member.name != fleet.me.name);
+    // Those of the last epoch have its prepared tables.
+    others.sort_by_cached_key(|member| record.workers.binary_search(&member.name).is_err());
+
+    let mut crew = vec![fleet.me.clone()];
+    let wanted = wanted(&node.config.tuning, submission);
+    let mut untried = others.clone();
+    untried.retain(|member| strikes.against(&member.name) < STRIKES_TO_SHUN);
+    while crew.len() < wanted && !untried.is_empty() {
+        let asked: Vec<_> = untried.drain(..untried.len().min(wanted - crew.len())).collect();
+        let answers = join_all(asked.iter().map(|member| fleet.is_promptly_available(member)).collect::<Vec<_>>()).await;
+        crew.extend(asked.into_iter().zip(answers).filter(|(_, is_there)| *is_there).map(|(member, _)| member.clone()));
+    }
+
+    // With a second machine in the crew, its loss is noticed at once, and so is the lead's.
+    if machines(&crew) < DURABLE_COPIES {
+        others.retain(|member| member.machine != fleet.me.machine);
+        let fewest_strikes = others.iter().map(|member| strikes.against(&member.name)).min().unwrap_or(0);
+        let (likely, unlikely) = others.iter().partition(|member| strikes.against(&member.name) == fewest_strikes);
+        let second = match first_available(node, likely).await {
+            None => first_available(node, unlikely).await,
+            found => found,
+        };
+        crew.push(second.ok_or("too few workers: a run needs two machines to be saved, and only one is in reach")?);
+    }
+    crew.sort_by(|a, b| a.name.cmp(&b.name));
+    Ok(crew)
+}
+
+async fn first_available(node: &Node, members: Vec<&Member>) -> Option<Member> {
+    let mut asked = FuturesUnordered::new();
+    for member in members {
+        asked.push(async move { node.fleet.is_available(member).await.then(|| member.clone()) });
+    }
+    while let Some(answer) = asked.next().await {
+        if answer.is_some() {
+            return answer;
+        }
+    }
+    None
+}
+
+/// Each worker gets a shard for each of its threads, if there are rows enough.
+pub(super) fn sizing(tuning: &Tuning, record: &RunRecord, submission: &Submission, crew: &[Member]) -> Sizing {
+    let threads = crew.iter().map(|member| member.threads).min().unwrap_or(1).max(1);
+    let shards_each = ((submission.rows / tuning.rows_per_shard) as usize / crew.len()).clamp(1, threads);
+    let strategy = tuning.strategy;
+    Sizing { workers: crew.len(), shards: crew.len() * shards_each, all_rule_columns: record.all_rule_columns, strategy }
+}

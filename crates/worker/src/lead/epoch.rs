@@ -1,0 +1,202 @@
+//! One epoch, as the lead sees it: it starts the crew from the last checkpoint, runs Loop End and the saver, and
+//! watches for whatever ends the epoch.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use baton_protocol::{
+    Rank,
+    checkpoint::{FileName, Head},
+    copies::Member,
+    record::RunRecord,
+};
+use futures::future::{join, try_join_all};
+use tokio::time::{Instant, sleep};
+
+use super::{
+    LoopEnd,
+    crew::{self, Strikes},
+    preparation,
+    saver::Saver,
+    tenure::{Deposed, Tenure},
+};
+use crate::{
+    message::{Body, Holdings, Reply, Request, Setback, Start},
+    node::Node,
+    pages::load,
+    share::Share,
+    submission::Submission,
+};
+
+const BEAT_GAP: Duration = Duration::from_millis(250);
+/// The record is written this often even if nothing is saved. That shows the lead alive, and shows it a pause or a cancel.
+const RENEWAL_GAP: Duration = Duration::from_millis(400);
+/// How often a crew that is smaller than wanted looks for more workers, and a lost file is looked for again.
+const REVIEW_GAP: Duration = Duration::from_secs(1);
+/// A larger crew has to load data, and a worker that keeps coming and going must not keep the run from its work.
+const MIN_AGE_TO_GROW: Duration = Duration::from_secs(5);
+
+pub(super) enum Outcome {
+    /// The run has ended, or is no longer this worker's to lead.
+    Done,
+    /// What this worker of the crew has reported.
+    Setback(Rank, Setback),
+}
+
+impl From<Deposed> for Outcome {
+    fn from(_: Deposed) -> Self {
+        Self::Done
+    }
+}
+
+struct Leading<'a> {
+    tenure: &'a Tenure,
+    submission: &'a Submission,
+    crew: &'a [Member],
+    rank: Rank,
+    loop_end: Arc<LoopEnd>,
+}
+
+pub(super) async fn run(tenure: &Tenure, submission: &Submission, crew: &[Member], strikes: &Strikes) -> Outcome {
+    let rank = crew.iter().position(|member| member.name == tenure.node.config.name).expect("the lead is in its crew");
+    let leading = Leading { tenure, submission, crew, rank, loop_end: Arc::new(LoopEnd::new(crew.len())) };
+    let beats = try_join_all((0..crew.len()).filter(|&other| other != rank).map(|other| leading.beat(other)).collect::<Vec<_>>());
+    let outcome = tokio::select! {
+        biased;
+        Err(outcome) = leading.work(strikes) => outcome,
+        (reporter, setback) = leading.loop_end.setback() => Outcome::Setback(reporter, setback),
+        Err(setback) = beats => Outcome::Setback(rank, setback),
+        Err(outcome) = leading.renew() => outcome,
+    };
+    let share = tenure.node.shares.lock().get(&tenure.fence).cloned();
+    if let Some(share) = share {
+        (0..crew.len()).filter(|&other| other != rank).for_each(|other| share.send(other, Body::Stop));
+        share.leave();
+    }
+    outcome
+}
+
+impl Leading<'_> {
+    async fn work(&self, strikes: &Strikes) -> Result<Infallible, Outcome> {
+        let (node, record) = (&self.tenure.node, self.tenure.record());
+        let (head, lost) = match checkpoint_of(node, &record).await {
+            Ok(head) => (head, None),
+            Err(file) => (Head::default(), Some(file)),
+        };
+        if lost != record.missing {
+            self.tenure.write(|record| record.missing = lost).await?;
+        }
+        if lost.is_none() && record.is_stopped() {
+            self.tenure.write(|record| record.lead = None).await?;
+            return Err(Outcome::Done);
+        }
+
+        let start = Start {
+            run: record.run.clone(),
+            epoch: record.epoch,
+            fence: self.tenure.fence,
+            crew: self.crew.to_vec(),
+            lead: self.rank,
+            definition: self.submission.definition.clone(),
+            sizing: crew::sizing(&node.config.tuning, &record, self.submission, self.crew),
+            tuning: node.config.tuning,
+            first: head.version + 1,
+        };
+        let (share, holdings) = self.start_crew(start).await?;
+        let work = preparation::share_out(&share, self.submission, &holdings, &head);
+        // What is computed again stops at the saved version, where it must match what clients may have seen.
+        let replay = record.saved.filter(|_| lost.is_some());
+        self.loop_end.begin(&share, &head, work);
+        tokio::select! {
+            biased;
+            ended = Saver::new(self.tenure, &self.loop_end, head, replay).run() => ended?,
+            never = self.loop_end.run(&share, self.submission, replay.map(|saved| saved.head.version)) => match never {},
+            reviewed = self.review(strikes, lost) => reviewed?,
+        }
+        let is_still_led = self.tenure.record().is_led_under(self.tenure.fence);
+        Err(if is_still_led { Outcome::Setback(self.rank, Setback::Regroup) } else { Outcome::Done })
+    }
+
+    /// No frame may be sent until every worker is ready to receive it.
+    async fn start_crew(&self, start: Start) -> Result<(Arc<Share>, Vec<Holdings>), Outcome> {
+        let node = &self.tenure.node;
+        let request = Request::Start(Box::new(start.clone()));
+        let start_other = async |rank: Rank| match node.fleet.call(&self.crew[rank], &request).await {
+            Ok(Reply::Started(holdings)) => Ok(holdings),
+            Ok(Reply::Failed(cause)) => Err(Outcome::Setback(rank, Setback::Local(cause))),
+            Ok(_) => Err(Outcome::Setback(rank, Setback::Local("it did not join the epoch".into()))),
+            Err(error) => Err(Outcome::Setback(self.rank, Setback::lost(rank, &error))),
+        };
+        let others: Vec<_> = (0..self.crew.len()).filter(|&rank| rank != self.rank).map(start_other).collect();
+        let (holdings, share) = join(try_join_all(others), Share::join(node, start, Some(self.loop_end.clone()))).await;
+        let share = share.map_err(|cause| Outcome::Setback(self.rank, Setback::Local(cause)))?;
+        let mut holdings = holdings?;
+        holdings.insert(self.rank, share.holdings());
+        Ok((share, holdings))
+    }
+
+    async fn beat(&self, rank: Rank) -> Result<Infallible, Setback> {
+        loop {
+            sleep(BEAT_GAP).await;
+            let has_begun = self.loop_end.has_begun();
+            match self.tenure.node.fleet.call(&self.crew[rank], &Request::Beat(self.tenure.fence)).await {
+                Ok(Reply::Alive { draining: true, .. }) => return Err(Setback::Regroup),
+                Ok(Reply::Alive { .. }) => {}
+                Ok(_) if !has_begun => {}
+                Ok(_) => return Err(Setback::Lost { worker: rank, is_dead: false, cause: "it left the epoch".into() }),
+                Err(error) => return Err(Setback::lost(rank, &error)),
+            }
+        }
+    }
+
+    async fn renew(&self) -> Result<Infallible, Outcome> {
+        let node = &self.tenure.node;
+        loop {
+            let sequence = self.tenure.record().sequence;
+            sleep(RENEWAL_GAP).await;
+            // The lead's share ends itself if its link to itself breaks, and is ended by a newer epoch.
+            let has_left = self.loop_end.has_begun() && !node.shares.lock().contains_key(&self.tenure.fence);
+            if has_left || node.fleet.is_draining() {
+                return Err(Outcome::Setback(self.rank, Setback::Regroup));
+            }
+            if self.tenure.record().sequence == sequence {
+                self.tenure.write(|record| self.loop_end.report(record)).await?;
+            }
+        }
+    }
+
+    /// Returns when a new epoch would do better than this one.
+    async fn review(&self, strikes: &Strikes, lost: Option<FileName>) -> Result<(), Deposed> {
+        let (node, began) = (&self.tenure.node, Instant::now());
+        loop {
+            sleep(REVIEW_GAP).await;
+            let record = self.tenure.record();
+            if record.missing.is_some() {
+                let is_whole = checkpoint_of(node, &record).await.is_ok();
+                if is_whole {
+                    self.tenure.write(|record| record.missing = None).await?;
+                }
+                if is_whole == lost.is_some() {
+                    return Ok(());
+                }
+            }
+            let worth_growing_to = self.crew.len() + self.crew.len().div_ceil(4);
+            let may_grow = crew::wanted(&node.config.tuning, self.submission).min(node.fleet.known().len()) >= worth_growing_to;
+            if may_grow && lost.is_none() && began.elapsed() > MIN_AGE_TO_GROW {
+                let crew = crew::gather(node, &record, self.submission, strikes).await;
+                if crew.is_ok_and(|crew| crew.len() >= worth_growing_to) {
+                    return Ok(());
+                }
+            }
+        }
+    }
+}
+
+/// The head of the run's checkpoint; or a file of it that no one in reach has, of those that have been missed so far.
+async fn checkpoint_of(node: &Node, record: &RunRecord) -> Result<Head, FileName> {
+    let Some(saved) = record.saved else { return Ok(Head::default()) };
+    let head: Head = load(&node.store, &record.run, &[saved.head]).await?;
+    match record.missing.filter(|file| head.files().contains(file)) {
+        Some(file) if node.store.get(&record.run, file).await.is_none() => Err(file),
+        _ => Ok(head),
+    }
+}

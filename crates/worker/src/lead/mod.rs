@@ -1,0 +1,94 @@
+//! Leading a run: one epoch after another, until it ends or another worker takes over.
+//!
+//! Any worker may try to lead any run at any time. The timeouts here only decide who tries: what is saved depends on
+//! the fence in the run's record alone.
+
+mod crew;
+mod epoch;
+mod loop_end;
+mod preparation;
+mod saver;
+mod takeover;
+mod tenure;
+
+use std::{sync::Arc, time::Duration};
+
+use baton_catalog::Unavailable;
+use baton_protocol::{
+    Epoch,
+    record::{Lead, RunRecord},
+    view::Phase,
+};
+use tokio::time::sleep;
+
+use self::{crew::Strikes, epoch::Outcome, tenure::Tenure};
+pub(crate) use self::{
+    loop_end::LoopEnd,
+    takeover::{Duties, consider},
+};
+use crate::{cluster::Entry, message::Setback, node::Node};
+
+/// The first epoch after a setback begins at once. Each further one that saves nothing waits this much longer.
+const BACKOFF_STEP: Duration = Duration::from_millis(100);
+const MAX_BACKOFF_STEPS: u32 = 10;
+
+/// Leads the run, which was found without a lead in `epoch`.
+async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch) -> Result<(), Unavailable> {
+    let mut strikes = Strikes::default();
+    let mut setback = None;
+    let mut steps = 0;
+    loop {
+        let entry = node.registry.get(id).await?;
+        let Some(record) = entry.record.clone().filter(|record| record.epoch == epoch && record.wants_lead()) else {
+            return Ok(());
+        };
+        if node.fleet.is_draining() || strikes.should_resign(&node.config.name) {
+            return step_down(node, &entry, record, None).await;
+        }
+        let submission = match node.submissions.load(&record).await {
+            Ok(submission) => submission,
+            Err(reason) => return step_down(node, &entry, record, Some(reason)).await,
+        };
+        let crew = match crew::gather(node, &record, &submission, &strikes).await {
+            Ok(crew) => crew,
+            Err(reason) => return step_down(node, &entry, record, Some(reason)).await,
+        };
+
+        let (name, address) = (node.config.name.clone(), node.config.address.clone());
+        let mut claimed = record.clone();
+        claimed.claim(Lead { name, address, fence: node.host.runtime.random() }, crew::names(&crew));
+        match setback {
+            Some(Setback::PrunedRuleColumn) => claimed.all_rule_columns = true,
+            Some(Setback::Missing(file)) => claimed.missing = Some(file),
+            Some(Setback::Local(ref cause)) if steps > 1 => claimed.report(Phase::Running, Some(format!("retrying: {cause}"))),
+            _ => {}
+        }
+        let Some(entry) = node.registry.swap(&entry, claimed).await? else { continue };
+        let tenure = Tenure::new(node.clone(), entry);
+        epoch = tenure.epoch;
+        tracing::info!(run = id, epoch, workers = crew.len(), saved = record.saved_version(), "an epoch begins");
+
+        let Outcome::Setback(reporter, cause) = epoch::run(&tenure, &submission, &crew, &strikes).await else {
+            return Ok(());
+        };
+        tracing::warn!(run = id, epoch, reporter = crew[reporter].name, ?cause, "the epoch ends early");
+        strikes.note(node, &crew, reporter, &cause);
+        setback = Some(cause);
+        let has_saved = tenure.record().saved_version() > record.saved_version();
+        steps = if has_saved { 0 } else { steps };
+        sleep(BACKOFF_STEP * steps).await;
+        steps = MAX_BACKOFF_STEPS.min(steps + 1);
+    }
+}
+
+/// Leaves the run without a lead, paused if there is a reason. Every worker's patrol tries again.
+async fn step_down(node: &Node, entry: &Entry, mut record: RunRecord, reason: Option<String>) -> Result<(), Unavailable> {
+    record.lead = None;
+    if reason.is_some() {
+        record.report(Phase::Paused, reason);
+    }
+    if entry.record.as_ref() != Some(&record) {
+        node.registry.swap(entry, record).await?;
+    }
+    Ok(())
+}

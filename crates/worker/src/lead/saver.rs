@@ -1,0 +1,189 @@
+//! Saves complete versions: first their files on two machines, then one fenced write to the run's record.
+//!
+//! One checkpoint is under way at a time, and takes all the versions that are complete by then. So a slow disk or
+//! catalog makes checkpoints larger, and not the loop slower.
+
+use std::time::Duration;
+
+use baton_protocol::{
+    Digest, Version,
+    checkpoint::{CarriedBatch, CarriedRows, FileName, Head, Segment, VersionOutput, is_snapshot, pack},
+    codec,
+    ledger::{Cut, Ending, Ledger},
+    record::{RunRecord, Saved},
+};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use tokio::time::{sleep, timeout};
+
+use super::{
+    LoopEnd,
+    tenure::{Deposed, Tenure},
+};
+use crate::node::trace;
+
+/// The least time between checkpoints, but for the last. It keeps a quick run to a few catalog writes a second.
+const CHECKPOINT_GAP: Duration = Duration::from_millis(50);
+const RETRY: Duration = Duration::from_millis(500);
+/// A last segment that fills less than this part of a file is replaced by a longer one, so that a long run has few.
+const SMALL_SEGMENT_DIVISOR: usize = 64;
+const FILES_AT_ONCE: usize = 8;
+
+pub(super) struct Saver<'a> {
+    tenure: &'a Tenure,
+    loop_end: &'a LoopEnd,
+    file_bytes: usize,
+    head: Head,
+    history: Digest,
+    /// The versions of the head's last segment, while it is small.
+    tail: Vec<VersionOutput>,
+    /// Set if saved versions are being computed again: what they must come to.
+    replay: Option<Saved>,
+    /// What the head names, and is not durable yet.
+    unwritten: Vec<(FileName, Bytes)>,
+}
+
+impl<'a> Saver<'a> {
+    pub fn new(tenure: &'a Tenure, loop_end: &'a LoopEnd, head: Head, replay: Option<Saved>) -> Self {
+        let history = tenure.record().saved.filter(|_| replay.is_none()).map(|saved| saved.history).unwrap_or_default();
+        let file_bytes = tenure.node.config.tuning.file_bytes;
+        Self { tenure, loop_end, file_bytes, head, history, tail: Vec::new(), replay, unwritten: Vec::new() }
+    }
+
+    /// Returns when the run has ended, or what was lost has been saved again.
+    pub async fn run(mut self) -> Result<(), Deposed> {
+        let ledger = &self.loop_end.ledger;
+        loop {
+            let mut cut = ledger.wait(Ledger::cut).await;
+            let ending = cut.ending.take();
+            let saved = if cut.versions.is_empty() { None } else { Some(self.write(cut).await) };
+            if let Some(replay) = self.replay {
+                if ending.is_some() || self.head.version == replay.head.version {
+                    return self.end_replay(replay, saved, ending).await;
+                }
+            } else {
+                self.commit(saved, ending.as_ref()).await?;
+                if ending.is_some() {
+                    return Ok(());
+                }
+            }
+            ledger.update(Ledger::saved);
+            let _ = timeout(CHECKPOINT_GAP, ledger.until(Ledger::is_ending)).await;
+        }
+    }
+
+    async fn commit(&self, saved: Option<Saved>, ending: Option<&Ending>) -> Result<(), Deposed> {
+        let before = self.tenure.record().saved_version();
+        let change = |record: &mut RunRecord| {
+            saved.into_iter().for_each(|saved| record.commit(saved));
+            self.loop_end.report(record);
+            ending.into_iter().for_each(|ending| record.end(ending.clone()));
+        };
+        self.tenure.write(change).await?;
+        self.trace("committed", before + 1);
+        Ok(())
+    }
+
+    async fn end_replay(&self, replay: Saved, saved: Option<Saved>, ending: Option<Ending>) -> Result<(), Deposed> {
+        let same = saved.filter(|saved| (saved.head.version, saved.history) == (replay.head.version, replay.history));
+        let cause = match ending {
+            Some(Ending::Failed(cause)) => cause,
+            _ => "they came out differently, so an input has changed".into(),
+        };
+        let change = |record: &mut RunRecord| match same {
+            Some(saved) => {
+                record.commit(saved);
+                record.missing = None;
+                record.lead.take_if(|_| record.held || record.phase.has_ended());
+            }
+            None => record.end(Ending::Failed(format!("saved versions were lost and cannot be made again: {cause}"))),
+        };
+        self.tenure.write(change).await
+    }
+
+    /// Makes a checkpoint of the cut, and returns once all of it is durable.
+    async fn write(&mut self, cut: Cut<Vec<Bytes>, (VersionOutput, Digest)>) -> Saved {
+        let first = self.head.version + 1;
+        self.head.version += cut.versions.len() as Version;
+        self.head.pending = cut.pending;
+        let (mut outputs, mut inline) = (Vec::new(), Vec::new());
+        for complete in cut.versions {
+            let (output, digest) = complete.output;
+            self.history = self.history.then(digest);
+            outputs.push(output);
+            if is_snapshot(complete.version) {
+                self.head.carried.clear();
+                inline.clear();
+            }
+            for rows in complete.carried {
+                match rows {
+                    CarriedRows::Inline(batch) => inline.push(batch),
+                    CarriedRows::Stored(file) => self.head.carried.push(file),
+                }
+            }
+        }
+        if self.head.pending.is_empty() {
+            // Nothing will go on from here.
+            self.head.carried.clear();
+            inline.clear();
+        }
+        for batches in pack(inline, self.file_bytes, |batch: &CarriedBatch| batch.rows.len()) {
+            let file = self.add_file(codec::encode(&batches));
+            self.head.carried.push(file);
+        }
+        self.add_segments(outputs);
+        let head = self.add_file(codec::encode(&self.head));
+
+        self.trace("writing", first);
+        self.make_durable().await;
+        self.trace("durable", first);
+        Saved { head, history: self.history }
+    }
+
+    fn add_segments(&mut self, outputs: Vec<VersionOutput>) {
+        if !self.tail.is_empty() {
+            self.head.segments.pop();
+        }
+        let mut versions = std::mem::take(&mut self.tail);
+        versions.extend(outputs);
+        for versions in pack(versions, self.file_bytes, VersionOutput::bytes) {
+            let contents = codec::encode(&versions);
+            let first = self.head.segments.last().map_or(1, |segment| segment.last + 1);
+            let files = contents.chunks(2 * self.file_bytes).map(|chunk| self.add_file(contents.slice_ref(chunk))).collect();
+            self.head.segments.push(Segment { first, last: first + versions.len() as Version - 1, files });
+            self.tail = if contents.len() < self.file_bytes / SMALL_SEGMENT_DIVISOR { versions } else { Vec::new() };
+        }
+        assert_eq!(self.head.segments.last().map(|segment| segment.last), Some(self.head.version), "no gap is saved");
+    }
+
+    fn add_file(&mut self, contents: Bytes) -> FileName {
+        let name = FileName { group: 0, epoch: self.tenure.epoch, version: self.head.version, digest: Digest::of(&contents) };
+        self.unwritten.push((name, contents));
+        name
+    }
+
+    /// Full disks or too few machines pause the run, for as long as they last.
+    async fn make_durable(&mut self) {
+        let (node, run) = (&self.tenure.node, &self.tenure.run);
+        let put = async |(name, contents): (FileName, Bytes)| {
+            node.store.put(run, name, contents.clone()).await.err().map(|error| (error, (name, contents)))
+        };
+        loop {
+            let puts: Vec<_> = self.unwritten.drain(..).map(put).collect();
+            let failed: Vec<_> = stream::iter(puts).buffer_unordered(FILES_AT_ONCE).collect().await;
+            let (errors, unwritten): (Vec<_>, _) = failed.into_iter().flatten().unzip();
+            self.unwritten = unwritten;
+            *self.loop_end.obstacle.lock() = errors.first().map(ToString::to_string);
+            if errors.is_empty() {
+                return;
+            }
+            sleep(RETRY).await;
+            let _ = node.fleet.refresh().await;
+        }
+    }
+
+    fn trace(&self, event: &str, first: Version) {
+        let (run, epoch, last) = (&self.tenure.run.id, self.tenure.epoch, self.head.version);
+        trace!(self.tenure.node, event, run, epoch, first, last);
+    }
+}

@@ -1,0 +1,94 @@
+//! Decides whether a run needs a new lead.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use baton_catalog::Unavailable;
+use baton_protocol::{Epoch, record::RunRecord};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::{
+    message::{Reply, Request},
+    node::Node,
+};
+
+/// A lead that neither answers nor writes to its record for this long is replaced.
+const SILENT_LEASE: Duration = Duration::from_millis(1200);
+/// One that answers may be waiting for a slow catalog, or be cut off from it. It gets this long.
+const ANSWERING_LEASE: Duration = Duration::from_secs(5);
+
+/// The runs that this worker leads, or is thinking of leading.
+#[derive(Default)]
+pub(crate) struct Duties(Mutex<BTreeMap<String, Duty>>);
+
+#[derive(Default)]
+struct Duty {
+    is_leading: bool,
+    /// Something has happened since the record was read, so it must be read again before the duty is laid down.
+    is_asked_again: bool,
+}
+
+impl Duties {
+    pub fn is_leading(&self, id: &str) -> bool {
+        self.0.lock().get(id).is_some_and(|duty| duty.is_leading)
+    }
+
+    fn set_leading(&self, id: &str, is_leading: bool) {
+        self.0.lock().get_mut(id).expect("only its own task lays a duty down").is_leading = is_leading;
+    }
+
+    /// Gives whether a task must be started for it.
+    fn take_up(&self, id: &str) -> bool {
+        let mut duties = self.0.lock();
+        let known = duties.get_mut(id).map(|duty| duty.is_asked_again = true);
+        known.is_none() && duties.insert(id.into(), Duty::default()).is_none()
+    }
+
+    /// Gives whether the task may end.
+    fn lay_down(&self, id: &str) -> bool {
+        let mut duties = self.0.lock();
+        let is_asked_again = duties.get_mut(id).is_some_and(|duty| std::mem::take(&mut duty.is_asked_again));
+        !is_asked_again && duties.remove(id).is_some()
+    }
+}
+
+/// Leads the run if no one else does, in the background.
+pub(crate) fn consider(node: &Arc<Node>, id: &str) {
+    if !node.duties.take_up(id) {
+        return;
+    }
+    let (this, id) = (node.clone(), id.to_owned());
+    node.host.spawn(async move {
+        loop {
+            // Without a catalog no one can lead. The patrol asks again when it is back.
+            if let Ok(Some(epoch)) = vacancy(&this, &id).await {
+                this.duties.set_leading(&id, true);
+                let _ = super::lead(&this, &id, epoch).await;
+                this.duties.set_leading(&id, false);
+            }
+            if this.duties.lay_down(&id) {
+                return;
+            }
+        }
+    });
+}
+
+/// The run's epoch, if it needs a lead and has none that works.
+async fn vacancy(node: &Node, id: &str) -> Result<Option<Epoch>, Unavailable> {
+    let Some(record) = node.registry.get(id).await?.record.filter(RunRecord::wants_lead) else { return Ok(None) };
+    let Some(lead) = &record.lead else { return Ok(Some(record.epoch)) };
+    let question = Request::Leads(id.into());
+    let lease = sleep(SILENT_LEASE);
+    tokio::pin!(lease);
+    tokio::select! {
+        biased;
+        answer = node.fleet.call_at(&lead.name, &lead.address, &question) => match answer {
+            Ok(Reply::Yes) => sleep(ANSWERING_LEASE).await,
+            Err(error) if !error.is_gone() => lease.await,
+            _ => return Ok(Some(record.epoch)),
+        },
+        () = &mut lease => node.fleet.suspect(&lead.name),
+    }
+    let has_stood_still = node.registry.get(id).await?.record.is_some_and(|now| now.sequence == record.sequence);
+    Ok(has_stood_still.then_some(record.epoch))
+}

@@ -1,0 +1,58 @@
+//! The lead's hold on the run's record, for one epoch. Every write of the epoch goes through here, and through the fence.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_protocol::{Epoch, Fence, checkpoint::RunKey, record::RunRecord};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::{cluster::Entry, node::Node};
+
+const RETRY: Duration = Duration::from_millis(100);
+
+/// The epoch is no longer the run's own: a user has stopped the run, or another worker has taken it over.
+pub(super) struct Deposed;
+
+pub(super) struct Tenure {
+    pub node: Arc<Node>,
+    pub run: RunKey,
+    pub epoch: Epoch,
+    pub fence: Fence,
+    /// As last written.
+    record: Mutex<RunRecord>,
+    /// Locked for the whole of a write, so that the lead's own writes do not undo each other's compare-and-swap.
+    entry: tokio::sync::Mutex<Entry>,
+}
+
+impl Tenure {
+    /// `entry` is the lead's claim.
+    pub fn new(node: Arc<Node>, entry: Entry) -> Self {
+        let record = entry.record.clone().expect("a claim is a record");
+        let fence = record.lead.as_ref().expect("a claim names its lead").fence;
+        Self { node, run: record.run.clone(), epoch: record.epoch, fence, record: Mutex::new(record), entry: entry.into() }
+    }
+
+    pub fn record(&self) -> RunRecord {
+        self.record.lock().clone()
+    }
+
+    /// Changes the record, if the fence is still ours, and waits for a quorum for as long as it takes. An attempt whose
+    /// outcome is unknown is made again, so `change` must do no harm the second time.
+    pub async fn write(&self, change: impl Fn(&mut RunRecord)) -> Result<(), Deposed> {
+        let registry = &self.node.registry;
+        let mut entry = self.entry.lock().await;
+        loop {
+            let mut record = entry.record.clone().filter(|record| record.is_led_under(self.fence)).ok_or(Deposed)?;
+            change(&mut record);
+            if let Ok(Some(written)) = registry.swap(&entry, record.clone()).await {
+                *self.record.lock() = written.record.clone().unwrap_or(record);
+                *entry = written;
+                return Ok(());
+            }
+            match registry.get(&self.run.id).await {
+                Ok(current) => *entry = current,
+                Err(_) => sleep(RETRY).await,
+            }
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! Everything that workers say to each other: calls, and the one-way messages of an epoch.
+
+use std::collections::BTreeMap;
+
+use baton_connectors::{InputError, Split};
+use baton_plan::{EdgeId, EvalError, Sizing, StageId, TableId};
+use baton_protocol::{
+    Digest, Epoch, Fence, Rank, Version,
+    checkpoint::{CarriedRows, FileName, RunKey},
+    copies::Member,
+    frame::Frame,
+    record::RunRecord,
+};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Tuning, submission::Definition};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Gets [`Reply::Alive`].
+    Ping,
+    /// Has the worker read the list of members again. Gets [`Reply::Yes`].
+    Refresh,
+    /// Join an epoch. Gets [`Reply::Started`].
+    Start(Box<Start>),
+    /// The lead is alive. Gets [`Reply::Alive`] from a worker that is still in the epoch, and else [`Reply::No`].
+    Beat(Fence),
+    /// Whether the worker is leading the run with this id.
+    Leads(String),
+    /// Keep this record, in case the catalog goes back in time. Gets [`Reply::Yes`].
+    Witness(Box<RunRecord>),
+    /// The newest record of this id that the worker has seen. Gets [`Reply::Record`].
+    Recall(String),
+    /// Answers [`Reply::Yes`] once the record of this id is past this sequence number, or [`Reply::No`] after a while.
+    Watch(String, u64),
+    Shelf(baton_store::Request),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Yes,
+    No,
+    Alive { draining: bool, idle: bool },
+    Started(Holdings),
+    Record(Option<Box<RunRecord>>),
+    Shelf(baton_store::Reply),
+    Failed(String),
+}
+
+/// What a worker needs to join an epoch. It makes the plan itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Start {
+    pub run: RunKey,
+    pub epoch: Epoch,
+    pub fence: Fence,
+    /// By rank.
+    pub crew: Vec<Member>,
+    pub lead: Rank,
+    pub definition: Definition,
+    pub sizing: Sizing,
+    pub tuning: Tuning,
+    /// The first version to run.
+    pub first: Version,
+}
+
+/// The prepared tables that a worker has from earlier epochs and runs.
+pub(crate) type Holdings = BTreeMap<TableId, Holding>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Holding {
+    /// Its whole share, as the epoch with this fence built it.
+    Whole(Fence),
+    /// The rows that come from these splits.
+    Splits(Vec<Digest>),
+}
+
+/// A message of the epoch with this fence. Those from one worker to another arrive in order, or the epoch ends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Message {
+    pub fence: Fence,
+    pub from: Rank,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// The back edge: from Loop End to every worker.
+    Open(Open),
+    /// The next frames of one channel.
+    Frames(EdgeId, Vec<Frame<Bytes>>),
+    /// Against the flow of that channel: so many bytes may follow.
+    Credit(EdgeId, usize),
+    /// To Loop End: `Checkpoint` has passed through all of this worker's stages.
+    Checkpoint(Version, Vec<CarriedRows>),
+    /// To Loop End, in place of that.
+    Fault(Version, Fault),
+    /// From the lead: the epoch is over.
+    Stop,
+}
+
+/// The marker that begins a version on one worker.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Open {
+    pub version: Version,
+    pub last: bool,
+    /// Each state table, as an Arrow IPC stream.
+    pub state: Vec<Bytes>,
+    pub work: Work,
+}
+
+/// What differs between workers in one version.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Work {
+    /// What each stage reads. Before the loop, a stage runs only if it is listed, be it with nothing to read.
+    pub stages: BTreeMap<StageId, Vec<Piece>>,
+    /// Before the loop: the tables that are needed.
+    pub tables: BTreeMap<TableId, Supply>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Piece {
+    /// A split of the input at this position of the workflow.
+    Split(usize, Split),
+    /// A file of the checkpoint.
+    Saved(FileName),
+}
+
+/// Where a prepared table comes from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Supply {
+    /// Its edges fill it.
+    Build,
+    /// The worker has it.
+    Held,
+    /// The worker has the rows of these splits, and its stage, if it runs, reads the others.
+    Splits(Vec<Digest>),
+}
+
+/// Why a version cannot be finished.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Fault {
+    /// The workflow or its data is at fault, and always will be. The run fails.
+    Invalid(String),
+    /// Another epoch may do better.
+    Setback(Setback),
+}
+
+/// Why an epoch has to end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Setback {
+    /// A worker is dead, or else is out of reach.
+    Lost { worker: Rank, is_dead: bool, cause: String },
+    /// No one in reach has this file of the checkpoint.
+    Missing(FileName),
+    /// A rule names a column that the plan left out.
+    PrunedRuleColumn,
+    /// Other workers should run it.
+    Regroup,
+    /// Trouble on the worker that reports it.
+    Local(String),
+}
+
+impl Fault {
+    /// Bytes from a peer that make no sense. That is never the workflow's fault.
+    pub fn garbled(error: impl std::fmt::Display) -> Self {
+        Self::Setback(Setback::Local(error.to_string()))
+    }
+
+    /// An error in reading the input with this name.
+    pub fn of_input(name: &str, error: &InputError) -> Self {
+        let cause = format!("input `{name}`: {error}");
+        if error.is_transient() { Self::Setback(Setback::Local(cause)) } else { Self::Invalid(cause) }
+    }
+}
+
+impl From<EvalError> for Fault {
+    fn from(error: EvalError) -> Self {
+        match error {
+            EvalError::Invalid(cause) => Self::Invalid(cause),
+            EvalError::PrunedRuleColumn(_) => Self::Setback(Setback::PrunedRuleColumn),
+        }
+    }
+}
+
+impl Setback {
+    pub fn lost(worker: Rank, error: &baton_net::NetError) -> Self {
+        Self::Lost { worker, is_dead: error.is_gone(), cause: error.to_string() }
+    }
+}

@@ -1,0 +1,115 @@
+//! Gives saved versions to clients. This is the only way out for state and rows, and it starts from a linearizable read
+//! of the run's record: so whichever worker is asked, a client sees only what is saved, and never less than before.
+
+use std::time::Duration;
+
+use baton_protocol::{
+    Version,
+    checkpoint::{FileName, Head, RunKey, VersionOutput},
+    codec,
+    record::RunRecord,
+    view::{NamedTable, Page, Read, Refusal, SavedVersion},
+};
+use baton_store::Store;
+use bytes::Bytes;
+use futures::future::try_join_all;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::{
+    Worker, lead,
+    message::{Reply, Request},
+    requests::{existing, unavailable},
+};
+
+/// A page takes no further segment once it is this large.
+const PAGE_BYTES: usize = 8 << 20;
+const MAX_WAIT: Duration = Duration::from_secs(30);
+/// How often the catalog is read for a client that waits, if the lead cannot say when something has changed.
+const POLL: Duration = Duration::from_millis(100);
+
+impl Worker {
+    /// Saved versions of a run.
+    pub async fn read(&self, id: &str, read: Read) -> Result<Page, Refusal> {
+        let node = &self.0;
+        let deadline = Instant::now() + Duration::from_millis(read.wait_ms).min(MAX_WAIT);
+        let mut missed = None;
+        loop {
+            let entry = node.registry.get(id).await.map_err(unavailable)?;
+            let record = existing(&entry, id)?;
+            let from = read.from.unwrap_or(record.saved_version()).max(1);
+            if from > record.saved_version() && !record.phase.has_ended() && Instant::now() < deadline {
+                let _ = timeout_at(deadline, self.await_change(record)).await;
+                continue;
+            }
+
+            let submission = node.submissions.load(record).await.map_err(Refusal::Unavailable)?;
+            match versions_from(&node.store, record, from).await {
+                Ok(outputs) => {
+                    let columns = submission.columns.clone();
+                    let named = |(version, output)| name_tables(&columns, version, output, read.sinks);
+                    let versions = (from..).zip(outputs).map(named).collect();
+                    return Ok(Page { status: record.status(), columns, versions });
+                }
+                // A newer checkpoint may have replaced the file, or a new member may have it. If not, it is lost.
+                Err(file) if missed.replace(file) != Some(file) => drop(node.fleet.refresh().await),
+                Err(file) => {
+                    if record.missing.is_none() {
+                        let noted = RunRecord { missing: Some(file), ..record.clone() };
+                        node.registry.swap(&entry, noted).await.map_err(unavailable)?;
+                        lead::consider(node, id);
+                    }
+                    let cause = "no worker in reach has a copy of these versions; they are being computed again";
+                    return Err(Refusal::Unavailable(cause.into()));
+                }
+            }
+        }
+    }
+
+    /// Returns when the record may have changed.
+    async fn await_change(&self, record: &RunRecord) {
+        let (node, id) = (&self.0, &record.run.id);
+        let hear_from_lead = async {
+            let watch = Request::Watch(id.clone(), record.sequence);
+            let Some(lead) = &record.lead else { return sleep(POLL).await };
+            if !matches!(node.fleet.call_at(&lead.name, &lead.address, &watch).await, Ok(Reply::Yes | Reply::No)) {
+                sleep(POLL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = node.registry.watch(id, record.sequence) => {}
+            () = hear_from_lead => {}
+        }
+    }
+}
+
+/// Reads something that was saved in these files, or names one that no worker in reach can supply.
+pub(crate) async fn load<T: DeserializeOwned>(store: &Store, run: &RunKey, files: &[FileName]) -> Result<T, FileName> {
+    let parts: Vec<Bytes> = try_join_all(files.iter().map(async |&file| store.get(run, file).await.ok_or(file))).await?;
+    let decoded = if let [only] = &parts[..] { codec::decode(only) } else { codec::decode(&parts.concat()) };
+    decoded.map_err(|_| files[0])
+}
+
+async fn versions_from(store: &Store, record: &RunRecord, from: Version) -> Result<Vec<VersionOutput>, FileName> {
+    let mut outputs = Vec::new();
+    let Some(saved) = record.saved.filter(|saved| from <= saved.head.version) else { return Ok(outputs) };
+    let head: Head = load(store, &record.run, &[saved.head]).await?;
+    for segment in head.segments.iter().filter(|segment| segment.last >= from) {
+        let versions: Vec<VersionOutput> = load(store, &record.run, &segment.files).await?;
+        assert_eq!(versions.len() as u64, segment.last + 1 - segment.first, "a segment has each of its versions");
+        outputs.extend(versions.into_iter().skip(from.saturating_sub(segment.first) as usize));
+        if outputs.iter().map(VersionOutput::bytes).sum::<usize>() >= PAGE_BYTES {
+            break;
+        }
+    }
+    Ok(outputs)
+}
+
+fn name_tables(columns: &SavedVersion, version: Version, output: VersionOutput, with_sinks: bool) -> SavedVersion {
+    let name = |tables: &[NamedTable], rows: Vec<Bytes>| {
+        tables.iter().zip(rows).map(|(table, arrow)| NamedTable { name: table.name.clone(), arrow }).collect()
+    };
+    let sinks = if with_sinks { name(&columns.sinks, output.sinks) } else { Vec::new() };
+    SavedVersion { version, state: name(&columns.state, output.state), sinks }
+}

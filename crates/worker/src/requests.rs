@@ -1,0 +1,166 @@
+//! What clients ask of a worker, but for saved versions, which are in `pages`. Any worker can answer any of it.
+
+use std::time::UNIX_EPOCH;
+
+use baton_catalog::Unavailable;
+use baton_host::Turn;
+use baton_protocol::{
+    checkpoint::is_valid_id,
+    codec,
+    copies::DURABLE_COPIES,
+    record::{Facts, RunRecord},
+    view::{Control, Phase, Refusal, RunStatus, Submit, WorkerStatus},
+};
+use futures::future::join_all;
+
+use crate::{
+    Worker,
+    cluster::{Entry, machines},
+    lead,
+    message::{Reply, Request},
+    submission::Submission,
+};
+
+impl Worker {
+    /// Accepts a run, unless there is one with that id. Returns once the submission is durable.
+    pub async fn submit(&self, request: Submit) -> Result<RunStatus, Refusal> {
+        let node = &self.0;
+        if !is_valid_id(&request.id) {
+            let rule = "a run's id is 1 to 128 letters, digits, `-`, `_` or `.`, and does not begin with `.`";
+            return Err(Refusal::Invalid(rule.into()));
+        }
+        let id = request.id.clone();
+        let mut entry = node.registry.get(&id).await.map_err(unavailable)?;
+        if let Some(record) = entry.live() {
+            return Ok(record.status());
+        }
+
+        let (owner, nonce) = (request.owner.clone(), node.host.runtime.random());
+        let checked = node.host.compute(Turn { owner: nonce, rank: 0 }, move || Submission::new(&request, nonce));
+        let (submission, graph) = checked.await.map_err(Refusal::Mistakes)?;
+        let bytes = codec::encode(&submission);
+        let since_1970 = node.host.runtime.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let facts = Facts {
+            name: graph.name.clone(),
+            owner,
+            iterations: graph.iterations,
+            submitted_at_ms: since_1970.as_millis() as u64,
+            submission: node.submissions.save(submission, &bytes).await.map_err(unavailable)?,
+        };
+
+        let record = loop {
+            if let Some(record) = entry.live() {
+                break record.clone();
+            }
+            let record = RunRecord::new(id.clone(), facts.clone(), entry.record.as_ref());
+            entry = match node.registry.swap(&entry, record).await.map_err(unavailable)? {
+                Some(written) => written,
+                None => node.registry.get(&id).await.map_err(unavailable)?,
+            };
+        };
+        if record.facts.submission == facts.submission {
+            lead::consider(node, &id);
+            let (store, run, name) = (node.store.clone(), record.run.clone(), record.submission_file());
+            node.host.spawn(async move { drop(store.put(&run, name, bytes).await) });
+        } else {
+            node.submissions.remove(facts.submission).await.map_err(unavailable)?;
+        }
+        Ok(record.status())
+    }
+
+    /// One run. Without a catalog quorum it is reported as paused, as far as the workers in reach have seen it.
+    pub async fn status(&self, id: &str) -> Result<RunStatus, Refusal> {
+        match self.0.registry.get(id).await {
+            Ok(entry) => Ok(existing(&entry, id)?.status()),
+            Err(no_quorum) => {
+                let remembered = self.0.registry.consult(id).await.filter(|record| !record.deleted);
+                let mut record = remembered.ok_or_else(|| unavailable(no_quorum.clone()))?;
+                record.report(Phase::Paused, Some(no_quorum.to_string()));
+                Ok(RunStatus { unconfirmed: true, ..record.status() })
+            }
+        }
+    }
+
+    /// Every run, by id.
+    pub async fn runs(&self) -> Result<Vec<RunStatus>, Refusal> {
+        let records = self.0.registry.list().await.map_err(unavailable)?;
+        Ok(records.iter().filter(|record| !record.deleted).map(RunRecord::status).collect())
+    }
+
+    /// Every worker, by name.
+    pub async fn workers(&self) -> Result<Vec<WorkerStatus>, Refusal> {
+        let fleet = &self.0.fleet;
+        let members = fleet.refresh().await.map_err(unavailable)?;
+        let replies = join_all(members.iter().map(|member| fleet.call(member, &Request::Ping))).await;
+        let mut workers = Vec::new();
+        for (member, reply) in members.iter().cloned().zip(replies) {
+            workers.push(WorkerStatus {
+                up: matches!(reply, Ok(Reply::Alive { .. })),
+                drained: matches!(reply, Ok(Reply::Alive { draining: true, idle: true })),
+                draining: member.draining,
+                name: member.name,
+                machine: member.machine,
+                host: member.host,
+                address: member.address,
+            });
+        }
+        Ok(workers)
+    }
+
+    /// Pauses, resumes or cancels a run. No version is saved after a pause or a cancel has returned.
+    pub async fn control(&self, id: &str, control: Control) -> Result<RunStatus, Refusal> {
+        let record = self.change(id, |record| record.control(control)).await?;
+        if record.wants_lead() {
+            lead::consider(&self.0, id);
+        }
+        Ok(record.status())
+    }
+
+    /// Ends a run if it is going, and has its output removed.
+    pub async fn delete(&self, id: &str) -> Result<(), Refusal> {
+        let delete = |record: &mut RunRecord| {
+            record.delete();
+            Ok(())
+        };
+        let record = self.change(id, delete).await?;
+        if let Err(error) = self.0.submissions.remove(record.facts.submission).await {
+            tracing::warn!(run = id, %error, "the run is deleted, but its submission stays in the catalog");
+        }
+        Ok(())
+    }
+
+    /// Asks a worker to hand over its work and its copies. [`WorkerStatus::drained`] says when it has.
+    pub async fn drain(&self, name: &str) -> Result<(), Refusal> {
+        let fleet = &self.0.fleet;
+        let members = fleet.refresh().await.map_err(unavailable)?;
+        let member = members.iter().find(|member| member.name == name);
+        let member = member.ok_or_else(|| Refusal::NotFound(format!("there is no worker {name}")))?;
+        if machines(members.iter().filter(|other| !other.draining && other.name != name)) < DURABLE_COPIES {
+            return Err(Refusal::Invalid(format!("without {name} there would be fewer than two machines; add one first")));
+        }
+        fleet.drain(member).await.map_err(unavailable)?;
+        let _ = fleet.call(member, &Request::Refresh).await;
+        Ok(())
+    }
+
+    async fn change(&self, id: &str, change: impl Fn(&mut RunRecord) -> Result<(), Refusal>) -> Result<RunRecord, Refusal> {
+        loop {
+            let entry = self.0.registry.get(id).await.map_err(unavailable)?;
+            let mut record = existing(&entry, id)?.clone();
+            change(&mut record)?;
+            if entry.record.as_ref() == Some(&record)
+                || self.0.registry.swap(&entry, record.clone()).await.map_err(unavailable)?.is_some()
+            {
+                return Ok(record);
+            }
+        }
+    }
+}
+
+pub(crate) fn existing<'a>(entry: &'a Entry, id: &str) -> Result<&'a RunRecord, Refusal> {
+    entry.live().ok_or_else(|| Refusal::NotFound(format!("there is no run {id}")))
+}
+
+pub(crate) fn unavailable(error: Unavailable) -> Refusal {
+    Refusal::Unavailable(error.to_string())
+}

@@ -1,0 +1,107 @@
+//! Carried tables: each version hands them to the next, and puts what changed in its checkpoint.
+
+use std::sync::Arc;
+
+use baton_columns::{Batch, Column};
+use baton_operators::{Part, carried};
+use baton_plan::{CarriedTable, EvalError, Role};
+use baton_protocol::{
+    BEFORE_LOOP, Digest,
+    checkpoint::{CarriedBatch, CarriedRows, FileName, is_snapshot, pack},
+    codec,
+};
+use datafusion_common::ScalarValue;
+use futures::future::{join_all, try_join_all};
+
+use super::{Share, lane::Feed, tables::Parts, topology::slices, version::Opened};
+use crate::{
+    message::{Fault, Setback},
+    pages::load,
+};
+
+/// Sets the carried tables of the next version. Gives, for each, the rows that belong in this version's checkpoint.
+pub(super) async fn run(opened: &Opened) -> Result<Vec<Parts>, Fault> {
+    let tables = if opened.last { 0 } else { opened.share.plan.graph.carried.len() };
+    try_join_all((0..tables).map(|table| hand_on(opened, table))).await
+}
+
+async fn hand_on(opened: &Opened, table: usize) -> Result<Parts, Fault> {
+    let (share, version) = (&opened.share, opened.version);
+    let get = |role| share.tables.get_role(role, version);
+    let (mut changes, first) = (Parts::new(), share.start.first);
+    let next = if version == BEFORE_LOOP && first == 1 {
+        for_each_shard(opened, table, get(Role::StartCarried(table)).await, |table, _, rows| carried::start(table, rows)).await?
+    } else if version == BEFORE_LOOP {
+        let saved = get(Role::SavedCarried(table)).await;
+        for_each_shard(opened, table, saved, |table, _, rows| Ok(carried::restore(table, rows))).await?
+    } else if share.plan.graph.carried[table].update.is_some() {
+        changes = get(Role::Update(table)).await;
+        let changes = changes.clone();
+        let update = move |table: &_, shard: usize, old: &_| carried::update(table, old, &changes[shard]);
+        for_each_shard(opened, table, get(Role::Carried(table)).await, update).await?
+    } else {
+        get(Role::Carried(table)).await
+    };
+    let id = share.tables.with_role(Role::Carried(table)).expect("every carried table is in the plan");
+    share.tables.set(id, first.max(version + 1), next.clone());
+    Ok(if is_snapshot(version) { next } else { changes })
+}
+
+async fn for_each_shard(
+    opened: &Opened,
+    table: usize,
+    parts: Parts,
+    change: impl Fn(&CarriedTable, usize, &Part) -> Result<Part, EvalError> + Clone + Send + 'static,
+) -> Result<Parts, EvalError> {
+    let shard = |(shard, part): (usize, Arc<Part>)| {
+        let (graph, change) = (opened.share.plan.graph.clone(), change.clone());
+        opened.share.compute(opened.version, None, move || change(&graph.carried[table], shard, &part).map(Arc::new))
+    };
+    try_join_all(parts.into_iter().enumerate().map(shard).collect::<Vec<_>>()).await
+}
+
+/// This worker's share of the version's checkpoint.
+pub(super) async fn save(opened: &Opened, tables: Vec<Parts>) -> Vec<CarriedRows> {
+    let (share, version) = (&opened.share, opened.version);
+    if tables.iter().flatten().all(|part| part.rows() == 0) {
+        return Vec::new();
+    }
+    let tuning = share.start.tuning;
+    let encode = move || {
+        let mut encoded = Vec::new();
+        for (table, parts) in tables.iter().enumerate() {
+            let batches = parts.iter().flat_map(|part| part.batches().to_vec());
+            let batches = batches.flat_map(|batch| slices(batch, tuning.file_bytes / 4));
+            encoded.extend(batches.map(|batch| CarriedBatch { table, version, rows: batch.encode() }));
+        }
+        encoded
+    };
+    let batches = share.compute(version, None, encode).await;
+    let inline = |batches: Vec<CarriedBatch>| Vec::from_iter(batches.into_iter().map(CarriedRows::Inline));
+    if batches.iter().map(|batch| batch.rows.len()).sum::<usize>() <= tuning.inline_carried_bytes / share.start.crew.len() {
+        return inline(batches);
+    }
+    let store = async |batches: Vec<CarriedBatch>| {
+        let contents = codec::encode(&batches);
+        let (group, epoch) = (share.topology.rank + 1, share.start.epoch);
+        let name = FileName { group, epoch, version, digest: Digest::of(&contents) };
+        match share.node.store.put(&share.start.run, name, contents).await {
+            Ok(()) => vec![CarriedRows::Stored(name)],
+            // Loop End keeps trying, and tells the user why the run waits.
+            Err(_) => inline(batches),
+        }
+    };
+    join_all(pack(batches, tuning.file_bytes, |batch| batch.rows.len()).into_iter().map(store).collect::<Vec<_>>()).await.concat()
+}
+
+/// One table's rows in a file of the checkpoint, each with the version that wrote it.
+pub(super) async fn read_saved(share: &Share, table: usize, file: FileName) -> Result<Feed, Fault> {
+    let loaded = load::<Vec<CarriedBatch>>(&share.node.store, &share.start.run, &[file]).await;
+    let batches = loaded.map_err(|file| Fault::Setback(Setback::Missing(file)))?;
+    let with_version = |saved: CarriedBatch| {
+        let batch = Batch::decode(saved.rows).map_err(Fault::garbled)?;
+        let version = Column::constant(ScalarValue::Int64(Some(saved.version as i64)), batch.rows());
+        Ok(Batch::new([batch.columns(), &[version]].concat(), batch.rows()))
+    };
+    Ok(Box::new(batches.into_iter().filter(move |saved| saved.table == table).map(with_version)))
+}

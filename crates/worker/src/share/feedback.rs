@@ -1,0 +1,145 @@
+//! The end of a version's way on the lead: the tables that Loop End takes, and those that it gives.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use arrow::array::{AsArray, RecordBatch};
+use baton_columns::Iteration;
+use baton_operators::Part;
+use baton_plan::{EvalError, Graph, Role, Scope, Source, Target};
+use baton_protocol::{BEFORE_LOOP, Digest, Version, checkpoint::VersionOutput};
+use bytes::Bytes;
+use futures::future::{join_all, try_join};
+
+use super::{
+    Share,
+    stage::values,
+    tables::Parts,
+    version::{Opened, decode_state, table_of},
+};
+use crate::{ipc, lead::LoopEnd, message::Fault};
+
+pub(super) async fn run(opened: &Opened) -> Result<(), Fault> {
+    let (share, version) = (&opened.share, opened.version);
+    let Some(loop_end) = &share.loop_end else { return Ok(()) };
+    let in_flight = share.plan.graph.in_flight;
+    if version != BEFORE_LOOP {
+        let (_, (output, digest)) = try_join(make_next_state(opened, loop_end), collect_output(opened)).await?;
+        let bytes = output.bytes();
+        loop_end.ledger.update(|ledger| ledger.set_output(version, (output, digest), bytes));
+    } else if share.start.first == 1 {
+        let state = collect_state(opened, Role::StartState).await?;
+        loop_end.ledger.update(|ledger| (1..=in_flight).for_each(|version| ledger.set_state(version, state.clone())));
+    }
+    Ok(())
+}
+
+/// Gives `next` the newest state, and puts its result on the back edge.
+async fn make_next_state(opened: &Opened, loop_end: &LoopEnd) -> Result<(), Fault> {
+    let (share, version) = (&opened.share, opened.version);
+    let newest = loop_end.ledger.wait(|ledger| ledger.newest_state(version)).await;
+    for (position, rows) in decode_state(&newest)?.iter().enumerate() {
+        if let Some(table) = share.tables.with_role(Role::NewestState(position)) {
+            share.tables.set(table, version, table_of(rows));
+        }
+    }
+    if !opened.last {
+        let state = collect_state(opened, Role::NextState).await?;
+        loop_end.ledger.update(|ledger| ledger.set_state(version + share.plan.graph.in_flight, state));
+    }
+    Ok(())
+}
+
+async fn collect_state(opened: &Opened, role: fn(usize) -> Role) -> Result<Vec<Bytes>, Fault> {
+    let graph = &opened.share.plan.graph;
+    let tables = (0..graph.state.len()).map(|table| opened.share.tables.get_role(role(table), opened.version));
+    let tables = join_all(tables.collect::<Vec<_>>()).await;
+    let (mut state, mut bytes) = (Vec::new(), 0);
+    for (table, parts) in graph.state.iter().zip(tables) {
+        // Every value takes at least a bit, so a table that is far too large is refused without encoding it.
+        let rows = parts.iter().map(|part| part.rows() as u64).sum::<u64>();
+        if rows / 8 > graph.max_state_bytes {
+            return Err(too_large(graph, &table.name));
+        }
+        let encoded = ipc::encode(&table.schema, &to_arrow(&parts, &table.schema)?).map_err(EvalError::from)?;
+        bytes += encoded.len() as u64;
+        if bytes > graph.max_state_bytes {
+            return Err(too_large(graph, &table.name));
+        }
+        state.push(encoded);
+    }
+    Ok(state)
+}
+
+fn too_large(graph: &Graph, table: &str) -> Fault {
+    let limit = graph.max_state_bytes;
+    Fault::Invalid(format!(
+        "state `{table}`: one version of the state may take {limit} bytes, and this takes more; \
+         a large table belongs under `carry`"
+    ))
+}
+
+/// What clients will get of this version, and the digest of its rows.
+async fn collect_output(opened: &Opened) -> Result<(VersionOutput, Digest), Fault> {
+    let (share, version) = (&opened.share, opened.version);
+    let graph = share.plan.graph.clone();
+    let sinks = (0..graph.sinks.len()).map(|sink| share.tables.get_role(Role::Sink(sink), version));
+    let sinks = join_all(sinks.collect::<Vec<_>>()).await;
+    let (state, encoded_state) = (opened.state.clone(), opened.encoded_state.clone());
+    let encode = move || {
+        let mut output = VersionOutput { state: encoded_state, sinks: Vec::new() };
+        let mut digest = Digest::default();
+        for table in state.chunks(1) {
+            digest = digest.then(ipc::digest_rows(&table[0].schema(), table)?);
+        }
+        for (sink, parts) in graph.sinks.iter().zip(sinks) {
+            let batches = to_arrow(&parts, &sink.schema)?;
+            digest = digest.then(ipc::digest_rows(&sink.schema, &batches)?);
+            output.sinks.push(ipc::encode(&sink.schema, &batches)?);
+        }
+        Ok::<_, EvalError>((output, digest))
+    };
+    Ok(share.compute(version, None, encode).await?)
+}
+
+fn to_arrow(parts: &Parts, schema: &arrow::datatypes::SchemaRef) -> Result<Vec<RecordBatch>, EvalError> {
+    parts.iter().flat_map(|part| part.batches()).map(|batch| batch.to_arrow(schema)).collect()
+}
+
+/// Whether `until` is true of this version of the state. Its stages run one after the other, as the state is small.
+pub(crate) async fn evaluate_until(share: &Arc<Share>, version: Version, state: &[Bytes]) -> Result<bool, Fault> {
+    let (state, this) = (decode_state(state)?, share.clone());
+    // Nothing opens until this is known, so it goes ahead of every version.
+    Ok(share.compute(BEFORE_LOOP, None, move || run_until(&this, version, state)).await?)
+}
+
+fn run_until(share: &Share, version: Version, state: Vec<RecordBatch>) -> Result<bool, EvalError> {
+    let plan = &share.plan;
+    let iteration = Arc::new(Iteration::new(version, false, state.clone(), share.rules.clone()));
+    let mut filled = BTreeMap::<_, Vec<_>>::new();
+    let table = |filled: &BTreeMap<_, Vec<_>>, id: usize| match plan.tables[id].role {
+        Role::State(position) => table_of(&state[position]).remove(0),
+        _ => Arc::new(Part::new(plan.tables[id].schema.clone(), filled.get(&id).cloned().unwrap_or_default())),
+    };
+    for (id, stage) in plan.stages.iter().enumerate().filter(|(_, stage)| stage.scope == Scope::Until) {
+        let source = match &stage.source {
+            Source::Table(id) => table(&filled, *id).batches().to_vec(),
+            Source::Values(schema, rows) => Vec::from_iter(values(schema, rows)?),
+            other => unreachable!("`until` cannot read {other:?}"),
+        };
+        let lookups = stage.lookups().into_iter().map(|id| table(&filled, id)).collect();
+        let (mut lane, mut outputs) = (share.program.lane(id, iteration.clone(), lookups), Vec::new());
+        source.into_iter().try_for_each(|batch| lane.push(batch, &mut outputs))?;
+        lane.finish(&mut outputs)?;
+        for output in outputs {
+            let Target::Table(id) = plan.edges[output.edge].to else { unreachable!("`until` has only tables") };
+            filled.entry(id).or_default().push(output.batch);
+        }
+    }
+    let id = share.tables.with_role(Role::Until).expect("a workflow with `until` has a table for it");
+    let answer = table(&filled, id);
+    if answer.rows() > 1 {
+        return Err(EvalError::Invalid(format!("`until` gave {} rows, and may give one at most", answer.rows())));
+    }
+    let answer = to_arrow(&vec![answer], &plan.tables[id].schema)?;
+    Ok(answer.iter().any(|rows| rows.column(0).as_boolean_opt().is_some_and(|value| value.true_count() > 0)))
+}

@@ -1,0 +1,143 @@
+//! Drives one lane: a step on a compute thread, then its rows are sent, then the next step.
+//!
+//! A compute thread never waits. Waiting for rows or for credit happens between steps, where it holds up no one else.
+
+use std::sync::Arc;
+
+use baton_columns::Batch;
+use baton_operators::{Lane, OperatorStats};
+use baton_plan::{EdgeId, Placement, StageId, Target};
+use baton_protocol::checkpoint::FileName;
+
+use super::{carried, tables::Parts, topology::Parcel, version::Opened};
+use crate::{message::Fault, node::trace};
+
+/// A step ends after this many rows, so that an older version or another run can have the thread.
+const STEP_ROWS: usize = 256 << 10;
+/// It also ends once it has this much to send.
+const STEP_BYTES: usize = 1 << 20;
+
+/// Rows that a compute thread can get without waiting for anyone.
+pub(super) type Feed = Box<dyn Iterator<Item = Result<Batch, Fault>> + Send>;
+
+/// Where a lane gets its rows.
+pub(super) enum Supply {
+    Feed(Feed),
+    /// This queue of the stage's inlet.
+    Inlet(usize),
+    /// The rows of one carried table in these files.
+    Checkpoint(usize, Vec<FileName>),
+}
+
+/// What the lanes of one stage in one version have in common.
+pub(super) struct Slot {
+    pub opened: Arc<Opened>,
+    pub stage: StageId,
+    pub lookups: Vec<Parts>,
+    /// Rows for other edges are not wanted.
+    pub edges: Vec<EdgeId>,
+}
+
+/// A lane and the rows that it has yet to take.
+struct Running {
+    slot: Arc<Slot>,
+    part: usize,
+    lane: Lane,
+    feed: Feed,
+    is_last_feed: bool,
+}
+
+enum Step {
+    Paused(Running),
+    Hungry(Running),
+    Finished(Vec<OperatorStats>),
+}
+
+pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut supply: Supply) -> Result<(), Fault> {
+    let (opened, share) = (&slot.opened, &slot.opened.share);
+    let (feed, is_last_feed) = supply.next(slot).await?;
+    let is_spare = share.plan.stages[slot.stage].placement == Placement::Scattered && part > 0;
+    if is_spare && is_last_feed && feed.size_hint().1 == Some(0) {
+        return Ok(());
+    }
+    let lookups = slot.lookups.iter().map(|parts| parts[part % parts.len()].clone()).collect();
+    let lane = share.program.lane(slot.stage, opened.iteration.clone(), lookups);
+    let mut running = Running { slot: slot.clone(), part, lane, feed, is_last_feed };
+    loop {
+        let (step, parcels) = share.compute(opened.version, Some(slot.stage), || running.step()).await?;
+        for parcel in parcels {
+            share.emit(opened.version, opened.digest, parcel).await;
+        }
+        running = match step {
+            Step::Paused(running) => running,
+            Step::Hungry(running) => {
+                let (feed, is_last_feed) = supply.next(slot).await?;
+                Running { feed, is_last_feed, ..running }
+            }
+            Step::Finished(stats) => {
+                audit(slot, &stats);
+                return Ok(());
+            }
+        };
+    }
+}
+
+impl Supply {
+    /// The next rows, and whether they are the last.
+    async fn next(&mut self, slot: &Slot) -> Result<(Feed, bool), Fault> {
+        let (share, version) = (&slot.opened.share, slot.opened.version);
+        Ok(match self {
+            Self::Feed(feed) => (std::mem::replace(feed, Box::new(std::iter::empty())), true),
+            Self::Inlet(queue) => {
+                let taken = share.take(Target::Stage(slot.stage), version, *queue).await;
+                (Box::new(taken.rows.into_iter().map(|data| data.rows.decode())), taken.is_last)
+            }
+            Self::Checkpoint(table, files) => match files.pop() {
+                Some(file) => (carried::read_saved(share, *table, file).await?, false),
+                None => (Box::new(std::iter::empty()), true),
+            },
+        })
+    }
+}
+
+impl Running {
+    fn step(mut self) -> Result<(Step, Vec<Parcel>), Fault> {
+        let (slot, part) = (self.slot.clone(), self.part);
+        let mut outputs = Vec::new();
+        let mut rows = 0;
+        let step = loop {
+            if rows >= STEP_ROWS || outputs.iter().map(bytes_of).sum::<usize>() >= STEP_BYTES {
+                break Step::Paused(self);
+            }
+            match self.feed.next().transpose()? {
+                Some(batch) => {
+                    rows += batch.rows();
+                    self.lane.push(batch, &mut outputs)?;
+                }
+                None if self.is_last_feed => break Step::Finished(self.lane.finish(&mut outputs)?),
+                None => break Step::Hungry(self),
+            }
+        };
+        let mut parcels = Vec::new();
+        for output in outputs.into_iter().filter(|output| slot.edges.contains(&output.edge)) {
+            slot.opened.share.topology.route(output, part, &mut parcels);
+        }
+        Ok((step, parcels))
+    }
+}
+
+fn bytes_of(output: &baton_operators::Output) -> usize {
+    output.batch.bytes()
+}
+
+/// Records, for each operator, how many rows met which state.
+fn audit(slot: &Slot, stats: &[OperatorStats]) {
+    let Opened { share, version, digest: state, .. } = &*slot.opened;
+    if share.node.config.trace {
+        let (run, epoch, stage) = (&share.start.run.id, share.start.epoch, slot.stage);
+        for (operator, (pipe, stats)) in share.plan.stages[stage].operators().into_iter().zip(stats).enumerate() {
+            let (origin, OperatorStats { rows_in, rows_out, .. }) = (&*pipe.origin, stats);
+            trace!(share.node, event = "operator", run, epoch, version, %state, stage, operator, origin, rows_in, rows_out);
+        }
+    }
+}

@@ -1,0 +1,236 @@
+//! One worker's share of one epoch: the stages, the channels between them, and the tables.
+//!
+//! ```text
+//! Open(v) ──► version ──► stage ──► lane ──► outlet ══► inlet ──► stage or table ──► ... ──► Checkpoint(v)
+//! ```
+//!
+//! Each `Open` from Loop End starts a task for that version (`version`), which owns the version's state. Nothing here
+//! has a current state or a current version: the only way to an operator is through that task.
+
+mod carried;
+mod feedback;
+mod inlet;
+mod lane;
+mod outlet;
+mod prepared;
+mod stage;
+mod tables;
+mod topology;
+mod version;
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use baton_host::Turn;
+use baton_net::Link;
+use baton_operators::Program;
+use baton_plan::{Plan, StageId};
+use baton_protocol::{BEFORE_LOOP, Digest, Rank, Version, codec};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+pub(crate) use self::{
+    feedback::evaluate_until,
+    prepared::{Prepared, is_split_wise, split_key},
+    stage::tables_read,
+};
+use self::{inlet::Inlets, outlet::Outlet, prepared::Pinned, tables::Tables, topology::Topology};
+use crate::{
+    lead::{self, LoopEnd},
+    message::{Body, Fault, Holdings, Message, Setback, Start},
+    node::Node,
+    shared::Shared,
+};
+
+/// The lead's beats are counted this often. Counting, and not timing, keeps a worker that was paused from blaming it.
+const BEAT_CHECK: Duration = Duration::from_millis(250);
+/// After so many counts without a beat, the worker asks whether the run needs another lead.
+const SILENT_CHECKS_TO_DOUBT: u32 = 4;
+/// After so many it leaves the epoch.
+const SILENT_CHECKS_TO_LEAVE: u32 = 20;
+/// Each worker that stands ahead in line to replace a lost lead gets this long to do so.
+const SUCCESSION_GAP: Duration = Duration::from_millis(100);
+
+pub(crate) struct Share {
+    pub node: Arc<Node>,
+    pub start: Start,
+    pub plan: Arc<Plan>,
+    program: Arc<Program>,
+    rules: Arc<baton_columns::RuleCache>,
+    topology: Topology,
+    /// Set on the lead.
+    loop_end: Option<Arc<LoopEnd>>,
+    /// By edge.
+    outlets: Vec<Outlet>,
+    inlets: Inlets,
+    tables: Tables,
+    /// For each stage, the newest version that it has finished here.
+    finished: Vec<Shared<Version>>,
+    /// Whether the work before the loop is done.
+    is_prepared: Shared<bool>,
+    /// What this worker has told the lead that it holds, kept from eviction until the work before the loop is done.
+    pinned: Mutex<Pinned>,
+    /// By rank. A link is dialled when it is first used, and is never replaced: a new one could have missed a frame.
+    links: Vec<OnceLock<Link>>,
+    silent_checks: Mutex<u32>,
+    over: CancellationToken,
+}
+
+impl Share {
+    /// Plans the run and joins the epoch.
+    pub async fn join(node: &Arc<Node>, start: Start, loop_end: Option<Arc<LoopEnd>>) -> Result<Arc<Self>, String> {
+        let rank = start.crew.iter().position(|member| member.name == node.config.name);
+        let rank = rank.ok_or_else(|| format!("{} is not in the crew", node.config.name))?;
+        node.fleet.learn(&start.crew);
+        let earlier = |share: &&Arc<Share>| share.start.run == start.run && share.start.epoch < start.epoch;
+        let earlier: Vec<_> = node.shares.lock().values().filter(earlier).cloned().collect();
+        earlier.iter().for_each(|share| share.leave());
+
+        let (definition, sizing) = (start.definition.clone(), start.sizing);
+        let planning = node.host.compute(Turn { owner: start.fence, rank: 0 }, move || {
+            let plan = Arc::new(baton_plan::plan(definition.compile().ok()?, sizing));
+            Some((Program::new(plan.clone()), plan))
+        });
+        let (program, plan) = planning.await.ok_or("the workflow was accepted by another release of Baton")?;
+
+        let topology = Topology::new(plan.clone(), rank, start.lead, &start.tuning);
+        let share = Arc::new(Self {
+            outlets: (0..plan.edges.len()).map(|edge| Outlet::new(&topology, edge, start.first)).collect(),
+            inlets: Inlets::new(&topology, start.first),
+            tables: Tables::new(&plan),
+            finished: plan.stages.iter().map(|_| Shared::new(start.first - 1)).collect(),
+            is_prepared: Shared::default(),
+            pinned: Mutex::new(node.prepared.pin(&plan, &start.crew)),
+            links: start.crew.iter().map(|_| OnceLock::new()).collect(),
+            rules: Arc::new(baton_columns::RuleCache::new(&plan.graph)),
+            silent_checks: Mutex::new(0),
+            over: CancellationToken::new(),
+            node: node.clone(),
+            start,
+            plan,
+            program,
+            topology,
+            loop_end,
+        });
+        node.shares.lock().insert(share.start.fence, share.clone());
+        if share.loop_end.is_none() {
+            share.spawn(share.clone().watch_lead());
+        }
+        Ok(share)
+    }
+
+    pub fn holdings(&self) -> Holdings {
+        self.pinned.lock().holdings()
+    }
+
+    pub fn hear_lead(&self) {
+        *self.silent_checks.lock() = 0;
+    }
+
+    /// Ends all of the epoch's work on this worker.
+    pub fn leave(&self) {
+        self.over.cancel();
+        self.node.shares.lock().remove(&self.start.fence);
+    }
+
+    pub fn receive(self: &Arc<Self>, from: Rank, body: Body) {
+        let outcome = match (body, &self.loop_end) {
+            (Body::Open(open), _) => version::open(self, open),
+            (Body::Frames(edge, frames), _) => {
+                self.deliver(edge, from, frames.into_iter().map(|frame| frame.map(inlet::Rows::Encoded)))
+            }
+            (Body::Credit(edge, bytes), _) => self.credit(edge, from, bytes),
+            (Body::Checkpoint(version, carried), Some(loop_end)) => {
+                loop_end.ledger.update(|ledger| ledger.checkpoint(version, carried));
+                Ok(())
+            }
+            (Body::Fault(version, fault), Some(loop_end)) => {
+                loop_end.fault(from, version, fault);
+                Ok(())
+            }
+            (Body::Stop, _) => return self.leave(),
+            (Body::Checkpoint(..) | Body::Fault(..), None) => Err(Fault::garbled("a message for the lead went astray")),
+        };
+        outcome.unwrap_or_else(|fault| self.report(BEFORE_LOOP, fault));
+    }
+
+    pub fn send(self: &Arc<Self>, to: Rank, body: Body) {
+        let message = Message { fence: self.start.fence, from: self.topology.rank, body };
+        self.link(to).send(&[codec::encode(&message)]);
+    }
+
+    fn report(self: &Arc<Self>, version: Version, fault: Fault) {
+        self.send(self.start.lead, Body::Fault(version, fault));
+    }
+
+    fn link(self: &Arc<Self>, to: Rank) -> &Link {
+        self.links[to].get_or_init(|| {
+            let link = self.node.fleet.peers.link(&self.start.crew[to].address);
+            let (share, watched) = (self.clone(), link.clone());
+            self.spawn(async move {
+                let error = watched.broken().await;
+                if to == share.start.lead {
+                    share.leave();
+                    share.seek_new_lead();
+                } else {
+                    share.report(BEFORE_LOOP, Fault::Setback(Setback::lost(to, &error)));
+                }
+            });
+            link
+        })
+    }
+
+    async fn watch_lead(self: Arc<Self>) {
+        // The link breaks at once if the lead's process dies.
+        self.link(self.start.lead);
+        loop {
+            sleep(BEAT_CHECK).await;
+            let mut silent_checks = self.silent_checks.lock();
+            *silent_checks += 1;
+            match *silent_checks {
+                SILENT_CHECKS_TO_DOUBT => self.seek_new_lead(),
+                SILENT_CHECKS_TO_LEAVE => return self.leave(),
+                _ => {}
+            }
+        }
+    }
+
+    fn seek_new_lead(&self) {
+        let workers = self.start.crew.len();
+        let ahead = (self.topology.rank + 2 * workers - self.start.lead - 1) % workers;
+        let (node, id) = (self.node.clone(), self.start.run.id.clone());
+        self.node.host.spawn(async move {
+            sleep(SUCCESSION_GAP * ahead as u32).await;
+            lead::consider(&node, &id);
+        });
+    }
+
+    /// Starts a task that ends with the epoch.
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let over = self.over.clone();
+        self.node.host.spawn(async move {
+            tokio::select! {
+                biased;
+                () = over.cancelled() => {}
+                () = task => {}
+            }
+        });
+    }
+
+    /// Runs `work` on a compute thread. The oldest version goes first, as Loop End is waiting for it; and within a
+    /// version the last stage, which frees memory.
+    async fn compute<T: Send + 'static>(
+        &self,
+        version: Version,
+        stage: Option<StageId>,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let stages = self.plan.stages.len();
+        let rank = version * (stages as u64 + 1) + stage.map_or(0, |stage| stages - stage) as u64;
+        let owner = Digest::of(self.start.run.id.as_bytes()).0 as u64;
+        self.node.host.compute(Turn { owner, rank }, work).await
+    }
+}

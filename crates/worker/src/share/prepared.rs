@@ -1,0 +1,173 @@
+//! Prepared tables, kept from one epoch to the next and from one run to another.
+//!
+//! They can always be made again, so they are only a cache: no one waits for one that is missing.
+
+use std::{
+    collections::BTreeMap,
+    hash::Hash,
+    sync::{Arc, Weak},
+};
+
+use baton_connectors::Split;
+use baton_operators::Part;
+use baton_plan::{Placement, Plan, Role, Route, Scope, Source, TableId, Target};
+use baton_protocol::{Digest, Fence, copies::Member};
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::Xxh3;
+
+use super::tables::Parts;
+use crate::message::{Holding, Holdings};
+
+/// What an entry is counted as beyond its rows, so that many empty ones are bounded too.
+const ENTRY_BYTES: u64 = 4 << 10;
+
+/// Whether each of the table's rows comes from one split, on the worker that read it. Such a table is kept split by
+/// split, so that a change of crew rebuilds only the splits that change hands.
+pub(crate) fn is_split_wise(plan: &Plan, table: TableId) -> bool {
+    let edges: Vec<_> = plan.edges.iter().filter(|edge| edge.to == Target::Table(table)).collect();
+    let [edge] = edges[..] else { return false };
+    is_kept(plan, table)
+        && plan.tables[table].placement == Placement::Scattered
+        && edge.route == Route::Local
+        && matches!(plan.stages[edge.from].source, Source::Inputs { .. })
+}
+
+/// Names a split of an input within a prepared table.
+pub(crate) fn split_key(plan: &Plan, input: usize, split: &Split) -> Digest {
+    // A union may read one input twice, or two inputs may be the same files.
+    let is_twin = |other: &&baton_plan::Input| other.fingerprint == plan.graph.inputs[input].fingerprint;
+    let twins_before = plan.graph.inputs[..input].iter().filter(is_twin).count();
+    let mut hasher = Xxh3::new();
+    (twins_before, split).hash(&mut hasher);
+    Digest(hasher.digest128())
+}
+
+fn is_kept(plan: &Plan, table: TableId) -> bool {
+    plan.tables[table].scope == Scope::Once && plan.tables[table].role == Role::Rows
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Extent {
+    /// This worker's whole share, under the layout with this digest.
+    Whole(Digest),
+    Split(Digest),
+}
+
+impl Extent {
+    fn whole(plan: &Plan, table: TableId, crew: &[Member]) -> Self {
+        let names = Digest::of_parts(crew.iter().map(|member| &member.name));
+        Self::Whole(match plan.tables[table].placement {
+            Placement::Replicated | Placement::Lead => Digest::default(),
+            Placement::Scattered => names,
+            Placement::Sharded => names.then(Digest(plan.sizing.shards as u128)),
+        })
+    }
+}
+
+#[derive(Clone)]
+struct Entry {
+    parts: Parts,
+    built_by: Fence,
+    last_use: u64,
+}
+
+impl Entry {
+    fn bytes(&self) -> u64 {
+        ENTRY_BYTES + self.parts.iter().map(|part| part.bytes() as u64).sum::<u64>()
+    }
+
+    fn is_in_use(&self) -> bool {
+        self.parts.first().map(Arc::downgrade).as_ref().is_some_and(|part: &Weak<Part>| part.strong_count() > 1)
+    }
+}
+
+/// A worker's prepared tables.
+pub(crate) struct Prepared {
+    budget_bytes: u64,
+    cache: Mutex<Cache>,
+}
+
+#[derive(Default)]
+struct Cache {
+    entries: BTreeMap<(u128, Extent), Entry>,
+    uses: u64,
+}
+
+/// The entries that fit one plan.
+#[derive(Default)]
+pub(super) struct Pinned(BTreeMap<(TableId, Extent), Entry>);
+
+impl Prepared {
+    pub fn new(budget_bytes: u64) -> Self {
+        Self { budget_bytes, cache: Mutex::default() }
+    }
+
+    pub(super) fn pin(&self, plan: &Plan, crew: &[Member]) -> Pinned {
+        let cache = &mut *self.cache.lock();
+        cache.uses += 1;
+        let mut pinned = Pinned::default();
+        for table in (0..plan.tables.len()).filter(|&table| is_kept(plan, table)) {
+            let (first, last) = if is_split_wise(plan, table) {
+                (Extent::Split(Digest(0)), Extent::Split(Digest(u128::MAX)))
+            } else {
+                (Extent::whole(plan, table, crew), Extent::whole(plan, table, crew))
+            };
+            let fingerprint = plan.tables[table].fingerprint;
+            for ((_, extent), entry) in cache.entries.range_mut((fingerprint, first)..=(fingerprint, last)) {
+                entry.last_use = cache.uses;
+                pinned.0.insert((table, *extent), entry.clone());
+            }
+        }
+        pinned
+    }
+
+    pub(super) fn keep_whole(&self, plan: &Plan, table: TableId, crew: &[Member], built_by: Fence, parts: &Parts) {
+        if is_kept(plan, table) {
+            self.keep(plan.tables[table].fingerprint, built_by, [(Extent::whole(plan, table, crew), parts.clone())]);
+        }
+    }
+
+    pub(super) fn keep_splits(&self, plan: &Plan, table: TableId, splits: &[Digest], parts: &Parts) {
+        let entries = splits.iter().zip(parts).map(|(&split, part)| (Extent::Split(split), vec![part.clone()]));
+        self.keep(plan.tables[table].fingerprint, 0, entries);
+    }
+
+    /// Adds entries, and drops the least recently used of those that no run is using until the budget is kept.
+    fn keep(&self, fingerprint: u128, built_by: Fence, entries: impl IntoIterator<Item = (Extent, Parts)>) {
+        let cache = &mut *self.cache.lock();
+        for (extent, parts) in entries {
+            cache.entries.insert((fingerprint, extent), Entry { parts, built_by, last_use: cache.uses });
+        }
+        let mut bytes: u64 = cache.entries.values().map(Entry::bytes).sum();
+        let idle = cache.entries.iter().filter(|(_, entry)| !entry.is_in_use());
+        let mut idle: Vec<_> = idle.map(|(key, entry)| (entry.last_use, *key)).collect();
+        idle.sort();
+        for (_, key) in idle {
+            if bytes > self.budget_bytes {
+                bytes -= cache.entries.remove(&key).map_or(0, |entry| entry.bytes());
+            }
+        }
+    }
+}
+
+impl Pinned {
+    pub fn holdings(&self) -> Holdings {
+        let mut holdings = Holdings::new();
+        for (&(table, extent), entry) in &self.0 {
+            match (extent, holdings.entry(table).or_insert(Holding::Splits(Vec::new()))) {
+                (Extent::Split(split), Holding::Splits(splits)) => splits.push(split),
+                (_, holding) => *holding = Holding::Whole(entry.built_by),
+            }
+        }
+        holdings
+    }
+
+    pub fn whole(&self, table: TableId) -> Option<Parts> {
+        let entry = self.0.iter().find(|((pinned, _), _)| *pinned == table);
+        entry.map(|(_, entry)| entry.parts.clone())
+    }
+
+    pub fn splits(&self, table: TableId, splits: &[Digest]) -> Option<Parts> {
+        splits.iter().map(|&split| self.0.get(&(table, Extent::Split(split)))?.parts.first().cloned()).collect()
+    }
+}

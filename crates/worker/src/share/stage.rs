@@ -1,0 +1,155 @@
+//! One stage in one version on one worker: a slot. It waits for the tables that it reads, runs its lanes, and closes
+//! its edges.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{RecordBatch, RecordBatchOptions, new_empty_array},
+    datatypes::SchemaRef,
+};
+use baton_columns::Batch;
+use baton_plan::{EvalError, Placement, Source, Stage, StageId, TableId, Target};
+use baton_protocol::BEFORE_LOOP;
+use datafusion_common::ScalarValue;
+use futures::{
+    StreamExt, TryStreamExt,
+    future::join_all,
+    stream::{self},
+};
+use parking_lot::Mutex;
+
+use super::{
+    lane::{self, Feed, Slot, Supply},
+    tables::Parts,
+    version::Opened,
+};
+use crate::message::{Fault, Piece};
+
+/// A stage works on at most this many versions at once, which bounds the memory in its slots.
+const MAX_SLOTS: u64 = 8;
+/// Lanes take a table in pieces of at most so many rows, so that they all end at about the same time.
+const MORSEL_ROWS: usize = 64 << 10;
+/// Fewer rows are not worth a lane of their own.
+const MIN_LANE_ROWS: usize = 16 << 10;
+
+/// The tables that must be complete before a stage starts.
+pub(crate) fn tables_read(stage: &Stage) -> Vec<TableId> {
+    let mut tables = stage.lookups();
+    if let Source::Table(table) = stage.source {
+        tables.push(table);
+    }
+    tables
+}
+
+pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> {
+    let (share, version) = (&opened.share, opened.version);
+    let stage = &share.plan.stages[id];
+    let slots = if share.start.tuning.stop_senders && matches!(stage.source, Source::Edges) { 1 } else { MAX_SLOTS };
+    share.finished[id].until(|finished| version <= finished + slots).await;
+
+    let lookups = join_all(stage.lookups().into_iter().map(|table| share.tables.get(table, version))).await;
+    let slot = Arc::new(Slot { opened: opened.clone(), stage: id, lookups, edges: opened.live_edges(id) });
+    let supplies = supplies(&slot).await?;
+    // Lanes that share an inlet must all be running: the rows for one that is not would use up the others' credit.
+    let at_once = if stage.placement == Placement::Sharded { usize::MAX } else { share.node.host.runtime.threads() };
+    let lanes: Vec<_> = supplies.into_iter().enumerate().map(|(part, supply)| lane::run(&slot, part, supply)).collect();
+    stream::iter(lanes).buffer_unordered(at_once).try_collect::<()>().await?;
+
+    for &edge in &slot.edges {
+        share.close(edge, version, opened.digest).await;
+    }
+    if version != BEFORE_LOOP {
+        share.finished[id].update(|finished| *finished = version.max(*finished));
+    }
+    Ok(())
+}
+
+/// Where each lane gets its rows.
+async fn supplies(slot: &Slot) -> Result<Vec<Supply>, Fault> {
+    let (opened, share) = (&slot.opened, &slot.opened.share);
+    let stage = &share.plan.stages[slot.stage];
+    let threads = share.node.host.runtime.threads();
+    let pieces = opened.work.stages.get(&slot.stage).map_or(&[][..], Vec::as_slice);
+    Ok(match (&stage.source, stage.placement) {
+        (Source::Edges, Placement::Scattered) => (0..threads).map(|_| Supply::Inlet(0)).collect(),
+        (Source::Edges, placement) => (0..share.topology.parts(placement)).map(Supply::Inlet).collect(),
+        (Source::Table(table), placement) => {
+            let parts = share.tables.get(*table, opened.version).await;
+            let rows: usize = parts.iter().map(|part| part.rows()).sum();
+            match placement {
+                Placement::Sharded => parts.chunks(1).map(|part| Supply::Feed(Box::new(morsels(part)))).collect(),
+                Placement::Scattered => shared_by((rows / MIN_LANE_ROWS).clamp(1, threads), morsels(&parts), Some),
+                Placement::Replicated | Placement::Lead => vec![Supply::Feed(Box::new(morsels(&parts)))],
+            }
+        }
+        (Source::Values(schema, rows), _) => vec![Supply::Feed(Box::new(values(schema, rows)?.into_iter().map(Ok)))],
+        (Source::Inputs { columns, .. }, _) => {
+            let (opened, columns) = (opened.clone(), columns.clone());
+            let read = move |piece| read_split(&opened, piece, &columns);
+            let keeps_splits_apart = |&edge: &usize| match share.plan.edges[edge].to {
+                Target::Table(table) => slot.opened.splits_read_into(table).is_some(),
+                Target::Stage(_) => false,
+            };
+            if slot.edges.iter().any(keeps_splits_apart) {
+                let lane = |piece: &Piece| Supply::Feed(Box::new([piece.clone()].into_iter().flat_map(read.clone())));
+                pieces.iter().map(lane).collect()
+            } else {
+                shared_by(pieces.len().clamp(1, threads), Vec::from(pieces).into_iter(), read)
+            }
+        }
+        (Source::Checkpoint(table), _) => {
+            let file = |piece: &Piece| if let Piece::Saved(file) = piece { Some(*file) } else { None };
+            vec![Supply::Checkpoint(*table, pieces.iter().filter_map(file).collect())]
+        }
+    })
+}
+
+/// Lanes that each take the next item as soon as they are done with their last.
+fn shared_by<T, Batches>(
+    lanes: usize,
+    items: impl Iterator<Item = T> + Send + 'static,
+    open: impl Fn(T) -> Batches + Clone + Send + 'static,
+) -> Vec<Supply>
+where
+    Batches: IntoIterator<Item = Result<Batch, Fault>, IntoIter: Send> + 'static,
+{
+    let items = Arc::new(Mutex::new(items));
+    let lane = |_| {
+        let items = items.clone();
+        Supply::Feed(Box::new(std::iter::from_fn(move || items.lock().next()).flat_map(open.clone())))
+    };
+    (0..lanes).map(lane).collect()
+}
+
+fn morsels(parts: &[Arc<baton_operators::Part>]) -> impl Iterator<Item = Result<Batch, Fault>> + Send + use<> {
+    let cut = |batch: Batch| {
+        let rows = batch.rows();
+        (0..rows).step_by(MORSEL_ROWS).map(move |first| Ok(batch.slice(first, MORSEL_ROWS.min(rows - first))))
+    };
+    Parts::from(parts).into_iter().flat_map(|part| part.batches().to_vec()).flat_map(cut)
+}
+
+fn read_split(opened: &Opened, piece: Piece, columns: &[usize]) -> Feed {
+    let Piece::Split(input, split) = piece else { return Box::new(std::iter::empty()) };
+    let input = &opened.share.plan.graph.inputs[input];
+    let name = input.name.clone();
+    match baton_connectors::read(&opened.share.start.definition.data, &split, &input.schema, columns) {
+        Ok(reader) => Box::new(reader.map(move |rows| match rows {
+            Ok(rows) => Ok(Batch::from_arrow(&rows)),
+            Err(error) => Err(Fault::of_input(&name, &error)),
+        })),
+        Err(error) => Box::new(std::iter::once(Err(Fault::of_input(&name, &error)))),
+    }
+}
+
+/// Constant rows, if there are any.
+pub(super) fn values(schema: &SchemaRef, rows: &[Vec<ScalarValue>]) -> Result<Option<Batch>, EvalError> {
+    let column = |position: usize| match rows {
+        [] => Ok(new_empty_array(schema.field(position).data_type())),
+        _ => ScalarValue::iter_to_array(rows.iter().map(|row| row[position].clone())),
+    };
+    let columns = (0..schema.fields().len()).map(column).collect::<Result<_, _>>()?;
+    let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
+    let batch = RecordBatch::try_new_with_options(schema.clone(), columns, &options)?;
+    Ok((!rows.is_empty()).then(|| Batch::from_arrow(&batch)))
+}

@@ -1,0 +1,138 @@
+//! Which channels a plan has on one worker, how much credit each gets, and which of them a batch takes.
+
+use std::sync::Arc;
+
+use baton_columns::Batch;
+use baton_operators::Output;
+use baton_plan::{EdgeId, Placement, Plan, Route, Scope, Target};
+use baton_protocol::{Rank, frame::Data};
+
+use super::inlet::Rows;
+use crate::Tuning;
+
+/// A longer frame would keep the markers of other channels waiting.
+const MAX_FRAME_BYTES: usize = 1 << 20;
+
+/// Rows for one channel of an edge.
+pub(super) struct Parcel {
+    pub edge: EdgeId,
+    pub to: Rank,
+    pub data: Data<Rows>,
+}
+
+#[derive(Clone)]
+pub(super) struct Topology {
+    pub plan: Arc<Plan>,
+    pub rank: Rank,
+    lead: Rank,
+    /// By edge.
+    windows: Arc<[usize]>,
+}
+
+impl Topology {
+    pub fn new(plan: Arc<Plan>, rank: Rank, lead: Rank, tuning: &Tuning) -> Self {
+        let mut topology = Self { plan, rank, lead, windows: Arc::new([]) };
+        topology.windows = topology.share_out_credit(tuning);
+        topology
+    }
+
+    /// Whether this worker has a part of what is placed so.
+    pub fn hosts(&self, placement: Placement) -> bool {
+        placement != Placement::Lead || self.rank == self.lead
+    }
+
+    /// Shard `s` is on worker `s % workers`, as its part `s / workers`.
+    pub fn parts(&self, placement: Placement) -> usize {
+        let sizing = self.plan.sizing;
+        if placement == Placement::Sharded { (sizing.shards - self.rank).div_ceil(sizing.workers) } else { 1 }
+    }
+
+    pub fn placement(&self, target: Target) -> Placement {
+        match target {
+            Target::Stage(stage) => self.plan.stages[stage].placement,
+            Target::Table(table) => self.plan.tables[table].placement,
+        }
+    }
+
+    pub fn scope(&self, edge: EdgeId) -> Scope {
+        self.plan.stages[self.plan.edges[edge].from].scope
+    }
+
+    pub fn senders(&self, edge: EdgeId) -> Vec<Rank> {
+        (0..self.plan.sizing.workers).filter(|&from| self.has_channel(edge, from, self.rank)).collect()
+    }
+
+    pub fn receivers(&self, edge: EdgeId) -> Vec<Rank> {
+        (0..self.plan.sizing.workers).filter(|&to| self.has_channel(edge, self.rank, to)).collect()
+    }
+
+    pub fn window_bytes(&self, edge: EdgeId) -> usize {
+        self.windows[edge]
+    }
+
+    /// Addresses what the lane for `part` has given, and encodes what leaves this worker.
+    pub fn route(&self, Output { edge, shard, batch }: Output, part: usize, parcels: &mut Vec<Parcel>) {
+        let workers = self.plan.sizing.workers;
+        let (mut receivers, part) = match (&self.plan.edges[edge].route, shard) {
+            (_, Some(shard)) => (shard % workers..shard % workers + 1, shard / workers),
+            (Route::Local, _) => (self.rank..self.rank + 1, part),
+            (Route::Lead, _) => (self.lead..self.lead + 1, 0),
+            (Route::Broadcast, _) => (0..workers, 0),
+            (Route::Hash(_), None) => unreachable!("a hashed batch has a shard"),
+        };
+        if !receivers.clone().any(|to| self.has_channel(edge, self.rank, to)) {
+            return;
+        }
+        if self.is_free(edge) {
+            let to = receivers.next().expect("a local edge has one receiver");
+            return parcels.push(Parcel { edge, to, data: Data { part, bytes: 0, rows: Rows::Batch(batch) } });
+        }
+        for batch in slices(batch, MAX_FRAME_BYTES.min(self.windows[edge] / 2)) {
+            let mut encoded = None;
+            for to in receivers.clone() {
+                let (bytes, rows) = if to == self.rank {
+                    (batch.bytes(), Rows::Batch(batch.clone()))
+                } else {
+                    let encoded = encoded.get_or_insert_with(|| batch.encode());
+                    (encoded.len(), Rows::Encoded(encoded.clone()))
+                };
+                parcels.push(Parcel { edge, to, data: Data { part, bytes, rows } });
+            }
+        }
+    }
+
+    fn has_channel(&self, edge: EdgeId, from: Rank, to: Rank) -> bool {
+        let edge = &self.plan.edges[edge];
+        let is_on = |placement, rank| placement != Placement::Lead || rank == self.lead;
+        let is_routed = match edge.route {
+            Route::Local => from == to,
+            Route::Lead => to == self.lead,
+            Route::Hash(_) | Route::Broadcast => true,
+        };
+        is_routed && is_on(self.plan.stages[edge.from].placement, from) && is_on(self.placement(edge.to), to)
+    }
+
+    /// A local edge into a table needs no credit: its rows are where they will stay.
+    fn is_free(&self, edge: EdgeId) -> bool {
+        matches!(self.plan.edges[edge], baton_plan::Edge { route: Route::Local, to: Target::Table(_), .. })
+    }
+
+    /// Each edge of a scope gets an equal part of the credit, and each of its channels an equal part of that. This goes
+    /// by the lead, which has the most channels, so that both ends of a channel come to the same window.
+    fn share_out_credit(&self, tuning: &Tuning) -> Arc<[usize]> {
+        let edges = 0..self.plan.edges.len();
+        let window = |edge: EdgeId| {
+            let rivals = edges.clone().filter(|&other| self.scope(other) == self.scope(edge) && !self.is_free(other));
+            let channels = (0..self.plan.sizing.workers).filter(|&from| self.has_channel(edge, from, self.lead));
+            (tuning.credit_bytes / rivals.count().max(1) / channels.count().max(1)).max(tuning.min_window_bytes)
+        };
+        edges.clone().map(window).collect()
+    }
+}
+
+/// Cuts a batch into slices of about `max_bytes` at most.
+pub(super) fn slices(batch: Batch, max_bytes: usize) -> impl Iterator<Item = Batch> {
+    let rows = batch.rows();
+    let step = rows.div_ceil(batch.bytes().div_ceil(max_bytes.max(1)).max(1)).max(1);
+    (0..rows).step_by(step).map(move |first| batch.slice(first, step.min(rows - first)))
+}

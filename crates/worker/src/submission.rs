@@ -1,0 +1,167 @@
+//! A submitted workflow with its pinned inputs. It cannot be made again, so it is kept in the catalog, with a spare
+//! copy beside the run's checkpoint.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use arrow::datatypes::SchemaRef;
+use baton_catalog::{Catalog, Unavailable};
+use baton_connectors::{File, Snapshot};
+use baton_plan::Graph;
+use baton_protocol::{
+    Digest, codec,
+    record::RunRecord,
+    view::{Mistake, NamedTable, SavedVersion, Submit},
+};
+use baton_sql::{InputFacts, Workflow};
+use baton_store::Store;
+use bytes::Bytes;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::ipc;
+
+/// A value in the catalog is at most 1 MiB, and the list of a large input's files is more.
+const CHUNK_BYTES: usize = 512 << 10;
+const MAX_CACHED: usize = 128;
+
+/// Checks a workflow against the inputs under the data root, as a submission would.
+pub fn check(workflow: &str, data: &str) -> Result<Arc<Graph>, Vec<Mistake>> {
+    let (definition, _) = Definition::pin(workflow, data)?;
+    definition.compile()
+}
+
+/// All that it takes to plan a run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Definition {
+    workflow: String,
+    pub data: String,
+    /// Without their files, which go only to the workers that read them.
+    inputs: Vec<Snapshot>,
+}
+
+/// An input's files: all of them, or those of a stream's first batch.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct PinnedInput {
+    pub path: String,
+    pub files: Vec<File>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Submission {
+    pub definition: Definition,
+    pub inputs: Vec<PinnedInput>,
+    /// About how many rows the run works on at a time.
+    pub rows: u64,
+    pub workers: Option<usize>,
+    /// The state tables and the sinks, without rows.
+    pub columns: SavedVersion,
+    /// Makes the digest of each submission its own.
+    nonce: u64,
+}
+
+impl Definition {
+    fn pin(workflow: &str, data: &str) -> Result<(Self, Vec<PinnedInput>), Vec<Mistake>> {
+        let (mut snapshots, mut pinned, mut mistakes) = (Vec::new(), Vec::new(), Vec::new());
+        for input in Workflow::parse(workflow)?.inputs() {
+            match baton_connectors::pin(data, &input.path) {
+                Ok(mut snapshot) => {
+                    pinned.push(PinnedInput { path: input.path.clone(), files: std::mem::take(&mut snapshot.files) });
+                    snapshots.push(snapshot);
+                }
+                Err(error) => mistakes.push(Mistake {
+                    line: input.line,
+                    column: input.column,
+                    cause: format!("input `{}`: {error}", input.name),
+                    hint: format!("give a Parquet or CSV file, or a folder of them, relative to the data root {data}"),
+                }),
+            }
+        }
+        let definition = Self { workflow: workflow.into(), data: data.into(), inputs: snapshots };
+        if mistakes.is_empty() { Ok((definition, pinned)) } else { Err(mistakes) }
+    }
+
+    pub fn compile(&self) -> Result<Arc<Graph>, Vec<Mistake>> {
+        let facts =
+            |input: &Snapshot| InputFacts { schema: input.schema(), rows: input.rows, fingerprint: input.fingerprint };
+        Workflow::parse(&self.workflow)?.compile(&Vec::from_iter(self.inputs.iter().map(facts))).map(Arc::new)
+    }
+}
+
+impl Submission {
+    /// Pins the inputs and checks the workflow. This reads files.
+    pub fn new(request: &Submit, nonce: u64) -> Result<(Self, Arc<Graph>), Vec<Mistake>> {
+        let (definition, inputs) = Definition::pin(&request.workflow, &request.data)?;
+        let graph = definition.compile()?;
+        let empty = |name: &str, schema: &SchemaRef| NamedTable {
+            name: name.into(),
+            arrow: ipc::encode(schema, &[]).expect("every type of a plan has an IPC form"),
+        };
+        let columns = SavedVersion {
+            version: 0,
+            state: graph.state.iter().map(|table| empty(&table.name, &table.schema)).collect(),
+            sinks: graph.sinks.iter().map(|sink| empty(&sink.name, &sink.schema)).collect(),
+        };
+        // A stream's rows are decoded anew in each iteration, which is far more work than a pass over prepared ones.
+        let rows = graph.inputs.iter().map(|input| input.rows * if input.is_stream { 8 } else { 1 }).sum();
+        Ok((Self { definition, inputs, rows, workers: request.workers, columns, nonce }, graph))
+    }
+}
+
+/// The submissions in the catalog, and those that this worker has used lately.
+pub(crate) struct Submissions {
+    catalog: Arc<dyn Catalog>,
+    store: Store,
+    cache: Mutex<VecDeque<(Digest, Arc<Submission>)>>,
+}
+
+impl Submissions {
+    pub fn new(catalog: Arc<dyn Catalog>, store: Store) -> Self {
+        Self { catalog, store, cache: Mutex::default() }
+    }
+
+    /// Writes a submission, which is given with its encoded form.
+    pub async fn save(&self, submission: Submission, bytes: &Bytes) -> Result<Digest, Unavailable> {
+        let digest = Digest::of(bytes);
+        let write = async |(number, chunk): (usize, &[u8])| {
+            self.catalog.swap(&format!("{}{number:06}", prefix(digest)), None, bytes.slice_ref(chunk)).await
+        };
+        try_join_all(bytes.chunks(CHUNK_BYTES).enumerate().map(write).collect::<Vec<_>>()).await?;
+        self.remember(digest, submission);
+        Ok(digest)
+    }
+
+    pub async fn load(&self, record: &RunRecord) -> Result<Arc<Submission>, String> {
+        let digest = record.facts.submission;
+        if let Some((_, submission)) = self.cache.lock().iter().find(|(cached, _)| *cached == digest) {
+            return Ok(submission.clone());
+        }
+        let chunks = self.catalog.list(&prefix(digest)).await.map_err(|error| error.to_string())?;
+        let mut bytes = Bytes::from(Vec::from_iter(chunks.iter().map(|chunk| &chunk.value[..])).concat());
+        if Digest::of(&bytes) != digest {
+            let spare = self.store.get(&record.run, record.submission_file()).await;
+            bytes = spare.ok_or("the catalog has lost the submission, and no worker in reach has a copy")?;
+        }
+        let submission = codec::decode(&bytes).map_err(|_| "it was submitted to another release of Baton")?;
+        Ok(self.remember(digest, submission))
+    }
+
+    pub async fn remove(&self, digest: Digest) -> Result<(), Unavailable> {
+        for chunk in self.catalog.list(&prefix(digest)).await? {
+            self.catalog.remove(&chunk.key).await?;
+        }
+        Ok(())
+    }
+
+    fn remember(&self, digest: Digest, submission: Submission) -> Arc<Submission> {
+        let submission = Arc::new(submission);
+        let mut cache = self.cache.lock();
+        cache.truncate(MAX_CACHED - 1);
+        cache.push_front((digest, submission.clone()));
+        submission
+    }
+}
+
+fn prefix(digest: Digest) -> String {
+    format!("submissions/{digest}/")
+}
