@@ -1,3 +1,112 @@
-//! The `baton` command.
+//! The `baton` command: the client, the nodes, and the launcher that starts nodes on this host.
 
-fn main() {}
+mod args;
+mod commands;
+mod interrupt;
+mod launch;
+mod node;
+mod show;
+
+use anyhow::Result;
+use baton_protocol::view::Control;
+use clap::{Parser, Subcommand};
+use commands::{check, control, demo, generate, results, run, state, status, submit, up};
+use show::Format;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs iterative SQL workflows on a cluster, and gives the same answer whatever fails on the way.
+#[derive(Parser)]
+#[command(name = "baton", version, after_help = "New here? Try `baton demo`, then `baton demo --chaos`.")]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// Print one JSON value a line on stdout
+    #[arg(long, global = true, display_order = 100)]
+    json: bool,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Make data, start a local cluster, and calibrate a fraud model on it
+    Demo(demo::Args),
+    /// Write the claims tables from a seed
+    Gen(generate::Args),
+    /// Validate a workflow, and point at each mistake
+    Check(args::WorkflowArgs),
+    /// Show a workflow's stages: what is done once, what in each iteration, and where rows cross the network
+    Explain(check::ExplainArgs),
+    /// Submit a workflow, follow it, and write its results
+    Run(run::Args),
+    /// Submit a workflow, and print the run's id
+    Submit(submit::Args),
+    /// Show one run, or all runs and workers
+    Status(status::Args),
+    /// Show a run's saved loop state
+    State(state::Args),
+    /// Write what a run has released
+    Results(results::Args),
+    /// Stop a run at a saved version
+    Pause(args::RunArgs),
+    /// Let a paused run go on
+    Resume(args::RunArgs),
+    /// End a run at a saved version; what it released stays
+    Cancel(args::RunArgs),
+    /// Remove a run and all that it released
+    Delete(args::RunArgs),
+    /// Start a cluster on this host, or restart those of its nodes that are down
+    Up(up::UpArgs),
+    /// Stop a cluster that `up` started
+    Down(up::DownArgs),
+    /// Move work and copies off a worker, so that it can be stopped
+    Drain(control::DrainArgs),
+    /// Be one worker of a fleet
+    Worker(node::WorkerArgs),
+    /// Be a fleet's catalog, or one etcd member of it
+    Catalog(node::CatalogArgs),
+}
+
+fn main() {
+    let cli = Cli::parse();
+    let Err(error) = dispatch(cli.command, if cli.json { Format::Json } else { Format::Text }) else { return };
+    show::note(format_args!("error: {error:#}"));
+    std::process::exit(error.downcast_ref::<interrupt::Interrupted>().map_or(1, interrupt::Interrupted::exit_code));
+}
+
+fn dispatch(command: Command, format: Format) -> Result<()> {
+    match command {
+        Command::Demo(args) => block_on(demo::demo(args, format)),
+        Command::Gen(args) => generate::generate(args, format),
+        Command::Check(args) => check::check(args, format),
+        Command::Explain(args) => check::explain(args, format),
+        Command::Run(args) => block_on(run::run(args, format)),
+        Command::Submit(args) => block_on(submit::submit(args, format)),
+        Command::Status(args) => block_on(status::status(args, format)),
+        Command::State(args) => block_on(state::state(args, format)),
+        Command::Results(args) => block_on(results::results(args, format)),
+        Command::Pause(args) => block_on(control::control(args, Control::Pause, format)),
+        Command::Resume(args) => block_on(control::control(args, Control::Resume, format)),
+        Command::Cancel(args) => block_on(control::control(args, Control::Cancel, format)),
+        Command::Delete(args) => block_on(control::delete(args, format)),
+        Command::Up(args) => block_on(up::up(args, format)),
+        Command::Down(args) => up::down(args, format),
+        Command::Drain(args) => block_on(control::drain(args, format)),
+        Command::Worker(args) => node::worker(args),
+        Command::Catalog(args) => node::catalog(args),
+    }
+}
+
+/// A client mostly waits, so one thread is enough.
+fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(command);
+    // After an interruption a thread may still be writing, and need not be waited for.
+    runtime.shutdown_background();
+    outcome
+}
+
+#[test]
+fn the_arguments_are_well_formed() {
+    <Cli as clap::CommandFactory>::command().debug_assert();
+}

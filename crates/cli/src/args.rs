@@ -1,0 +1,112 @@
+//! Arguments that several commands share.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result, anyhow};
+use baton_client::Client;
+use baton_protocol::view::Submit;
+
+/// How long a command that does not follow a run tries to get an answer.
+pub const DEFAULT_TIMEOUT_S: u64 = 15;
+
+#[derive(clap::Args)]
+pub struct ClusterArgs {
+    /// Workers' host:port, with commas between them, or the path of a cluster.json
+    #[arg(long, env = "BATON_CLUSTER")]
+    pub cluster: String,
+    /// Give up when the cluster has been unavailable for this long; --follow never gives up
+    #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_TIMEOUT_S)]
+    pub timeout: u64,
+}
+
+impl ClusterArgs {
+    pub fn client(&self) -> Result<Client> {
+        Ok(Client::new(&self.cluster, Duration::from_secs(self.timeout))?)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct RunArgs {
+    /// The run's id
+    #[arg(value_name = "RUN", value_parser = parse_id)]
+    pub id: String,
+    #[command(flatten)]
+    pub cluster: ClusterArgs,
+}
+
+#[derive(clap::Args)]
+pub struct WorkflowArgs {
+    /// The workflow's YAML file
+    file: PathBuf,
+    /// The folder that the workflow's inputs are in
+    #[arg(long, value_name = "ROOT")]
+    data: String,
+}
+
+impl WorkflowArgs {
+    pub fn load(&self) -> Result<Source> {
+        let file = self.file.display().to_string();
+        let text = std::fs::read_to_string(&self.file).with_context(|| format!("cannot read the workflow {file}"))?;
+        let data = baton_connectors::resolve_root(&self.data).map_err(|error| anyhow!("{error}; check --data"))?;
+        Ok(Source { file, text, data })
+    }
+}
+
+/// A workflow, and where its data is.
+pub struct Source {
+    /// What to call it in messages.
+    pub file: String,
+    pub text: String,
+    /// The data root, as a worker can use it.
+    pub data: String,
+}
+
+impl Source {
+    /// The id is made up here if none is given, so that a retry starts no second run.
+    pub fn submission(&self, id: Option<String>, workers: Option<usize>) -> Submit {
+        Submit {
+            id: id.unwrap_or_else(|| format!("run-{:012x}", rand::random::<u64>() >> 16)),
+            workflow: self.text.clone(),
+            data: self.data.clone(),
+            owner: ["BATON_OWNER", "USER", "LOGNAME"]
+                .into_iter()
+                .find_map(|name| std::env::var(name).ok())
+                .unwrap_or_else(|| "anonymous".into()),
+            workers,
+        }
+    }
+}
+
+/// A run's id. It goes into URLs, where `.` and `..` mean something else.
+pub fn parse_id(text: &str) -> Result<String, String> {
+    let is_allowed = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
+    if (1..=128).contains(&text.len()) && text.chars().all(is_allowed) && ![".", ".."].contains(&text) {
+        return Ok(text.to_owned());
+    }
+    Err("an id is 1 to 128 letters, digits, `-`, `_` or `.`".into())
+}
+
+/// A number of workers, machines or threads.
+pub fn parse_count(text: &str) -> Result<usize, String> {
+    text.parse().ok().filter(|count| (1..=10_000).contains(count)).ok_or("give a number from 1 to 10000".into())
+}
+
+/// Bytes, from `512M`, `1.5GiB` or the like. As is usual for memory, every unit is a power of 1024.
+pub fn parse_size(text: &str) -> Result<u64, String> {
+    let lower = text.trim().to_ascii_lowercase();
+    let (number, unit) = lower.split_at(lower.find(char::is_alphabetic).unwrap_or(lower.len()));
+    let unit = unit.strip_suffix('b').unwrap_or(unit);
+    let power = ["", "k", "m", "g", "t"].iter().position(|&known| known == unit.strip_suffix('i').unwrap_or(unit));
+    let bytes = power.zip(number.trim().parse::<f64>().ok()).map(|(power, number)| number * 1024f64.powi(power as i32));
+    bytes.filter(|&bytes| bytes >= 1.0).map(|bytes| bytes as u64).ok_or("give a size such as 512MiB or 4GiB".into())
+}
+
+#[test]
+fn sizes() {
+    for text in ["1536M", "1.5GiB", "1.5 gb", "1536Mi", "1610612736", "1610612736B"] {
+        assert_eq!(parse_size(text), Ok(1536 << 20), "{text}");
+    }
+    for text in ["", "G", "0", "-1G", "4 gigs", "nan", "1e9"] {
+        assert!(parse_size(text).is_err(), "{text}");
+    }
+}

@@ -1,0 +1,53 @@
+//! `pause`, `resume`, `cancel`, `delete` and `drain`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use baton_protocol::view::Control;
+use serde_json::json;
+
+use crate::{
+    args::{ClusterArgs, RunArgs},
+    show::{self, Format},
+};
+
+#[derive(clap::Args)]
+pub struct DrainArgs {
+    /// The worker's name, as `baton status` shows it
+    worker: String,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// Return at once, and not only when the worker can be stopped
+    #[arg(long)]
+    no_wait: bool,
+}
+
+pub async fn control(args: RunArgs, control: Control, format: Format) -> Result<()> {
+    let status = args.cluster.client()?.control(&args.id, control).await?;
+    format.answer(&status, format_args!("{}: {}", status.id, show::standing(&status)));
+    Ok(())
+}
+
+pub async fn delete(args: RunArgs, format: Format) -> Result<()> {
+    args.cluster.client()?.delete(&args.id).await?;
+    format.answer(json!({ "id": args.id, "deleted": true }), format_args!("{}: deleted", args.id));
+    Ok(())
+}
+
+pub async fn drain(args: DrainArgs, format: Format) -> Result<()> {
+    let (client, name) = (args.cluster.client()?, &args.worker);
+    client.drain(name).await?;
+    if !args.no_wait {
+        show::note(format_args!("waiting for {name} to hand over, which needs two other machines to be up"));
+    }
+    loop {
+        let mut workers = client.workers().await?.into_iter();
+        let worker = workers.find(|worker| worker.name == *name).with_context(|| format!("{name} has left"))?;
+        if worker.drained || args.no_wait {
+            let text = if worker.drained { "is drained, and can be stopped" } else { "is draining" };
+            format.answer(&worker, format_args!("{name} {text}"));
+            return Ok(());
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}

@@ -1,0 +1,31 @@
+//! The commands that a person types, apart from the nodes.
+
+pub mod check;
+pub mod control;
+pub mod demo;
+pub mod generate;
+pub mod results;
+pub mod run;
+pub mod state;
+pub mod status;
+pub mod submit;
+pub mod up;
+
+use anyhow::{Result, bail};
+use baton_protocol::view::{Phase, RunStatus};
+
+use crate::show;
+
+/// Makes sure that no script takes a part of the answer for all of it.
+fn fail_if_cut_short(status: &RunStatus) -> Result<()> {
+    let RunStatus { id, saved_version, .. } = status;
+    let kept = match saved_version {
+        0 => "no version was saved".to_owned(),
+        _ => format!("the output holds its {}", show::count(*saved_version, "saved version")),
+    };
+    match status.phase {
+        Phase::Failed => bail!("run {id} failed: {}\n{kept}", status.reason.as_deref().unwrap_or("no reason given")),
+        Phase::Cancelled => bail!("run {id} was cancelled; {kept}"),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,124 @@
+//! `run`.
+
+use std::{
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use baton_client::{Client, Event, Output, Until};
+use baton_protocol::view::{RunStatus, Submit};
+
+use super::{results::Outcome, status::note_if_on_one_host, submit};
+use crate::{
+    args::{DEFAULT_TIMEOUT_S, Source, WorkflowArgs, parse_count, parse_id, parse_size},
+    interrupt::{Interrupt, Interrupted},
+    launch::{Attached, ONE_HOST, resources},
+    show::{self, Format, Progress},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    workflow: WorkflowArgs,
+    /// Where to write sinks/ and state/
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// Replace an earlier run's output there
+    #[arg(long)]
+    overwrite: bool,
+    /// How many workers to start, or with --cluster to use [default: by the cores, or the size of the input]
+    #[arg(long, value_name = "N", value_parser = parse_count)]
+    workers: Option<usize>,
+    /// The memory budget of each worker that is started [default: an equal share of most of this host's]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, conflicts_with = "cluster")]
+    memory: Option<u64>,
+    /// Run there, and start no workers: host:port, with commas between several, or the path of a cluster.json
+    #[arg(long)]
+    cluster: Option<String>,
+    /// Name the run. With the same id again, the command carries on where it was
+    #[arg(long, value_parser = parse_id, requires = "cluster")]
+    id: Option<String>,
+}
+
+/// A run that is about to be submitted, and the folder for its output.
+pub struct Job<'a> {
+    pub source: &'a Source,
+    pub submission: Submit,
+    pub output: Output,
+    pub format: Format,
+}
+
+pub async fn run(args: Args, format: Format) -> Result<()> {
+    let source = args.workflow.load()?;
+    let default_workers = if resources::cores() < 8 { 2 } else { 4 };
+    let workers = args.workers.or(args.cluster.is_none().then_some(default_workers));
+    let submission = source.submission(args.id, workers);
+    if args.overwrite {
+        Output::clear(&args.out)?;
+    }
+    let output = Output::open(&args.out, &submission.id).context("cannot write the results (see also --overwrite)")?;
+    let job = Job { source: &source, submission, output, format };
+    let interrupt = &mut Interrupt::catch()?;
+    let outcome = match &args.cluster {
+        Some(cluster) => job.run_on(cluster, interrupt).await?,
+        None => {
+            show::note(ONE_HOST);
+            job.run_here(args.memory, interrupt, |_, _| {}).await?
+        }
+    };
+    outcome.report(&args.out, format)
+}
+
+impl Job<'_> {
+    /// Runs on a cluster of its own. `watch` sees each new version.
+    pub async fn run_here(
+        self,
+        memory_bytes: Option<u64>,
+        interrupt: &mut Interrupt,
+        mut watch: impl FnMut(&Attached, &RunStatus),
+    ) -> Result<Outcome> {
+        let cluster = Attached::start(self.submission.workers.unwrap_or(2), memory_bytes).await?;
+        let follow = async {
+            let client = cluster.client().await?;
+            let began = Instant::now();
+            submit::send(&client, self.source, &self.submission, self.format).await?;
+            let mut progress = Progress::new();
+            let watch = |event: &Event| {
+                progress.show(event);
+                if let Event::Page(page) = event
+                    && !page.versions.is_empty()
+                {
+                    cluster.note_progress();
+                    watch(&cluster, &page.status);
+                }
+            };
+            Ok(Outcome::of(client.download(&self.submission.id, self.output, Until::End, watch).await?, began))
+        };
+        let fetched = interrupt.unless(cluster.watch_over(follow)).await;
+        // The workers are not needed for writing the last files.
+        tokio::join!(interrupt.unless(async { fetched?.await }), cluster.stop()).0
+    }
+
+    async fn run_on(self, cluster: &str, interrupt: &mut Interrupt) -> Result<Outcome> {
+        let client = Client::new(cluster, Duration::from_secs(DEFAULT_TIMEOUT_S))?;
+        let id = &self.submission.id;
+        let asker = client.clone();
+        let hosts = tokio::spawn(async move { note_if_on_one_host(&asker.workers().await.unwrap_or_default()) });
+        let follow = async {
+            let began = Instant::now();
+            submit::send(&client, self.source, &self.submission, self.format).await?;
+            show::note(format_args!("submitted as {id}"));
+            let mut progress = Progress::new();
+            let download = client.download(id, self.output, Until::End, |event| progress.show(event)).await?;
+            let outcome = Outcome::of(download, began).await;
+            let _ = tokio::time::timeout(Duration::from_millis(100), hosts).await;
+            outcome
+        };
+        interrupt.unless(follow).await.inspect_err(|error| {
+            if error.is::<Interrupted>() {
+                show::note(format_args!("the run goes on: see `baton results {id} --follow` or `baton cancel {id}`"));
+            }
+        })
+    }
+}

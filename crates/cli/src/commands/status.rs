@@ -1,0 +1,89 @@
+//! `status`.
+
+use anyhow::Result;
+use baton_protocol::view::{RunStatus, WorkerStatus};
+
+use crate::{
+    args::{ClusterArgs, parse_id},
+    launch::ONE_HOST,
+    show::{self, Format},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The run's id. Left out, all runs, and without --json the workers too
+    #[arg(value_name = "RUN", value_parser = parse_id)]
+    id: Option<String>,
+    /// Show only the workers
+    #[arg(long, conflicts_with = "id")]
+    workers: bool,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+pub async fn status(args: Args, format: Format) -> Result<()> {
+    let client = args.cluster.client()?;
+    if let Some(id) = args.id {
+        let status = client.status(&id).await?;
+        format.answer(&status, describe(&status));
+        return Ok(());
+    }
+    if !args.workers {
+        let mut runs = client.runs().await?;
+        runs.sort_by_key(|run| run.submitted_at_ms);
+        format.list(&runs, list_runs(&runs) + "\n");
+    }
+    // A script gets lines of one kind.
+    if args.workers || format == Format::Text {
+        let mut workers = client.workers().await?;
+        // Shorter names first, so that worker-2 comes before worker-10.
+        workers.sort_by_key(|worker| (worker.name.len(), worker.name.clone()));
+        format.list(&workers, list_workers(&workers));
+        note_if_on_one_host(&workers);
+    }
+    Ok(())
+}
+
+/// Machine labels are only labels, so a user should know when they stand for one computer.
+pub fn note_if_on_one_host(workers: &[WorkerStatus]) {
+    if workers.first().is_some_and(|first| workers.iter().all(|worker| worker.host == first.host)) {
+        show::note(ONE_HOST);
+    }
+}
+
+fn describe(status: &RunStatus) -> String {
+    let mut text = format!("{} ({}, by {}): {}", status.id, status.name, status.owner, show::standing(status));
+    if let Some(lead) = status.lead.as_ref().filter(|_| !status.phase.has_ended()) {
+        let workers = show::count(status.workers.len(), "worker");
+        text += &format!("\nepoch {}, on {workers}, with Loop End on {lead}", status.epoch);
+    }
+    if status.unconfirmed {
+        text += "\nthe catalog has no quorum in reach, so this is only the newest that these workers have seen";
+    }
+    text
+}
+
+fn list_runs(runs: &[RunStatus]) -> String {
+    if runs.is_empty() {
+        return "no runs; start one with `baton submit`".into();
+    }
+    let row = |run: &RunStatus| {
+        let saved = format!("{} of {}", run.saved_version, run.iterations);
+        let reason = run.reason.as_deref().and_then(|reason| reason.lines().next()).unwrap_or_default();
+        vec![run.id.clone(), run.name.clone(), run.owner.clone(), show::phase(run.phase), saved, reason.to_owned()]
+    };
+    show::table(&["RUN", "WORKFLOW", "OWNER", "PHASE", "SAVED", "REASON"], runs.iter().map(row).collect())
+}
+
+fn list_workers(workers: &[WorkerStatus]) -> String {
+    let row = |worker: &WorkerStatus| {
+        let state = match worker {
+            WorkerStatus { drained: true, .. } => "drained",
+            WorkerStatus { up: false, .. } => "down",
+            WorkerStatus { draining: true, .. } => "draining",
+            _ => "up",
+        };
+        vec![worker.name.clone(), worker.machine.clone(), worker.address.clone(), state.to_owned()]
+    };
+    show::table(&["WORKER", "MACHINE", "ADDRESS", "STATE"], workers.iter().map(row).collect())
+}

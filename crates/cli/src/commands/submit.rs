@@ -1,0 +1,43 @@
+//! `submit`.
+
+use anyhow::Result;
+use baton_client::{Client, Error};
+use baton_protocol::view::{Refusal, RunStatus, Submit};
+
+use crate::{
+    args::{ClusterArgs, Source, WorkflowArgs, parse_count, parse_id},
+    show::{self, Format},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    workflow: WorkflowArgs,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// Name the run. Submitting the same id again starts no second run
+    #[arg(long, value_parser = parse_id)]
+    id: Option<String>,
+    /// Spread the run over this many workers [default: by the size of the input]
+    #[arg(long, value_name = "N", value_parser = parse_count)]
+    workers: Option<usize>,
+}
+
+pub async fn submit(args: Args, format: Format) -> Result<()> {
+    let source = args.workflow.load()?;
+    let status = send(&args.cluster.client()?, &source, &source.submission(args.id, args.workers), format).await?;
+    format.answer(&status, &status.id);
+    Ok(())
+}
+
+/// Submits, and explains a failure.
+pub async fn send(client: &Client, source: &Source, submission: &Submit, format: Format) -> Result<RunStatus> {
+    client.submit(submission).await.map_err(|error| match error {
+        Error::Refused(Refusal::Mistakes(mistakes)) => show::mistakes(source, &mistakes, format),
+        Error::Refused(Refusal::Unavailable(_)) | Error::Unreachable(_) => anyhow::anyhow!(
+            "{error}\nthe run may or may not have been accepted; try again with `--id {}`, which starts no second one",
+            submission.id
+        ),
+        error => error.into(),
+    })
+}

@@ -1,0 +1,73 @@
+//! `up` and `down`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use serde_json::json;
+
+use crate::{
+    args::{parse_count, parse_size},
+    launch::{Background, ONE_HOST, Role, Wishes},
+    show::{self, Format},
+};
+
+#[derive(clap::Args)]
+pub struct UpArgs {
+    /// The folder for cluster.json, the logs, and each node's disk
+    #[arg(long)]
+    dir: PathBuf,
+    /// How many workers; more than before adds some
+    #[arg(long, value_name = "N", value_parser = parse_count)]
+    workers: Option<usize>,
+    /// Spread the workers over this many machine labels [default: one each]
+    #[arg(long, value_name = "M", value_parser = parse_count)]
+    machines: Option<usize>,
+    /// Run this many etcd members, usually 3 or 5, in place of the embedded catalog
+    #[arg(long, value_name = "K", value_parser = parse_count)]
+    etcd: Option<usize>,
+    /// Each worker's memory budget [default: an equal share of most of this host's]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    memory: Option<u64>,
+    /// Each worker's compute threads [default: an equal share of this host's cores]
+    #[arg(long, value_name = "N", value_parser = parse_count)]
+    threads: Option<usize>,
+}
+
+#[derive(clap::Args)]
+pub struct DownArgs {
+    /// The folder that was given to `up`. Its contents stay, for the next `up`
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+pub async fn up(args: UpArgs, format: Format) -> Result<()> {
+    let UpArgs { dir, workers, machines, etcd, memory, threads } = args;
+    std::fs::create_dir_all(&dir).with_context(|| format!("cannot make the folder {}", dir.display()))?;
+    let mut cluster = Background::open(&dir)?;
+    let started = cluster.up(Wishes { workers, machines, etcd, memory_bytes: memory, threads }).await?;
+
+    let labels: Vec<&str> = cluster.file.with_role(Role::Worker).map(|worker| worker.node.machine.as_str()).collect();
+    show::note(ONE_HOST);
+    if labels.iter().all(|&label| label == labels[0]) {
+        show::note("there is only one machine label, so runs will pause until a worker with another joins");
+    }
+    let (path, workers) = (cluster.path(), labels.len());
+    let text = format!(
+        "ready, with {} ({} started); use --cluster {}",
+        show::count(workers, "worker"),
+        show::count(started, "node"),
+        path.display()
+    );
+    format.answer(json!({ "cluster": path, "workers": workers, "started": started }), text);
+    Ok(())
+}
+
+pub fn down(args: DownArgs, format: Format) -> Result<()> {
+    let cluster = Background::open(&args.dir)?;
+    if cluster.file.nodes.is_empty() {
+        bail!("there is no cluster in {}; give the --dir that `baton up` was given", args.dir.display());
+    }
+    let stopped = cluster.down()?;
+    format.answer(json!({ "stopped": stopped }), format_args!("stopped {}", show::count(stopped, "node")));
+    Ok(())
+}

@@ -1,0 +1,183 @@
+//! A cluster that lives as long as one command. Its start and its end are part of the time that a user waits.
+
+use std::{
+    io,
+    net::TcpListener,
+    os::unix::process::ExitStatusExt,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail};
+use baton_client::{Client, Transport};
+use futures::future::try_join_all;
+use tempfile::TempDir;
+use tokio::{
+    process::Child,
+    sync::{Mutex, mpsc},
+    task::JoinSet,
+};
+
+use super::{Node, Parent, Role, Settings, resources};
+use crate::show;
+
+/// With no new version after each node could have died this often, restarts are not helping.
+const DEATHS_EACH: usize = 4;
+
+/// A catalog and workers, each on a machine label of its own, and each restarted when it dies.
+pub struct Attached {
+    workers: Vec<Node>,
+    /// For each worker, then the catalog: a message kills it once, and closing kills it for good.
+    switches: Vec<mpsc::Sender<()>>,
+    keepers: Mutex<JoinSet<Result<()>>>,
+    shared: Arc<Shared>,
+    scratch: TempDir,
+    _lifeline: io::PipeWriter,
+}
+
+struct Shared {
+    settings: Settings,
+    scratch: PathBuf,
+    lifeline: io::PipeReader,
+    /// How many nodes have died since the last new version.
+    deaths: AtomicUsize,
+    most_deaths: usize,
+}
+
+impl Attached {
+    /// Returns at once. The nodes come up side by side.
+    pub async fn start(workers: usize, memory_bytes: Option<u64>) -> Result<Self> {
+        if workers < 2 {
+            bail!("a version is saved on two machines, so a run needs at least two workers; give --workers 2");
+        }
+        let scratch = tempfile::Builder::new().prefix("baton-").tempdir().context("cannot make a temporary folder")?;
+        let (catalog_listener, catalog_address) = listen().await?;
+        let (lifeline, _lifeline) = io::pipe()?;
+        let settings = Settings {
+            catalog: format!("embedded://{catalog_address}"),
+            memory_bytes: memory_bytes.unwrap_or_else(|| resources::memory_each(workers)),
+            threads: resources::threads_each(workers),
+        };
+        let (root, most_deaths) = (scratch.path().to_owned(), DEATHS_EACH * (workers + 1));
+        let shared = Arc::new(Shared { settings, scratch: root.clone(), lifeline, deaths: 0.into(), most_deaths });
+        let mut cluster =
+            Self { workers: vec![], switches: vec![], keepers: <_>::default(), shared, scratch, _lifeline };
+        cluster.add(Node::catalog(&root, 0, catalog_address), catalog_listener)?;
+        for index in 0..workers {
+            let (listener, address) = listen().await?;
+            cluster.add(Node::worker(&root, index, workers, address), listener)?;
+        }
+        cluster.switches.rotate_left(1);
+        Ok(cluster)
+    }
+
+    fn add(&mut self, node: Node, listener: TcpListener) -> Result<()> {
+        self.workers.extend((node.role == Role::Worker).then(|| node.clone()));
+        let keeper = Keeper { node, listener, shared: self.shared.clone() };
+        let child = keeper.spawn()?;
+        let (switch, orders) = mpsc::channel(1);
+        self.switches.push(switch);
+        self.keepers.get_mut().spawn(keeper.keep(child, orders));
+        Ok(())
+    }
+
+    /// A client, once every worker has joined, so that all of them take part in the first run.
+    pub async fn client(&self) -> Result<Client> {
+        let transport = &Transport::default();
+        let joined = self.workers.iter().map(|worker| async move {
+            let wait = async {
+                while transport.ready(&worker.address).await.is_err() {
+                    tokio::time::sleep(Duration::from_millis(5)).await;
+                }
+            };
+            let waited = tokio::time::timeout(Duration::from_secs(120), wait).await;
+            waited.with_context(|| format!("{} did not start{}", worker.name, worker.last_words()))
+        });
+        try_join_all(joined).await?;
+        let addresses: Vec<&str> = self.workers.iter().map(|worker| worker.address.as_str()).collect();
+        Ok(Client::new(&addresses.join(","), Duration::from_secs(120))?)
+    }
+
+    /// What `work` gives, unless the nodes cannot be kept alive.
+    pub async fn watch_over<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut keepers = self.keepers.lock().await;
+        tokio::select! {
+            biased;
+            outcome = work => outcome,
+            Some(Ok(Err(error))) = keepers.join_next() => Err(error),
+        }
+    }
+
+    /// Forgives the deaths so far.
+    pub fn note_progress(&self) {
+        self.shared.deaths.store(0, Relaxed);
+    }
+
+    /// Sends SIGKILL to a worker. It comes back as after any other death.
+    pub fn kill(&self, worker: &str) {
+        if let Some(index) = self.workers.iter().position(|node| node.name == worker) {
+            let _ = self.switches[index].try_send(());
+        }
+    }
+
+    /// Kills every node, for none holds anything that is still wanted, and removes their folders.
+    pub async fn stop(self) {
+        drop(self.switches);
+        self.keepers.into_inner().join_all().await;
+        drop(self.scratch);
+    }
+}
+
+async fn listen() -> Result<(TcpListener, String)> {
+    let listener = baton_host::listen("127.0.0.1:0").await.context("cannot listen on loopback")?.into_std()?;
+    let address = listener.local_addr()?.to_string();
+    Ok((listener, address))
+}
+
+/// Keeps one node running. It holds the node's socket, so that the address stays the same.
+struct Keeper {
+    node: Node,
+    listener: TcpListener,
+    shared: Arc<Shared>,
+}
+
+impl Keeper {
+    fn spawn(&self) -> Result<Child> {
+        let mut command = self.node.command(&self.shared.settings)?;
+        Parent::offer(&mut command, &self.listener, self.shared.lifeline.try_clone()?, &self.shared.scratch);
+        let child = tokio::process::Command::from(command).kill_on_drop(true).spawn();
+        child.with_context(|| format!("cannot start {}", self.node.name))
+    }
+
+    async fn keep(self, mut child: Child, mut orders: mpsc::Receiver<()>) -> Result<()> {
+        loop {
+            tokio::select! {
+                biased;
+                order = orders.recv() => {
+                    child.kill().await?;
+                    if order.is_none() {
+                        return Ok(());
+                    }
+                }
+                status = child.wait() => self.mourn(status?)?,
+            }
+            child = self.spawn()?;
+        }
+    }
+
+    fn mourn(&self, status: std::process::ExitStatus) -> Result<()> {
+        let name = &self.node.name;
+        let was_killed = matches!(status.signal(), Some(libc::SIGKILL | libc::SIGTERM));
+        let last_words = if was_killed { String::new() } else { self.node.last_words() };
+        if self.shared.deaths.fetch_add(1, Relaxed) >= self.shared.most_deaths {
+            let hint = if was_killed { "; if memory ran out, give a smaller --memory" } else { "" };
+            bail!("nodes keep dying with no version saved, now {name} ({status}){hint}{last_words}");
+        }
+        show::note(format_args!("{name} died ({status}), and is started again{last_words}"));
+        Ok(())
+    }
+}

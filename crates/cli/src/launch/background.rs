@@ -1,0 +1,209 @@
+//! A cluster that outlives the command that started it.
+
+use std::{
+    fs::{self, File},
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail};
+use baton_client::Transport;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::{
+    Node, Role, Settings,
+    cluster_file::{self, ClusterFile, Started},
+    ports::{self, Ports},
+    process::{Life, Process},
+    resources,
+};
+use crate::{interrupt::Interrupt, show};
+
+const START_LIMIT: Duration = Duration::from_secs(120);
+const POLL: Duration = Duration::from_millis(5);
+
+/// How many nodes are asked at once whether they are ready.
+const ASKED_AT_ONCE: usize = 64;
+
+/// What `up` was asked for. What is left out stays as it was.
+pub struct Wishes {
+    pub workers: Option<usize>,
+    pub machines: Option<usize>,
+    pub etcd: Option<usize>,
+    pub memory_bytes: Option<u64>,
+    pub threads: Option<usize>,
+}
+
+/// A cluster's folder, locked against another `up` or `down`.
+pub struct Background {
+    root: PathBuf,
+    pub file: ClusterFile,
+    _lock: File,
+}
+
+impl Background {
+    /// The cluster in `dir`, which may have no nodes yet.
+    pub fn open(dir: &Path) -> Result<Self> {
+        let root = fs::canonicalize(dir).with_context(|| format!("cannot use {}; check --dir", dir.display()))?;
+        let _lock = File::open(&root)?;
+        _lock.lock().with_context(|| format!("cannot lock {}", root.display()))?;
+        Ok(Self { file: ClusterFile::read(&root)?.unwrap_or_default(), root, _lock })
+    }
+
+    /// What to give as `--cluster`.
+    pub fn path(&self) -> PathBuf {
+        self.root.join(cluster_file::NAME)
+    }
+
+    /// Starts whichever nodes are not running, waits until they are ready, and tells how many they were.
+    pub async fn up(&mut self, wishes: Wishes) -> Result<usize> {
+        // A signal must not come between starting a process and writing down its pid.
+        let mut interrupt = Interrupt::catch()?;
+        let new = self.new_nodes(&wishes)?;
+        let workers = self.file.with_role(Role::Worker).count().max(wishes.workers.unwrap_or(0));
+        let settings = Settings {
+            catalog: self.file.catalog.clone(),
+            memory_bytes: self.file.memory_bytes.unwrap_or_else(|| resources::memory_each(workers)),
+            threads: self.file.threads.unwrap_or_else(|| resources::threads_each(workers)),
+        };
+        let mut count = 0;
+        for role in [Role::Catalog, Role::Worker] {
+            let mut nodes = interrupt.unless(async { Ok(self.dead_nodes(role).await) }).await?;
+            nodes.extend(new.iter().filter(|node| node.role == role).cloned());
+            count += nodes.len();
+            let started: Result<Vec<Started>> = nodes.into_iter().map(|node| self.start(node, &settings)).collect();
+            self.file.write(&self.root)?;
+            let transport = Transport::default();
+            let waits = stream::iter(started?).map(|started| wait_until_ready(started, &settings, &transport));
+            interrupt.unless(waits.buffer_unordered(ASKED_AT_ONCE).try_collect::<()>()).await?;
+        }
+        Ok(count)
+    }
+
+    /// Takes in the wishes, and names the nodes that they add.
+    fn new_nodes(&mut self, wishes: &Wishes) -> Result<Vec<Node>> {
+        let file = &mut self.file;
+        let (catalogs, workers) = (file.with_role(Role::Catalog).count(), file.with_role(Role::Worker).count());
+        let wanted =
+            wishes.workers.or((workers > 0).then_some(workers)).context("give --workers N for a new cluster")?;
+        let members = file.catalog.starts_with("etcd://").then_some(catalogs);
+        if catalogs > 0 && wishes.etcd.is_some() && wishes.etcd != members {
+            bail!(
+                "this cluster's catalog is {}, and cannot change; leave out --etcd, or use a new --dir",
+                file.catalog
+            );
+        }
+        file.machines = wishes.machines.or(file.machines);
+        file.memory_bytes = wishes.memory_bytes.or(file.memory_bytes);
+        file.threads = wishes.threads.or(file.threads);
+
+        let mut ports = Ports::open(&self.root)?;
+        let mut nodes = Vec::new();
+        if catalogs == 0 {
+            let (scheme, ports_each) = if wishes.etcd.is_some() { ("etcd", 3) } else { ("embedded", 1) };
+            for index in 0..wishes.etcd.unwrap_or(1) {
+                nodes.push(Node::catalog(&self.root, index, ports.take(ports_each)?));
+            }
+            let addresses: Vec<&str> = nodes.iter().map(|node| node.address.as_str()).collect();
+            file.catalog = format!("{scheme}://{}", addresses.join(","));
+        }
+        for index in workers..wanted {
+            nodes.push(Node::worker(&self.root, index, file.machines.unwrap_or(wanted), ports.take(1)?));
+        }
+        Ok(nodes)
+    }
+
+    async fn dead_nodes(&self, role: Role) -> Vec<Node> {
+        let mut dead = Vec::new();
+        for Started { node, process } in self.file.with_role(role) {
+            match process.settled_life().await {
+                Life::Running => {}
+                Life::Frozen => show::note(format_args!("{} is stopped by a signal, and is left so", node.name)),
+                Life::Zombie | Life::Gone => dead.push(node.clone()),
+            }
+        }
+        dead
+    }
+
+    fn start(&mut self, mut node: Node, settings: &Settings) -> Result<Started> {
+        if !wait_for(Duration::from_secs(2), || ports::is_free(&node.address)) {
+            // Workers tell the catalog where they are, but nobody could tell them of the catalog's move.
+            if node.role == Role::Catalog {
+                bail!("another program has taken {}, the address of {}; stop it first", node.address, node.name);
+            }
+            node.address = Ports::open(&self.root)?.take(1)?;
+        }
+        let mut command = node.command(settings)?;
+        // SAFETY: `setsid` is safe between fork and exec. It keeps the terminal's signals from the node.
+        unsafe {
+            command.current_dir(&self.root).pre_exec(|| {
+                libc::setsid();
+                Ok(())
+            });
+        }
+        let pid = command.spawn().with_context(|| format!("cannot start {}", node.name))?.id();
+        let started = Started { node, process: Process::of(pid) };
+        self.file.record(started.clone());
+        Ok(started)
+    }
+
+    /// Stops every node, and tells how many were running.
+    pub fn down(&self) -> Result<usize> {
+        let processes = || self.file.nodes.iter().map(|started| &started.process);
+        let running = processes().filter(|process| !process.life().is_over()).count();
+        // Nodes are built to be killed at any moment, so a gentler end would only be one more path to get right. This
+        // one works on a frozen process too.
+        processes().for_each(|process| process.signal(libc::SIGKILL));
+        for Started { node, process } in &self.file.nodes {
+            if !wait_for(START_LIMIT, || process.life().is_over()) {
+                bail!("{} does not end, though killed; it may be waiting for its disk, so try again", node.name);
+            }
+        }
+        // Until the system has collected them they look alive to some tools, but not every system does that.
+        wait_for(Duration::from_secs(2), || processes().all(|process| process.life() == Life::Gone));
+        Ok(running)
+    }
+}
+
+async fn wait_until_ready(started: Started, settings: &Settings, transport: &Transport) -> Result<()> {
+    let Started { node, process } = started;
+    let (scheme, _) = settings.catalog.split_once("://").unwrap_or_default();
+    let began = Instant::now();
+    loop {
+        let outcome = match node.role {
+            Role::Worker => transport.ready(&node.address).await.map_err(|error| error.to_string()),
+            Role::Catalog => {
+                let member = baton_catalog::connect(&format!("{scheme}://{}", node.address))?;
+                member.get("ready").await.map(drop).map_err(|error| error.to_string())
+            }
+        };
+        let Err(reason) = outcome else { return Ok(()) };
+        let trouble = match process.life().is_over() {
+            true => "ended as it started".to_owned(),
+            false if began.elapsed() > START_LIMIT => format!("is not ready ({reason})"),
+            false => {
+                tokio::time::sleep(POLL.max(began.elapsed() / 20)).await;
+                continue;
+            }
+        };
+        bail!(
+            "{} {trouble}; mend that and run `baton up` again. {}:{}",
+            node.name,
+            node.log().display(),
+            node.last_words()
+        );
+    }
+}
+
+/// Whether `is_done` came true in time.
+fn wait_for(limit: Duration, is_done: impl Fn() -> bool) -> bool {
+    let began = Instant::now();
+    while !is_done() {
+        if began.elapsed() > limit {
+            return false;
+        }
+        std::thread::sleep(POLL);
+    }
+    true
+}

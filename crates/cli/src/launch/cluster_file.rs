@@ -1,0 +1,75 @@
+//! `cluster.json`: what `up` started, for clients, for `down` and for the next `up`.
+
+use std::{
+    fs::{self, File},
+    io::{ErrorKind, Write},
+    path::Path,
+};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use super::{Node, Role, process::Process};
+
+pub const NAME: &str = "cluster.json";
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct ClusterFile {
+    pub nodes: Vec<Started>,
+    /// What `baton worker --catalog` takes to join this cluster.
+    pub catalog: String,
+    /// The options of earlier `up`s, which hold until others are given.
+    pub machines: Option<usize>,
+    pub memory_bytes: Option<u64>,
+    pub threads: Option<usize>,
+}
+
+/// A node, and the last process that was it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Started {
+    #[serde(flatten)]
+    pub node: Node,
+    #[serde(flatten)]
+    pub process: Process,
+}
+
+impl ClusterFile {
+    pub fn read(root: &Path) -> Result<Option<Self>> {
+        let path = root.join(NAME);
+        let text = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            text => text.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let mut file: Self = serde_json::from_slice(&text)
+            .with_context(|| format!("{} is damaged; restore it, or choose another --dir", path.display()))?;
+        // The folder may have been moved.
+        for Started { node, .. } in &mut file.nodes {
+            node.dir = root.join(&node.name);
+        }
+        Ok(Some(file))
+    }
+
+    /// Whole or not at all, since clients read it at any time.
+    pub fn write(&self, root: &Path) -> Result<()> {
+        let (temporary, path) = (root.join(".cluster.json.new"), root.join(NAME));
+        let write = || {
+            let mut file = File::create(&temporary)?;
+            file.write_all((serde_json::to_string_pretty(self)? + "\n").as_bytes())?;
+            file.sync_data()?;
+            fs::rename(&temporary, &path)
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Started> {
+        self.nodes.iter().filter(move |started| started.node.role == role)
+    }
+
+    /// Notes a new node, or a known one's new process.
+    pub fn record(&mut self, started: Started) {
+        match self.nodes.iter_mut().find(|known| known.node.name == started.node.name) {
+            Some(known) => *known = started,
+            None => self.nodes.push(started),
+        }
+    }
+}

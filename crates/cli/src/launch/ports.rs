@@ -1,0 +1,72 @@
+//! Ports that stay a node's own while it is down.
+//!
+//! They lie outside the range that the kernel hands to outgoing connections. Between clusters on one host, a port is
+//! claimed by a link, in the temporary folder, to its cluster's folder; the claim lapses when that folder is removed.
+
+use std::{
+    fs::{self, File},
+    net::TcpListener,
+    ops::Range,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+
+const PORTS: Range<u16> = 10_000..32_768;
+
+/// Hands out ports to one cluster. No other does so while this lives.
+pub struct Ports {
+    cluster: PathBuf,
+    claims: PathBuf,
+    untried: std::vec::IntoIter<u16>,
+    _lock: File,
+}
+
+impl Ports {
+    pub fn open(cluster: &Path) -> Result<Self> {
+        // SAFETY: `getuid` only reads.
+        let claims = std::env::temp_dir().join(format!(".baton-ports-{}", unsafe { libc::getuid() }));
+        let lock = fs::create_dir_all(&claims).and_then(|()| File::open(&claims));
+        let lock = lock.and_then(|lock| lock.lock().map(|()| lock));
+        let _lock = lock.with_context(|| format!("cannot use {}", claims.display()))?;
+        let ephemeral = ephemeral_ports().unwrap_or_default();
+        let mut ports: Vec<u16> = PORTS.filter(|port| !ephemeral.contains(port)).collect();
+        if ports.len() < 2_000 {
+            ports = PORTS.collect();
+        }
+        // Another user's clusters do not see our claims.
+        let first = rand::random_range(0..ports.len());
+        ports.rotate_left(first);
+        Ok(Self { cluster: cluster.to_owned(), claims, untried: ports.into_iter(), _lock })
+    }
+
+    /// The address of the first of `count` ports in a row.
+    pub fn take(&mut self, count: u16) -> Result<String> {
+        loop {
+            let first = self.untried.next().context("no port is free; stop a cluster with `baton down`")?;
+            let links = (first..first + count).map(|port| (address(port), self.claims.join(port.to_string())));
+            if links.clone().all(|(address, link)| !link.exists() && is_free(&address)) {
+                for (_, link) in links {
+                    let _ = fs::remove_file(&link);
+                    std::os::unix::fs::symlink(&self.cluster, link)?;
+                }
+                return Ok(address(first));
+            }
+        }
+    }
+}
+
+/// Whether a node could listen there now.
+pub fn is_free(address: &str) -> bool {
+    TcpListener::bind(address).is_ok()
+}
+
+fn address(port: u16) -> String {
+    format!("127.0.0.1:{port}")
+}
+
+fn ephemeral_ports() -> Option<Range<u16>> {
+    let text = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok()?;
+    let (low, high) = text.trim().split_once(char::is_whitespace)?;
+    Some(low.parse().ok()?..high.trim().parse::<u16>().ok()?.saturating_add(1))
+}

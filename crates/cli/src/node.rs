@@ -1,0 +1,139 @@
+//! The processes that a cluster is made of.
+
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result};
+use baton_host::Host;
+use baton_worker::{Config, Worker};
+use tokio::net::TcpListener;
+use tracing_subscriber::{EnvFilter, Layer, filter::Targets, fmt, layer::SubscriberExt, util::SubscriberInitExt};
+
+use crate::{
+    args::{parse_count, parse_size},
+    launch::{Parent, resources},
+};
+
+const TRACE_TARGET: &str = "baton::trace";
+
+#[derive(clap::Args)]
+#[command(after_help = "BATON_LOG=debug logs more. BATON_TRACE=1 writes every marker to DIR/trace.jsonl.")]
+pub struct WorkerArgs {
+    /// The folder for all that it keeps on disk
+    #[arg(long)]
+    dir: PathBuf,
+    /// embedded://HOST:PORT, or etcd://HOST:PORT,HOST:PORT,...
+    #[arg(long, env = "BATON_CATALOG")]
+    catalog: String,
+    /// Where clients and other workers connect. There is no authentication: go beyond loopback only on a trusted network
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7420")]
+    listen: String,
+    /// The address by which others reach it [default: as --listen, with the host's name in place of 0.0.0.0]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// Its name, unique in the cluster and the same after a restart [default: HOST-PORT]
+    #[arg(long)]
+    name: Option<String>,
+    /// Workers that can fail together get one label, and count as one copy [default: the host's name]
+    #[arg(long, value_name = "LABEL")]
+    machine: Option<String>,
+    /// Its memory budget [default: most of the machine's]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    memory: Option<u64>,
+    /// Its compute threads [default: one for each core]
+    #[arg(long, value_name = "N", value_parser = parse_count)]
+    threads: Option<usize>,
+    #[command(flatten)]
+    parent: Parent,
+}
+
+#[derive(clap::Args)]
+pub struct CatalogArgs {
+    /// The folder for all that it keeps on disk
+    #[arg(long)]
+    dir: PathBuf,
+    /// Where workers connect. An etcd member also takes the next two ports, for its peers
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7410")]
+    listen: String,
+    /// Every etcd member's --listen, this one's too. Left out, this is the embedded catalog
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    members: Vec<String>,
+    #[command(flatten)]
+    parent: Parent,
+}
+
+pub fn catalog(args: CatalogArgs) -> Result<()> {
+    let CatalogArgs { dir, listen, members, parent } = args;
+    let listener = parent.attach()?;
+    start_logging(None);
+    baton_catalog::serve(baton_catalog::Options { dir, listen, members, listener })
+}
+
+pub fn worker(args: WorkerArgs) -> Result<()> {
+    let inherited = args.parent.attach()?;
+    let trace = std::env::var_os("BATON_TRACE").is_some_and(|value| !value.is_empty() && value != "0");
+    start_logging(trace.then(|| open_trace(&args.dir)).transpose()?);
+    let threads = args.threads.unwrap_or_else(|| resources::threads_each(1));
+    // These threads only move bytes and markers. Rows are worked on by the host's.
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(threads.div_ceil(4).min(4))
+        .thread_name("baton-io")
+        .enable_all()
+        .build()?;
+    runtime.block_on(async {
+        let listener = match inherited {
+            Some(listener) => TcpListener::from_std(listener)?,
+            None => baton_host::listen(&args.listen)
+                .await
+                .with_context(|| format!("cannot listen on {}; choose another --listen", args.listen))?,
+        };
+        let config = configure(&args, listener.local_addr()?, trace);
+        let catalog = baton_catalog::connect(&args.catalog)?;
+        let (host, clients) = Host::real(&args.dir, listener, threads)
+            .with_context(|| format!("cannot use the folder {}", args.dir.display()))?;
+        tracing::info!(config.name, config.machine, config.address, config.memory_bytes, threads, "worker starts");
+        let worker = Worker::start(config, host, catalog);
+        Ok(tokio::spawn(baton_api::serve(worker, clients)).await??)
+    })
+}
+
+fn configure(args: &WorkerArgs, bound: std::net::SocketAddr, trace: bool) -> Config {
+    let host_name = resources::host_name();
+    if !bound.ip().is_loopback() {
+        tracing::warn!("anyone who can reach {bound} can run workflows here, and read what this process can");
+    }
+    let host = match args.listen.rsplit_once(':') {
+        Some((host, _)) if !bound.ip().is_unspecified() => host,
+        _ => &host_name,
+    };
+    Config {
+        name: args.name.clone().unwrap_or_else(|| format!("{host_name}-{}", bound.port())),
+        machine: args.machine.clone().unwrap_or_else(|| host_name.clone()),
+        address: args.advertise.clone().unwrap_or_else(|| format!("{host}:{}", bound.port())),
+        memory_bytes: args.memory.unwrap_or_else(|| resources::memory_each(1)),
+        host_name,
+        trace,
+    }
+}
+
+fn open_trace(dir: &Path) -> Result<File> {
+    let path = dir.join("trace.jsonl");
+    let file = fs::create_dir_all(dir).and_then(|()| File::options().create(true).append(true).open(&path));
+    file.with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Each event of the trace is one unbuffered write, so the file is complete up to a kill.
+fn start_logging(trace: Option<File>) {
+    let level = std::env::var("BATON_LOG").unwrap_or_else(|_| "info".into());
+    let filter = EnvFilter::new(format!("{level},{TRACE_TARGET}=off"));
+    let log = fmt::layer().with_ansi(false).log_internal_errors(false).with_writer(std::io::stderr).with_filter(filter);
+    let trace = trace.map(|file| {
+        let lines = fmt::layer().json().flatten_event(true).with_level(false).with_target(false);
+        let filter = Targets::new().with_target(TRACE_TARGET, tracing::Level::TRACE);
+        lines.log_internal_errors(false).with_writer(Arc::new(file)).with_filter(filter)
+    });
+    tracing_subscriber::registry().with(log).with(trace).init();
+}

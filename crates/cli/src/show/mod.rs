@@ -1,0 +1,75 @@
+//! What a user sees. Answers go to stdout; progress, notes and errors go to stderr.
+
+mod mistakes;
+mod progress;
+mod table;
+
+use std::{
+    fmt::Display,
+    io::{self, Write},
+};
+
+use baton_protocol::view::{Phase, RunStatus};
+pub use mistakes::mistakes;
+pub use progress::Progress;
+use serde_json::json;
+pub use table::{rows, table};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Format {
+    Text,
+    Json,
+}
+
+impl Format {
+    /// Prints an answer in the form that was asked for.
+    pub fn answer(self, json: impl serde::Serialize, text: impl Display) {
+        match self {
+            Self::Text => print(text),
+            Self::Json => print(json!(json)),
+        }
+    }
+
+    /// As [`Self::answer`], with a line of JSON for each item.
+    pub fn list(self, items: &[impl serde::Serialize], text: impl Display) {
+        match self {
+            Self::Text => print(text),
+            Self::Json => items.iter().for_each(|item| print(json!(item))),
+        }
+    }
+}
+
+/// One write for each line, so that a reader never sees half of one.
+pub fn print(line: impl Display) {
+    match io::stdout().write_all(format!("{line}\n").as_bytes()) {
+        Ok(()) => {}
+        // The reader has had enough, as `head` does.
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => std::process::exit(0),
+        Err(error) => {
+            note(format_args!("error: cannot write to stdout: {error}"));
+            std::process::exit(1);
+        }
+    }
+}
+
+/// A line on stderr, above the progress bar if there is one.
+pub fn note(line: impl Display) {
+    progress::above_the_bar(|| drop(io::stderr().write_all(format!("{line}\n").as_bytes())));
+}
+
+pub fn phase(phase: Phase) -> String {
+    format!("{phase:?}").to_lowercase()
+}
+
+/// Such as `paused at version 7 of 100: no catalog quorum`.
+pub fn standing(status: &RunStatus) -> String {
+    let reason = status.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
+    let limit = if status.phase == Phase::Finished { String::new() } else { format!(" of {}", status.iterations) };
+    format!("{} at version {}{limit}{reason}", phase(status.phase), status.saved_version)
+}
+
+/// Such as `1 row` or `12,000 rows`.
+pub fn count(number: impl TryInto<u64>, noun: &str) -> String {
+    let number = number.try_into().unwrap_or(u64::MAX);
+    format!("{} {noun}{}", indicatif::HumanCount(number), if number == 1 { "" } else { "s" })
+}

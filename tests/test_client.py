@@ -1,0 +1,125 @@
+"""A client moves between nodes, and misses and repeats nothing."""
+
+import json
+import os
+import signal
+import subprocess
+import urllib.error
+import urllib.request
+
+import pytest
+
+import oracle
+from harness import BATON, Cluster, baton, wait_for
+from harness.feed import FedRun
+
+
+def start(*arguments):
+    return subprocess.Popen([BATON, *map(str, arguments)], stdout=subprocess.PIPE, text=True)
+
+
+def versions_of(lines):
+    return [json.loads(line)["version"] for line in lines]
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_followers_leave_a_failed_node(fault, tmp_path):
+    with Cluster(tmp_path / "cluster", 3) as cluster:
+        run = FedRun(cluster, tmp_path)
+        workers = cluster.nodes("worker")
+        addresses = ",".join(node["address"] for node in workers)
+        with (
+            start("state", run.id, "--cluster", addresses, "--follow", "--json") as state,
+            start("results", run.id, "--cluster", addresses, "--follow", "--out", tmp_path / "got") as results,
+        ):
+            run.advance(4)
+            lines = [state.stdout.readline() for _ in range(4)]
+            os.kill(workers[0]["pid"], fault)
+            baton("status", run.id, "--cluster", addresses)
+            run.feed(run.LAST)
+            lines += state.stdout.readlines()
+        assert state.returncode == results.returncode == 0
+    assert versions_of(lines) == list(range(1, run.LAST + 1))
+    oracle.compare(run.want, tmp_path / "got")
+
+
+def test_a_follower_waits_out_a_restart_while_other_commands_give_up(tmp_path):
+    with Cluster(tmp_path / "cluster", 2) as cluster:
+        run = FedRun(cluster, tmp_path)
+        with start("state", run.id, "--cluster", cluster.file, "--follow", "--json") as state:
+            run.advance(4)
+            lines = [state.stdout.readline() for _ in range(4)]
+            baton("down", "--dir", cluster.folder)
+            refused = cluster.command("status", run.id, check=False)
+            cluster.up()
+            run.feed(run.LAST)
+            lines += state.stdout.readlines()
+    assert refused.returncode != 0 and "baton up" in refused.stderr
+    assert state.returncode == 0 and versions_of(lines) == list(range(1, run.LAST + 1))
+
+
+def test_results_carry_on_after_kills(cluster, tmp_path):
+    run = FedRun(cluster, tmp_path)
+    got = tmp_path / "got"
+    for version in range(2, run.LAST + 1):
+        before = len(list(got.glob("*/*/*")))
+        with start("results", run.id, "--cluster", cluster.file, "--follow", "--out", got) as results:
+            run.feed(version)
+            # No pause between the looks, so that the kill comes between one table's file and another's.
+            while results.poll() is None and len(list(got.glob("*/*/*"))) == before:
+                pass
+            results.kill()
+    oracle.compare(run.want, run.results("--follow"))
+
+
+def test_results_refuse_the_folder_of_a_deleted_run_with_the_same_id(cluster, tmp_path):
+    first = FedRun(cluster, tmp_path / "first", "--id", "twice")
+    first.advance(2)
+    got = first.results()
+    cluster.command("cancel", first.id)
+    cluster.command("delete", first.id)
+    second = FedRun(cluster, tmp_path / "second", "--id", "twice")
+    second.advance(second.LAST)
+    refused = cluster.command("results", second.id, "--out", got, check=False)
+    assert refused.returncode != 0 and "another run" in refused.stderr
+
+
+def test_a_proxy_in_the_environment_is_not_used(cluster):
+    proxies = {name: "http://127.0.0.1:9" for name in ("http_proxy", "HTTP_PROXY", "all_proxy")}
+    baton("status", "--cluster", cluster.file, env=os.environ | proxies | {"no_proxy": "", "NO_PROXY": ""})
+
+
+def ask(cluster, method, path, body=None):
+    url = f"http://{cluster.nodes('worker')[0]['address']}{path}"
+    request = urllib.request.Request(url, body, {"content-type": "application/json"}, method=method)
+    try:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as answer:
+            return answer.status, json.load(answer)
+    except urllib.error.HTTPError as refusal:
+        return refusal.code, json.load(refusal)
+
+
+def test_any_http_client_can_read_the_state(cluster, tmp_path):
+    run = FedRun(cluster, tmp_path)
+    run.advance(run.LAST)
+    _, page = ask(cluster, "GET", f"/v1/runs/{run.id}/state?from=11")
+    assert page["versions"][0] == {"version": 11, "tables": {"knob": [{"k": 42}]}}
+    wait_for("the end", lambda: ask(cluster, "GET", f"/v1/runs/{run.id}")[1]["phase"] == "finished")
+
+
+@pytest.mark.parametrize(
+    "method, path, body, status",
+    [
+        ("POST", "/v1/runs", b"{", 400),
+        ("POST", "/v1/runs", b'{"id": "a/b", "workflow": "", "data": "/", "owner": "me"}', 400),
+        ("POST", "/v1/runs", b'{"id": "a", "workflow": "[", "data": "/", "owner": "me"}', 422),
+        ("POST", "/v1/runs/x/explode", None, 400),
+        ("GET", "/v1/runs/x/state?from=0", None, 400),
+        ("GET", "/v1/runs/x/state?from=-1", None, 400),
+        ("GET", "/v1/runs/x/state?from=18446744073709551615", None, 404),
+        ("GET", "/v2", None, 400),
+    ],
+)
+def test_a_bad_request_gets_a_refusal(method, path, body, status, cluster):
+    assert ask(cluster, method, path, body)[0] == status
+    assert ask(cluster, "GET", "/health")[0] == 200
