@@ -116,6 +116,7 @@ fn configure(args: &WorkerArgs, bound: std::net::SocketAddr, trace: bool) -> Con
         memory_bytes: args.memory.unwrap_or_else(|| resources::memory_each(1)),
         host_name,
         trace,
+        tuning: baton_worker::Tuning::from_env(),
     }
 }
 

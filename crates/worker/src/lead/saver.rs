@@ -54,8 +54,8 @@ impl<'a> Saver<'a> {
     pub async fn run(mut self) -> Result<(), Deposed> {
         let ledger = &self.loop_end.ledger;
         loop {
-            let mut cut = ledger.wait(Ledger::cut).await;
-            let ending = cut.ending.take();
+            let cut = ledger.wait(Ledger::cut).await;
+            let ending = cut.ending.clone();
             let saved = if cut.versions.is_empty() { None } else { Some(self.write(cut).await) };
             if let Some(replay) = self.replay {
                 if ending.is_some() || self.head.version == replay.head.version {
@@ -122,8 +122,9 @@ impl<'a> Saver<'a> {
                 }
             }
         }
-        if self.head.pending.is_empty() {
+        if cut.ending.is_some() {
             // Nothing will go on from here.
+            self.head.pending.clear();
             self.head.carried.clear();
             inline.clear();
         }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use baton_catalog::Unavailable;
 use baton_protocol::{Epoch, record::RunRecord};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     message::{Reply, Request},
@@ -16,6 +16,7 @@ use crate::{
 const SILENT_LEASE: Duration = Duration::from_millis(1200);
 /// One that answers may be waiting for a slow catalog, or be cut off from it. It gets this long.
 const ANSWERING_LEASE: Duration = Duration::from_secs(5);
+const LOOK_GAP: Duration = Duration::from_millis(200);
 
 /// The runs that this worker leads, or is thinking of leading.
 #[derive(Default)]
@@ -77,18 +78,21 @@ pub(crate) fn consider(node: &Arc<Node>, id: &str) {
 async fn vacancy(node: &Node, id: &str) -> Result<Option<Epoch>, Unavailable> {
     let Some(record) = node.registry.get(id).await?.record.filter(RunRecord::wants_lead) else { return Ok(None) };
     let Some(lead) = &record.lead else { return Ok(Some(record.epoch)) };
-    let question = Request::Leads(id.into());
-    let lease = sleep(SILENT_LEASE);
-    tokio::pin!(lease);
-    tokio::select! {
-        biased;
-        answer = node.fleet.call_at(&lead.name, &lead.address, &question) => match answer {
-            Ok(Reply::Yes) => sleep(ANSWERING_LEASE).await,
-            Err(error) if !error.is_gone() => lease.await,
-            _ => return Ok(Some(record.epoch)),
-        },
-        () = &mut lease => node.fleet.suspect(&lead.name),
+    let (question, since) = (Request::Leads(id.into()), Instant::now());
+    loop {
+        let lease = match timeout(SILENT_LEASE, node.fleet.call_at(&lead.name, &lead.address, &question)).await {
+            Ok(Ok(Reply::Yes)) => ANSWERING_LEASE,
+            Ok(Ok(_)) => return Ok(Some(record.epoch)),
+            Ok(Err(error)) if error.is_gone() => return Ok(Some(record.epoch)),
+            Ok(Err(_)) | Err(_) => SILENT_LEASE,
+        };
+        let has_run_out = since.elapsed() >= lease;
+        if node.registry.get(id).await?.record.is_none_or(|now| now.sequence != record.sequence) {
+            return Ok(None);
+        } else if has_run_out {
+            node.fleet.suspect(&lead.name);
+            return Ok(Some(record.epoch));
+        }
+        sleep(LOOK_GAP).await;
     }
-    let has_stood_still = node.registry.get(id).await?.record.is_some_and(|now| now.sequence == record.sequence);
-    Ok(has_stood_still.then_some(record.epoch))
 }

@@ -1,0 +1,63 @@
+//! Sizes that change how a run goes, and never what it gives. The simulator shrinks them, so that tiny workflows take
+//! the paths of large ones. A crew uses its lead's.
+
+use baton_plan::Strategy;
+use serde::{Deserialize, Serialize};
+
+/// See the module.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Tuning {
+    /// How the planner chooses where rows go.
+    pub strategy: Strategy,
+    /// Whether a stage takes no rows of a version until it has finished the one before.
+    pub stop_senders: bool,
+    /// The windows of all channels that end on one worker add up to this. A sender may pass its window by half, so what
+    /// a worker holds for alignment stays under one and a half times this, whatever the skew and the size of the data.
+    pub credit_bytes: usize,
+    /// No window is smaller, or credit would cost more packets than rows do.
+    pub min_window_bytes: usize,
+    /// A run gets a worker for so many rows. With fewer, another worker costs more in markers than it saves.
+    pub rows_per_worker: u64,
+    /// Likewise a shard.
+    pub rows_per_shard: u64,
+    /// No split of an input is made smaller.
+    pub min_split_bytes: u64,
+    /// Loop End saves up to this much of a version's carried rows, from all workers together, which spares each of them
+    /// an fsync. Beyond it they write their own files, so that no large table passes through one worker.
+    pub inline_carried_bytes: usize,
+    /// A checkpoint's files are cut to about this size, so that none holds up a socket or a disk for long.
+    pub file_bytes: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            strategy: Strategy::default(),
+            stop_senders: false,
+            credit_bytes: 20 << 20,
+            min_window_bytes: 8 << 10,
+            rows_per_worker: 100_000,
+            rows_per_shard: 50_000,
+            min_split_bytes: 6 << 20,
+            inline_carried_bytes: 2 << 20,
+            file_bytes: 8 << 20,
+        }
+    }
+}
+
+impl Tuning {
+    /// The defaults, but for what tests and benchmarks set: `BATON_STRATEGY` runs small data by the plans that large
+    /// data gets, and `BATON_CREDIT_BYTES` shows what happens with more or less flow control.
+    pub fn from_env() -> Self {
+        fn setting<T: std::str::FromStr>(name: &str) -> Option<T> {
+            std::env::var(name).ok()?.parse().ok()
+        }
+        let defaults = Self::default();
+        Self {
+            strategy: setting("BATON_STRATEGY").unwrap_or(defaults.strategy),
+            stop_senders: setting::<String>("BATON_FAN_IN").is_some_and(|design| design == "stop"),
+            credit_bytes: setting("BATON_CREDIT_BYTES").unwrap_or(defaults.credit_bytes),
+            ..defaults
+        }
+    }
+}
