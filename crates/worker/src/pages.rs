@@ -86,7 +86,8 @@ impl Worker {
 
 /// Reads something that was saved in these files, or names one that no worker in reach can supply.
 pub(crate) async fn load<T: DeserializeOwned>(store: &Store, run: &RunKey, files: &[FileName]) -> Result<T, FileName> {
-    let parts: Vec<Bytes> = try_join_all(files.iter().map(async |&file| store.get(run, file).await.ok_or(file))).await?;
+    let parts: Vec<Bytes> =
+        try_join_all(files.iter().map(async |&file| store.get(run, file).await.ok_or(file))).await?;
     let decoded = if let [only] = &parts[..] { codec::decode(only) } else { codec::decode(&parts.concat()) };
     decoded.map_err(|_| files[0])
 }

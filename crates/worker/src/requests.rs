@@ -136,14 +136,20 @@ impl Worker {
         let member = members.iter().find(|member| member.name == name);
         let member = member.ok_or_else(|| Refusal::NotFound(format!("there is no worker {name}")))?;
         if machines(members.iter().filter(|other| !other.draining && other.name != name)) < DURABLE_COPIES {
-            return Err(Refusal::Invalid(format!("without {name} there would be fewer than two machines; add one first")));
+            return Err(Refusal::Invalid(format!(
+                "without {name} there would be fewer than two machines; add one first"
+            )));
         }
         fleet.drain(member).await.map_err(unavailable)?;
         let _ = fleet.call(member, &Request::Refresh).await;
         Ok(())
     }
 
-    async fn change(&self, id: &str, change: impl Fn(&mut RunRecord) -> Result<(), Refusal>) -> Result<RunRecord, Refusal> {
+    async fn change(
+        &self,
+        id: &str,
+        change: impl Fn(&mut RunRecord) -> Result<(), Refusal>,
+    ) -> Result<RunRecord, Refusal> {
         loop {
             let entry = self.0.registry.get(id).await.map_err(unavailable)?;
             let mut record = existing(&entry, id)?.clone();

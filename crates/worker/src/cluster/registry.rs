@@ -136,7 +136,9 @@ impl Registry {
     pub async fn consult(&self, id: &str) -> Option<RunRecord> {
         let request = Request::Recall(id.into());
         let ask = async |witness: Member| {
-            if let Ok(Ok(Reply::Record(Some(record)))) = timeout(WITNESS_PATIENCE, self.fleet.call(&witness, &request)).await {
+            if let Ok(Ok(Reply::Record(Some(record)))) =
+                timeout(WITNESS_PATIENCE, self.fleet.call(&witness, &request)).await
+            {
                 self.see(*record);
             }
         };

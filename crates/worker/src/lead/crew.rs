@@ -79,7 +79,8 @@ pub(super) async fn gather(
     untried.retain(|member| strikes.against(&member.name) < STRIKES_TO_SHUN);
     while crew.len() < wanted && !untried.is_empty() {
         let asked: Vec<_> = untried.drain(..untried.len().min(wanted - crew.len())).collect();
-        let answers = join_all(asked.iter().map(|member| fleet.is_promptly_available(member)).collect::<Vec<_>>()).await;
+        let answers =
+            join_all(asked.iter().map(|member| fleet.is_promptly_available(member)).collect::<Vec<_>>()).await;
         crew.extend(asked.into_iter().zip(answers).filter(|(_, is_there)| *is_there).map(|(member, _)| member.clone()));
     }
 
@@ -116,5 +117,10 @@ pub(super) fn sizing(tuning: &Tuning, record: &RunRecord, submission: &Submissio
     let threads = crew.iter().map(|member| member.threads).min().unwrap_or(1).max(1);
     let shards_each = ((submission.rows / tuning.rows_per_shard) as usize / crew.len()).clamp(1, threads);
     let strategy = tuning.strategy;
-    Sizing { workers: crew.len(), shards: crew.len() * shards_each, all_rule_columns: record.all_rule_columns, strategy }
+    Sizing {
+        workers: crew.len(),
+        shards: crew.len() * shards_each,
+        all_rule_columns: record.all_rule_columns,
+        strategy,
+    }
 }

@@ -59,7 +59,9 @@ struct Leading<'a> {
 pub(super) async fn run(tenure: &Tenure, submission: &Submission, crew: &[Member], strikes: &Strikes) -> Outcome {
     let rank = crew.iter().position(|member| member.name == tenure.node.config.name).expect("the lead is in its crew");
     let leading = Leading { tenure, submission, crew, rank, loop_end: Arc::new(LoopEnd::new(crew.len())) };
-    let beats = try_join_all((0..crew.len()).filter(|&other| other != rank).map(|other| leading.beat(other)).collect::<Vec<_>>());
+    let beats = try_join_all(
+        (0..crew.len()).filter(|&other| other != rank).map(|other| leading.beat(other)).collect::<Vec<_>>(),
+    );
     let outcome = tokio::select! {
         biased;
         Err(outcome) = leading.work(strikes) => outcome,
@@ -180,7 +182,8 @@ impl Leading<'_> {
                 }
             }
             let worth_growing_to = self.crew.len() + self.crew.len().div_ceil(4);
-            let may_grow = crew::wanted(&node.config.tuning, self.submission).min(node.fleet.known().len()) >= worth_growing_to;
+            let may_grow =
+                crew::wanted(&node.config.tuning, self.submission).min(node.fleet.known().len()) >= worth_growing_to;
             if may_grow && lost.is_none() && began.elapsed() > MIN_AGE_TO_GROW {
                 let crew = crew::gather(node, &record, self.submission, strikes).await;
                 if crew.is_ok_and(|crew| crew.len() >= worth_growing_to) {

@@ -53,7 +53,9 @@ impl LoopEnd {
     pub(super) fn begin(&self, share: &Arc<Share>, head: &Head, work: Vec<Work>) {
         self.ledger.update(|ledger| {
             *ledger = Ledger::new(self.workers, share.plan.graph.in_flight, head.version);
-            (head.version + 1..).zip(&head.pending).for_each(|(version, state)| ledger.set_state(version, state.clone()));
+            (head.version + 1..)
+                .zip(&head.pending)
+                .for_each(|(version, state)| ledger.set_state(version, state.clone()));
         });
         *self.has_begun.lock() = true;
         send_open(share, BEFORE_LOOP, false, &[], work);
@@ -64,7 +66,12 @@ impl LoopEnd {
     }
 
     /// Opens one version after another, up to `stop_after` if that is given.
-    pub(super) async fn run(&self, share: &Arc<Share>, submission: &Submission, stop_after: Option<Version>) -> Infallible {
+    pub(super) async fn run(
+        &self,
+        share: &Arc<Share>,
+        submission: &Submission,
+        stop_after: Option<Version>,
+    ) -> Infallible {
         loop {
             let openable = |ledger: &mut Ledger<_, _>| {
                 ledger.openable().filter(|(version, _)| stop_after.is_none_or(|last| *version <= last))
@@ -96,14 +103,21 @@ impl LoopEnd {
 
     /// Tells the user what the run is waiting for.
     pub(super) fn report(&self, record: &mut RunRecord) {
-        let recomputing = record.missing.map(|_| "saved versions are out of reach, and are being computed again".into());
+        let recomputing =
+            record.missing.map(|_| "saved versions are out of reach, and are being computed again".into());
         match self.obstacle.lock().clone() {
             Some(obstacle) => record.report(Phase::Paused, Some(obstacle)),
             None => record.report(Phase::Running, self.awaited.lock().clone().or(recomputing)),
         }
     }
 
-    async fn open(&self, share: &Arc<Share>, submission: &Submission, version: Version, state: &[Bytes]) -> Result<(), Fault> {
+    async fn open(
+        &self,
+        share: &Arc<Share>,
+        submission: &Submission,
+        version: Version,
+        state: &[Bytes],
+    ) -> Result<(), Fault> {
         let graph = &share.plan.graph;
         let may_settle = graph.until.is_some() && version > graph.in_flight;
         let last = version == graph.iterations || (may_settle && evaluate_until(share, version, state).await?);
@@ -114,7 +128,12 @@ impl LoopEnd {
     }
 
     /// For each input, the files that this version reads. Only the lead lists them, so all workers agree.
-    async fn await_batches(&self, share: &Share, submission: &Submission, version: Version) -> Result<Vec<Vec<File>>, Fault> {
+    async fn await_batches(
+        &self,
+        share: &Share,
+        submission: &Submission,
+        version: Version,
+    ) -> Result<Vec<Vec<File>>, Fault> {
         let inputs = &share.plan.graph.inputs;
         let mut batches = vec![Vec::new(); inputs.len()];
         let mut awaited: Vec<usize> = (0..inputs.len()).filter(|&input| inputs[input].is_stream).collect();
@@ -124,7 +143,8 @@ impl LoopEnd {
         while !awaited.is_empty() {
             let root = submission.definition.data.clone();
             let paths: Vec<_> = awaited.iter().map(|&input| submission.inputs[input].path.clone()).collect();
-            let list = move || Vec::from_iter(paths.iter().map(|path| baton_connectors::pin_batch(&root, path, version)));
+            let list =
+                move || Vec::from_iter(paths.iter().map(|path| baton_connectors::pin_batch(&root, path, version)));
             let listed = share.node.host.compute(Turn { owner: share.start.fence, rank: 0 }, list).await;
             for (input, files) in std::mem::take(&mut awaited).into_iter().zip(listed) {
                 match files.map_err(|error| Fault::of_input(&inputs[input].name, &error))? {
@@ -158,7 +178,9 @@ fn share_out_batches(share: &Share, version: Version, batches: &[Vec<File>]) -> 
         assert!(inputs.iter().all(|&input| share.plan.graph.inputs[input].is_stream), "fixed inputs are read once");
         let bytes: u64 = inputs.iter().flat_map(|&input| &batches[input]).map(|file| file.bytes).sum();
         let split_bytes = (bytes / threads as u64).clamp(share.start.tuning.min_split_bytes / 4, MAX_SPLIT_BYTES);
-        let splits_of = |&input: &usize| baton_connectors::split(&batches[input], split_bytes).into_iter().map(move |split| (input, split));
+        let splits_of = |&input: &usize| {
+            baton_connectors::split(&batches[input], split_bytes).into_iter().map(move |split| (input, split))
+        };
         let splits: Vec<_> = inputs.iter().flat_map(splits_of).collect();
         let jobs: Vec<_> = splits.iter().map(|(_, split)| Job { weight: split.bytes(), holders: Vec::new() }).collect();
         for ((input, split), rank) in splits.into_iter().zip(balance(&jobs, crew.len())) {

@@ -60,7 +60,9 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch) -> Result<(), Unavai
         match setback {
             Some(Setback::PrunedRuleColumn) => claimed.all_rule_columns = true,
             Some(Setback::Missing(file)) => claimed.missing = Some(file),
-            Some(Setback::Local(ref cause)) if steps > 1 => claimed.report(Phase::Running, Some(format!("retrying: {cause}"))),
+            Some(Setback::Local(ref cause)) if steps > 1 => {
+                claimed.report(Phase::Running, Some(format!("retrying: {cause}")))
+            }
             _ => {}
         }
         let Some(entry) = node.registry.swap(&entry, claimed).await? else { continue };
@@ -82,7 +84,12 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch) -> Result<(), Unavai
 }
 
 /// Leaves the run without a lead, paused if there is a reason. Every worker's patrol tries again.
-async fn step_down(node: &Node, entry: &Entry, mut record: RunRecord, reason: Option<String>) -> Result<(), Unavailable> {
+async fn step_down(
+    node: &Node,
+    entry: &Entry,
+    mut record: RunRecord,
+    reason: Option<String>,
+) -> Result<(), Unavailable> {
     record.lead = None;
     if reason.is_some() {
         record.report(Phase::Paused, reason);

@@ -23,7 +23,8 @@ pub(super) const MAX_SPLIT_BYTES: u64 = 64 << 20;
 /// Each worker's work before the loop, which goes on from `head`.
 pub(super) fn share_out(share: &Share, submission: &Submission, holdings: &[Holdings], head: &Head) -> Vec<Work> {
     let (plan, min_split_bytes) = (&*share.plan, share.start.tuning.min_split_bytes);
-    let mut preparation = Preparation { plan, min_split_bytes, submission, holdings, work: vec![Work::default(); holdings.len()] };
+    let mut preparation =
+        Preparation { plan, min_split_bytes, submission, holdings, work: vec![Work::default(); holdings.len()] };
     let in_loop = plan.stages.iter().filter(|stage| stage.scope != Scope::Once);
     in_loop.flat_map(tables_read).for_each(|table| preparation.need(table));
     for (id, table) in plan.tables.iter().enumerate() {
@@ -106,7 +107,8 @@ impl Preparation<'_> {
         }
         let kept: Vec<_> = (0..self.work.len()).map(|rank| self.kept_splits(rank, wanted)).collect();
         let holders = |key| (0..kept.len()).filter(|&rank| kept[rank].contains(key)).collect();
-        let jobs: Vec<_> = splits.iter().map(|(key, _, split)| Job { weight: split.bytes(), holders: holders(key) }).collect();
+        let jobs: Vec<_> =
+            splits.iter().map(|(key, _, split)| Job { weight: split.bytes(), holders: holders(key) }).collect();
 
         let mut pieces = vec![Vec::new(); self.work.len()];
         let is_all_kept = jobs.iter().all(|job| !job.holders.is_empty()) && !jobs.is_empty();

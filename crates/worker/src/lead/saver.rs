@@ -150,7 +150,8 @@ impl<'a> Saver<'a> {
         for versions in pack(versions, self.file_bytes, VersionOutput::bytes) {
             let contents = codec::encode(&versions);
             let first = self.head.segments.last().map_or(1, |segment| segment.last + 1);
-            let files = contents.chunks(2 * self.file_bytes).map(|chunk| self.add_file(contents.slice_ref(chunk))).collect();
+            let files =
+                contents.chunks(2 * self.file_bytes).map(|chunk| self.add_file(contents.slice_ref(chunk))).collect();
             self.head.segments.push(Segment { first, last: first + versions.len() as Version - 1, files });
             self.tail = if contents.len() < self.file_bytes / SMALL_SEGMENT_DIVISOR { versions } else { Vec::new() };
         }
@@ -158,7 +159,8 @@ impl<'a> Saver<'a> {
     }
 
     fn add_file(&mut self, contents: Bytes) -> FileName {
-        let name = FileName { group: 0, epoch: self.tenure.epoch, version: self.head.version, digest: Digest::of(&contents) };
+        let name =
+            FileName { group: 0, epoch: self.tenure.epoch, version: self.head.version, digest: Digest::of(&contents) };
         self.unwritten.push((name, contents));
         name
     }

@@ -29,7 +29,14 @@ impl Tenure {
     pub fn new(node: Arc<Node>, entry: Entry) -> Self {
         let record = entry.record.clone().expect("a claim is a record");
         let fence = record.lead.as_ref().expect("a claim names its lead").fence;
-        Self { node, run: record.run.clone(), epoch: record.epoch, fence, record: Mutex::new(record), entry: entry.into() }
+        Self {
+            node,
+            run: record.run.clone(),
+            epoch: record.epoch,
+            fence,
+            record: Mutex::new(record),
+            entry: entry.into(),
+        }
     }
 
     pub fn record(&self) -> RunRecord {

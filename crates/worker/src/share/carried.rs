@@ -30,7 +30,10 @@ async fn hand_on(opened: &Opened, table: usize) -> Result<Parts, Fault> {
     let get = |role| share.tables.get_role(role, version);
     let (mut changes, first) = (Parts::new(), share.start.first);
     let next = if version == BEFORE_LOOP && first == 1 {
-        for_each_shard(opened, table, get(Role::StartCarried(table)).await, |table, _, rows| carried::start(table, rows)).await?
+        for_each_shard(opened, table, get(Role::StartCarried(table)).await, |table, _, rows| {
+            carried::start(table, rows)
+        })
+        .await?
     } else if version == BEFORE_LOOP {
         let saved = get(Role::SavedCarried(table)).await;
         for_each_shard(opened, table, saved, |table, _, rows| Ok(carried::restore(table, rows))).await?
@@ -78,7 +81,9 @@ pub(super) async fn save(opened: &Opened, tables: Vec<Parts>) -> Vec<CarriedRows
     };
     let batches = share.compute(version, None, encode).await;
     let inline = |batches: Vec<CarriedBatch>| Vec::from_iter(batches.into_iter().map(CarriedRows::Inline));
-    if batches.iter().map(|batch| batch.rows.len()).sum::<usize>() <= tuning.inline_carried_bytes / share.start.crew.len() {
+    if batches.iter().map(|batch| batch.rows.len()).sum::<usize>()
+        <= tuning.inline_carried_bytes / share.start.crew.len()
+    {
         return inline(batches);
     }
     let store = async |batches: Vec<CarriedBatch>| {
@@ -91,7 +96,9 @@ pub(super) async fn save(opened: &Opened, tables: Vec<Parts>) -> Vec<CarriedRows
             Err(_) => inline(batches),
         }
     };
-    join_all(pack(batches, tuning.file_bytes, |batch| batch.rows.len()).into_iter().map(store).collect::<Vec<_>>()).await.concat()
+    join_all(pack(batches, tuning.file_bytes, |batch| batch.rows.len()).into_iter().map(store).collect::<Vec<_>>())
+        .await
+        .concat()
 }
 
 /// One table's rows in a file of the checkpoint, each with the version that wrote it.

@@ -96,7 +96,8 @@ struct Queue {
 impl Inlets {
     pub fn new(topology: &Topology, first: Version) -> Self {
         let plan = &topology.plan;
-        let inlet = |target, scope| Inlet::new(topology, target, if scope == Scope::Once { BEFORE_LOOP } else { first });
+        let inlet =
+            |target, scope| Inlet::new(topology, target, if scope == Scope::Once { BEFORE_LOOP } else { first });
         Self {
             stages: plan.stages.iter().enumerate().map(|(id, stage)| inlet(Target::Stage(id), stage.scope)).collect(),
             tables: plan.tables.iter().enumerate().map(|(id, table)| inlet(Target::Table(id), table.scope)).collect(),

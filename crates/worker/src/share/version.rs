@@ -94,7 +94,14 @@ impl Opened {
         }
         share.tables.release(version, |table| version == BEFORE_LOOP && self.is_read_by_the_loop(table));
         let (run, epoch) = (&share.start.run.id, share.start.epoch);
-        trace!(share.node, event = "checkpoint", run, epoch, version, most_held_bytes = share.inlets.take_most_held_bytes());
+        trace!(
+            share.node,
+            event = "checkpoint",
+            run,
+            epoch,
+            version,
+            most_held_bytes = share.inlets.take_most_held_bytes()
+        );
         if version == BEFORE_LOOP {
             *share.pinned.lock() = Default::default();
             share.is_prepared.update(|is_prepared| *is_prepared = true);
@@ -165,7 +172,8 @@ impl Opened {
         let encoded_bytes = |rows: &Rows| if let Rows::Encoded(bytes) = rows { bytes.len() } else { 0 };
         let is_small = rows.iter().map(encoded_bytes).sum::<usize>() < INLINE_BYTES;
         let schema = self.share.plan.tables[table].schema.clone();
-        let assemble = || Ok(Arc::new(Part::new(schema, rows.into_iter().map(Rows::decode).collect::<Result<_, _>>()?)));
+        let assemble =
+            || Ok(Arc::new(Part::new(schema, rows.into_iter().map(Rows::decode).collect::<Result<_, _>>()?)));
         if is_small { assemble() } else { self.share.compute(self.version, None, assemble).await }
     }
 
@@ -212,7 +220,8 @@ impl Opened {
                 Some(Supply::Held) | None => false,
             },
             Target::Table(table) => {
-                let is_given = matches!(plan.tables[table].role, Role::State(_) | Role::NewestState(_) | Role::Carried(_));
+                let is_given =
+                    matches!(plan.tables[table].role, Role::State(_) | Role::NewestState(_) | Role::Carried(_));
                 plan.tables[table].scope == Scope::EachVersion && !is_given
             }
         }
