@@ -8,7 +8,10 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    stream::{BoxStream, FuturesUnordered},
+};
 use tokio::time::{Instant, sleep_until};
 
 use super::gateway::{Failure, Gateway};
@@ -26,8 +29,10 @@ pub(super) struct Members {
 pub(super) struct Answer<'a, T> {
     pub value: T,
     pub from: &'a Gateway,
-    /// Whether another attempt may have reached a member too.
-    pub repeated: bool,
+    /// The attempts that are still under way.
+    pub others: BoxStream<'a, Result<T, Failure>>,
+    /// Whether an attempt has failed after it may have reached a member.
+    pub any_lost: bool,
 }
 
 impl Members {
@@ -35,14 +40,14 @@ impl Members {
         Members { preferred: AtomicUsize::new(rand::random_range(0..gateways.len())), gateways }
     }
 
-    pub async fn ask<'a, T, F: Future<Output = Result<T, Failure>>>(
+    pub async fn ask<'a, T: 'a, F: Future<Output = Result<T, Failure>> + Send + 'a>(
         &'a self,
         deadline: Instant,
         attempt: impl Fn(&'a Gateway) -> F,
     ) -> Result<Answer<'a, T>, Unavailable> {
         let (count, first) = (self.gateways.len(), self.preferred.load(Ordering::Relaxed));
         let mut attempts = FuturesUnordered::new();
-        let (mut begun, mut never_sent, mut next_at) = (0, 0, Instant::now());
+        let (mut begun, mut any_lost, mut next_at) = (0, false, Instant::now());
         let mut reason = String::from("no member answered in time");
         loop {
             let is_due = async {
@@ -56,11 +61,12 @@ impl Members {
                 Some((index, outcome)) = attempts.next() => match outcome {
                     Ok(value) => {
                         self.preferred.store(index, Ordering::Relaxed);
-                        return Ok(Answer { value, from: &self.gateways[index], repeated: begun - never_sent > 1 });
+                        let others = attempts.map(|(_, outcome)| outcome).boxed();
+                        return Ok(Answer { value, from: &self.gateways[index], others, any_lost });
                     }
                     Err(Failure { reason: latest, in_doubt }) => {
-                        never_sent += usize::from(!in_doubt);
-                        if never_sent == count && begun == count {
+                        any_lost |= in_doubt;
+                        if begun >= count && attempts.is_empty() && !any_lost {
                             return Err(Unavailable(latest));
                         }
                         reason = if attempts.is_empty() { latest } else { reason };

@@ -4,8 +4,11 @@ mod failover;
 pub(crate) mod gateway;
 pub(crate) mod record;
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::StreamExt;
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout_at};
 
@@ -18,6 +21,9 @@ use crate::{
     Catalog, Entry, Revision, Unavailable,
     http::{self, Address, CALL_WITHIN},
 };
+
+/// How long a refused swap waits to hear what became of its other copies.
+const LATE_ANSWERS_WITHIN: Duration = Duration::from_millis(500);
 
 pub(crate) struct Client {
     members: Members,
@@ -47,21 +53,28 @@ impl Client {
 
     /// For a swap from one revision to another. The old one never returns, so at most one copy takes effect.
     async fn replace(&self, transaction: &Value, revision: Revision) -> Result<bool, Unavailable> {
-        let answer =
-            self.members.ask(Instant::now() + CALL_WITHIN, |member| member.call("kv/txn", transaction)).await?;
-        if answer.value["succeeded"] == true {
-            return Ok(true);
+        let deadline = Instant::now() + CALL_WITHIN;
+        let mut answer = self.members.ask(deadline, |member| member.call("kv/txn", transaction)).await?;
+        // One copy may have succeeded, and have been overwritten since. So it is a refusal only if all were refused.
+        let deadline = deadline.min(Instant::now() + LATE_ANSWERS_WITHIN);
+        let in_doubt = || Unavailable("a member stopped answering in the middle of a write".into());
+        while !has_written(&answer.value, revision)? {
+            match timeout_at(deadline, answer.others.next()).await.map_err(|_| in_doubt())? {
+                Some(Ok(value)) => answer.value = value,
+                Some(Err(failure)) => answer.any_lost |= failure.in_doubt,
+                None if answer.any_lost => return Err(in_doubt()),
+                None => return Ok(false),
+            }
         }
-        let current = items(&answer.value["responses"][0]["response_range"]["kvs"]).first();
-        if current.map(|pair| entry(REVISIONS, pair)).transpose()?.is_some_and(|entry| entry.revision == revision) {
-            Ok(true)
-        } else if answer.repeated {
-            // Another copy may have succeeded, and have been overwritten since.
-            Err(Unavailable("a member stopped answering in the middle of a write".into()))
-        } else {
-            Ok(false)
-        }
+        Ok(true)
     }
+}
+
+/// Whether this copy of a swap succeeded, or found that another copy had.
+fn has_written(answer: &Value, revision: Revision) -> Result<bool, Unavailable> {
+    let current = items(&answer["responses"][0]["response_range"]["kvs"]).first();
+    let current = current.map(|pair| entry(REVISIONS, pair)).transpose()?;
+    Ok(answer["succeeded"] == true || current.is_some_and(|entry| entry.revision == revision))
 }
 
 #[async_trait]
