@@ -64,7 +64,7 @@ class Bench:
     def time(self, program, *options):
         """Runs `program FILE --data ROOT --out DIR options`, and checks its answer.
 
-        Returns the seconds that the whole command took, and its lines with the second at which each was printed.
+        Returns the seconds that the whole command took, and what it printed.
         """
         with tempfile.TemporaryDirectory(dir=CACHE) as scratch:
             out = Path(scratch, "out")
@@ -72,17 +72,16 @@ class Bench:
             everywhere = os.sched_getaffinity(0)
             os.sched_setaffinity(0, self.cores)
             began = time.perf_counter()
-            with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
-                os.sched_setaffinity(0, everywhere)
-                lines = [(time.perf_counter() - began, line) for line in process.stdout]
+            done = subprocess.run(command, capture_output=True, text=True)
             seconds = time.perf_counter() - began
-            if process.returncode != 0:
-                sys.exit(f"{' '.join(command)} failed:\n{''.join(line for _, line in lines[-30:])}")
+            os.sched_setaffinity(0, everywhere)
+            if done.returncode != 0:
+                sys.exit(f"{' '.join(command)} failed:\n{done.stderr[-3000:]}")
             try:
                 oracle.compare(self.want, out)
             except oracle.Difference as difference:
                 sys.exit(f"WRONG ANSWER from {' '.join(command)}\n{difference}")
-        return seconds, lines
+        return seconds, done.stdout
 
     def time_baton(self, binary, *options):
         return self.time([binary, "run"], "--workers", self.options.workers, *options)

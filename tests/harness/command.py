@@ -27,6 +27,12 @@ def baton(*arguments, check=True, env=None, timeout=PATIENCE_S, binary=BATON):
     return done
 
 
+def assert_no_panic(logs):
+    for log in Path(logs).glob("*.log"):
+        _, panicked, cause = log.read_text(errors="replace").partition("panicked at")
+        assert not panicked, f"{log}: panicked at{cause[:600]}"
+
+
 def wait_for(what, probe, timeout=PATIENCE_S):
     """Returns the first true value of `probe()`."""
     deadline = time.monotonic() + timeout

@@ -1,0 +1,256 @@
+"""Workers and real etcd members, each started as an operator would start it, and the things that can befall them."""
+
+import contextlib
+import json
+import os
+import shlex
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+from harness import BATON, Processes, baton, wait_for
+from harness.client import Client
+from harness.command import PATIENCE_S, assert_no_panic
+
+from .network import Loopback
+
+PORT = 7700
+
+
+class Node:
+    def __init__(self, fleet, name):
+        self.fleet, self.name = fleet, name
+        self.host = fleet.network.add_host()
+        self.address = f"{self.host}:{PORT}"
+        self.dir = fleet.folder / name
+        self.dir.mkdir()
+        self.arguments, self.process = [], None
+        self._stall_flag = fleet.folder / f"{name}.stalled"
+
+    def start(self):
+        if self.process:
+            return
+        command = [*self.fleet.network.enter(self.host), BATON, *self.arguments, "--dir", self.dir]
+        environment = self.fleet.processes.env | {"STALL_FSYNC_WHILE": str(self._stall_flag)}
+        with (self.fleet.folder / "logs" / f"{self.name}.log").open("a") as log:
+            self.process = subprocess.Popen(
+                [*command, "--listen", self.address], stdout=log, stderr=log, env=environment, start_new_session=True
+            )
+
+    def signal(self, number):
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self.process.pid, number)
+
+    def kill(self):
+        if not self.process:
+            return
+        assert self.process.poll() is None, f"{self.name} stopped by itself, with {self.process.returncode}"
+        family = _family(self.process.pid)
+        self.signal(signal.SIGKILL)
+        self.process.wait()
+        self.process = None
+        wait_for(f"the children of {self.name} to die", lambda: not any(map(_is_running, family)))
+
+    def stop(self):
+        self.signal(signal.SIGTERM)
+        self.process.wait(PATIENCE_S)
+        self.process = None
+
+    def pause(self):
+        self.signal(signal.SIGSTOP)
+
+    def wake(self):
+        self.signal(signal.SIGCONT)
+
+    def stall_disk(self):
+        self._stall_flag.touch()
+
+    def free_disk(self):
+        self._stall_flag.unlink()
+
+    def back_up(self):
+        """Keeps a copy of the disk of a node that is down, for `restore`."""
+        shutil.rmtree(self.dir.with_suffix(".old"), ignore_errors=True)
+        subprocess.run(["cp", "-a", "--sparse=always", self.dir, self.dir.with_suffix(".old")], check=True)
+
+    def restore(self):
+        shutil.rmtree(self.dir)
+        self.dir.with_suffix(".old").rename(self.dir)
+
+    def wipe(self):
+        shutil.rmtree(self.dir)
+        self.dir.mkdir()
+
+    def files(self):
+        return sorted(file for file in self.dir.rglob("*") if file.is_file())
+
+    def damage(self, random):
+        """Flips bits in, cuts short or overwrites part of every file."""
+        for file in self.files():
+            content = bytearray(file.read_bytes())
+            # etcd's files end in zeros that it has not used yet.
+            if not (used := len(content.rstrip(b"\0"))):
+                continue
+            how, at = random.choice(["flip", "flip", "cut", "overwrite"]), random.randrange(used)
+            if how == "flip":
+                for at in random.choices(range(used), k=1 + used // 20_000):
+                    content[at] ^= 1 << random.randrange(8)
+            elif how == "cut":
+                del content[at:]
+            else:
+                content[at : at + 512] = random.randbytes(len(content[at : at + 512]))
+            file.write_bytes(content)
+
+
+class Fleet(Client):
+    """Up inside a `with` block, at whose end no node may have panicked or stopped by itself.
+
+    Spare workers are known to clients, but are left for the test to start.
+    """
+
+    def __init__(self, folder, workers=5, *, machines=None, spares=0, members=3, network=None, **variables):
+        self.folder, self.network, self.processes = Path(folder), network or Loopback(), Processes(**variables)
+        (self.folder / "logs").mkdir(parents=True)
+        self.members = [Node(self, f"catalog-{n}") for n in range(members)]
+        self._members = ",".join(member.address for member in self.members)
+        for member in self.members:
+            member.arguments = ["catalog", "--members", self._members]
+        self.workers = [self._worker(n, f"machine-{n % machines if machines else n}") for n in range(workers + spares)]
+        binary = BATON
+        if self.network.enter():
+            binary = self.folder / "baton"
+            binary.write_text(f'#!/bin/sh\nexec {shlex.join([*self.network.enter(), str(BATON)])} "$@"\n')
+            binary.chmod(0o755)
+        super().__init__(",".join(worker.address for worker in self.workers), workers, binary)
+
+    def _worker(self, number, machine):
+        worker = Node(self, f"worker-{number}")
+        worker.machine = machine
+        worker.arguments = [
+            "worker",
+            "--name",
+            worker.name,
+            "--machine",
+            machine,
+            "--threads",
+            "2",
+            "--catalog",
+            f"etcd://{self._members}",
+        ]
+        return worker
+
+    @property
+    def nodes(self):
+        return self.members + self.workers
+
+    def __enter__(self):
+        try:
+            start(self.members + self.workers[: self.width])
+            self.wait_for_workers()
+        except BaseException as failure:
+            self.__exit__(failure)
+            raise
+        return self
+
+    def __exit__(self, failure, *_):
+        try:
+            assert_no_panic(self.folder / "logs")
+            if not failure:
+                kill(self.nodes)
+        finally:
+            self.processes.kill()
+            self.network.close()
+            for member in self.members if not failure else []:
+                member.wipe()
+
+    def wait_for_workers(self):
+        """Waits until every worker that is up answers, and lists all of them."""
+        up = [worker for worker in self.workers if worker.process]
+        for worker in up:
+
+            def lists_all(asked=worker):
+                listed = self._ask(asked, "status", "--workers").stdout
+                return all(f'"{other.name}"' in listed for other in up)
+
+            wait_for(f"{worker.name} to answer", lists_all)
+
+    def wait_for_member(self, member):
+        """Waits until a member votes: one that is still catching up refuses a linearizable read."""
+        read = (
+            f"import urllib.request as u; u.urlopen('http://{member.address}/v3/kv/range', b'{{\"key\": \"eA==\"}}', 2)"
+        )
+        command = [*self.network.enter(), sys.executable, "-c", read]
+        environment = os.environ | {"no_proxy": "*"}
+        wait_for(
+            f"{member.name} to vote",
+            lambda: not subprocess.run(command, capture_output=True, env=environment).returncode,
+        )
+
+    def ask_each(self, *arguments):
+        """The answers of those workers that have one."""
+        answers = [self._ask(worker, *arguments) for worker in self.workers if worker.process]
+        return [json.loads(done.stdout) for done in answers if done.returncode == 0]
+
+    def _ask(self, worker, *arguments):
+        options = ["--json", "--timeout", 1, "--cluster", worker.address]
+        return baton(*arguments, *options, check=False, binary=self.binary)
+
+    def status(self, run):
+        """Asks until there is an answer."""
+
+        def probe():
+            done = self.command("status", run, "--json", check=False)
+            return done.returncode == 0 and json.loads(done.stdout)
+
+        return wait_for(f"the status of {run}", probe)
+
+    def worker(self, name):
+        return next(worker for worker in self.workers if worker.name == name)
+
+    def machine(self, name):
+        return [worker for worker in self.workers if worker.machine == name]
+
+    def cut(self, senders, receivers, one_way=False):
+        senders, receivers = ([node.host for node in side] for side in (senders, receivers))
+        self.network.drop(senders, receivers)
+        if not one_way:
+            self.network.drop(receivers, senders)
+
+    def mend(self):
+        self.network.heal()
+        start(self.nodes)
+        for node in self.nodes:
+            node.wake()
+
+    def others(self, nodes):
+        return [node for node in self.nodes if node not in nodes]
+
+
+def start(nodes):
+    for node in nodes:
+        node.start()
+
+
+def kill(nodes):
+    """All at one moment: none lives to see another die."""
+    for node in (node for node in nodes if node.process):
+        node.pause()
+    for node in nodes:
+        node.kill()
+
+
+def _family(pid):
+    children = []
+    for listing in Path(f"/proc/{pid}/task").glob("*/children"):
+        with contextlib.suppress(OSError):
+            children += listing.read_text().split()
+    return [pid, *(member for child in children for member in _family(child))]
+
+
+def _is_running(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()[0] != "Z"
+    except OSError:
+        return False

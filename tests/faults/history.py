@@ -1,0 +1,77 @@
+"""A recorded history, read back: each run's events, and the faults that the driver noted beside them."""
+
+import json
+from collections import defaultdict
+from dataclasses import dataclass
+from functools import cache
+from pathlib import Path
+
+import pyarrow.parquet as pq
+
+ENDED = ("finished", "failed", "cancelled")
+
+
+@dataclass
+class Sighting:
+    """Between `start` and `end`, a client was told that `version` is saved."""
+
+    version: int
+    start: float
+    end: float
+    event: dict
+
+
+class History:
+    """faults.jsonl, which is optional, has a line {"kind", "start", "end", "outage"} for each fault.
+
+    Times are the recorder's Unix times. `outage` is true if, from start to end, there were fewer than two machines
+    or no catalog quorum.
+    """
+
+    def __init__(self, folder):
+        self.folder = Path(folder)
+        self.faults = read_lines(self.folder / "faults.jsonl")
+        self.read_file = cache(lambda name: pq.ParquetFile(self.folder / "files" / name).read())
+        events = defaultdict(list)
+        for event in sorted(read_lines(self.folder / "events.jsonl"), key=lambda event: event["end"]):
+            events[event["run"]].append(event)
+        self.runs = [Run(self, run, events[run]) for run in events]
+
+
+class Run:
+    """`events` are in the order in which they ended."""
+
+    def __init__(self, history, run, events):
+        self.history, self.id, self.events, self.workflow = history, run, events, events[0]["workflow"]
+
+    def sent(self, *ops):
+        return [event for event in self.events if event["op"] in ops]
+
+    def answered(self, *ops):
+        return [event for event in self.sent(*ops) if event.get("exit", 0) == 0]
+
+    def final_status(self):
+        statuses = self.answered("status")
+        return statuses[-1]["value"] if statuses else {}
+
+    def new_files(self):
+        """(event, table name, rows) for every output file, when it was first seen in a folder."""
+        for event in self.sent("results", "results-follow"):
+            for path, name in event["files"].items():
+                if name:
+                    yield event, path.rsplit("/", 1)[0], self.history.read_file(name)
+
+    def sightings(self):
+        seen = [(event, event["value"]["saved_version"]) for event in self.answered("status")]
+        seen += [(event, (event["value"] or {}).get("version")) for event in self.answered("state", "state-line")]
+        seen += [(event, rows["_version"][-1].as_py()) for event, _, rows in self.new_files() if len(rows)]
+        sightings = [Sighting(version or 0, event["start"], event["end"], event) for event, version in seen]
+        return sorted(sightings, key=lambda sighting: sighting.end)
+
+    def reads(self):
+        """The sightings that claim to be of the newest saved version."""
+        return [sighting for sighting in self.sightings() if sighting.event["op"] in ("status", "state")]
+
+
+def read_lines(path):
+    return [json.loads(line) for line in path.read_text().splitlines()] if path.exists() else []

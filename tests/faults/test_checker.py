@@ -1,0 +1,96 @@
+"""The checker can fail: each promise catches a true history that has been tampered with."""
+
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+import oracle
+
+from . import promises
+from .check import answer_without_failures
+from .fleet import Fleet
+from .history import History
+from .trial import under_load
+
+
+def last(run, op):
+    return run.answered(op)[-1]
+
+
+def rewrite_first_sink_file(run, change):
+    files = last(run, "results")["files"]
+    path = min(path for path in files if path.startswith("sinks/"))
+    pq.write_table(change(run.history.read_file(files[path])), run.history.folder / "files/forged")
+    files[path] = "forged"
+
+
+def stamp_with_a_neighbours_version(run):
+    rewrite_first_sink_file(run, lambda rows: rows.append_column("saw_other", [[4] * (len(rows) - 1) + [3]]))
+
+
+def repeat_a_row(run):
+    rewrite_first_sink_file(run, lambda rows: pa.concat_tables([rows[:1], rows]))
+
+
+def lose_a_file(run):
+    files = last(run, "results")["files"]
+    del files[max(files)]
+
+
+def answer_from_the_past(run):
+    last(run, "status")["value"]["saved_version"] -= 1
+
+
+def show_other_state(run):
+    run.sent("state-line")[9]["value"]["tables"] = run.sent("state-line")[8]["value"]["tables"]
+
+
+def skip_a_version(run):
+    run.events.remove(run.sent("state-line")[9])
+
+
+def save_during_an_outage(run):
+    run.history.faults = [{"kind": "outage", "start": run.events[0]["start"] - 60, "end": float("inf"), "outage": True}]
+
+
+def fail(run):
+    last(run, "status")["value"]["phase"] = "failed"
+
+
+def forget_the_run(run):
+    last(run, "status").update(exit=1, message=f"error: there is no run {run.id}")
+
+
+def go_on_after_the_end(run):
+    last(run, "status")["value"]["phase"] = "running"
+
+
+def crash(run):
+    last(run, "state").update(exit=-11)
+
+
+FORGERIES = [
+    (stamp_with_a_neighbours_version, promises.each_row_met_one_version),
+    (repeat_a_row, promises.output_is_that_of_a_run_without_failures),
+    (lose_a_file, promises.output_is_that_of_a_run_without_failures),
+    (answer_from_the_past, promises.what_was_saved_stays_saved),
+    (show_other_state, promises.state_is_that_of_its_version),
+    (skip_a_version, promises.followers_miss_and_repeat_nothing),
+    (save_during_an_outage, promises.an_outage_saves_nothing_and_says_why),
+    (fail, promises.a_submitted_run_ends_well),
+    (forget_the_run, promises.a_submitted_run_is_never_forgotten),
+    (go_on_after_the_end, promises.an_end_is_final_and_a_pause_holds),
+    (crash, promises.commands_fail_with_a_message),
+]
+
+
+def test_every_promise_catches_its_forgery(claims, cache, tmp_path):
+    with under_load(Fleet(tmp_path, 3), claims, cache):
+        pass
+    folder = tmp_path / "history"
+    answer = oracle.read_output(answer_without_failures(folder / "witness.yaml", claims, cache))
+    assert {promise for _, promise in FORGERIES} == set(promises.PROMISES)
+    for forge, promise in FORGERIES:
+        run = next(run for run in History(folder).runs if run.workflow == "witness" and not run.sent("cancel"))
+        forge(run)
+        assert list(promise(run, answer)), f"{promise.__name__} misses {forge.__name__}"

@@ -1,0 +1,125 @@
+"""Nodes come back with old, empty or damaged disks, or their disks fill up or stall, under load."""
+
+import contextlib
+import time
+
+import pytest
+
+from .fleet import Fleet, kill, start
+
+SPOILS = ["old", "empty", "damaged"]
+
+
+def come_back_spoilt(trial, node, how):
+    if how == "old":
+        node.kill()
+        node.back_up()
+        node.start()
+        trial.outlast()
+    with trial.fault(f"{node.arguments[0]} with an {how} disk".replace("an d", "a d")):
+        node.kill()
+        {"old": node.restore, "empty": node.wipe, "damaged": lambda: node.damage(trial.random)}[how]()
+        node.start()
+        trial.outlast()
+
+
+@contextlib.contextmanager
+def full(disk):
+    with contextlib.suppress(OSError), (disk / "ballast").open("wb", buffering=0) as ballast:
+        while True:
+            ballast.write(bytes(1 << 20))
+    yield
+    (disk / "ballast").unlink()
+
+
+@pytest.mark.parametrize("how", SPOILS)
+def test_every_worker_in_turn_comes_back_with_a_bad_disk(how, load, fleet):
+    with load(fleet) as trial:
+        for worker in fleet.workers:
+            come_back_spoilt(trial, worker, how)
+
+
+@pytest.mark.parametrize("how", SPOILS)
+def test_every_catalog_member_in_turn_comes_back_with_a_bad_disk(how, load, fleet):
+    """Each must have caught up for the runs to get through the next one's turn."""
+    with load(fleet) as trial:
+        for member in fleet.members:
+            come_back_spoilt(trial, member, how)
+            fleet.wait_for_member(member)
+
+
+@pytest.mark.parametrize("how", ["old", "empty"])
+def test_a_member_that_has_forgotten_makes_no_quorum_with_one_that_never_knew(how, load, fleet):
+    """Only `keeper` has the newest commits. While it is away, no client may be told of an older past."""
+    lagging, forgetful, keeper = fleet.members
+    with load(fleet) as trial:
+        forgetful.kill()
+        forgetful.back_up()
+        forgetful.start()
+        fleet.wait_for_member(forgetful)
+        lagging.kill()
+        trial.outlast()
+        trial.lead()
+        with trial.fault("a quorum of members that are behind", outage=True):
+            kill([forgetful, keeper])
+            forgetful.restore() if how == "old" else forgetful.wipe()
+            start([lagging, forgetful])
+            time.sleep(20)
+        keeper.start()
+
+
+def test_a_power_cut_that_costs_one_worker_and_one_member_their_disks(load, fleet):
+    with load(fleet) as trial:
+        for member in fleet.members[:2]:
+            lead = trial.lead()
+            with trial.fault("kill every node and empty two disks", outage=True):
+                kill(fleet.nodes)
+                lead.wipe()
+                member.wipe()
+            start(fleet.nodes)
+            trial.outlast()
+            fleet.wait_for_member(member)
+
+
+def test_a_damaged_file_is_found_while_its_worker_runs(load, fleet):
+    with load(fleet) as trial:
+        for worker in fleet.workers[:2]:
+            with trial.fault("damage a running worker's files"):
+                worker.pause()
+                worker.damage(trial.random)
+                worker.wake()
+                trial.outlast()
+
+
+def test_the_disks_of_workers_fill_up(load, cuttable_fleet):
+    fleet = cuttable_fleet
+    disks = {worker: fleet.network.mount_small_disk(worker.dir, 256) for worker in fleet.workers}
+    with load(fleet) as trial:
+        with full(disks[trial.lead()]), trial.fault("a worker's disk is full"):
+            trial.outlast()
+        with contextlib.ExitStack() as stack:
+            for disk in disks.values():
+                stack.enter_context(full(disk))
+            with trial.fault("every worker's disk is full"):
+                time.sleep(6)
+
+
+def test_the_disk_of_a_catalog_member_fills_up(load, cuttable_fleet):
+    fleet = cuttable_fleet
+    disks = {member: fleet.network.mount_small_disk(member.dir, 400) for member in fleet.members}
+    with load(fleet) as trial:
+        for member, disk in disks.items():
+            with full(disk), trial.fault("a catalog member's disk is full"):
+                trial.outlast()
+                trial.outlast()
+            fleet.wait_for_member(member)
+
+
+def test_the_disk_of_a_worker_stalls(load, stallable_disks, tmp_path):
+    with load(Fleet(tmp_path, **stallable_disks)) as trial:
+        for choose in (trial.lead, trial.any_worker):
+            victim = choose()
+            with trial.fault("a worker's disk stalls"):
+                victim.stall_disk()
+                trial.outlast()
+            victim.free_disk()

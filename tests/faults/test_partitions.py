@@ -1,0 +1,95 @@
+"""The network between nodes is cut under load. Clients still reach every node, so a stale answer would be heard."""
+
+import time
+
+import pytest
+
+from .test_processes import OUTAGE_S
+
+
+def cuts(fleet, lead):
+    """For each kind of partition, the senders whose packets are lost, and the receivers."""
+    rest = [worker for worker in fleet.workers if worker is not lead]
+    minority = [lead, rest[0], fleet.members[0]]
+    return {
+        "lead from all": ([lead], fleet.others([lead])),
+        "all from lead": (fleet.others([lead]), [lead]),
+        "lead from the other workers": ([lead], rest),
+        "lead from one worker": ([lead], rest[:1]),
+        "lead from the catalog": ([lead], fleet.members),
+        "a minority from the rest": (minority, fleet.others(minority)),
+    }
+
+
+def survive(trial, kinds, one_way):
+    fleet = trial.fleet
+    for kind in kinds:
+        senders, receivers = cuts(fleet, trial.lead())[kind]
+        with trial.fault(f"cut {kind}{', one way' if one_way else ''}"):
+            fleet.cut(senders, receivers, one_way)
+            trial.outlast()
+        fleet.network.heal()
+        trial.outlast()
+
+
+@pytest.mark.parametrize(
+    "kinds",
+    [
+        ["lead from all", "a minority from the rest"],
+        ["lead from the other workers", "lead from one worker"],
+        ["lead from the catalog"],
+    ],
+    ids=["whole", "between workers", "from the catalog"],
+)
+@pytest.mark.parametrize("one_way", [False, True], ids=["both ways", "one way"])
+def test_runs_go_on_across_a_partition(kinds, one_way, load, cuttable_fleet):
+    with load(cuttable_fleet) as trial:
+        survive(trial, kinds, one_way)
+
+
+def test_a_worker_is_heard_but_hears_nothing(load, cuttable_fleet):
+    with load(cuttable_fleet) as trial:
+        survive(trial, ["all from lead"] * 2, one_way=True)
+
+
+def test_each_catalog_member_is_cut_off_from_the_others(load, cuttable_fleet):
+    """Workers still reach it, and it may believe that it leads."""
+    fleet = cuttable_fleet
+    with load(fleet) as trial:
+        for member in fleet.members:
+            with trial.fault("cut a catalog member from the others"):
+                fleet.cut([member], [other for other in fleet.members if other is not member])
+                trial.outlast()
+            fleet.network.heal()
+            trial.outlast()
+
+
+def test_no_two_workers_reach_each_other(load, cuttable_fleet):
+    """Each still reaches the catalog, so all look alive, yet nothing can be put on two machines."""
+    fleet = cuttable_fleet
+    with load(fleet) as trial:
+        trial.lead()
+        with trial.fault("cut every worker from every other", outage=True):
+            for n, worker in enumerate(fleet.workers[1:], 1):
+                fleet.cut([worker], fleet.workers[:n])
+            time.sleep(OUTAGE_S)
+        fleet.network.heal()
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_faults_of_all_kinds_overlap(seed, load, cuttable_fleet):
+    fleet = cuttable_fleet
+    with load(fleet, seed=seed) as trial, trial.fault("a storm", outage=False):
+        for _ in range(25):
+            node, other = trial.random.sample(fleet.nodes, 2)
+            kind = trial.random.choice(["kill", "kill", "freeze", "cut", "isolate", "mend", "mend"])
+            if kind == "kill":
+                node.kill()
+            elif kind == "freeze" and node.process:
+                node.pause()
+            elif kind in ("cut", "isolate"):
+                fleet.cut([node], [other] if kind == "cut" else fleet.others([node]), trial.random.random() < 0.5)
+            elif kind == "mend":
+                fleet.mend()
+            time.sleep(trial.random.uniform(0, 1.5))
+        fleet.mend()

@@ -1,0 +1,157 @@
+"""Nodes are killed, frozen, added and drained under load.
+
+`trial.outlast()` inside a fault shows that the runs get through while it lasts, and not only once it is mended.
+"""
+
+import contextlib
+import socket
+import time
+
+import pytest
+
+from .fleet import PORT, Fleet, kill, start
+from .promises import NOTICING_S
+
+OUTAGE_S = NOTICING_S + 4
+
+
+@pytest.mark.parametrize("strategy", ["cheapest", "shuffle"])
+def test_a_worker_is_killed(strategy, load, tmp_path):
+    with load(Fleet(tmp_path, BATON_STRATEGY=strategy)) as trial:
+        for choose in [trial.lead, trial.any_worker] * 3:
+            victim = choose()
+            with trial.fault("kill a worker"):
+                victim.kill()
+                trial.outlast()
+            victim.start()
+
+
+def test_a_worker_is_back_before_anyone_misses_it(load, fleet):
+    with load(fleet) as trial:
+        for choose in [trial.lead, trial.any_worker] * 8:
+            victim = choose()
+            with trial.fault("kill a worker and restart it at once"):
+                victim.kill()
+                victim.start()
+            time.sleep(trial.random.uniform(0, 0.6))
+
+
+def test_a_second_worker_is_killed_during_recovery(load, fleet):
+    with load(fleet) as trial:
+        for delay_s in (0.005, 0.03, 0.1, 0.3, 1):
+            with trial.fault("kill two workers, one after the other"):
+                trial.lead().kill()
+                time.sleep(delay_s)
+                trial.any_worker().kill()
+                trial.outlast()
+            start(fleet.workers)
+            fleet.wait_for_workers()
+
+
+def test_a_frozen_worker_wakes_in_an_old_epoch(load, fleet):
+    with load(fleet) as trial:
+        for choose in (trial.lead, trial.any_worker, trial.lead):
+            victim = choose()
+            with trial.fault("freeze a worker"):
+                victim.pause()
+                trial.outlast()
+            victim.wake()
+            trial.outlast()
+
+
+def test_a_frozen_worker_wakes_just_as_it_is_replaced(load, fleet):
+    with load(fleet) as trial:
+        for frozen_s in (0.2, 0.5, 1, 1.5, 2, 2.5, 3, 4, 5):
+            victim = trial.lead()
+            with trial.fault("freeze a worker briefly"):
+                victim.pause()
+                time.sleep(frozen_s)
+            victim.wake()
+            time.sleep(0.3)
+
+
+def test_every_node_is_killed_at_once(load, fleet):
+    with load(fleet) as trial:
+        for first, then in [(fleet.nodes, []), (fleet.workers, fleet.members), (fleet.members, fleet.workers)]:
+            trial.lead()
+            with trial.fault("kill every node", outage=True):
+                kill(fleet.nodes)
+                start(first)
+                time.sleep(1)
+            start(then)
+            trial.outlast()
+
+
+@pytest.mark.parametrize("members", [3, 5])
+def test_a_minority_of_the_catalog_fails(members, load, tmp_path):
+    """Every member has its turn, so the leader does too."""
+    fleet = Fleet(tmp_path, members=members)
+    with load(fleet) as trial:
+        for first in range(0, members, members // 2):
+            minority = (fleet.members * 2)[first : first + members // 2]
+            with trial.fault("freeze catalog members"):
+                for member in minority:
+                    member.pause()
+                trial.outlast()
+            with trial.fault("kill catalog members"):
+                kill(minority)
+                trial.outlast()
+            start(minority)
+            trial.outlast()
+
+
+def test_one_machine_is_too_few(load, tmp_path):
+    fleet = Fleet(tmp_path, 6, machines=3)
+    with load(fleet) as trial:
+        survivors = fleet.machine(trial.lead().machine)
+        with trial.fault("leave one machine", outage=True):
+            kill([worker for worker in fleet.workers if worker not in survivors])
+            time.sleep(OUTAGE_S)
+        start(fleet.workers)
+
+
+def test_the_catalog_loses_its_quorum(load, fleet):
+    with load(fleet) as trial:
+        trial.lead()
+        with trial.fault("no quorum", outage=True):
+            kill(fleet.members[:2])
+            time.sleep(OUTAGE_S)
+        fleet.members[0].start()
+
+
+def test_workers_join_and_are_drained(load, tmp_path):
+    """By the end, none of the disks that the first runs were saved on is left."""
+    fleet = Fleet(tmp_path, 3, spares=3)
+    with load(fleet) as trial:
+        for leaver, newcomer in zip(fleet.workers[:3], fleet.workers[3:], strict=True):
+            newcomer.start()
+            fleet.wait_for_workers()
+            trial.lead()
+            with trial.fault("drain a worker"):
+                fleet.command("drain", leaver.name)
+            leaver.stop()
+            leaver.wipe()
+
+
+def test_random_bytes_arrive_on_every_port(load, fleet):
+    # Some bytes get past the first check of a port: they begin like HTTP, or like another worker.
+    beginnings = [
+        b"",
+        b"\xb7",
+        b"\xb7\x01",
+        b"\xb7" + b"\xff" * 12,
+        b"POST /v1/runs HTTP/1.1\r\n",
+        b"GET /",
+        b"PRI * HTTP/2.0",
+    ]
+    ports = [(worker.host, PORT) for worker in fleet.workers]
+    ports += [(member.host, PORT + n) for member in fleet.members for n in range(3)]
+    with load(fleet) as trial, contextlib.ExitStack() as left_open, trial.fault("random bytes"):
+        for n in range(3000):
+            noise = trial.random.choice(beginnings) + trial.random.randbytes(trial.random.choice([0, 3, 40, 70_000]))
+            with contextlib.suppress(OSError):
+                connection = left_open.enter_context(socket.create_connection(trial.random.choice(ports), timeout=1))
+                connection.sendall(noise)
+                if n % 20:
+                    connection.close()
+        trial.outlast()

@@ -1,0 +1,147 @@
+"""What "saved" means, shown with a stream that the test feeds by hand.
+
+Recomputing would hide a lost copy, so these tests take the stream's old batches away. And a batch that is fed only
+after a fault has begun cannot have been on its way before it.
+"""
+
+import os
+import shutil
+import signal
+import time
+
+import pytest
+
+import oracle
+from harness import Cluster
+from harness.feed import FedRun
+
+from .fleet import Fleet, kill, start
+
+# How long a test watches for something that must not happen.
+WATCH_S = 4
+
+
+def forget_batches(run, through):
+    for batch in range(2, through + 1):
+        shutil.rmtree(run.data / "days" / str(batch))
+
+
+def finish(run):
+    run.feed(run.LAST)
+    oracle.compare(run.want, run.results("--follow"))
+
+
+def assert_stays_at(run, version):
+    """Whatever any node will tell of the run, it is nothing newer than `version`."""
+    deadline = time.monotonic() + WATCH_S
+    while time.monotonic() < deadline:
+        for verb, field in (("status", "saved_version"), ("state", "version")):
+            for answer in run.cluster.ask_each(verb, run.id):
+                assert answer[field] == version, answer
+        for table in oracle.read_output(run.results("--timeout", 1, check=False)).values():
+            assert max(table["_version"].to_pylist(), default=0) <= version
+
+
+@pytest.mark.parametrize("lost", ["machine-0", "machine-1", "machine-2"])
+def test_a_saved_version_outlives_any_one_machine(lost, tmp_path):
+    with Fleet(tmp_path, 6, machines=3) as fleet:
+        run = FedRun(fleet, tmp_path / "run")
+        run.advance(7)
+        kill(fleet.nodes)
+        forget_batches(run, 7)
+        start(fleet.others(fleet.machine(lost)))
+        finish(run)
+
+
+def test_nothing_is_saved_or_released_before_a_second_machine_has_synced(stallable_disks, tmp_path):
+    with Fleet(tmp_path, 6, machines=3, **stallable_disks) as fleet:
+        run = FedRun(fleet, tmp_path / "run")
+        lead = fleet.worker(run.advance(4)["lead"])
+        stalled = [worker for worker in fleet.workers if worker.machine != lead.machine]
+        for worker in stalled:
+            worker.stall_disk()
+        run.feed(run.LAST)
+        assert_stays_at(run, 4)
+        for worker in stalled:
+            worker.free_disk()
+        finish(run)
+
+
+def test_one_machine_pauses_the_run_with_its_reason(tmp_path):
+    with Fleet(tmp_path, 6, machines=3) as fleet:
+        run = FedRun(fleet, tmp_path / "run")
+        lead = fleet.worker(run.advance(4)["lead"])
+        kill([worker for worker in fleet.workers if worker.machine != lead.machine])
+        run.feed(run.LAST)
+        assert_stays_at(run, 4)
+        assert "machine" in fleet.wait_for_phase(run.id, "paused")["reason"]
+        start(fleet.workers)
+        finish(run)
+
+
+def test_without_a_quorum_nothing_is_saved_and_clients_are_told_why(tmp_path):
+    with Fleet(tmp_path, 3) as fleet:
+        run = FedRun(fleet, tmp_path / "run")
+        run.advance(4)
+        kill(fleet.members[1:])
+        run.feed(run.LAST)
+        assert_stays_at(run, 4)
+        assert "quorum" in fleet.command("status", run.id, check=False).output
+        refused = fleet.command("submit", run.workflow, "--data", run.data, check=False)
+        assert refused.returncode != 0 and "quorum" in refused.stderr
+        fleet.members[1].start()
+        finish(run)
+
+
+def test_lost_copies_are_made_again_without_being_asked_for(tmp_path):
+    """Every disk is emptied in turn. Nothing reads the results meanwhile, and they cannot be computed again."""
+    with Fleet(tmp_path, 4) as fleet:
+        ended, going = FedRun(fleet, tmp_path / "ended"), FedRun(fleet, tmp_path / "going")
+        for run, version in ((ended, ended.LAST), (going, 7)):
+            run.advance(version)
+            forget_batches(run, version)
+        for worker in fleet.workers:
+            worker.kill()
+            worker.wipe()
+            worker.start()
+            fleet.wait_for_repair()
+        finish(ended)
+        finish(going)
+
+
+@pytest.mark.parametrize("version", [7, FedRun.LAST], ids=["running", "finished"])
+def test_with_every_copy_out_of_reach_a_reader_gets_no_gap(version, tmp_path):
+    """The rows are computed again, or the reader is refused until the disks are back."""
+    with Fleet(tmp_path, 3) as fleet:
+        run = FedRun(fleet, tmp_path / "run")
+        run.advance(version)
+        kill(fleet.workers)
+        for worker in fleet.workers:
+            worker.back_up()
+            worker.wipe()
+        start(fleet.workers)
+        run.feed(run.LAST)
+        time.sleep(WATCH_S)
+        want = oracle.read_output(run.want)
+        for name, rows in oracle.read_output(run.results("--timeout", 2, check=False)).items():
+            if name.startswith("sinks/"):
+                assert rows.to_pylist() == want[name].slice(0, len(rows)).to_pylist()
+        status = fleet.status(run.id)
+        assert status["saved_version"] >= version and status["phase"] != "failed"
+        if status["phase"] == "paused" or version == run.LAST:
+            kill(fleet.workers)
+            for worker in fleet.workers:
+                worker.restore()
+            start(fleet.workers)
+        finish(run)
+
+
+def test_up_restarts_a_cluster_on_etcd_from_its_disks(tmp_path):
+    with Cluster(tmp_path / "cluster", 4, "--etcd", 3) as cluster:
+        run = FedRun(cluster, tmp_path / "run")
+        for version, victims in [(3, slice(0, 7)), (6, slice(0, 7, 3)), (9, slice(1, 7, 3))]:
+            run.advance(version)
+            for node in cluster.nodes()[victims]:
+                os.kill(node["pid"], signal.SIGKILL)
+            cluster.up()
+        finish(run)

@@ -1,0 +1,92 @@
+"""One fault test: a fleet under the recorder's load, a script of faults, and then the checker's verdict."""
+
+import contextlib
+import json
+import random
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from harness import ROOT, wait_for
+
+from . import check
+from .history import ENDED, History
+
+HERE = Path(__file__).parent
+WORKLOADS = [
+    HERE / "workloads/witness.yaml",
+    ROOT / "examples/rings.yaml",
+    ROOT / "examples/daily.yaml",
+    HERE / "workloads/witness.yaml",
+    ROOT / "examples/calibrate.yaml",
+    ROOT / "examples/logistic.yaml",
+]
+
+
+@contextlib.contextmanager
+def under_load(fleet, data, cache, seed=1):
+    """Yields a `Trial`. The script must leave the fleet able to finish its runs."""
+    for workflow in WORKLOADS:
+        check.answer_without_failures(workflow, data, cache)
+    folder = fleet.folder / "history"
+    options = ["--nodes", fleet.addresses, "--data", data, "--history", folder, "--baton", fleet.binary]
+    command = [sys.executable, HERE / "record.py", *options, "--seed", str(seed), *WORKLOADS]
+    with fleet:
+        recorder = subprocess.Popen(command, env=fleet.processes.env)
+        trial = Trial(fleet, folder, seed)
+        trial.outlast()
+        yield trial
+        trial.outlast()
+        recorder.terminate()
+        assert recorder.wait() == 0
+    history = History(folder)
+    print(check.summary(history))
+    broken = check.broken_promises(history, data, cache)
+    assert not broken, "\n".join([f"the history is in {folder}", *broken[:12]])
+
+
+class Trial:
+    """What a script of faults may know of the load: just enough to aim, and to wait for the runs to get through."""
+
+    def __init__(self, fleet, folder, seed):
+        self.fleet, self.folder, self.random = fleet, folder, random.Random(seed)
+        self._statuses, self._read_bytes = {}, 0
+
+    @contextlib.contextmanager
+    def fault(self, kind, outage=False):
+        """Notes in the history that a fault lasts as long as the block."""
+        start = time.time()
+        yield
+        with (self.folder / "faults.jsonl").open("a") as faults:
+            faults.write(json.dumps({"kind": kind, "start": start, "end": time.time(), "outage": outage}) + "\n")
+
+    def lead(self):
+        """The worker that holds Loop End for a run that is in progress."""
+
+        def probe():
+            names = [status.get("lead") for status in self._going().values() if status["phase"] == "running"]
+            return [worker for worker in self.fleet.workers if worker.name in names and worker.process]
+
+        return self.random.choice(wait_for("a running run", probe))
+
+    def any_worker(self):
+        return self.random.choice([worker for worker in self.fleet.workers if worker.process])
+
+    def outlast(self):
+        """Waits for the end of the runs that are in progress now, with the fleet as it is."""
+        runs = set(wait_for("a run to be in progress", self._going))
+        try:
+            wait_for("the runs in progress to end", lambda: not runs & self._going().keys())
+        except AssertionError as timeout:
+            raise AssertionError(f"{timeout}: {self._going()}") from None
+
+    def _going(self):
+        with contextlib.suppress(FileNotFoundError), (self.folder / "events.jsonl").open("rb") as events:
+            events.seek(self._read_bytes)
+            for line in (line for line in events if line.endswith(b"\n")):
+                self._read_bytes += len(line)
+                if b'"op": "status"' in line and (event := json.loads(line))["exit"] == 0:
+                    earlier = self._statuses.get(event["run"], {})
+                    self._statuses[event["run"]] = earlier if earlier.get("phase") in ENDED else event["value"]
+        return {run: status for run, status in self._statuses.items() if status["phase"] not in ENDED}

@@ -1,0 +1,42 @@
+"""The commands that a client sends to a cluster."""
+
+import json
+
+from .command import BATON, baton, wait_for
+
+ENDED = ("finished", "failed", "cancelled")
+
+
+class Client:
+    """`addresses` is whatever `--cluster` takes. Runs are spread over `width` workers, however small they are."""
+
+    def __init__(self, addresses, width, binary=BATON):
+        self.addresses, self.width, self.binary = addresses, width, binary
+
+    def command(self, *arguments, check=True):
+        return baton(*arguments, "--cluster", self.addresses, check=check, binary=self.binary)
+
+    def run(self, workflow, data, out, check=True):
+        return self.command("run", workflow, "--data", data, "--out", out, "--workers", self.width, check=check)
+
+    def submit(self, workflow, data, *options):
+        return self.command("submit", workflow, "--data", data, "--workers", self.width, *options).stdout.strip()
+
+    def status(self, run):
+        return json.loads(self.command("status", run, "--json").stdout)
+
+    def wait_for_status(self, run, what, holds):
+        """Returns the first status that `holds`, and fails at once if the run ends without one."""
+
+        def probe():
+            status = self.status(run)
+            assert holds(status) or status["phase"] not in ENDED, f"waited for {what}, but the run ended: {status}"
+            return holds(status) and status
+
+        return wait_for(what, probe)
+
+    def wait_for_version(self, run, version):
+        return self.wait_for_status(run, f"version {version}", lambda status: (status["saved_version"] or 0) >= version)
+
+    def wait_for_phase(self, run, phase):
+        return self.wait_for_status(run, f"the phase {phase}", lambda status: status["phase"] == phase)
