@@ -11,10 +11,8 @@ import pyarrow.parquet as pq
 import pytest
 
 import oracle
-from harness import BATON, Case, Cluster, Processes, baton, load_cases, wait_for
+from harness import BATON, Case, Cluster, Processes, baton, load_case, wait_for
 from harness.feed import FedRun
-
-CASES = {case.name: case for case in load_cases("loop", "failing", "inputs")}
 
 
 def versions_in(out):
@@ -39,8 +37,7 @@ def test_a_stream_waits_for_success_and_only_saved_versions_show(cluster, tmp_pa
     assert_holds_versions(run.results(), 3)
 
     (run.data / "days/4/_SUCCESS").touch()
-    run.feed(run.LAST)
-    oracle.compare(run.want, run.results("--follow"))
+    run.finish()
     oracle.compare(run.want, run.results())
 
 
@@ -50,7 +47,7 @@ def test_state_follow_gives_every_version_from_one(cluster, tmp_path):
     command = [BATON, "state", run.id, "--cluster", cluster.file, "--follow", "--json"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as follower:
         lines = [follower.stdout.readline() for _ in range(7)]
-        run.feed(run.LAST)
+        run.feed(run.last)
         lines += follower.stdout.readlines()
     assert follower.returncode == 0
     want = oracle.read_output(run.want)["state/knob"].to_pylist()
@@ -62,20 +59,20 @@ def test_pause_holds_a_run_and_resume_lets_it_finish(cluster, tmp_path):
     run.advance(4)
     cluster.command("pause", run.id)
     assert cluster.wait_for_phase(run.id, "paused")["reason"]
-    run.feed(run.LAST)
+    run.feed(run.last)
     # A whole other run gives the paused one time to go on, if it is going to.
-    FedRun(cluster, tmp_path / "other").advance(run.LAST)
+    FedRun(cluster, tmp_path / "other").advance(run.last)
     status = cluster.status(run.id)
     assert (status["phase"], status["saved_version"]) == ("paused", 4)
     cluster.command("resume", run.id)
-    oracle.compare(run.want, run.results("--follow"))
+    run.finish()
 
 
 def test_cancel_keeps_what_was_released_until_delete(cluster, tmp_path):
     run = FedRun(cluster, tmp_path)
     run.advance(5)
     cluster.command("cancel", run.id)
-    run.feed(run.LAST)
+    run.feed(run.last)
     assert cluster.wait_for_phase(run.id, "cancelled")["saved_version"] == 5
     assert cluster.command("resume", run.id, check=False).returncode != 0
     assert_holds_versions(run.results(check=False), 5)
@@ -93,15 +90,15 @@ def test_the_same_id_starts_no_second_run(cluster, tmp_path):
 
 
 def test_two_runs_never_mix_in_one_folder(cluster, tmp_path):
-    first, second = (CASES[name].write(tmp_path / name) for name in ("loop/in_flight_1", "loop/in_flight_3"))
+    first, second = (load_case(name).write(tmp_path / name) for name in ("loop/in_flight_1", "loop/in_flight_3"))
     cluster.run(*first, tmp_path / "got")
     replaced = cluster.run(*second, tmp_path / "got", check=False).returncode == 0
-    case, (_, data) = (CASES["loop/in_flight_3"], second) if replaced else (CASES["loop/in_flight_1"], first)
+    case, (_, data) = (load_case("loop/in_flight_3"), second) if replaced else (load_case("loop/in_flight_1"), first)
     oracle.compare(case.answer(data, tmp_path / "want"), tmp_path / "got")
 
 
 def test_a_table_without_rows_has_one_empty_file(cluster, tmp_path):
-    cluster.run(*CASES["loop/sinks_that_stay_empty"].write(tmp_path), tmp_path / "got")
+    cluster.run(*load_case("loop/sinks_that_stay_empty").write(tmp_path), tmp_path / "got")
     for table in ("sinks/never", "state/unused"):
         assert [pq.read_metadata(file).num_rows for file in (tmp_path / "got" / table).iterdir()] == [0]
 
@@ -109,13 +106,12 @@ def test_a_table_without_rows_has_one_empty_file(cluster, tmp_path):
 def test_a_failed_run_exits_with_its_cause_and_harms_no_other(cluster, tmp_path):
     bystander = FedRun(cluster, tmp_path / "bystander")
     bystander.advance(5)
-    case = CASES["failing/division_by_zero"]
+    case = load_case("failing/division_by_zero")
     workflow, data = case.write(tmp_path)
     failed = cluster.run(workflow, data, tmp_path / "got", check=False)
     assert failed.returncode != 0 and "blown" in failed.stderr
     case.check(case.answer(data, tmp_path / "want"), tmp_path / "got")
-    bystander.feed(bystander.LAST)
-    oracle.compare(bystander.want, bystander.results("--follow"))
+    bystander.finish()
 
 
 def test_state_beyond_its_limit_suggests_carry(cluster, tmp_path):
@@ -140,7 +136,7 @@ data: {ids/: SELECT i AS id FROM range(100000) t(i)}
 
 
 def test_a_changed_input_is_an_error_and_never_another_answer(tmp_path):
-    case = CASES["inputs/stream"]
+    case = load_case("inputs/stream")
     workflow, data = case.write(tmp_path)
     want = case.answer(data, tmp_path / "want")
     (data / "days/5/_SUCCESS").unlink()
@@ -163,7 +159,7 @@ def test_a_changed_input_is_an_error_and_never_another_answer(tmp_path):
 
 
 def test_up_describes_its_nodes_and_every_worker_answers(tmp_path):
-    case = CASES["loop/in_flight_3"]
+    case = load_case("loop/in_flight_3")
     with Cluster(tmp_path / "cluster", 4, "--machines", 2, "--memory", "1GiB") as cluster:
         workers = cluster.nodes("worker")
         assert len(workers) == 4 and len({node["machine"] for node in workers}) == 2
@@ -183,7 +179,7 @@ def test_up_describes_its_nodes_and_every_worker_answers(tmp_path):
 
 def test_one_machine_saves_nothing_and_says_why(tmp_path):
     with Cluster(tmp_path / "cluster", 3, "--machines", 1) as cluster:
-        workflow, data = CASES["loop/in_flight_3"].write(tmp_path)
+        workflow, data = load_case("loop/in_flight_3").write(tmp_path)
         submitted = cluster.command("submit", workflow, "--data", data, "--id", "alone", check=False)
         if submitted.returncode != 0:
             assert "machine" in submitted.stderr
@@ -194,7 +190,7 @@ def test_one_machine_saves_nothing_and_says_why(tmp_path):
 
 @pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
 def test_an_interrupted_run_leaves_no_process(stop, tmp_path):
-    workflow, data = CASES["inputs/stream"].write(tmp_path)
+    workflow, data = load_case("inputs/stream").write(tmp_path)
     (data / "days/5/_SUCCESS").unlink()
     with Processes() as processes:
         command = [BATON, "run", workflow, "--data", data, "--out", tmp_path / "got", "--workers", "3"]
@@ -206,7 +202,7 @@ def test_an_interrupted_run_leaves_no_process(stop, tmp_path):
 
 
 def test_progress_is_plain_lines_except_on_a_terminal(tmp_path):
-    workflow, data = CASES["loop/in_flight_3"].write(tmp_path)
+    workflow, data = load_case("loop/in_flight_3").write(tmp_path)
     piped = baton("run", workflow, "--data", data, "--out", tmp_path / "piped", "--workers", 2)
     assert "\x1b" not in piped.output and "host" in piped.output
 

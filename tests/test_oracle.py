@@ -7,9 +7,9 @@ import pyarrow.parquet as pq
 import pytest
 
 import oracle
-from harness import load_cases
+from harness import load_case, load_cases
 
-BY_HAND = [case for case in load_cases("loop", "sql") if case.name in ("loop/in_flight_by_hand", "sql/casts")]
+BY_HAND = [load_case("loop/in_flight_by_hand"), load_case("sql/casts")]
 ROWS = {"_version": [1, 1, 2], "id": [1, 2, None], "x": [0.0, 0.1, math.nan], "hits": [[1], [], None]}
 
 

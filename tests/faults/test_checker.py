@@ -1,6 +1,5 @@
 """The checker can fail: each promise catches a true history that has been tampered with."""
 
-
 import pyarrow as pa
 import pyarrow.parquet as pq
 

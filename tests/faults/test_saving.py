@@ -23,12 +23,7 @@ WATCH_S = 4
 
 def forget_batches(run, through):
     for batch in range(2, through + 1):
-        shutil.rmtree(run.data / "days" / str(batch))
-
-
-def finish(run):
-    run.feed(run.LAST)
-    oracle.compare(run.want, run.results("--follow"))
+        shutil.rmtree(run.batches / str(batch))
 
 
 def assert_stays_at(run, version):
@@ -50,7 +45,7 @@ def test_a_saved_version_outlives_any_one_machine(lost, tmp_path):
         kill(fleet.nodes)
         forget_batches(run, 7)
         start(fleet.others(fleet.machine(lost)))
-        finish(run)
+        run.finish()
 
 
 def test_nothing_is_saved_or_released_before_a_second_machine_has_synced(stallable_disks, tmp_path):
@@ -60,11 +55,11 @@ def test_nothing_is_saved_or_released_before_a_second_machine_has_synced(stallab
         stalled = [worker for worker in fleet.workers if worker.machine != lead.machine]
         for worker in stalled:
             worker.stall_disk()
-        run.feed(run.LAST)
+        run.feed(run.last)
         assert_stays_at(run, 4)
         for worker in stalled:
             worker.free_disk()
-        finish(run)
+        run.finish()
 
 
 def test_one_machine_pauses_the_run_with_its_reason(tmp_path):
@@ -72,11 +67,11 @@ def test_one_machine_pauses_the_run_with_its_reason(tmp_path):
         run = FedRun(fleet, tmp_path / "run")
         lead = fleet.worker(run.advance(4)["lead"])
         kill([worker for worker in fleet.workers if worker.machine != lead.machine])
-        run.feed(run.LAST)
+        run.feed(run.last)
         assert_stays_at(run, 4)
         assert "machine" in fleet.wait_for_phase(run.id, "paused")["reason"]
         start(fleet.workers)
-        finish(run)
+        run.finish()
 
 
 def test_without_a_quorum_nothing_is_saved_and_clients_are_told_why(tmp_path):
@@ -84,20 +79,20 @@ def test_without_a_quorum_nothing_is_saved_and_clients_are_told_why(tmp_path):
         run = FedRun(fleet, tmp_path / "run")
         run.advance(4)
         kill(fleet.members[1:])
-        run.feed(run.LAST)
+        run.feed(run.last)
         assert_stays_at(run, 4)
         assert "quorum" in fleet.command("status", run.id, check=False).output
         refused = fleet.command("submit", run.workflow, "--data", run.data, check=False)
         assert refused.returncode != 0 and "quorum" in refused.stderr
         fleet.members[1].start()
-        finish(run)
+        run.finish()
 
 
 def test_lost_copies_are_made_again_without_being_asked_for(tmp_path):
     """Every disk is emptied in turn. Nothing reads the results meanwhile, and they cannot be computed again."""
     with Fleet(tmp_path, 4) as fleet:
         ended, going = FedRun(fleet, tmp_path / "ended"), FedRun(fleet, tmp_path / "going")
-        for run, version in ((ended, ended.LAST), (going, 7)):
+        for run, version in ((ended, ended.last), (going, 7)):
             run.advance(version)
             forget_batches(run, version)
         for worker in fleet.workers:
@@ -105,11 +100,11 @@ def test_lost_copies_are_made_again_without_being_asked_for(tmp_path):
             worker.wipe()
             worker.start()
             fleet.wait_for_repair()
-        finish(ended)
-        finish(going)
+        ended.finish()
+        going.finish()
 
 
-@pytest.mark.parametrize("version", [7, FedRun.LAST], ids=["running", "finished"])
+@pytest.mark.parametrize("version", [7, 12], ids=["running", "finished"])
 def test_with_every_copy_out_of_reach_a_reader_gets_no_gap(version, tmp_path):
     """The rows are computed again, or the reader is refused until the disks are back."""
     with Fleet(tmp_path, 3) as fleet:
@@ -120,7 +115,7 @@ def test_with_every_copy_out_of_reach_a_reader_gets_no_gap(version, tmp_path):
             worker.back_up()
             worker.wipe()
         start(fleet.workers)
-        run.feed(run.LAST)
+        run.feed(run.last)
         time.sleep(WATCH_S)
         want = oracle.read_output(run.want)
         for name, rows in oracle.read_output(run.results("--timeout", 2, check=False)).items():
@@ -128,12 +123,12 @@ def test_with_every_copy_out_of_reach_a_reader_gets_no_gap(version, tmp_path):
                 assert rows.to_pylist() == want[name].slice(0, len(rows)).to_pylist()
         status = fleet.status(run.id)
         assert status["saved_version"] >= version and status["phase"] != "failed"
-        if status["phase"] == "paused" or version == run.LAST:
+        if status["phase"] == "paused" or version == run.last:
             kill(fleet.workers)
             for worker in fleet.workers:
                 worker.restore()
             start(fleet.workers)
-        finish(run)
+        run.finish()
 
 
 def test_up_restarts_a_cluster_on_etcd_from_its_disks(tmp_path):
@@ -144,4 +139,4 @@ def test_up_restarts_a_cluster_on_etcd_from_its_disks(tmp_path):
             for node in cluster.nodes()[victims]:
                 os.kill(node["pid"], signal.SIGKILL)
             cluster.up()
-        finish(run)
+        run.finish()

@@ -15,10 +15,10 @@ from .history import ENDED, History
 
 HERE = Path(__file__).parent
 WORKLOADS = [
-    HERE / "workloads/witness.yaml",
+    HERE / "witness.yaml",
     ROOT / "examples/rings.yaml",
     ROOT / "examples/daily.yaml",
-    HERE / "workloads/witness.yaml",
+    HERE / "witness.yaml",
     ROOT / "examples/calibrate.yaml",
     ROOT / "examples/logistic.yaml",
 ]

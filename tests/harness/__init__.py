@@ -1,6 +1,6 @@
 """Drives the real `baton` binary from outside, as a user would."""
 
-from .cases import Case, load_cases
+from .cases import Case, load_case, load_cases
 from .cluster import Cluster
 from .command import BATON, ROOT, Processes, baton, wait_for
 from .data import claims_data, write_data
@@ -13,6 +13,7 @@ __all__ = [
     "Processes",
     "baton",
     "claims_data",
+    "load_case",
     "load_cases",
     "wait_for",
     "write_data",

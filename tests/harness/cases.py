@@ -10,6 +10,7 @@ import oracle
 from .command import ROOT
 from .data import write_data
 
+CASES = ROOT / "tests/cases"
 MISTAKE = "<- here"
 
 
@@ -64,6 +65,10 @@ class Case:
         return [number for number, line in enumerate(self.workflow.splitlines(), 1) if MISTAKE in line]
 
 
+def load_case(name):
+    return Case.parse(name, (CASES / f"{name}.yaml").read_text())
+
+
 def load_cases(*folders):
-    files = sorted(file for folder in folders for file in (ROOT / "tests/cases" / folder).glob("*.yaml"))
-    return [Case.parse(f"{file.parent.name}/{file.stem}", file.read_text()) for file in files]
+    files = sorted(file for folder in folders for file in (CASES / folder).glob("*.yaml"))
+    return [load_case(f"{file.parent.name}/{file.stem}") for file in files]

@@ -2,28 +2,31 @@
 
 import shutil
 
-from .cases import load_cases
+import oracle
+
+from .cases import load_case
 
 
 class FedRun:
-    """Submits the case loop/carry_in_flight with only its first batch there."""
+    """Submits a case with one stream, of which only the first batch is there. `last` is its last version."""
 
-    LAST = 12
-
-    def __init__(self, cluster, folder, *submit_options):
-        self.cluster, self.folder = cluster, folder
-        (self.case,) = (case for case in load_cases("loop") if case.name == "loop/carry_in_flight")
+    def __init__(self, cluster, folder, *submit_options, case="loop/carry_in_flight"):
+        self.cluster, self.folder, self.case = cluster, folder, load_case(case)
         self.workflow, self.data = self.case.write(folder)
         self.want = self.case.answer(self.data, folder / "want")
-        self._held_back = shutil.move(self.data / "days", folder / "held-back")
-        (self.data / "days").mkdir()
+        workflow = oracle.Workflow.parse(self.case.workflow)
+        (stream,) = workflow.streams()
+        self.last = workflow.iterations
+        self.batches = self.data / workflow.inputs[stream].split("/")[0]
+        self._held_back = shutil.move(self.batches, folder / "held-back")
+        self.batches.mkdir()
         self._fed = 0
         self.feed(1)
         self.id = cluster.submit(self.workflow, self.data, *submit_options)
 
     def feed(self, through):
         for batch in range(self._fed + 1, through + 1):
-            shutil.move(self._held_back / str(batch), self.data / "days")
+            (self._held_back / str(batch)).rename(self.batches / str(batch))
         self._fed = through
 
     def advance(self, through):
@@ -33,3 +36,8 @@ class FedRun:
     def results(self, *options, check=True):
         self.cluster.command("results", self.id, "--out", self.folder / "got", *options, check=check)
         return self.folder / "got"
+
+    def finish(self):
+        """Feeds the rest, and checks the whole output."""
+        self.feed(self.last)
+        oracle.compare(self.want, self.results("--follow"))

@@ -1,0 +1,34 @@
+"""The three feared failures. feared.py says how each is brought about."""
+
+import pytest
+
+from harness import claims_data
+
+from . import feared
+
+MIB = 2**20
+
+
+def test_a_skewed_join_holds_few_bytes_however_large_the_data(cache, tmp_path):
+    def held(claims, name, **variables):
+        data = claims_data(cache, claims)
+        return feared.skewed_join(tmp_path / name, data, cache, workers=4, one_is_slow=True, **variables).held_bytes
+
+    small, large = held(500_000, "small"), held(5_000_000, "large")
+    assert small < 32 * MIB and large < 32 * MIB
+
+
+@pytest.mark.parametrize("one_is_slow", [False, True], ids=["one has 20 times the rows", "one is 20 times slower"])
+def test_a_join_with_64_upstream_workers_holds_few_bytes(one_is_slow, cache, tmp_path):
+    data = claims_data(cache, 500_000)
+    assert feared.skewed_join(tmp_path, data, cache, workers=64, one_is_slow=one_is_slow).held_bytes < 32 * MIB
+
+
+def test_b_iterations_37_38_and_39_overlap_and_no_record_meets_two_versions(tmp_path):
+    assert feared.three_iterations_at_once(tmp_path).at_once == [37, 38, 39]
+
+
+@pytest.mark.parametrize("kill_lead", [True, False], ids=["lead", "other"])
+@pytest.mark.parametrize("phase", feared.PHASES)
+def test_c_a_kill_with_200_markers_in_flight_saves_each_version_once(phase, kill_lead, stallable_disks, tmp_path):
+    assert feared.kill_with_markers_in_flight(tmp_path, phase, kill_lead, stallable_disks).markers_in_flight >= 200

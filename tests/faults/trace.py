@@ -1,0 +1,18 @@
+"""Reads what workers started with BATON_TRACE=1 write to their trace.jsonl."""
+
+import json
+from datetime import datetime
+
+
+def events(workers, run, *kinds):
+    """The events of one run, worker by worker, each with the `worker` that wrote it and its Unix `time`."""
+    found = []
+    for worker in workers:
+        with (worker.dir / "trace.jsonl").open() as lines:
+            for line in lines:
+                if line.endswith("\n") and any(f'"{kind}"' in line for kind in kinds):
+                    event = json.loads(line)
+                    if event["run"] == run and event["event"] in kinds:
+                        time = datetime.fromisoformat(event["timestamp"]).timestamp()
+                        found.append(event | {"worker": worker.name, "time": time})
+    return found
