@@ -1,6 +1,6 @@
 //! The API's calls, each tried on one node after another.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use baton_protocol::view::{Control, Page, Read, Refusal, RunStatus, Submit, WorkerStatus};
 use parking_lot::Mutex;
@@ -16,6 +16,8 @@ use crate::{
 
 /// How long to go on trying when no address has anything listening. That is seldom a passing state.
 const GIVE_UP_WHEN_DOWN: Duration = Duration::from_secs(3);
+
+const SECOND_OPINION_AFTER: Duration = Duration::from_millis(500);
 
 /// A cluster. Every call is safe to repeat, and is repeated until a node carries it out or time is up.
 #[derive(Clone)]
@@ -43,14 +45,26 @@ impl Client {
     /// A run's status. It is `unconfirmed` only if a second node can do no better than the first.
     pub async fn status(&self, id: &str) -> Result<RunStatus, Error> {
         let request = Request::new(Method::GET, &["v1", "runs", id]);
-        let status: RunStatus = self.persist(|failures| self.attempt_json(&request, failures)).await?;
-        if !status.unconfirmed || !self.move_on() {
-            return Ok(status);
-        }
-        Ok(match self.attempt_json::<RunStatus>(&request, 1).await {
-            Ok(other) if !other.unconfirmed || other.saved_version > status.saved_version => other,
-            _ => status,
-        })
+        let mut first = pin!(self.persist(|failures| self.attempt_json::<RunStatus>(&request, failures)));
+        // A node that is cut off from the catalog takes seconds to say so. The second is asked meanwhile.
+        let mut second = pin!(async {
+            sleep(SECOND_OPINION_AFTER).await;
+            self.move_on().then_some(())?;
+            self.attempt_json::<RunStatus>(&request, 1).await.ok()
+        });
+        let (status, other) = tokio::select! {
+            biased;
+            status = &mut first => match status? {
+                status if status.unconfirmed => (status, second.await),
+                status => return Ok(status),
+            },
+            other = &mut second => match other {
+                Some(other) if !other.unconfirmed => return Ok(other),
+                other => (first.await?, other),
+            },
+        };
+        let worth = |status: &RunStatus| (!status.unconfirmed, status.saved_version);
+        Ok(other.filter(|other| worth(other) > worth(&status)).unwrap_or(status))
     }
 
     /// Every run.

@@ -12,13 +12,21 @@ use arrow::{
 use baton_protocol::Version;
 use bytes::Bytes;
 use parquet::{
-    arrow::ArrowWriter,
+    arrow::{
+        ArrowWriter,
+        arrow_writer::{ArrowLeafColumn, compute_leaves},
+    },
     basic::Compression,
     errors::ParquetError,
     file::properties::{EnabledStatistics, WriterProperties},
 };
+use rayon::prelude::*;
 
 const VERSION: &str = "_version";
+const GROUP_ROWS: usize = 128 * 1024;
+
+/// Fewer rows are encoded in less time than it takes to wake other threads.
+const PARALLEL_ROWS: u64 = 10_000;
 
 /// The rows of one file, with `_version` in front.
 pub struct Rows {
@@ -51,10 +59,59 @@ impl Rows {
         self.batches.iter().map(|batch| batch.num_rows() as u64).sum()
     }
 
+    /// Many workers made these rows, so one thread could not keep up: each column of each row group is a job.
     pub fn write_parquet(self, file: &File) -> Result<(), ParquetError> {
-        let mut writer = ArrowWriter::try_new(file, self.schema.clone(), Some(properties()))?;
-        self.batches.iter().try_for_each(|batch| writer.write(batch))?;
+        let writer = ArrowWriter::try_new(file, self.schema.clone(), Some(properties()))?;
+        let (mut writer, factory) = writer.into_serialized_writer()?;
+        let groups = self.row_groups();
+        let fewest_jobs_each = if self.count() < PARALLEL_ROWS { usize::MAX } else { 1 };
+        let mut jobs = Vec::new();
+        for (index, batches) in groups.iter().enumerate() {
+            jobs.extend(factory.create_column_writers(index)?.into_iter().zip(self.leaves(batches)?));
+        }
+        let chunks = jobs.into_par_iter().with_min_len(fewest_jobs_each).map(|(mut column, pieces)| {
+            pieces.iter().try_for_each(|piece| column.write(piece))?;
+            column.close()
+        });
+        let mut chunks = chunks.collect::<Result<Vec<_>, _>>()?.into_iter();
+        let columns = writer.schema_descr().num_columns();
+        for _ in &groups {
+            let mut group = writer.next_row_group()?;
+            chunks.by_ref().take(columns).try_for_each(|chunk| chunk.append_to_row_group(&mut group))?;
+            group.close()?;
+        }
         writer.close().map(drop)
+    }
+
+    fn row_groups(&self) -> Vec<Vec<RecordBatch>> {
+        let (mut groups, mut room) = (Vec::<Vec<_>>::new(), 0);
+        for batch in &self.batches {
+            let mut done = 0;
+            while done < batch.num_rows() {
+                if room == 0 {
+                    groups.push(Vec::new());
+                    room = GROUP_ROWS;
+                }
+                let rows = room.min(batch.num_rows() - done);
+                groups.last_mut().expect("there is room only in a group").push(batch.slice(done, rows));
+                (done, room) = (done + rows, room - rows);
+            }
+        }
+        groups
+    }
+
+    /// For each of Parquet's columns, of which a nested one makes several, its piece of each batch.
+    fn leaves(&self, batches: &[RecordBatch]) -> Result<Vec<Vec<ArrowLeafColumn>>, ParquetError> {
+        let mut leaves: Vec<Vec<_>> = Vec::new();
+        for batch in batches {
+            let mut pieces = Vec::new();
+            for (field, column) in self.schema.fields().iter().zip(batch.columns()) {
+                pieces.extend(compute_leaves(field, column)?);
+            }
+            leaves.resize_with(pieces.len(), Vec::new);
+            leaves.iter_mut().zip(pieces).for_each(|(leaf, piece)| leaf.push(piece));
+        }
+        Ok(leaves)
     }
 }
 

@@ -108,3 +108,12 @@ fn refuses_strange_files_and_a_lost_one() {
     fs::remove_dir_all(root.path().join(OWN)).unwrap();
     assert!(Output::open(root.path(), "run").is_err());
 }
+
+#[test]
+fn large_versions_keep_their_order_across_row_groups() {
+    let root = tempfile::tempdir().unwrap();
+    let mut page = page("a", 1..=3);
+    page.versions.iter_mut().for_each(|saved| saved.sinks = vec![table("q", 100_000)]);
+    assert_eq!(Output::open(root.path(), "run").unwrap().write(&[page]).unwrap(), 300_000);
+    assert_eq!(versions_in(&root.path().join("sinks/q")), [1, 2, 3].map(|version| vec![version; 100_000]).concat());
+}
