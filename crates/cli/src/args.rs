@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use baton_client::Client;
-use baton_protocol::view::Submit;
+use baton_protocol::{checkpoint::is_valid_id, view::Submit};
 
 /// How long a command that does not follow a run tries to get an answer.
 pub const DEFAULT_TIMEOUT_S: u64 = 15;
@@ -77,13 +77,10 @@ impl Source {
     }
 }
 
-/// A run's id. It goes into URLs, where `.` and `..` mean something else.
+/// A run's id. It is checked here too, since it goes into URLs.
 pub fn parse_id(text: &str) -> Result<String, String> {
-    let is_allowed = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
-    if (1..=128).contains(&text.len()) && text.chars().all(is_allowed) && ![".", ".."].contains(&text) {
-        return Ok(text.to_owned());
-    }
-    Err("an id is 1 to 128 letters, digits, `-`, `_` or `.`".into())
+    let rule = "an id is 1 to 128 letters, digits, `-`, `_` or `.`, and does not begin with `.`";
+    if is_valid_id(text) { Ok(text.to_owned()) } else { Err(rule.into()) }
 }
 
 /// A number of workers, machines or threads.
