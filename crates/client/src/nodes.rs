@@ -31,10 +31,10 @@ impl Nodes {
         let path = Path::new(cluster);
         if path.exists() {
             let file = if path.is_dir() { path.join("cluster.json") } else { path.to_owned() };
-            let mut addresses = read_workers(&file)?;
+            let mut nodes = Self { addresses: read_workers(&file)?, file: Some(file) };
             // Many clients read the same file, and should not all ask its first worker.
-            addresses.shuffle(&mut rand::rng());
-            return Ok(Self { addresses, file: Some(file) });
+            nodes.shuffle();
+            return Ok(nodes);
         }
         let addresses: Vec<String> = cluster.split(',').map(|address| address.trim().to_owned()).collect();
         match addresses.iter().find(|address| !is_address(address)) {
@@ -54,6 +54,11 @@ impl Nodes {
     /// Whether only the cluster itself can tell of its other workers.
     pub fn were_listed_by_hand(&self) -> bool {
         self.file.is_none()
+    }
+
+    /// Forgets the order.
+    pub fn shuffle(&mut self) {
+        self.addresses.shuffle(&mut rand::rng());
     }
 
     /// Asks this node first from now on.

@@ -35,7 +35,13 @@ pub async fn results(args: Args, format: Format) -> Result<()> {
     let (until, mut progress) =
         if args.follow { (Until::End, Progress::new()) } else { (Until::Saved, Progress::quiet()) };
     let download = client.download(id, output, until, move |event| progress.show(event)).await?;
-    Outcome::of(download, began).await?.report(&args.out, format)
+    let outcome = Outcome::of(download, began).await?;
+    match outcome.report(&args.out, format) {
+        // Only what has been released was asked for, and all of that is written.
+        Err(cut_short) if !args.follow => show::note(cut_short),
+        reported => reported?,
+    }
+    Ok(())
 }
 
 /// What has been written, and how the run stood.
