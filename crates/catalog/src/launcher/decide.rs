@@ -6,9 +6,7 @@
 
 use std::{cmp::Reverse, fmt, time::Duration};
 
-use serde::{Deserialize, Serialize};
-
-use super::disk::Position;
+use super::report::{Exit, Report, Stage};
 
 /// How long a majority waits for absent members, whose disks may hold the only copy of a write that an old disk lost.
 const WAIT_FOR_ABSENT: Duration = Duration::from_secs(10);
@@ -16,30 +14,8 @@ const WAIT_FOR_ABSENT: Duration = Duration::from_secs(10);
 const WAIT_FOR_QUORUM: Duration = Duration::from_secs(5);
 /// After this long with everybody present, the disks that are left will never make a quorum.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(15);
-
-/// What a launcher says of itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Report {
-    pub stage: Stage,
-    /// A usable log goes at least this far.
-    pub log: Option<Position>,
-    /// etcd has exited by itself, and has not been in a quorum since.
-    pub failing: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Stage {
-    /// etcd is not running.
-    Waiting,
-    /// Started as a member of a new cluster, which has had no leader yet.
-    Founding,
-    /// Catching up, without a vote.
-    Learning,
-    /// Running, but without a quorum.
-    Seeking,
-    /// Part of a quorum, a moment ago.
-    Serving,
-}
+/// After this long, what makes etcd crash is taken to be damage that the inspection of the disk has missed.
+const GIVE_UP_CRASHING_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Step {
@@ -74,80 +50,103 @@ impl fmt::Display for Step {
 /// quorum, or since the last newcomer.
 pub(super) fn decide(reports: &[Option<Report>], me: usize, waited: Duration) -> Step {
     let own = reports[me].expect("a launcher knows of itself");
-    let others = || {
-        reports
-            .iter()
-            .enumerate()
-            .filter_map(|(index, report)| Some((index, (*report)?)))
-            .filter(|&(index, _)| index != me)
-    };
-    if let Some((serving, _)) = others().find(|(_, report)| report.stage == Stage::Serving) {
-        return Step::Rejoin(serving);
-    }
-    let (majority, absent) = (reports.len() / 2 + 1, reports.len() - 1 - others().count());
-    let is_empty = |report: Report| report.stage == Stage::Waiting && report.log.is_none();
-    if own.log.is_none() {
-        let is_new = absent == 0 && others().all(|(_, report)| is_empty(report) || report.stage == Stage::Founding);
-        return if is_new {
-            Step::Found
-        } else {
-            Step::Wait("this disk is empty, and there is no quorum to learn from")
-        };
-    }
-    // An empty member joins only a quorum, so there cannot be a second cluster anywhere.
-    if absent == 0 && reports.len() > 1 && others().all(|(_, report)| is_empty(report)) {
-        return Step::Rebuild;
-    }
-    if reports.len() - absent < majority {
-        return Step::Wait("most members are out of reach");
-    }
-
-    let is_better = |index, report: Report| (report.log, Reverse(index)) > (own.log, Reverse(me));
-    let has_lost_a_vote = own.failing || others().any(|(_, report)| is_empty(report) || report.failing);
-    let working = || others().filter(|(_, report)| !report.failing);
-    let has_heir = working().any(|(index, report)| report.stage == Stage::Seeking && is_better(index, report));
-    if absent == 0 && waited >= GIVE_UP_AFTER && has_lost_a_vote && has_heir {
-        return Step::Yield;
-    }
-
-    if own.stage == Stage::Seeking {
-        return Step::Resume;
-    }
-
-    // A write is on a majority of the disks, and one of those may have gone back in time.
-    let grace = if absent > 0 && absent + 1 >= majority { WAIT_FOR_ABSENT } else { Duration::ZERO };
-    let Some(overdue) = waited.checked_sub(grace) else {
-        return Step::Wait("an absent member may have newer data");
-    };
-    let goes_first = |&(index, report): &(usize, Report)| match report.stage {
-        Stage::Waiting => is_better(index, report),
-        stage => stage != Stage::Learning,
-    };
-    let places = majority + (overdue.as_secs() / WAIT_FOR_QUORUM.as_secs()) as usize;
-    if working().filter(goes_first).count() < places {
-        Step::Resume
+    let present = reports.iter().enumerate().filter_map(|(index, report)| Some((index, (*report)?)));
+    let view =
+        View { me, own, others: present.filter(|&(index, _)| index != me).collect(), size: reports.len(), waited };
+    if let Some(&(serving, _)) = view.others.iter().find(|(_, report)| report.stage == Stage::Serving) {
+        Step::Rejoin(serving)
+    } else if own.log.is_none() {
+        let is_new = view.all_others(|report| report.is_empty() || report.stage == Stage::Founding);
+        if is_new { Step::Found } else { Step::Wait("this disk is empty, and there is no quorum to learn from") }
+    } else if view.size > 1 && view.all_others(Report::is_empty) {
+        // An empty member joins only a quorum, so there cannot be a second cluster anywhere.
+        Step::Rebuild
+    } else if view.must_yield() {
+        Step::Yield
     } else {
-        Step::Wait("members with newer data go first")
+        view.take_turn()
+    }
+}
+
+/// What one launcher sees.
+struct View {
+    me: usize,
+    own: Report,
+    /// Those that answered.
+    others: Vec<(usize, Report)>,
+    size: usize,
+    waited: Duration,
+}
+
+impl View {
+    fn absent(&self) -> usize {
+        self.size - 1 - self.others.len()
+    }
+
+    /// False if any is absent.
+    fn all_others(&self, test: impl Fn(Report) -> bool) -> bool {
+        self.absent() == 0 && self.others.iter().all(|&(_, report)| test(report))
+    }
+
+    fn has_better_log(&self, &(index, report): &(usize, Report)) -> bool {
+        (report.log, Reverse(index)) > (self.own.log, Reverse(self.me))
+    }
+
+    /// Whether the disks that are left will never make a quorum, and another is the one to rebuild from.
+    fn must_yield(&self) -> bool {
+        let has_a_vote = |report: Report| !report.is_empty() && report.exit.is_none();
+        if self.absent() > 0 || self.waited < GIVE_UP_AFTER || has_a_vote(self.own) && self.all_others(has_a_vote) {
+            return false;
+        }
+        let is_hopeless = self.own.exit == Some(Exit::Crashed) && self.waited >= GIVE_UP_CRASHING_AFTER;
+        self.others.iter().any(|other| other.1.has_shown_a_sound_disk() && (is_hopeless || self.has_better_log(other)))
+    }
+
+    fn take_turn(&self) -> Step {
+        let majority = self.size / 2 + 1;
+        if self.own.stage == Stage::Seeking {
+            return Step::Resume;
+        }
+        if self.size - self.absent() < majority {
+            return Step::Wait("most members are out of reach");
+        }
+        // A write is on a majority of the disks, and one of those may have gone back in time.
+        let may_miss_a_write = self.absent() > 0 && self.absent() + 1 >= majority;
+        let Some(overdue) = self.waited.checked_sub(if may_miss_a_write { WAIT_FOR_ABSENT } else { Duration::ZERO })
+        else {
+            return Step::Wait("an absent member may have newer data");
+        };
+        let goes_first = |other: &&(usize, Report)| match other.1.stage {
+            _ if other.1.exit.is_some() => false,
+            Stage::Waiting => self.has_better_log(other),
+            stage => stage != Stage::Learning,
+        };
+        let places = majority + (overdue.as_secs() / WAIT_FOR_QUORUM.as_secs()) as usize;
+        let has_a_place = self.others.iter().filter(goes_first).count() < places;
+        if has_a_place { Step::Resume } else { Step::Wait("members with newer data go first") }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::launcher::disk::Position;
 
-    /// Members are `-` if absent, or a letter and the length of a log: `w`aiting, `r`unning, `c`rashing, `f`ounding or
-    /// `s`erving. Gives the steps of all those present.
+    /// Members are `-` if absent, or a letter and the length of a log: `w`aiting, `r`unning, `c`rashing, `f`ounding,
+    /// `s`erving or e`x`pelled. Gives the steps of all those present.
     fn steps(members: &str, seconds: u64) -> String {
         let report = |member: &str| {
             let stage = match &member[..1] {
                 "-" => return None,
-                "w" | "c" => Stage::Waiting,
+                "w" | "c" | "x" => Stage::Waiting,
                 "r" => Stage::Seeking,
                 "f" => Stage::Founding,
                 _ => Stage::Serving,
             };
             let log = member[1..].parse().ok().map(|index| Position { term: 2, index });
-            Some(Report { stage, log, failing: member.starts_with('c') })
+            let exit =
+                member.starts_with('c').then_some(Exit::Crashed).or(member.starts_with('x').then_some(Exit::Removed));
+            Some(Report { stage, log, exit })
         };
         let reports: Vec<_> = members.split(' ').map(report).collect();
         let step = |me| format!("{:?}", decide(&reports, me, Duration::from_secs(seconds)));
@@ -192,7 +191,10 @@ mod tests {
     fn a_disk_is_given_up_only_for_a_better_one_that_works() {
         assert_eq!(steps("r9 r8 w w w", 15), "Resume Yield Wait Wait Wait");
         assert_eq!(steps("r9 r8 w w -", 999), "Resume Resume Wait Wait -");
-        assert_eq!(steps("c9 r8 w", 999), "Resume Resume Wait");
+        assert_eq!(steps("c9 r8 w", 59), "Resume Resume Wait");
+        assert_eq!(steps("c9 r8 w", 60), "Yield Resume Wait");
+        assert_eq!(steps("c9 c8 w", 999), "Resume Resume Wait");
+        assert_eq!(steps("x9 r8 x7", 15), "Resume Yield Yield");
         assert_eq!(steps("r9 r8 r7", 999), "Resume Resume Resume");
         assert_eq!(steps("c9", 999), "Resume");
     }

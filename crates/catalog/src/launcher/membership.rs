@@ -3,7 +3,7 @@
 use anyhow::{Context, ensure};
 use serde_json::{Value, json};
 
-use super::{decide::Stage, roster::Roster};
+use super::{report::Stage, roster::Roster};
 use crate::etcd::gateway::{Gateway, items};
 
 /// A place in the cluster, made for this member as a learner.

@@ -10,19 +10,21 @@ mod fate;
 mod membership;
 mod process;
 mod rejoin;
+mod report;
 mod roster;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::{
-    decide::{Report, Stage, Step, decide},
+    decide::{Step, decide},
     disk::Disk,
     process::{Etcd, Start},
+    report::{Exit, Report, Stage},
     roster::{Port, Roster},
 };
 use crate::{Options, http};
@@ -40,7 +42,7 @@ pub(crate) async fn serve(options: &Options) -> anyhow::Result<()> {
     process::check_installed().await?;
     let listener = http::listen(&roster.address(roster.me, Port::Launchers).to_string()).await?;
     let disk = Disk { root: options.dir.clone() };
-    let report = Arc::new(Mutex::new(Report { stage: Stage::Waiting, log: disk.inspect(), failing: false }));
+    let report = Arc::new(Mutex::new(Report { stage: Stage::Waiting, log: disk.inspect(), exit: None }));
     let (router, bound) = (roster.router(report.clone()), listener.local_addr()?);
     let mut launcher =
         Launcher { roster, bound, disk, report, most_present: 0, waiting_since: Instant::now(), setbacks: 0 };
@@ -134,9 +136,12 @@ impl Launcher {
         let mut etcd = Etcd::start(&self.roster, self.bound, &self.disk.data(), start)?;
         tokio::select! {
             status = etcd.exit() => {
+                let status = status?;
+                let exit = if status.success() { Exit::Removed } else { Exit::Crashed };
                 // A learner's end says nothing about any disk that counts.
-                self.update(|report| report.failing = report.stage != Stage::Learning);
-                bail!("etcd stopped: {}", status?)
+                self.update(|report| report.exit = (report.stage != Stage::Learning).then_some(exit));
+                ensure!(exit == Exit::Crashed, "etcd stopped, as its data is from a former life");
+                bail!("etcd stopped: {status}")
             }
             outcome = attend(self) => {
                 etcd.stop().await;
@@ -154,7 +159,7 @@ impl Launcher {
                 if self.report.lock().stage != Stage::Serving {
                     tracing::info!("etcd member {}: part of a quorum", own.address);
                 }
-                self.update(|report| (report.stage, report.failing) = (Stage::Serving, false));
+                self.update(|report| (report.stage, report.exit) = (Stage::Serving, None));
                 (quorum_at, is_rebuilding, left_out_since) = (Instant::now(), false, None);
                 (self.most_present, self.setbacks) = (0, 0);
                 sleep(PROBE_EVERY).await;

@@ -8,9 +8,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     LOOK_AROUND_AFTER, Launcher, POLL, PROBE_WITHIN,
-    decide::{Stage, Step},
+    decide::Step,
     membership::{self, Seat},
     process::Start,
+    report::Stage,
 };
 use crate::etcd::gateway::Gateway;
 

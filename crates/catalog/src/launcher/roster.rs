@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use axum::{Json, Router, routing::get};
 use parking_lot::Mutex;
 
-use super::decide::Report;
+use super::report::Report;
 use crate::{
     Options,
     etcd::gateway::Gateway,

@@ -13,8 +13,8 @@ use rand::{
 use tokio::time::sleep;
 
 use crate::{
-    cluster::{Cluster, DISKS},
-    load::Load,
+    cluster::{Cluster, DISKS, Disk},
+    load::{HEAD, Load},
     partition,
 };
 
@@ -22,10 +22,15 @@ fn setting(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |value| value.parse().unwrap())
 }
 
+/// The seed's random numbers, and its number of members.
+fn draw() -> (StdRng, usize) {
+    let seed = setting("BATON_SEED", 0);
+    (StdRng::seed_from_u64(seed), if seed.is_multiple_of(2) { 3 } else { 5 })
+}
+
 #[tokio::test]
 async fn no_write_is_lost_while_at_most_one_disk_at_a_time_is_bad() {
-    let seed = setting("BATON_SEED", 0);
-    let (mut random, size) = (StdRng::seed_from_u64(seed), if seed.is_multiple_of(2) { 3 } else { 5 });
+    let (mut random, size) = draw();
     let mut cluster = Cluster::etcd(size).await;
     let mut load = Load::start(&cluster).await;
     for member in 0..size {
@@ -85,4 +90,35 @@ async fn restart_during_partition(cluster: &mut Cluster, size: usize, random: &m
     sleep(Duration::from_millis(random.random_range(0..20_000))).await;
     partition::heal();
     cluster.start_all().await;
+}
+
+/// Writes may be lost here, and it is for the workers to bring the catalog forward. But there must be one to bring.
+#[tokio::test]
+async fn one_cluster_returns_whatever_has_happened_to_every_disk() {
+    let (mut random, size) = draw();
+    let (mut cluster, all) = (Cluster::etcd(size).await, (0..size).collect::<Vec<_>>());
+    for member in 0..size {
+        cluster.back_up(member).await;
+    }
+    for round in 0..setting("BATON_FAULTS", 3) {
+        cluster.back_up(random.random_range(0..size)).await;
+        cluster.kill(&all).await;
+        let disks: Vec<_> =
+            all.iter().map(|_| *[DISKS, [Disk::Old; 5]].concat().choose(&mut random).unwrap()).collect();
+        all.iter().for_each(|&member| cluster.change(member, disks[member]));
+        let returned = Instant::now();
+        cluster.start_all().await;
+        println!("{disks:?}: whole {:.0?} after the return", returned.elapsed());
+        for &member in &all {
+            let key = format!("{round}/{member}");
+            while cluster.client_of(member).swap(&key, None, HEAD.into()).await.is_err() {
+                cluster.answers(member).await;
+            }
+        }
+        let entries = cluster.client().list("").await.unwrap();
+        for &member in &all {
+            cluster.answers(member).await;
+            assert_eq!(cluster.client_of(member).list("").await.unwrap(), entries);
+        }
+    }
 }
