@@ -124,7 +124,7 @@ loop: {iterations: 5}
 state:
   wide: {start: SELECT 'x' AS body, next: SELECT body FROM bodies}
 steps:
-  bodies: SELECT repeat(md5(CAST(id AS VARCHAR)), 8) AS body FROM ids WHERE $iteration = 3
+  bodies: SELECT repeat(CAST(id * 7919 AS VARCHAR), 32) AS body FROM ids WHERE $iteration = 3
 sinks:
   queue: {from: bodies}
 ---

@@ -62,7 +62,10 @@ def test_a_worker_comes_back_without_its_folder_or_its_port(tmp_path):
 
 
 def test_a_reused_pid_is_neither_trusted_nor_killed(tmp_path):
-    with Cluster(tmp_path / "cluster", 2) as cluster, subprocess.Popen(["cat"], stdin=subprocess.PIPE, start_new_session=True) as stranger:
+    with (
+        Cluster(tmp_path / "cluster", 2) as cluster,
+        subprocess.Popen(["cat"], stdin=subprocess.PIPE, start_new_session=True) as stranger,
+    ):
         baton("down", "--dir", cluster.folder)
         listed = json.loads(cluster.file.read_text())
         for node in listed["nodes"]:

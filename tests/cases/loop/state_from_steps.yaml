@@ -7,12 +7,12 @@ loop:
   in_flight: 2
 state:
   caps:
-    start: SELECT shop_id, top / 2 AS cap FROM base
+    start: SELECT shop_id, peak / 2 AS cap FROM base
     next: |
-      SELECT b.shop_id, coalesce(min(a.qty), b.top - 20) FROM base b LEFT JOIN above a ON a.shop_id = b.shop_id GROUP
-      BY b.shop_id, b.top
+      SELECT b.shop_id, coalesce(min(a.qty), b.peak - 20) FROM base b LEFT JOIN above a ON a.shop_id = b.shop_id GROUP
+      BY b.shop_id, b.peak
 steps:
-  base: SELECT shop_id, max(qty) AS top FROM sales GROUP BY shop_id
+  base: SELECT shop_id, max(qty) AS peak FROM sales GROUP BY shop_id
   above: SELECT s.id, s.shop_id, s.qty FROM sales s JOIN caps c ON c.shop_id = s.shop_id WHERE s.qty > c.cap
 sinks:
   above: {from: above}

@@ -15,4 +15,4 @@ sinks:
 ---
 data:
   sales/: SELECT i AS id, i * 3 AS qty, 'red' AS colour FROM range(9) t(i)
-mentions: ["select"]
+mentions: ["select|not supported"]

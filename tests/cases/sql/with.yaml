@@ -12,8 +12,8 @@ state:
 steps:
   v: SELECT s.id, s.shop_id, s.qty + k.k AS qty, s.price, s.colour, s.paid FROM sales s CROSS JOIN knob k
   out: |
-    WITH totals AS (SELECT shop_id, sum(qty) AS total FROM v GROUP BY shop_id), best AS (SELECT max(total) AS top
-    FROM totals) SELECT shop_id, top - total AS gap FROM totals CROSS JOIN best
+    WITH totals AS (SELECT shop_id, sum(qty) AS total FROM v GROUP BY shop_id), best AS (SELECT max(total) AS peak
+    FROM totals) SELECT shop_id, peak - total AS gap FROM totals CROSS JOIN best
   hiding: WITH v AS (SELECT quota AS qty FROM shops) SELECT qty FROM v
 sinks:
   out: {from: out}
