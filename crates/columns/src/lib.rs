@@ -4,20 +4,25 @@
 //! as codes into a [`Dictionary`], as a constant, or as a [`Selection`] of another column that nobody has read yet.
 //! How it is stored never shows in a result, in an error, or in [`hash_rows`].
 //!
-//! An [`Evaluator`] computes expressions over a [`Batch`], with the state of one [`Iteration`].
+//! An [`Evaluator`] computes expressions over a [`Batch`], with the state of one [`Iteration`]. The `plain`
+//! module defines each function's result, for every type, and alone reports errors. The `fast` module gives the same
+//! result for the common cases, and declines the rest.
 
 mod batch;
 mod column;
 mod eval;
+mod fast;
 mod hash;
 mod plain;
 mod rules;
 mod simd;
+#[cfg(test)]
+mod tests;
 mod wire;
 
 pub use batch::Batch;
 pub use column::{Column, Dictionary, Int, IntSlice, Ints, Selection, Values, is_stored_as_ints};
-pub use eval::{Evaluator, Iteration};
+pub use eval::{Evaluator, Iteration, Kernels};
 pub use hash::{canonical_bits, hash_int, hash_rows, hash_text, shard_of};
 pub use rules::RuleCache;
 pub use simd::{Simd, vectorised};

@@ -1,12 +1,15 @@
 //! Copies selected rows. Every function here needs a source with at least one row, and clamps positions to it.
 
 use arrow::{
-    array::{ArrayRef, StringViewArray, UInt32Array},
+    array::{Array, ArrayRef, StringViewArray, UInt32Array},
     buffer::{BooleanBuffer, NullBuffer},
 };
 
-use super::{Column, Int, Ints, Origin, Selection, Stored, Values};
-use crate::{simd, with_ints};
+use super::{Column, Dictionary, Int, IntSlice, Ints, Origin, Selection, Stored, Values};
+use crate::{
+    simd::{self, Side},
+    with_ints,
+};
 
 pub(super) fn take(from: &Column, selection: &Selection) -> Stored {
     // Rows that a second filter drops need never be copied for the first.
@@ -22,6 +25,9 @@ pub(super) fn take(from: &Column, selection: &Selection) -> Stored {
         Values::Float(values) => Values::Float(slots(values, positions).into()),
         Values::Bool(values) => Values::Bool(bits(values, positions)),
         Values::Dictionary(codes, dictionary) => Values::Dictionary(ints(codes, positions), dictionary.clone()),
+        Values::Text(values) if values.len() <= positions.len() / 2 && are_within(positions, values.len()) => {
+            Values::Dictionary(positions.clone(), Dictionary::new(values.clone()))
+        }
         Values::Text(values) => Values::Text(text(values, positions)),
         Values::Arrow(array) => Values::Arrow(arrow_array(array, selection)),
     };
@@ -29,21 +35,56 @@ pub(super) fn take(from: &Column, selection: &Selection) -> Stored {
 }
 
 pub(crate) fn ints(values: &Ints, positions: &Ints) -> Ints {
-    with_ints!(values, |table| Ints::bounded(slots(table, positions), values.min(), values.max()))
+    // Narrowing a small table costs little, and makes all that is computed from the result narrow too.
+    let narrowed = (values.len() <= positions.len() / 8).then(|| values.narrowed());
+    let values = narrowed.as_ref().unwrap_or(values);
+    let (min, max) = (values.min(), values.max());
+    let looked_up = match (values.as_slice(), positions.as_slice()) {
+        (IntSlice::I8(table), IntSlice::I8(at)) => {
+            simd::lookup_bytes(table, at).map(|out| Ints::bounded(out, min, max))
+        }
+        (IntSlice::I16(table), IntSlice::I8(at)) => {
+            simd::lookup_words(table, at).map(|out| Ints::bounded(out, min, max))
+        }
+        _ => None,
+    };
+    looked_up.unwrap_or_else(|| with_ints!(values, |table| Ints::bounded(slots(table, positions), min, max)))
 }
 
 pub(crate) fn slots<T: Copy>(values: &[T], positions: &Ints) -> Vec<T> {
-    let last = values.len().checked_sub(1).expect("rows are taken from at least one row");
+    let last = values.len().checked_sub(1).expect("rows are taken from at least one row").min(i32::MAX as usize) as u32;
     // SAFETY: the position is at most `last`.
-    let at = move |position: i64| unsafe { *values.get_unchecked((position as usize).min(last)) };
+    let at = move |position: i64| unsafe { *values.get_unchecked((position as u32).min(last) as usize) };
     with_ints!(positions, |positions| simd::map(positions, move |position| at(position.wide())))
 }
 
 pub(crate) fn bits(values: &BooleanBuffer, positions: &Ints) -> BooleanBuffer {
-    let last = values.len() - 1;
-    with_ints!(positions, |positions| {
-        BooleanBuffer::collect_bool(positions.len(), |row| values.value((positions[row].wide() as usize).min(last)))
-    })
+    if values.len() > positions.len() {
+        let (bytes, offset, last) = (values.values(), values.offset(), values.len() - 1);
+        let bit = move |position: i64| {
+            let at = offset + (position as usize).min(last);
+            bytes[at / 8] >> (at % 8) & 1 == 1
+        };
+        return with_ints!(positions, |positions| simd::bits(positions, move |position| bit(position.wide())));
+    }
+    // A condition on a dictionary is mostly true of a few codes, or of all but a few, and comparing beats looking up.
+    if let (IntSlice::I8(codes), ..=128) = (positions.as_slice(), values.len()) {
+        let rare = 2 * values.count_set_bits() <= values.len();
+        let few: Vec<i8> = (0..values.len()).filter(|&at| values.value(at) == rare).map(|at| at as i8).collect();
+        match few[..] {
+            [] if rare => return BooleanBuffer::new_unset(codes.len()),
+            [] => return BooleanBuffer::new_set(codes.len()),
+            [a] => return simd::bits(codes, move |code| (code == a) == rare),
+            [a, b] => return simd::bits(codes, move |code| ((code == a) | (code == b)) == rare),
+            _ => {}
+        }
+    }
+    let table = Ints::bounded(simd::blend(values, Side::Constant(1i8), Side::Constant(0)), 0, 1);
+    simd::bits(&ints(&table, positions).to_buffer::<i8>(), |byte| byte != 0)
+}
+
+fn are_within(positions: &Ints, rows: usize) -> bool {
+    positions.min() >= 0 && positions.max() < rows as i64
 }
 
 pub(super) fn nulls(nulls: Option<&NullBuffer>, selection: &Selection) -> Option<NullBuffer> {

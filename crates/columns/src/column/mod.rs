@@ -19,7 +19,7 @@ use arrow::{
     datatypes::DataType,
 };
 pub use convert::is_stored_as_ints;
-pub(crate) use convert::{int_scalar, to_stored_arrow};
+pub(crate) use convert::{constant_int, int_scalar, to_stored_arrow};
 use datafusion_common::ScalarValue;
 pub use dictionary::Dictionary;
 pub use ints::{Int, IntSlice, Ints};

@@ -6,7 +6,7 @@ use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use parking_lot::Mutex;
 
 use super::{Ints, gather};
-use crate::simd::vectorised;
+use crate::simd;
 
 /// Row positions, in any order and with any repeats; some may be NULL. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -40,16 +40,7 @@ impl Selection {
 
     /// The rows whose bit is set, ascending.
     pub fn from_mask(mask: &BooleanBuffer) -> Self {
-        let mut positions = Vec::with_capacity(mask.count_set_bits());
-        vectorised(
-            #[inline(always)]
-            |_| {
-                for position in mask.set_indices_u32() {
-                    positions.push(position as i32);
-                }
-            },
-        );
-        Self::from_ints(Ints::bounded(positions, 0, mask.len().max(1) as i64 - 1), None)
+        Self::from_ints(Ints::bounded(simd::set_positions(mask), 0, mask.len().max(1) as i64 - 1), None)
     }
 
     /// How many rows it gives.

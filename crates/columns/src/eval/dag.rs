@@ -23,13 +23,15 @@ pub(super) struct Node {
     /// Whether it has several readers, so that its value is worth keeping.
     pub is_shared: bool,
     /// Whether it reads no column.
-    pub is_constant: bool,
+    is_constant: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Form {
     pub step: Step,
     pub arguments: Vec<NodeId>,
+    /// Which of them read no column.
+    pub is_literal: Vec<bool>,
     pub data_type: DataType,
 }
 
@@ -103,13 +105,13 @@ impl DagBuilder {
 
     fn node(&mut self, expression: &Expr) -> NodeId {
         let arguments: Vec<NodeId> = expression.children().into_iter().map(|child| self.node(child)).collect();
-        let form = Form { step: step(expression), arguments, data_type: expression.data_type.clone() };
+        let is_literal = arguments.iter().map(|&argument| self.nodes[argument].is_constant).collect();
+        let form = Form { step: step(expression), arguments, is_literal, data_type: expression.data_type.clone() };
         if let Some(&known) = self.known.get(&form) {
             return known;
         }
         form.arguments.iter().for_each(|&argument| self.readers[argument] += 1);
-        let is_constant = !matches!(form.step, Step::Column(_) | Step::Rules(_))
-            && form.arguments.iter().all(|&argument| self.nodes[argument].is_constant);
+        let is_constant = !matches!(form.step, Step::Column(_) | Step::Rules(_)) && !form.is_literal.contains(&false);
         self.known.insert(form.clone(), self.nodes.len());
         self.nodes.push(Node { form, is_shared: false, is_constant });
         self.readers.push(0);

@@ -1,29 +1,56 @@
 //! One evaluation of a graph of expressions over one batch.
+//!
+//! A guarded expression (the right of `AND` or `OR`, a part of `CASE`) may fail only for the rows that reach it. The
+//! sure way is to evaluate it over just those rows, which costs a gather and a scatter. So the frame first
+//! *speculates*: it evaluates all rows with the fast kernels alone, which cannot fail, and gives up at the first
+//! function that they decline.
 
-use arrow::{buffer::BooleanBuffer, datatypes::DataType};
+use arrow::buffer::BooleanBuffer;
 use baton_plan::EvalError;
 
 use super::{
-    Dag, Function, Iteration, NodeId,
+    Dag, Function, Iteration, Kernels, NodeId,
     dag::{Form, Step},
 };
-use crate::{Batch, Column, Selection, plain, rules::RuleSite};
+use crate::{Batch, Column, Selection, fast, plain, rules::RuleSite};
 
 pub(crate) struct Frame<'a> {
     dag: &'a Dag,
     batch: &'a Batch,
     iteration: &'a Iteration,
+    kernels: Kernels,
+    is_speculating: bool,
     /// The values of shared nodes.
     known: Vec<Option<Column>>,
 }
 
+/// Why a node has no value.
+enum Stop {
+    Failed(EvalError),
+    /// Only while speculating.
+    Declined,
+}
+
+impl From<EvalError> for Stop {
+    fn from(error: EvalError) -> Self {
+        Self::Failed(error)
+    }
+}
+
 impl<'a> Frame<'a> {
-    pub fn new(dag: &'a Dag, batch: &'a Batch, iteration: &'a Iteration) -> Self {
-        Self { dag, batch, iteration, known: vec![None; dag.nodes.len()] }
+    pub fn new(dag: &'a Dag, batch: &'a Batch, iteration: &'a Iteration, kernels: Kernels) -> Self {
+        Self { dag, batch, iteration, kernels, is_speculating: false, known: vec![None; dag.nodes.len()] }
     }
 
     /// The value of `id` for every row.
     pub fn value(&mut self, id: NodeId) -> Result<Column, EvalError> {
+        self.node(id).map_err(|stop| match stop {
+            Stop::Failed(error) => error,
+            Stop::Declined => unreachable!("a guard takes over from the speculation that it began"),
+        })
+    }
+
+    fn node(&mut self, id: NodeId) -> Result<Column, Stop> {
         if let Some(known) = &self.known[id] {
             return Ok(known.clone());
         }
@@ -35,7 +62,7 @@ impl<'a> Frame<'a> {
         Ok(value)
     }
 
-    fn compute(&mut self, form: &Form) -> Result<Column, EvalError> {
+    fn compute(&mut self, form: &Form) -> Result<Column, Stop> {
         let rows = self.batch.rows();
         match &form.step {
             Step::Column(position) => Ok(self.batch.column(*position).clone()),
@@ -52,62 +79,94 @@ impl<'a> Frame<'a> {
         }
     }
 
-    fn apply(&mut self, function: &Function, form: &Form) -> Result<Column, EvalError> {
-        let arguments = form.arguments.iter().map(|&argument| self.value(argument)).collect::<Result<Vec<_>, _>>()?;
-        let is_literal: Vec<bool> =
-            form.arguments.iter().map(|&argument| self.dag.nodes[argument].is_constant).collect();
-        let call = plain::Call { function, is_literal: &is_literal, data_type: &form.data_type };
+    fn apply(&mut self, function: &Function, form: &Form) -> Result<Column, Stop> {
+        let arguments = form.arguments.iter().map(|&argument| self.node(argument)).collect::<Result<Vec<_>, _>>()?;
+        let call = plain::Call { function, is_literal: &form.is_literal, data_type: &form.data_type };
         let rows = self.batch.rows();
-        if arguments.iter().all(|argument| argument.as_constant().is_some()) {
-            let first: Vec<Column> = arguments.iter().map(|argument| argument.slice(0, 1)).collect();
-            return Ok(call.apply(&first, 1)?.repeat(0, rows));
+        if let Some(value) = self.fast(|| fast::apply(&call, &arguments, rows)) {
+            return Ok(value);
         }
-        call.apply(&arguments, rows)
+        self.stop_speculating()?;
+        Ok(call.apply(&arguments, rows)?)
     }
 
     /// `AND`, which false settles, or `OR`, which true settles.
-    fn logic(&mut self, settling: bool, form: &Form) -> Result<Column, EvalError> {
-        let left = self.value(form.arguments[0])?;
-        let right = self.guarded(form.arguments[1], &!&plain::rows_equal_to(&left, settling))?;
-        Ok(plain::logic(settling, &left, &right))
+    fn logic(&mut self, settling: bool, form: &Form) -> Result<Column, Stop> {
+        let left = self.node(form.arguments[0])?;
+        let open = || !&plain::rows_equal_to(&left, settling);
+        let is_settled = match left.bools() {
+            Some(bools) if left.nulls().is_none() => !if settling { bools.has_false() } else { bools.has_true() },
+            _ => false,
+        };
+        if is_settled {
+            return Ok(left);
+        }
+        let right = self.guarded(form.arguments[1], open)?;
+        Ok(self.fast(|| fast::logic(settling, &left, &right)).unwrap_or_else(|| plain::logic(settling, &left, &right)))
     }
 
-    fn case(&mut self, form: &Form) -> Result<Column, EvalError> {
+    fn case(&mut self, form: &Form) -> Result<Column, Stop> {
         let (arms, otherwise) = form.arguments.split_at(form.arguments.len() - 1);
         let mut open = BooleanBuffer::new_set(self.batch.rows());
         let mut branches = Vec::new();
         for arm in arms.chunks(2) {
-            let chosen = &self.guarded(arm[0], &open)?.true_rows() & &open;
+            let chosen = &self.guarded(arm[0], || open.clone())?.true_rows() & &open;
             if chosen.has_true() {
                 open = &open ^ &chosen;
-                branches.push((self.guarded(arm[1], &chosen)?, chosen));
+                branches.push((self.guarded(arm[1], || chosen.clone())?, chosen));
+            }
+            if !open.has_true() {
+                break;
             }
         }
         if open.has_true() {
-            branches.push((self.guarded(otherwise[0], &open)?, open));
+            branches.push((self.guarded(otherwise[0], || open.clone())?, open));
         }
-        plain::choose(&branches, &form.data_type)
+        match self.fast(|| fast::choose(&branches, &form.data_type)) {
+            Some(value) => Ok(value),
+            None => Ok(plain::choose(&branches, &form.data_type)?),
+        }
     }
 
-    fn rules(&mut self, site: &RuleSite, form: &Form) -> Result<Column, EvalError> {
+    fn rules(&mut self, site: &RuleSite, form: &Form) -> Result<Column, Stop> {
+        self.stop_speculating()?;
         let rules = site.bind(self.iteration)?;
-        let column = |&position: &usize| self.value(form.arguments[site.argument(position).expect("bound above")]);
+        let column = |&position: &usize| self.node(form.arguments[site.argument(position).expect("bound above")]);
         let scope = Batch::new(rules.columns().iter().map(column).collect::<Result<_, _>>()?, self.batch.rows());
-        rules.apply(site.function, &scope, self.iteration)
+        Ok(rules.apply(site.function, &scope, self.iteration, self.kernels)?)
     }
 
     /// The value of `id` for the `open` rows. No other row can fail, and each has some value of the right type.
-    fn guarded(&mut self, id: NodeId, open: &BooleanBuffer) -> Result<Column, EvalError> {
-        let data_type: &DataType = &self.dag.nodes[id].form.data_type;
+    fn guarded(&mut self, id: NodeId, open: impl FnOnce() -> BooleanBuffer) -> Result<Column, Stop> {
+        if self.is_speculating {
+            return self.node(id);
+        }
+        if self.kernels == Kernels::Fast {
+            self.is_speculating = true;
+            let guess = self.node(id);
+            self.is_speculating = false;
+            if let Ok(value) = guess {
+                return Ok(value);
+            }
+        }
+        let open = open();
         if !open.has_true() {
-            return Ok(Column::null(data_type, self.batch.rows()));
+            return Ok(Column::null(&self.dag.nodes[id].form.data_type, open.len()));
         }
-        if !open.has_false() || self.known[id].is_some() || matches!(self.dag.nodes[id].form.step, Step::Column(_)) {
-            return self.value(id);
+        if !open.has_false() {
+            return self.node(id);
         }
-        let value = Frame::new(self.dag, &self.batch.filter(open), self.iteration).value(id)?;
+        let value = Frame::new(self.dag, &self.batch.filter(&open), self.iteration, self.kernels).node(id)?;
         let mut positions = vec![0; open.len()];
         open.set_indices().zip(0..).for_each(|(row, position)| positions[row] = position);
         Ok(value.take(&Selection::new(positions)))
+    }
+
+    fn fast(&self, kernel: impl FnOnce() -> Option<Column>) -> Option<Column> {
+        if self.kernels == Kernels::Fast { kernel() } else { None }
+    }
+
+    fn stop_speculating(&self) -> Result<(), Stop> {
+        if self.is_speculating { Err(Stop::Declined) } else { Ok(()) }
     }
 }

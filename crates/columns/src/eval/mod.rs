@@ -4,6 +4,8 @@ mod dag;
 mod frame;
 mod iteration;
 
+use std::sync::LazyLock;
+
 use baton_plan::{EvalError, Expr};
 pub(crate) use dag::{Dag, DagBuilder, Function, NodeId};
 pub(crate) use frame::Frame;
@@ -16,14 +18,37 @@ use crate::{Batch, Column};
 pub struct Evaluator {
     dag: Dag,
     roots: Vec<NodeId>,
+    kernels: Kernels,
+}
+
+/// Which code computes the results. They are the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kernels {
+    /// Our own kernels where there are any.
+    Fast,
+    /// Arrow's and DataFusion's alone, to check the others against.
+    Plain,
+}
+
+impl Kernels {
+    /// Fast, unless the environment has `BATON_KERNELS=plain`.
+    pub fn configured() -> Self {
+        static IS_PLAIN: LazyLock<bool> = LazyLock::new(|| std::env::var("BATON_KERNELS").is_ok_and(|v| v == "plain"));
+        if *IS_PLAIN { Self::Plain } else { Self::Fast }
+    }
 }
 
 impl Evaluator {
     /// Compiles `expressions`.
     pub fn new(expressions: &[Expr]) -> Self {
+        Self::with_kernels(expressions, Kernels::configured())
+    }
+
+    /// Compiles `expressions`, for the given kernels.
+    pub fn with_kernels(expressions: &[Expr], kernels: Kernels) -> Self {
         let mut builder = DagBuilder::default();
         let roots = expressions.iter().map(|expression| builder.add(expression)).collect();
-        Self { dag: builder.finish(), roots }
+        Self { dag: builder.finish(), roots, kernels }
     }
 
     /// Checks the rule sets that the expressions use. A lane calls this as it starts, so that a bad rule fails its
@@ -34,7 +59,7 @@ impl Evaluator {
 
     /// One column for each expression. One that only names a column gives that column, unread.
     pub fn evaluate(&self, batch: &Batch, iteration: &Iteration) -> Result<Vec<Column>, EvalError> {
-        let mut frame = Frame::new(&self.dag, batch, iteration);
+        let mut frame = Frame::new(&self.dag, batch, iteration, self.kernels);
         self.roots.iter().map(|&root| frame.value(root)).collect()
     }
 }

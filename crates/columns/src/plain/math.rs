@@ -41,8 +41,8 @@ pub(super) fn apply(
 
 fn unary(name: &str) -> Option<fn(f64) -> f64> {
     Some(match name {
-        "exp" => libm::exp,
-        "ln" => libm::log,
+        "exp" => super::exp,
+        "ln" => super::ln,
         "log2" => libm::log2,
         "log" | "log10" => libm::log10,
         "cbrt" => libm::cbrt,
@@ -65,7 +65,7 @@ fn unary(name: &str) -> Option<fn(f64) -> f64> {
 
 fn binary(name: &str) -> Option<fn(f64, f64) -> f64> {
     Some(match name {
-        "power" => libm::pow,
+        "power" => |x, y| if y == 2.0 { x * x } else { libm::pow(x, y) },
         "atan2" => libm::atan2,
         "log" => |base, x| libm::log10(x) / libm::log10(base),
         _ => return None,

@@ -3,6 +3,7 @@
 
 mod compare;
 mod control;
+mod exp_ln;
 mod math;
 
 use std::{
@@ -21,6 +22,7 @@ pub(crate) use control::{choose, logic, rows_equal_to};
 use datafusion_common::config::ConfigOptions;
 use datafusion_expr::{ColumnarValue, Operator, ScalarFunctionArgs, ScalarUDF};
 use datafusion_physical_expr::{PhysicalExpr, expressions as physical};
+pub(crate) use exp_ln::{exp, ln};
 
 use crate::{Column, eval::Function};
 

@@ -10,8 +10,9 @@ use arrow::{
 use baton_plan::{EvalError, Expr, RuleFunction};
 
 use crate::{
-    Batch, Column, Ints, Iteration,
+    Batch, Column, Ints, Iteration, Kernels,
     eval::{Dag, DagBuilder, Frame, NodeId},
+    fast,
 };
 
 /// The rules, in the order of their ids. Their predicates are one graph, so what they share is computed once.
@@ -45,17 +46,28 @@ impl RuleSet {
     }
 
     /// `batch` has the [`RuleSet::columns`].
-    pub fn apply(&self, function: RuleFunction, batch: &Batch, iteration: &Iteration) -> Result<Column, EvalError> {
-        let mut frame = Frame::new(&self.dag, batch, iteration);
+    pub fn apply(
+        &self,
+        function: RuleFunction,
+        batch: &Batch,
+        iteration: &Iteration,
+        kernels: Kernels,
+    ) -> Result<Column, EvalError> {
+        let mut frame = Frame::new(&self.dag, batch, iteration, kernels);
         let hits = self.predicates.iter().zip(&self.ids).map(|(&predicate, id)| match frame.value(predicate) {
             Ok(value) => Ok(value.true_rows()),
             Err(error) => Err(error.within(&format!("{}: rule {id}", self.name))),
         });
         let hits = hits.collect::<Result<Vec<_>, _>>()?;
+        let (rows, is_fast) = (batch.rows(), kernels == Kernels::Fast);
         match (function, &self.weights) {
-            (RuleFunction::Hit, _) => self.lists(&hits, batch.rows()),
-            (RuleFunction::Score, Weights::Int(weights)) => self.int_scores(&hits, weights, batch.rows()),
-            (RuleFunction::Score, Weights::Float(weights)) => Ok(float_scores(&hits, weights, batch.rows())),
+            (RuleFunction::Hit, _) => self.lists(&hits, rows),
+            (_, Weights::Int(weights)) if is_fast && let Some(scores) = fast::score::ints(&hits, weights, rows) => {
+                Ok(scores)
+            }
+            (_, Weights::Int(weights)) => self.int_scores(&hits, weights, rows),
+            (_, Weights::Float(weights)) if is_fast => Ok(fast::score::floats(&hits, weights, rows)),
+            (_, Weights::Float(weights)) => Ok(float_scores(&hits, weights, rows)),
         }
     }
 

@@ -1,6 +1,15 @@
 //! Chooses vector instructions at run time, because the machines of one cluster differ.
 
+mod flags;
+mod lookup;
+mod loops;
+mod masks;
+
 use std::sync::LazyLock;
+
+pub(crate) use lookup::{lookup_bytes, lookup_words};
+pub(crate) use loops::{extend, map, zip};
+pub(crate) use masks::{Side, Words, add_where, bits, blend, set_positions, zip_bits};
 
 /// Runs `kernel` compiled for the best instructions that this processor has.
 ///
@@ -8,7 +17,7 @@ use std::sync::LazyLock;
 /// Rust neither fuses nor reorders floating-point operations.
 #[inline(always)]
 pub fn vectorised<R>(kernel: impl FnOnce(Simd) -> R) -> R {
-    match *LEVEL {
+    match level() {
         // SAFETY: `detect` found every feature that the function enables.
         #[cfg(target_arch = "x86_64")]
         Level::Avx512 => unsafe { with_avx512(kernel) },
@@ -21,13 +30,36 @@ pub fn vectorised<R>(kernel: impl FnOnce(Simd) -> R) -> R {
 
 /// Proof of which instructions a kernel may use.
 #[derive(Clone, Copy, Debug)]
-pub struct Simd(pub(crate) Level);
+pub struct Simd(Level);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Level {
+enum Level {
     Baseline,
     Avx2,
     Avx512,
+}
+
+#[cfg(not(test))]
+#[inline]
+fn level() -> Level {
+    *LEVEL
+}
+
+#[cfg(test)]
+fn level() -> Level {
+    LIMIT.get().min(*LEVEL)
+}
+
+#[cfg(test)]
+thread_local!(static LIMIT: std::cell::Cell<Level> = const { std::cell::Cell::new(Level::Avx512) });
+
+/// Runs `check` with each set of instructions that this processor has.
+#[cfg(test)]
+pub(crate) fn at_each_level(mut check: impl FnMut()) {
+    for level in [Level::Baseline, Level::Avx2, Level::Avx512] {
+        LIMIT.set(level);
+        check();
+    }
 }
 
 /// `BATON_SIMD=baseline` or `avx2` holds a process below what its processor has, to compare the levels.
@@ -66,29 +98,4 @@ fn with_avx512<R>(kernel: impl FnOnce(Simd) -> R) -> R {
 #[target_feature(enable = "avx2,bmi1,bmi2,popcnt,lzcnt")]
 fn with_avx2<R>(kernel: impl FnOnce(Simd) -> R) -> R {
     kernel(Simd(Level::Avx2))
-}
-
-/// `f` of each value.
-#[inline(always)]
-pub(crate) fn map<A: Copy, R>(values: &[A], f: impl Fn(A) -> R) -> Vec<R> {
-    let mut out = Vec::with_capacity(values.len());
-    extend(&mut out, values, f);
-    out
-}
-
-/// Appends `f` of each value. `Vec::extend` would do, if it were sure to be inlined.
-#[inline(always)]
-pub(crate) fn extend<A: Copy, R>(out: &mut Vec<R>, values: &[A], f: impl Fn(A) -> R) {
-    out.reserve(values.len());
-    let slots = &mut out.spare_capacity_mut()[..values.len()];
-    vectorised(
-        #[inline(always)]
-        move |_| {
-            for (slot, &value) in slots.iter_mut().zip(values) {
-                slot.write(f(value));
-            }
-        },
-    );
-    // SAFETY: the loop wrote that many slots.
-    unsafe { out.set_len(out.len() + values.len()) };
 }

@@ -1,0 +1,84 @@
+//! Puts together the sides of `AND` and `OR`, and the branches of `CASE`.
+
+use arrow::{
+    buffer::{BooleanBuffer, NullBuffer},
+    datatypes::DataType,
+};
+
+use super::operand::{IntOperand, Operand};
+use crate::{
+    Column, Ints, Selection,
+    column::{Width, with_width},
+    simd,
+};
+
+/// `OR` if `settling` is true, else `AND`, of two sides without NULLs.
+pub(crate) fn logic(settling: bool, left: &Column, right: &Column) -> Option<Column> {
+    let (None, None, x, y) = (left.nulls(), right.nulls(), left.bools()?, right.bools()?) else { return None };
+    Some(Column::from_bools(if settling { x | y } else { x & y }, None))
+}
+
+/// Each row from the branch that has chosen it. Exactly one has.
+pub(crate) fn choose(branches: &[(Column, BooleanBuffer)], data_type: &DataType) -> Option<Column> {
+    if branches.iter().any(|(value, _)| value.data_type() != data_type) {
+        return None;
+    }
+    if let [(only, _)] = branches {
+        return Some(only.clone());
+    }
+    match data_type {
+        DataType::Boolean => {
+            let bits = union(branches.iter().map(|(value, chosen)| &value.true_rows() & chosen));
+            Some(Column::from_bools(bits, nulls(branches)))
+        }
+        DataType::Float64 => {
+            let values = branches.iter().map(|(value, _)| Operand::float(value)).collect::<Option<_>>()?;
+            let Operand::Slots(floats) = blend(values, branches) else { return None };
+            Some(Column::from_floats(floats, nulls(branches)))
+        }
+        _ if data_type.is_integer() => {
+            let values = branches.iter().map(|(value, _)| IntOperand::new(value)).collect::<Option<Vec<_>>>()?;
+            Some(Column::from_ints(data_type.clone(), ints(&values, branches)?, nulls(branches)))
+        }
+        _ => labels(branches),
+    }
+}
+
+/// Constants of any type: the rows choose a branch's number, which selects its value.
+fn labels(branches: &[(Column, BooleanBuffer)]) -> Option<Column> {
+    let values = branches.iter().map(|(value, _)| value.as_constant().map(|_| value.slice(0, 1)));
+    let values = Column::concat(&values.collect::<Option<Vec<_>>>()?);
+    let numbers: Vec<IntOperand> = (0..branches.len() as i64).map(IntOperand::constant).collect();
+    Some(values.take(&Selection::from_ints(ints(&numbers, branches)?, None)))
+}
+
+fn ints(values: &[IntOperand], branches: &[(Column, BooleanBuffer)]) -> Option<Ints> {
+    let (min, max) = (values.iter().map(|value| value.min).min()?, values.iter().map(|value| value.max).max()?);
+    with_width!(Width::holding(min, max), |T| {
+        let Operand::Slots(slots) = blend(values.iter().map(IntOperand::cast::<T>).collect(), branches) else {
+            return None;
+        };
+        Some(Ints::bounded(slots, min, max))
+    })
+}
+
+fn blend<T: arrow::datatypes::ArrowNativeType>(
+    mut values: Vec<Operand<T>>,
+    branches: &[(Column, BooleanBuffer)],
+) -> Operand<T> {
+    let last = values.pop().expect("some branch has chosen each row");
+    values.iter().zip(branches).fold(last, |others, (value, (_, chosen))| {
+        Operand::Slots(simd::blend(chosen, value.side(), others.side()).into())
+    })
+}
+
+fn nulls(branches: &[(Column, BooleanBuffer)]) -> Option<NullBuffer> {
+    branches.iter().find(|(value, _)| value.nulls().is_some())?;
+    let valid =
+        |(value, chosen): &(Column, BooleanBuffer)| value.nulls().map_or(chosen.clone(), |n| n.inner() & chosen);
+    Some(NullBuffer::new(union(branches.iter().map(valid))))
+}
+
+fn union(parts: impl Iterator<Item = BooleanBuffer>) -> BooleanBuffer {
+    parts.reduce(|all, part| &all | &part).expect("some branch has chosen each row")
+}

@@ -1,0 +1,113 @@
+//! `exp` and `ln`, which a model calls for every row, without branches or tables, so that a loop over them vectorises.
+//!
+//! Both carry their leading terms in two floats and round once at the end. That makes them almost always the nearest
+//! float, and so the same as in other databases.
+
+/// ln 2 in two parts. The first has 32 bits, so its product with an exponent is exact.
+const LN_2_HIGH: f64 = f64::from_bits(std::f64::consts::LN_2.to_bits() & !0x1f_ffff);
+const LN_2_LOW: f64 = 1.908_214_929_270_587_7e-10;
+
+/// Adding this rounds a small float to an integer, and leaves that in the low bits.
+const ROUNDER: f64 = (3u64 << 51) as f64;
+
+/// e to the power of `x`.
+#[inline(always)]
+pub(crate) fn exp(x: f64) -> f64 {
+    // x = k ln 2 + r. Beyond these limits the result is zero or infinite anyway.
+    let x = x.clamp(-760.0, 720.0);
+    let rounded = x * std::f64::consts::LOG2_E + ROUNDER;
+    let k = rounded - ROUNDER;
+    let (r, r_low) = two_sum(x - k * LN_2_HIGH, -k * LN_2_LOW);
+    let square = r * r;
+    let tail = square * r * polynomial(r, &INVERSE_FACTORIALS);
+    let (linear, linear_low) = ordered_sum(1.0, r);
+    let (head, head_low) = ordered_sum(linear, 0.5 * square);
+    let mantissa = head + (tail + (linear_low + head_low + r_low * linear));
+    // Two steps, because 2^k itself may be out of range.
+    let k = rounded.to_bits() as i32;
+    mantissa * power_of_two(k >> 1) * power_of_two(k - (k >> 1))
+}
+
+/// The natural logarithm of `x`.
+#[inline(always)]
+pub(crate) fn ln(x: f64) -> f64 {
+    // x = 2^k (1 + f), with 1 + f between the roots of 1/2 and of 2.
+    let is_subnormal = x < f64::MIN_POSITIVE;
+    let bits = if is_subnormal { x * power_of_two(54) } else { x }.to_bits();
+    let above = bits.wrapping_sub(std::f64::consts::FRAC_1_SQRT_2.to_bits());
+    let k = f64::from((above >> 32) as i32 >> 20) - if is_subnormal { 54.0 } else { 0.0 };
+    let f = f64::from_bits(bits.wrapping_sub(above & 0xfff << 52)) - 1.0;
+    // ln(1 + f) = 2 atanh(s) = 2s + 2s^3/3 + ..., where s = f / (2 + f). With 24 bits of s the remainder of that
+    // division is exact, and gives the rest of s.
+    let inverse = 1.0 / (2.0 + f);
+    let (s, f_high) = (f * inverse, leading_bits(f));
+    let s_high = leading_bits(s);
+    let s_low = (f - 2.0 * s_high - s_high * f_high - s_high * (f - f_high)) * inverse;
+    let square = s * s;
+    let tail = s * square * polynomial(square, &TWICE_ODD_INVERSES);
+    let (head, head_low) = ordered_sum(k * LN_2_HIGH, 2.0 * s_high);
+    let result = head + (tail + (head_low + 2.0 * s_low + k * LN_2_LOW));
+    let special = if x == 0.0 {
+        f64::NEG_INFINITY
+    } else if x < 0.0 {
+        f64::NAN
+    } else {
+        x
+    };
+    if (x > 0.0) & (x < f64::INFINITY) { result } else { special }
+}
+
+/// 1/3!, 1/4!, ...
+const INVERSE_FACTORIALS: [f64; 12] = {
+    let (mut terms, mut factorial, mut at) = ([0.0; 12], 2.0, 0);
+    while at < terms.len() {
+        factorial *= (at + 3) as f64;
+        terms[at] = 1.0 / factorial;
+        at += 1;
+    }
+    terms
+};
+
+/// 2/3, 2/5, ...
+const TWICE_ODD_INVERSES: [f64; 12] = {
+    let (mut terms, mut at) = ([0.0; 12], 0);
+    while at < terms.len() {
+        terms[at] = 2.0 / (2 * at + 3) as f64;
+        at += 1;
+    }
+    terms
+};
+
+/// In pairs and fours, so that the steps do not all wait for each other.
+#[inline(always)]
+fn polynomial(x: f64, terms: &[f64; 12]) -> f64 {
+    let square = x * x;
+    let four = |at: usize| (terms[at] + terms[at + 1] * x) + (terms[at + 2] + terms[at + 3] * x) * square;
+    let fourth = square * square;
+    four(0) + (four(4) + four(8) * fourth) * fourth
+}
+
+/// A sum, and what rounding took from it.
+#[inline(always)]
+fn two_sum(a: f64, b: f64) -> (f64, f64) {
+    let sum = a + b;
+    let b_taken = sum - a;
+    (sum, (a - (sum - b_taken)) + (b - b_taken))
+}
+
+/// As [`two_sum`], if `large` is zero or no smaller than `small`.
+#[inline(always)]
+fn ordered_sum(large: f64, small: f64) -> (f64, f64) {
+    let sum = large + small;
+    (sum, small - (sum - large))
+}
+
+#[inline(always)]
+fn leading_bits(x: f64) -> f64 {
+    f64::from_bits(x.to_bits() & !0x1fff_ffff)
+}
+
+#[inline(always)]
+fn power_of_two(exponent: i32) -> f64 {
+    f64::from_bits((exponent.wrapping_add(1023) as u64) << 52)
+}

@@ -1,0 +1,78 @@
+//! The fast kernels against the plain path, on random expressions.
+
+use arrow::{buffer::BooleanBuffer, datatypes::DataType};
+use baton_plan::Expr;
+use datafusion_expr::Operator;
+
+use super::{
+    build::{binary, evaluate, ints, iteration, lit, show},
+    random::{COLUMNS, Random},
+};
+use crate::{Batch, Kernels, plain, simd::at_each_level};
+
+/// Each row's result is what the plain path gives for that row alone, and a batch fails only if one of its rows does.
+pub fn check(expression: &Expr, batch: &Batch, at: &crate::Iteration, seed: u64) {
+    let run = |batch: &Batch, kernels| evaluate(expression, batch, at, kernels).map(|value| show(&value)).ok();
+    let whole = run(batch, Kernels::Plain);
+    at_each_level(|| assert_eq!(run(batch, Kernels::Fast), whole, "seed {seed}: {expression:?}"));
+    if batch.rows() > 200 {
+        return;
+    }
+    let alone: Vec<_> = (0..batch.rows()).map(|row| run(&batch.slice(row, 1), Kernels::Plain)).collect();
+    assert_eq!(whole.is_some(), !alone.contains(&None), "seed {seed}: {expression:?}");
+    let good_rows = batch.filter(&BooleanBuffer::from_iter(alone.iter().map(Option::is_some)));
+    let wanted = Some(alone.into_iter().flatten().flatten().collect());
+    for kernels in [Kernels::Plain, Kernels::Fast] {
+        assert_eq!(run(&good_rows, kernels), wanted, "seed {seed}, {kernels:?}: {expression:?}");
+    }
+}
+
+#[test]
+fn results_and_failures_depend_on_the_row_alone() {
+    let cases = std::env::var("BATON_TEST_CASES").map_or(1000, |cases| cases.parse().unwrap());
+    let at = iteration(vec![], vec![]);
+    for seed in 0..cases {
+        let mut random = Random::new(seed);
+        let batch = random.batch();
+        for depth in [1, 1, 1, 1, 2, 2, 3, 4] {
+            let data_type = random.pick(&COLUMNS);
+            check(&random.expression(&data_type, depth), &batch, &at, seed);
+        }
+    }
+}
+
+#[test]
+fn division_is_exact_beside_each_multiple() {
+    let at = iteration(vec![], vec![]);
+    for limit in [i64::from(i32::MAX), (1 << 53) - 1] {
+        for divisor in (1..300).chain((9..31).flat_map(|bits| [(1 << bits) - 1, 1 << bits, (1 << bits) + 1])) {
+            let top = limit / divisor * divisor;
+            let dividends = [0, divisor - 1, divisor, top - 1, top, limit, -limit, -top, 1 - top];
+            let quotient = binary(Expr::column(0, DataType::Int64), Operator::Divide, lit(divisor));
+            let found = evaluate(&quotient, &Batch::new(vec![ints(&dividends)], 9), &at, Kernels::Fast).unwrap();
+            assert_eq!(show(&found), dividends.map(|dividend| (dividend / divisor).to_string()));
+        }
+    }
+}
+
+#[test]
+fn exp_and_ln_are_almost_always_the_nearest_float() {
+    let mut random = Random::new(0);
+    let (mut tried, mut off) = (0, 0);
+    let mut compare = |x: f64, found: f64, wanted: f64| {
+        let apart = if found.is_nan() && wanted.is_nan() { 0 } else { found.to_bits().abs_diff(wanted.to_bits()) };
+        assert!(apart <= 1, "at {x:e}: {found:e}, and not {wanted:e}");
+        (tried, off) = (tried + 1, off + apart);
+    };
+    let mut fraction = || random.below(1 << 53) as f64 / (1u64 << 53) as f64;
+    let edges = [0.0, -0.0, 1.0, -1.0, 5e-324, 709.78, 709.79, -745.1, -745.2, f64::MAX, f64::INFINITY, f64::NAN];
+    let spread = (0..200_000).map(|at| (fraction() - 0.3) * [1e-9, 3.0, 40.0, 1500.0, 1e200][at % 5]);
+    for x in spread.chain(edges).chain([f64::NEG_INFINITY]) {
+        compare(x, plain::exp(x), x.exp());
+        compare(x, plain::ln(x), x.ln());
+        compare(x, plain::ln(1.0 + x), (1.0 + x).ln());
+    }
+    println!("{off} of {tried} differ from the C library's");
+    assert!(off * 50 < tried);
+    assert_eq!((plain::exp(0.0), plain::ln(1.0), plain::ln(8.0) / plain::ln(2.0)), (1.0, 0.0, 3.0));
+}

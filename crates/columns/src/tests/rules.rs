@@ -1,0 +1,93 @@
+//! Rule sets.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray},
+    datatypes::DataType,
+};
+use baton_plan::{EvalError, Expr, ExprKind, RuleCall, RuleFunction, ScopeColumn};
+use datafusion_expr::Operator;
+
+use super::{
+    build::*,
+    kernels::check,
+    random::{COLUMNS, Random},
+};
+use crate::{Batch, Evaluator, Iteration, Kernels};
+
+fn table(ids: Vec<Option<i64>>, predicates: Vec<String>, weights: ArrayRef) -> Vec<RecordBatch> {
+    let (ids, predicates) = (Arc::new(Int64Array::from(ids)), Arc::new(StringArray::from(predicates)));
+    vec![RecordBatch::try_from_iter([("weight", weights), ("rule_id", ids), ("predicate", predicates)]).unwrap()]
+}
+
+/// A call whose scope has these types, and whose plan has kept the first `kept` of its columns.
+fn rules(function: RuleFunction, scope: &[DataType], kept: usize, data_type: &DataType) -> Expr {
+    let columns = || scope.iter().cloned().enumerate();
+    let call = RuleCall {
+        function,
+        state: 0,
+        scope: columns()
+            .map(|(at, data_type)| ScopeColumn { table: None, name: format!("c{at}"), data_type })
+            .collect(),
+        arguments: columns().map(|(at, data_type)| (at < kept).then(|| Expr::column(at, data_type))).collect(),
+    };
+    typed(ExprKind::Rules(call), data_type)
+}
+
+/// Predicate 0 is `c0 > 0`, 1 is `c0 > 5`, and 2 is `c1 > 0`.
+fn version(rows: &[(Option<i64>, &str, i64)]) -> Iteration {
+    let above = |column, bound: i64| binary(Expr::column(column, DataType::Int64), Operator::Gt, lit(bound));
+    let weights = Arc::new(rows.iter().map(|row| row.2).collect::<Int64Array>());
+    let state = table(rows.iter().map(|row| row.0).collect(), rows.iter().map(|row| row.1.into()).collect(), weights);
+    iteration(state, vec![above(0, 0), above(0, 5), above(1, 0)])
+}
+
+fn score() -> Expr {
+    rules(RuleFunction::Score, &[DataType::Int64, DataType::Int64], 1, &DataType::Int64)
+}
+
+#[test]
+fn true_rules_are_added_and_listed_by_id() {
+    let batch = Batch::new(vec![column(Int64Array::from(vec![Some(9), Some(1), Some(0), None]))], 4);
+    let hit = rules(RuleFunction::Hit, &[DataType::Int64], 1, &DataType::new_list(DataType::Int64, true));
+    for kernels in [Kernels::Plain, Kernels::Fast] {
+        let run = |call: &Expr, at: &Iteration| evaluate(call, &batch, at, kernels).map(|value| show(&value).join(" "));
+        let at = version(&[(Some(8), "0", 100), (Some(-3), "1", 200)]);
+        assert_eq!(run(&score(), &at).unwrap(), "300 100 0 0");
+        assert_eq!(run(&hit, &at).unwrap(), "[-3, 8] [8] [] []");
+        assert_eq!(run(&score(), &version(&[])).unwrap(), "0 0 0 0");
+        assert!(run(&score(), &version(&[(Some(1), "0", i64::MAX), (Some(2), "1", 1)])).is_err());
+    }
+}
+
+#[test]
+fn a_bad_rule_set_fails_without_a_row() {
+    let bind = |rows| Evaluator::new(&[score()]).bind(&version(rows)).unwrap_err();
+    let invalid = |cause: &str| EvalError::Invalid(format!("rule set `rules`: {cause}"));
+    assert_eq!(bind(&[(Some(4), "0", 1), (Some(4), "1", 1)]), invalid("two rules have the rule_id 4"));
+    assert_eq!(bind(&[(None, "0", 1)]), invalid("a rule's rule_id is NULL"));
+    assert_eq!(bind(&[(Some(4), "nonsense", 1)]), invalid("rule 4: cannot read nonsense"));
+    assert_eq!(bind(&[(Some(4), "2", 1)]), EvalError::PrunedRuleColumn("c1".into()));
+}
+
+#[test]
+fn random_rule_sets_agree_on_both_paths() {
+    for seed in 0..150 {
+        let mut random = Random::new(seed);
+        let (batch, count) = (random.batch(), random.pick(&[1, 3, 40]));
+        let predicates = (0..count).map(|_| random.expression(&DataType::Boolean, 1)).collect();
+        let scale = random.pick(&[1, 300, 1 << 20, 1 << 55]);
+        let weights: Vec<i64> = (0..count).map(|_| (random.below(200) as i64 - 60) * scale).collect();
+        let weights: ArrayRef = match random.below(3) {
+            0 => Arc::new(weights.iter().map(|&weight| weight as f64 / 7.0).collect::<Float64Array>()),
+            _ => Arc::new(Int64Array::from(weights)),
+        };
+        let score = rules(RuleFunction::Score, &COLUMNS, COLUMNS.len(), weights.data_type());
+        let hit = rules(RuleFunction::Hit, &COLUMNS, COLUMNS.len(), &DataType::new_list(DataType::Int64, true));
+        let ids = (0..count).map(|at| Some(at * 37 % 101)).collect();
+        let at = iteration(table(ids, (0..count).map(|at| at.to_string()).collect(), weights), predicates);
+        check(&score, &batch, &at, seed);
+        check(&hit, &batch, &at, seed);
+    }
+}
