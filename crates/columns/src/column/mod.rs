@@ -293,31 +293,3 @@ fn text_bytes(text: &StringViewArray) -> usize {
     let long = if text.data_buffers().is_empty() { 0 } else { text.total_buffer_bytes_used() };
     text.views().inner().len() + long
 }
-
-/// A column's identity.
-#[derive(Debug)]
-pub(crate) struct WeakColumn(std::sync::Weak<Inner>);
-
-impl WeakColumn {
-    pub fn new(column: &Column) -> Self {
-        Self(Arc::downgrade(&column.0))
-    }
-
-    pub fn is_alive(&self) -> bool {
-        self.0.strong_count() > 0
-    }
-}
-
-impl PartialEq for WeakColumn {
-    fn eq(&self, other: &Self) -> bool {
-        self.0.ptr_eq(&other.0)
-    }
-}
-
-impl Eq for WeakColumn {}
-
-impl std::hash::Hash for WeakColumn {
-    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
-        self.0.as_ptr().hash(state);
-    }
-}

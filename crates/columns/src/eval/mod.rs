@@ -1,7 +1,5 @@
 //! Evaluates expressions over batches.
 
-#[cfg(feature = "compiled-rules")]
-pub(crate) mod compiled;
 mod dag;
 mod frame;
 mod iteration;

@@ -10,7 +10,6 @@ use baton_plan::{EvalError, Expr, Graph, PredicateParser, ScopeColumn};
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 
-use super::remembered::Remembered;
 use super::set::{RuleSet, Weights};
 use crate::plain::conform;
 
@@ -22,7 +21,6 @@ const GENERATION_BYTES: usize = 256 * 1024;
 pub struct RuleCache {
     parser: Arc<dyn PredicateParser>,
     state_names: Vec<String>,
-    remembered: Arc<Remembered>,
     /// One for each scope in the workflow.
     scopes: Mutex<HashMap<Arc<[ScopeColumn]>, Arc<Mutex<Parsed>>>>,
 }
@@ -43,7 +41,7 @@ impl RuleCache {
 
     /// An empty cache, for state tables of these names.
     pub fn with_parser(parser: Arc<dyn PredicateParser>, state_names: Vec<String>) -> Self {
-        Self { parser, state_names, remembered: Arc::default(), scopes: Mutex::default() }
+        Self { parser, state_names, scopes: Mutex::default() }
     }
 
     pub(crate) fn bind(
@@ -72,14 +70,7 @@ impl RuleCache {
             self.parse(text, scope, &parsed).map_err(|error| error.within(&format!("rule {}", ids[row])))
         };
         let predicates = order.iter().map(predicate).collect::<Result<Vec<_>, _>>()?;
-        self.remembered.sweep();
-        Ok(RuleSet::new(
-            self.remembered.clone(),
-            name,
-            order.iter().map(|&row| ids[row]).collect(),
-            weights,
-            &predicates,
-        ))
+        Ok(RuleSet::new(name, order.iter().map(|&row| ids[row]).collect(), weights, &predicates))
     }
 
     fn parse(&self, text: &str, scope: &Arc<[ScopeColumn]>, parsed: &Mutex<Parsed>) -> Result<Arc<Expr>, EvalError> {

@@ -1,7 +1,6 @@
 //! Rule sets: state tables whose rows are predicates, read anew in each version.
 
 mod cache;
-mod remembered;
 mod set;
 
 use std::sync::Arc;

@@ -1,6 +1,6 @@
 //! One version of a rule set, compiled for one scope.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use arrow::{
     array::{ArrayRef, Int64Array, ListArray},
@@ -9,7 +9,6 @@ use arrow::{
 };
 use baton_plan::{EvalError, Expr, RuleFunction};
 
-use super::remembered::{Bitmaps, Remembered};
 use crate::{
     Batch, Column, Ints, Iteration, Kernels,
     eval::{Dag, DagBuilder, Frame, NodeId},
@@ -25,11 +24,7 @@ pub(crate) struct RuleSet {
     predicates: Vec<NodeId>,
     dag: Dag,
     columns: Vec<usize>,
-    parsed: Vec<Arc<Expr>>,
-    remembered: Arc<Remembered>,
 }
-
-static DESIGN: LazyLock<String> = LazyLock::new(|| std::env::var("BATON_RULES").unwrap_or_default());
 
 #[derive(Debug)]
 pub(super) enum Weights {
@@ -38,18 +33,11 @@ pub(super) enum Weights {
 }
 
 impl RuleSet {
-    pub(super) fn new(
-        remembered: Arc<Remembered>,
-        name: &str,
-        ids: Vec<i64>,
-        weights: Weights,
-        predicates: &[Arc<Expr>],
-    ) -> Self {
-        let parsed = predicates.to_vec();
+    pub(super) fn new(name: &str, ids: Vec<i64>, weights: Weights, predicates: &[Arc<Expr>]) -> Self {
         let mut builder = DagBuilder::default();
         let predicates = predicates.iter().map(|predicate| builder.add(predicate)).collect();
         let columns = builder.renumber_columns();
-        Self { name: name.into(), ids, weights, predicates, dag: builder.finish(), columns, parsed, remembered }
+        Self { name: name.into(), ids, weights, predicates, dag: builder.finish(), columns }
     }
 
     /// The positions in the scope of the columns that the rules name.
@@ -65,29 +53,12 @@ impl RuleSet {
         iteration: &Iteration,
         kernels: Kernels,
     ) -> Result<Column, EvalError> {
-        #[cfg(feature = "compiled-rules")]
-        if let (RuleFunction::Score, Weights::Int(weights), "compiled") = (function, &self.weights, DESIGN.as_str())
-            && let Some(scores) = crate::eval::compiled::score(&self.dag, &self.predicates, weights, batch)
-        {
-            return Ok(scores);
-        }
-        let remembers = *DESIGN == "remembered";
-        let known = if remembers { self.remembered.take(batch) } else { Bitmaps::new() };
-        let address = |parsed: &Arc<Expr>| Arc::as_ptr(parsed) as usize;
         let mut frame = Frame::new(&self.dag, batch, iteration, kernels);
-        let hit = |at: usize| match known.get(&address(&self.parsed[at])) {
-            Some((_, hit)) => Ok(hit.clone()),
-            None => match frame.value(self.predicates[at]) {
-                Ok(value) => Ok(value.true_rows()),
-                Err(error) => Err(error.within(&format!("{}: rule {}", self.name, self.ids[at]))),
-            },
-        };
-        let hits = (0..self.ids.len()).map(hit).collect::<Result<Vec<_>, _>>()?;
-        if remembers {
-            let bitmaps =
-                self.parsed.iter().zip(&hits).map(|(parsed, hit)| (address(parsed), (parsed.clone(), hit.clone())));
-            self.remembered.put(batch, bitmaps.collect());
-        }
+        let hits = self.predicates.iter().zip(&self.ids).map(|(&predicate, id)| match frame.value(predicate) {
+            Ok(value) => Ok(value.true_rows()),
+            Err(error) => Err(error.within(&format!("{}: rule {id}", self.name))),
+        });
+        let hits = hits.collect::<Result<Vec<_>, _>>()?;
         let (rows, is_fast) = (batch.rows(), kernels == Kernels::Fast);
         match (function, &self.weights) {
             (RuleFunction::Hit, _) => self.lists(&hits, rows),
