@@ -1,5 +1,6 @@
 """A client moves between nodes, and misses and repeats nothing."""
 
+import contextlib
 import json
 import os
 import signal
@@ -14,8 +15,15 @@ from harness import BATON, Cluster, baton, wait_for
 from harness.feed import FedRun
 
 
+@contextlib.contextmanager
 def start(*arguments):
-    return subprocess.Popen([BATON, *map(str, arguments)], stdout=subprocess.PIPE, text=True)
+    """A command in the background. It is waited for, unless the test has failed: a follower might never end."""
+    with subprocess.Popen([BATON, *map(str, arguments)], stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield process
+        except BaseException:
+            process.kill()
+            raise
 
 
 def versions_of(lines):
@@ -36,10 +44,10 @@ def test_followers_leave_a_failed_node(fault, tmp_path):
             lines = [state.stdout.readline() for _ in range(4)]
             os.kill(workers[0]["pid"], fault)
             baton("status", run.id, "--cluster", addresses)
-            run.feed(run.LAST)
+            run.feed(run.last)
             lines += state.stdout.readlines()
         assert state.returncode == results.returncode == 0
-    assert versions_of(lines) == list(range(1, run.LAST + 1))
+    assert versions_of(lines) == list(range(1, run.last + 1))
     oracle.compare(run.want, tmp_path / "got")
 
 
@@ -52,16 +60,16 @@ def test_a_follower_waits_out_a_restart_while_other_commands_give_up(tmp_path):
             baton("down", "--dir", cluster.folder)
             refused = cluster.command("status", run.id, check=False)
             cluster.up()
-            run.feed(run.LAST)
+            run.feed(run.last)
             lines += state.stdout.readlines()
     assert refused.returncode != 0 and "baton up" in refused.stderr
-    assert state.returncode == 0 and versions_of(lines) == list(range(1, run.LAST + 1))
+    assert state.returncode == 0 and versions_of(lines) == list(range(1, run.last + 1))
 
 
 def test_results_carry_on_after_kills(cluster, tmp_path):
     run = FedRun(cluster, tmp_path)
     got = tmp_path / "got"
-    for version in range(2, run.LAST + 1):
+    for version in range(2, run.last + 1):
         before = len(list(got.glob("*/*/*")))
         with start("results", run.id, "--cluster", cluster.file, "--follow", "--out", got) as results:
             run.feed(version)
@@ -79,7 +87,7 @@ def test_results_refuse_the_folder_of_a_deleted_run_with_the_same_id(cluster, tm
     cluster.command("cancel", first.id)
     cluster.command("delete", first.id)
     second = FedRun(cluster, tmp_path / "second", "--id", "twice")
-    second.advance(second.LAST)
+    second.advance(second.last)
     refused = cluster.command("results", second.id, "--out", got, check=False)
     assert refused.returncode != 0 and "another run" in refused.stderr
 
@@ -101,7 +109,7 @@ def ask(cluster, method, path, body=None):
 
 def test_any_http_client_can_read_the_state(cluster, tmp_path):
     run = FedRun(cluster, tmp_path)
-    run.advance(run.LAST)
+    run.advance(run.last)
     _, page = ask(cluster, "GET", f"/v1/runs/{run.id}/state?from=11")
     assert page["versions"][0] == {"version": 11, "tables": {"knob": [{"k": 42}]}}
     wait_for("the end", lambda: ask(cluster, "GET", f"/v1/runs/{run.id}")[1]["phase"] == "finished")

@@ -42,8 +42,7 @@ def test_up_restarts_only_the_dead_at_their_old_addresses(catalog, tmp_path):
         after = by_name(cluster)
         assert {name for name in before if before[name]["pid"] != after[name]["pid"]} == victims
         assert all(before[name]["address"] == after[name]["address"] for name in before)
-        run.feed(run.LAST)
-        oracle.compare(run.want, run.results("--follow"))
+        run.finish()
 
 
 def test_a_worker_comes_back_without_its_folder_or_its_port(tmp_path):
@@ -57,8 +56,7 @@ def test_a_worker_comes_back_without_its_folder_or_its_port(tmp_path):
         with socket.create_server((host, int(port))):
             cluster.up()
         assert by_name(cluster)["worker-0"]["address"] != lost["address"]
-        run.feed(run.LAST)
-        oracle.compare(run.want, run.results("--follow"))
+        run.finish()
 
 
 def test_a_reused_pid_is_neither_trusted_nor_killed(tmp_path):
@@ -95,8 +93,7 @@ def test_a_cluster_grows_and_a_worker_drains(tmp_path):
         for name in ("worker-0", "worker-1"):
             assert json.loads(cluster.command("drain", name, "--json").stdout)["drained"]
             os.kill(by_name(cluster)[name]["pid"], signal.SIGKILL)
-        run.feed(run.LAST)
-        oracle.compare(run.want, run.results("--follow"))
+        run.finish()
 
 
 def test_clusters_that_start_at_once_share_no_port(tmp_path):
