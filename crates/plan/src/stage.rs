@@ -24,7 +24,7 @@ pub type TableId = usize;
 /// What the planner is told about the run. All its workers use the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Sizing {
-    /// How many workers run it.
+    /// How many workers it is planned for. After a failure a few less may run it.
     pub workers: usize,
     /// How many shards its keys are hashed into; at least one for each worker.
     pub shards: usize,
@@ -214,7 +214,7 @@ pub enum Route {
 }
 
 /// Where an edge ends.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
 pub enum Target {
     /// In a stage whose source is [`Source::Edges`].
     Stage(StageId),

@@ -13,6 +13,7 @@ pub mod copies;
 pub mod credit;
 mod digest;
 pub mod frame;
+pub mod layout;
 pub mod ledger;
 pub mod record;
 pub mod view;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Digest, Epoch, Fence, Version,
     checkpoint::{FileName, RunKey},
+    layout::Layout,
     ledger::Ending,
     view::{Control, Phase, Refusal, RunStatus},
 };
@@ -30,6 +31,8 @@ pub struct RunRecord {
     pub lead: Option<Lead>,
     /// The workers of the newest epoch.
     pub workers: Vec<String>,
+    /// Where its shards are.
+    pub layout: Layout,
     /// What is saved.
     pub saved: Option<Saved>,
     /// A user has paused it, so it does not resume by itself.
@@ -89,6 +92,7 @@ impl RunRecord {
             epoch: 0,
             lead: None,
             workers: Vec::new(),
+            layout: Layout::default(),
             saved: None,
             held: false,
             missing: None,
@@ -178,6 +182,7 @@ impl RunRecord {
         self.lead = None;
         self.saved = None;
         self.workers.clear();
+        self.layout = Layout::default();
     }
 
     /// Orders the records that one id has had.

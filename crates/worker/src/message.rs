@@ -1,9 +1,9 @@
 //! Everything that workers say to each other: calls, and the one-way messages of an epoch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_connectors::{InputError, Split};
-use baton_plan::{EdgeId, EvalError, Sizing, StageId, TableId};
+use baton_plan::{EdgeId, EvalError, Sizing, StageId, TableId, Target};
 use baton_protocol::{
     Digest, Epoch, Fence, Rank, Version,
     checkpoint::{CarriedRows, FileName, RunKey},
@@ -59,6 +59,8 @@ pub(crate) struct Start {
     pub lead: Rank,
     pub definition: Definition,
     pub sizing: Sizing,
+    /// The owner of each shard.
+    pub owners: Vec<Rank>,
     pub tuning: Tuning,
     /// The first version to run.
     pub first: Version,
@@ -73,6 +75,8 @@ pub(crate) enum Holding {
     Whole(Fence),
     /// The rows that come from these splits.
     Splits(Vec<Digest>),
+    /// These of its shards.
+    Shards(Vec<usize>),
 }
 
 /// A message of the epoch with this fence. Those from one worker to another arrive in order, or the epoch ends.
@@ -116,6 +120,8 @@ pub(crate) struct Work {
     pub stages: BTreeMap<StageId, Vec<Piece>>,
     /// Before the loop: the tables that are needed.
     pub tables: BTreeMap<TableId, Supply>,
+    /// Before the loop: for each sharded stage or table, the shards that want rows.
+    pub shards: BTreeMap<Target, BTreeSet<usize>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -135,6 +141,8 @@ pub(crate) enum Supply {
     Held,
     /// The worker has the rows of these splits, and its stage, if it runs, reads the others.
     Splits(Vec<Digest>),
+    /// These shards are needed. Their owners have those that want no rows.
+    Shards(BTreeSet<usize>),
 }
 
 /// Why a version cannot be finished.

@@ -5,14 +5,14 @@ use std::{collections::VecDeque, sync::Arc};
 
 use arrow::datatypes::SchemaRef;
 use baton_catalog::{Catalog, Unavailable};
-use baton_connectors::{File, Snapshot};
+use baton_connectors::{File, InputError, Snapshot};
 use baton_plan::Graph;
 use baton_protocol::{
     Digest, codec,
     record::RunRecord,
     view::{Mistake, NamedTable, SavedVersion, Submit},
 };
-use baton_sql::{InputFacts, Workflow};
+use baton_sql::{InputFacts, InputPath, Workflow};
 use baton_store::Store;
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -62,30 +62,35 @@ pub(crate) struct Submission {
 
 impl Definition {
     fn pin(workflow: &str, data: &str) -> Result<(Self, Vec<PinnedInput>), Vec<Mistake>> {
-        let (mut snapshots, mut pinned, mut mistakes) = (Vec::new(), Vec::new(), Vec::new());
-        for input in Workflow::parse(workflow)?.inputs() {
-            match baton_connectors::pin(data, &input.path) {
-                Ok(mut snapshot) => {
-                    pinned.push(PinnedInput { path: input.path.clone(), files: std::mem::take(&mut snapshot.files) });
-                    snapshots.push(snapshot);
-                }
-                Err(error) => mistakes.push(Mistake {
-                    line: input.line,
-                    column: input.column,
-                    cause: format!("input `{}`: {error}", input.name),
-                    hint: format!("give a Parquet or CSV file, or a folder of them, relative to the data root {data}"),
-                }),
-            }
+        let parsed = Workflow::parse(workflow)?;
+        let pins: Vec<_> = parsed.inputs().iter().map(|input| baton_connectors::pin(data, &input.path)).collect();
+        let mistake = |(input, pin): (&InputPath, &Result<Snapshot, InputError>)| {
+            let cause = format!("input `{}`: {}", input.name, pin.as_ref().err()?);
+            let hint = format!("give a Parquet or CSV file, or a folder of them, relative to the data root {data}");
+            Some(Mistake { line: input.line, column: input.column, cause, hint })
+        };
+        let mut mistakes: Vec<_> = parsed.inputs().iter().zip(&pins).filter_map(mistake).collect();
+        if !mistakes.is_empty() {
+            let known: Vec<_> = pins.iter().map(|pin| pin.as_ref().ok().map(facts)).collect();
+            mistakes.extend(parsed.mistakes(&Vec::from_iter(known.iter().map(Option::as_ref))));
+            return Err(mistakes);
         }
-        let definition = Self { workflow: workflow.into(), data: data.into(), inputs: snapshots };
-        if mistakes.is_empty() { Ok((definition, pinned)) } else { Err(mistakes) }
+        let mut inputs: Vec<Snapshot> = pins.into_iter().flatten().collect();
+        let take_files = |(input, snapshot): (&InputPath, &mut Snapshot)| PinnedInput {
+            path: input.path.clone(),
+            files: std::mem::take(&mut snapshot.files),
+        };
+        let pinned = parsed.inputs().iter().zip(&mut inputs).map(take_files).collect();
+        Ok((Self { workflow: workflow.into(), data: data.into(), inputs }, pinned))
     }
 
     pub fn compile(&self) -> Result<Arc<Graph>, Vec<Mistake>> {
-        let facts =
-            |input: &Snapshot| InputFacts { schema: input.schema(), rows: input.rows, fingerprint: input.fingerprint };
         Workflow::parse(&self.workflow)?.compile(&Vec::from_iter(self.inputs.iter().map(facts))).map(Arc::new)
     }
+}
+
+fn facts(input: &Snapshot) -> InputFacts {
+    InputFacts { schema: input.schema(), rows: input.rows, fingerprint: input.fingerprint }
 }
 
 impl Submission {

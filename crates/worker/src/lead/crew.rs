@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use baton_plan::Sizing;
 use baton_protocol::{
     Rank,
     copies::{DURABLE_COPIES, Member, keepers},
+    layout::Layout,
     record::RunRecord,
 };
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
@@ -13,6 +13,10 @@ use tokio::time::Instant;
 
 use crate::{Tuning, cluster::machines, message::Setback, node::Node, submission::Submission};
 
+/// A lost worker's shards go to this many others, which each get an eighth more to do.
+const HEIRS: usize = 8;
+/// A shard that keeps no further thread busy must be this many times as large as one that does.
+const SPREADING_SHARD_FACTOR: usize = 16;
 /// A worker that is alive, and yet has had a part in this many setbacks, is left out for a while.
 const STRIKES_TO_SHUN: u32 = 2;
 /// A lead cannot leave itself out. After this many it lets another lead.
@@ -112,15 +116,11 @@ async fn first_available(node: &Node, members: Vec<&Member>) -> Option<Member> {
     None
 }
 
-/// Each worker gets a shard for each of its threads, if there are rows enough.
-pub(super) fn sizing(tuning: &Tuning, record: &RunRecord, submission: &Submission, crew: &[Member]) -> Sizing {
+/// Each worker gets a shard for each of its threads, if there are rows enough; and more if there are so many that a lost
+/// worker's share had better be spread.
+pub(super) fn layout(tuning: &Tuning, submission: &Submission, crew: &[Member]) -> Layout {
     let threads = crew.iter().map(|member| member.threads).min().unwrap_or(1).max(1);
-    let shards_each = ((submission.rows / tuning.rows_per_shard) as usize / crew.len()).clamp(1, threads);
-    let strategy = tuning.strategy;
-    Sizing {
-        workers: crew.len(),
-        shards: crew.len() * shards_each,
-        all_rule_columns: record.all_rule_columns,
-        strategy,
-    }
+    let affordable = (submission.rows / tuning.rows_per_shard) as usize / crew.len();
+    let shards_each = affordable.clamp(1, threads).max(HEIRS.min(affordable / SPREADING_SHARD_FACTOR));
+    Layout { homes: names(crew), shards: crew.len() * shards_each }
 }

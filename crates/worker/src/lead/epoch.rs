@@ -3,6 +3,7 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
+use baton_plan::Sizing;
 use baton_protocol::{
     Rank,
     checkpoint::{FileName, Head},
@@ -99,7 +100,13 @@ impl Leading<'_> {
             crew: self.crew.to_vec(),
             lead: self.rank,
             definition: self.submission.definition.clone(),
-            sizing: crew::sizing(&node.config.tuning, &record, self.submission, self.crew),
+            sizing: Sizing {
+                workers: record.layout.homes.len(),
+                shards: record.layout.shards,
+                all_rule_columns: record.all_rule_columns,
+                strategy: node.config.tuning.strategy,
+            },
+            owners: record.layout.owners(&record.workers),
             tuning: node.config.tuning,
             first: head.version + 1,
         };

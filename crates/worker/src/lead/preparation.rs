@@ -1,8 +1,8 @@
 //! Decides the work before the loop: which tables must be built, given what the crew has kept, and who reads what.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use baton_plan::{Placement, Plan, Role, Scope, Source, StageId, TableId, Target};
+use baton_plan::{Edge, Placement, Plan, Role, Route, Scope, Source, StageId, TableId, Target};
 use baton_protocol::{
     Digest, Rank,
     balance::{Job, balance},
@@ -10,7 +10,7 @@ use baton_protocol::{
 };
 
 use crate::{
-    message::{Holding, Holdings, Piece, Supply, Work},
+    message::{Holding, Holdings, Piece, Start, Supply, Work},
     share::{Share, is_split_wise, split_key, tables_read},
     submission::Submission,
 };
@@ -22,109 +22,137 @@ pub(super) const MAX_SPLIT_BYTES: u64 = 64 << 20;
 
 /// Each worker's work before the loop, which goes on from `head`.
 pub(super) fn share_out(share: &Share, submission: &Submission, holdings: &[Holdings], head: &Head) -> Vec<Work> {
-    let (plan, min_split_bytes) = (&*share.plan, share.start.tuning.min_split_bytes);
-    let mut preparation =
-        Preparation { plan, min_split_bytes, submission, holdings, work: vec![Work::default(); holdings.len()] };
+    let (plan, start) = (&*share.plan, &share.start);
+    let own = vec![Own::default(); holdings.len()];
+    let mut preparation = Preparation { plan, start, submission, holdings, common: Work::default(), own };
+    let all_shards = BTreeSet::from_iter(0..plan.sizing.shards);
     let in_loop = plan.stages.iter().filter(|stage| stage.scope != Scope::Once);
-    in_loop.flat_map(tables_read).for_each(|table| preparation.need(table));
+    in_loop.flat_map(tables_read).for_each(|table| preparation.need(table, &all_shards));
     for (id, table) in plan.tables.iter().enumerate() {
         match table.role {
-            Role::StartState(_) | Role::StartCarried(_) if head.version == 0 => preparation.need(id),
-            Role::SavedCarried(_) if head.version > 0 => preparation.need(id),
+            Role::StartState(_) | Role::StartCarried(_) if head.version == 0 => preparation.need(id, &all_shards),
+            Role::SavedCarried(_) if head.version > 0 => preparation.need(id, &all_shards),
             _ => {}
         }
     }
     // A stage comes after those that feed it, so going backwards finds all that is wanted of each.
-    for (id, stage) in plan.stages.iter().enumerate().rev().filter(|(_, stage)| stage.scope == Scope::Once) {
-        let wanted = preparation.wanted_of(id);
-        let pieces = match &stage.source {
-            _ if wanted.is_empty() => continue,
-            Source::Inputs { inputs, .. } => {
-                let Some(pieces) = preparation.share_out_splits(inputs, &wanted) else { continue };
-                pieces
-            }
-            Source::Checkpoint(_) => {
-                let files_of = |rank| head.carried.iter().skip(rank).step_by(holdings.len()).copied().map(Piece::Saved);
-                (0..holdings.len()).map(|rank| files_of(rank).collect()).collect()
-            }
-            _ => vec![Vec::new(); holdings.len()],
-        };
-        preparation.work.iter_mut().zip(pieces).for_each(|(work, pieces)| drop(work.stages.insert(id, pieces)));
-        tables_read(stage).into_iter().for_each(|table| preparation.need(table));
+    for id in (0..plan.stages.len()).rev().filter(|&id| plan.stages[id].scope == Scope::Once) {
+        preparation.run_if_wanted(id, head, &all_shards);
     }
-    preparation.work
+    preparation.own.into_iter().map(|own| own.added_to(preparation.common.clone())).collect()
 }
 
 struct Preparation<'a> {
     plan: &'a Plan,
-    min_split_bytes: u64,
+    start: &'a Start,
     submission: &'a Submission,
     holdings: &'a [Holdings],
-    /// By rank. All list the same stages and tables.
-    work: Vec<Work>,
+    /// What is the same for every worker.
+    common: Work,
+    /// By rank.
+    own: Vec<Own>,
+}
+
+/// What one worker reads, and what it uses again.
+#[derive(Clone, Default)]
+struct Own {
+    pieces: BTreeMap<StageId, Vec<Piece>>,
+    kept_splits: BTreeMap<TableId, Vec<Digest>>,
+}
+
+impl Own {
+    fn added_to(self, mut work: Work) -> Work {
+        work.stages.extend(self.pieces);
+        work.tables.extend(self.kept_splits.into_iter().map(|(table, splits)| (table, Supply::Splits(splits))));
+        work
+    }
 }
 
 impl Preparation<'_> {
-    fn need(&mut self, table: TableId) {
-        if self.plan.tables[table].scope != Scope::Once || self.work[0].tables.contains_key(&table) {
-            return;
-        }
-        let supply = match () {
-            () if is_split_wise(self.plan, table) => Supply::Splits(Vec::new()),
-            () if self.is_held(table) => Supply::Held,
-            () => Supply::Build,
-        };
-        self.work.iter_mut().for_each(|work| drop(work.tables.insert(table, supply.clone())));
-    }
-
-    fn is_held(&self, table: TableId) -> bool {
-        let first = self.holdings[0].get(&table);
-        let mut holdings = self.holdings.iter().map(|holdings| holdings.get(&table));
-        match self.plan.tables[table].placement {
+    /// Someone will read the table; if it is sharded, these shards of it.
+    fn need(&mut self, table: TableId, shards: &BTreeSet<usize>) {
+        let holding = |rank: Rank| self.holdings[rank].get(&table);
+        let mut holdings = (0..self.holdings.len()).map(holding);
+        let supply = match self.plan.tables[table].placement {
+            _ if self.plan.tables[table].scope != Scope::Once => return,
+            _ if is_split_wise(self.plan, table) => Supply::Splits(Vec::new()),
+            Placement::Sharded => {
+                let is_lost = |shard: &&usize| !matches!(holding(self.start.owners[**shard]), Some(Holding::Shards(kept)) if kept.contains(shard));
+                self.common.shards.entry(Target::Table(table)).or_default().extend(shards.iter().filter(is_lost));
+                match self.common.tables.get(&table) {
+                    Some(Supply::Shards(needed)) => Supply::Shards(needed | shards),
+                    _ => Supply::Shards(shards.clone()),
+                }
+            }
             // Two builds scatter the rows differently, so parts of one cannot be mixed with parts of another.
-            Placement::Scattered => first.is_some() && holdings.all(|holding| holding == first),
-            _ => holdings.all(|holding| holding.is_some()),
+            Placement::Scattered if holdings.any(|held| held != holding(0)) => Supply::Build,
+            _ if (0..self.holdings.len()).all(|rank| holding(rank).is_some()) => Supply::Held,
+            _ => Supply::Build,
+        };
+        self.common.tables.insert(table, supply);
+    }
+
+    fn wants_rows(&self, target: Target) -> bool {
+        match (target, self.common.shards.get(&target)) {
+            (_, Some(shards)) => !shards.is_empty(),
+            (Target::Stage(stage), _) => self.common.stages.contains_key(&stage),
+            (Target::Table(table), _) => self.common.tables.get(&table).is_some_and(|supply| *supply != Supply::Held),
         }
     }
 
-    /// The ends of the stage's edges that need its rows.
-    fn wanted_of(&self, stage: StageId) -> Vec<Target> {
-        let is_wanted = |target: &Target| match target {
-            Target::Stage(stage) => self.work[0].stages.contains_key(stage),
-            Target::Table(table) => self.work[0].tables.get(table).is_some_and(|supply| *supply != Supply::Held),
-        };
-        self.plan.edges.iter().filter(|edge| edge.from == stage).map(|edge| edge.to).filter(is_wanted).collect()
+    fn run_if_wanted(&mut self, id: StageId, head: &Head, all_shards: &BTreeSet<usize>) {
+        let stage = &self.plan.stages[id];
+        let edges: Vec<_> = self.plan.edges.iter().filter(|edge| edge.from == id && self.wants_rows(edge.to)).collect();
+        let wanted: Vec<_> = edges.iter().map(|edge| edge.to).collect();
+        match &stage.source {
+            _ if wanted.is_empty() => return,
+            Source::Inputs { inputs, .. } if !self.share_out_splits(id, inputs, &wanted) => return,
+            Source::Checkpoint(_) => {
+                for (number, &file) in head.carried.iter().enumerate() {
+                    self.own[number % self.holdings.len()].pieces.entry(id).or_default().push(Piece::Saved(file));
+                }
+            }
+            _ => {}
+        }
+        self.common.stages.insert(id, Vec::new());
+
+        // Rows that stay in their shard come from that shard alone, and any others from all.
+        let mut shards = all_shards.clone();
+        if stage.placement == Placement::Sharded {
+            let source_shards = |edge: &&Edge| self.common.shards.get(&edge.to).filter(|_| edge.route == Route::Local);
+            shards = edges.iter().flat_map(|edge| source_shards(edge).unwrap_or(all_shards)).copied().collect();
+            self.common.shards.insert(Target::Stage(id), shards.clone());
+        }
+        tables_read(stage).into_iter().for_each(|table| self.need(table, &shards));
     }
 
-    /// What each worker must read, or `None` if the crew has kept all that is wanted.
-    fn share_out_splits(&mut self, inputs: &[usize], wanted: &[Target]) -> Option<Vec<Vec<Piece>>> {
+    /// Gives whether the stage has to run, which it does not if the crew has kept all that is wanted of it.
+    fn share_out_splits(&mut self, stage: StageId, inputs: &[usize], wanted: &[Target]) -> bool {
         let mut splits = Vec::new();
         for &input in inputs {
             let files = &self.submission.inputs[input].files;
             let split_bytes = files.iter().map(|file| file.bytes).sum::<u64>() / SPLITS;
-            let of_input = baton_connectors::split(files, split_bytes.clamp(self.min_split_bytes, MAX_SPLIT_BYTES));
+            let of_input =
+                baton_connectors::split(files, split_bytes.clamp(self.start.tuning.min_split_bytes, MAX_SPLIT_BYTES));
             splits.extend(of_input.into_iter().map(|split| (split_key(self.plan, input, &split), input, split)));
         }
-        let kept: Vec<_> = (0..self.work.len()).map(|rank| self.kept_splits(rank, wanted)).collect();
+        let kept: Vec<_> = (0..self.own.len()).map(|rank| self.kept_splits(rank, wanted)).collect();
         let holders = |key| (0..kept.len()).filter(|&rank| kept[rank].contains(key)).collect();
         let jobs: Vec<_> =
             splits.iter().map(|(key, _, split)| Job { weight: split.bytes(), holders: holders(key) }).collect();
 
-        let mut pieces = vec![Vec::new(); self.work.len()];
-        let is_all_kept = jobs.iter().all(|job| !job.holders.is_empty()) && !jobs.is_empty();
-        for ((key, input, split), rank) in splits.into_iter().zip(balance(&jobs, self.work.len())) {
-            if !kept[rank].contains(&key) {
-                pieces[rank].push(Piece::Split(input, split));
-                continue;
-            }
-            for (table, supply) in &mut self.work[rank].tables {
-                match supply {
-                    Supply::Splits(reused) if wanted.contains(&Target::Table(*table)) => reused.push(key),
-                    _ => {}
-                }
+        let mut must_run = jobs.is_empty();
+        for ((key, input, split), rank) in splits.into_iter().zip(balance(&jobs, self.own.len())) {
+            if kept[rank].contains(&key) {
+                let tables =
+                    wanted.iter().filter_map(|target| if let Target::Table(id) = target { Some(*id) } else { None });
+                tables.for_each(|table| self.own[rank].kept_splits.entry(table).or_default().push(key));
+            } else {
+                self.own[rank].pieces.entry(stage).or_default().push(Piece::Split(input, split));
+                must_run = true;
             }
         }
-        (!is_all_kept || pieces.iter().any(|pieces| !pieces.is_empty())).then_some(pieces)
+        must_run
     }
 
     /// The splits that a worker need not read, as it has their rows for everything that is wanted.

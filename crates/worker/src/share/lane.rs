@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use baton_columns::Batch;
-use baton_operators::{Lane, OperatorStats};
+use baton_operators::{Lane, OperatorStats, Output};
 use baton_plan::{EdgeId, Placement, StageId, Target};
 use baton_protocol::checkpoint::FileName;
 
@@ -55,6 +55,9 @@ enum Step {
 
 pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut supply: Supply) -> Result<(), Fault> {
     let (opened, share) = (&slot.opened, &slot.opened.share);
+    if slot.shard(part).is_some_and(|shard| !opened.wants(Target::Stage(slot.stage), shard)) {
+        return Ok(());
+    }
     let (feed, is_last_feed) = supply.next(slot).await?;
     let is_spare = share.plan.stages[slot.stage].placement == Placement::Scattered && part > 0;
     if is_spare && is_last_feed && feed.size_hint().1 == Some(0) {
@@ -82,6 +85,20 @@ pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut supply: Supply) -> Re
     }
 }
 
+impl Slot {
+    /// The shard of the lane for `part`, if the stage is sharded.
+    fn shard(&self, part: usize) -> Option<usize> {
+        let share = &self.opened.share;
+        (share.plan.stages[self.stage].placement == Placement::Sharded).then(|| share.topology.shards[part])
+    }
+
+    fn is_wanted(&self, output: &Output, part: usize) -> bool {
+        let target = self.opened.share.plan.edges[output.edge].to;
+        self.edges.contains(&output.edge)
+            && output.shard.or(self.shard(part)).is_none_or(|shard| self.opened.wants(target, shard))
+    }
+}
+
 impl Supply {
     /// The next rows, and whether they are the last.
     async fn next(&mut self, slot: &Slot) -> Result<(Feed, bool), Fault> {
@@ -106,7 +123,9 @@ impl Running {
         let mut outputs = Vec::new();
         let mut rows = 0;
         let step = loop {
-            if rows >= STEP_ROWS || outputs.iter().map(bytes_of).sum::<usize>() >= STEP_BYTES {
+            if rows >= STEP_ROWS
+                || outputs.iter().map(|output: &Output| output.batch.bytes()).sum::<usize>() >= STEP_BYTES
+            {
                 break Step::Paused(self);
             }
             match self.feed.next().transpose()? {
@@ -119,15 +138,11 @@ impl Running {
             }
         };
         let mut parcels = Vec::new();
-        for output in outputs.into_iter().filter(|output| slot.edges.contains(&output.edge)) {
+        for output in outputs.into_iter().filter(|output| slot.is_wanted(output, part)) {
             slot.opened.share.topology.route(output, part, &mut parcels);
         }
         Ok((step, parcels))
     }
-}
-
-fn bytes_of(output: &baton_operators::Output) -> usize {
-    output.batch.bytes()
 }
 
 /// Records, for each operator, how many rows met which state.

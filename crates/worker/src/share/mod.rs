@@ -96,14 +96,14 @@ impl Share {
         });
         let (program, plan) = planning.await.ok_or("the workflow was accepted by another release of Baton")?;
 
-        let topology = Topology::new(plan.clone(), rank, start.lead, &start.tuning);
+        let topology = Topology::new(plan.clone(), rank, &start);
         let share = Arc::new(Self {
             outlets: (0..plan.edges.len()).map(|edge| Outlet::new(&topology, edge, start.first)).collect(),
             inlets: Inlets::new(&topology, start.first),
             tables: Tables::new(&plan),
             finished: plan.stages.iter().map(|_| Shared::new(start.first - 1)).collect(),
             is_prepared: Shared::default(),
-            pinned: Mutex::new(node.prepared.pin(&plan, &start.crew)),
+            pinned: Mutex::new(node.prepared.pin(&topology, &start.crew)),
             links: start.crew.iter().map(|_| OnceLock::new()).collect(),
             rules: Arc::new(baton_columns::RuleCache::new(&plan.graph)),
             silent_checks: Mutex::new(0),

@@ -2,11 +2,7 @@
 //!
 //! They can always be made again, so they are only a cache: no one waits for one that is missing.
 
-use std::{
-    collections::BTreeMap,
-    hash::Hash,
-    sync::{Arc, Weak},
-};
+use std::{collections::BTreeMap, hash::Hash, sync::Arc};
 
 use baton_connectors::Split;
 use baton_operators::Part;
@@ -15,7 +11,7 @@ use baton_protocol::{Digest, Fence, copies::Member};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::Xxh3;
 
-use super::tables::Parts;
+use super::{tables::Parts, topology::Topology};
 use crate::message::{Holding, Holdings};
 
 /// What an entry is counted as beyond its rows, so that many empty ones are bounded too.
@@ -48,19 +44,17 @@ fn is_kept(plan: &Plan, table: TableId) -> bool {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Extent {
-    /// This worker's whole share, under the layout with this digest.
+    /// This worker's whole share, in the crew with this digest if that matters.
     Whole(Digest),
     Split(Digest),
+    /// Of so many shards, this one.
+    Shard(usize, usize),
 }
 
 impl Extent {
     fn whole(plan: &Plan, table: TableId, crew: &[Member]) -> Self {
-        let names = Digest::of_parts(crew.iter().map(|member| &member.name));
-        Self::Whole(match plan.tables[table].placement {
-            Placement::Replicated | Placement::Lead => Digest::default(),
-            Placement::Scattered => names,
-            Placement::Sharded => names.then(Digest(plan.sizing.shards as u128)),
-        })
+        let is_scattered = plan.tables[table].placement == Placement::Scattered;
+        Self::Whole(Digest::of_parts(crew.iter().filter(|_| is_scattered).map(|member| &member.name)))
     }
 }
 
@@ -77,7 +71,7 @@ impl Entry {
     }
 
     fn is_in_use(&self) -> bool {
-        self.parts.first().map(Arc::downgrade).as_ref().is_some_and(|part: &Weak<Part>| part.strong_count() > 1)
+        self.parts.iter().any(|part| Arc::strong_count(part) > 1)
     }
 }
 
@@ -102,13 +96,16 @@ impl Prepared {
         Self { budget_bytes, cache: Mutex::default() }
     }
 
-    pub(super) fn pin(&self, plan: &Plan, crew: &[Member]) -> Pinned {
+    pub(super) fn pin(&self, topology: &Topology, crew: &[Member]) -> Pinned {
+        let (plan, shards) = (&topology.plan, topology.plan.sizing.shards);
         let cache = &mut *self.cache.lock();
         cache.uses += 1;
         let mut pinned = Pinned::default();
         for table in (0..plan.tables.len()).filter(|&table| is_kept(plan, table)) {
             let (first, last) = if is_split_wise(plan, table) {
                 (Extent::Split(Digest(0)), Extent::Split(Digest(u128::MAX)))
+            } else if plan.tables[table].placement == Placement::Sharded {
+                (Extent::Shard(shards, 0), Extent::Shard(shards, shards))
             } else {
                 (Extent::whole(plan, table, crew), Extent::whole(plan, table, crew))
             };
@@ -130,6 +127,16 @@ impl Prepared {
     pub(super) fn keep_splits(&self, plan: &Plan, table: TableId, splits: &[Digest], parts: &Parts) {
         let entries = splits.iter().zip(parts).map(|(&split, part)| (Extent::Split(split), vec![part.clone()]));
         self.keep(plan.tables[table].fingerprint, 0, entries);
+    }
+
+    pub(super) fn keep_shard(&self, plan: &Plan, table: TableId, shard: usize, part: &Arc<Part>) {
+        if is_kept(plan, table) {
+            self.keep(
+                plan.tables[table].fingerprint,
+                0,
+                [(Extent::Shard(plan.sizing.shards, shard), vec![part.clone()])],
+            );
+        }
     }
 
     /// Adds entries, and drops the least recently used of those that no run is using until the budget is kept.
@@ -154,9 +161,12 @@ impl Pinned {
     pub fn holdings(&self) -> Holdings {
         let mut holdings = Holdings::new();
         for (&(table, extent), entry) in &self.0 {
-            match (extent, holdings.entry(table).or_insert(Holding::Splits(Vec::new()))) {
-                (Extent::Split(split), Holding::Splits(splits)) => splits.push(split),
-                (_, holding) => *holding = Holding::Whole(entry.built_by),
+            match (extent, holdings.get_mut(&table)) {
+                (Extent::Split(split), Some(Holding::Splits(splits))) => splits.push(split),
+                (Extent::Shard(_, shard), Some(Holding::Shards(shards))) => shards.push(shard),
+                (Extent::Split(split), _) => drop(holdings.insert(table, Holding::Splits(vec![split]))),
+                (Extent::Shard(_, shard), _) => drop(holdings.insert(table, Holding::Shards(vec![shard]))),
+                (Extent::Whole(_), _) => drop(holdings.insert(table, Holding::Whole(entry.built_by))),
             }
         }
         holdings
@@ -165,6 +175,10 @@ impl Pinned {
     pub fn whole(&self, table: TableId) -> Option<Parts> {
         let entry = self.0.iter().find(|((pinned, _), _)| *pinned == table);
         entry.map(|(_, entry)| entry.parts.clone())
+    }
+
+    pub fn shard(&self, table: TableId, shards: usize, shard: usize) -> Option<Arc<Part>> {
+        self.0.get(&(table, Extent::Shard(shards, shard)))?.parts.first().cloned()
     }
 
     pub fn splits(&self, table: TableId, splits: &[Digest]) -> Option<Parts> {

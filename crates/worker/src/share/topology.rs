@@ -8,7 +8,7 @@ use baton_plan::{EdgeId, Placement, Plan, Route, Scope, Target};
 use baton_protocol::{Rank, frame::Data};
 
 use super::inlet::Rows;
-use crate::Tuning;
+use crate::{Tuning, message::Start};
 
 /// A longer frame would keep the markers of other channels waiting.
 const MAX_FRAME_BYTES: usize = 1 << 20;
@@ -20,20 +20,31 @@ pub(super) struct Parcel {
     pub data: Data<Rows>,
 }
 
-#[derive(Clone)]
 pub(super) struct Topology {
     pub plan: Arc<Plan>,
     pub rank: Rank,
     lead: Rank,
+    workers: usize,
+    /// By shard: its owner, and which of the owner's parts it is.
+    places: Vec<(Rank, usize)>,
+    /// This worker's shards, by part.
+    pub shards: Vec<usize>,
     /// By edge.
-    windows: Arc<[usize]>,
+    windows: Vec<usize>,
 }
 
 impl Topology {
-    pub fn new(plan: Arc<Plan>, rank: Rank, lead: Rank, tuning: &Tuning) -> Self {
-        let mut topology = Self { plan, rank, lead, windows: Arc::new([]) };
-        topology.windows = topology.share_out_credit(tuning);
-        topology
+    pub fn new(plan: Arc<Plan>, rank: Rank, start: &Start) -> Self {
+        let (lead, workers) = (start.lead, start.crew.len());
+        let mut shards = vec![Vec::new(); workers];
+        let mut places = Vec::new();
+        for (shard, &owner) in start.owners.iter().enumerate() {
+            places.push((owner, shards[owner].len()));
+            shards[owner].push(shard);
+        }
+        let topology =
+            Self { plan, rank, lead, workers, places, shards: shards.swap_remove(rank), windows: Vec::new() };
+        Self { windows: topology.share_out_credit(&start.tuning), ..topology }
     }
 
     /// Whether this worker has a part of what is placed so.
@@ -41,10 +52,9 @@ impl Topology {
         placement != Placement::Lead || self.rank == self.lead
     }
 
-    /// Shard `s` is on worker `s % workers`, as its part `s / workers`.
+    /// How many parts this worker has of what is placed so.
     pub fn parts(&self, placement: Placement) -> usize {
-        let sizing = self.plan.sizing;
-        if placement == Placement::Sharded { (sizing.shards - self.rank).div_ceil(sizing.workers) } else { 1 }
+        if placement == Placement::Sharded { self.shards.len() } else { 1 }
     }
 
     pub fn placement(&self, target: Target) -> Placement {
@@ -59,11 +69,11 @@ impl Topology {
     }
 
     pub fn senders(&self, edge: EdgeId) -> Vec<Rank> {
-        (0..self.plan.sizing.workers).filter(|&from| self.has_channel(edge, from, self.rank)).collect()
+        (0..self.workers).filter(|&from| self.has_channel(edge, from, self.rank)).collect()
     }
 
     pub fn receivers(&self, edge: EdgeId) -> Vec<Rank> {
-        (0..self.plan.sizing.workers).filter(|&to| self.has_channel(edge, self.rank, to)).collect()
+        (0..self.workers).filter(|&to| self.has_channel(edge, self.rank, to)).collect()
     }
 
     pub fn window_bytes(&self, edge: EdgeId) -> usize {
@@ -72,12 +82,11 @@ impl Topology {
 
     /// Addresses what the lane for `part` has given, and encodes what leaves this worker.
     pub fn route(&self, Output { edge, shard, batch }: Output, part: usize, parcels: &mut Vec<Parcel>) {
-        let workers = self.plan.sizing.workers;
         let (mut receivers, part) = match (&self.plan.edges[edge].route, shard) {
-            (_, Some(shard)) => (shard % workers..shard % workers + 1, shard / workers),
+            (_, Some(shard)) => (self.places[shard].0..self.places[shard].0 + 1, self.places[shard].1),
             (Route::Local, _) => (self.rank..self.rank + 1, part),
             (Route::Lead, _) => (self.lead..self.lead + 1, 0),
-            (Route::Broadcast, _) => (0..workers, 0),
+            (Route::Broadcast, _) => (0..self.workers, 0),
             (Route::Hash(_), None) => unreachable!("a hashed batch has a shard"),
         };
         if !receivers.clone().any(|to| self.has_channel(edge, self.rank, to)) {
@@ -119,11 +128,11 @@ impl Topology {
 
     /// Each edge of a scope gets an equal part of the credit, and each of its channels an equal part of that. This goes
     /// by the lead, which has the most channels, so that both ends of a channel come to the same window.
-    fn share_out_credit(&self, tuning: &Tuning) -> Arc<[usize]> {
+    fn share_out_credit(&self, tuning: &Tuning) -> Vec<usize> {
         let edges = 0..self.plan.edges.len();
         let window = |edge: EdgeId| {
             let rivals = edges.clone().filter(|&other| self.scope(other) == self.scope(edge) && !self.is_free(other));
-            let channels = (0..self.plan.sizing.workers).filter(|&from| self.has_channel(edge, from, self.lead));
+            let channels = (0..self.workers).filter(|&from| self.has_channel(edge, from, self.lead));
             (tuning.credit_bytes / rivals.count().max(1) / channels.count().max(1)).max(tuning.min_window_bytes)
         };
         edges.clone().map(window).collect()

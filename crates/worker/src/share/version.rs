@@ -3,12 +3,12 @@
 //! All of its stages and tables are under way at once, each waiting for what it needs. Several versions are under way
 //! at once too, and meet only where they take turns on a channel, and in the carried tables.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use arrow::array::RecordBatch;
 use baton_columns::{Batch, Iteration};
 use baton_operators::Part;
-use baton_plan::{EdgeId, Role, Scope, Source, StageId, TableId, Target};
+use baton_plan::{EdgeId, Placement, Role, Scope, Source, StageId, TableId, Target};
 use baton_protocol::{BEFORE_LOOP, Digest, Version};
 use bytes::Bytes;
 use futures::{
@@ -128,20 +128,47 @@ impl Opened {
         }
         for &table in self.work.tables.keys().filter(|&&table| !self.is_live(Target::Table(table))) {
             if share.topology.hosts(share.plan.tables[table].placement) {
-                share.tables.set(table, self.version, self.kept_parts(table)?);
+                share.tables.set(table, self.version, self.with_kept_parts(table, Vec::new())?);
             }
         }
         Ok(())
     }
 
-    fn kept_parts(&self, table: TableId) -> Result<Parts, Fault> {
+    /// Completes what has been built of a table with what this worker has kept of it.
+    fn with_kept_parts(&self, table: TableId, built: Parts) -> Result<Parts, Fault> {
+        let (plan, topology) = (&self.share.plan, &self.share.topology);
         let pinned = self.share.pinned.lock();
+        let shard = |(part, shard): (usize, &usize), needed: &BTreeSet<usize>| match () {
+            () if self.wants(Target::Table(table), *shard) => built.get(part).cloned(),
+            () if needed.contains(shard) => pinned.shard(table, plan.sizing.shards, *shard),
+            // No lane of this shard runs, so it is never read.
+            () => Some(Arc::new(Part::new(plan.tables[table].schema.clone(), Vec::new()))),
+        };
         let parts = match self.work.tables.get(&table) {
             Some(Supply::Held) => pinned.whole(table),
-            Some(Supply::Splits(splits)) => pinned.splits(table, splits),
-            Some(Supply::Build) | None => Some(Vec::new()),
+            Some(Supply::Splits(splits)) => pinned.splits(table, splits).map(|kept| [built, kept].concat()),
+            Some(Supply::Shards(needed)) => topology.shards.iter().enumerate().map(|own| shard(own, needed)).collect(),
+            Some(Supply::Build) | None => Some(built),
         };
         parts.ok_or_else(|| Fault::garbled("the lead counts on a prepared table that this worker never had"))
+    }
+
+    fn keep(&self, table: TableId, splits: Option<Vec<Digest>>, built: &Parts) {
+        let Share { node, plan, start, topology, .. } = &*self.share;
+        if let Some(splits) = splits {
+            node.prepared.keep_splits(plan, table, &splits, built);
+        } else if plan.tables[table].placement == Placement::Sharded {
+            let shards =
+                topology.shards.iter().zip(built).filter(|(shard, _)| self.wants(Target::Table(table), **shard));
+            shards.for_each(|(&shard, part)| node.prepared.keep_shard(plan, table, shard, part));
+        } else {
+            node.prepared.keep_whole(plan, table, &start.crew, start.fence, built);
+        }
+    }
+
+    /// Whether a shard of a stage or a table wants rows. After a failure, only those that were lost do.
+    pub fn wants(&self, target: Target, shard: usize) -> bool {
+        self.work.shards.get(&target).is_none_or(|shards| shards.contains(&shard))
     }
 
     /// Collects a table's rows until all its channels have closed the version.
@@ -157,14 +184,9 @@ impl Opened {
                 break;
             }
         }
-        let mut parts = try_join_all(arrived.into_iter().map(|rows| self.assemble(table, rows))).await?;
-        let prepared = &share.node.prepared;
-        match splits {
-            Some(splits) => prepared.keep_splits(&share.plan, table, &splits, &parts),
-            None => prepared.keep_whole(&share.plan, table, &share.start.crew, share.start.fence, &parts),
-        }
-        parts.extend(self.kept_parts(table)?);
-        share.tables.set(table, version, parts);
+        let built = try_join_all(arrived.into_iter().map(|rows| self.assemble(table, rows))).await?;
+        self.keep(table, splits, &built);
+        share.tables.set(table, version, self.with_kept_parts(table, built)?);
         Ok(())
     }
 
@@ -217,6 +239,7 @@ impl Opened {
             Target::Table(table) if self.version == BEFORE_LOOP => match self.work.tables.get(&table) {
                 Some(Supply::Build) => true,
                 Some(Supply::Splits(_)) => self.senders(target).any(|stage| self.is_live(Target::Stage(stage))),
+                Some(Supply::Shards(_)) => self.work.shards.get(&target).is_some_and(|shards| !shards.is_empty()),
                 Some(Supply::Held) | None => false,
             },
             Target::Table(table) => {
