@@ -80,3 +80,5 @@ The first version would rebuild only from a member whose etcd stayed up. Giving 
 (`one_cluster_returns_whatever_has_happened_to_every_disk`, seeds 0 and 2, 20 faults) left the cluster down for good:
 the newest log was from a member's former life, so its peers kept telling it to exit. Being removed says nothing
 against a disk, and is now told apart from a crash.
+After that, seeds 0 to 4 came back from all 100 faults, in 33 s at worst, and the 300 faults above were repeated with no
+write lost.
