@@ -15,7 +15,7 @@ mod fast;
 mod hash;
 mod plain;
 mod rules;
-mod simd;
+pub mod simd;
 #[cfg(test)]
 mod tests;
 mod wire;
@@ -25,7 +25,6 @@ pub use column::{Column, Dictionary, Int, IntSlice, Ints, Selection, Values, is_
 pub use eval::{Evaluator, Iteration, Kernels};
 pub use hash::{canonical_bits, hash_int, hash_rows, hash_text, shard_of};
 pub use rules::RuleCache;
-pub use simd::{Simd, vectorised};
 pub use wire::DecodeError;
 
 /// The rows of a batch that is large enough to hide the cost of starting each kernel, and still fits the cache.

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use baton_columns::{Batch, Column, Selection};
+use baton_columns::{Batch, Column, Kernels, Selection};
 use baton_plan::{CarriedTable, EvalError, Expr};
 
 use crate::{
-    Kernels, Part, Result,
+    Part, Result,
     join::Index,
     keys::{KeyTable, MISSING},
     part::IndexName,
@@ -15,7 +15,7 @@ use crate::{
 
 /// The table before the first iteration. A NULL key, or one that repeats, is an error.
 pub fn start(table: &CarriedTable, rows: &Part) -> Result<Part> {
-    let part = Part::new(table.schema.clone(), vec![rows.whole().clone()]);
+    let part = Part::new(table.schema.clone(), vec![rows.whole()]);
     let checked = check_keys(part.whole().project(&table.key).columns(), || Ok(index(table, &part)?.keys.table.len()));
     checked.map_err(|error| error.within(&format!("start of `{}`", table.name)))?;
     Ok(part)
@@ -23,7 +23,7 @@ pub fn start(table: &CarriedTable, rows: &Part) -> Result<Part> {
 
 /// `old`, with the rows of `update` inserted or replaced by key. A NULL key, or one that repeats, is an error.
 pub fn update(table: &CarriedTable, old: &Part, update: &Part) -> Result<Part> {
-    apply(table, old, update.whole()).map_err(|error| error.within(&format!("update of `{}`", table.name)))
+    apply(table, old, &update.whole()).map_err(|error| error.within(&format!("update of `{}`", table.name)))
 }
 
 /// The table that saved rows describe. Each is followed by the version that wrote it, and a key's newest wins.
@@ -31,7 +31,7 @@ pub fn restore(table: &CarriedTable, saved: &Part) -> Part {
     let saved = saved.whole();
     let (versions, columns) = saved.columns().split_last().expect("a saved row has a version");
     let versions = versions.ints().expect("a version is an integer").to_buffer::<i64>();
-    let (keys, ids) = KeyTable::of(saved.project(&table.key).columns(), saved.rows(), Kernels::from_env())
+    let (keys, ids) = KeyTable::of(saved.project(&table.key).columns(), saved.rows(), Kernels::configured())
         .expect("these keys were compared before they were saved");
     let mut newest = vec![MISSING; keys.len()];
     for (row, id) in ids.into_iter().enumerate() {
@@ -64,7 +64,7 @@ fn apply(table: &CarriedTable, old: &Part, update: &Batch) -> Result<Part> {
     }
     let has_new_keys = sources.len() > old.rows();
     if replaced < update.rows() {
-        check_keys(key.columns(), || Ok(KeyTable::of(key.columns(), key.rows(), Kernels::from_env())?.0.len()))?;
+        check_keys(key.columns(), || Ok(KeyTable::of(key.columns(), key.rows(), Kernels::configured())?.0.len()))?;
     }
     let rows = match update.rows() {
         0 => index.rows.clone(),
@@ -80,11 +80,11 @@ fn apply(table: &CarriedTable, old: &Part, update: &Batch) -> Result<Part> {
 /// The name under which a join on the table's key finds the same index.
 fn index_name(table: &CarriedTable) -> IndexName {
     let key = table.key.iter().map(|&at| Expr::column(at, table.schema.field(at).data_type().clone())).collect();
-    IndexName { key, kernels: Kernels::from_env() }
+    IndexName { key, kernels: Kernels::configured() }
 }
 
 fn index(table: &CarriedTable, part: &Part) -> Result<Arc<Index>> {
-    part.index(index_name(table), |rows| Index::build(rows, rows.project(&table.key).columns(), Kernels::from_env()))
+    part.index(index_name(table), |rows| Index::build(rows, rows.project(&table.key).columns(), Kernels::configured()))
 }
 
 fn check_keys(key: &[Column], count_distinct: impl FnOnce() -> Result<usize>) -> Result<()> {
@@ -95,7 +95,7 @@ fn check_keys(key: &[Column], count_distinct: impl FnOnce() -> Result<usize>) ->
     if rows == 0 || count_distinct()? == rows {
         return Ok(());
     }
-    let (_, ids) = KeyTable::of(key, rows, Kernels::from_env())?;
+    let (_, ids) = KeyTable::of(key, rows, Kernels::configured())?;
     let repeated = ids.iter().zip(0..).position(|(&id, row)| id != row).unwrap_or_default();
     let show = |column: &Column| -> Result<String> {
         let value = column.slice(repeated, 1).to_arrow()?;

@@ -11,7 +11,6 @@ mod aggregate;
 mod canonical;
 pub mod carried;
 mod join;
-mod kernels;
 mod keys;
 mod lane;
 mod order;
@@ -26,7 +25,6 @@ mod unnest;
 mod waiting;
 mod window;
 
-pub use kernels::Kernels;
 pub use lane::{Lane, OperatorStats, Output};
 pub use part::Part;
 pub use program::Program;

@@ -3,17 +3,16 @@
 use std::sync::{Arc, OnceLock};
 
 use arrow::datatypes::SchemaRef;
-use baton_columns::Batch;
+use baton_columns::{Batch, Kernels};
 use baton_plan::Expr;
 use parking_lot::Mutex;
 
-use crate::{Kernels, Result, join::Index};
+use crate::{Result, join::Index};
 
 /// The rows of one table on one worker, or of one shard of it. They never change.
 pub struct Part {
     schema: SchemaRef,
     batches: Vec<Batch>,
-    whole: OnceLock<Batch>,
     indexes: Mutex<Vec<(IndexName, SharedIndex)>>,
 }
 
@@ -30,7 +29,7 @@ impl Part {
     /// A part of these rows. Nothing is copied.
     pub fn new(schema: SchemaRef, mut batches: Vec<Batch>) -> Self {
         batches.retain(|batch| batch.rows() > 0);
-        Self { schema, batches, whole: OnceLock::new(), indexes: Mutex::default() }
+        Self { schema, batches, indexes: Mutex::default() }
     }
 
     /// Its columns.
@@ -54,12 +53,12 @@ impl Part {
     }
 
     /// All rows in one batch.
-    pub(crate) fn whole(&self) -> &Batch {
-        self.whole.get_or_init(|| match &self.batches[..] {
+    pub(crate) fn whole(&self) -> Batch {
+        match &self.batches[..] {
             [] => Batch::empty(&self.schema),
             [only] => only.clone(),
             several => Batch::concat(several),
-        })
+        }
     }
 
     /// The index of this name. The first caller builds it, and any others wait for that.
@@ -71,7 +70,7 @@ impl Part {
         });
         let index = indexes[position].1.clone();
         drop(indexes);
-        index.get_or_init(|| build(self.whole()).map(Arc::new)).clone()
+        index.get_or_init(|| build(&self.whole()).map(Arc::new)).clone()
     }
 }
 

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use baton_columns::{Evaluator, Iteration};
+use baton_columns::{Evaluator, Iteration, Kernels};
 use baton_plan::{Operator, Pipe, Plan, StageId};
 
 use crate::{
-    Kernels, Lane, Part,
+    Lane, Part,
     aggregate::{Aggregate, AggregateSpec, Phase},
     join::{Join, JoinSpec},
     lane::{Node, Operation},
@@ -43,7 +43,7 @@ type Starter = Box<dyn Fn(&[Arc<Part>]) -> Box<dyn Operation> + Send + Sync>;
 impl Program {
     /// Compiles every stage, with the kernels that the environment asks for.
     pub fn new(plan: Arc<Plan>) -> Arc<Self> {
-        Self::with_kernels(plan, Kernels::from_env())
+        Self::with_kernels(plan, Kernels::configured())
     }
 
     /// Compiles every stage. The answers are the same with any kernels.
@@ -105,8 +105,10 @@ impl Compiler<'_> {
         let kernels = self.kernels;
         let aggregate = |aggregation, phase| starter(AggregateSpec::new(aggregation, phase, kernels), Aggregate::new);
         match &pipe.operator {
-            Operator::Project(values) => starter(Evaluator::new(values), Project),
-            Operator::Filter(condition) => starter(Evaluator::new(std::slice::from_ref(condition)), Filter),
+            Operator::Project(values) => starter(Evaluator::with_kernels(values, kernels), Project),
+            Operator::Filter(condition) => {
+                starter(Evaluator::with_kernels(std::slice::from_ref(condition), kernels), Filter)
+            }
             Operator::Join(_, join) => {
                 let (spec, lookup) = (Arc::new(JoinSpec::new(join, &pipe.schema, kernels)), self.lookups);
                 self.lookups += 1;

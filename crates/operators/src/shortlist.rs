@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use arrow::{buffer::BooleanBuffer, datatypes::DataType};
-use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Int, Ints, Iteration, Selection, with_ints};
+use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Int, Ints, Iteration, Kernels, Selection, with_ints};
 use baton_plan::{Expr, SortKey};
 
 use crate::{
-    Kernels, Result,
+    Result,
     keys::{Id, KeyTable},
     lane::{Downstream, Operation},
     order::{Buckets, Direction, Order, fixed_ordinals},
@@ -32,7 +32,7 @@ impl ShortlistSpec {
     pub fn new(keys: &[Expr], order_by: &[SortKey], limit: usize, kernels: Kernels) -> Self {
         let values: Vec<Expr> = keys.iter().chain(order_by.iter().map(|key| &key.value)).cloned().collect();
         Self {
-            values: Evaluator::new(&values),
+            values: Evaluator::with_kernels(&values, kernels),
             key_types: keys.iter().map(|key| key.data_type.clone()).collect(),
             directions: order_by.iter().map(Direction::of).collect(),
             limit,

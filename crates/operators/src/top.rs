@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use baton_columns::{Batch, Iteration, Selection};
+use baton_columns::{Batch, Iteration, Kernels, Selection};
 
 use crate::{
-    Kernels, Result,
+    Result,
     lane::{Downstream, Operation},
     order::{Buckets, Order},
     shortlist::{Shortlist, ShortlistSpec},

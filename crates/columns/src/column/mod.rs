@@ -38,6 +38,7 @@ struct Inner {
     rows: usize,
     origin: Origin,
     stored: OnceLock<Stored>,
+    tally: OnceLock<Arc<[u32]>>,
 }
 
 enum Origin {
@@ -75,7 +76,13 @@ impl Column {
     pub fn new(data_type: DataType, values: Values, nulls: Option<NullBuffer>) -> Self {
         let rows = values.len();
         assert!(nulls.as_ref().is_none_or(|nulls| nulls.len() == rows), "values and NULLs differ in length");
-        Self(Arc::new(Inner { data_type, rows, origin: Origin::Stored, stored: Stored::new(values, nulls).into() }))
+        Self(Arc::new(Inner {
+            data_type,
+            rows,
+            origin: Origin::Stored,
+            stored: Stored::new(values, nulls).into(),
+            tally: OnceLock::new(),
+        }))
     }
 
     /// An integer, date or timestamp column.
@@ -108,7 +115,7 @@ impl Column {
     }
 
     fn deferred(data_type: DataType, rows: usize, origin: Origin) -> Self {
-        Self(Arc::new(Inner { data_type, rows, origin, stored: OnceLock::new() }))
+        Self(Arc::new(Inner { data_type, rows, origin, stored: OnceLock::new(), tally: OnceLock::new() }))
     }
 
     /// Its type in the plan.
@@ -137,6 +144,19 @@ impl Column {
     /// The value of every row, if the column is known to be constant. Costs nothing.
     pub fn as_constant(&self) -> Option<&ScalarValue> {
         if let Origin::Constant(value) = &self.0.origin { Some(value) } else { None }
+    }
+
+    /// What it was taken from, and how, if nobody has read it yet.
+    pub fn as_unread_take(&self) -> Option<(&Column, &Selection)> {
+        match (&self.0.origin, self.0.stored.get()) {
+            (Origin::Taken(from, selection), None) => Some((from, selection)),
+            _ => None,
+        }
+    }
+
+    /// How many rows have each slot, from zero up. `count` is called once for the column and all its clones.
+    pub fn tally(&self, count: impl FnOnce() -> Arc<[u32]>) -> &Arc<[u32]> {
+        self.0.tally.get_or_init(count)
     }
 
     /// Its values, if they are [`Values::Int`].

@@ -58,6 +58,11 @@ impl Selection {
         self.0.nulls.as_ref()
     }
 
+    /// Whether both are clones of one selection.
+    pub fn ptr_eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
     pub(super) fn slice(&self, offset: usize, rows: usize) -> Self {
         Self::from_ints(self.positions().slice(offset, rows), self.nulls().map(|nulls| nulls.slice(offset, rows)))
     }

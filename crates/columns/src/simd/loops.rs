@@ -4,7 +4,7 @@ use super::{Side, vectorised};
 
 /// `f` of each value.
 #[inline(always)]
-pub(crate) fn map<A: Copy, R>(values: &[A], f: impl Fn(A) -> R) -> Vec<R> {
+pub fn map<A: Copy, R>(values: &[A], f: impl Fn(A) -> R) -> Vec<R> {
     let mut out = Vec::with_capacity(values.len());
     extend(&mut out, values, f);
     out

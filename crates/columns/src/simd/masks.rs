@@ -14,7 +14,8 @@ use super::{
 
 /// One side of an operation on rows.
 #[derive(Clone, Copy)]
-pub(crate) enum Side<'a, T> {
+#[allow(missing_docs)]
+pub enum Side<'a, T> {
     Constant(T),
     Slots(&'a [T]),
 }
@@ -45,7 +46,7 @@ impl Deref for Words {
 
 /// Whether `f` is true of each value.
 #[inline(always)]
-pub(crate) fn bits<A: Copy>(values: &[A], f: impl Fn(A) -> bool) -> BooleanBuffer {
+pub fn bits<A: Copy>(values: &[A], f: impl Fn(A) -> bool) -> BooleanBuffer {
     pair_bits(values, values, move |a, _| f(a))
 }
 
@@ -91,7 +92,7 @@ fn pair_bits<A: Copy>(left: &[A], right: &[A], f: impl Fn(A, A) -> bool) -> Bool
 
 /// `chosen` for each row whose bit is set, and `other` for the rest.
 #[inline(always)]
-pub(crate) fn blend<T: Copy>(mask: &BooleanBuffer, chosen: Side<T>, other: Side<T>) -> Vec<T> {
+pub fn blend<T: Copy>(mask: &BooleanBuffer, chosen: Side<T>, other: Side<T>) -> Vec<T> {
     let (rows, words) = (mask.len(), Words::new(mask));
     let mut out = Vec::with_capacity(rows);
     let (slots, rest) = out.spare_capacity_mut()[..rows].as_chunks_mut::<64>();

@@ -8,8 +8,10 @@ mod masks;
 use std::sync::LazyLock;
 
 pub(crate) use lookup::{lookup_bytes, lookup_words};
-pub(crate) use loops::{extend, map, zip};
-pub(crate) use masks::{Side, Words, add_where, bits, blend, set_positions, zip_bits};
+pub use loops::map;
+pub(crate) use loops::{extend, zip};
+pub use masks::{Side, bits, blend};
+pub(crate) use masks::{Words, add_where, set_positions, zip_bits};
 
 /// Runs `kernel` compiled for the best instructions that this processor has.
 ///

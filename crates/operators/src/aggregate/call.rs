@@ -4,7 +4,7 @@ use arrow::{
     buffer::{BooleanBuffer, NullBuffer},
     datatypes::DataType,
 };
-use baton_columns::{Column, Int, Ints, Selection, is_stored_as_ints, with_ints};
+use baton_columns::{Column, Ints, Kernels, Selection, is_stored_as_ints};
 use baton_plan::{AggregateCall, AggregateFunction};
 
 use super::{
@@ -15,7 +15,7 @@ use super::{
     sums::{FloatSums, WideSums},
 };
 use crate::{
-    Kernels, Result,
+    Result,
     keys::{KeyTable, first_rows},
 };
 
@@ -44,7 +44,7 @@ impl Call {
         let fold: Option<Box<dyn Fold>> = match call.function {
             Count => None,
             Sum | Avg if is_int => Some(Box::<IntSums>::default()),
-            Sum | Avg if argument.is_floating() => Some(Box::<FloatSums>::default()),
+            Sum | Avg if argument.is_floating() => Some(Box::new(FloatSums::new(kernels))),
             Sum | Avg => Some(Box::<WideSums>::default()),
             _ if has_ordinals => Some(Box::new(OrdinalExtremes::new(argument, is_max))),
             _ => Some(Box::new(EncodedExtremes::new(argument, is_max))),
@@ -74,8 +74,8 @@ impl Call {
             None => self.update_valid(grouping, argument),
             Some((nulls, _)) if nulls.null_count() == nulls.len() => Ok(()),
             Some((nulls, argument)) => {
-                let valid = argument.take(&Selection::from_mask(nulls.inner()));
-                self.update_valid(&grouping.filter(nulls.inner()), Some(&valid))
+                let valid = Selection::from_mask(nulls.inner());
+                self.update_valid(&grouping.take(&valid), Some(&argument.take(&valid)))
             }
         }
     }
@@ -95,7 +95,7 @@ impl Call {
 
     fn fold_in(&mut self, grouping: &Grouping, values: Option<&Column>) -> Result<()> {
         self.note_seen(grouping);
-        self.counts.iter_mut().for_each(|counts| grouping.count(counts));
+        self.counts.iter_mut().for_each(|counts| grouping.count(counts, |count, rows| *count += rows));
         self.fold.as_mut().zip(values).map_or(Ok(()), |(fold, values)| fold.update(grouping, values))
     }
 
@@ -108,7 +108,7 @@ impl Call {
             Some(nulls) => {
                 let valid = Selection::from_mask(nulls.inner());
                 let state: Vec<Column> = state.iter().map(|column| column.take(&valid)).collect();
-                self.merge_valid(&grouping.filter(nulls.inner()), &state)
+                self.merge_valid(&grouping.take(&valid), &state)
             }
         }
     }
@@ -117,7 +117,7 @@ impl Call {
         self.note_seen(grouping);
         if let Some(counts) = &mut self.counts {
             let more = state.last().and_then(Column::ints).expect("the last column of the state is the count");
-            with_ints!(more, |more| grouping.each(counts, more, |count, more| *count += more.wide()));
+            grouping.add(counts, more);
         }
         self.fold.as_mut().map_or(Ok(()), |fold| fold.merge(grouping, state))
     }
@@ -156,7 +156,7 @@ impl Call {
 
     fn note_seen(&mut self, grouping: &Grouping) {
         if let Some(has_seen) = &mut self.has_seen {
-            grouping.mark(has_seen);
+            grouping.count(has_seen, |has_seen, rows| *has_seen |= rows > 0);
         }
     }
 

@@ -6,7 +6,7 @@ use arrow::{
     datatypes::DataType,
     row::{RowConverter, Rows, SortField},
 };
-use baton_columns::{Column, Int, Ints, with_ints};
+use baton_columns::{Column, Ints};
 use baton_plan::AggregateCall;
 
 use super::{fold::Fold, grouping::Grouping};
@@ -57,8 +57,7 @@ impl Fold for OrdinalExtremes {
 
     fn update(&mut self, grouping: &Grouping, values: &Column) -> Result<()> {
         let (ordinals, flip) = (fixed_ordinals(values, Direction::BY_BITS).expect("the type has ordinals"), self.flip);
-        with_ints!(ordinals, |slots| grouping
-            .each(&mut self.least, slots, |least, slot| *least = (slot.wide() ^ flip).min(*least)));
+        grouping.reduce(&mut self.least, &ordinals, move |least, ordinal| least.min(ordinal ^ flip));
         Ok(())
     }
 

@@ -1,32 +1,62 @@
-//! Which group each row of a batch belongs to.
+//! Which group each row of a batch belongs to, and the loops that take rows to their groups.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, sync::Arc};
 
 use arrow::buffer::BooleanBuffer;
+use baton_columns::{Column, Int, Ints, Kernels, Selection, simd, with_ints};
 
-use crate::keys::Id;
+use crate::{
+    Result,
+    keys::{Codes, Id, KeyTable, MISSING},
+};
 
 pub(super) enum Grouping {
     /// This many rows, all of the group 0.
     One(usize),
     /// The group of each row.
     Ids(Vec<Id>),
+    /// The code of each row, and for each code its group and its number of rows.
+    Coded { codes: Ints, groups: Vec<Id>, tally: Arc<[u32]> },
 }
 
 impl Grouping {
+    /// Finds each row's group in `table`, and adds the groups that are new.
+    pub fn new(table: &mut KeyTable, key: &[Column], rows: usize, kernels: Kernels) -> Result<Self> {
+        let codes = match kernels {
+            Kernels::Fast if key.is_empty() => return Ok(Self::One(rows)),
+            Kernels::Fast => Codes::of(key, rows),
+            Kernels::Plain => None,
+        };
+        let Some(codes) = codes else { return Ok(Self::Ids(table.insert(key, rows)?)) };
+        let tally = codes.tally();
+        let used: Vec<u32> = simd::bits(&tally, |rows| rows > 0).set_indices_u32().collect();
+        let mut groups = vec![MISSING; codes.count];
+        for (id, &code) in table.insert(&codes.keys(&used), used.len())?.into_iter().zip(&used) {
+            groups[code as usize] = id;
+        }
+        Ok(Self::Coded { codes: codes.codes, groups, tally })
+    }
+
     /// The group of each row.
     pub fn ids(&self) -> Cow<'_, [Id]> {
         match self {
             Self::One(rows) => vec![0; *rows].into(),
             Self::Ids(ids) => ids.into(),
+            Self::Coded { codes, groups, .. } => {
+                with_ints!(codes, |codes| codes.iter().map(|code| groups[code.wide() as usize]).collect())
+            }
         }
     }
 
-    /// The same for the rows whose bit is set.
-    pub fn filter(&self, mask: &BooleanBuffer) -> Self {
+    /// The same for some of the rows.
+    pub fn take(&self, rows: &Selection) -> Self {
+        let positions = rows.positions().to_buffer::<i32>();
         match self {
-            Self::One(_) => Self::One(mask.count_set_bits()),
-            Self::Ids(ids) => Self::Ids(mask.set_indices().map(|row| ids[row]).collect()),
+            Self::One(_) => Self::One(rows.rows()),
+            Self::Ids(ids) => Self::Ids(positions.iter().map(|&row| ids[row as usize]).collect()),
+            Self::Coded { codes, groups, .. } => Self::Ids(with_ints!(codes, |codes| {
+                positions.iter().map(|&row| groups[codes[row as usize].wide() as usize]).collect()
+            })),
         }
     }
 
@@ -34,27 +64,69 @@ impl Grouping {
     #[inline(always)]
     pub fn each<S, V>(&self, slots: &mut [S], values: impl IntoIterator<Item = V>, mut step: impl FnMut(&mut S, V)) {
         match self {
-            Self::One(rows) => {
-                let slot = &mut slots[0];
-                values.into_iter().take(*rows).for_each(|value| step(slot, value));
-            }
+            Self::One(_) => values.into_iter().for_each(|value| step(&mut slots[0], value)),
             Self::Ids(ids) => ids.iter().zip(values).for_each(|(&id, value)| step(&mut slots[id as usize], value)),
+            Self::Coded { codes, groups, .. } => with_ints!(codes, |codes| {
+                let groups = codes.iter().map(|code| groups[code.wide() as usize]);
+                groups.zip(values).for_each(|(group, value)| step(&mut slots[group as usize], value));
+            }),
         }
     }
 
-    /// Sets the flag of each group that has a row.
-    pub fn mark(&self, flags: &mut [bool]) {
-        match self {
-            Self::One(rows) => flags[0] |= *rows > 0,
-            Self::Ids(ids) => ids.iter().for_each(|&id| flags[id as usize] = true),
+    /// As [`Self::each`], for an operation on integers whose order does not matter, so that it can be vectorised.
+    #[inline(always)]
+    pub fn reduce(&self, slots: &mut [i64], values: &Ints, step: impl Fn(i64, i64) -> i64 + Copy) {
+        with_ints!(values, |values| match self {
+            Self::One(_) => simd::vectorised(
+                #[inline(always)]
+                |_| {
+                    let mut slot = slots[0];
+                    for value in values {
+                        slot = step(slot, value.wide());
+                    }
+                    slots[0] = slot;
+                },
+            ),
+            _ => self.each(slots, values, |slot, value| *slot = step(*slot, value.wide())),
+        })
+    }
+
+    /// Adds each row's term to its group's sum. No sum may overflow.
+    pub fn add(&self, sums: &mut [i64], terms: &Ints) {
+        match self.few_nonzero(terms) {
+            Some(mask) => {
+                let rows = Selection::from_mask(&mask);
+                let positions = rows.positions().to_buffer::<i32>();
+                with_ints!(terms, |terms| {
+                    self.take(&rows).each(sums, &positions, |sum, &row| *sum += terms[row as usize].wide());
+                })
+            }
+            None => self.reduce(sums, terms, |sum, term| sum + term),
         }
     }
 
-    /// Adds to each group's count the number of its rows.
-    pub fn count(&self, counts: &mut [i64]) {
+    /// A conditional sum has mostly zeros, and finding the other terms is far cheaper than adding them all.
+    fn few_nonzero(&self, terms: &Ints) -> Option<BooleanBuffer> {
+        const SAMPLE_ROWS: usize = 256;
+        if matches!(self, Self::One(_)) || terms.len() < 4 * SAMPLE_ROWS {
+            return None;
+        }
+        with_ints!(terms, |terms| {
+            let in_sample = terms[..SAMPLE_ROWS].iter().filter(|term| term.wide() != 0).count();
+            (in_sample <= SAMPLE_ROWS / 4).then(|| simd::bits(terms, |term| term.wide() != 0))
+        })
+    }
+
+    /// Calls `step` with slots and numbers of rows, so that all the rows of each group are counted once.
+    #[inline(always)]
+    pub fn count<S>(&self, slots: &mut [S], step: impl Fn(&mut S, i64)) {
         match self {
-            Self::One(rows) => counts[0] += *rows as i64,
-            Self::Ids(ids) => ids.iter().for_each(|&id| counts[id as usize] += 1),
+            Self::One(rows) => step(&mut slots[0], *rows as i64),
+            Self::Ids(ids) => ids.iter().for_each(|&id| step(&mut slots[id as usize], 1)),
+            Self::Coded { groups, tally, .. } => {
+                let used = groups.iter().zip(tally.iter()).filter(|(_, rows)| **rows > 0);
+                used.for_each(|(&group, &rows)| step(&mut slots[group as usize], rows.into()));
+            }
         }
     }
 }

@@ -4,7 +4,7 @@ use arrow::{
     buffer::NullBuffer,
     datatypes::{DataType, i256},
 };
-use baton_columns::{Column, Int, Ints, with_ints};
+use baton_columns::{Column, Ints};
 use baton_plan::AggregateCall;
 
 use super::{fold::Fold, grouping::Grouping};
@@ -28,7 +28,7 @@ impl IntSums {
         let greatest = ints.min().unsigned_abs().max(ints.max().unsigned_abs());
         self.reach = self.reach.saturating_add(u128::from(greatest) * ints.len() as u128);
         if self.reach <= i64::MAX as u128 {
-            return with_ints!(ints, |terms| grouping.each(&mut self.lows, terms, |low, term| *low += term.wide()));
+            return grouping.add(&mut self.lows, ints);
         }
         self.carries.resize(self.lows.len(), 0);
         for (&group, &term) in grouping.ids().iter().zip(&ints.to_buffer::<i64>()) {
@@ -67,7 +67,7 @@ impl Fold for IntSums {
         self.add(grouping, ints(&state[0]));
         if state[1].as_constant() != Some(&0i64.into()) {
             self.carries.resize(self.lows.len(), 0);
-            with_ints!(ints(&state[1]), |more| grouping.each(&mut self.carries, more, |own, more| *own += more.wide()));
+            grouping.add(&mut self.carries, ints(&state[1]));
         }
         Ok(())
     }

@@ -9,12 +9,12 @@ mod sums;
 
 use std::sync::Arc;
 
-use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration};
+use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels};
 use baton_plan::{Aggregation, Expr};
 
 use self::{call::Call, grouping::Grouping};
 use crate::{
-    Kernels, Result,
+    Result,
     keys::KeyTable,
     lane::{Downstream, Operation},
 };
@@ -49,7 +49,7 @@ impl AggregateSpec {
         let arguments = aggregation.calls.iter().filter_map(|call| call.argument.as_ref());
         let values: Vec<Expr> =
             aggregation.keys.iter().chain(arguments).filter(|_| phase != Phase::Merge).cloned().collect();
-        Self { aggregation: aggregation.clone(), phase, values: Evaluator::new(&values), kernels }
+        Self { aggregation: aggregation.clone(), phase, values: Evaluator::with_kernels(&values, kernels), kernels }
     }
 
     /// The argument of each call, given those that were evaluated.
@@ -78,7 +78,7 @@ impl Aggregate {
 
     fn group(&mut self, keys: &[Column], rows: usize) -> Result<Grouping> {
         self.rows += rows;
-        Ok(if keys.is_empty() { Grouping::One(rows) } else { Grouping::Ids(self.groups.insert(keys, rows)?) })
+        Grouping::new(&mut self.groups, keys, rows, self.spec.kernels)
     }
 
     fn merge(&mut self, batch: &Batch) -> Result<()> {

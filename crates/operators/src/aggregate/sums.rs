@@ -7,17 +7,45 @@ use arrow::{
     buffer::NullBuffer,
     datatypes::{DataType, i256},
 };
-use baton_columns::Column;
+use baton_columns::{Column, Kernels, Selection};
 use baton_plan::AggregateCall;
 
 use super::{fold::Fold, grouping::Grouping, int_sum::int64_column};
 use crate::{
     Result,
-    sum::{FloatSum, WideSum, float_results, float_terms, whole_results, wide_terms},
+    sum::{FloatSum, Grid, WideSum, float_results, float_terms, whole_results, wide_terms},
 };
 
-#[derive(Default)]
-pub(super) struct FloatSums(Vec<FloatSum>);
+/// With fewer rows for each group than this, a batch is added a term at a time.
+const ROWS_PER_GRID_GROUP: usize = 16;
+
+pub(super) struct FloatSums {
+    sums: Vec<FloatSum>,
+    kernels: Kernels,
+}
+
+impl FloatSums {
+    pub fn new(kernels: Kernels) -> Self {
+        Self { sums: Vec::new(), kernels }
+    }
+
+    /// Adds up the batch by itself, with plain additions, so that the exact sums get two terms each.
+    fn add_on_grid(&mut self, grouping: &Grouping, terms: &[f64], grid: Grid) {
+        let mut parts = vec![[0.0; 2]; self.sums.len()];
+        match grouping {
+            Grouping::One(_) => parts[0] = grid.total(terms),
+            _ => grouping.each(&mut parts, terms, |parts, &term| grid.add(parts, term)),
+        }
+        for (sum, parts) in self.sums.iter_mut().zip(parts) {
+            parts.into_iter().for_each(|part| sum.add(part));
+        }
+        let inexact = grid.with_remainder(terms);
+        if inexact.has_true() {
+            let remainders = inexact.set_indices().map(|row| grid.remainder(terms[row]));
+            grouping.take(&Selection::from_mask(&inexact)).each(&mut self.sums, remainders, FloatSum::add);
+        }
+    }
+}
 
 impl Fold for FloatSums {
     fn width(&self) -> usize {
@@ -25,11 +53,16 @@ impl Fold for FloatSums {
     }
 
     fn resize(&mut self, groups: usize) {
-        self.0.resize_with(groups, FloatSum::default);
+        self.sums.resize_with(groups, FloatSum::default);
     }
 
     fn update(&mut self, grouping: &Grouping, values: &Column) -> Result<()> {
-        grouping.each(&mut self.0, &float_terms(values)?, |sum, &term| sum.add(term));
+        let terms = float_terms(values)?;
+        let is_worth_a_grid = self.kernels == Kernels::Fast && terms.len() >= ROWS_PER_GRID_GROUP * self.sums.len();
+        match is_worth_a_grid.then(|| Grid::new(&terms)).flatten() {
+            Some(grid) => self.add_on_grid(grouping, &terms, grid),
+            None => grouping.each(&mut self.sums, &terms, |sum, &term| sum.add(term)),
+        }
         Ok(())
     }
 
@@ -40,7 +73,7 @@ impl Fold for FloatSums {
         }
         if !state[2].as_constant().is_some_and(|rest| rest.is_null()) {
             let rests = state[2].to_arrow()?;
-            grouping.each(&mut self.0, rests.as_binary::<i32>(), |sum, rest| {
+            grouping.each(&mut self.sums, rests.as_binary::<i32>(), |sum, rest| {
                 rest.into_iter().for_each(|rest| sum.add_rest(rest))
             });
         }
@@ -48,12 +81,12 @@ impl Fold for FloatSums {
     }
 
     fn into_state(self: Box<Self>, nulls: Option<NullBuffer>) -> Result<Vec<Column>> {
-        let terms = |at: usize| self.0.iter().map(|sum| sum.terms()[at]).collect::<Vec<_>>();
-        let rests = match self.0.iter().any(FloatSum::has_rest) {
-            true => {
-                Column::from_arrow(&(Arc::new(self.0.iter().map(FloatSum::rest).collect::<BinaryArray>()) as ArrayRef))
-            }
-            false => Column::null(&DataType::Binary, self.0.len()),
+        let terms = |at: usize| self.sums.iter().map(|sum| sum.terms()[at]).collect::<Vec<_>>();
+        let rests = match self.sums.iter().any(FloatSum::has_rest) {
+            true => Column::from_arrow(
+                &(Arc::new(self.sums.iter().map(FloatSum::rest).collect::<BinaryArray>()) as ArrayRef),
+            ),
+            false => Column::null(&DataType::Binary, self.sums.len()),
         };
         Ok(vec![Column::from_floats(terms(0), nulls), Column::from_floats(terms(1), None), rests])
     }
@@ -69,7 +102,7 @@ impl Fold for FloatSums {
         counts: Option<&[i64]>,
         nulls: Option<NullBuffer>,
     ) -> Result<Column> {
-        float_results(call, self.0.iter().map(FloatSum::round).collect(), counts, nulls)
+        float_results(call, self.sums.iter().map(FloatSum::round).collect(), counts, nulls)
     }
 }
 

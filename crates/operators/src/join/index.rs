@@ -1,17 +1,21 @@
 //! Finds the rows of a join's right side by their key.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 
-use baton_columns::{Batch, Column, Int, Ints, Selection, with_ints};
+use baton_columns::{Batch, Column, Int, Ints, Kernels, Selection, simd, with_ints};
 
 use crate::{
-    Kernels, Result,
-    keys::{Id, KeyTable},
+    Result,
+    keys::{Codes, Id, KeyTable, MISSING},
     order::Buckets,
 };
 
 /// A table's rows, and the way to them.
 pub(crate) struct Index {
+    /// In the order of their keys' ids, so that the rows of one key are neighbours.
     pub rows: Batch,
     pub keys: Arc<Keys>,
     /// The rows in the order of [`Consecutive::order`].
@@ -21,8 +25,8 @@ pub(crate) struct Index {
 /// The part of an index that depends on the key columns alone.
 pub(crate) struct Keys {
     pub table: KeyTable,
-    /// The rows of each id; `None` if no key repeats, and then each id is the number of its row.
-    pub repeats: Option<Buckets>,
+    /// Where the rows of each id start; `None` if no key repeats, and then each id is the number of its row.
+    starts: Option<Vec<u32>>,
     consecutive: Option<Consecutive>,
 }
 
@@ -35,13 +39,24 @@ struct Consecutive {
     order: Selection,
 }
 
+/// What a batch of keys has matched.
+pub(super) enum Found {
+    /// Each has exactly one match: its position in this batch.
+    One(Selection, Batch),
+    /// The id of each, or [`MISSING`].
+    Ids(Vec<Id>),
+}
+
 impl Index {
     pub fn build(rows: &Batch, key: &[Column], kernels: Kernels) -> Result<Self> {
         let (table, ids) = KeyTable::of(key, rows.rows(), kernels)?;
-        let is_unique = table.len() == rows.rows();
-        let repeats = (!is_unique || kernels == Kernels::Plain).then(|| Buckets::new(&ids, table.len()));
-        let consecutive = if let ([key], None) = (key, &repeats) { Consecutive::of_unique(key) } else { None };
-        Ok(Self::with_keys(rows, Arc::new(Keys { table, repeats, consecutive })))
+        if table.len() == rows.rows() && kernels == Kernels::Fast {
+            let consecutive = if let [key] = key { Consecutive::of_unique(key) } else { None };
+            return Ok(Self::with_keys(rows, Arc::new(Keys { table, starts: None, consecutive })));
+        }
+        let Buckets { rows: order, starts } = Buckets::new(&ids, table.len());
+        let rows = if ids.is_sorted() { rows.clone() } else { rows.take(&Selection::new(order)).materialise() };
+        Ok(Self::with_keys(&rows, Arc::new(Keys { table, starts: Some(starts), consecutive: None })))
     }
 
     /// An index of rows that have the same keys, in the same order, as those from which `keys` was built.
@@ -50,32 +65,68 @@ impl Index {
         Self { rows: rows.clone(), keys, by_key }
     }
 
-    /// The one matching row for each key, if their bounds show that all have one. No key is read for this.
-    pub fn certain_matches(&self, key: &[Column]) -> Option<Batch> {
-        let (Consecutive { range, base, .. }, by_key) = self.keys.consecutive.as_ref().zip(self.by_key.as_ref())?;
-        let ints = key[0].ints().filter(|ints| range.contains(&ints.min()) && range.contains(&ints.max()))?;
-        if key[0].nulls().is_some() {
-            return None;
+    /// Looks up the key of each of `rows` rows.
+    pub(super) fn find(&self, key: &[Column], rows: usize, nulls_match: bool, kernels: Kernels) -> Result<Found> {
+        if self.rows.rows() == 0 {
+            return Ok(Found::Ids(vec![MISSING; rows]));
         }
-        let places = if *base == 0 {
-            ints.clone()
-        } else {
-            let places: Vec<i32> =
-                with_ints!(ints, |slots| slots.iter().map(|key| (key.wide() - base) as i32).collect());
-            Ints::bounded(places, ints.min() - base, ints.max() - base)
+        if key.is_empty() && self.keys.is_unique() {
+            return Ok(Found::One(Selection::from_ints(Ints::repeat(0, rows), None), self.rows.clone()));
+        }
+        if let Some(found) = self.find_consecutive(key) {
+            return Ok(found);
+        }
+        if kernels == Kernels::Fast
+            && !key.is_empty()
+            && let Some(codes) = Codes::of(key, rows)
+        {
+            return self.find_coded(&codes, nulls_match);
+        }
+        Ok(Found::Ids(self.keys.table.find(key, rows, nulls_match)?))
+    }
+
+    /// Succeeds if the bounds of the key show that each row has a match. No row is read for this.
+    fn find_consecutive(&self, key: &[Column]) -> Option<Found> {
+        let (&Consecutive { ref range, base, .. }, by_key) =
+            self.keys.consecutive.as_ref().zip(self.by_key.as_ref())?;
+        let ints = key[0].ints().filter(|ints| range.contains(&ints.min()) && range.contains(&ints.max()))?;
+        let places = match base {
+            _ if key[0].nulls().is_some() => return None,
+            0 => ints.clone(),
+            _ => {
+                let places = with_ints!(ints, |slots| simd::map(slots, move |key| (key.wide() - base) as i32));
+                Ints::bounded(places, ints.min() - base, ints.max() - base)
+            }
         };
-        Some(by_key.take(&Selection::from_ints(places, None)))
+        Some(Found::One(Selection::from_ints(places, None), by_key.clone()))
+    }
+
+    /// Looks up each possible key once. If all have one match, the codes are positions among those matches.
+    fn find_coded(&self, codes: &Codes, nulls_match: bool) -> Result<Found> {
+        let possible: Vec<u32> = (0..codes.count as u32).map(|code| code.max(codes.codes.min() as u32)).collect();
+        let ids = self.keys.table.find(&codes.keys(&possible), codes.count, nulls_match)?;
+        if self.keys.is_unique() && !ids.contains(&MISSING) {
+            return Ok(Found::One(
+                Selection::from_ints(codes.codes.clone(), None),
+                self.rows.take(&Selection::new(ids)),
+            ));
+        }
+        Ok(Found::Ids(with_ints!(codes.codes, |codes| codes.iter().map(|code| ids[code.wide() as usize]).collect())))
     }
 }
 
 impl Keys {
+    pub fn is_unique(&self) -> bool {
+        self.starts.is_none()
+    }
+
     /// The rows that have the key with this id.
     #[inline]
-    pub fn rows_of<'a>(&'a self, id: &'a Id) -> &'a [u32] {
-        match &self.repeats {
-            _ if *id == crate::keys::MISSING => &[],
-            Some(repeats) => repeats.bucket(*id),
-            None => std::slice::from_ref(id),
+    pub fn rows_of(&self, id: Id) -> Range<u32> {
+        match &self.starts {
+            _ if id == MISSING => 0..0,
+            Some(starts) => starts[id as usize]..starts[id as usize + 1],
+            None => id..id + 1,
         }
     }
 }

@@ -4,6 +4,7 @@
 //! has at most one match, which is the usual look-up, the left's columns are passed on as they are.
 
 mod index;
+mod pairs;
 
 use std::sync::Arc;
 
@@ -11,12 +12,14 @@ use arrow::{
     buffer::{BooleanBuffer, NullBuffer},
     datatypes::SchemaRef,
 };
-use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Selection};
+use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels, Selection, simd};
 use baton_plan::{Expr, ExprKind, JoinKind};
-pub(crate) use index::Index;
 
+pub(crate) use self::index::Index;
+use self::{index::Found, pairs::Pairs};
 use crate::{
-    Kernels, Part, Result,
+    Part, Result,
+    canonical::has_floats,
     keys::{Id, MISSING},
     lane::{Downstream, Operation},
     part::IndexName,
@@ -28,6 +31,8 @@ pub(crate) struct JoinSpec {
     left_key: Evaluator,
     right_key: Evaluator,
     right_exprs: Arc<[Expr]>,
+    /// Left and right columns that are the same in every pair, so that the right one need never be gathered.
+    twins: Vec<(usize, usize)>,
     condition: Option<Evaluator>,
     schema: SchemaRef,
     kernels: Kernels,
@@ -39,13 +44,26 @@ impl JoinSpec {
         Self {
             kind: join.kind,
             nulls_match: join.nulls_match,
-            left_key: Evaluator::new(&left),
-            right_key: Evaluator::new(&right),
+            left_key: Evaluator::with_kernels(&left, kernels),
+            right_key: Evaluator::with_kernels(&right, kernels),
             right_exprs: right.into(),
-            condition: join.condition.as_ref().map(|condition| Evaluator::new(std::slice::from_ref(condition))),
+            twins: join.keys.iter().filter(|_| kernels == Kernels::Fast).filter_map(twins).collect(),
+            condition: join
+                .condition
+                .as_ref()
+                .map(|condition| Evaluator::with_kernels(std::slice::from_ref(condition), kernels)),
             schema: schema.clone(),
             kernels,
         }
+    }
+
+    /// Rows that have the same key, side by side.
+    fn pairs(&self, left: &Batch, right: &Batch) -> Batch {
+        let mut columns = [left.columns(), right.columns()].concat();
+        for &(original, twin) in &self.twins {
+            columns[left.columns().len() + twin] = left.column(original).clone();
+        }
+        Batch::new(columns, left.rows())
     }
 
     fn gives_pairs(&self) -> bool {
@@ -54,6 +72,15 @@ impl JoinSpec {
 
     fn keeps_right(&self) -> bool {
         matches!(self.kind, JoinKind::Right | JoinKind::Full)
+    }
+}
+
+fn twins((left, right): &(Expr, Expr)) -> Option<(usize, usize)> {
+    match (&left.kind, &right.kind) {
+        (ExprKind::Column(original), ExprKind::Column(twin)) if !has_floats(&left.data_type) => {
+            Some((*original, *twin))
+        }
+        _ => None,
     }
 }
 
@@ -84,7 +111,7 @@ impl Join {
 
     /// Each row of `left` has the same key as the row of `right` beside it, and as no other.
     fn push_beside(&self, left: Batch, right: &Batch, next: &mut Downstream) -> Result<()> {
-        let pairs = beside(&left, right);
+        let pairs = self.spec.pairs(&left, right);
         let matched = match &self.spec.condition {
             None if self.spec.gives_pairs() => return next.emit(pairs),
             None => BooleanBuffer::new_set(left.rows()),
@@ -101,28 +128,25 @@ impl Join {
         if self.spec.keeps_right() {
             ids.iter().filter(|&&id| id != MISSING).for_each(|&id| self.right_matched[id as usize] = true);
         }
-        let matched = found(&ids);
+        let matched = has_match(&ids);
         let right = index.rows.take(&Selection::with_nulls(ids, Some(NullBuffer::new(matched.clone()))));
-        let pairs = beside(&left, &right);
-        next.emit(if matches!(self.spec.kind, JoinKind::Left | JoinKind::Full) {
-            pairs
-        } else {
-            pairs.filter(&matched)
-        })
+        match self.spec.kind {
+            JoinKind::Left | JoinKind::Full => next.emit(beside(&left, &right)),
+            _ => next.emit(self.spec.pairs(&left, &right).filter(&matched)),
+        }
     }
 
     /// Lists every pair of rows with one key, a batch at a time.
     fn push_repeated(&mut self, left: Batch, index: &Index, ids: &[Id], next: &mut Downstream) -> Result<()> {
         let mut left_matched = vec![false; left.rows()];
         let mut pairs = Pairs::default();
-        for (row, id) in ids.iter().enumerate() {
-            for matches in index.keys.rows_of(id).chunks(BATCH_ROWS) {
-                if pairs.right.len() + matches.len() > BATCH_ROWS {
+        for (&id, row) in ids.iter().zip(0..) {
+            let mut matches = index.keys.rows_of(id);
+            while !matches.is_empty() {
+                let end = matches.end.min(matches.start + (BATCH_ROWS - pairs.rows) as u32);
+                pairs.push(row, std::mem::replace(&mut matches.start, end)..end);
+                if pairs.rows == BATCH_ROWS {
                     self.emit_pairs(&left, index, std::mem::take(&mut pairs), &mut left_matched, next)?;
-                }
-                for &right in matches {
-                    pairs.left.push(row as u32);
-                    pairs.right.push(right);
                 }
             }
         }
@@ -138,11 +162,11 @@ impl Join {
         left_matched: &mut [bool],
         next: &mut Downstream,
     ) -> Result<()> {
-        if pairs.left.is_empty() {
+        if pairs.rows == 0 {
             return Ok(());
         }
-        let (left_rows, right_rows) = (Selection::new(pairs.left), Selection::new(pairs.right));
-        let candidates = beside(&left.take(&left_rows), &index.rows.take(&right_rows));
+        let left_rows = pairs.left_rows();
+        let candidates = self.spec.pairs(&left.take(&left_rows), &pairs.take_right(&index.rows));
         let matched = match &self.spec.condition {
             Some(condition) => condition.evaluate(&candidates, next.iteration)?[0].true_rows(),
             None => BooleanBuffer::new_set(candidates.rows()),
@@ -151,7 +175,7 @@ impl Join {
             mark(left_matched, &left_rows, &matched);
         }
         if self.spec.keeps_right() {
-            mark(&mut self.right_matched, &right_rows, &matched);
+            mark(&mut self.right_matched, &pairs.right_rows(), &matched);
         }
         if self.spec.gives_pairs() { next.emit(candidates.filter(&matched)) } else { Ok(()) }
     }
@@ -189,22 +213,19 @@ impl Operation for Join {
     fn push(&mut self, left: Batch, next: &mut Downstream) -> Result<()> {
         let index = self.index(next.iteration)?;
         let key = self.spec.left_key.evaluate(&left, next.iteration)?;
-        let is_unique = index.keys.repeats.is_none();
-        if is_unique && !self.spec.keeps_right() {
-            if key.is_empty() {
-                let columns = index.rows.columns().iter().map(|column| column.repeat(0, left.rows())).collect();
-                return self.push_beside(left.clone(), &Batch::new(columns, left.rows()), next);
-            }
-            if let Some(right) = index.certain_matches(&key) {
-                return self.push_beside(left, &right, next);
-            }
-        }
-        let ids = match index.rows.rows() {
-            0 => vec![MISSING; left.rows()],
-            _ => index.keys.table.find(&key, left.rows(), self.spec.nulls_match)?,
+        let JoinSpec { nulls_match, kernels, .. } = *self.spec;
+        // A right or full join must know which of the right's rows were found, which only ids tell.
+        let found = match self.spec.keeps_right() && index.rows.rows() > 0 {
+            true => Found::Ids(index.keys.table.find(&key, left.rows(), nulls_match)?),
+            false => index.find(&key, left.rows(), nulls_match, kernels)?,
         };
+        let ids = match found {
+            Found::One(positions, right) => return self.push_beside(left, &right.take(&positions), next),
+            Found::Ids(ids) => ids,
+        };
+        let is_unique = index.keys.is_unique();
         match &self.spec.condition {
-            None if !self.spec.gives_pairs() => self.emit_left(left, found(&ids), next),
+            None if !self.spec.gives_pairs() => self.emit_left(left, has_match(&ids), next),
             _ if is_unique && !self.spec.keeps_right() && !ids.contains(&MISSING) => {
                 self.push_beside(left, &index.rows.take(&Selection::new(ids)), next)
             }
@@ -221,25 +242,19 @@ impl Operation for Join {
         if !self.right_matched.contains(&false) {
             return Ok(());
         }
-        let alone = self.right.whole().filter(&self.right_matched.iter().map(|matched| !matched).collect());
+        let rows = self.index.as_ref().map_or_else(|| self.right.whole(), |index| index.rows.clone());
+        let alone = rows.filter(&self.right_matched.iter().map(|matched| !matched).collect());
         let left_columns = self.spec.schema.fields().len() - alone.columns().len();
         next.emit(beside(&self.nulls(0..left_columns, alone.rows()), &alone))
     }
-}
-
-/// Row numbers, side by side.
-#[derive(Default)]
-struct Pairs {
-    left: Vec<u32>,
-    right: Vec<u32>,
 }
 
 fn beside(left: &Batch, right: &Batch) -> Batch {
     Batch::new([left.columns(), right.columns()].concat(), left.rows())
 }
 
-fn found(ids: &[Id]) -> BooleanBuffer {
-    BooleanBuffer::collect_bool(ids.len(), |row| ids[row] != MISSING)
+fn has_match(ids: &[Id]) -> BooleanBuffer {
+    simd::bits(ids, |id| id != MISSING)
 }
 
 fn mark(flags: &mut [bool], rows: &Selection, matched: &BooleanBuffer) {

@@ -8,10 +8,10 @@ use arrow::{
     datatypes::{DataType, UInt64Type},
     row::{RowConverter, Rows, SortField},
 };
-use baton_columns::{Column, Int, Ints, Selection, Values, canonical_bits, is_stored_as_ints, with_ints};
+use baton_columns::{Column, Int, Ints, Kernels, Selection, Values, canonical_bits, is_stored_as_ints, with_ints};
 
 use super::{Id, MISSING, bytes::BytesIds, ints::IntIds, text::TextIds};
-use crate::{Kernels, Result, canonical::canonical};
+use crate::{Result, canonical::canonical, order::bools_as_ints};
 
 pub(super) struct ColumnIds {
     data_type: DataType,
@@ -116,7 +116,7 @@ fn words(column: &Column) -> Ints {
     let any = |words: ScalarBuffer<i64>| Ints::bounded(words, i64::MIN, i64::MAX);
     match column.values() {
         Values::Int(ints) => ints.clone(),
-        Values::Bool(bools) => Ints::bounded(bools.iter().map(i8::from).collect::<Vec<_>>(), 0, 1),
+        Values::Bool(bools) => bools_as_ints(bools),
         Values::Float(floats) => any(floats.iter().map(|&float| canonical_bits(float) as i64).collect()),
         Values::Arrow(array) => any(array.as_primitive::<UInt64Type>().values().inner().clone().into()),
         Values::Text(_) | Values::Dictionary(..) => unreachable!("text has its own table"),

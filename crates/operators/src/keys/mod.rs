@@ -4,16 +4,18 @@
 //! into one integer, which is numbered in turn. So there is one fast table, for integers, and any key ends up in it.
 
 mod bytes;
+mod codes;
 mod column;
 mod ints;
 mod pairs;
 mod text;
 
 use arrow::datatypes::DataType;
-use baton_columns::{Column, Selection};
+use baton_columns::{Column, Kernels, Selection};
 
+pub(crate) use self::codes::Codes;
 use self::{column::ColumnIds, pairs::PairIds};
-use crate::{Kernels, Result};
+use crate::Result;
 
 /// Ids count from zero, in the order in which keys are first seen.
 pub(crate) type Id = u32;

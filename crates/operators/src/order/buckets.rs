@@ -30,8 +30,4 @@ impl Buckets {
     pub fn single(rows: usize) -> Self {
         Self { rows: (0..rows as u32).collect(), starts: vec![0, rows as u32] }
     }
-
-    pub fn bucket(&self, bucket: u32) -> &[u32] {
-        &self.rows[self.starts[bucket as usize] as usize..self.starts[bucket as usize + 1] as usize]
-    }
 }

@@ -4,13 +4,18 @@ use std::cmp::Ordering;
 
 use arrow::{
     array::{Array, ArrayRef, make_comparator},
+    buffer::BooleanBuffer,
     compute::{SortOptions, sort_to_indices},
 };
-use baton_columns::{Column, Int, Ints, Values, with_ints};
+use baton_columns::{
+    Column, Int, Ints, Kernels, Values,
+    simd::{self, Side},
+    with_ints,
+};
 use baton_plan::SortKey;
 
 use crate::{
-    Kernels, Result,
+    Result,
     canonical::{canonical, float_to_ordinal},
     keys::KeyTable,
 };
@@ -74,14 +79,19 @@ impl Digits {
 pub(crate) fn fixed_ordinals(column: &Column, direction: Direction) -> Option<Ints> {
     match column.values() {
         Values::Int(ints) => Some(ints.clone()),
-        Values::Bool(bools) => Some(Ints::bounded(bools.iter().map(i8::from).collect::<Vec<_>>(), 0, 1)),
+        Values::Bool(bools) => Some(bools_as_ints(bools)),
         Values::Float(floats) => {
             // Adding 0.0 makes both zeros positive, and adding -0.0 changes nothing.
             let zero = if direction.splits_zeros { -0.0 } else { 0.0 };
-            Some(Ints::new(floats.iter().map(|float| float_to_ordinal(float + zero)).collect::<Vec<_>>()))
+            Some(Ints::new(simd::map(floats, move |float| float_to_ordinal(float + zero))))
         }
         _ => None,
     }
+}
+
+/// Zeros and ones.
+pub(crate) fn bools_as_ints(bools: &BooleanBuffer) -> Ints {
+    Ints::bounded(simd::blend(bools, Side::Constant(1i8), Side::Constant(0)), 0, 1)
 }
 
 /// Compares each distinct text only once.

@@ -6,11 +6,11 @@ mod digits;
 
 use std::ops::Range;
 
-use baton_columns::{Column, Selection, is_stored_as_ints};
+use baton_columns::{Column, Kernels, Selection, is_stored_as_ints};
 pub(crate) use buckets::Buckets;
-pub(crate) use digits::{Digits, Direction, fixed_ordinals};
+pub(crate) use digits::{Digits, Direction, bools_as_ints, fixed_ordinals};
 
-use crate::{Kernels, Result, canonical::has_floats};
+use crate::{Result, canonical::has_floats};
 
 /// Row numbers, sorted as far as the columns so far can tell.
 pub(crate) struct Order {

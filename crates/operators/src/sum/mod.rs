@@ -2,9 +2,11 @@
 
 mod big;
 mod float;
+mod grid;
 mod result;
 mod wide;
 
 pub(crate) use float::{FloatSum, float_terms};
+pub(crate) use grid::Grid;
 pub(crate) use result::{decimal_scale, float_results, whole_results};
 pub(crate) use wide::{WideSum, wide_terms};

@@ -6,12 +6,12 @@ use arrow::{
     buffer::{BooleanBuffer, NullBuffer},
     datatypes::DataType,
 };
-use baton_columns::{Column, Ints, is_stored_as_ints};
+use baton_columns::{Column, Ints, Kernels, is_stored_as_ints};
 use baton_plan::{AggregateCall, AggregateFunction};
 
 use super::position::pick;
 use crate::{
-    Kernels, Result,
+    Result,
     keys::{Id, KeyTable},
     order::{Digits, Direction},
     sum::{FloatSum, WideSum, float_results, float_terms, whole_results, wide_terms},

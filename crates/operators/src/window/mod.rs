@@ -8,12 +8,12 @@ mod position;
 use std::sync::Arc;
 
 use arrow::compute::SortOptions;
-use baton_columns::{Batch, Column, Evaluator, Iteration, Selection};
+use baton_columns::{Batch, Column, Evaluator, Iteration, Kernels, Selection};
 use baton_plan::{Expr, WindowCall, WindowFunction};
 
 use self::{frame::RangeKey, layout::Layout};
 use crate::{
-    Kernels, Result,
+    Result,
     keys::KeyTable,
     lane::{Downstream, Operation},
     order::{Buckets, Direction, Order},
@@ -33,8 +33,9 @@ impl WindowSpec {
     pub fn new(window: &baton_plan::Window, kernels: Kernels) -> Self {
         let keys: Vec<Expr> =
             window.partition_by.iter().chain(window.order_by.iter().map(|key| &key.value)).cloned().collect();
-        let arguments = window.calls.iter().map(|call| Evaluator::new(&arguments(&call.function))).collect();
-        Self { window: window.clone(), keys: Evaluator::new(&keys), arguments, kernels }
+        let arguments =
+            window.calls.iter().map(|call| Evaluator::with_kernels(&arguments(&call.function), kernels)).collect();
+        Self { window: window.clone(), keys: Evaluator::with_kernels(&keys, kernels), arguments, kernels }
     }
 
     /// The rows in the window's order, and where its partitions and peers then lie.

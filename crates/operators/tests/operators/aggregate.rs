@@ -1,6 +1,6 @@
 use arrow::datatypes::DataType;
+use baton_columns::Kernels;
 use baton_columns::{Batch, Column, Ints};
-use baton_operators::Kernels;
 use baton_plan::{AggregateCall, AggregateFunction, Aggregation, EvalError, Expr, Operator};
 use rand::{Rng, rngs::StdRng};
 
@@ -87,6 +87,19 @@ fn a_partial_aggregate_that_gives_up_changes_no_result() {
         let got = Chain::new(halves[1..].to_vec()).batches(Kernels::Fast, states).map(arrays);
         let want = Chain::new(vec![Operator::Aggregate(aggregation)]).batches(Kernels::Plain, input).map(arrays);
         assert_eq!(got.ok(), want.ok());
+    });
+}
+
+#[test]
+fn sums_of_mostly_zeros() {
+    for_seeds(30, |random| {
+        let spread = [3, 1 << 40][random.random_range(0..2)];
+        let term = |row: i64| if row % 11 == 0 { row - 9000 } else { 0 };
+        let table = Table::of_ints((0..20_000).map(|row| [row % 5 * spread, term(row)]));
+        let calls = (0..4).map(|_| model::any_call(random, table.column(1), false)).collect();
+        let aggregation = Aggregation { keys: table.columns(0..1), calls };
+        let got = Chain::new(vec![Operator::Aggregate(aggregation.clone())]).agreed_rows(random, &table);
+        check(got, &table, &aggregation);
     });
 }
 

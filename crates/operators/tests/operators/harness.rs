@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use baton_columns::{Batch, Iteration, RuleCache};
-use baton_operators::{Kernels, Lane, Output, Part, Program};
+use baton_columns::{Batch, Iteration, Kernels, RuleCache};
+use baton_operators::{Lane, Output, Part, Program};
 use baton_plan::*;
 use rand::rngs::StdRng;
 

@@ -1,6 +1,6 @@
 use arrow::datatypes::DataType;
 use baton_columns::BATCH_ROWS;
-use baton_operators::Kernels;
+use baton_columns::Kernels;
 use baton_plan::{Expr, ExprKind, Join, JoinKind, Operator};
 use datafusion_expr::Operator as Binary;
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
@@ -72,6 +72,17 @@ fn any_kind_on_any_keys() {
             left.rows.retain(|a| right.rows.iter().any(|b| model::compare_rows(&a[..keys], &b[..keys]).is_eq()));
         }
         check(random, &left, &right);
+    });
+}
+
+#[test]
+fn many_rows_with_few_keys() {
+    for_seeds(400, |random| {
+        let keys = random.random_range(1..3);
+        let types = [any_types(random, keys..keys + 1), vec![DataType::Int64]].concat();
+        let left = Table::random(random, types.clone(), 600);
+        let groups = model::groups(&left.rows, keys).into_iter().skip(random.random_range(0..2)).take(20);
+        check(random, &left, &Table { types, rows: groups.map(|group| group[0].clone()).collect() });
     });
 }
 

@@ -1,5 +1,5 @@
 use arrow::datatypes::DataType;
-use baton_operators::Kernels;
+use baton_columns::Kernels;
 use baton_plan::{Aggregation, Operator, Route};
 
 use crate::{

@@ -75,6 +75,19 @@ pub fn rows_of(batch: &Batch) -> Vec<Row> {
     (0..batch.rows()).map(row).collect()
 }
 
+/// The same values, as an unread selection of the distinct ones.
+fn as_a_join_gives_it(column: &Column, values: &[&ScalarValue]) -> Column {
+    let (mut firsts, mut known) = (vec![0, 0], std::collections::HashMap::new());
+    let position = |(value, row)| {
+        *known.entry(value).or_insert_with(|| {
+            firsts.push(row);
+            firsts.len() as u32 - 1
+        })
+    };
+    let positions = values.iter().zip(0..).map(position).collect();
+    column.take(&Selection::new(firsts)).take(&Selection::new(positions))
+}
+
 impl Table {
     pub fn random(random: &mut StdRng, types: Vec<DataType>, most_rows: usize) -> Self {
         let mut rows =
@@ -125,8 +138,9 @@ impl Table {
             let column = |at: usize| {
                 let column =
                     Column::from_arrow(&ScalarValue::iter_to_array(rows.iter().map(|row| row[at].clone())).unwrap());
-                match random.random_range(0..4) {
+                match random.random_range(0..5) {
                     0 => column,
+                    3 => as_a_join_gives_it(&column, &rows.iter().map(|row| &row[at]).collect::<Vec<_>>()),
                     1 => column.compact().take(&Selection::new((0..rows.len() as u32).collect())),
                     2 if rows.iter().all(|row| row[at] == rows[0][at]) => column.repeat(0, rows.len()),
                     _ => column.compact(),
