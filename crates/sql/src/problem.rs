@@ -147,6 +147,9 @@ fn from_message(message: &str) -> Problem {
         cause.rsplit_once("No function matches").map_or(cause.into(), |(_, rest)| format!("no function matches{rest}"));
     let hint = match candidates.split_whitespace().collect::<Vec<_>>().join(" ") {
         forms if !forms.is_empty() => format!("it takes: {}", shorten(&forms)),
+        _ if cause.contains("GROUP BY clause") => {
+            "add it to the GROUP BY, or put it inside an aggregate such as min".into()
+        }
         _ if cause.contains("oerce") || cause.contains("type") => "check the types here; CAST converts a value".into(),
         _ => "correct the query; docs/workflows.md describes the SQL".into(),
     };

@@ -24,6 +24,16 @@ pub fn storable(data_type: &DataType) -> DataType {
     if data_type.is_null() { DataType::Int64 } else { data_type.clone() }
 }
 
+/// Whether an output file can hold it.
+pub fn is_writable(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::Interval(_) | DataType::Union(..) => false,
+        DataType::List(item) | DataType::Map(item, _) => is_writable(item.data_type()),
+        DataType::Struct(fields) => !fields.is_empty() && fields.iter().all(|field| is_writable(field.data_type())),
+        _ => true,
+    }
+}
+
 /// A type as an analyst would write it.
 pub fn type_name(data_type: &DataType) -> String {
     use DataType::*;
@@ -37,6 +47,7 @@ pub fn type_name(data_type: &DataType) -> String {
         Float64 => "DOUBLE".into(),
         Utf8 => "VARCHAR".into(),
         Date32 => "DATE".into(),
+        Interval(_) => "INTERVAL".into(),
         Timestamp(..) => "TIMESTAMP".into(),
         Decimal128(precision, scale) => format!("DECIMAL({precision}, {scale})"),
         List(item) => format!("{}[]", type_name(item.data_type())),

@@ -38,6 +38,7 @@ pub fn test(left: Expr, operator: Operator, right: Expr) -> Expr {
 }
 
 pub fn not(value: Expr) -> Expr {
+    let value = cast(value, &DataType::Boolean);
     match value.kind {
         ExprKind::Not(inner) => *inner,
         ExprKind::Literal(ScalarValue::Boolean(known)) => {
@@ -52,6 +53,10 @@ pub fn is_null(value: Expr) -> Expr {
         ExprKind::Literal(known) => boolean(known.is_null()),
         _ => Expr { kind: ExprKind::IsNull(Box::new(value)), data_type: DataType::Boolean },
     }
+}
+
+pub fn is_true(condition: Expr) -> Expr {
+    case(vec![(cast(condition, &DataType::Boolean), boolean(true))], boolean(false))
 }
 
 pub fn case(arms: Vec<(Expr, Expr)>, otherwise: Expr) -> Expr {

@@ -110,7 +110,7 @@ impl Compiler<'_> {
         let table = self.table(position)?;
         let schema = self.nodes[table.node].schema.clone();
         let order_by = tables::positions(&sink.order_by, &from.value, &schema, &mut self.mistakes);
-        tables::check_output(&table.names).map_err(|problem| self.report(from, &origin, [problem])).ok()?;
+        tables::check_output(&table.names, &schema).map_err(|problem| self.report(from, &origin, [problem])).ok()?;
         Some(Sink { name: sink.name.value.to_string(), schema, from: table.node, order_by })
     }
 }

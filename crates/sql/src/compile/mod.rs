@@ -167,12 +167,13 @@ impl<'a> Compiler<'a> {
         let (role, sql, query) = (role_of(table), table.source.as_ref()?, self.queries[position].take()?);
         let origin = role.origin(&table.name.value);
         let Lowered { rel, values, names } = self.lower(query, role, sql, &origin)?;
-        if table.kind != Kind::Step {
-            tables::check_output(&names).map_err(|problem| self.report(sql, &origin, [problem])).ok()?;
-        }
+
         let distinct = tables::distinct_names(&names);
         let types: Vec<DataType> = values.iter().map(|value| value.data_type.clone()).collect();
         let schema = tables::schema(distinct.iter().zip(types.iter().map(storable)));
+        if table.kind == Kind::State {
+            tables::check_output(&names, &schema).map_err(|problem| self.report(sql, &origin, [problem])).ok()?;
+        }
         let values: Vec<_> = values.into_iter().map(stored).collect();
         let start = Emitter::new(&mut self.nodes, &origin, false).project(&rel, &values, schema.clone());
         let ordinal = self.ordinal(position);

@@ -44,8 +44,9 @@ impl Lowering<'_> {
                 Output::Grouping(positions(&params.args, &written)?)
             } else {
                 let (filter, data_type) = (params.filter.as_deref(), field.data_type());
-                let call = site.aggregate_call(call.func.name(), &params.args, params.distinct, filter, data_type)?;
-                Output::Call(Column::new(field.name(), call.data_type.clone()), call)
+                let function = call.func.name();
+                let call = site.aggregate_call(function, &params.args, params.distinct, filter, data_type)?;
+                Output::Call(site.lowering.result_column(field.name(), function, &call.data_type), call)
             });
         }
         let rel = site.rel;

@@ -65,11 +65,11 @@ impl Lowering<'_> {
     ) -> Result<Rel> {
         if kind == JoinKind::Inner {
             let rel = left.lateral_join(right, kind, on, None);
-            return Site { lowering: self, scope, rel, left: None }.filter(condition.as_slice());
+            return Site { lowering: self, scope, rel, left: None, guards: vec![] }.filter(condition.as_slice());
         }
         // A subquery that names both sides makes the second depend on the first, so the kept side goes first.
         let (first, second) = if kind == JoinKind::Right { (right, left) } else { (left, right) };
-        let mut site = Site { lowering: self, scope, rel: second, left: Some(first) };
+        let mut site = Site { lowering: self, scope, rel: second, left: Some(first), guards: vec![] };
         if let Some(condition) = condition {
             on.extend(conjuncts(site.condition(condition)?));
         }

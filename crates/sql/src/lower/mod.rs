@@ -11,8 +11,9 @@ mod scalar;
 mod subquery;
 mod window;
 
-use std::rc::Rc;
+use std::{collections::HashMap, rc::Rc};
 
+use arrow::datatypes::DataType;
 use baton_plan::{Expr, NodeId, ScopeColumn, SortKey};
 use datafusion_common::DFSchemaRef;
 use datafusion_expr::LogicalPlan;
@@ -27,7 +28,7 @@ type Result<T> = std::result::Result<T, Problem>;
 
 /// The rows of `plan`, and the value of each of its columns. `node_of` finds a table in the graph.
 pub fn query(plan: &LogicalPlan, node_of: &dyn Fn(&str) -> Option<NodeId>) -> Result<(Rel, Vec<Expr>)> {
-    let lowered = Lowering { node_of, outer: vec![] }.relation(plan)?;
+    let lowered = Lowering::new(node_of).relation(plan)?;
     let values = lowered.scope.values();
     match lowered.rel.free.is_empty() {
         true => Ok((lowered.rel, values)),
@@ -38,7 +39,7 @@ pub fn query(plan: &LogicalPlan, node_of: &dyn Fn(&str) -> Option<NodeId>) -> Re
 /// An expression without subqueries, in which the columns of `schema` stand for `columns`.
 pub fn expression(expr: &datafusion_expr::Expr, schema: DFSchemaRef, columns: Vec<Column>) -> Result<Expr> {
     let lowered = Lowered::table(Rel::unit(), schema, columns);
-    Lowering { node_of: &|_| None, outer: vec![] }.site(&lowered).expr(expr)
+    Lowering::new(&|_| None).site(&lowered).expr(expr)
 }
 
 /// The lowering of one query.
@@ -46,6 +47,8 @@ struct Lowering<'a> {
     node_of: &'a dyn Fn(&str) -> Option<NodeId>,
     /// What the queries around the one at hand can name, outermost first.
     outer: Vec<Scope>,
+    /// What the select lists call the columns that DataFusion names, so that a plan reads like its query.
+    aliases: HashMap<String, String>,
 }
 
 /// What an expression can name.
@@ -71,6 +74,12 @@ impl Scope {
 
     fn position(&self, column: &datafusion_common::Column) -> Option<usize> {
         self.schema.maybe_index_of_column(column)
+    }
+
+    fn in_from(&self, column: &datafusion_common::Column) -> Option<Expr> {
+        let table = column.relation.as_ref().map(|table| table.table());
+        let found = self.from.as_deref()?.iter().find(|(it, _)| it.table.as_deref() == table && it.name == column.name);
+        found.map(|(_, own)| own.expr())
     }
 }
 
@@ -106,11 +115,22 @@ struct Site<'a, 'b> {
     rel: Rel,
     /// In the `ON` of an outer join: the left side, with `rel` the right.
     left: Option<Rel>,
+    /// The conditions under which the expression at hand is reached.
+    guards: Vec<Expr>,
 }
 
 impl<'b> Lowering<'b> {
+    fn new(node_of: &'b dyn Fn(&str) -> Option<NodeId>) -> Self {
+        Self { node_of, outer: vec![], aliases: HashMap::new() }
+    }
+
+    /// A column for the result of `function`, which DataFusion calls `name`.
+    fn result_column(&self, name: &str, function: &str, data_type: &DataType) -> Column {
+        Column::new(self.aliases.get(name).map_or(function, String::as_str), data_type.clone())
+    }
+
     fn site<'a>(&'a mut self, input: &'a Lowered) -> Site<'a, 'b> {
-        Site { lowering: self, scope: &input.scope, rel: input.rel.clone(), left: None }
+        Site { lowering: self, scope: &input.scope, rel: input.rel.clone(), left: None, guards: vec![] }
     }
 
     /// Lowers a plan that may name the columns of `scope`.

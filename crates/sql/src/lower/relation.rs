@@ -5,7 +5,7 @@ use baton_plan::{Expr, ExprKind, SortKey, Top};
 use datafusion_common::{NullHandling, ScalarValue};
 use datafusion_expr::{self as df, Distinct, LogicalPlan, Operator};
 
-use super::{Lowered, Lowering, Result};
+use super::{Lowered, Lowering, Result, aggregate::unaliased};
 use crate::{
     algebra::{Column, Op, Rel, expr::*},
     problem::Problem,
@@ -36,6 +36,7 @@ impl Lowering<'_> {
                 Ok(Lowered { rel: self.site(&input).filter(&[&filter.predicate])?, ..input })
             }
             LogicalPlan::Projection(projection) => {
+                projection.expr.iter().for_each(|item| self.note_alias(item));
                 let input = self.relation(&projection.input)?;
                 let (rel, columns) = self.site(&input).compute(&projection.expr, schema)?;
                 Ok(input.then(rel, schema, columns))
@@ -61,6 +62,17 @@ impl Lowering<'_> {
             LogicalPlan::Window(window) => self.window(window),
             LogicalPlan::AsOfJoin(_) => Err(Problem::unsupported("ASOF JOIN").near("asof")),
             other => Err(Problem::unsupported(&format!("`{}`", other.display()))),
+        }
+    }
+
+    fn note_alias(&mut self, item: &df::Expr) {
+        let df::Expr::Alias(alias) = item else { return };
+        let value = match unaliased(item) {
+            df::Expr::Cast(cast) => unaliased(&cast.expr),
+            other => other,
+        };
+        if let df::Expr::Column(column) = value {
+            self.aliases.insert(column.name.clone(), alias.name.clone());
         }
     }
 
@@ -148,14 +160,14 @@ impl Lowering<'_> {
         // `unnest(unnest(x))` goes down a level at a time, and shallower lists join in as their level comes.
         for level in (1..=lists.iter().map(|(_, list)| list.depth).max().unwrap_or(0)).rev() {
             let (mut copies, mut replaced) = (vec![], vec![]);
-            for (column, _) in items.iter_mut().zip(lists).filter(|(_, (_, list))| list.depth >= level) {
+            for (column, (_, list)) in items.iter_mut().zip(lists).filter(|(_, (_, list))| list.depth >= level) {
                 let item_type = match &column.data_type {
                     DataType::List(item) if !item.data_type().is_null() => item.data_type().clone(),
                     _ => DataType::Int64,
                 };
-                let copy = Column::new(&column.name, DataType::new_list(item_type.clone(), true));
+                let copy = Column::new("list", DataType::new_list(item_type.clone(), true));
                 copies.push((copy.clone(), cast(column.expr(), &copy.data_type)));
-                *column = Column::new("unnest", item_type);
+                *column = self.result_column(&list.output_column.name, "item", &item_type);
                 replaced.push((copy.id, column.clone()));
             }
             rel = Rel::new(Op::Unnest(rel.extend(copies), replaced));

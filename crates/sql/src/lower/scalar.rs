@@ -13,11 +13,11 @@ use datafusion_expr::{
     simplify::{ExprSimplifyResult, SimplifyContext},
 };
 
-use super::{Result, Site, aggregate::unaliased};
+use super::{Result, Scope, Site, aggregate::unaliased};
 use crate::{
     algebra::{Column, Rel, expr::*},
     problem::Problem,
-    query::{RuleSetFunction, SIDE},
+    query::{NUMBERED, RuleSetFunction, SIDE},
     types::{normalise, type_name},
 };
 
@@ -31,17 +31,25 @@ impl Site<'_, '_> {
     pub(super) fn expr(&mut self, expr: &df::Expr) -> Result<Expr> {
         use df::Expr::*;
         let negate = |negated, value| if negated { not(value) } else { value };
-        let is_true = |value| case(vec![(value, boolean(true))], boolean(false));
+
         Ok(match expr {
             Alias(alias) => self.expr(&alias.expr)?,
-            Column(column) => self.scope.value(self.position(column)?),
+            Column(column) => self.column(column)?,
             OuterReferenceColumn(field, column) => cast(self.outer_column(column)?, &normalise(field.data_type())),
             Literal(value, _) => cast(Expr::literal(value.clone()), &normalise(&value.data_type())),
             ScalarVariable(field, _) => {
                 let kind = if *field.data_type() == DataType::Boolean { ExprKind::Last } else { ExprKind::Iteration };
                 Expr { kind, data_type: field.data_type().clone() }
             }
-            BinaryExpr(it) => binary(self.expr(&it.left)?, it.op, self.expr(&it.right)?)?,
+            BinaryExpr(it) => {
+                let left = self.expr(&it.left)?;
+                let right = match it.op {
+                    Operator::And => self.guarded(&it.right, || not(is_true(not(left.clone()))))?,
+                    Operator::Or => self.guarded(&it.right, || not(is_true(left.clone())))?,
+                    _ => self.expr(&it.right)?,
+                };
+                binary(left, it.op, right)?
+            }
             Like(like) => self.like(like)?,
             SimilarTo(like) => self.similar_to(like)?,
             Not(value) => not(self.condition(value)?),
@@ -90,26 +98,31 @@ impl Site<'_, '_> {
     /// A select list, with the names in `schema`.
     pub(super) fn compute(mut self, exprs: &[df::Expr], schema: &DFSchema) -> Result<(Rel, Vec<Column>)> {
         let values = exprs.iter().map(|expr| self.uncast(expr)).collect::<Result<Vec<_>>>()?;
-        Ok(self.rel.compute(schema.fields().iter().map(|field| field.name().as_str()).zip(values)))
+        Ok(self.rel.compute(schema.fields().iter().map(|field| readable(field.name())).zip(values)))
     }
 
     /// Leaves a bare column in the type that it has. That of a ranking is `Int64`, where DataFusion's is unsigned.
     fn uncast(&mut self, expr: &df::Expr) -> Result<Expr> {
-        match unaliased(expr) {
-            df::Expr::Column(column) if self.scope.value(self.position(column)?).data_type == DataType::UInt64 => {
-                Ok(self.scope.columns[self.position(column)?].expr())
-            }
-            other => self.expr(other),
+        if let df::Expr::Column(column) = unaliased(expr)
+            && let Some(position) = self.scope.position(column)
+            && *self.scope.schema.field(position).data_type() == DataType::UInt64
+        {
+            return Ok(self.scope.columns[position].expr());
         }
+        self.expr(expr)
     }
 
-    fn position(&self, column: &datafusion_common::Column) -> Result<usize> {
-        self.scope.position(column).ok_or_else(|| out_of_reach(column))
+    /// `ORDER BY` may name a column of the `FROM` that an `unnest` has hidden from DataFusion.
+    fn column(&self, column: &datafusion_common::Column) -> Result<Expr> {
+        let selected = self.scope.position(column).map(|position| self.scope.value(position));
+        selected.or_else(|| self.scope.in_from(column)).ok_or_else(|| out_of_reach(column))
     }
 
     fn outer_column(&self, column: &datafusion_common::Column) -> Result<Expr> {
-        let mut scopes = self.lowering.outer.iter().rev();
-        scopes.find_map(|scope| Some(scope.columns[scope.position(column)?].expr())).ok_or_else(|| out_of_reach(column))
+        // A subquery in `ORDER BY` may name a column of the `FROM` that is not selected.
+        let find =
+            |scope: &Scope| scope.position(column).map(|at| scope.columns[at].expr()).or_else(|| scope.in_from(column));
+        self.lowering.outer.iter().rev().find_map(find).ok_or_else(|| out_of_reach(column))
     }
 
     fn cast(&mut self, value: &df::Expr, data_type: &DataType) -> Result<Expr> {
@@ -121,15 +134,18 @@ impl Site<'_, '_> {
     fn case(&mut self, written: &df::Case) -> Result<Expr> {
         let operand = written.expr.as_ref().map(|operand| self.expr(operand)).transpose()?;
         let operand = operand.map(|operand| repeatable(operand, written.when_then_expr.len())).transpose()?;
-        let mut arms = vec![];
+        let mut arms: Vec<(Expr, Expr)> = vec![];
+        let is_open = |arms: &[(Expr, Expr)]| all(arms.iter().map(|(when, _)| not(is_true(when.clone()))).collect());
         for (when, then) in &written.when_then_expr {
-            let when = match &operand {
-                Some(operand) => test(operand.clone(), Operator::Eq, self.expr(when)?),
-                None => self.condition(when)?,
+            let when = match (&operand, self.guarded(when, || is_open(&arms))?) {
+                (Some(operand), value) => test(operand.clone(), Operator::Eq, value),
+                (None, condition) => cast(condition, &DataType::Boolean),
             };
-            arms.push((when, self.expr(then)?));
+            let then = self.guarded(then, || all(vec![is_open(&arms), when.clone()]))?;
+            arms.push((when, then));
         }
-        let otherwise = written.else_expr.as_ref().map_or(Ok(null(&DataType::Null)), |it| self.expr(it))?;
+        let otherwise =
+            written.else_expr.as_ref().map_or(Ok(null(&DataType::Null)), |it| self.guarded(it, || is_open(&arms)))?;
         let mut types = arms.iter().map(|(_, then)| &then.data_type);
         let data_type = types.find(|data_type| !data_type.is_null()).unwrap_or(&otherwise.data_type).clone();
         let arms = arms.into_iter().map(|(when, then)| (when, cast(then, &data_type))).collect();
@@ -140,6 +156,9 @@ impl Site<'_, '_> {
         let name = call.func.name();
         if let Some(rules) = call.func.inner().downcast_ref::<RuleSetFunction>() {
             return self.rules(rules, data_type);
+        }
+        if name == NUMBERED {
+            return self.expr(&call.args[0]);
         }
         if name == SIDE {
             return Ok(cast(self.side(&call.args[0])?, data_type));
@@ -191,11 +210,12 @@ impl Site<'_, '_> {
             }
             other => return self.expr(other),
         };
-        let table = column.relation.as_ref().map(|table| table.table());
-        let mut from = scope.and_then(|scope| scope.from.as_deref()).unwrap_or_default().iter();
-        let own = from.find(|(name, _)| name.table.as_deref() == table && name.name == column.name);
-        own.map(|(_, own)| own.expr()).ok_or_else(|| out_of_reach(column))
+        scope.and_then(|scope| scope.in_from(column)).ok_or_else(|| out_of_reach(column))
     }
+}
+
+fn readable(name: &str) -> &str {
+    if name.starts_with("__unnest_placeholder") { "list" } else { name }
 }
 
 fn misplaced(function: &str) -> Problem {

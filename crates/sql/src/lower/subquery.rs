@@ -83,7 +83,7 @@ impl Site<'_, '_> {
         let Some(operator @ (Eq | NotEq | Lt | LtEq | Gt | GtEq)) = operator else {
             return Err(Problem::unsupported(&format!("`{}` with ANY or ALL", comparison.op)));
         };
-        let value = [stored(self.expr(&comparison.expr)?)];
+        let value = [self.operand(&comparison.expr)?];
         let Lowered { rel, scope, .. } = self.subquery(&comparison.subquery)?;
         let item = stored(scope.value(0));
         let any = self.attach(&rel, &value, |outer| outer.any(value[0].clone(), operator, rel.clone(), item));
@@ -95,11 +95,27 @@ impl Site<'_, '_> {
     }
 
     fn operands(&mut self, within: &InSubquery) -> Result<(Vec<Expr>, Lowered)> {
-        let values = match in_subquery_tuple_values(&within.expr, &within.subquery.subquery)? {
-            Some(values) => self.exprs(&values)?,
-            None => vec![self.expr(&within.expr)?],
-        };
-        Ok((values.into_iter().map(stored).collect(), self.subquery(&within.subquery)?))
+        let tuple = in_subquery_tuple_values(&within.expr, &within.subquery.subquery)?;
+        let written = tuple.as_deref().unwrap_or(std::slice::from_ref(&*within.expr));
+        let values = written.iter().map(|value| self.operand(value)).collect::<Result<_>>()?;
+        Ok((values, self.subquery(&within.subquery)?))
+    }
+
+    /// A value that is compared with a subquery. The join computes it for every row, so it takes its guards along.
+    fn operand(&mut self, written: &df::Expr) -> Result<Expr> {
+        let value = stored(self.expr(written)?);
+        Ok(if self.guards.is_empty() || !can_fail(&value) { value } else { only_if(all(self.guards.clone()), value) })
+    }
+
+    /// An expression that is reached only where `guard` is true.
+    pub(super) fn guarded(&mut self, expr: &df::Expr, guard: impl FnOnce() -> Expr) -> Result<Expr> {
+        if !has_subquery(expr) {
+            return self.expr(expr);
+        }
+        self.guards.push(guard());
+        let lowered = self.expr(expr);
+        self.guards.pop();
+        lowered
     }
 
     /// Joins a subquery to the rows that it, and the `values` it is compared with, depend on.

@@ -25,7 +25,7 @@ impl Lowering<'_> {
             let partition_by: Vec<_> = site.exprs(&written.params.partition_by)?.into_iter().map(stored).collect();
             let order_by = site.sort_keys(&written.params.order_by)?;
             let call = site.window_call(written, field.data_type())?;
-            let column = Column::new(written.fun.name(), call.data_type.clone());
+            let column = site.lowering.result_column(field.name(), written.fun.name(), &call.data_type);
             columns.push(column.clone());
             match windows.iter_mut().find(|(it, _)| it.partition_by == partition_by && it.order_by == order_by) {
                 Some((window, added)) => {

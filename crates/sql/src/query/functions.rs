@@ -16,6 +16,9 @@ use datafusion_expr::{
 /// Marks a reference to one side's `USING` column.
 pub const SIDE: &str = "one side";
 
+/// Gives its first argument. Its second, a number, makes the name of the enclosing call unlike any other.
+pub const NUMBERED: &str = "numbered call";
+
 /// The list functions that may also stand in a `FROM`.
 pub const SERIES: [&str; 2] = ["generate_series", "range"];
 
@@ -35,7 +38,9 @@ impl Registry {
     fn new() -> Self {
         let mut scalars = datafusion_functions::all_default_functions();
         scalars.extend(datafusion_functions_nested::all_default_nested_functions());
-        scalars.push(Arc::new(Side(Signature::any(1, Volatility::Immutable)).into()));
+        scalars.extend(
+            [SIDE, NUMBERED].map(|name| Arc::new(Mark(name, Signature::variadic_any(Volatility::Immutable)).into())),
+        );
         let mut options = ConfigOptions::default();
         options.sql_parser.collect_spans = true;
         options.sql_parser.map_string_types_to_utf8view = false;
@@ -63,7 +68,11 @@ impl Registry {
 
     pub fn names(&self) -> impl Iterator<Item = &str> {
         let known = self.aggregates.keys().chain(self.windows.keys()).chain(self.scalars.keys());
-        known.map(String::as_str).chain(["rule_score", "rules_hit", "unnest"])
+        known.map(String::as_str).filter(|name| ![SIDE, NUMBERED].contains(name)).chain([
+            "rule_score",
+            "rules_hit",
+            "unnest",
+        ])
     }
 
     /// Whether it counts in `UInt64`, which would turn arithmetic with any other integer into decimal arithmetic.
@@ -155,16 +164,17 @@ impl ScalarUDFImpl for RuleSetFunction {
     }
 }
 
+/// A function that carries a fact about its first argument through DataFusion's planner.
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct Side(Signature);
+struct Mark(&'static str, Signature);
 
-impl ScalarUDFImpl for Side {
+impl ScalarUDFImpl for Mark {
     fn name(&self) -> &str {
-        SIDE
+        self.0
     }
 
     fn signature(&self) -> &Signature {
-        &self.0
+        &self.1
     }
 
     fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
@@ -172,6 +182,6 @@ impl ScalarUDFImpl for Side {
     }
 
     fn invoke_with_args(&self, _: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        internal_err!("{SIDE} is lowered, and never called")
+        internal_err!("`{}` is lowered, and never called", self.0)
     }
 }

@@ -2,13 +2,14 @@
 
 mod bind;
 mod functions;
+mod names;
 mod parse;
 mod rewrite;
 mod survey;
 mod using;
 
 pub use bind::Binder;
-pub use functions::{RuleSetFunction, SIDE, aggregate_named};
+pub use functions::{NUMBERED, RuleSetFunction, SIDE, aggregate_named};
 pub use parse::{Query, parse_condition, with_stack_for};
 pub use survey::{Mention, Survey};
 
@@ -36,6 +37,14 @@ fn call(name: Ident, arguments: Vec<ast::FunctionArg>) -> ast::Expr {
         null_treatment: None,
         over: None,
     })
+}
+
+fn argument(value: ast::Expr) -> ast::FunctionArg {
+    ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(value))
+}
+
+fn number(value: usize) -> ast::Expr {
+    ast::Expr::value(ast::Value::Number(value.to_string(), false))
 }
 
 /// Takes an expression out of the tree, to put something in its place.

@@ -4,7 +4,7 @@ use datafusion_sql::sqlparser::{
     ast,
     dialect::GenericDialect,
     parser::{Parser, ParserError},
-    tokenizer::Token,
+    tokenizer::{Token, TokenWithSpan, Tokenizer},
 };
 
 use super::{Survey, rewrite::rewrite};
@@ -52,16 +52,31 @@ fn parse<T>(
     if sql.len() > MAX_SQL_BYTES {
         return Err(vec![Problem::too_large()]);
     }
-    let parsed =
-        Parser::new(&GenericDialect).with_recursion_limit(MAX_NESTING).try_with_sql(sql).and_then(|mut parser| {
-            let syntax = rule(&mut parser)?;
-            while parser.consume_token(&Token::SemiColon) {}
-            match parser.peek_token() {
-                next if next.token == Token::EOF => Ok(syntax),
-                next => parser.expected("the end", next),
-            }
-        });
-    parsed.map_err(|error| vec![syntax_problem(error, hint)])
+    let syntax = |error| vec![syntax_problem(error, hint)];
+    let tokens = Tokenizer::new(&GenericDialect, sql).tokenize_with_location().map_err(|error| syntax(error.into()))?;
+    if most_brackets_in_a_row(&tokens) > MAX_NESTING {
+        return Err(vec![Problem::too_large()]);
+    }
+    let mut parser = Parser::new(&GenericDialect).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
+    let parsed = rule(&mut parser).map_err(syntax)?;
+    while parser.consume_token(&Token::SemiColon) {}
+    match parser.peek_token() {
+        next if next.token == Token::EOF => Ok(parsed),
+        next => parser.expected("the end", next).map_err(syntax),
+    }
+}
+
+/// `x[1][1]...` and `INT[][]...` nest without the parser's counting it.
+fn most_brackets_in_a_row(tokens: &[TokenWithSpan]) -> usize {
+    let (mut rows, mut most, mut last_closed) = (vec![], 0, 0);
+    for token in tokens.iter().filter(|token| !matches!(token.token, Token::Whitespace(_))) {
+        if token.token == Token::LBracket {
+            rows.push(last_closed + 1);
+        }
+        last_closed = if token.token == Token::RBracket { rows.pop().unwrap_or(0) } else { 0 };
+        most = most.max(last_closed);
+    }
+    most
 }
 
 fn syntax_problem(error: ParserError, hint: &str) -> Problem {

@@ -1,33 +1,35 @@
 //! Restates what DataFusion's planner would refuse, or would give a type that surprises.
 
-use std::{collections::HashSet, ops::ControlFlow};
+use std::ops::ControlFlow;
 
 use datafusion_sql::sqlparser::ast::{self, Ident, VisitMut, VisitorMut};
 
 use super::{
-    call, folded, folded_path,
+    argument, call, folded, folded_path,
     functions::{REGISTRY, RuleSetFunction, SERIES, rule_function_named},
+    names::{Calls, name_items, order_by_names},
+    number,
     survey::rule_set_of,
     take, using,
 };
 use crate::problem::Problem;
 
 pub fn rewrite(syntax: &mut impl VisitMut) -> Result<(), Vec<Problem>> {
-    syntax.visit(&mut Rewriter { unnamed_tables: 0 }).break_value().map_or(Ok(()), |problem| Err(vec![problem]))
+    syntax.visit(&mut Rewriter::default()).break_value().map_or(Ok(()), |problem| Err(vec![problem]))
 }
 
+#[derive(Default)]
 struct Rewriter {
     unnamed_tables: usize,
+    calls: Calls,
 }
 
 impl VisitorMut for Rewriter {
     type Break = Problem;
 
-    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Problem> {
-        // Every `WITH` query is computed once anyway.
-        query.with.iter_mut().flat_map(|with| &mut with.cte_tables).for_each(|cte| cte.materialized = None);
+    fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Problem> {
         if let Some(fetch) = query.fetch.take() {
-            let limit = Some(fetch.quantity.unwrap_or(ast::Expr::value(ast::Value::Number("1".into(), false))));
+            let limit = Some(fetch.quantity.unwrap_or(number(1)));
             let offset = match query.limit_clause.take() {
                 Some(ast::LimitClause::LimitOffset { offset, .. }) => offset,
                 _ => None,
@@ -36,6 +38,7 @@ impl VisitorMut for Rewriter {
         }
         if let (ast::SetExpr::Select(select), Some(order_by)) = (&*query.body, &mut query.order_by) {
             using::mark_order_by(select, order_by);
+            order_by_names(&select.projection, order_by);
         }
         ControlFlow::Continue(())
     }
@@ -48,7 +51,14 @@ impl VisitorMut for Rewriter {
                 _ => {}
             }
         }
-        name_repeated_items(&mut select.projection);
+        if select.projection.is_empty() && select.flavor != ast::SelectFlavor::Standard {
+            select.projection.push(ast::SelectItem::Wildcard(Default::default()));
+        }
+        name_items(&mut select.projection);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Problem> {
         using::mark_select(select).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 
@@ -59,6 +69,11 @@ impl VisitorMut for Rewriter {
             | ast::TableFactor::UNNEST { alias: alias @ None, .. } => {
                 self.unnamed_tables += 1;
                 *alias = Some(table_alias(Ident::new(format!("subquery_{}", self.unnamed_tables))));
+            }
+            ast::TableFactor::UNNEST { alias: Some(alias), array_exprs, .. }
+                if alias.columns.is_empty() && array_exprs.len() == 1 =>
+            {
+                alias.columns.push(ast::TableAliasColumnDef { name: alias.name.clone(), data_type: None });
             }
             ast::TableFactor::Table { name, alias, args: Some(arguments), .. }
                 if SERIES.contains(&&*folded_path(name)) =>
@@ -87,6 +102,10 @@ impl VisitorMut for Rewriter {
             ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), span }) => {
                 *expr = ast::Expr::Identifier(Ident::with_span(*span, name.replace('$', "@")));
             }
+            // In brackets DataFusion does not see the columns of an outer query.
+            ast::Expr::Array(list) => {
+                *expr = call(Ident::new("make_array"), list.elem.drain(..).map(argument).collect())
+            }
             ast::Expr::Function(function) => {
                 let name = folded_path(&function.name);
                 if let Some(table) = rule_function_named(&name).and(rule_set_of(function)) {
@@ -94,6 +113,8 @@ impl VisitorMut for Rewriter {
                 } else if REGISTRY.is_unsigned(&name) {
                     let (kind, data_type) = (ast::CastKind::Cast, ast::DataType::BigInt(None));
                     *expr = ast::Expr::Cast { kind, expr: Box::new(take(expr)), data_type, format: None };
+                } else if function.over.is_some() || REGISTRY.aggregates.contains_key(&name) && name != "grouping" {
+                    self.calls.tell_apart(function);
                 }
             }
             _ => {}
@@ -104,21 +125,4 @@ impl VisitorMut for Rewriter {
 
 fn table_alias(name: Ident) -> ast::TableAlias {
     ast::TableAlias { explicit: true, name, columns: vec![], at: None }
-}
-
-/// DataFusion refuses `SELECT id, 0, 0`, which is natural where columns go by position.
-fn name_repeated_items(items: &mut [ast::SelectItem]) {
-    let mut seen = HashSet::new();
-    for (position, item) in items.iter_mut().enumerate() {
-        let ast::SelectItem::UnnamedExpr(expr) = item else { continue };
-        let mut bare = &*expr;
-        while let ast::Expr::Cast { expr: inner, .. } | ast::Expr::Nested(inner) = bare {
-            bare = inner;
-        }
-        let name = bare.to_string();
-        if !seen.insert(name.clone()) {
-            let alias = Ident::with_quote('"', format!("{name}:{}", position + 1));
-            *item = ast::SelectItem::ExprWithAlias { expr: take(expr), alias };
-        }
-    }
 }

@@ -76,6 +76,10 @@ impl Visitor for Surveyor {
 
     fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
         self.survey.has_query = true;
+        use ast::SetExpr::{Query, Select, SetOperation, Values};
+        if !matches!(*query.body, Select(_) | Query(_) | SetOperation { .. } | Values(_)) {
+            self.problems.push(Problem::new("this is not a SELECT", "select the rows that the table should have"));
+        }
         let names = query.with.iter().flat_map(|with| &with.cte_tables).map(|cte| folded(&cte.alias.name));
         self.queries.push(Enclosing { coming: names.collect(), defined: vec![], tables_before: self.tables });
         let (mut body, mut chained) = (&*query.body, 0);

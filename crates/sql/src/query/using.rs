@@ -1,114 +1,168 @@
-//! Tells `b.id` from `id` after an outer join `USING (id)`.
+//! Gives `JOIN ... USING (id)` the meaning that SQL gives it.
 //!
-//! The first is NULL where `b` has no row, and the second is not. DataFusion resolves both to one side's column, so
-//! the first kind is wrapped in a call of [`SIDE`] while they can still be told apart.
+//! After an outer join `b.id` is NULL where `b` has no row, and `id` is not. DataFusion resolves both to one side's
+//! column. Lowering gives that column the meaning of `id`, and here `b.id` is wrapped in a call of [`SIDE`].
 
 use std::ops::ControlFlow;
 
-use datafusion_sql::sqlparser::ast::{self, Ident, JoinConstraint, JoinOperator, Spanned, VisitMut, VisitorMut};
+use datafusion_sql::sqlparser::ast::{
+    self, Ident, JoinConstraint, JoinOperator, SelectItem, SelectItemQualifiedWildcardKind::ObjectName, Spanned,
+    VisitMut, VisitorMut,
+};
 
-use super::{SIDE, call, folded, folded_path, take};
+use super::{SIDE, argument, call, folded, folded_path, take};
 use crate::problem::Problem;
 
 pub fn mark_select(select: &mut ast::Select) -> Result<(), Problem> {
-    let Some(mut marker) = Marker::of(select) else { return Ok(()) };
-    for item in &mut select.projection {
+    let Some(mut joins) = Joins::of(select) else { return Ok(()) };
+    let mut items = vec![];
+    for item in std::mem::take(&mut select.projection) {
         match item {
-            ast::SelectItem::QualifiedWildcard(ast::SelectItemQualifiedWildcardKind::ObjectName(table), _)
-                if marker.tables.contains(&folded_path(table)) =>
-            {
+            SelectItem::QualifiedWildcard(ObjectName(table), _) if joins.optional.contains(&folded_path(&table)) => {
                 let cause = format!("`{table}.*` is not supported for this side of an outer join with USING");
                 return Err(Problem::new(cause, "list the columns, or join with ON").at(table.span()));
             }
-            ast::SelectItem::UnnamedExpr(expr @ ast::Expr::CompoundIdentifier(_)) => {
-                if let Some(alias) = marker.one_sided(expr).cloned() {
-                    *item = ast::SelectItem::ExprWithAlias { expr: take(expr), alias };
-                }
+            SelectItem::Wildcard(options) if options == Default::default() && !joins.is_opaque => {
+                items.extend(joins.wildcards())
             }
-            _ => {}
+            SelectItem::UnnamedExpr(expr) => items.push(match joins.one_sided(&expr).cloned() {
+                Some(alias) => SelectItem::ExprWithAlias { expr, alias },
+                None => SelectItem::UnnamedExpr(expr),
+            }),
+            other => items.push(other),
         }
     }
-    _ = select.visit(&mut marker);
+    select.projection = items;
+    _ = select.visit(&mut joins);
     Ok(())
 }
 
 pub fn mark_order_by(select: &ast::Select, order_by: &mut ast::OrderBy) {
-    if let Some(mut marker) = Marker::of(select) {
-        _ = order_by.visit(&mut marker);
+    if let Some(mut joins) = Joins::of(select) {
+        // A bare name here is first of all a name in the select list.
+        joins.depth = 1;
+        _ = order_by.visit(&mut joins);
     }
 }
 
+/// What the `USING` and `NATURAL` joins of one `FROM` do to its names.
 #[derive(Default)]
-struct Marker {
+struct Joins {
+    /// Each table, with the columns that `USING` merges into those of an earlier one.
+    tables: Vec<(String, Vec<String>)>,
     /// The tables that may have no row.
-    tables: Vec<String>,
-    /// The columns in `USING`.
-    columns: Vec<String>,
+    optional: Vec<String>,
     is_natural: bool,
+    /// Whether `tables` fails to tell the columns of `*`.
+    is_opaque: bool,
+    /// Of the subqueries around the expression that is being visited.
+    depth: usize,
 }
 
-impl Marker {
+impl Joins {
     fn of(select: &ast::Select) -> Option<Self> {
-        let mut marker = Self::default();
-        select.from.iter().for_each(|from| _ = marker.add_joins(from));
-        (!marker.tables.is_empty()).then_some(marker)
+        let mut joins = Self::default();
+        select.from.iter().for_each(|from| joins.add_joins(from));
+        (joins.is_natural || joins.tables.iter().any(|(_, merged)| !merged.is_empty())).then_some(joins)
     }
 
-    /// Gives the names of all the tables in `from`.
-    fn add_joins(&mut self, from: &ast::TableWithJoins) -> Vec<String> {
-        let mut left = self.add_table(&from.relation);
+    fn add_joins(&mut self, from: &ast::TableWithJoins) {
+        let first = self.tables.len();
+        self.add_table(&from.relation);
         for join in &from.joins {
-            let right = self.add_table(&join.relation);
+            let middle = self.tables.len();
+            self.add_table(&join.relation);
+            let end = self.tables.len();
             let (constraint, optional) = match &join.join_operator {
-                JoinOperator::Left(it) | JoinOperator::LeftOuter(it) => (it, right.clone()),
-                JoinOperator::Right(it) | JoinOperator::RightOuter(it) => (it, left.clone()),
-                JoinOperator::FullOuter(it) => (it, [&left[..], &right].concat()),
-                _ => (&JoinConstraint::None, vec![]),
+                JoinOperator::Join(it) | JoinOperator::Inner(it) | JoinOperator::CrossJoin(it) => (it, 0..0),
+                JoinOperator::Left(it) | JoinOperator::LeftOuter(it) => (it, middle..end),
+                JoinOperator::Right(it) | JoinOperator::RightOuter(it) => (it, first..middle),
+                JoinOperator::FullOuter(it) => (it, first..end),
+                _ => {
+                    self.is_opaque = true;
+                    continue;
+                }
             };
             match constraint {
-                JoinConstraint::Using(columns) => self.columns.extend(columns.iter().map(folded_path)),
-                JoinConstraint::Natural => self.is_natural = true,
-                JoinConstraint::On(_) | JoinConstraint::None => {}
+                JoinConstraint::Using(columns) => self.tables[middle].1.extend(columns.iter().map(folded_path)),
+                JoinConstraint::Natural => (self.is_natural, self.is_opaque) = (true, true),
+                JoinConstraint::On(_) | JoinConstraint::None => continue,
             }
-            if matches!(constraint, JoinConstraint::Using(_) | JoinConstraint::Natural) {
-                self.tables.extend(optional);
-            }
-            left.extend(right);
+            self.optional.extend(self.tables[optional].iter().map(|(name, _)| name.clone()));
         }
-        left
     }
 
-    fn add_table(&mut self, table: &ast::TableFactor) -> Vec<String> {
+    fn add_table(&mut self, table: &ast::TableFactor) {
         use ast::TableFactor::*;
-        match table {
+        let name = match table {
             Table { alias: Some(alias), .. }
             | Derived { alias: Some(alias), .. }
-            | UNNEST { alias: Some(alias), .. } => {
-                vec![folded(&alias.name)]
+            | UNNEST { alias: Some(alias), .. } => folded(&alias.name),
+            Table { name, .. } => folded_path(name),
+            other => {
+                self.is_opaque = true;
+                match other {
+                    NestedJoin { table_with_joins, alias: None } => return self.add_joins(table_with_joins),
+                    NestedJoin { alias: Some(alias), .. } => folded(&alias.name),
+                    _ => String::new(),
+                }
             }
-            Table { name, .. } => vec![folded_path(name)],
-            NestedJoin { table_with_joins, .. } => self.add_joins(table_with_joins),
-            _ => vec![],
-        }
+        };
+        self.tables.push((name, vec![]));
+    }
+
+    /// `*`, with each merged column where its first table has it. DataFusion would go by the alphabet.
+    fn wildcards(&self) -> impl Iterator<Item = SelectItem> {
+        self.tables.iter().map(|(table, merged)| {
+            let merged: Vec<_> = merged.iter().map(|column| vec![quoted(column)].into()).collect();
+            let opt_exclude = (!merged.is_empty()).then_some(ast::ExcludeSelectItem::Multiple(merged));
+            let options = ast::WildcardAdditionalOptions { opt_exclude, ..Default::default() };
+            SelectItem::QualifiedWildcard(ObjectName(vec![quoted(table)].into()), options)
+        })
+    }
+
+    /// The tables whose `USING` has this column.
+    fn merging(&self, column: &Ident) -> Vec<&String> {
+        let column = folded(column);
+        self.tables.iter().filter(|(_, merged)| merged.contains(&column)).map(|(table, _)| table).collect()
     }
 
     /// The column's name, if `expr` is a `USING` column of a table that may have no row.
     fn one_sided<'a>(&self, expr: &'a ast::Expr) -> Option<&'a Ident> {
         let ast::Expr::CompoundIdentifier(path) = expr else { return None };
         let [table, column] = &path[..] else { return None };
-        (self.tables.contains(&folded(table)) && (self.is_natural || self.columns.contains(&folded(column))))
+        (self.optional.contains(&folded(table)) && (self.is_natural || !self.merging(column).is_empty()))
             .then_some(column)
     }
 }
 
-impl VisitorMut for Marker {
+impl VisitorMut for Joins {
     type Break = ();
+
+    fn pre_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<()> {
+        self.depth += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<()> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
 
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
         if self.one_sided(expr).is_some() {
-            let argument = ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(take(expr)));
-            *expr = call(Ident::with_quote('"', SIDE), vec![argument]);
+            *expr = call(quoted(SIDE), vec![argument(take(expr))]);
+        } else if let ast::Expr::Identifier(column) = expr
+            && self.depth == 0
+            && let [table, _, ..] = self.merging(column)[..]
+        {
+            // DataFusion finds a column that is in several `USING`s ambiguous.
+            *expr = ast::Expr::CompoundIdentifier(vec![quoted(table), column.clone()]);
         }
         ControlFlow::Continue(())
     }
+}
+
+fn quoted(name: &str) -> Ident {
+    Ident::with_quote('"', name)
 }

@@ -1,0 +1,128 @@
+//! What the front end refuses, and the shape of what it accepts. The answers are checked in `tests/cases`.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema};
+use baton_plan::{Expr, ExprKind, Graph, Join, JoinKind, PredicateParser, Relation, ScopeColumn};
+use baton_protocol::view::Mistake;
+use baton_sql::{InputFacts, Predicates, Workflow};
+
+fn compile(sections: &str) -> Result<Graph, Vec<Mistake>> {
+    let settings = if sections.contains("loop:") { "" } else { "loop: {iterations: 3}" };
+    let columns = [("id", DataType::Int64), ("amount", DataType::Int64), ("region", DataType::Utf8)];
+    let schema = Arc::new(Schema::new(columns.map(|(name, data_type)| Field::new(name, data_type, true)).to_vec()));
+    let workflow = Workflow::parse(&format!("{sections}\n{settings}\ninputs: {{claims: claims/}}\n"))?;
+    workflow.compile(&vec![InputFacts { schema, rows: 1000, fingerprint: 0 }; workflow.inputs().len()])
+}
+
+fn step(sql: &str) -> Result<Graph, Vec<Mistake>> {
+    compile(&format!("steps:\n  only: |\n    {sql}"))
+}
+
+fn joins(sql: &str) -> Vec<Join> {
+    let relations = step(sql).unwrap().nodes.into_iter().map(|node| node.relation);
+    relations.filter_map(|it| if let Relation::Join(_, _, join) = it { Some(join) } else { None }).collect()
+}
+
+#[test]
+fn every_mistake_is_reported_where_it_is() {
+    for case in include_str!("mistakes.txt").split("\n\n").skip(1) {
+        let (mut lines, mut wanted) = (vec![], vec![]);
+        for line in case.lines() {
+            match line.strip_prefix('#').and_then(|mark| mark.split_once("^ ")) {
+                Some((indent, words)) => wanted.push((lines.len(), indent.len() + 2, words)),
+                None => lines.push(line),
+            }
+        }
+        let found = compile(&lines.join("\n")).expect_err(case);
+        assert_eq!(found.len(), wanted.len(), "{case}\n{found:#?}");
+        for (mistake, (line, column, words)) in found.iter().zip(wanted) {
+            let (cause, hint) = words.split_once(" | ").unwrap_or((words, ""));
+            let fits = mistake.cause.contains(cause) && mistake.hint.contains(hint) && !mistake.hint.is_empty();
+            assert!(
+                fits && (mistake.line, mistake.column) == (line, column),
+                "want {line}:{column} {words}: {mistake:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn huge_sql_is_a_mistake_and_not_a_crash() {
+    let doubling: Vec<_> = (1..40).map(|n| format!("t{n} AS (SELECT a.id FROM t{0} a, t{0} b)", n - 1)).collect();
+    for sql in [
+        format!("SELECT {}1{}", "(".repeat(100_000), ")".repeat(100_000)),
+        format!("SELECT 1{}", "+1".repeat(500_000)),
+        format!("SELECT 1{}", " UNION SELECT 1".repeat(50_000)),
+        format!("SELECT 1 FROM claims{}", ", claims".repeat(5000)),
+        format!("SELECT {}id{} FROM claims", "coalesce(".repeat(30), ", 0)".repeat(30)),
+        format!("SELECT CAST(NULL AS INT{})", "[]".repeat(100_000)),
+        format!("SELECT [1]{}", "[1]".repeat(100_000)),
+        format!("WITH t0 AS (SELECT 1 AS id), {} SELECT id FROM t39", doubling.join(", ")),
+    ] {
+        let mistakes = step(&sql).map(|_| ()).expect_err(&sql[..40]);
+        assert!(mistakes[0].cause.contains("too long or too deeply nested"), "{}: {mistakes:?}", &sql[..40]);
+    }
+    step(&format!("SELECT id{} AS total FROM claims", " + id".repeat(900))).unwrap();
+}
+
+#[test]
+fn no_prefix_of_a_workflow_panics() {
+    let workflow = "state:\n  r: {start: \"SELECT 1 AS rule_id, 'é' AS predicate, 2 AS weight\"}\nsteps:\n  s: >\n    \
+        SELECT rule_score(r), (SELECT max(id) FROM claims b WHERE b.id < a.id) FROM claims a\nsinks: {s: {from: s}}";
+    compile(workflow).unwrap();
+    workflow.char_indices().for_each(|(end, _)| _ = compile(&workflow[..end]));
+}
+
+#[test]
+fn a_comma_join_is_ordered_so_that_each_join_has_a_key() {
+    let joins = joins("SELECT a.id FROM claims a, claims b, claims c WHERE a.id = c.id AND b.id = c.amount + 1");
+    assert_eq!(joins.iter().map(|join| join.keys.len()).collect::<Vec<_>>(), [1, 1]);
+}
+
+#[test]
+fn a_subquery_correlated_by_equality_is_one_keyed_join() {
+    for (condition, kind) in [
+        ("EXISTS (SELECT 1 FROM claims b WHERE b.id = a.id AND b.amount > a.amount)", JoinKind::Semi),
+        ("NOT EXISTS (SELECT 1 FROM claims b WHERE b.id = a.id)", JoinKind::Anti),
+        ("id = 0 OR EXISTS (SELECT 1 FROM claims b WHERE b.id = a.amount)", JoinKind::Mark),
+        ("amount > (SELECT avg(amount) FROM claims b WHERE b.region = a.region)", JoinKind::Left),
+        ("amount > (SELECT amount FROM claims b WHERE b.id = a.id + 1)", JoinKind::Left),
+    ] {
+        let joins = joins(&format!("SELECT id FROM claims a WHERE {condition}"));
+        assert!(matches!(&joins[..], [only] if only.kind == kind && only.keys.len() == 1), "{condition}: {joins:?}");
+    }
+}
+
+#[test]
+fn a_chain_of_unions_is_one_node() {
+    let graph = step(&["SELECT * FROM claims"; 64].join(" UNION ALL ")).unwrap();
+    assert!(matches!(&graph.nodes[1..], [only] if matches!(&only.relation, Relation::Union(all) if all.len() == 64)));
+}
+
+#[test]
+fn predicates_name_the_columns_of_their_scope() {
+    let column = |table: &str, name: &str| ScopeColumn {
+        table: Some(table.into()),
+        name: name.into(),
+        data_type: DataType::Int64,
+    };
+    let scope: Arc<[_]> = [column("a", "id"), column("b", "id"), column("b", "amount")].into();
+    let is_null = |position| ExprKind::IsNull(Box::new(Expr::column(position, DataType::Int64)));
+    assert_eq!(Predicates.parse("B.id IS NULL", &scope).unwrap().kind, is_null(1));
+    assert_eq!(Predicates.parse("amount IS NULL -- why", &scope).unwrap().kind, is_null(2));
+    for (predicate, words) in [
+        ("id > 1", "more than one column"),
+        ("amont > 1", "did you mean `amount`?"),
+        ("amount + 1", "not a condition"),
+        ("amount >", "bad SQL"),
+        ("", "bad SQL"),
+        ("sum(amount) > 1", "`sum` cannot be used here"),
+        ("random() < 0.5", "another value"),
+        ("amount IN (SELECT 1)", "subquery"),
+        (&format!("amount{} > 1", "+1".repeat(100_000)), "too long"),
+    ] {
+        let error = Predicates.parse(predicate, &scope).unwrap_err().to_string();
+        assert!(error.contains(words), "{error}");
+    }
+}
