@@ -17,7 +17,7 @@ use super::{Result, Scope, Site, aggregate::unaliased};
 use crate::{
     algebra::{Column, Rel, expr::*},
     problem::Problem,
-    query::{NUMBERED, RuleSetFunction, SIDE},
+    query::{FIRST, RuleSetFunction, SIDE},
     types::{normalise, type_name},
 };
 
@@ -157,7 +157,7 @@ impl Site<'_, '_> {
         if let Some(rules) = call.func.inner().downcast_ref::<RuleSetFunction>() {
             return self.rules(rules, data_type);
         }
-        if name == NUMBERED {
+        if name == FIRST {
             return self.expr(&call.args[0]);
         }
         if name == SIDE {

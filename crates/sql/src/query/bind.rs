@@ -4,11 +4,15 @@ use std::{collections::HashMap, sync::Arc};
 
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion_common::{
-    DFSchema, Result, TableReference, config::ConfigOptions, plan_datafusion_err, tree_node::TreeNode,
+    DFSchema, Result, TableReference,
+    config::ConfigOptions,
+    plan_datafusion_err,
+    tree_node::{TreeNode, TreeNodeRecursion},
 };
 use datafusion_expr::{
     AggregateUDF, Expr, HigherOrderUDF, LogicalPlan, LogicalTableSource, ScalarUDF, TableSource, WindowUDF,
     planner::{ContextProvider, ExprPlanner},
+    utils::merge_schema,
 };
 use datafusion_optimizer::analyzer::{
     AnalyzerRule,
@@ -20,7 +24,7 @@ use datafusion_sql::{
 };
 
 use super::{Query, functions::REGISTRY};
-use crate::problem::Problem;
+use crate::problem::{Place, Problem};
 
 /// The tables and rule sets that one query reads.
 #[derive(Default)]
@@ -31,16 +35,38 @@ pub struct Binder {
 
 impl Binder {
     pub fn query(&self, query: Query) -> Result<LogicalPlan, Vec<Problem>> {
-        SqlToRel::new(self)
-            .sql_statement_to_plan(ast::Statement::Query(query.syntax))
-            .and_then(|plan| TypeCoercion::new().analyze(plan, &REGISTRY.options))
-            .map_err(|errors| errors.iter().map(Problem::from).collect())
+        let plan = SqlToRel::new(self).sql_statement_to_plan(ast::Statement::Query(query.syntax));
+        let plan = plan.map_err(|errors| errors.iter().map(Problem::from).collect::<Vec<_>>())?;
+        TypeCoercion::new().analyze(plan.clone(), &REGISTRY.options).map_err(|error| {
+            let problem = Problem::from(error);
+            vec![Problem { place: place_of_type_error(&plan).unwrap_or(problem.place), ..problem }]
+        })
     }
 
     pub fn expression(&self, syntax: ast::Expr, schema: &DFSchema) -> Result<Expr, Problem> {
         let expr = SqlToRel::new(self).sql_to_expr(syntax, schema, &mut PlannerContext::new())?;
         Ok(expr.rewrite(&mut TypeCoercionRewriter::new(schema))?.data)
     }
+}
+
+/// Coercion does not say where it failed, so this looks for the smallest expression on which it does.
+fn place_of_type_error(plan: &LogicalPlan) -> Option<Place> {
+    let mut place = None;
+    _ = plan.apply_with_subqueries(|operator| {
+        let schema = merge_schema(&operator.inputs());
+        operator.apply_expressions(|expr| {
+            expr.apply(|part| {
+                if part.clone().rewrite(&mut TypeCoercionRewriter::new(&schema)).is_ok() {
+                    return Ok(TreeNodeRecursion::Jump);
+                }
+                let spans = part.column_refs().into_iter().filter_map(|column| column.spans().first());
+                let first = spans.map(|span| (span.start.line as usize, span.start.column as usize)).min();
+                place = first.map(|(line, column)| Place::At(line, column)).or(place.take());
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })
+    });
+    place
 }
 
 impl ContextProvider for Binder {

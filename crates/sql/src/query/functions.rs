@@ -16,8 +16,8 @@ use datafusion_expr::{
 /// Marks a reference to one side's `USING` column.
 pub const SIDE: &str = "one side";
 
-/// Gives its first argument. Its second, a number, makes the name of the enclosing call unlike any other.
-pub const NUMBERED: &str = "numbered call";
+/// Gives its first argument. The second is never computed, and only changes how DataFusion names or places the call.
+pub const FIRST: &str = "first of two";
 
 /// The list functions that may also stand in a `FROM`.
 pub const SERIES: [&str; 2] = ["generate_series", "range"];
@@ -39,7 +39,7 @@ impl Registry {
         let mut scalars = datafusion_functions::all_default_functions();
         scalars.extend(datafusion_functions_nested::all_default_nested_functions());
         scalars.extend(
-            [SIDE, NUMBERED].map(|name| Arc::new(Mark(name, Signature::variadic_any(Volatility::Immutable)).into())),
+            [SIDE, FIRST].map(|name| Arc::new(Mark(name, Signature::variadic_any(Volatility::Immutable)).into())),
         );
         let mut options = ConfigOptions::default();
         options.sql_parser.collect_spans = true;
@@ -68,7 +68,7 @@ impl Registry {
 
     pub fn names(&self) -> impl Iterator<Item = &str> {
         let known = self.aggregates.keys().chain(self.windows.keys()).chain(self.scalars.keys());
-        known.map(String::as_str).filter(|name| ![SIDE, NUMBERED].contains(name)).chain([
+        known.map(String::as_str).filter(|name| ![SIDE, FIRST].contains(name)).chain([
             "rule_score",
             "rules_hit",
             "unnest",

@@ -8,9 +8,9 @@ use std::{
     ops::ControlFlow,
 };
 
-use datafusion_sql::sqlparser::ast::{self, Ident, visit_expressions};
+use datafusion_sql::sqlparser::ast::{self, Ident, Visit, Visitor, visit_expressions};
 
-use super::{NUMBERED, argument, call, number, take};
+use super::{FIRST, argument, call, folded, folded_path, number, take};
 
 /// Names each computed item as it is written. Repeats, as in `SELECT id, 0, 0`, also get their position.
 pub fn name_items(items: &mut [ast::SelectItem]) {
@@ -45,6 +45,72 @@ pub fn order_by_names(items: &[ast::SelectItem], order_by: &mut ast::OrderBy) {
     }
 }
 
+/// Below an `unnest` DataFusion puts the other items beside the columns that the `unnest` needs, where an alias may
+/// clash with one of those. An item that seems to use the `unnest` stays above it.
+pub fn lift_above_unnest(select: &mut ast::Select) {
+    let surveys: Vec<_> = select.projection.iter().map(ItemSurvey::of).collect();
+    let Some(unnest) = surveys.iter().find_map(|item| item.unnest.as_ref()) else { return };
+    let is_needed =
+        |alias: &Ident| surveys.iter().any(|item| item.unnest.is_some() && item.columns.contains(&folded(alias)));
+    let mut others: Vec<_> = (select.projection.iter_mut().zip(&surveys))
+        .filter_map(|(item, survey)| match item {
+            ast::SelectItem::ExprWithAlias { expr, alias } if survey.unnest.is_none() => Some((expr, &*alias)),
+            _ => None,
+        })
+        .collect();
+    // A `GROUP BY` may refer to an item, and would then group by the `unnest` too.
+    let is_grouped = !matches!(&select.group_by, ast::GroupByExpr::Expressions(keys, _) if keys.is_empty());
+    if !is_grouped && others.iter().any(|(_, alias)| is_needed(alias)) {
+        others.iter_mut().for_each(|(expr, _)| disguise(expr, unnest.clone()));
+    }
+}
+
+/// The first `unnest` of a select item, outside its subqueries, and the columns that the item names.
+#[derive(Default)]
+struct ItemSurvey {
+    unnest: Option<ast::Expr>,
+    columns: Vec<String>,
+    depth: usize,
+}
+
+impl ItemSurvey {
+    fn of(item: &ast::SelectItem) -> Self {
+        let mut survey = Self::default();
+        _ = item.visit(&mut survey);
+        survey
+    }
+}
+
+impl Visitor for ItemSurvey {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
+        self.depth += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<()> {
+        match expr {
+            ast::Expr::Identifier(column) => self.columns.push(folded(column)),
+            ast::Expr::CompoundIdentifier(path) => self.columns.extend(path.last().map(folded)),
+            ast::Expr::Function(function) if self.depth == 0 && folded_path(&function.name) == "unnest" => {
+                self.unnest.get_or_insert_with(|| expr.clone());
+            }
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn disguise(expr: &mut ast::Expr, ignored: ast::Expr) {
+    *expr = call(Ident::with_quote('"', FIRST), vec![argument(take(expr)), argument(ignored)]);
+}
+
 /// The aggregate and window calls of one query whose names could clash.
 #[derive(Default)]
 pub struct Calls(HashMap<String, usize>);
@@ -65,7 +131,7 @@ impl Calls {
         if let ast::FunctionArguments::List(list) = &mut function.args
             && let Some(ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(first))) = list.args.first_mut()
         {
-            *first = call(Ident::with_quote('"', NUMBERED), vec![argument(take(first)), argument(number(own))]);
+            disguise(first, number(own));
         }
     }
 }

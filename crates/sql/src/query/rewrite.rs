@@ -7,7 +7,7 @@ use datafusion_sql::sqlparser::ast::{self, Ident, VisitMut, VisitorMut};
 use super::{
     argument, call, folded, folded_path,
     functions::{REGISTRY, RuleSetFunction, SERIES, rule_function_named},
-    names::{Calls, name_items, order_by_names},
+    names::{Calls, lift_above_unnest, name_items, order_by_names},
     number,
     survey::rule_set_of,
     take, using,
@@ -59,6 +59,7 @@ impl VisitorMut for Rewriter {
     }
 
     fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Problem> {
+        lift_above_unnest(select);
         using::mark_select(select).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 
