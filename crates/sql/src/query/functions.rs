@@ -22,7 +22,7 @@ pub const FIRST: &str = "first of two";
 /// The list functions that may also stand in a `FROM`.
 pub const SERIES: [&str; 2] = ["generate_series", "range"];
 
-/// Built once: it takes longer than compiling a workflow does.
+/// Built once, since that takes milliseconds.
 pub static REGISTRY: LazyLock<Registry> = LazyLock::new(Registry::new);
 
 /// DataFusion's functions, by name and by alias, and its settings.
