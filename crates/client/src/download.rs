@@ -1,12 +1,23 @@
 //! Fetching and writing, side by side.
 
+use std::time::Duration;
+
 use baton_protocol::view::{Page, RunStatus};
-use tokio::{sync::mpsc, task::JoinHandle};
+use tokio::{
+    sync::mpsc,
+    task::{JoinHandle, spawn_blocking},
+    time::{Instant, timeout_at},
+};
 
 use crate::{Client, Error, Event, Output, Until};
 
-/// The most pages that wait for the disk. Those that have piled up go into one file.
-const QUEUED_PAGES: usize = 8;
+/// The most pages that wait for the disk.
+const QUEUED_PAGES: usize = 16;
+
+/// Each file costs an fsync, so a table gets one no more often than this, unless the pages have this many bytes.
+/// The last rows of a run never wait.
+const FILE_EVERY: Duration = Duration::from_millis(100);
+const FILE_BYTES: usize = 32 << 20;
 
 /// All of a run's output has arrived, and the last of it is being written.
 pub struct Download {
@@ -25,7 +36,7 @@ impl Client {
     ) -> Result<Download, Error> {
         let mut versions = self.versions(id, output.next_version(), true, until);
         let (pages, queue) = mpsc::channel(QUEUED_PAGES);
-        let writer = tokio::task::spawn_blocking(move || write(output, queue));
+        let writer = tokio::spawn(write(output, queue));
         let mut status = None;
         let fetched = loop {
             let event = tokio::select! {
@@ -59,17 +70,39 @@ impl Download {
     }
 }
 
-async fn join(writer: JoinHandle<Result<u64, Error>>) -> Result<u64, Error> {
-    writer.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+async fn join<T>(task: JoinHandle<T>) -> T {
+    task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }
 
-fn write(mut output: Output, mut queue: mpsc::Receiver<Page>) -> Result<u64, Error> {
-    let mut pages = Vec::new();
+async fn write(mut output: Output, mut queue: mpsc::Receiver<Page>) -> Result<u64, Error> {
     let mut rows = 0;
-    while queue.blocking_recv_many(&mut pages, QUEUED_PAGES) > 0 {
-        rows += output.write(&pages)?;
-        pages.clear();
+    let mut due = Instant::now();
+    while let Some(pages) = gather(&mut queue, due).await {
+        if pages.iter().any(|page| !page.versions.is_empty()) {
+            due = Instant::now() + FILE_EVERY;
+        }
+        let written;
+        (output, written) = join(spawn_blocking(move || output.write(&pages).map(|rows| (output, rows)))).await?;
+        rows += written;
     }
-    output.finish()?;
+    join(spawn_blocking(|| output.finish())).await?;
     Ok(rows)
+}
+
+/// The pages for the next files: those that come until `due`, unless they are enough sooner, or the last.
+async fn gather(queue: &mut mpsc::Receiver<Page>, due: Instant) -> Option<Vec<Page>> {
+    let mut pages = vec![queue.recv().await?];
+    let mut total = bytes(&pages[0]);
+    while total < FILE_BYTES
+        && let Ok(Some(page)) = timeout_at(due, queue.recv()).await
+    {
+        total += bytes(&page);
+        pages.push(page);
+    }
+    Some(pages)
+}
+
+fn bytes(page: &Page) -> usize {
+    let tables = page.versions.iter().flat_map(|saved| saved.state.iter().chain(&saved.sinks));
+    tables.map(|table| table.arrow.len()).sum()
 }
