@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Result, anyhow};
 use baton_client::{Client, Event, Output, Until};
 use baton_protocol::view::{RunStatus, Submit};
 
@@ -57,7 +57,8 @@ pub async fn run(args: Args, format: Format) -> Result<()> {
     if args.overwrite {
         Output::clear(&args.out)?;
     }
-    let output = Output::open(&args.out, &submission.id).context("cannot write the results (see also --overwrite)")?;
+    let output = Output::open(&args.out, &submission.id)
+        .map_err(|error| anyhow!("{error}\n(--overwrite replaces an earlier run's output)"))?;
     let job = Job { source: &source, submission, output, format };
     let interrupt = &mut Interrupt::catch()?;
     let outcome = match &args.cluster {

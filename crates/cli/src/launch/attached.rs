@@ -1,10 +1,10 @@
 //! A cluster that lives as long as one command. Its start and its end are part of the time that a user waits.
 
 use std::{
-    io,
+    fs, io,
     net::TcpListener,
     os::unix::process::ExitStatusExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -15,6 +15,7 @@ use std::{
 use anyhow::{Context, Result, bail};
 use baton_client::{Client, Transport};
 use futures::future::try_join_all;
+use rayon::prelude::*;
 use tempfile::TempDir;
 use tokio::{
     process::Child,
@@ -27,6 +28,9 @@ use crate::show;
 
 /// With no new version after each node could have died this often, restarts are not helping.
 const DEATHS_EACH: usize = 4;
+
+/// Removing a file can mean a wait for the disk to discard its blocks, and a run leaves hundreds.
+const REMOVING_THREADS: usize = 24;
 
 /// A catalog and workers, each on a machine label of its own, and each restarted when it dies.
 pub struct Attached {
@@ -127,9 +131,24 @@ impl Attached {
     /// Kills every node, for none holds anything that is still wanted, and removes their folders.
     pub async fn stop(self) {
         drop(self.switches);
-        self.keepers.into_inner().join_all().await;
+        let folder = self.scratch.path().to_owned();
+        let removal = tokio::task::spawn_blocking(move || {
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(REMOVING_THREADS).build();
+            pool.map(|pool| pool.install(|| remove_side_by_side(&folder)))
+        });
+        let _ = tokio::join!(self.keepers.into_inner().join_all(), removal);
+        // This takes whatever a node wrote with its last breath.
         drop(self.scratch);
     }
+}
+
+fn remove_side_by_side(folder: &Path) {
+    let entries: Vec<_> = fs::read_dir(folder).into_iter().flatten().flatten().collect();
+    entries.par_iter().with_max_len(1).for_each(|entry| match entry.file_type() {
+        Ok(kind) if kind.is_dir() => remove_side_by_side(&entry.path()),
+        _ => drop(fs::remove_file(entry.path())),
+    });
+    let _ = fs::remove_dir(folder);
 }
 
 async fn listen() -> Result<(TcpListener, String)> {

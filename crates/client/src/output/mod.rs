@@ -65,7 +65,7 @@ impl Output {
         let owner = read_json(&root.join(OWNER));
         let mut output = Self { root: root.to_owned(), owner, tables: Vec::new(), columns: None, is_new, _lock };
         match &output.owner {
-            Some(owner) if owner.id != id => return Err(taken(root, &format!("the output of run {}", owner.id))),
+            Some(owner) if owner.id != id => return Err(taken(root, &format!("the output of the run `{}`", owner.id))),
             None if holds_files(&root.join("sinks")) || holds_files(&root.join("state")) => {
                 return Err(taken(root, "other files under sinks/ or state/"));
             }
