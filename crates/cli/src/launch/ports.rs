@@ -10,7 +10,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 
 const PORTS: Range<u16> = 10_000..32_768;
 
@@ -18,7 +18,9 @@ const PORTS: Range<u16> = 10_000..32_768;
 pub struct Ports {
     cluster: PathBuf,
     claims: PathBuf,
-    untried: std::vec::IntoIter<u16>,
+    candidates: Vec<u16>,
+    /// How many have been tried. The second time round, a stopped cluster's port will do.
+    tried: usize,
     _lock: File,
 }
 
@@ -37,15 +39,19 @@ impl Ports {
         // Another user's clusters do not see our claims.
         let first = rand::random_range(0..ports.len());
         ports.rotate_left(first);
-        Ok(Self { cluster: cluster.to_owned(), claims, untried: ports.into_iter(), _lock })
+        Ok(Self { cluster: cluster.to_owned(), claims, candidates: ports, tried: 0, _lock })
     }
 
     /// The address of the first of `count` ports in a row.
     pub fn take(&mut self, count: u16) -> Result<String> {
-        loop {
-            let first = self.untried.next().context("no port is free; stop a cluster with `baton down`")?;
+        while self.tried < 2 * self.candidates.len() {
+            let first = self.candidates[self.tried % self.candidates.len()];
+            let may_take_over = self.tried >= self.candidates.len();
+            self.tried += 1;
+            let is_ours = |link: &Path| fs::read_link(link).is_ok_and(|cluster| cluster == self.cluster);
+            let is_open = |link: &Path| !link.exists() || (may_take_over && !is_ours(link));
             let links = (first..first + count).map(|port| (address(port), self.claims.join(port.to_string())));
-            if links.clone().all(|(address, link)| !link.exists() && is_free(&address)) {
+            if links.clone().all(|(address, link)| is_open(&link) && is_free(&address)) {
                 for (_, link) in links {
                     let _ = fs::remove_file(&link);
                     std::os::unix::fs::symlink(&self.cluster, link)?;
@@ -53,6 +59,7 @@ impl Ports {
                 return Ok(address(first));
             }
         }
+        bail!("no port is free; stop a cluster with `baton down`")
     }
 }
 
