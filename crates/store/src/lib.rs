@@ -6,5 +6,5 @@
 mod shelf;
 mod spread;
 
-pub use shelf::{Reply, Request, Shelf};
+pub use shelf::{Reply, Request, Shelf, path_of};
 pub use spread::{NotDurable, Shelves, Store};

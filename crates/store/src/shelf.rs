@@ -69,7 +69,7 @@ impl Shelf {
         }
         drop(files);
         for (run, names) in before {
-            let gone = names.iter().filter(|name| paths.binary_search(&path(&run, name)).is_err());
+            let gone = names.iter().filter(|name| paths.binary_search(&path_of(&run, name)).is_err());
             gone.for_each(|name| self.forget(&run, name));
         }
         Ok(())
@@ -108,10 +108,10 @@ impl Shelf {
         if !is_valid_id(&run.id) {
             return None;
         }
-        match self.host.disk.read(&path(run, name)).await {
+        match self.host.disk.read(&path_of(run, name)).await {
             Ok(contents) if Digest::of(&contents) == name.digest => return Some(contents),
             Ok(_) => {
-                tracing::warn!(file = path(run, name), "a checkpoint file is damaged; it will be copied again");
+                tracing::warn!(file = path_of(run, name), "a checkpoint file is damaged; it will be copied again");
                 self.remove(run, name).await;
             }
             Err(_) => self.forget(run, name),
@@ -122,8 +122,8 @@ impl Shelf {
     /// Removes a file.
     pub async fn remove(&self, run: &RunKey, name: &FileName) {
         self.forget(run, name);
-        if let Err(error) = self.host.disk.remove(&path(run, name)).await {
-            tracing::warn!(file = path(run, name), %error, "cannot remove a checkpoint file");
+        if let Err(error) = self.host.disk.remove(&path_of(run, name)).await {
+            tracing::warn!(file = path_of(run, name), %error, "cannot remove a checkpoint file");
         }
     }
 
@@ -135,7 +135,7 @@ impl Shelf {
         let _room = self.writing_bytes.try_acquire_many(bytes).map_err(|_| io::Error::other("the disk is too slow"))?;
         // Writing over a good copy would leave it open to a power cut until the fsync.
         if self.get(&run, &name).await.is_none() {
-            self.host.disk.write(&path(&run, &name), contents).await?;
+            self.host.disk.write(&path_of(&run, &name), contents).await?;
         }
         self.secure(run, name).await
     }
@@ -149,7 +149,7 @@ impl Shelf {
     }
 
     async fn secure(&self, run: RunKey, name: FileName) -> io::Result<()> {
-        self.host.disk.sync(&path(&run, &name)).await?;
+        self.host.disk.sync(&path_of(&run, &name)).await?;
         self.files.lock().entry(run).or_default().insert(name, true);
         Ok(())
     }
@@ -162,7 +162,8 @@ impl Shelf {
     }
 }
 
-fn path(run: &RunKey, FileName { group, epoch, version, digest }: &FileName) -> String {
+/// Where a file is on a worker's disk.
+pub fn path_of(run: &RunKey, FileName { group, epoch, version, digest }: &FileName) -> String {
     format!("{FOLDER}/{}@{}/{group}-{epoch}-{version}-{digest}", run.id, run.generation)
 }
 
