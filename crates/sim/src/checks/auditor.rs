@@ -1,0 +1,161 @@
+//! Watches each write to the catalog and each removal from a disk, at the moment that it takes effect.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_catalog::Entry;
+use baton_protocol::{
+    Digest, Version,
+    checkpoint::{FileName, RunKey},
+    record::{RunRecord, Saved},
+};
+use baton_store::path_of;
+
+use super::{
+    Verdict,
+    durable::{self, Destroyed},
+    require,
+};
+use crate::{
+    cluster::name,
+    world::{Moment, NodeId, World},
+};
+
+const RULE: &str = "each version is saved once, by the epoch's lead";
+
+#[derive(Default)]
+pub struct Auditor {
+    /// By their uids.
+    runs: BTreeMap<String, Books>,
+}
+
+struct Books {
+    run: RunKey,
+    /// The digest of all output up to each version that a commit has ended with.
+    histories: BTreeMap<Version, Digest>,
+    heads: BTreeSet<FileName>,
+    /// Those of the checkpoint that the catalog names.
+    files: BTreeSet<FileName>,
+}
+
+impl Auditor {
+    /// The newest version that the catalog has ever been told is saved.
+    pub fn saved_version(&self, uid: &str) -> Version {
+        self.runs.get(uid).and_then(|books| books.histories.keys().next_back().copied()).unwrap_or(0)
+    }
+
+    pub fn catalog_written(&mut self, world: &World, writer: NodeId, old: Option<&Entry>, new: &Entry) -> Verdict {
+        let Some(new) = record(new) else { return Ok(()) };
+        let RunRecord { run, phase, epoch, reason, missing, workers, deleted, .. } = &new;
+        let (lead, saved) = (new.lead.as_ref().map(|lead| &lead.name), new.saved_version());
+        let missing = missing.map(|file| path_of(run, &file));
+        tracing::info!(?phase, epoch, saved, lead, ?workers, reason, missing, deleted, "w{writer} wrote {}", run.id);
+
+        let old = old.and_then(record).filter(|old| old.facts == new.facts);
+        let fresh =
+            || Books { run: run.clone(), histories: BTreeMap::new(), heads: BTreeSet::new(), files: BTreeSet::new() };
+        let books = self.runs.entry(new.status().uid).or_insert_with(fresh);
+        if let Some(old) = &old {
+            check_step(old, &new)?;
+            note_recovery(world, writer, old, &new);
+        }
+        let Some(saved) = new.saved else {
+            books.files.clear();
+            return Ok(());
+        };
+        // A head that is not new is being kept, or put back into a catalog that lost it.
+        if books.heads.insert(saved.head) {
+            check_commit(writer, old.as_ref(), &new, saved)?;
+            let known = *books.histories.entry(saved.head.version).or_insert(saved.history);
+            require!(
+                RULE,
+                known == saved.history,
+                "{}: version {} was saved with other rows",
+                run.id,
+                saved.head.version
+            );
+            let drives = world.drives.lock();
+            books.files = durable::files_of(&drives, run, saved.head)?;
+            books.files.iter().try_for_each(|file| durable::check_copies(&drives, run, file, Destroyed::Counts))?;
+            world.count("commits");
+            world.mark(Moment::Committed, writer);
+        }
+        Ok(())
+    }
+
+    /// A commit that no worker had heard of is lost with the catalog, and its files need not be kept.
+    pub fn catalog_went_back(&mut self) {
+        self.runs.values_mut().for_each(|books| books.files.clear());
+    }
+
+    /// All that is saved is still on two machines, but for what faults have destroyed.
+    pub fn check_saved(&self, world: &World) -> Verdict {
+        let drives = world.drives.lock();
+        self.saved_files().try_for_each(|(run, file)| durable::check_copies(&drives, run, file, Destroyed::Counts))
+    }
+
+    /// A worker may remove a saved file only if two other machines have it.
+    pub fn file_removed(&self, world: &World, path: &str) -> Verdict {
+        let Some((run, file)) = self.saved_files().find(|(run, file)| path_of(run, file) == path) else {
+            return Ok(());
+        };
+        durable::check_copies(&world.drives.lock(), run, file, Destroyed::Counts)
+    }
+
+    /// Every file that the catalog names is on two machines, whatever was destroyed.
+    pub fn check_repaired(world: &World) -> Verdict {
+        let drives = world.drives.lock();
+        for record in world.catalog.lock().entries.values().filter_map(record) {
+            let Some(saved) = record.saved else { continue };
+            for file in durable::files_of(&drives, &record.run, saved.head)? {
+                durable::check_copies(&drives, &record.run, &file, Destroyed::DoesNotCount)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn saved_files(&self) -> impl Iterator<Item = (&RunKey, &FileName)> {
+        self.runs.values().flat_map(|books| books.files.iter().map(move |file| (&books.run, file)))
+    }
+}
+
+fn record(entry: &Entry) -> Option<RunRecord> {
+    entry
+        .key
+        .starts_with("runs/")
+        .then(|| serde_json::from_slice(&entry.value).expect("a run's entry holds its record"))
+}
+
+/// Of any write to a run's record.
+fn check_step(old: &RunRecord, new: &RunRecord) -> Verdict {
+    let goes_on = new.saved_version() >= old.saved_version() && new.epoch >= old.epoch;
+    let stays_ended = !old.phase.has_ended() || (old.phase, old.saved_version()) == (new.phase, new.saved_version());
+    require!(RULE, new.deleted || (goes_on && stays_ended && !old.deleted), "{old:?} became {new:?}");
+    Ok(())
+}
+
+fn check_commit(writer: NodeId, old: Option<&RunRecord>, new: &RunRecord, saved: Saved) -> Verdict {
+    let (id, FileName { version, epoch, .. }) = (&new.run.id, saved.head);
+    let lead = old.and_then(|old| Some((old.lead.as_ref()?.name.clone(), old.epoch)));
+    require!(
+        RULE,
+        lead == Some((name(writer), epoch)),
+        "{id}: w{writer} of epoch {epoch} saved {version} under {lead:?}"
+    );
+    let may_save = old.is_some_and(|old| !old.is_stopped() || old.saved_version() == version);
+    require!(RULE, may_save, "{id} was paused or had ended, and version {version} was saved");
+    Ok(())
+}
+
+fn note_recovery(world: &World, writer: NodeId, old: &RunRecord, new: &RunRecord) {
+    if new.epoch > old.epoch {
+        world.mark(Moment::Claimed, writer);
+        world.count(match (old.epoch, old.saved_version()) {
+            (0, _) => "epochs: the first",
+            (_, 0) => "epochs: from the start again",
+            _ => "epochs: from a checkpoint",
+        });
+    }
+    if new.missing.is_some() && old.missing.is_none() {
+        world.count("reports that every copy of a file is out of reach");
+    }
+}

@@ -1,0 +1,55 @@
+//! Promise 3: a version is saved only once its checkpoint is durable on two machines, and released only after that.
+
+use std::collections::BTreeSet;
+
+use baton_protocol::{
+    Digest, Version,
+    checkpoint::{FileName, Head, RunKey},
+    codec::decode,
+};
+use baton_store::path_of;
+
+use super::{Verdict, Violation, require};
+use crate::world::Drive;
+
+pub const RULE: &str = "promise 3, durable on two machines";
+pub const REPAIR_RULE: &str = "lost copies are made again";
+
+/// Whether a copy that a fault has destroyed still counts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Destroyed {
+    /// Nobody can know of a loss at the moment it happens.
+    Counts,
+    /// There has been time to replace it.
+    DoesNotCount,
+}
+
+/// The head and the files that it names, as far as any disk still has the head.
+pub fn files_of(drives: &[Drive], run: &RunKey, head: FileName) -> Result<BTreeSet<FileName>, Violation> {
+    let path = path_of(run, &head);
+    let mut copies = drives.iter().filter_map(|drive| drive.files().get(&path));
+    let Some(contents) = copies.find(|contents| Digest::of(contents) == head.digest) else { return Ok([head].into()) };
+    let decoded: Head = decode(contents).map_err(|error| Violation::new(RULE, format!("{path}: {error}")))?;
+    let covered = decoded.segments.iter().flat_map(|segment| segment.first..=segment.last);
+    require!(RULE, covered.eq(1..=head.version), "{path} does not hold each version once: {:?}", decoded.segments);
+    Ok(decoded.files().into_iter().chain([head]).collect())
+}
+
+/// The file would survive a power cut on two machines.
+pub fn check_copies(drives: &[Drive], run: &RunKey, file: &FileName, destroyed: Destroyed) -> Verdict {
+    let path = path_of(run, file);
+    let has_copy = |drive: &&Drive| {
+        drive.durable(&path).is_some_and(|contents| Digest::of(contents) == file.digest)
+            || (destroyed == Destroyed::Counts && drive.has_destroyed(&path))
+    };
+    let machines: BTreeSet<_> = drives.iter().filter(has_copy).map(|drive| drive.machine).collect();
+    let rule = if destroyed == Destroyed::Counts { RULE } else { REPAIR_RULE };
+    require!(rule, machines.len() >= 2, "{path} is saved, and durable only on the machines {machines:?}");
+    Ok(())
+}
+
+/// A client has been shown no more than the catalog has been told.
+pub fn check_released(run: &str, shown: Version, saved: Version) -> Verdict {
+    require!(RULE, shown <= saved, "{run}: a client was shown version {shown}, when only {saved} were saved");
+    Ok(())
+}

@@ -1,0 +1,28 @@
+//! Promise 4: a client sees only saved versions, in increasing order, whichever node it asks.
+
+use baton_protocol::{
+    Version,
+    view::{Page, Read, RunStatus},
+};
+
+use super::{Verdict, require};
+
+pub const RULE: &str = "promise 4, in order from any node";
+
+/// `seen` is the newest version that any client had been shown when this request was sent.
+pub fn check_status(status: &RunStatus, seen: Version) -> Verdict {
+    let RunStatus { id, saved_version, unconfirmed, .. } = status;
+    require!(RULE, *saved_version >= seen || *unconfirmed, "{id} went back from version {seen} to {saved_version}");
+    Ok(())
+}
+
+pub fn check_page(read: Read, page: &Page, seen: Version) -> Verdict {
+    let (id, saved) = (&page.status.id, page.status.saved_version);
+    let versions: Vec<Version> = page.versions.iter().map(|saved| saved.version).collect();
+    let first = read.from.unwrap_or(saved);
+    let is_consecutive = versions.iter().copied().eq((first..=saved).take(versions.len()));
+    require!(RULE, is_consecutive, "{id}: asked from {:?} with {saved} saved, got {versions:?}", read.from);
+    let is_newest = read.from.is_some() || versions.first().copied().unwrap_or(0) >= seen;
+    require!(RULE, is_newest, "{id}: the newest version is {versions:?}, after {seen} had been seen");
+    Ok(())
+}

@@ -1,0 +1,31 @@
+//! Promise 5: with too few machines or no quorum, a run pauses or is refused, and says why.
+//!
+//! That it saves nothing meanwhile follows from promise 3, and that it goes on by itself from every run ending.
+
+use baton_protocol::view::{Phase, Refusal, RunStatus};
+
+use super::{Verdict, require};
+
+pub const RULE: &str = "promise 5, pauses and says why";
+
+/// Of any status.
+pub fn check_reason(status: &RunStatus) -> Verdict {
+    require!(RULE, status.phase != Phase::Paused || has_reason(status), "paused without a reason: {status:?}");
+    Ok(())
+}
+
+/// Of what a healthy node says after the cluster has long been unable to save.
+pub fn check_stalled(answer: Option<&Result<RunStatus, Refusal>>, has_quorum: bool) -> Verdict {
+    let is_honest = match answer {
+        Some(Ok(status)) => status.phase.has_ended() || (status.phase != Phase::Running && has_reason(status)),
+        Some(Err(Refusal::Unavailable(reason))) => !has_quorum && !reason.is_empty(),
+        _ => false,
+    };
+    let trouble = if has_quorum { "one machine" } else { "no quorum" };
+    require!(RULE, is_honest, "with {trouble}, the status is {answer:?}");
+    Ok(())
+}
+
+fn has_reason(status: &RunStatus) -> bool {
+    status.reason.as_ref().is_some_and(|reason| !reason.is_empty())
+}

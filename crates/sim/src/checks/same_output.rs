@@ -1,0 +1,47 @@
+//! Promise 2: the output is that of a run without failures.
+
+use arrow::util::pretty::pretty_format_batches;
+use baton_protocol::view::{NamedTable, Phase, RunStatus, SavedVersion};
+
+use super::{Verdict, require, rows};
+use crate::workflows::Workflow;
+
+pub const RULE: &str = "promise 2, the same output";
+
+pub fn check_version(workflow: &Workflow, got: &SavedVersion, with_sinks: bool) -> Verdict {
+    let (name, version) = (workflow.name, got.version);
+    require!(RULE, (1..=workflow.ending.1).contains(&version), "{name} has no version {version}");
+    let Some(answer) = workflow.answer.get() else { return Ok(()) };
+    let wanted = &answer.versions[version as usize - 1];
+    let place = format!("{name} version {version}");
+    check_tables(&place, &wanted.state, &got.state)?;
+    if with_sinks { check_tables(&place, &wanted.sinks, &got.sinks) } else { Ok(()) }
+}
+
+/// A run that has ended by itself has ended where and how it should.
+pub fn check_ending(workflow: &Workflow, status: &RunStatus, was_cancelled: bool) -> Verdict {
+    if !status.phase.has_ended() || (status.phase == Phase::Cancelled && was_cancelled) {
+        return Ok(());
+    }
+    let is_same_reason = workflow.answer.get().is_none_or(|answer| answer.reason == status.reason);
+    require!(
+        RULE,
+        (status.phase, status.saved_version) == workflow.ending && is_same_reason,
+        "it ended so: {status:?}"
+    );
+    Ok(())
+}
+
+fn check_tables(place: &str, wanted: &[NamedTable], got: &[NamedTable]) -> Verdict {
+    let names = |tables: &[NamedTable]| tables.iter().map(|table| table.name.clone()).collect::<Vec<_>>();
+    require!(RULE, names(wanted) == names(got), "{place} has the tables {:?}", names(got));
+    for (wanted, got) in wanted.iter().zip(got).filter(|(wanted, got)| wanted != got) {
+        let (table, wanted, got) = (&got.name, rows(wanted)?, rows(got)?);
+        let show = |rows| pretty_format_batches(&[rows]).map(|table| table.to_string()).unwrap_or_default();
+        if wanted != got {
+            tracing::error!("{table} is\n{}\nand should be\n{}", show(got.clone()), show(wanted.clone()));
+        }
+        require!(RULE, wanted == got, "{place}: {table} differs ({} rows, for {})", got.num_rows(), wanted.num_rows());
+    }
+    Ok(())
+}

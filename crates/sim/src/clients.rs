@@ -1,0 +1,237 @@
+//! Analysts and operators. Each request goes to any node, and each answer is checked as it arrives.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_protocol::{
+    Version,
+    view::{Control, Page, Phase, Read, Refusal, RunStatus, SavedVersion, Submit},
+};
+use baton_worker::Worker;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    checks::{Verdict, durable, in_order, one_version, pauses, require, same_output},
+    cluster::{Cluster, Role, name},
+    workflows::Workflow,
+    world::{NodeId, Owner},
+};
+
+const RULE: &str = "an accepted run stays, once, until it is deleted";
+/// How long a client waits for one node.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+/// Asks one node. Gives `None` if no answer comes, though the node may go on with the request.
+pub async fn ask<T: Send + 'static, F: Future<Output = Result<T, Refusal>> + Send + 'static>(
+    cluster: &Cluster,
+    node: NodeId,
+    request: impl FnOnce(Worker) -> F,
+) -> Option<Result<T, Refusal>> {
+    timeout(PATIENCE, cluster.request(node, |worker| request(worker).boxed())).await.ok().flatten()
+}
+
+/// Asks nodes until one gives an answer that is final.
+async fn insist<T: Send + 'static, F: Future<Output = Result<T, Refusal>> + Send + 'static>(
+    cluster: &Cluster,
+    request: impl Fn(Worker) -> F,
+) -> Result<T, Refusal> {
+    let chance = &cluster.world.chance;
+    loop {
+        let node = chance.pick(&cluster.nodes());
+        match ask(cluster, node, &request).await {
+            Some(Err(Refusal::Unavailable(reason))) => tracing::debug!("w{node} is unavailable: {reason}"),
+            Some(answer) => return answer,
+            None => {}
+        }
+        sleep(chance.millis(1..=300)).await;
+    }
+}
+
+/// Drains a node, and takes it and its disk away as soon as the cluster says that it may be.
+pub fn drain(cluster: &Arc<Cluster>, node: NodeId) {
+    cluster.set_role(node, Role::Draining);
+    let (world, cluster) = (&cluster.world, cluster.clone());
+    world.spawn(Owner::Fate, async move {
+        loop {
+            let _ = insist(&cluster, |worker| async move { worker.drain(&name(node)).await }).await;
+            let workers = insist(&cluster, |worker| async move { worker.workers().await }).await.unwrap_or_default();
+            if workers.iter().any(|worker| worker.name == name(node) && worker.drained) {
+                break;
+            }
+            sleep(cluster.world.chance.millis(1..=2000)).await;
+        }
+        tracing::info!("w{node} is drained, and taken away");
+        cluster.kill(node);
+        cluster.set_role(node, Role::Gone);
+        cluster.world.drives.lock()[node].retire();
+        cluster.world.report(cluster.world.auditor.lock().check_saved(&cluster.world));
+    });
+}
+
+/// One run, and everything that its clients have been told.
+pub struct Run {
+    cluster: Arc<Cluster>,
+    pub workflow: &'static Workflow,
+    pub submit: Submit,
+    told: Mutex<Told>,
+}
+
+#[derive(Default)]
+struct Told {
+    last: Option<RunStatus>,
+    newest: Version,
+    has_asked_to_cancel: bool,
+}
+
+impl Run {
+    pub fn new(
+        cluster: &Arc<Cluster>,
+        id: String,
+        workflow: &'static Workflow,
+        data: String,
+        workers: Option<usize>,
+    ) -> Arc<Self> {
+        let submit = Submit { id, workflow: workflow.text.into(), data, owner: "analyst".into(), workers };
+        Arc::new(Self { cluster: cluster.clone(), workflow, submit, told: Mutex::default() })
+    }
+
+    /// The last status that a client got.
+    pub fn last_status(&self) -> Option<RunStatus> {
+        self.told.lock().last.clone()
+    }
+
+    /// Submits it, perhaps for the second time.
+    pub async fn submit(&self) {
+        let seen = self.told.lock().newest;
+        let answer = insist(&self.cluster, |worker| {
+            let submit = self.submit.clone();
+            async move { worker.submit(submit).await }
+        });
+        self.judge(answer.await, |status| self.check_status(status, seen));
+    }
+
+    /// Reads every version from the first, as `baton results --follow` does.
+    pub async fn follow(&self) -> Vec<SavedVersion> {
+        let mut versions = Vec::new();
+        loop {
+            let from = Some(versions.len() as u64 + 1);
+            let page = self.read(Read { from, sinks: true, wait_ms: 5000 }).await;
+            versions.extend(page.versions);
+            if page.status.phase.has_ended() && versions.len() as u64 == page.status.saved_version {
+                return versions;
+            }
+            self.cluster.world.dawdle(5).await;
+        }
+    }
+
+    /// Looks at the newest state, or the status, again and again until the run has ended.
+    pub async fn watch(&self) {
+        let chance = &self.cluster.world.chance;
+        loop {
+            let status = match chance.one_in(2) {
+                true => self.read(Read { from: None, sinks: false, wait_ms: 0 }).await.status,
+                false => self.status().await,
+            };
+            if status.phase.has_ended() {
+                return;
+            }
+            sleep(Duration::from_millis(1 + chance.any_scale(1500))).await;
+        }
+    }
+
+    /// Pauses it, and later resumes or cancels it.
+    pub async fn meddle(&self) {
+        let world = &self.cluster.world;
+        world.dawdle(world.chance.any_scale(3000)).await;
+        self.control(Control::Pause).await;
+        world.dawdle(world.chance.any_scale(3000)).await;
+        let then = if world.chance.one_in(4) { Control::Cancel } else { Control::Resume };
+        // A request to pause that was given up on may yet be carried out, by a node that was frozen.
+        while self.control(then).await.is_some_and(|status| !status.phase.has_ended()) {
+            sleep(Duration::from_secs(5)).await;
+        }
+    }
+
+    /// Deletes it. The caller sees to it that no earlier request is still under way.
+    pub async fn delete(&self) {
+        let id = &self.submit.id;
+        let _ = insist(&self.cluster, |worker| self.with_id(|id| async move { worker.delete(&id).await })).await;
+        let after = insist(&self.cluster, |worker| self.with_id(|id| async move { worker.status(&id).await })).await;
+        if !matches!(after, Err(Refusal::NotFound(_))) {
+            self.cluster.world.violate(RULE, format!("{id} was deleted, and its status is {after:?}"));
+        }
+    }
+
+    async fn status(&self) -> RunStatus {
+        let seen = self.told.lock().newest;
+        let answer = insist(&self.cluster, |worker| self.with_id(|id| async move { worker.status(&id).await })).await;
+        self.accept(answer, |status| self.check_status(status, seen)).await
+    }
+
+    async fn read(&self, read: Read) -> Page {
+        let seen = self.told.lock().newest;
+        let answer =
+            insist(&self.cluster, |worker| self.with_id(|id| async move { worker.read(&id, read).await })).await;
+        self.accept(answer, |page| self.check_page(read, page, seen)).await
+    }
+
+    /// Gives `None` if it came too late.
+    async fn control(&self, control: Control) -> Option<RunStatus> {
+        self.cluster.world.count(format!("requests to {control:?}"));
+        self.told.lock().has_asked_to_cancel |= control == Control::Cancel;
+        let seen = self.told.lock().newest;
+        let request = |worker: Worker| self.with_id(|id| async move { worker.control(&id, control).await });
+        match insist(&self.cluster, request).await {
+            Err(Refusal::Invalid(_)) if self.status().await.phase.has_ended() => None,
+            answer => Some(self.accept(answer, |status| self.check_status(status, seen)).await),
+        }
+    }
+
+    fn with_id<F>(&self, request: impl FnOnce(String) -> F) -> F {
+        request(self.submit.id.clone())
+    }
+
+    fn judge<T>(&self, answer: Result<T, Refusal>, check: impl FnOnce(&T) -> Verdict) -> Option<T> {
+        match &answer {
+            Ok(answer) => self.cluster.world.report(check(answer)),
+            Err(refusal) => self.cluster.world.violate(RULE, format!("{} was refused: {refusal:?}", self.submit.id)),
+        }
+        answer.ok()
+    }
+
+    /// A refusal ends the simulation.
+    async fn accept<T>(&self, answer: Result<T, Refusal>, check: impl FnOnce(&T) -> Verdict) -> T {
+        match self.judge(answer, check) {
+            Some(answer) => answer,
+            None => std::future::pending().await,
+        }
+    }
+
+    fn check_status(&self, status: &RunStatus, seen: Version) -> Verdict {
+        tracing::debug!(?status.phase, status.saved_version, status.reason, status.unconfirmed, "told of {}", status.id);
+        let mut told = self.told.lock();
+        let uid = told.last.as_ref().map_or(&status.uid, |last| &last.uid);
+        require!(RULE, *uid == status.uid, "{} has become another run", status.id);
+        let saved = self.cluster.world.auditor.lock().saved_version(uid);
+        durable::check_released(&status.id, status.saved_version, saved)?;
+        in_order::check_status(status, seen)?;
+        pauses::check_reason(status)?;
+        same_output::check_ending(self.workflow, status, told.has_asked_to_cancel)?;
+        if status.phase == Phase::Paused && told.last.as_ref().is_some_and(|last| last.phase != Phase::Paused) {
+            self.cluster.world.count("pauses that a client saw");
+        }
+        (told.newest, told.last) = (told.newest.max(status.saved_version), Some(status.clone()));
+        Ok(())
+    }
+
+    fn check_page(&self, read: Read, page: &Page, seen: Version) -> Verdict {
+        self.check_status(&page.status, seen)?;
+        in_order::check_page(read, page, seen)?;
+        for version in &page.versions {
+            one_version::check(self.workflow, version)?;
+            same_output::check_version(self.workflow, version, read.sinks)?;
+        }
+        Ok(())
+    }
+}

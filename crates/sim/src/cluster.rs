@@ -1,0 +1,150 @@
+//! The nodes, and the real workers that run on them.
+
+use std::sync::Arc;
+
+use baton_worker::{Config, Tuning, Worker};
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+
+use crate::world::{Drive, MachineId, NodeId, Owner, Process, ProcessId, World};
+
+pub struct Cluster {
+    pub world: Arc<World>,
+    tuning: Tuning,
+    nodes: Mutex<Vec<Node>>,
+}
+
+struct Node {
+    machine: MachineId,
+    lives: u64,
+    worker: Option<Worker>,
+    role: Role,
+}
+
+/// What is to become of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Staying,
+    Draining,
+    /// It never starts again.
+    Gone,
+}
+
+pub fn name(node: NodeId) -> String {
+    format!("w{node}")
+}
+
+fn address(node: NodeId) -> String {
+    format!("w{node}:7000")
+}
+
+impl Cluster {
+    pub fn new(world: Arc<World>, tuning: Tuning) -> Arc<Self> {
+        Arc::new(Self { world, tuning, nodes: Mutex::default() })
+    }
+
+    /// Starts a node with an empty disk.
+    pub fn add(&self, machine: MachineId) -> NodeId {
+        self.world.drives.lock().push(Drive::new(machine));
+        self.nodes.lock().push(Node { machine, lives: 0, worker: None, role: Role::Staying });
+        let node = self.nodes.lock().len() - 1;
+        self.start(node);
+        node
+    }
+
+    /// Starts a worker on the node's disk, unless one is running.
+    pub fn start(&self, node: NodeId) {
+        let state = &mut self.nodes.lock()[node];
+        if state.worker.is_some() || state.role == Role::Gone {
+            return;
+        }
+        state.lives += 1;
+        tracing::info!("w{node} starts on m{}", state.machine);
+        let process = Process::start(&self.world, ProcessId { node, life: state.lives }, state.machine, &address(node));
+        let machine = format!("m{}", state.machine);
+        let config = Config {
+            name: name(node),
+            host_name: machine.clone(),
+            machine,
+            address: address(node),
+            memory_bytes: 1 << 30,
+            trace: true,
+            tuning: self.tuning,
+        };
+        state.worker = Some(Worker::start(config, process.host(), process));
+        self.world.mended();
+    }
+
+    /// Like SIGKILL: connections close, and what was written stays.
+    pub fn kill(&self, node: NodeId) {
+        self.world.wires.lock().stop_listening(&address(node));
+        self.world.scheduler.kill(self.process(node));
+        let worker = self.nodes.lock()[node].worker.take();
+        drop(worker);
+    }
+
+    pub fn cut_power(&self, machine: MachineId) {
+        self.world.wires.lock().cut_power(machine);
+        for node in self.nodes_on(machine) {
+            self.kill(node);
+            self.world.drives.lock()[node].cut_power(&self.world.chance);
+        }
+    }
+
+    /// Runs a request inside a node's process, as its HTTP server would. Gives `None` if the node is or goes down.
+    pub async fn request<T: Send + 'static>(
+        &self,
+        node: NodeId,
+        handle: impl FnOnce(Worker) -> BoxFuture<'static, T>,
+    ) -> Option<T> {
+        let worker = self.nodes.lock()[node].worker.clone()?;
+        self.world.start(Owner::Process(self.process(node)), handle(worker)).await
+    }
+
+    pub fn process(&self, node: NodeId) -> ProcessId {
+        ProcessId { node, life: self.nodes.lock()[node].lives }
+    }
+
+    pub fn machine(&self, node: NodeId) -> MachineId {
+        self.nodes.lock()[node].machine
+    }
+
+    pub fn role(&self, node: NodeId) -> Role {
+        self.nodes.lock()[node].role
+    }
+
+    pub fn set_role(&self, node: NodeId, role: Role) {
+        self.nodes.lock()[node].role = role;
+    }
+
+    /// Those that are not gone, whether they are running or not.
+    pub fn nodes(&self) -> Vec<NodeId> {
+        self.nodes.lock().iter().enumerate().filter(|(_, node)| node.role != Role::Gone).map(|(id, _)| id).collect()
+    }
+
+    pub fn nodes_on(&self, machine: MachineId) -> Vec<NodeId> {
+        self.nodes().into_iter().filter(|&node| self.machine(node) == machine).collect()
+    }
+
+    pub fn machines(&self) -> Vec<MachineId> {
+        self.machines_of(|_| true)
+    }
+
+    /// The machines that have a staying node for which `counts` is true.
+    pub fn staying_machines(&self, counts: impl Fn(NodeId) -> bool) -> Vec<MachineId> {
+        self.machines_of(|node| self.role(node) == Role::Staying && counts(node))
+    }
+
+    /// A machine that has never been part of the cluster.
+    pub fn new_machine(&self) -> MachineId {
+        self.nodes.lock().iter().map(|node| node.machine + 1).max().unwrap_or(0)
+    }
+
+    fn machines_of(&self, counts: impl Fn(NodeId) -> bool) -> Vec<MachineId> {
+        let mut machines: Vec<_> =
+            self.nodes().into_iter().filter(|&node| counts(node)).map(|node| self.machine(node)).collect();
+        machines.sort_unstable();
+        machines.dedup();
+        machines
+    }
+}

@@ -1,0 +1,28 @@
+//! Runs real workers on simulated machines, with faults drawn from a seed, and checks the five promises.
+//!
+//! ```text
+//! scenario ──► faults ──► cluster ──► world: tasks, wires, disks, catalog
+//!     └──────► clients ─────┘           │
+//!                 └──────► checks ◄─────┘
+//! ```
+//!
+//! A seed decides everything: the cluster, the workflows, each fault, every delay and the order of all tasks. So a seed
+//! that fails, fails again, and `cargo run --release --example simulate -- SEED --log` shows how.
+
+#![cfg(feature = "paused-clock")]
+
+mod checks;
+mod clients;
+mod cluster;
+mod data;
+mod faults;
+mod log;
+mod scenario;
+mod sweep;
+mod workflows;
+mod world;
+
+pub use checks::Violation;
+pub use log::log_to_stdout;
+pub use scenario::{Outcome, simulate};
+pub use sweep::{Summary, sweep};

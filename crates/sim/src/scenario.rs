@@ -1,0 +1,263 @@
+//! The story of one seed: a cluster, some analysts, a storm of faults, and then calm, in which everything must end well.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use baton_worker::Tuning;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    Violation,
+    checks::{Auditor, RUNS_END, pauses},
+    clients::{self, Run},
+    cluster::{Cluster, Role},
+    data::{self, Arriving},
+    faults::{Fault, Saboteur},
+    workflows::{Answer, WORKFLOWS, Workflow},
+    world::{Chance, Owner, Pace, World},
+};
+
+/// How long anything may take once the faults have stopped. Without faults a run takes about a second.
+const DEADLINE: Duration = Duration::from_secs(300);
+/// How long a cluster has to notice that it cannot save.
+const TIME_TO_NOTICE: Duration = Duration::from_secs(20);
+/// Bounds the work of a seed.
+const MAX_RUNS: usize = 5;
+
+/// What came of one seed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    /// The first thing that went wrong.
+    pub violation: Option<Violation>,
+    /// A hash of which task ran when, from the first step to the last.
+    pub trace: u64,
+    /// How long it took, in simulated time.
+    pub simulated: Duration,
+    /// How often each kind of fault and of recovery occurred.
+    pub counts: BTreeMap<String, u64>,
+}
+
+/// Simulates one seed, on this thread.
+pub fn simulate(seed: u64) -> Outcome {
+    if let Some(failed) = WORKFLOWS.iter().find_map(learn_answer) {
+        return failed;
+    }
+    let chance = Chance::new(seed);
+    let [network, compute, disk, catalog] = [5, 8, 30, 30].map(|most_ms| 1 + chance.any_scale(most_ms));
+    let tuning = tuning(&chance);
+    tracing::info!(seed, network, compute, disk, catalog, ?tuning);
+    enact(chance, Pace { network, compute, disk, catalog }, tuning, |cluster| stormy_story(cluster, seed))
+}
+
+/// Runs a workflow on two workers without faults, unless that has been done. Gives the outcome if it failed.
+fn learn_answer(workflow: &'static Workflow) -> Option<Outcome> {
+    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+    let _turn = ONE_AT_A_TIME.lock();
+    workflow.answer.get().is_none().then_some(())?;
+    let story = |cluster: Arc<Cluster>| async move {
+        (0..2).for_each(|machine| _ = cluster.add(machine));
+        let run = Run::new(&cluster, "calm".into(), workflow, data::complete(), None);
+        let versions = in_time(&cluster, &format!("{} without faults", workflow.name), async {
+            run.submit().await;
+            run.follow().await
+        });
+        let versions = versions.await;
+        let _ = workflow.answer.set(Answer { versions, reason: run.last_status().and_then(|status| status.reason) });
+    };
+    let pace = Pace { network: 1, compute: 1, disk: 1, catalog: 1 };
+    let quietly = || enact(Chance::new(0), pace, Tuning::default(), story);
+    let outcome = tracing::subscriber::with_default(tracing::subscriber::NoSubscriber::new(), quietly);
+    outcome.violation.is_some().then_some(outcome)
+}
+
+/// Small sizes, so that these tiny workflows take the paths of large ones.
+fn tuning(chance: &Chance) -> Tuning {
+    let usual = Tuning::default();
+    let strategy = chance.pick(&["cheapest".into(), "shuffle".into(), chance.bits().to_string()]);
+    Tuning {
+        strategy: strategy.parse().expect("each is a strategy"),
+        stop_senders: chance.one_in(4),
+        credit_bytes: chance.pick(&[0, usual.credit_bytes]),
+        min_window_bytes: chance.pick(&[64, 1024]),
+        rows_per_worker: chance.pick(&[40, usual.rows_per_worker]),
+        rows_per_shard: chance.pick(&[10, usual.rows_per_shard]),
+        min_split_bytes: chance.pick(&[16, 16, 1200, usual.min_split_bytes]),
+        inline_carried_bytes: chance.pick(&[0, 1500, usual.inline_carried_bytes]),
+        file_bytes: chance.pick(&[1500, 200_000, usual.file_bytes]),
+    }
+}
+
+fn enact<F>(chance: Chance, pace: Pace, tuning: Tuning, story: impl FnOnce(Arc<Cluster>) -> F) -> Outcome
+where
+    F: Future<Output = ()> + Send + 'static,
+{
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+    runtime.expect("a runtime without threads or sockets needs nothing").block_on(async {
+        crate::log::start_clock();
+        let world = World::new(chance, pace);
+        let cluster = Cluster::new(world.clone(), tuning);
+        let violation = world.run(story(cluster.clone())).await;
+        let counts = world.counts.lock().clone();
+        let outcome = Outcome { violation, trace: world.scheduler.trace(), simulated: world.now(), counts };
+        cluster.nodes().into_iter().for_each(|node| cluster.kill(node));
+        world.scheduler.clear();
+        outcome
+    })
+}
+
+async fn stormy_story(cluster: Arc<Cluster>, seed: u64) {
+    let world = &cluster.world;
+    let chance = &world.chance;
+    for machine in 0..chance.pick(&[2, 3, 3, 3, 4, 4, 5]) {
+        (0..chance.pick(&[1, 1, 1, 2])).for_each(|_| _ = cluster.add(machine));
+    }
+    let office = Office::open(&cluster, seed);
+    let analysts: Vec<_> =
+        (0..chance.pick(&[1, 1, 2])).map(|_| world.start(Owner::Outside, office.clone().work())).collect();
+
+    let mut saboteur = Saboteur::new(cluster.clone());
+    if chance.one_in(6) {
+        stall(&office, &mut saboteur).await;
+    }
+    saboteur.storm(&fault_kinds(chance), chance.within(1..=14)).await;
+
+    // Sometimes one machine's trouble outlasts the runs.
+    let victim = saboteur.aim().await;
+    let can_do_without = cluster.staying_machines(|node| cluster.machine(node) != cluster.machine(victim)).len() >= 2;
+    let lasting = (can_do_without && chance.one_in(2)).then(|| chance.pick(&Fault::LASTING));
+    let remedy = lasting.map(|fault| saboteur.strike(fault, victim));
+    tracing::info!("CALM, but for {lasting:?}");
+    *office.is_closing.lock() = true;
+    in_time(&cluster, &format!("the runs, with {lasting:?} lasting"), join_all(analysts)).await;
+    remedy.into_iter().for_each(|remedy| remedy(&cluster));
+    aftermath(&office).await;
+}
+
+/// A few kinds, because all of them together would seldom let the rarer combinations happen.
+fn fault_kinds(chance: &Chance) -> Vec<Fault> {
+    let mut kinds: Vec<Fault> = (0..chance.within(1..=8)).map(|_| chance.pick(&Fault::HARMLESS)).collect();
+    match chance.below(6) {
+        0 => kinds.push(Fault::CatalogGoesBack),
+        1..=3 => kinds.extend((0..chance.within(1..=4)).map(|_| chance.pick(&Fault::LOSING_FILES))),
+        _ => kinds.push(Fault::Crash),
+    }
+    kinds
+}
+
+/// Leaves only one machine, or no quorum, for long enough that every run must say so.
+async fn stall(office: &Office, saboteur: &mut Saboteur) {
+    let cluster = &office.cluster;
+    let chance = &cluster.world.chance;
+    let survivor = saboteur.aim().await;
+    let has_quorum = chance.one_in(2);
+    let mut remedies = Vec::new();
+    if has_quorum {
+        let fault = chance.pick(&[Fault::Crash, Fault::Pause, Fault::PowerCut]);
+        let others = cluster.nodes().into_iter().filter(|&node| cluster.machine(node) != cluster.machine(survivor));
+        remedies.extend(others.map(|node| saboteur.strike(fault, node)));
+    } else {
+        remedies.push(saboteur.strike(Fault::CatalogDown, survivor));
+    }
+    sleep(TIME_TO_NOTICE).await;
+    let accepted: Vec<_> = office.runs.lock().iter().filter_map(|run| run.last_status()).collect();
+    for status in accepted {
+        let answer = clients::ask(cluster, survivor, |worker| async move { worker.status(&status.id).await }).await;
+        cluster.world.report(pauses::check_stalled(answer.as_ref(), has_quorum));
+    }
+    remedies.into_iter().for_each(|remedy| remedy(cluster));
+}
+
+/// With every fault over: all output can still be read, drains finish, and lost copies are made again.
+async fn aftermath(office: &Office) {
+    let cluster = &office.cluster;
+    let world = &cluster.world;
+    let runs = office.runs.lock().clone();
+    for run in &runs {
+        in_time(cluster, &format!("reading {} again", run.submit.id), run.follow()).await;
+    }
+    let is_draining = || cluster.nodes().into_iter().any(|node| cluster.role(node) == Role::Draining);
+    let deadline = world.now() + DEADLINE;
+    while (is_draining() || Auditor::check_repaired(world).is_err()) && world.now() < deadline {
+        sleep(Duration::from_secs(1)).await;
+    }
+    world.report(Auditor::check_repaired(world));
+    if is_draining() {
+        world.violate(RUNS_END, "a drain does not finish");
+    }
+    if let Some(old) = runs.first().filter(|_| world.chance.one_in(8)) {
+        // Requests that clients have given up on have this long to end.
+        sleep(TIME_TO_NOTICE).await;
+        let new = office.prepare(old.submit.id.clone());
+        in_time(cluster, "a run with a deleted run's id", async {
+            old.delete().await;
+            new.submit().await;
+            new.follow().await;
+        })
+        .await;
+    }
+}
+
+async fn in_time<T>(cluster: &Cluster, what: &str, work: impl Future<Output = T>) -> T {
+    match timeout(DEADLINE, work).await {
+        Ok(result) => result,
+        Err(_) => {
+            cluster.world.violate(RUNS_END, format!("still waiting for {what} after {DEADLINE:?}"));
+            std::future::pending().await
+        }
+    }
+}
+
+/// Where analysts submit one run after another, for as long as the storm lasts.
+struct Office {
+    cluster: Arc<Cluster>,
+    data: String,
+    runs: Mutex<Vec<Arc<Run>>>,
+    is_closing: Mutex<bool>,
+    _arriving: Option<Arc<Arriving>>,
+}
+
+impl Office {
+    fn open(cluster: &Arc<Cluster>, seed: u64) -> Arc<Self> {
+        let world = cluster.world.clone();
+        let arriving = world.chance.one_in(4).then(|| Arc::new(Arriving::new(seed).expect("/tmp can be written")));
+        if let Some(arriving) = arriving.clone() {
+            cluster.world.spawn(Owner::Outside, async move {
+                for day in 2..=data::DAYS {
+                    world.dawdle(world.chance.any_scale(3000)).await;
+                    arriving.deliver(day).expect("/tmp can be written");
+                }
+            });
+        }
+        let data = arriving.as_ref().map_or_else(data::complete, |arriving| arriving.root());
+        let (runs, is_closing) = Default::default();
+        Arc::new(Self { cluster: cluster.clone(), data, runs, is_closing, _arriving: arriving })
+    }
+
+    fn prepare(&self, id: String) -> Arc<Run> {
+        let chance = &self.cluster.world.chance;
+        let workflow = &WORKFLOWS[chance.below(WORKFLOWS.len())];
+        let workers = chance.pick(&[None, Some(2), Some(3), Some(100), Some(100)]);
+        tracing::info!(?workers, "{id} will be {}", workflow.name);
+        self.cluster.world.count("runs");
+        Run::new(&self.cluster, id, workflow, self.data.clone(), workers)
+    }
+
+    async fn work(self: Arc<Self>) {
+        let world = &self.cluster.world;
+        while !*self.is_closing.lock() && self.runs.lock().len() < MAX_RUNS {
+            let id = format!("run-{}", self.runs.lock().len());
+            let run = self.prepare(id);
+            self.runs.lock().push(run.clone());
+            run.submit().await;
+            let extras = async {
+                match world.chance.below(6) {
+                    0 => run.meddle().await,
+                    1 => run.submit().await,
+                    _ => {}
+                }
+            };
+            futures::join!(run.follow(), run.watch(), extras);
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! A linearizable catalog, whose answers get lost and whose writes land late.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use async_trait::async_trait;
+use baton_catalog::{Catalog, Entry, Revision, Unavailable};
+use bytes::Bytes;
+use tokio::time::{sleep, timeout};
+
+use super::{CATALOG, Moment, Owner, Process, World};
+
+/// How long a client waits for an answer.
+const PATIENCE: Duration = Duration::from_secs(3);
+const MAX_VALUE_BYTES: usize = 1 << 20;
+
+/// Everything in the catalog.
+pub type Entries = BTreeMap<String, Entry>;
+
+#[derive(Default)]
+pub struct Server {
+    pub health: CatalogHealth,
+    pub entries: Entries,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum CatalogHealth {
+    #[default]
+    Sound,
+    /// No quorum. A write that arrives now is lost, or lands some time after the quorum is back.
+    Down,
+    /// One call in three meets an outage, or loses its answer.
+    Flaky,
+    /// Each call takes up to so many milliseconds more.
+    Slow(u64),
+}
+
+impl Process {
+    async fn call<T: Send + 'static>(
+        &self,
+        apply: impl FnOnce(&World) -> T + Send + 'static,
+    ) -> Result<T, Unavailable> {
+        let (world, machine) = (self.world.clone(), self.machine);
+        // The request is on its way, whatever becomes of this process.
+        let answer = self.world.start(Owner::Outside, async move {
+            world.fly(machine).await;
+            let health = world.catalog.lock().health;
+            let is_unlucky = || health == CatalogHealth::Flaky && world.chance.one_in(6);
+            let is_in_reach = move |world: &World| {
+                world.catalog.lock().health != CatalogHealth::Down && world.wires.lock().is_open(machine, CATALOG)
+            };
+            if is_unlucky() || !is_in_reach(&world) {
+                if world.chance.one_in(2) {
+                    let late = world.clone();
+                    world.spawn(Owner::Outside, async move {
+                        late.until(is_in_reach).await;
+                        late.dawdle(late.chance.any_scale(8000)).await;
+                        late.until(is_in_reach).await;
+                        apply(&late);
+                    });
+                }
+                return None;
+            }
+            let slowness = world.pace.catalog + if let CatalogHealth::Slow(more) = health { more } else { 0 };
+            world.dawdle(slowness).await;
+            world.until(is_in_reach).await;
+            let answer = apply(&world);
+            world.dawdle(slowness).await;
+            (!is_unlucky() && world.wires.lock().is_open(CATALOG, machine)).then_some(answer)
+        });
+        match timeout(PATIENCE, answer).await {
+            Ok(Some(Some(answer))) => return Ok(answer),
+            Ok(_) => sleep(self.world.chance.pick(&[Duration::from_millis(1), PATIENCE / 10, PATIENCE])).await,
+            Err(_) => {}
+        }
+        Err(Unavailable("no answer".into()))
+    }
+}
+
+#[async_trait]
+impl Catalog for Process {
+    async fn get(&self, key: &str) -> Result<Option<Entry>, Unavailable> {
+        let key = key.to_owned();
+        self.call(move |world| world.catalog.lock().entries.get(&key).cloned()).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<Entry>, Unavailable> {
+        let prefix = prefix.to_owned();
+        let list = move |world: &World| {
+            world.catalog.lock().entries.values().filter(|entry| entry.key.starts_with(&prefix)).cloned().collect()
+        };
+        self.call(list).await
+    }
+
+    async fn swap(&self, key: &str, expected: Option<Revision>, value: Bytes) -> Result<Option<Revision>, Unavailable> {
+        assert!(value.len() <= MAX_VALUE_BYTES, "the value of {key} is too large for the catalog");
+        let (key, node) = (key.to_owned(), self.id.node);
+        self.world.mark(Moment::Proposed, node);
+        let swap = move |world: &World| {
+            let mut catalog = world.catalog.lock();
+            if catalog.entries.get(&key).map(|entry| entry.revision) != expected {
+                return None;
+            }
+            let entry = Entry { key: key.clone(), value, revision: world.chance.bits() };
+            let old = catalog.entries.insert(key, entry.clone());
+            drop(catalog);
+            world.report(world.auditor.lock().catalog_written(world, node, old.as_ref(), &entry));
+            Some(entry.revision)
+        };
+        self.call(swap).await
+    }
+
+    async fn remove(&self, key: &str) -> Result<(), Unavailable> {
+        let key = key.to_owned();
+        self.call(move |world| drop(world.catalog.lock().entries.remove(&key))).await
+    }
+}

@@ -1,0 +1,168 @@
+//! Connections that behave as TCP does: bytes arrive in order, late, or not until a partition heals.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::pending,
+    io::{self, ErrorKind},
+    sync::Arc,
+};
+
+use async_trait::async_trait;
+use baton_host::{Network, Socket};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf, duplex, split},
+    sync::mpsc,
+};
+
+use super::{MachineId, Owner, Process, World};
+
+/// Stands for the catalog's machines in a partition.
+pub const CATALOG: MachineId = usize::MAX;
+const SOCKET_BUFFER_BYTES: usize = 32 << 10;
+const LISTEN_BACKLOG: usize = 1024;
+
+/// The state of the machines and of the network between them.
+#[derive(Default)]
+pub struct Wires {
+    /// Nothing gets from the first machine to the second.
+    pub cuts: BTreeSet<(MachineId, MachineId)>,
+    /// The most milliseconds that are added to whatever a machine sends.
+    pub delays: BTreeMap<MachineId, u64>,
+    /// The most milliseconds that are added to each of a machine's compute jobs.
+    pub slow_processors: BTreeMap<MachineId, u64>,
+    unpowered: BTreeSet<MachineId>,
+    power_cuts: BTreeMap<MachineId, u64>,
+    resets: BTreeMap<MachineId, u64>,
+    listeners: BTreeMap<String, (MachineId, Option<mpsc::Sender<Socket>>)>,
+}
+
+impl Wires {
+    pub(super) fn listen(&mut self, address: &str, machine: MachineId) -> mpsc::Receiver<Socket> {
+        let (sender, receiver) = mpsc::channel(LISTEN_BACKLOG);
+        self.listeners.insert(address.into(), (machine, Some(sender)));
+        self.unpowered.remove(&machine);
+        receiver
+    }
+
+    pub fn stop_listening(&mut self, address: &str) {
+        self.listeners.entry(address.into()).and_modify(|(_, listener)| *listener = None);
+    }
+
+    /// The machine falls silent, without closing its connections, until a process starts on it.
+    pub fn cut_power(&mut self, machine: MachineId) {
+        self.unpowered.insert(machine);
+        *self.power_cuts.entry(machine).or_default() += 1;
+    }
+
+    /// Breaks a machine's connections when they are next used, as a firewall may, though both ends are alive.
+    pub fn reset_connections(&mut self, machine: MachineId) {
+        *self.resets.entry(machine).or_default() += 1;
+    }
+
+    pub(super) fn is_open(&self, from: MachineId, to: MachineId) -> bool {
+        !self.cuts.contains(&(from, to)) && !self.unpowered.contains(&from) && !self.unpowered.contains(&to)
+    }
+
+    fn end(&self, machine: MachineId) -> End {
+        let count = |counts: &BTreeMap<_, _>| counts.get(&machine).copied().unwrap_or(0);
+        End { machine, power_cuts: count(&self.power_cuts), resets: count(&self.resets) }
+    }
+}
+
+/// A machine, and what had happened to it when a connection was made.
+#[derive(Clone, Copy)]
+struct End {
+    machine: MachineId,
+    power_cuts: u64,
+    resets: u64,
+}
+
+impl World {
+    /// The time that a packet takes if it is not lost.
+    pub(super) async fn fly(&self, from: MachineId) {
+        let delay = self.wires.lock().delays.get(&from).copied().unwrap_or(0);
+        self.dawdle(self.pace.network + delay).await;
+    }
+
+    /// The time until a packet gets through, being sent again and again.
+    async fn deliver(&self, from: MachineId, to: MachineId) {
+        self.fly(from).await;
+        if !self.wires.lock().is_open(from, to) {
+            self.until(|world| world.wires.lock().is_open(from, to)).await;
+            self.dawdle(self.chance.any_scale(2000)).await;
+        }
+    }
+
+    fn has_lost_power(&self, end: End) -> bool {
+        self.wires.lock().end(end.machine).power_cuts != end.power_cuts
+    }
+
+    fn was_reset(&self, end: End) -> bool {
+        self.wires.lock().end(end.machine).resets != end.resets
+    }
+}
+
+#[async_trait]
+impl Network for Process {
+    async fn connect(&self, address: &str) -> io::Result<Socket> {
+        let world = &self.world;
+        let machine = world.wires.lock().listeners.get(address).ok_or(ErrorKind::HostUnreachable)?.0;
+        world.deliver(self.machine, machine).await;
+        world.deliver(machine, self.machine).await;
+        let ((dialling, near), (accepted, far)) = (duplex(SOCKET_BUFFER_BYTES), duplex(SOCKET_BUFFER_BYTES));
+        let wires = world.wires.lock();
+        let listener = wires.listeners[address].1.as_ref().ok_or(ErrorKind::ConnectionRefused)?;
+        listener.try_send(Box::new(accepted)).map_err(|_| ErrorKind::TimedOut)?;
+        world
+            .spawn(Owner::Outside, connection(world.clone(), near, far, [wires.end(self.machine), wires.end(machine)]));
+        Ok(Box::new(dialling))
+    }
+
+    async fn accept(&self) -> Socket {
+        match self.incoming.lock().await.recv().await {
+            Some(socket) => socket,
+            None => pending().await,
+        }
+    }
+}
+
+async fn connection(world: Arc<World>, near: DuplexStream, far: DuplexStream, [here, there]: [End; 2]) {
+    let ((from_near, to_near), (from_far, to_far)) = (split(near), split(far));
+    tokio::select! {
+        biased;
+        () = carry(&world, from_near, to_far, here, there) => {}
+        () = carry(&world, from_far, to_near, there, here) => {}
+    }
+}
+
+/// Carries bytes one way. It returns when the connection is to be closed.
+async fn carry(
+    world: &World,
+    mut source: ReadHalf<DuplexStream>,
+    mut sink: WriteHalf<DuplexStream>,
+    from: End,
+    to: End,
+) {
+    let mut bytes = Vec::with_capacity(SOCKET_BUFFER_BYTES);
+    loop {
+        // Now and then a frame arrives in pieces.
+        let most = if world.chance.one_in(16) { 1 + world.chance.any_scale(2000) } else { u64::MAX };
+        bytes.clear();
+        let _ = (&mut source).take(most).read_buf(&mut bytes).await;
+        world.deliver(from.machine, to.machine).await;
+        if world.has_lost_power(from) {
+            return pending().await;
+        }
+        if bytes.is_empty() || world.was_reset(from) || world.was_reset(to) {
+            return;
+        }
+        if world.has_lost_power(to) {
+            // The machine has started again, and answers that it knows no such connection.
+            return world.deliver(to.machine, from.machine).await;
+        }
+        if sink.write_all(&bytes).await.is_err() && !world.has_lost_power(to) {
+            // The other direction closes the connection, after the dead process's last bytes.
+            return pending().await;
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! One life of a node: what its worker is given in place of a real machine.
+
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use baton_host::{Host, Runtime, Socket, Turn};
+use futures::future::BoxFuture;
+use tokio::sync::{Mutex, mpsc};
+
+use super::{MachineId, NodeId, Owner, World};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ProcessId {
+    pub node: NodeId,
+    /// How often the node has been started.
+    pub life: u64,
+}
+
+/// The runtime, network, disk and catalog client of one process.
+pub struct Process {
+    pub id: ProcessId,
+    pub(super) world: Arc<World>,
+    pub(super) machine: MachineId,
+    pub(super) incoming: Mutex<mpsc::Receiver<Socket>>,
+    threads: usize,
+    /// Wall clocks disagree, by up to an hour.
+    clock_skew: Duration,
+}
+
+impl Process {
+    /// A process that listens at `address`.
+    pub fn start(world: &Arc<World>, id: ProcessId, machine: MachineId, address: &str) -> Arc<Self> {
+        let incoming = Mutex::new(world.wires.lock().listen(address, machine));
+        let (threads, clock_skew) = (1 + world.chance.below(3), world.chance.millis(0..=3_600_000));
+        Arc::new(Self { id, world: world.clone(), machine, incoming, threads, clock_skew })
+    }
+
+    pub fn host(self: &Arc<Self>) -> Host {
+        Host { runtime: self.clone(), network: self.clone(), disk: self.clone() }
+    }
+}
+
+impl Runtime for Process {
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.world.scheduler.spawn(Owner::Process(self.id), task);
+    }
+
+    // Jobs end in any order, as they may on several threads.
+    fn compute(&self, _: Turn, job: Box<dyn FnOnce() + Send>) {
+        let world = self.world.clone();
+        let slowness = world.wires.lock().slow_processors.get(&self.machine).copied().unwrap_or(0);
+        self.world.spawn(Owner::Process(self.id), async move {
+            world.dawdle(world.pace.compute + slowness).await;
+            job();
+        });
+    }
+
+    fn threads(&self) -> usize {
+        self.threads
+    }
+
+    fn random(&self) -> u64 {
+        self.world.chance.bits()
+    }
+
+    fn wall_clock(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_000) + self.clock_skew + self.world.now()
+    }
+}

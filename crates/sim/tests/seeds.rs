@@ -1,0 +1,22 @@
+//! The seeds that every change must pass.
+
+use baton_sim::{simulate, sweep};
+
+#[test]
+fn three_hundred_seeds_keep_every_promise() {
+    let summary = sweep(0..300, None);
+    assert!(summary.failures.is_empty(), "{summary}");
+    // Faults that all missed the runs would pass too.
+    for (what, least) in [("epochs: from a checkpoint", 100), ("epochs: from the start again", 100), ("commits", 1000)]
+    {
+        assert!(summary.counts.get(what).is_some_and(|&count| count >= least), "too few {what}:\n{summary}");
+    }
+}
+
+#[test]
+fn a_seed_gives_the_same_history_twice() {
+    for seed in 1000..1010 {
+        assert_eq!(simulate(seed), simulate(seed), "seed {seed}");
+    }
+    assert_ne!(simulate(1000).trace, simulate(1001).trace);
+}
