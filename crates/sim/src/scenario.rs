@@ -58,7 +58,8 @@ fn learn_answer(workflow: &'static Workflow) -> Option<Outcome> {
     let story = |cluster: Arc<Cluster>| async move {
         (0..2).for_each(|machine| _ = cluster.add(machine));
         let run = Run::new(&cluster, "calm".into(), workflow, data::complete(), None);
-        let versions = in_time(&cluster, &format!("{} without faults", workflow.name), async {
+        let what = format!("{} without faults", workflow.name);
+        let versions = in_time(&cluster, &what, async {
             run.submit().await;
             run.follow().await
         });
