@@ -5,6 +5,7 @@
 
 mod shelf;
 mod spread;
+mod turns;
 
 pub use shelf::{Reply, Request, Shelf, path_of};
 pub use spread::{NotDurable, Shelves, Store};

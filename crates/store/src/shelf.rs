@@ -15,6 +15,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
+use crate::turns::Turns;
+
 /// The number changes with the format of the files, so that a worker never reads another format's.
 const FOLDER: &str = "checkpoints-1";
 /// A disk that is this far behind refuses more, and the writer turns to another machine.
@@ -51,12 +53,19 @@ pub struct Shelf {
     /// For each file, whether it is known to be whole and fsynced.
     files: Mutex<BTreeMap<RunKey, BTreeMap<FileName, bool>>>,
     writing_bytes: Semaphore,
+    turns: Turns,
 }
 
 impl Shelf {
     /// An empty shelf, until [`Shelf::discover`] is called.
     pub fn new(host: Host, machine: String) -> Self {
-        Self { host, machine, files: Mutex::default(), writing_bytes: Semaphore::new(MAX_WRITING_BYTES) }
+        Self {
+            host,
+            machine,
+            files: Mutex::default(),
+            writing_bytes: Semaphore::new(MAX_WRITING_BYTES),
+            turns: Turns::default(),
+        }
     }
 
     /// Takes stock of the disk: what is no longer there is forgotten, and what is new has yet to be checked.
@@ -108,23 +117,14 @@ impl Shelf {
         if !is_valid_id(&run.id) {
             return None;
         }
-        match self.host.disk.read(&path_of(run, name)).await {
-            Ok(contents) if Digest::of(&contents) == name.digest => return Some(contents),
-            Ok(_) => {
-                tracing::warn!(file = path_of(run, name), "a checkpoint file is damaged; it will be copied again");
-                self.remove(run, name).await;
-            }
-            Err(_) => self.forget(run, name),
-        }
-        None
+        let _turn = self.turns.take(path_of(run, name)).await;
+        self.read(run, name).await.ok()?
     }
 
     /// Removes a file.
     pub async fn remove(&self, run: &RunKey, name: &FileName) {
-        self.forget(run, name);
-        if let Err(error) = self.host.disk.remove(&path_of(run, name)).await {
-            tracing::warn!(file = path_of(run, name), %error, "cannot remove a checkpoint file");
-        }
+        let _turn = self.turns.take(path_of(run, name)).await;
+        self.unlink(run, name).await;
     }
 
     async fn put(&self, run: RunKey, name: FileName, contents: Bytes) -> io::Result<()> {
@@ -133,11 +133,40 @@ impl Shelf {
         }
         let bytes = contents.len().min(MAX_WRITING_BYTES) as u32;
         let _room = self.writing_bytes.try_acquire_many(bytes).map_err(|_| io::Error::other("the disk is too slow"))?;
-        // Writing over a good copy would leave it open to a power cut until the fsync.
-        if self.get(&run, &name).await.is_none() {
+        let _turn = self.turns.take(path_of(&run, &name)).await;
+        // Writing over a good copy would leave it open to a power cut until the fsync. One that cannot be read just now
+        // may be good, and someone may be counting on it.
+        if self.read(&run, &name).await?.is_none() {
             self.host.disk.write(&path_of(&run, &name), contents).await?;
         }
         self.secure(run, name).await
+    }
+
+    /// Gives `None` if there is certainly no good copy here.
+    async fn read(&self, run: &RunKey, name: &FileName) -> io::Result<Option<Bytes>> {
+        match self.host.disk.read(&path_of(run, name)).await {
+            Ok(contents) if Digest::of(&contents) == name.digest => Ok(Some(contents)),
+            Ok(_) => {
+                tracing::warn!(file = path_of(run, name), "a checkpoint file is damaged; it will be copied again");
+                self.unlink(run, name).await;
+                Ok(None)
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                self.forget(run, name);
+                Ok(None)
+            }
+            Err(error) => {
+                self.doubt(run, name);
+                Err(error)
+            }
+        }
+    }
+
+    async fn unlink(&self, run: &RunKey, name: &FileName) {
+        self.forget(run, name);
+        if let Err(error) = self.host.disk.remove(&path_of(run, name)).await {
+            tracing::warn!(file = path_of(run, name), %error, "cannot remove a checkpoint file");
+        }
     }
 
     async fn has(&self, run: &RunKey, name: &FileName) -> bool {
@@ -152,6 +181,13 @@ impl Shelf {
         self.host.disk.sync(&path_of(&run, &name)).await?;
         self.files.lock().entry(run).or_default().insert(name, true);
         Ok(())
+    }
+
+    /// The file stays in the inventory, or a worker that drains would seem to have handed it over.
+    fn doubt(&self, run: &RunKey, name: &FileName) {
+        if let Some(is_secure) = self.files.lock().get_mut(run).and_then(|files| files.get_mut(name)) {
+            *is_secure = false;
+        }
     }
 
     fn forget(&self, run: &RunKey, name: &FileName) {
