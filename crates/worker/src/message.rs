@@ -28,7 +28,7 @@ pub(crate) enum Request {
     Beat(Fence),
     /// Whether the worker is leading the run with this id.
     Leads(String),
-    /// Keep this record, in case the catalog goes back in time. Gets [`Reply::Yes`].
+    /// Keep this record, in case the catalog goes back in time. Gets [`Reply::Yes`] once it is fsynced.
     Witness(Box<RunRecord>),
     /// The newest record of this id that the worker has seen. Gets [`Reply::Record`].
     Recall(String),

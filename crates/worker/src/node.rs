@@ -18,7 +18,7 @@ use tokio::time::timeout;
 
 use crate::{
     Tuning,
-    cluster::{self, Fleet, Registry},
+    cluster::{self, Fleet, Registry, Witness},
     lead::Duties,
     message::{Message, Reply, Request},
     share::{Prepared, Share},
@@ -57,6 +57,7 @@ pub(crate) struct Node {
     pub host: Host,
     pub fleet: Arc<Fleet>,
     pub registry: Registry,
+    pub witness: Arc<Witness>,
     pub submissions: Submissions,
     pub shelf: Arc<Shelf>,
     pub store: Store,
@@ -93,8 +94,10 @@ impl Worker {
             let fleet = Arc::new(Fleet::new(me, peers, catalog.clone()));
             let shelf = Arc::new(Shelf::new(host.clone(), config.machine.clone()));
             let store = Store::new(host.clone(), shelf.clone(), fleet.clone());
+            let witness = Arc::new(Witness::new(host.clone(), fleet.clone()));
             Node {
-                registry: Registry::new(host.clone(), catalog.clone(), fleet.clone()),
+                registry: Registry::new(host.clone(), catalog.clone(), fleet.clone(), witness.clone()),
+                witness,
                 submissions: Submissions::new(catalog, store.clone()),
                 prepared: Prepared::new(config.memory_bytes / 2),
                 duties: Duties::default(),
@@ -135,13 +138,10 @@ impl Node {
                 None => Reply::No,
             },
             Request::Leads(id) => yes_or_no(self.duties.is_leading(&id)),
-            Request::Witness(record) => {
-                self.registry.keep(*record);
-                Reply::Yes
-            }
-            Request::Recall(id) => Reply::Record(self.registry.recall(&id).await.map(Box::new)),
+            Request::Witness(record) => yes_or_no(self.witness.keep(*record).await),
+            Request::Recall(id) => Reply::Record(self.witness.recall(&id).await.map(Box::new)),
             Request::Watch(id, sequence) => {
-                yes_or_no(timeout(WATCH_TIME, self.registry.watch(&id, sequence)).await.is_ok())
+                yes_or_no(timeout(WATCH_TIME, self.witness.watch(&id, sequence)).await.is_ok())
             }
             Request::Shelf(request) => Reply::Shelf(self.shelf.handle(request).await),
         }

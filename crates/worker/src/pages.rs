@@ -12,7 +12,7 @@ use baton_protocol::{
 };
 use baton_store::Store;
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{join, try_join_all};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -44,7 +44,8 @@ impl Worker {
             }
 
             let submission = node.submissions.load(record).await.map_err(Refusal::Unavailable)?;
-            match versions_from(&node.store, record, from).await {
+            let (outputs, ()) = join(versions_from(&node.store, record, from), node.witness.vouch(record)).await;
+            match outputs {
                 Ok(outputs) => {
                     let columns = submission.columns.clone();
                     let named = |(version, output)| name_tables(&columns, version, output, read.sinks);
@@ -78,7 +79,7 @@ impl Worker {
         };
         tokio::select! {
             biased;
-            () = node.registry.watch(id, record.sequence) => {}
+            () = node.witness.watch(id, record.sequence) => {}
             () = hear_from_lead => {}
         }
     }

@@ -5,6 +5,7 @@ use std::time::UNIX_EPOCH;
 use baton_catalog::Unavailable;
 use baton_host::Turn;
 use baton_protocol::{
+    Digest,
     checkpoint::is_valid_id,
     codec,
     copies::DURABLE_COPIES,
@@ -32,7 +33,7 @@ impl Worker {
         let id = request.id.clone();
         let mut entry = node.registry.get(&id).await.map_err(unavailable)?;
         if let Some(record) = entry.live() {
-            return Ok(record.status());
+            return Ok(self.show(record).await);
         }
 
         let (owner, nonce) = (request.owner.clone(), node.host.runtime.random());
@@ -45,8 +46,12 @@ impl Worker {
             owner,
             iterations: graph.iterations,
             submitted_at_ms: since_1970.as_millis() as u64,
-            submission: node.submissions.save(submission, &bytes).await.map_err(unavailable)?,
+            submission: Digest::of(&bytes),
         };
+        node.submissions
+            .save(&RunRecord::new(id.clone(), facts.clone(), entry.record.as_ref()), submission, &bytes)
+            .await
+            .map_err(unavailable)?;
 
         let record = loop {
             if let Some(record) = entry.live() {
@@ -60,20 +65,18 @@ impl Worker {
         };
         if record.facts.submission == facts.submission {
             lead::consider(node, &id);
-            let (store, run, name) = (node.store.clone(), record.run.clone(), record.submission_file());
-            node.host.spawn(async move { drop(store.put(&run, name, bytes).await) });
         } else {
             node.submissions.remove(facts.submission).await.map_err(unavailable)?;
         }
-        Ok(record.status())
+        Ok(self.show(&record).await)
     }
 
     /// One run. Without a catalog quorum it is reported as paused, as far as the workers in reach have seen it.
     pub async fn status(&self, id: &str) -> Result<RunStatus, Refusal> {
         match self.0.registry.get(id).await {
-            Ok(entry) => Ok(existing(&entry, id)?.status()),
+            Ok(entry) => Ok(self.show(existing(&entry, id)?).await),
             Err(no_quorum) => {
-                let remembered = self.0.registry.consult(id).await.filter(|record| !record.deleted);
+                let remembered = self.0.witness.consult(id).await.filter(|record| !record.deleted);
                 let mut record = remembered.ok_or_else(|| unavailable(no_quorum.clone()))?;
                 record.report(Phase::Paused, Some(no_quorum.to_string()));
                 Ok(RunStatus { unconfirmed: true, ..record.status() })
@@ -113,7 +116,7 @@ impl Worker {
         if record.wants_lead() {
             lead::consider(&self.0, id);
         }
-        Ok(record.status())
+        Ok(self.show(&record).await)
     }
 
     /// Ends a run if it is going, and has its output removed.
@@ -123,6 +126,7 @@ impl Worker {
             Ok(())
         };
         let record = self.change(id, delete).await?;
+        self.0.witness.vouch(&record).await;
         if let Err(error) = self.0.submissions.remove(record.facts.submission).await {
             tracing::warn!(run = id, %error, "the run is deleted, but its submission stays in the catalog");
         }
@@ -143,6 +147,11 @@ impl Worker {
         fleet.drain(member).await.map_err(unavailable)?;
         let _ = fleet.call(member, &Request::Refresh).await;
         Ok(())
+    }
+
+    async fn show(&self, record: &RunRecord) -> RunStatus {
+        self.0.witness.vouch(record).await;
+        record.status()
     }
 
     async fn change(

@@ -15,11 +15,12 @@ use baton_protocol::{
 use baton_sql::{InputFacts, InputPath, Workflow};
 use baton_store::Store;
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{join, try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
-use crate::ipc;
+use crate::{cluster::WITNESS_PATIENCE, ipc};
 
 /// A value in the catalog is at most 1 MiB, and the list of a large input's files is more.
 const CHUNK_BYTES: usize = 512 << 10;
@@ -125,15 +126,14 @@ impl Submissions {
         Self { catalog, store, cache: Mutex::default() }
     }
 
-    /// Writes a submission, which is given with its encoded form.
-    pub async fn save(&self, submission: Submission, bytes: &Bytes) -> Result<Digest, Unavailable> {
-        let digest = Digest::of(bytes);
-        let write = async |(number, chunk): (usize, &[u8])| {
-            self.catalog.swap(&format!("{}{number:06}", prefix(digest)), None, bytes.slice_ref(chunk)).await
-        };
-        try_join_all(bytes.chunks(CHUNK_BYTES).enumerate().map(write).collect::<Vec<_>>()).await?;
+    /// Writes a submission, which is given with its encoded form, for the record that is about to name it. The spare
+    /// copy comes before the record, as the record's witnesses may bring it back to a catalog that has lost the rest.
+    pub async fn save(&self, record: &RunRecord, submission: Submission, bytes: &Bytes) -> Result<(), Unavailable> {
+        let digest = record.facts.submission;
+        let spare = timeout(WITNESS_PATIENCE, self.store.put(&record.run, record.submission_file(), bytes.clone()));
+        join(self.write(digest, bytes), spare).await.0?;
         self.remember(digest, submission);
-        Ok(digest)
+        Ok(())
     }
 
     pub async fn load(&self, record: &RunRecord) -> Result<Arc<Submission>, String> {
@@ -151,11 +151,28 @@ impl Submissions {
         Ok(self.remember(digest, submission))
     }
 
+    /// Puts the spare copy into the catalog, if that has lost the submission.
+    pub async fn restore(&self, record: &RunRecord) -> Result<(), Unavailable> {
+        let digest = record.facts.submission;
+        if self.catalog.get(&chunk_key(digest, 0)).await?.is_none()
+            && let Some(spare) = self.store.get(&record.run, record.submission_file()).await
+        {
+            self.write(digest, &spare).await?;
+        }
+        Ok(())
+    }
+
     pub async fn remove(&self, digest: Digest) -> Result<(), Unavailable> {
         for chunk in self.catalog.list(&prefix(digest)).await? {
             self.catalog.remove(&chunk.key).await?;
         }
         Ok(())
+    }
+
+    async fn write(&self, digest: Digest, bytes: &Bytes) -> Result<(), Unavailable> {
+        let write =
+            async |(number, chunk)| self.catalog.swap(&chunk_key(digest, number), None, bytes.slice_ref(chunk)).await;
+        try_join_all(bytes.chunks(CHUNK_BYTES).enumerate().map(write).collect::<Vec<_>>()).await.map(drop)
     }
 
     fn remember(&self, digest: Digest, submission: Submission) -> Arc<Submission> {
@@ -165,6 +182,10 @@ impl Submissions {
         cache.push_front((digest, submission.clone()));
         submission
     }
+}
+
+fn chunk_key(digest: Digest, number: usize) -> String {
+    format!("{}{number:06}", prefix(digest))
 }
 
 fn prefix(digest: Digest) -> String {

@@ -4,17 +4,19 @@ mod fleet;
 mod patrol;
 mod registry;
 mod upkeep;
+mod witness;
 
 use std::sync::Arc;
 
 pub(crate) use fleet::{Fleet, machines};
 pub(crate) use registry::{Entry, Registry};
+pub(crate) use witness::{WITNESS_PATIENCE, Witness};
 
 use crate::node::Node;
 
 pub(crate) fn start_chores(node: &Arc<Node>) {
     node.host.spawn(patrol::run(node.clone()));
     node.host.spawn(upkeep::run(node.clone()));
-    let witness = node.clone();
-    node.host.spawn(async move { witness.registry.keep_on_disk().await });
+    let witness = node.witness.clone();
+    node.host.spawn(async move { witness.read_disk().await });
 }

@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use baton_catalog::Unavailable;
 use baton_protocol::{
     checkpoint::{FileName, Head, RunKey},
     copies::DURABLE_COPIES,
@@ -28,6 +29,7 @@ const SCRUB_FILES: usize = 32;
 pub(super) async fn run(node: Arc<Node>) {
     let mut heads = BTreeMap::new();
     let mut scrubbed = 0;
+    let mut in_catalog = BTreeSet::new();
     loop {
         if let Err(error) = node.shelf.discover().await {
             tracing::warn!(%error, "cannot list the checkpoint files");
@@ -35,11 +37,16 @@ pub(super) async fn run(node: Arc<Node>) {
         sleep(PAUSE).await;
         let inventory = node.shelf.inventory();
         heads.retain(|run, _| inventory.iter().any(|(held, _)| held == run));
+        in_catalog.retain(|run: &RunKey| {
+            node.registry.is_consulted(&run.id) && inventory.iter().any(|(held, _)| held == run)
+        });
         scrub(&node, &inventory, &mut scrubbed).await;
         if !inventory.is_empty() {
             recheck_suspects(&node).await;
         }
+        let mut has_quorum = true;
         for (run, files) in inventory {
+            has_quorum = has_quorum && restore_submission(&node, &run, &files, &mut in_catalog).await.is_ok();
             let files = remove_garbage(&node, &run, files, &mut heads).await;
             repair(&node, &run, &files).await;
             sleep(PAUSE_PER_RUN).await;
@@ -70,6 +77,23 @@ async fn recheck_suspects(node: &Node) {
     join_all(suspects.map(|member| node.fleet.is_available(member)).collect::<Vec<_>>()).await;
 }
 
+/// Whoever has a submission's spare copy sees to it, after each start and each outage, that the catalog has it too.
+async fn restore_submission(
+    node: &Node,
+    run: &RunKey,
+    files: &[FileName],
+    in_catalog: &mut BTreeSet<RunKey>,
+) -> Result<(), Unavailable> {
+    let has_spare = node.witness.recall(&run.id).await.is_some_and(|record| files.contains(&record.submission_file()));
+    if has_spare && !in_catalog.contains(run) {
+        if let Some(record) = node.registry.get(&run.id).await?.live() {
+            node.submissions.restore(record).await?;
+        }
+        in_catalog.insert(run.clone());
+    }
+    Ok(())
+}
+
 /// Gives the files that are worth keeping. An out-of-date record is safe to go by: it only keeps more.
 async fn remove_garbage(
     node: &Node,
@@ -77,7 +101,9 @@ async fn remove_garbage(
     files: Vec<FileName>,
     heads: &mut BTreeMap<RunKey, (FileName, BTreeSet<FileName>)>,
 ) -> Vec<FileName> {
-    let Some(record) = node.registry.recall(&run.id).await.filter(|record| record.run >= *run) else { return files };
+    let Some(record) = node.witness.recall(&run.id).await.filter(|record| record.run >= *run) else { return files };
+    // Witnesses come and go with the files.
+    node.witness.keep(record.clone()).await;
     let is_deleted = record.deleted || record.run != *run;
     let mut named = &BTreeSet::new();
     if let Some(saved) = record.saved.filter(|_| !is_deleted) {

@@ -1,0 +1,190 @@
+//! What workers remember of the runs' records, in case the catalog goes back in time.
+//!
+//! A worker remembers the newest record that it has seen of each run, and a few **witnesses** of each run keep it on
+//! disk. A client is told of a change only once they have, so what it was told outlasts the catalog's disks together
+//! with a power cut. Witnesses that are slow or out of reach are not waited for long: the catalog has the record too.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use baton_host::Host;
+use baton_protocol::{
+    Digest,
+    checkpoint::{RunKey, is_valid_id},
+    codec,
+    copies::{Copies, DURABLE_COPIES, Member, WANTED_COPIES, keepers},
+    record::RunRecord,
+};
+use baton_store::Shelves;
+use bytes::Bytes;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use super::Fleet;
+use crate::{
+    message::{Reply, Request},
+    shared::Shared,
+};
+
+const FOLDER: &str = "records-1";
+pub(crate) const WITNESS_PATIENCE: Duration = Duration::from_millis(500);
+
+pub(crate) struct Witness {
+    host: Host,
+    fleet: Arc<Fleet>,
+    seen: Shared<BTreeMap<String, RunRecord>>,
+    has_read_disk: Shared<bool>,
+    /// By id. Each is locked for the whole of a write.
+    kept: Mutex<BTreeMap<String, Arc<tokio::sync::Mutex<Kept>>>>,
+    /// The newest record of each id that its witnesses have been given.
+    vouched: Mutex<BTreeMap<String, RunRecord>>,
+}
+
+/// A run's record on this disk. Two files take turns, as a power cut may tear the one that is being written.
+#[derive(Default)]
+struct Kept {
+    record: Option<RunRecord>,
+    is_in_second_file: bool,
+}
+
+impl Witness {
+    pub fn new(host: Host, fleet: Arc<Fleet>) -> Self {
+        let (seen, has_read_disk, kept, vouched) = Default::default();
+        Self { host, fleet, seen, has_read_disk, kept, vouched }
+    }
+
+    /// Notes a record that was read from the catalog or written to it.
+    pub fn see(&self, record: RunRecord) {
+        if self.seen.peek(|seen| is_behind(seen.get(&record.run.id), &record)) {
+            self.seen.update(|seen| keep_newer(seen, record));
+        }
+    }
+
+    /// The newest record that this worker has seen. It may be out of date.
+    pub async fn recall(&self, id: &str) -> Option<RunRecord> {
+        self.has_read_disk.until(|has| *has).await;
+        self.seen.peek(|seen| seen.get(id).cloned())
+    }
+
+    /// The same, of every id.
+    pub async fn recall_all(&self) -> BTreeMap<String, RunRecord> {
+        self.has_read_disk.until(|has| *has).await;
+        self.seen.peek(Clone::clone)
+    }
+
+    /// Waits until this worker has seen a later write than the one with this sequence number.
+    pub async fn watch(&self, id: &str, sequence: u64) {
+        self.seen.until(|seen| seen.get(id).is_some_and(|record| record.sequence > sequence)).await;
+    }
+
+    /// The newest record that this worker or the run's witnesses have seen.
+    pub async fn consult(&self, id: &str) -> Option<RunRecord> {
+        let request = Request::Recall(id.into());
+        let ask = async |witness: Member| {
+            let reply = timeout(WITNESS_PATIENCE, self.fleet.call(&witness, &request)).await;
+            if let Ok(Ok(Reply::Record(Some(record)))) = reply {
+                self.see(*record);
+            }
+        };
+        // Members that have joined since may stand ahead of those that were told.
+        let (mut asked, others) = self.witnesses(id);
+        asked.extend(others.into_iter().filter(|other| !self.fleet.is_suspect(other)).take(WANTED_COPIES));
+        join_all(asked.into_iter().map(ask).collect::<Vec<_>>()).await;
+        self.recall(id).await
+    }
+
+    /// Has the run's witnesses keep `record`. Whatever shows it to a client waits for this.
+    pub async fn vouch(&self, record: &RunRecord) {
+        if !is_news(self.vouched.lock().get(&record.run.id), record) {
+            return;
+        }
+        let (request, (witnesses, _)) = (Request::Witness(Box::new(record.clone())), self.witnesses(&record.run.id));
+        let replies: FuturesUnordered<_> = witnesses.iter().map(|to| self.fleet.call(to, &request)).collect();
+        let fsynced = replies.filter(|reply| std::future::ready(matches!(reply, Ok(Reply::Yes))));
+        let _ = timeout(WITNESS_PATIENCE, fsynced.take(DURABLE_COPIES).count()).await;
+        keep_newer(&mut self.vouched.lock(), record.clone());
+    }
+
+    /// Acts as a witness of `record`. Gives whether it, or a newer one, is fsynced.
+    pub async fn keep(&self, record: RunRecord) -> bool {
+        let id = record.run.id.clone();
+        if !is_valid_id(&id) {
+            return false;
+        }
+        self.see(record.clone());
+        self.has_read_disk.until(|has| *has).await;
+        let mut kept = self.kept(&id).lock_owned().await;
+        if !is_news(kept.record.as_ref(), &record) {
+            return true;
+        }
+        let newest = self.recall(&id).await.unwrap_or(record);
+        let (bytes, disk) = (codec::encode(&newest), &self.host.disk);
+        let path = format!("{FOLDER}/{id}@{}", u8::from(!kept.is_in_second_file));
+        let written = async {
+            disk.write(&path, codec::encode(&(Digest::of(&bytes), &bytes))).await?;
+            disk.sync(&path).await
+        };
+        if let Err(error) = written.await {
+            tracing::warn!(run = id, %error, "cannot keep a copy of the run's record");
+            return false;
+        }
+        *kept = Kept { record: Some(newest), is_in_second_file: !kept.is_in_second_file };
+        true
+    }
+
+    /// Recalls what an earlier process kept. Nothing else here answers until this is done.
+    pub async fn read_disk(&self) {
+        let disk = &self.host.disk;
+        let read = async |path: String| {
+            let (digest, bytes) = codec::decode::<(Digest, Bytes)>(&disk.read(&path).await.ok()?).ok()?;
+            let record: RunRecord = codec::decode(&bytes).ok().filter(|_| Digest::of(&bytes) == digest)?;
+            // The earlier process may have died before its fsync, and the other file is written over next.
+            Some((record, path.ends_with("@1"), disk.sync(&path).await.is_ok()))
+        };
+        let paths = disk.list(FOLDER).await.unwrap_or_default();
+        let mut files = futures::stream::iter(paths.into_iter().map(read).collect::<Vec<_>>()).buffered(16);
+        while let Some(file) = files.next().await {
+            let Some((record, is_in_second_file, is_fsynced)) = file else { continue };
+            self.see(record.clone());
+            let mut kept = self.kept(&record.run.id).lock_owned().await;
+            if is_fsynced && is_behind(kept.record.as_ref(), &record) {
+                *kept = Kept { record: Some(record), is_in_second_file };
+            }
+        }
+        self.has_read_disk.update(|has| *has = true);
+    }
+
+    fn kept(&self, id: &str) -> Arc<tokio::sync::Mutex<Kept>> {
+        self.kept.lock().entry(id.into()).or_default().clone()
+    }
+
+    /// The workers that keep the run's checkpoint, if they are in reach; and the others, in the order of their turns.
+    fn witnesses(&self, id: &str) -> (Vec<Member>, Vec<Member>) {
+        let members = self.fleet.known();
+        let mut order = keepers(&members, &RunKey { id: id.into(), generation: 0 }, 0);
+        order.sort_by_cached_key(|member| self.fleet.is_suspect(member));
+        let mut copies = Copies::new(order.clone());
+        let first: Vec<_> = std::iter::from_fn(|| copies.poll().cloned()).collect();
+        let others =
+            order.into_iter().filter(|member| !first.contains(member)).take(2 * WANTED_COPIES).cloned().collect();
+        (first, others)
+    }
+}
+
+pub(super) fn is_behind(record: Option<&RunRecord>, other: &RunRecord) -> bool {
+    record.is_none_or(|record| record.age() < other.age())
+}
+
+/// Whether `new` tells a client something that must not be taken back. A new epoch or reason is not worth an fsync.
+pub(super) fn is_news(old: Option<&RunRecord>, new: &RunRecord) -> bool {
+    let gist = |record: &RunRecord| {
+        (record.run.generation, record.deleted, record.saved, record.held, record.phase.has_ended())
+    };
+    is_behind(old, new) && old.is_none_or(|old| gist(old) != gist(new))
+}
+
+fn keep_newer(records: &mut BTreeMap<String, RunRecord>, record: RunRecord) {
+    if is_behind(records.get(&record.run.id), &record) {
+        records.insert(record.run.id.clone(), record);
+    }
+}
