@@ -10,6 +10,7 @@ use baton_worker::Worker;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     checks::{Verdict, durable, in_order, one_version, pauses, require, same_output},
@@ -19,6 +20,8 @@ use crate::{
 };
 
 const RULE: &str = "an accepted run stays, once, until it is deleted";
+const NEWEST: Read = Read { from: None, sinks: false, wait_ms: 0 };
+const LOST_SUBMISSION: &str = "lost the submission";
 /// How long a client waits for one node.
 const PATIENCE: Duration = Duration::from_secs(20);
 
@@ -75,6 +78,7 @@ pub struct Run {
     pub workflow: &'static Workflow,
     pub submit: Submit,
     told: Mutex<Told>,
+    forgotten: CancellationToken,
 }
 
 #[derive(Default)]
@@ -93,12 +97,23 @@ impl Run {
         workers: Option<usize>,
     ) -> Arc<Self> {
         let submit = Submit { id, workflow: workflow.text.into(), data, owner: "analyst".into(), workers };
-        Arc::new(Self { cluster: cluster.clone(), workflow, submit, told: Mutex::default() })
+        Arc::new(Self {
+            cluster: cluster.clone(),
+            workflow,
+            submit,
+            told: Mutex::default(),
+            forgotten: CancellationToken::new(),
+        })
     }
 
     /// The last status that a client got.
     pub fn last_status(&self) -> Option<RunStatus> {
         self.told.lock().last.clone()
+    }
+
+    /// Does `work`, unless the run turns out to have been lost with the catalog.
+    pub async fn unless_forgotten(&self, work: impl Future) {
+        self.forgotten.run_until_cancelled(work).await;
     }
 
     /// Submits it, perhaps for the second time.
@@ -108,7 +123,7 @@ impl Run {
             let submit = self.submit.clone();
             async move { worker.submit(submit).await }
         });
-        self.judge(answer.await, |status| self.check_status(status, seen));
+        self.accept(answer.await, |status| self.check_status(status, seen)).await;
     }
 
     /// Reads every version from the first, as `baton results --follow` does.
@@ -118,7 +133,7 @@ impl Run {
             let from = Some(versions.len() as u64 + 1);
             let page = self.read(Read { from, sinks: true, wait_ms: 5000 }).await;
             versions.extend(page.versions);
-            if page.status.phase.has_ended() && versions.len() as u64 == page.status.saved_version {
+            if page.status.phase.has_ended() && versions.len() as u64 >= page.status.saved_version {
                 return versions;
             }
             self.cluster.world.dawdle(5).await;
@@ -130,7 +145,7 @@ impl Run {
         let chance = &self.cluster.world.chance;
         loop {
             let status = match chance.one_in(2) {
-                true => self.read(Read { from: None, sinks: false, wait_ms: 0 }).await.status,
+                true => self.read(NEWEST).await.status,
                 false => self.status().await,
             };
             if status.phase.has_ended() {
@@ -140,7 +155,7 @@ impl Run {
         }
     }
 
-    /// Pauses it, and later resumes or cancels it.
+    /// Pauses it, and later resumes or cancels it. This never returns.
     pub async fn meddle(&self) {
         let world = &self.cluster.world;
         world.dawdle(world.chance.any_scale(3000)).await;
@@ -148,7 +163,8 @@ impl Run {
         world.dawdle(world.chance.any_scale(3000)).await;
         let then = if world.chance.one_in(4) { Control::Cancel } else { Control::Resume };
         // A request to pause that was given up on may yet be carried out, by a node that was frozen.
-        while self.control(then).await.is_some_and(|status| !status.phase.has_ended()) {
+        loop {
+            self.control(then).await;
             sleep(Duration::from_secs(5)).await;
         }
     }
@@ -176,15 +192,14 @@ impl Run {
         self.accept(answer, |page| self.check_page(read, page, seen)).await
     }
 
-    /// Gives `None` if it came too late.
-    async fn control(&self, control: Control) -> Option<RunStatus> {
+    async fn control(&self, control: Control) {
         self.cluster.world.count(format!("requests to {control:?}"));
         self.told.lock().has_asked_to_cancel |= control == Control::Cancel;
         let seen = self.told.lock().newest;
         let request = |worker: Worker| self.with_id(|id| async move { worker.control(&id, control).await });
         match insist(&self.cluster, request).await {
-            Err(Refusal::Invalid(_)) if self.status().await.phase.has_ended() => None,
-            answer => Some(self.accept(answer, |status| self.check_status(status, seen)).await),
+            Err(Refusal::Invalid(_)) if self.read(NEWEST).await.status.phase.has_ended() => {}
+            answer => drop(self.accept(answer, |status| self.check_status(status, seen)).await),
         }
     }
 
@@ -192,30 +207,45 @@ impl Run {
         request(self.submit.id.clone())
     }
 
-    fn judge<T>(&self, answer: Result<T, Refusal>, check: impl FnOnce(&T) -> Verdict) -> Option<T> {
-        match &answer {
-            Ok(answer) => self.cluster.world.report(check(answer)),
+    /// A refusal ends the simulation, or at least the run's part in it.
+    async fn accept<T>(&self, answer: Result<T, Refusal>, check: impl FnOnce(&T) -> Verdict) -> T {
+        match answer {
+            Ok(answer) => {
+                self.cluster.world.report(check(&answer));
+                return answer;
+            }
+            Err(_) if self.may_be_forgotten() => self.forget(),
             Err(refusal) => self.cluster.world.violate(RULE, format!("{} was refused: {refusal:?}", self.submit.id)),
         }
-        answer.ok()
+        std::future::pending().await
     }
 
-    /// A refusal ends the simulation.
-    async fn accept<T>(&self, answer: Result<T, Refusal>, check: impl FnOnce(&T) -> Verdict) -> T {
-        match self.judge(answer, check) {
-            Some(answer) => answer,
-            None => std::future::pending().await,
-        }
+    fn may_be_forgotten(&self) -> bool {
+        self.cluster.world.auditor.lock().may_have_forgotten
+    }
+
+    fn forget(&self) {
+        self.cluster.world.count("runs forgotten by the catalog and all witnesses in reach");
+        self.forgotten.cancel();
+    }
+
+    fn floor(&self, seen: Version) -> Version {
+        if self.may_be_forgotten() { 0 } else { seen }
     }
 
     fn check_status(&self, status: &RunStatus, seen: Version) -> Verdict {
         tracing::debug!(?status.phase, status.saved_version, status.reason, status.unconfirmed, "told of {}", status.id);
         let mut told = self.told.lock();
         let uid = told.last.as_ref().map_or(&status.uid, |last| &last.uid);
+        let has_lost_submission = status.reason.as_ref().is_some_and(|reason| reason.contains(LOST_SUBMISSION));
+        if self.may_be_forgotten() && (*uid != status.uid || has_lost_submission) {
+            self.forget();
+            return Ok(());
+        }
         require!(RULE, *uid == status.uid, "{} has become another run", status.id);
         let saved = self.cluster.world.auditor.lock().saved_version(uid);
         durable::check_released(&status.id, status.saved_version, saved)?;
-        in_order::check_status(status, seen)?;
+        in_order::check_status(status, self.floor(seen))?;
         pauses::check_reason(status)?;
         same_output::check_ending(self.workflow, status, told.has_asked_to_cancel)?;
         if status.phase == Phase::Paused && told.last.as_ref().is_some_and(|last| last.phase != Phase::Paused) {
@@ -227,7 +257,7 @@ impl Run {
 
     fn check_page(&self, read: Read, page: &Page, seen: Version) -> Verdict {
         self.check_status(&page.status, seen)?;
-        in_order::check_page(read, page, seen)?;
+        in_order::check_page(read, page, self.floor(seen))?;
         for version in &page.versions {
             one_version::check(self.workflow, version)?;
             same_output::check_version(self.workflow, version, read.sinks)?;

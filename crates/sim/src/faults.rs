@@ -84,13 +84,15 @@ impl Saboteur {
         saboteur
     }
 
-    /// Deals `count` faults, which overlap, and returns when the last is over.
-    pub async fn storm(&mut self, kinds: &[Fault], count: u64) {
+    /// Deals `count` faults, which overlap, and returns when the last is over. It calls `prepare` before each.
+    pub async fn storm(&mut self, kinds: &[Fault], count: u64, prepare: impl Fn()) {
         let world = self.cluster.world.clone();
         let mut remedies = Vec::new();
         for _ in 0..count {
-            let victim = self.aim().await;
-            let remedy = self.strike(world.chance.pick(kinds), victim);
+            prepare();
+            let (victim, fault) = (self.aim().await, world.chance.pick(kinds));
+            world.auditor.lock().may_have_forgotten |= fault == CatalogGoesBack;
+            let remedy = self.strike(fault, victim);
             let most_ms = world.chance.pick(&[50, 2000, LONGEST_MS]);
             let (cluster, length) = (self.cluster.clone(), world.chance.millis(0..=most_ms));
             remedies.push(world.start(Owner::Fate, async move {

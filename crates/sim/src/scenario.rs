@@ -3,9 +3,12 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_worker::Tuning;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
 
 use crate::{
     Violation,
@@ -22,8 +25,6 @@ use crate::{
 const DEADLINE: Duration = Duration::from_secs(300);
 /// How long a cluster has to notice that it cannot save.
 const TIME_TO_NOTICE: Duration = Duration::from_secs(20);
-/// Bounds the work of a seed.
-const MAX_RUNS: usize = 5;
 
 /// What came of one seed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,7 +45,7 @@ pub fn simulate(seed: u64) -> Outcome {
         return failed;
     }
     let chance = Chance::new(seed);
-    let [network, compute, disk, catalog] = [5, 8, 30, 30].map(|most_ms| 1 + chance.any_scale(most_ms));
+    let [network, compute, disk, catalog] = [10, 60, 30, 30].map(|most_ms| 1 + chance.any_scale(most_ms));
     let tuning = tuning(&chance);
     tracing::info!(seed, network, compute, disk, catalog, ?tuning);
     enact(chance, Pace { network, compute, disk, catalog }, tuning, |cluster| stormy_story(cluster, seed))
@@ -73,6 +74,7 @@ fn learn_answer(workflow: &'static Workflow) -> Option<Outcome> {
 }
 
 /// Small sizes, so that these tiny workflows take the paths of large ones.
+#[allow(clippy::needless_update, reason = "a new size keeps its default until it is given one here")]
 fn tuning(chance: &Chance) -> Tuning {
     let usual = Tuning::default();
     let strategy = chance.pick(&["cheapest".into(), "shuffle".into(), chance.bits().to_string()]);
@@ -86,6 +88,7 @@ fn tuning(chance: &Chance) -> Tuning {
         min_split_bytes: chance.pick(&[16, 16, 1200, usual.min_split_bytes]),
         inline_carried_bytes: chance.pick(&[0, 1500, usual.inline_carried_bytes]),
         file_bytes: chance.pick(&[1500, 200_000, usual.file_bytes]),
+        ..usual
     }
 }
 
@@ -113,23 +116,33 @@ async fn stormy_story(cluster: Arc<Cluster>, seed: u64) {
     for machine in 0..chance.pick(&[2, 3, 3, 3, 4, 4, 5]) {
         (0..chance.pick(&[1, 1, 1, 2])).for_each(|_| _ = cluster.add(machine));
     }
+    join_all(
+        cluster
+            .nodes()
+            .into_iter()
+            .map(|node| cluster.request(node, |worker| Box::pin(async move { worker.ready().await }))),
+    )
+    .await;
     let office = Office::open(&cluster, seed);
     let analysts: Vec<_> =
         (0..chance.pick(&[1, 1, 2])).map(|_| world.start(Owner::Outside, office.clone().work())).collect();
 
     let mut saboteur = Saboteur::new(cluster.clone());
-    if chance.one_in(6) {
-        stall(&office, &mut saboteur).await;
+    match chance.below(6) {
+        0 => stall(&office, &mut saboteur).await,
+        1 => turn_back(&office, &mut saboteur).await,
+        _ => {}
     }
-    saboteur.storm(&fault_kinds(chance), chance.within(1..=14)).await;
+    saboteur.storm(&fault_kinds(chance), chance.within(1..=14), || office.want_a_run()).await;
 
     // Sometimes one machine's trouble outlasts the runs.
+    office.want_a_run();
     let victim = saboteur.aim().await;
     let can_do_without = cluster.staying_machines(|node| cluster.machine(node) != cluster.machine(victim)).len() >= 2;
     let lasting = (can_do_without && chance.one_in(2)).then(|| chance.pick(&Fault::LASTING));
     let remedy = lasting.map(|fault| saboteur.strike(fault, victim));
     tracing::info!("CALM, but for {lasting:?}");
-    *office.is_closing.lock() = true;
+    office.demand.close();
     in_time(&cluster, &format!("the runs, with {lasting:?} lasting"), join_all(analysts)).await;
     remedy.into_iter().for_each(|remedy| remedy(&cluster));
     aftermath(&office).await;
@@ -150,6 +163,7 @@ fn fault_kinds(chance: &Chance) -> Vec<Fault> {
 async fn stall(office: &Office, saboteur: &mut Saboteur) {
     let cluster = &office.cluster;
     let chance = &cluster.world.chance;
+    office.want_a_run();
     let survivor = saboteur.aim().await;
     let has_quorum = chance.one_in(2);
     let mut remedies = Vec::new();
@@ -169,13 +183,27 @@ async fn stall(office: &Office, saboteur: &mut Saboteur) {
     remedies.into_iter().for_each(|remedy| remedy(cluster));
 }
 
+/// Cuts all power, and turns the catalog back, while nothing else is wrong. Clients may notice nothing but the delay.
+async fn turn_back(office: &Office, saboteur: &mut Saboteur) {
+    let cluster = &office.cluster;
+    for _ in 0..cluster.world.chance.within(1..=3) {
+        office.want_a_run();
+        let victim = saboteur.aim().await;
+        let remedy = saboteur.strike(Fault::CatalogGoesBack, victim);
+        cluster.world.dawdle(2000).await;
+        remedy(cluster);
+    }
+    // By then each witness has compared what it kept with the catalog.
+    sleep(TIME_TO_NOTICE).await;
+}
+
 /// With every fault over: all output can still be read, drains finish, and lost copies are made again.
 async fn aftermath(office: &Office) {
     let cluster = &office.cluster;
     let world = &cluster.world;
     let runs = office.runs.lock().clone();
     for run in &runs {
-        in_time(cluster, &format!("reading {} again", run.submit.id), run.follow()).await;
+        in_time(cluster, &format!("reading {} again", run.submit.id), run.unless_forgotten(run.follow())).await;
     }
     let is_draining = || cluster.nodes().into_iter().any(|node| cluster.role(node) == Role::Draining);
     let deadline = world.now() + DEADLINE;
@@ -186,7 +214,7 @@ async fn aftermath(office: &Office) {
     if is_draining() {
         world.violate(RUNS_END, "a drain does not finish");
     }
-    if let Some(old) = runs.first().filter(|_| world.chance.one_in(8)) {
+    if let Some(old) = runs.first().filter(|_| world.chance.one_in(8) && !world.auditor.lock().may_have_forgotten) {
         // Requests that clients have given up on have this long to end.
         sleep(TIME_TO_NOTICE).await;
         let new = office.prepare(old.submit.id.clone());
@@ -214,7 +242,8 @@ struct Office {
     cluster: Arc<Cluster>,
     data: String,
     runs: Mutex<Vec<Arc<Run>>>,
-    is_closing: Mutex<bool>,
+    /// A permit lets an analyst begin a run. Runs are short, so without this most would be over before their fault.
+    demand: Semaphore,
     _arriving: Option<Arc<Arriving>>,
 }
 
@@ -231,8 +260,12 @@ impl Office {
             });
         }
         let data = arriving.as_ref().map_or_else(data::complete, |arriving| arriving.root());
-        let (runs, is_closing) = Default::default();
-        Arc::new(Self { cluster: cluster.clone(), data, runs, is_closing, _arriving: arriving })
+        let (runs, demand) = (Mutex::default(), Semaphore::new(0));
+        Arc::new(Self { cluster: cluster.clone(), data, runs, demand, _arriving: arriving })
+    }
+
+    fn want_a_run(&self) {
+        self.demand.add_permits(1_usize.saturating_sub(self.demand.available_permits()));
     }
 
     fn prepare(&self, id: String) -> Arc<Run> {
@@ -246,11 +279,10 @@ impl Office {
 
     async fn work(self: Arc<Self>) {
         let world = &self.cluster.world;
-        while !*self.is_closing.lock() && self.runs.lock().len() < MAX_RUNS {
+        while self.demand.acquire().await.map(|permit| permit.forget()).is_ok() {
             let id = format!("run-{}", self.runs.lock().len());
             let run = self.prepare(id);
             self.runs.lock().push(run.clone());
-            run.submit().await;
             let extras = async {
                 match world.chance.below(6) {
                     0 => run.meddle().await,
@@ -258,7 +290,15 @@ impl Office {
                     _ => {}
                 }
             };
-            futures::join!(run.follow(), run.watch(), extras);
+            run.unless_forgotten(async {
+                run.submit().await;
+                tokio::select! {
+                    biased;
+                    _ = join(run.follow(), run.watch()) => {}
+                    _ = join(extras, std::future::pending::<()>()) => {}
+                }
+            })
+            .await;
         }
     }
 }

@@ -24,6 +24,9 @@ const RULE: &str = "each version is saved once, by the epoch's lead";
 
 #[derive(Default)]
 pub struct Auditor {
+    /// The catalog has gone back in time amid other faults, which may have kept its witnesses from hearing or from
+    /// being heard. A client may then be told less than before, or find its run gone, but never a wrong row.
+    pub may_have_forgotten: bool,
     /// By their uids.
     runs: BTreeMap<String, Books>,
 }
