@@ -73,9 +73,9 @@ def _waits_by_fault(history):
     waits = defaultdict(list)
     for fault in history.faults:
         at = fault["end"] if fault["outage"] else fault["start"]
-        # Versions that were already on their way may still arrive just after the fault.
+        # A fault takes a moment to make, and versions that were on their way may still arrive after it.
         waits[fault["kind"]].append(
-            max((end - max(at, start) for start, end in gaps if start < at + 0.5 and at < end), default=0)
+            max((end - max(at, start) for start, end in gaps if start < at + 2 and at < end), default=0)
         )
     return waits
 

@@ -1,10 +1,6 @@
 import contextlib
-import subprocess
-from pathlib import Path
 
 import pytest
-
-from harness.data import made_once
 
 from .fleet import Fleet
 from .network import Namespaces
@@ -33,15 +29,3 @@ def namespaces():
 @pytest.fixture
 def cuttable_fleet(tmp_path, namespaces):
     return Fleet(tmp_path, network=namespaces)
-
-
-@pytest.fixture(scope="session")
-def stallable_disks(cache):
-    """The variables with which a fleet's `stall_disk` works."""
-
-    def compile_into(folder):
-        folder.mkdir()
-        source = Path(__file__).with_name("stall_fsync.c")
-        subprocess.run(["cc", "-shared", "-fPIC", source, "-o", folder / "stall_fsync.so"], check=True)
-
-    return {"LD_PRELOAD": str(made_once(cache / "preload", compile_into) / "stall_fsync.so")}

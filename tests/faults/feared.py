@@ -20,7 +20,7 @@ from harness.feed import FedRun
 
 from . import trace
 from .check import answer_without_failures
-from .fleet import Fleet
+from .fleet import Fleet, stallable_disks
 
 # Left to itself the planner would send the small side to the rows, and there would be little to align.
 TRACED = {"BATON_TRACE": "1", "BATON_STRATEGY": "shuffle"}
@@ -77,7 +77,7 @@ def _peak_resident_bytes(worker):
 
 @dataclass
 class Overlap:
-    """`at_once` are the versions that had worked on rows while none of them was done everywhere."""
+    """`at_once` are the versions whose operators worked on rows both before and after one moment."""
 
     at_once: list
     operators_audited: int
@@ -85,20 +85,33 @@ class Overlap:
 
 
 def three_iterations_at_once(folder, *, workers=4, **variables):
-    """Failure B. Batch 37 of a stream comes late, which keeps iteration 37 open while 38 and 39 work."""
+    """Failure B. One worker is frozen for a moment, which keeps iteration 37 open while the others go on."""
     with Fleet(folder, workers, **TRACED, **variables) as fleet:
         run = FedRun(fleet, folder / "run", case="traced/overlap")
-        run.advance(36)
+        lead = fleet.worker(run.advance(36)["lead"])
+        laggard = next(worker for worker in fleet.workers if worker is not lead)
 
-        def working():
-            lanes = trace.events(fleet.workers, run.id, "operator")
-            return {lane["version"] for lane in lanes if lane["origin"].count("flagged") and lane["rows_out"]}
+        def lanes():
+            return trace.events(fleet.workers, run.id, "operator")
 
-        wait_for("version 39 to work on rows", lambda: 39 in working())
-        done = max(event["last"] for event in trace.events(fleet.workers, run.id, "writing"))
-        at_once = sorted(version for version in working() if version > done)
+        laggard.pause()
+        run.feed(run.last)
+        wait_for(
+            "version 39 to work on rows", lambda: any(lane["version"] >= 39 and lane["rows_in"] for lane in lanes())
+        )
+        laggard.wake()
         run.finish()
-        return Overlap(at_once, *_audit(trace.events(fleet.workers, run.id, "opened", "operator"), run))
+
+        # The moment is the first at which an operator was through with rows of version 39.
+        moment = min(
+            (lane for lane in lanes() if lane["version"] == 39 and lane["rows_in"]), key=lambda lane: lane["time"]
+        )
+        worked = [lane for lane in lanes() if lane["rows_in"]]
+        before = {lane["version"] for lane in worked if lane["time"] <= moment["time"]}
+        after = {
+            lane["version"] for lane in worked if lane["time"] > moment["time"] and lane["epoch"] == moment["epoch"]
+        }
+        return Overlap(sorted(before & after), *_audit(trace.events(fleet.workers, run.id, "opened", "operator"), run))
 
 
 def _audit(events, run):
@@ -127,32 +140,34 @@ class Kill:
     seconds_to_next_version: float
 
 
-def kill_with_markers_in_flight(folder, phase, kill_lead, stallable_disks, *, workers=8):
+def kill_with_markers_in_flight(folder, phase, kill_lead, cache, *, workers=8):
     """Failure C. The checkpoint of version 21 is held in `phase`, and a worker is killed.
 
-    The victim is frozen first, so a marker that is sent to it after that moment is certainly in flight when it dies.
+    One worker is frozen first, so a marker that is sent to it after that moment is certainly in flight at the kill.
+    Either it is the victim, or the lead is, which must stay awake to open versions.
     """
-    with Fleet(folder, workers, **TRACED, **stallable_disks) as fleet:
+    with Fleet(folder, workers, **TRACED, **stallable_disks(cache)) as fleet:
         run = FedRun(fleet, folder / "run", case="traced/wide")
         follow = [fleet.binary, "state", run.id, "--follow", "--json", "--cluster", fleet.addresses]
         follower = subprocess.Popen(follow, stdout=subprocess.PIPE, env=fleet.processes.env)
         lead = fleet.worker(run.advance(20)["lead"])
-        others = [worker for worker in fleet.workers if worker is not lead]
-        victim = lead if kill_lead else others[0]
+        frozen = next(worker for worker in fleet.workers if worker is not lead)
 
         with _checkpoint_held(fleet, run, lead, phase):
-            victim.pause()
+            frozen.pause()
             frozen_at = time.time()
             run.feed(run.last)
 
             def in_flight():
                 sent = trace.events(fleet.workers, run.id, "marker_sent")
-                return sum(event["time"] > frozen_at and event["to"] == victim.name for event in sent)
+                return sum(event["time"] > frozen_at and event["to"] == frozen.name for event in sent)
 
             wait_for("200 markers to be in flight", lambda: in_flight() >= 200, timeout=20)
             assert _phase_of_21(run, lead) == phase
             markers, killed_at = in_flight(), time.time()
-            victim.kill()
+            (lead if kill_lead else frozen).kill()
+            if kill_lead:
+                frozen.wake()
         run.finish()
 
         versions = [json.loads(line)["version"] for line in follower.communicate()[0].splitlines()]

@@ -13,6 +13,7 @@ from pathlib import Path
 from harness import BATON, Processes, baton, wait_for
 from harness.client import Client
 from harness.command import PATIENCE_S, assert_no_panic
+from harness.data import made_once
 
 from .network import Loopback
 
@@ -162,8 +163,6 @@ class Fleet(Client):
         finally:
             self.processes.kill()
             self.network.close()
-            for member in self.members if not failure else []:
-                member.wipe()
 
     def wait_for_workers(self):
         """Waits until every worker that is up answers, and lists all of them."""
@@ -226,6 +225,17 @@ class Fleet(Client):
 
     def others(self, nodes):
         return [node for node in self.nodes if node not in nodes]
+
+
+def stallable_disks(cache):
+    """The variables with which a fleet's `stall_disk` works."""
+
+    def compile_into(folder):
+        folder.mkdir()
+        source = Path(__file__).with_name("stall_fsync.c")
+        subprocess.run(["cc", "-shared", "-fPIC", source, "-o", folder / "stall_fsync.so"], check=True)
+
+    return {"LD_PRELOAD": str(made_once(cache / "preload", compile_into) / "stall_fsync.so")}
 
 
 def start(nodes):

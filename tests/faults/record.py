@@ -24,7 +24,7 @@ import subprocess
 import threading
 import time
 import uuid
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 ENDED = ("finished", "failed", "cancelled")
@@ -240,7 +240,12 @@ def main():
     load = Load(parser.parse_args())
     signal.signal(signal.SIGTERM, load.stop)
     with ThreadPoolExecutor(load.options.analysts) as pool:
-        list(pool.map(load.analyst, range(load.options.analysts)))
+        analysts = [pool.submit(load.analyst, number) for number in range(load.options.analysts)]
+        # Python handles a signal only when this thread wakes.
+        while wait(analysts, timeout=0.1).not_done:
+            pass
+    for analyst in analysts:
+        analyst.result()
 
 
 if __name__ == "__main__":

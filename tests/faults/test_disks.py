@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from .fleet import Fleet, kill, start
+from .fleet import Fleet, kill, stallable_disks, start
 
 SPOILS = ["old", "empty", "damaged"]
 
@@ -115,8 +115,8 @@ def test_the_disk_of_a_catalog_member_fills_up(load, cuttable_fleet):
             fleet.wait_for_member(member)
 
 
-def test_the_disk_of_a_worker_stalls(load, stallable_disks, tmp_path):
-    with load(Fleet(tmp_path, **stallable_disks)) as trial:
+def test_the_disk_of_a_worker_stalls(load, cache, tmp_path):
+    with load(Fleet(tmp_path, **stallable_disks(cache))) as trial:
         for choose in (trial.lead, trial.any_worker):
             victim = choose()
             with trial.fault("a worker's disk stalls"):

@@ -8,14 +8,15 @@ import os
 import shutil
 import signal
 import time
+from collections import Counter
 
 import pytest
 
 import oracle
-from harness import Cluster
+from harness import Cluster, wait_for
 from harness.feed import FedRun
 
-from .fleet import Fleet, kill, start
+from .fleet import Fleet, kill, stallable_disks, start
 
 # How long a test watches for something that must not happen.
 WATCH_S = 4
@@ -24,6 +25,11 @@ WATCH_S = 4
 def forget_batches(run, through):
     for batch in range(2, through + 1):
         shutil.rmtree(run.batches / str(batch))
+
+
+def copies(fleet):
+    """How many workers hold each file."""
+    return Counter(file.relative_to(worker.dir) for worker in fleet.workers for file in worker.files())
 
 
 def assert_stays_at(run, version):
@@ -48,8 +54,8 @@ def test_a_saved_version_outlives_any_one_machine(lost, tmp_path):
         run.finish()
 
 
-def test_nothing_is_saved_or_released_before_a_second_machine_has_synced(stallable_disks, tmp_path):
-    with Fleet(tmp_path, 6, machines=3, **stallable_disks) as fleet:
+def test_nothing_is_saved_or_released_before_a_second_machine_has_synced(cache, tmp_path):
+    with Fleet(tmp_path, 6, machines=3, **stallable_disks(cache)) as fleet:
         run = FedRun(fleet, tmp_path / "run")
         lead = fleet.worker(run.advance(4)["lead"])
         stalled = [worker for worker in fleet.workers if worker.machine != lead.machine]
@@ -81,8 +87,8 @@ def test_without_a_quorum_nothing_is_saved_and_clients_are_told_why(tmp_path):
         kill(fleet.members[1:])
         run.feed(run.last)
         assert_stays_at(run, 4)
-        assert "quorum" in fleet.command("status", run.id, check=False).output
-        refused = fleet.command("submit", run.workflow, "--data", run.data, check=False)
+        assert "quorum" in fleet.command("status", run.id, "--timeout", 2, check=False).output
+        refused = fleet.command("submit", run.workflow, "--data", run.data, "--timeout", 2, check=False)
         assert refused.returncode != 0 and "quorum" in refused.stderr
         fleet.members[1].start()
         run.finish()
@@ -97,9 +103,10 @@ def test_lost_copies_are_made_again_without_being_asked_for(tmp_path):
             forget_batches(run, version)
         for worker in fleet.workers:
             worker.kill()
+            shared = [name for name, count in copies(fleet).items() if count > 1]
             worker.wipe()
             worker.start()
-            fleet.wait_for_repair()
+            wait_for("lost copies to be made again", lambda names=shared: 1 not in map(copies(fleet).get, names))
         ended.finish()
         going.finish()
 

@@ -84,8 +84,9 @@ class Trial:
     def _going(self):
         with contextlib.suppress(FileNotFoundError), (self.folder / "events.jsonl").open("rb") as events:
             events.seek(self._read_bytes)
-            for line in (line for line in events if line.endswith(b"\n")):
-                self._read_bytes += len(line)
+            *lines, _unfinished = events.read().split(b"\n")
+            for line in lines:
+                self._read_bytes += len(line) + 1
                 if b'"op": "status"' in line and (event := json.loads(line))["exit"] == 0:
                     earlier = self._statuses.get(event["run"], {})
                     self._statuses[event["run"]] = earlier if earlier.get("phase") in ENDED else event["value"]
