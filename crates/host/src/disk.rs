@@ -15,9 +15,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 
-use crate::Disk;
+use crate::{Disk, Spilled, spill::SpillFiles};
 
 const LOCK: &str = ".lock";
+const SPILL: &str = ".spill";
 const INCOMING: &str = ".incoming";
 
 #[derive(Clone)]
@@ -29,6 +30,7 @@ struct Files {
     /// Held exclusively to remove empty folders, so that none goes just as a file is moving in.
     layout: RwLock<()>,
     writes: AtomicU64,
+    spill: SpillFiles,
 }
 
 /// Creates a folder durably, and keeps other processes from claiming it while the returned file is open.
@@ -57,7 +59,8 @@ impl Folder {
         let lock = Mutex::new(claim_folder(root)?);
         unless_absent(fs::remove_dir_all(root.join(INCOMING)))?;
         let root = std::path::absolute(root)?;
-        Ok(Folder(Arc::new(Files { root, lock, layout: RwLock::new(()), writes: AtomicU64::new(0) })))
+        let spill = SpillFiles::new(root.join(SPILL));
+        Ok(Folder(Arc::new(Files { root, spill, lock, layout: RwLock::new(()), writes: AtomicU64::new(0) })))
     }
 
     /// Does `work` on a thread that may block.
@@ -76,6 +79,10 @@ impl Folder {
 
 #[async_trait]
 impl Disk for Folder {
+    fn spill(&self, contents: &[u8]) -> io::Result<Box<dyn Spilled>> {
+        self.0.spill.write(contents)
+    }
+
     async fn write(&self, path: &str, contents: Bytes) -> io::Result<()> {
         self.at(path, move |files, path| files.write(path, &contents)).await
     }

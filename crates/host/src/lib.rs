@@ -7,6 +7,7 @@
 mod disk;
 mod pool;
 mod real;
+mod spill;
 mod tcp;
 
 use std::{io, sync::Arc, time::SystemTime};
@@ -108,4 +109,12 @@ pub trait Disk: Send + Sync {
     async fn remove(&self, path: &str) -> io::Result<()>;
     /// The paths of all files below `folder`, in order.
     async fn list(&self, folder: &str) -> io::Result<Vec<String>>;
+    /// Sets bytes aside until the result is dropped, or the node dies. This blocks, so it is for compute threads.
+    fn spill(&self, contents: &[u8]) -> io::Result<Box<dyn Spilled>>;
+}
+
+/// Bytes that were set aside on disk.
+pub trait Spilled: Send + Sync {
+    /// Reads them back, unchecked. This blocks.
+    fn read(&self) -> io::Result<Bytes>;
 }

@@ -14,7 +14,7 @@ use crate::{
 
 /// A batch of this size is sent, however few rows it has.
 const FULL_BYTES: usize = 4 << 20;
-/// The most that wait for all shards together.
+/// The most that wait for all shards together, if the worker has memory to spare.
 const MOST_WAITING_BYTES: usize = 32 << 20;
 /// Rows are split only when each shard will get about this many, because every piece has a fixed cost.
 const PIECE_ROWS: usize = 512;
@@ -23,6 +23,7 @@ pub(crate) struct SenderSpec {
     edge: EdgeId,
     key: Option<Vec<usize>>,
     shards: usize,
+    most_waiting_bytes: usize,
     /// A prepared table is read in every iteration, so its batches are worth making large and narrow.
     is_prepared: bool,
 }
@@ -32,7 +33,8 @@ impl SenderSpec {
         let key = if let Route::Hash(key) = &plan.edges[edge].route { Some(key.clone()) } else { None };
         let is_prepared =
             matches!(plan.edges[edge].to, Target::Table(table) if plan.tables[table].scope == Scope::Once);
-        Self { edge, key, shards: plan.sizing.shards, is_prepared }
+        let most_waiting_bytes = (plan.sizing.table_bytes as usize / 32).clamp(1 << 20, MOST_WAITING_BYTES);
+        Self { edge, key, most_waiting_bytes, shards: plan.sizing.shards, is_prepared }
     }
 
     fn send(&self, waiting: &mut Waiting, shard: Option<usize>, next: &mut Downstream) {
@@ -82,7 +84,7 @@ impl Sender {
             let piece = sorted.slice(ends[0] as usize, (ends[1] - ends[0]) as usize);
             self.spec.add(&mut self.by_shard[shard], piece, Some(shard), next);
         }
-        if self.by_shard.iter().map(|waiting| waiting.bytes).sum::<usize>() > MOST_WAITING_BYTES {
+        if self.by_shard.iter().map(|waiting| waiting.bytes).sum::<usize>() > self.spec.most_waiting_bytes {
             self.send_shards(next);
         }
     }
@@ -101,7 +103,8 @@ impl Operation for Sender {
             return Ok(());
         }
         self.unsplit.add(batch);
-        if self.unsplit.rows >= PIECE_ROWS * self.spec.shards || self.unsplit.bytes >= MOST_WAITING_BYTES / 2 {
+        if self.unsplit.rows >= PIECE_ROWS * self.spec.shards || self.unsplit.bytes >= self.spec.most_waiting_bytes / 2
+        {
             self.split(next);
         }
         Ok(())

@@ -30,6 +30,8 @@ pub struct Sizing {
     pub shards: usize,
     /// Keeps every column that a rule could name, and not only those that one is likely to.
     pub all_rule_columns: bool,
+    /// The memory that each worker has for its tables.
+    pub table_bytes: u64,
     /// How it chooses where rows go.
     pub strategy: Strategy,
 }

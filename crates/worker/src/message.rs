@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use arrow::error::ArrowError;
 use baton_connectors::{InputError, Split};
 use baton_plan::{EdgeId, EvalError, Sizing, StageId, TableId, Target};
 use baton_protocol::{
@@ -62,6 +63,8 @@ pub(crate) struct Start {
     /// The owner of each shard.
     pub owners: Vec<Rank>,
     pub tuning: Tuning,
+    /// The data may not fit in memory, so a sharded stage works on only a few of its shards at a time.
+    pub is_tight: bool,
     /// The first version to run.
     pub first: Version,
 }
@@ -163,6 +166,8 @@ pub(crate) enum Setback {
     Missing(FileName),
     /// A rule names a column that the plan left out.
     PrunedRuleColumn,
+    /// Rows that the reporter had spilled could not be read back.
+    DamagedSpill,
     /// Other workers should run it.
     Regroup,
     /// Trouble on the worker that reports it.
@@ -188,6 +193,12 @@ impl From<EvalError> for Fault {
             EvalError::Invalid(cause) => Self::Invalid(cause),
             EvalError::PrunedRuleColumn(_) => Self::Setback(Setback::PrunedRuleColumn),
         }
+    }
+}
+
+impl From<ArrowError> for Fault {
+    fn from(error: ArrowError) -> Self {
+        EvalError::from(error).into()
     }
 }
 

@@ -21,7 +21,7 @@ use crate::{
     cluster::{self, Fleet, Registry, Witness},
     lead::Duties,
     message::{Message, Reply, Request},
-    share::{Prepared, Share},
+    share::{Memory, Share},
     shared::Shared,
     submission::Submissions,
 };
@@ -61,7 +61,7 @@ pub(crate) struct Node {
     pub submissions: Submissions,
     pub shelf: Arc<Shelf>,
     pub store: Store,
-    pub prepared: Prepared,
+    pub memory: Memory,
     pub duties: Duties,
     /// The epochs that this worker is in.
     pub shares: Mutex<BTreeMap<Fence, Arc<Share>>>,
@@ -99,7 +99,7 @@ impl Worker {
                 registry: Registry::new(host.clone(), catalog.clone(), fleet.clone(), witness.clone()),
                 witness,
                 submissions: Submissions::new(catalog, store.clone()),
-                prepared: Prepared::new(config.memory_bytes / 2),
+                memory: Memory::new(&host, config.memory_bytes),
                 duties: Duties::default(),
                 shares: Mutex::default(),
                 is_registered: Shared::default(),

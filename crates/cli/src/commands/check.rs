@@ -36,8 +36,13 @@ pub fn check(args: WorkflowArgs, format: Format) -> Result<()> {
 
 pub fn explain(args: ExplainArgs, format: Format) -> Result<()> {
     let graph = compile(&args.workflow.load()?, format)?;
-    let sizing =
-        Sizing { workers: args.workers, shards: args.workers, all_rule_columns: false, strategy: Strategy::default() };
+    let sizing = Sizing {
+        workers: args.workers,
+        shards: args.workers,
+        all_rule_columns: false,
+        table_bytes: 2 << 30,
+        strategy: Strategy::default(),
+    };
     let plan = baton_plan::plan(graph, sizing).to_string();
     format.answer(json!({ "plan": plan }), plan.trim_end());
     Ok(())

@@ -58,7 +58,13 @@ impl Chain {
         let iteration = Iteration::new(1, self.is_last, Vec::new(), RuleCache::new(&graph).into());
         let plan = Plan {
             graph,
-            sizing: Sizing { workers: 1, shards: SHARDS, all_rule_columns: false, strategy: Strategy::default() },
+            sizing: Sizing {
+                workers: 1,
+                shards: SHARDS,
+                all_rule_columns: false,
+                table_bytes: 1 << 30,
+                strategy: Strategy::default(),
+            },
             stages: vec![Stage { scope: Scope::EachVersion, placement: Placement::Lead, source: Source::Edges, pipes }],
             edges: vec![Edge { from: 0, route: self.route.clone(), to: Target::Stage(1) }],
             tables: Vec::new(),

@@ -31,6 +31,7 @@ const CROWDED_ROWS_PER_KEY: f64 = 64.0;
 pub(super) struct Prices {
     workers: f64,
     shards: f64,
+    most_broadcast_bytes: f64,
 }
 
 /// Rows to move.
@@ -45,7 +46,8 @@ pub(super) struct Load {
 impl Prices {
     /// For the cluster of a run.
     pub fn new(sizing: Sizing) -> Self {
-        Self { workers: sizing.workers.max(1) as f64, shards: sizing.shards.max(1) as f64 }
+        let most_broadcast_bytes = MOST_BROADCAST_BYTES.min(sizing.table_bytes as f64 / 4.0);
+        Self { most_broadcast_bytes, workers: sizing.workers.max(1) as f64, shards: sizing.shards.max(1) as f64 }
     }
 
     /// How many lanes have some of the rows.
@@ -76,7 +78,7 @@ impl Prices {
             }
         };
         let network = (sent * share(from, self.workers)).max(received) * BYTE;
-        let may_not_fit = matches!(how, Move::Broadcast | Move::Lead) && bytes > MOST_BROADCAST_BYTES;
+        let may_not_fit = matches!(how, Move::Broadcast | Move::Lead) && bytes > self.most_broadcast_bytes;
         let time = STAGE + messages * MESSAGE + network + self.work(from, load.rows * SENT_ROW);
         if may_not_fit { time * 1e6 } else { time }
     }

@@ -17,6 +17,9 @@ use crate::{Tuning, cluster::machines, message::Setback, node::Node, submission:
 const HEIRS: usize = 8;
 /// A shard that keeps no further thread busy must be this many times as large as one that does.
 const SPREADING_SHARD_FACTOR: usize = 16;
+/// A guess at the size of a prepared row.
+const ROW_BYTES: u64 = 48;
+const MOST_SHARDS_EACH: u64 = 64;
 /// A worker that is alive, and yet has had a part in this many setbacks, is left out for a while.
 const STRIKES_TO_SHUN: u32 = 2;
 /// A lead cannot leave itself out. After this many it lets another lead.
@@ -38,7 +41,7 @@ impl Strikes {
                     blamed.extend([lost, &crew[reporter]].into_iter().filter(|member| member.name != node.config.name));
                 }
             }
-            Setback::Local(_) => blamed.push(&crew[reporter]),
+            Setback::Local(_) | Setback::DamagedSpill => blamed.push(&crew[reporter]),
             Setback::Missing(_) | Setback::PrunedRuleColumn | Setback::Regroup => {}
         }
         for member in blamed {
@@ -118,9 +121,17 @@ async fn first_available(node: &Node, members: Vec<&Member>) -> Option<Member> {
 
 /// Each worker gets a shard for each of its threads, if there are rows enough; and more if there are so many that a lost
 /// worker's share had better be spread.
-pub(super) fn layout(tuning: &Tuning, submission: &Submission, crew: &[Member]) -> Layout {
+pub(super) fn layout(node: &Node, submission: &Submission, crew: &[Member]) -> Layout {
+    let tuning = &node.config.tuning;
     let threads = crew.iter().map(|member| member.threads).min().unwrap_or(1).max(1);
     let affordable = (submission.rows / tuning.rows_per_shard) as usize / crew.len();
     let shards_each = affordable.clamp(1, threads).max(HEIRS.min(affordable / SPREADING_SHARD_FACTOR));
-    Layout { homes: names(crew), shards: crew.len() * shards_each }
+    // The shards that are being worked on should take no more than half of the memory for tables.
+    let to_fit = (2 * threads as u64 * overflow(node, submission, crew)).min(MOST_SHARDS_EACH) as usize;
+    Layout { homes: names(crew), shards: crew.len() * shards_each.max(to_fit) }
+}
+
+/// How many times over the run's rows may fill a worker's memory for tables: 0 if they fit.
+pub(super) fn overflow(node: &Node, submission: &Submission, crew: &[Member]) -> u64 {
+    submission.rows.saturating_mul(ROW_BYTES) / crew.len() as u64 / node.memory.table_bytes().max(1)
 }

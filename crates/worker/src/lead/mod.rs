@@ -58,7 +58,7 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch) -> Result<(), Unavai
         let mut claimed = record.clone();
         claimed.claim(Lead { name, address, fence: node.host.runtime.random() }, crew::names(&crew));
         if !claimed.layout.suits(&claimed.workers) {
-            claimed.layout = crew::layout(&node.config.tuning, &submission, &crew);
+            claimed.layout = crew::layout(node, &submission, &crew);
         }
         match setback {
             Some(Setback::PrunedRuleColumn) => claimed.all_rule_columns = true,

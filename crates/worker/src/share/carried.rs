@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_columns::{Batch, Column};
 use baton_operators::{Part, carried};
-use baton_plan::{CarriedTable, EvalError, Role};
+use baton_plan::{CarriedTable, Role, TableId};
 use baton_protocol::{
     BEFORE_LOOP, Digest,
     checkpoint::{CarriedBatch, CarriedRows, FileName, is_snapshot, pack},
@@ -13,7 +13,7 @@ use baton_protocol::{
 use datafusion_common::ScalarValue;
 use futures::future::{join_all, try_join_all};
 
-use super::{Share, lane::Feed, tables::Parts, topology::slices, version::Opened};
+use super::{Share, lane::Feed, memory::Stored, tables::Parts, topology::slices, version::Opened};
 use crate::{
     message::{Fault, Setback},
     pages::load,
@@ -29,23 +29,21 @@ async fn hand_on(opened: &Opened, table: usize) -> Result<Parts, Fault> {
     let (share, version) = (&opened.share, opened.version);
     let get = |role| share.tables.get_role(role, version);
     let (mut changes, first) = (Parts::new(), share.start.first);
+    let id = share.tables.with_role(Role::Carried(table)).expect("every carried table is in the plan");
     let next = if version == BEFORE_LOOP && first == 1 {
-        for_each_shard(opened, table, get(Role::StartCarried(table)).await, |table, _, rows| {
-            carried::start(table, rows)
-        })
-        .await?
+        let start = |table: &_, _, rows: &_| Ok(carried::start(table, rows)?);
+        for_each_shard(opened, table, id, get(Role::StartCarried(table)).await, start).await?
     } else if version == BEFORE_LOOP {
-        let saved = get(Role::SavedCarried(table)).await;
-        for_each_shard(opened, table, saved, |table, _, rows| Ok(carried::restore(table, rows))).await?
+        let restore = |table: &_, _, rows: &_| Ok(carried::restore(table, rows));
+        for_each_shard(opened, table, id, get(Role::SavedCarried(table)).await, restore).await?
     } else if share.plan.graph.carried[table].update.is_some() {
         changes = get(Role::Update(table)).await;
         let changes = changes.clone();
-        let update = move |table: &_, shard: usize, old: &_| carried::update(table, old, &changes[shard]);
-        for_each_shard(opened, table, get(Role::Carried(table)).await, update).await?
+        let update = move |table: &_, part: usize, old: &_| Ok(carried::update(table, old, &*changes[part].load()?)?);
+        for_each_shard(opened, table, id, get(Role::Carried(table)).await, update).await?
     } else {
         get(Role::Carried(table)).await
     };
-    let id = share.tables.with_role(Role::Carried(table)).expect("every carried table is in the plan");
     share.tables.set(id, first.max(version + 1), next.clone());
     Ok(if is_snapshot(version) { next } else { changes })
 }
@@ -53,38 +51,43 @@ async fn hand_on(opened: &Opened, table: usize) -> Result<Parts, Fault> {
 async fn for_each_shard(
     opened: &Opened,
     table: usize,
+    id: TableId,
     parts: Parts,
-    change: impl Fn(&CarriedTable, usize, &Part) -> Result<Part, EvalError> + Clone + Send + 'static,
-) -> Result<Parts, EvalError> {
-    let shard = |(shard, part): (usize, Arc<Part>)| {
-        let (graph, change) = (opened.share.plan.graph.clone(), change.clone());
-        opened.share.compute(opened.version, None, move || change(&graph.carried[table], shard, &part).map(Arc::new))
+    change: impl Fn(&CarriedTable, usize, &Part) -> Result<Part, Fault> + Clone + Send + 'static,
+) -> Result<Parts, Fault> {
+    let shard = |(part, rows): (usize, Arc<Stored>)| {
+        let (share, change) = (opened.share.clone(), change.clone());
+        opened.share.compute(opened.version, None, move || {
+            let changed = change(&share.plan.graph.carried[table], part, &*rows.load()?)?;
+            Ok(share.node.memory.store(changed, share.tables.keeping(id)))
+        })
     };
     try_join_all(parts.into_iter().enumerate().map(shard).collect::<Vec<_>>()).await
 }
 
 /// This worker's share of the version's checkpoint.
-pub(super) async fn save(opened: &Opened, tables: Vec<Parts>) -> Vec<CarriedRows> {
+pub(super) async fn save(opened: &Opened, tables: Vec<Parts>) -> Result<Vec<CarriedRows>, Fault> {
     let (share, version) = (&opened.share, opened.version);
     if tables.iter().flatten().all(|part| part.rows() == 0) {
-        return Vec::new();
+        return Ok(Vec::new());
     }
     let tuning = share.start.tuning;
     let encode = move || {
         let mut encoded = Vec::new();
         for (table, parts) in tables.iter().enumerate() {
-            let batches = parts.iter().flat_map(|part| part.batches().to_vec());
-            let batches = batches.flat_map(|batch| slices(batch, tuning.file_bytes / 4));
-            encoded.extend(batches.map(|batch| CarriedBatch { table, version, rows: batch.encode() }));
+            for stash in parts.iter().flat_map(|part| &part.stashes) {
+                let batches = slices(stash.load()?, tuning.file_bytes / 4);
+                encoded.extend(batches.map(|batch| CarriedBatch { table, version, rows: batch.encode() }));
+            }
         }
-        encoded
+        Ok::<_, Fault>(encoded)
     };
-    let batches = share.compute(version, None, encode).await;
+    let batches = share.compute(version, None, encode).await?;
     let inline = |batches: Vec<CarriedBatch>| Vec::from_iter(batches.into_iter().map(CarriedRows::Inline));
     if batches.iter().map(|batch| batch.rows.len()).sum::<usize>()
         <= tuning.inline_carried_bytes / share.start.crew.len()
     {
-        return inline(batches);
+        return Ok(inline(batches));
     }
     let store = async |batches: Vec<CarriedBatch>| {
         let contents = codec::encode(&batches);
@@ -96,9 +99,8 @@ pub(super) async fn save(opened: &Opened, tables: Vec<Parts>) -> Vec<CarriedRows
             Err(_) => inline(batches),
         }
     };
-    join_all(pack(batches, tuning.file_bytes, |batch| batch.rows.len()).into_iter().map(store).collect::<Vec<_>>())
-        .await
-        .concat()
+    let files = pack(batches, tuning.file_bytes, |batch| batch.rows.len());
+    Ok(join_all(files.into_iter().map(store).collect::<Vec<_>>()).await.concat())
 }
 
 /// One table's rows in a file of the checkpoint, each with the version that wrote it.

@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use arrow::array::{AsArray, RecordBatch};
+use arrow::{
+    array::{AsArray, RecordBatch},
+    datatypes::SchemaRef,
+};
 use baton_columns::Iteration;
 use baton_operators::Part;
 use baton_plan::{EvalError, Graph, Role, Scope, Source, Target};
@@ -14,7 +17,7 @@ use super::{
     Share,
     stage::values,
     tables::Parts,
-    version::{Opened, decode_state, table_of},
+    version::{Opened, decode_state, part_of},
 };
 use crate::{ipc, lead::LoopEnd, message::Fault};
 
@@ -37,11 +40,7 @@ pub(super) async fn run(opened: &Opened) -> Result<(), Fault> {
 async fn make_next_state(opened: &Opened, loop_end: &LoopEnd) -> Result<(), Fault> {
     let (share, version) = (&opened.share, opened.version);
     let newest = loop_end.ledger.wait(|ledger| ledger.newest_state(version)).await;
-    for (position, rows) in decode_state(&newest)?.iter().enumerate() {
-        if let Some(table) = share.tables.with_role(Role::NewestState(position)) {
-            share.tables.set(table, version, table_of(rows));
-        }
-    }
+    opened.provide_state(Role::NewestState, &decode_state(&newest)?);
     if !opened.last {
         let state = collect_state(opened, Role::NextState).await?;
         loop_end.ledger.update(|ledger| ledger.set_state(version + share.plan.graph.in_flight, state));
@@ -60,7 +59,7 @@ async fn collect_state(opened: &Opened, role: fn(usize) -> Role) -> Result<Vec<B
         if rows / 8 > graph.max_state_bytes {
             return Err(too_large(graph, &table.name));
         }
-        let encoded = ipc::encode(&table.schema, &to_arrow(&parts, &table.schema)?).map_err(EvalError::from)?;
+        let encoded = ipc::encode(&table.schema, &to_arrow(&parts, &table.schema)?)?;
         bytes += encoded.len() as u64;
         if bytes > graph.max_state_bytes {
             return Err(too_large(graph, &table.name));
@@ -96,13 +95,13 @@ async fn collect_output(opened: &Opened) -> Result<(VersionOutput, Digest), Faul
             digest = digest.then(ipc::digest_rows(&sink.schema, &batches)?);
             output.sinks.push(ipc::encode(&sink.schema, &batches)?);
         }
-        Ok::<_, EvalError>((output, digest))
+        Ok((output, digest))
     };
-    Ok(share.compute(version, None, encode).await?)
+    share.compute(version, None, encode).await
 }
 
-fn to_arrow(parts: &Parts, schema: &arrow::datatypes::SchemaRef) -> Result<Vec<RecordBatch>, EvalError> {
-    parts.iter().flat_map(|part| part.batches()).map(|batch| batch.to_arrow(schema)).collect()
+fn to_arrow(parts: &Parts, schema: &SchemaRef) -> Result<Vec<RecordBatch>, Fault> {
+    parts.iter().flat_map(|part| &part.stashes).map(|stash| Ok(stash.load()?.to_arrow(schema)?)).collect()
 }
 
 /// Whether `until` is true of this version of the state. Its stages run one after the other, as the state is small.
@@ -117,7 +116,7 @@ fn run_until(share: &Share, version: Version, state: Vec<RecordBatch>) -> Result
     let iteration = Arc::new(Iteration::new(version, false, state.clone(), share.rules.clone()));
     let mut filled = BTreeMap::<_, Vec<_>>::new();
     let table = |filled: &BTreeMap<_, Vec<_>>, id: usize| match plan.tables[id].role {
-        Role::State(position) => table_of(&state[position]).remove(0),
+        Role::State(position) => Arc::new(part_of(&state[position])),
         _ => Arc::new(Part::new(plan.tables[id].schema.clone(), filled.get(&id).cloned().unwrap_or_default())),
     };
     for (id, stage) in plan.stages.iter().enumerate().filter(|(_, stage)| stage.scope == Scope::Until) {
@@ -140,6 +139,6 @@ fn run_until(share: &Share, version: Version, state: Vec<RecordBatch>) -> Result
     if answer.rows() > 1 {
         return Err(EvalError::Invalid(format!("`until` gave {} rows, and may give one at most", answer.rows())));
     }
-    let answer = to_arrow(&vec![answer], &plan.tables[id].schema)?;
+    let answer = answer.batches().iter().map(|batch| batch.to_arrow(answer.schema())).collect::<Result<Vec<_>, _>>()?;
     Ok(answer.iter().any(|rows| rows.column(0).as_boolean_opt().is_some_and(|value| value.true_count() > 0)))
 }

@@ -21,7 +21,7 @@ use baton_protocol::{
 };
 use bytes::Bytes;
 
-use super::{Share, topology::Topology};
+use super::{Share, memory::Stash, topology::Topology};
 use crate::{
     message::{Body, Fault},
     node::trace,
@@ -32,9 +32,10 @@ use crate::{
 const TAKE_BYTES: usize = 512 << 10;
 
 /// Rows, as they came.
-#[derive(Clone, Debug)]
 pub(super) enum Rows {
     Batch(Batch),
+    /// Already at rest, on their way into a table of the same worker.
+    Stashed(Arc<Stash>),
     Encoded(Bytes),
 }
 
@@ -43,12 +44,14 @@ impl Rows {
         match self {
             Self::Batch(batch) => batch.encode(),
             Self::Encoded(bytes) => bytes,
+            Self::Stashed(_) => unreachable!("stashed rows stay on their worker"),
         }
     }
 
     pub fn decode(self) -> Result<Batch, Fault> {
         match self {
             Self::Batch(batch) => Ok(batch),
+            Self::Stashed(stash) => stash.load(),
             Self::Encoded(bytes) => Batch::decode(bytes).map_err(Fault::garbled),
         }
     }

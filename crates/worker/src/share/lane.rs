@@ -9,7 +9,7 @@ use baton_operators::{Lane, OperatorStats, Output};
 use baton_plan::{EdgeId, Placement, StageId, Target};
 use baton_protocol::checkpoint::FileName;
 
-use super::{carried, tables::Parts, topology::Parcel, version::Opened};
+use super::{carried, inlet::Rows, tables::Parts, topology::Parcel, version::Opened};
 use crate::{message::Fault, node::trace};
 
 /// A step ends after this many rows, so that an older version or another run can have the thread.
@@ -42,7 +42,8 @@ pub(super) struct Slot {
 struct Running {
     slot: Arc<Slot>,
     part: usize,
-    lane: Lane,
+    /// Made in the first step, as its tables may have to be read from disk.
+    lane: Option<Lane>,
     feed: Feed,
     is_last_feed: bool,
 }
@@ -63,9 +64,7 @@ pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut supply: Supply) -> Re
     if is_spare && is_last_feed && feed.size_hint().1 == Some(0) {
         return Ok(());
     }
-    let lookups = slot.lookups.iter().map(|parts| parts[part % parts.len()].clone()).collect();
-    let lane = share.program.lane(slot.stage, opened.iteration.clone(), lookups);
-    let mut running = Running { slot: slot.clone(), part, lane, feed, is_last_feed };
+    let mut running = Running { slot: slot.clone(), part, lane: None, feed, is_last_feed };
     loop {
         let (step, parcels) = share.compute(opened.version, Some(slot.stage), || running.step()).await?;
         for parcel in parcels {
@@ -86,6 +85,21 @@ pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut supply: Supply) -> Re
 }
 
 impl Slot {
+    fn lane(&self, part: usize) -> Result<Lane, Fault> {
+        let lookups = self.lookups.iter().map(|parts| parts[part % parts.len()].load()).collect::<Result<_, _>>()?;
+        Ok(self.opened.share.program.lane(self.stage, self.opened.iteration.clone(), lookups))
+    }
+
+    /// Rows for a table of this worker are put to rest at once, as no credit holds their sender back.
+    fn stash_local(&self, parcel: &mut Parcel) {
+        let share = &self.opened.share;
+        if let (Target::Table(table), Rows::Batch(batch), 0) =
+            (share.plan.edges[parcel.edge].to, &parcel.data.rows, parcel.data.bytes)
+        {
+            parcel.data.rows = Rows::Stashed(share.node.memory.stash(batch.clone(), share.tables.keeping(table)));
+        }
+    }
+
     /// The shard of the lane for `part`, if the stage is sharded.
     fn shard(&self, part: usize) -> Option<usize> {
         let share = &self.opened.share;
@@ -120,27 +134,29 @@ impl Supply {
 impl Running {
     fn step(mut self) -> Result<(Step, Vec<Parcel>), Fault> {
         let (slot, part) = (self.slot.clone(), self.part);
+        let mut lane = self.lane.take().map_or_else(|| slot.lane(part), Ok)?;
         let mut outputs = Vec::new();
         let mut rows = 0;
         let step = loop {
             if rows >= STEP_ROWS
                 || outputs.iter().map(|output: &Output| output.batch.bytes()).sum::<usize>() >= STEP_BYTES
             {
-                break Step::Paused(self);
+                break Step::Paused(Self { lane: Some(lane), ..self });
             }
             match self.feed.next().transpose()? {
                 Some(batch) => {
                     rows += batch.rows();
-                    self.lane.push(batch, &mut outputs)?;
+                    lane.push(batch, &mut outputs)?;
                 }
-                None if self.is_last_feed => break Step::Finished(self.lane.finish(&mut outputs)?),
-                None => break Step::Hungry(self),
+                None if self.is_last_feed => break Step::Finished(lane.finish(&mut outputs)?),
+                None => break Step::Hungry(Self { lane: Some(lane), ..self }),
             }
         };
         let mut parcels = Vec::new();
         for output in outputs.into_iter().filter(|output| slot.is_wanted(output, part)) {
             slot.opened.share.topology.route(output, part, &mut parcels);
         }
+        parcels.iter_mut().for_each(|parcel| slot.stash_local(parcel));
         Ok((step, parcels))
     }
 }

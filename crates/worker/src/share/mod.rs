@@ -11,6 +11,7 @@ mod carried;
 mod feedback;
 mod inlet;
 mod lane;
+mod memory;
 mod outlet;
 mod prepared;
 mod stage;
@@ -34,10 +35,17 @@ use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::{
     feedback::evaluate_until,
-    prepared::{Prepared, is_split_wise, split_key},
+    memory::Memory,
+    prepared::{is_split_wise, split_key},
     stage::tables_read,
 };
-use self::{inlet::Inlets, outlet::Outlet, prepared::Pinned, tables::Tables, topology::Topology};
+use self::{
+    inlet::Inlets,
+    outlet::Outlet,
+    prepared::{Pinned, Prepared},
+    tables::Tables,
+    topology::Topology,
+};
 use crate::{
     lead::{self, LoopEnd},
     message::{Body, Fault, Holdings, Message, Setback, Start},
@@ -103,7 +111,7 @@ impl Share {
             tables: Tables::new(&plan),
             finished: plan.stages.iter().map(|_| Shared::new(start.first - 1)).collect(),
             is_prepared: Shared::default(),
-            pinned: Mutex::new(node.prepared.pin(&topology, &start.crew)),
+            pinned: Mutex::new(node.memory.prepared.pin(&topology, &start.crew)),
             links: start.crew.iter().map(|_| OnceLock::new()).collect(),
             rules: Arc::new(baton_columns::RuleCache::new(&plan.graph)),
             silent_checks: Mutex::new(0),
@@ -163,6 +171,9 @@ impl Share {
     }
 
     fn report(self: &Arc<Self>, version: Version, fault: Fault) {
+        if let Fault::Setback(Setback::DamagedSpill) = fault {
+            self.node.memory.prepared.clear();
+        }
         self.send(self.start.lead, Body::Fault(version, fault));
     }
 

@@ -5,13 +5,12 @@
 use std::{collections::BTreeMap, hash::Hash, sync::Arc};
 
 use baton_connectors::Split;
-use baton_operators::Part;
 use baton_plan::{Placement, Plan, Role, Route, Scope, Source, TableId, Target};
 use baton_protocol::{Digest, Fence, copies::Member};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{tables::Parts, topology::Topology};
+use super::{memory::Stored, tables::Parts, topology::Topology};
 use crate::message::{Holding, Holdings};
 
 /// What an entry is counted as beyond its rows, so that many empty ones are bounded too.
@@ -76,7 +75,8 @@ impl Entry {
 }
 
 /// A worker's prepared tables.
-pub(crate) struct Prepared {
+pub(super) struct Prepared {
+    /// What no run is using may take this much, in memory or on disk. It also makes way for any run that needs room.
     budget_bytes: u64,
     cache: Mutex<Cache>,
 }
@@ -96,7 +96,7 @@ impl Prepared {
         Self { budget_bytes, cache: Mutex::default() }
     }
 
-    pub(super) fn pin(&self, topology: &Topology, crew: &[Member]) -> Pinned {
+    pub fn pin(&self, topology: &Topology, crew: &[Member]) -> Pinned {
         let (plan, shards) = (&topology.plan, topology.plan.sizing.shards);
         let cache = &mut *self.cache.lock();
         cache.uses += 1;
@@ -118,18 +118,18 @@ impl Prepared {
         pinned
     }
 
-    pub(super) fn keep_whole(&self, plan: &Plan, table: TableId, crew: &[Member], built_by: Fence, parts: &Parts) {
+    pub fn keep_whole(&self, plan: &Plan, table: TableId, crew: &[Member], built_by: Fence, parts: &Parts) {
         if is_kept(plan, table) {
             self.keep(plan.tables[table].fingerprint, built_by, [(Extent::whole(plan, table, crew), parts.clone())]);
         }
     }
 
-    pub(super) fn keep_splits(&self, plan: &Plan, table: TableId, splits: &[Digest], parts: &Parts) {
+    pub fn keep_splits(&self, plan: &Plan, table: TableId, splits: &[Digest], parts: &Parts) {
         let entries = splits.iter().zip(parts).map(|(&split, part)| (Extent::Split(split), vec![part.clone()]));
         self.keep(plan.tables[table].fingerprint, 0, entries);
     }
 
-    pub(super) fn keep_shard(&self, plan: &Plan, table: TableId, shard: usize, part: &Arc<Part>) {
+    pub fn keep_shard(&self, plan: &Plan, table: TableId, shard: usize, part: &Arc<Stored>) {
         if is_kept(plan, table) {
             self.keep(
                 plan.tables[table].fingerprint,
@@ -139,21 +139,28 @@ impl Prepared {
         }
     }
 
-    /// Adds entries, and drops the least recently used of those that no run is using until the budget is kept.
+    /// Drops the least recently used entry that no run is using, if there is one.
+    pub fn evict_one(&self) -> bool {
+        let entries = &mut self.cache.lock().entries;
+        let idle = entries.iter().filter(|(_, entry)| !entry.is_in_use());
+        let oldest = idle.min_by_key(|(_, entry)| entry.last_use).map(|(key, _)| *key);
+        oldest.is_some_and(|key| entries.remove(&key).is_some())
+    }
+
+    pub fn clear(&self) {
+        self.cache.lock().entries.clear();
+    }
+
     fn keep(&self, fingerprint: u128, built_by: Fence, entries: impl IntoIterator<Item = (Extent, Parts)>) {
-        let cache = &mut *self.cache.lock();
         for (extent, parts) in entries {
+            let cache = &mut *self.cache.lock();
             cache.entries.insert((fingerprint, extent), Entry { parts, built_by, last_use: cache.uses });
         }
-        let mut bytes: u64 = cache.entries.values().map(Entry::bytes).sum();
-        let idle = cache.entries.iter().filter(|(_, entry)| !entry.is_in_use());
-        let mut idle: Vec<_> = idle.map(|(key, entry)| (entry.last_use, *key)).collect();
-        idle.sort();
-        for (_, key) in idle {
-            if bytes > self.budget_bytes {
-                bytes -= cache.entries.remove(&key).map_or(0, |entry| entry.bytes());
-            }
-        }
+        while self.idle_bytes() > self.budget_bytes && self.evict_one() {}
+    }
+
+    fn idle_bytes(&self) -> u64 {
+        self.cache.lock().entries.values().filter(|entry| !entry.is_in_use()).map(Entry::bytes).sum()
     }
 }
 
@@ -177,7 +184,7 @@ impl Pinned {
         entry.map(|(_, entry)| entry.parts.clone())
     }
 
-    pub fn shard(&self, table: TableId, shards: usize, shard: usize) -> Option<Arc<Part>> {
+    pub fn shard(&self, table: TableId, shards: usize, shard: usize) -> Option<Arc<Stored>> {
         self.0.get(&(table, Extent::Shard(shards, shard)))?.parts.first().cloned()
     }
 

@@ -1,7 +1,7 @@
 //! One stage in one version on one worker: a slot. It waits for the tables that it reads, runs its lanes, and closes
 //! its edges.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use arrow::{
     array::{RecordBatch, RecordBatchOptions, new_empty_array},
@@ -13,13 +13,14 @@ use baton_protocol::BEFORE_LOOP;
 use datafusion_common::ScalarValue;
 use futures::{
     StreamExt, TryStreamExt,
-    future::join_all,
+    future::{join_all, try_join_all},
     stream::{self},
 };
 use parking_lot::Mutex;
 
 use super::{
     lane::{self, Feed, Slot, Supply},
+    memory::{Keeping, Stash, Stored},
     tables::Parts,
     version::Opened,
 };
@@ -51,7 +52,8 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
     let slot = Arc::new(Slot { opened: opened.clone(), stage: id, lookups, edges: opened.live_edges(id) });
     let supplies = supplies(&slot).await?;
     // Lanes that share an inlet must all be running: the rows for one that is not would use up the others' credit.
-    let at_once = if stage.placement == Placement::Sharded { usize::MAX } else { share.node.host.runtime.threads() };
+    let share_an_inlet = matches!(supplies.first(), Some(Supply::Inlet(_)));
+    let at_once = if share_an_inlet { usize::MAX } else { share.node.host.runtime.threads() };
     let lanes: Vec<_> = supplies.into_iter().enumerate().map(|(part, supply)| lane::run(&slot, part, supply)).collect();
     stream::iter(lanes).buffer_unordered(at_once).try_collect::<()>().await?;
 
@@ -72,14 +74,23 @@ async fn supplies(slot: &Slot) -> Result<Vec<Supply>, Fault> {
     let pieces = opened.work.stages.get(&slot.stage).map_or(&[][..], Vec::as_slice);
     Ok(match (&stage.source, stage.placement) {
         (Source::Edges, Placement::Scattered) => (0..threads).map(|_| Supply::Inlet(0)).collect(),
+        (Source::Edges, Placement::Sharded) if share.start.is_tight => {
+            let gather = |queue| opened.gather(Target::Stage(slot.stage), queue, Keeping::PASSING);
+            let shards = try_join_all((0..share.topology.shards.len()).map(gather).collect::<Vec<_>>()).await?;
+            let feed =
+                |shard: Vec<(usize, Arc<Stash>)>| Box::new(shard.into_iter().map(|(_, stash)| stash.load())) as Feed;
+            shards.into_iter().map(feed).map(Supply::Feed).collect()
+        }
         (Source::Edges, placement) => (0..share.topology.parts(placement)).map(Supply::Inlet).collect(),
         (Source::Table(table), placement) => {
             let parts = share.tables.get(*table, opened.version).await;
             let rows: usize = parts.iter().map(|part| part.rows()).sum();
             match placement {
-                Placement::Sharded => parts.chunks(1).map(|part| Supply::Feed(Box::new(morsels(part)))).collect(),
-                Placement::Scattered => shared_by((rows / MIN_LANE_ROWS).clamp(1, threads), morsels(&parts), Some),
-                Placement::Replicated | Placement::Lead => vec![Supply::Feed(Box::new(morsels(&parts)))],
+                Placement::Sharded => {
+                    parts.chunks(1).map(|part| Supply::Feed(Box::new(morsels(part).flat_map(load)))).collect()
+                }
+                Placement::Scattered => shared_by((rows / MIN_LANE_ROWS).clamp(1, threads), morsels(&parts), load),
+                Placement::Replicated | Placement::Lead => vec![Supply::Feed(Box::new(morsels(&parts).flat_map(load)))],
             }
         }
         (Source::Values(schema, rows), _) => vec![Supply::Feed(Box::new(values(schema, rows)?.into_iter().map(Ok)))],
@@ -121,12 +132,17 @@ where
     (0..lanes).map(lane).collect()
 }
 
-fn morsels(parts: &[Arc<baton_operators::Part>]) -> impl Iterator<Item = Result<Batch, Fault>> + Send + use<> {
-    let cut = |batch: Batch| {
-        let rows = batch.rows();
-        (0..rows).step_by(MORSEL_ROWS).map(move |first| Ok(batch.slice(first, MORSEL_ROWS.min(rows - first))))
+/// Stretches of the parts' batches. A batch on disk is taken whole, so that it is read once.
+fn morsels(parts: &[Arc<Stored>]) -> impl Iterator<Item = (Arc<Stash>, Range<usize>)> + Send + use<> {
+    let cut = |stash: Arc<Stash>| {
+        let step = if stash.in_memory().is_some() { MORSEL_ROWS } else { stash.rows.max(1) };
+        (0..stash.rows).step_by(step).map(move |first| (stash.clone(), first..stash.rows.min(first + step)))
     };
-    Parts::from(parts).into_iter().flat_map(|part| part.batches().to_vec()).flat_map(cut)
+    Parts::from(parts).into_iter().flat_map(|part| part.stashes.clone()).flat_map(cut)
+}
+
+fn load((stash, rows): (Arc<Stash>, Range<usize>)) -> Option<Result<Batch, Fault>> {
+    Some(stash.load().map(|batch| if rows.len() == stash.rows { batch } else { batch.slice(rows.start, rows.len()) }))
 }
 
 fn read_split(opened: &Opened, piece: Piece, columns: &[usize]) -> Feed {

@@ -2,31 +2,37 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use baton_operators::Part;
 use baton_plan::{Plan, Role, Scope, TableId};
 use baton_protocol::{BEFORE_LOOP, Version};
 
+use super::memory::{Keeping, Stored};
 use crate::shared::Shared;
 
 /// What a worker has of a table: a part for each of its shards or splits, or else one.
-pub(super) type Parts = Vec<Arc<Part>>;
+pub(super) type Parts = Vec<Arc<Stored>>;
 
 pub(super) struct Tables(Vec<Versions>);
 
 struct Versions {
     role: Role,
+    keeping: Keeping,
     is_prepared: bool,
     parts: Shared<BTreeMap<Version, Parts>>,
 }
 
 impl Tables {
     pub fn new(plan: &Plan) -> Self {
-        let versions = |table: &baton_plan::Table| Versions {
+        let versions = |(id, table): (TableId, &baton_plan::Table)| Versions {
+            keeping: Keeping::of(plan, id),
             role: table.role,
             is_prepared: table.scope == Scope::Once,
             parts: Shared::default(),
         };
-        Self(plan.tables.iter().map(versions).collect())
+        Self(plan.tables.iter().enumerate().map(versions).collect())
+    }
+
+    pub fn keeping(&self, table: TableId) -> Keeping {
+        self.0[table].keeping
     }
 
     pub fn with_role(&self, role: Role) -> Option<TableId> {

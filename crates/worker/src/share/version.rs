@@ -9,15 +9,17 @@ use arrow::array::RecordBatch;
 use baton_columns::{Batch, Iteration};
 use baton_operators::Part;
 use baton_plan::{EdgeId, Placement, Role, Scope, Source, StageId, TableId, Target};
-use baton_protocol::{BEFORE_LOOP, Digest, Version};
+use baton_protocol::{BEFORE_LOOP, Digest, Version, frame::Data};
 use bytes::Bytes;
-use futures::{
-    FutureExt, TryStreamExt,
-    future::{try_join_all, try_join4},
-    stream::FuturesUnordered,
-};
+use futures::{FutureExt, TryStreamExt, future::try_join4, stream::FuturesUnordered};
 
-use super::{Share, carried, feedback, inlet::Rows, split_key, stage, tables::Parts};
+use super::{
+    Share, carried, feedback,
+    inlet::{Rows, Taken},
+    memory::{Keeping, Stash, Stored},
+    split_key, stage,
+    tables::Parts,
+};
 use crate::{
     ipc,
     message::{Body, Fault, Open, Piece, Supply, Work},
@@ -67,10 +69,9 @@ pub(super) fn decode_state(state: &[Bytes]) -> Result<Vec<RecordBatch>, Fault> {
     state.iter().map(|table| ipc::decode(table).map_err(Fault::garbled)).collect()
 }
 
-/// A table of one part.
-pub(super) fn table_of(rows: &RecordBatch) -> Parts {
-    let batches = Vec::from_iter((rows.num_rows() > 0).then(|| Batch::from_arrow(rows)));
-    vec![Arc::new(Part::new(rows.schema(), batches))]
+/// A state table, as operators read it.
+pub(super) fn part_of(rows: &RecordBatch) -> Part {
+    Part::new(rows.schema(), vec![Batch::from_arrow(rows)])
 }
 
 impl Opened {
@@ -106,7 +107,7 @@ impl Opened {
             *share.pinned.lock() = Default::default();
             share.is_prepared.update(|is_prepared| *is_prepared = true);
         } else {
-            let carried = carried::save(self, carried).await;
+            let carried = carried::save(self, carried).await?;
             share.send(share.start.lead, Body::Checkpoint(version, carried));
         }
         Ok(())
@@ -121,17 +122,22 @@ impl Opened {
     /// Sets the tables that no edge fills: the state, or before the loop those that this worker has kept.
     fn provide_tables(&self) -> Result<(), Fault> {
         let share = &self.share;
-        for (position, rows) in self.state.iter().enumerate() {
-            if let Some(table) = share.tables.with_role(Role::State(position)) {
-                share.tables.set(table, self.version, table_of(rows));
-            }
-        }
+        self.provide_state(Role::State, &self.state);
         for &table in self.work.tables.keys().filter(|&&table| !self.is_live(Target::Table(table))) {
             if share.topology.hosts(share.plan.tables[table].placement) {
                 share.tables.set(table, self.version, self.with_kept_parts(table, Vec::new())?);
             }
         }
         Ok(())
+    }
+
+    pub fn provide_state(&self, role: fn(usize) -> Role, state: &[RecordBatch]) {
+        let Share { node, tables, .. } = &*self.share;
+        for (position, rows) in state.iter().enumerate() {
+            if let Some(table) = tables.with_role(role(position)) {
+                tables.set(table, self.version, vec![node.memory.store(part_of(rows), Keeping::RESIDENT)]);
+            }
+        }
     }
 
     /// Completes what has been built of a table with what this worker has kept of it.
@@ -142,7 +148,7 @@ impl Opened {
             () if self.wants(Target::Table(table), *shard) => built.get(part).cloned(),
             () if needed.contains(shard) => pinned.shard(table, plan.sizing.shards, *shard),
             // No lane of this shard runs, so it is never read.
-            () => Some(Arc::new(Part::new(plan.tables[table].schema.clone(), Vec::new()))),
+            () => Some(Stored::new(plan.tables[table].schema.clone(), Vec::new())),
         };
         let parts = match self.work.tables.get(&table) {
             Some(Supply::Held) => pinned.whole(table),
@@ -156,13 +162,13 @@ impl Opened {
     fn keep(&self, table: TableId, splits: Option<Vec<Digest>>, built: &Parts) {
         let Share { node, plan, start, topology, .. } = &*self.share;
         if let Some(splits) = splits {
-            node.prepared.keep_splits(plan, table, &splits, built);
+            node.memory.prepared.keep_splits(plan, table, &splits, built);
         } else if plan.tables[table].placement == Placement::Sharded {
             let shards =
                 topology.shards.iter().zip(built).filter(|(shard, _)| self.wants(Target::Table(table), **shard));
-            shards.for_each(|(&shard, part)| node.prepared.keep_shard(plan, table, shard, part));
+            shards.for_each(|(&shard, part)| node.memory.prepared.keep_shard(plan, table, shard, part));
         } else {
-            node.prepared.keep_whole(plan, table, &start.crew, start.fence, built);
+            node.memory.prepared.keep_whole(plan, table, &start.crew, start.fence, built);
         }
     }
 
@@ -177,26 +183,42 @@ impl Opened {
         let splits = self.splits_read_into(table);
         let count = splits.as_ref().map_or(share.topology.parts(share.plan.tables[table].placement), Vec::len);
         let mut arrived = vec![Vec::new(); count];
-        loop {
-            let taken = share.take(Target::Table(table), version, 0).await;
-            taken.rows.into_iter().for_each(|data| arrived[data.part % count].push(data.rows));
-            if taken.is_last {
-                break;
-            }
+        for (part, stash) in self.gather(Target::Table(table), 0, share.tables.keeping(table)).await? {
+            arrived[part % count].push(stash);
         }
-        let built = try_join_all(arrived.into_iter().map(|rows| self.assemble(table, rows))).await?;
+        let schema = &share.plan.tables[table].schema;
+        let built = arrived.into_iter().map(|stashes| Stored::new(schema.clone(), stashes)).collect();
         self.keep(table, splits, &built);
         share.tables.set(table, version, self.with_kept_parts(table, built)?);
         Ok(())
     }
 
-    async fn assemble(&self, table: TableId, rows: Vec<Rows>) -> Result<Arc<Part>, Fault> {
-        let encoded_bytes = |rows: &Rows| if let Rows::Encoded(bytes) = rows { bytes.len() } else { 0 };
-        let is_small = rows.iter().map(encoded_bytes).sum::<usize>() < INLINE_BYTES;
-        let schema = self.share.plan.tables[table].schema.clone();
-        let assemble =
-            || Ok(Arc::new(Part::new(schema, rows.into_iter().map(Rows::decode).collect::<Result<_, _>>()?)));
-        if is_small { assemble() } else { self.share.compute(self.version, None, assemble).await }
+    /// Puts all rows of one queue of an inlet to rest. Gives each batch with its part.
+    pub async fn gather(
+        &self,
+        target: Target,
+        queue: usize,
+        keeping: Keeping,
+    ) -> Result<Vec<(usize, Arc<Stash>)>, Fault> {
+        let mut gathered = Vec::new();
+        loop {
+            let Taken { rows, is_last } = self.share.take(target, self.version, queue).await;
+            let (node, bytes) = (self.share.node.clone(), rows.iter().map(|data| data.bytes).sum());
+            let is_quick = bytes < INLINE_BYTES && node.memory.has_room(bytes, keeping);
+            let stash = move |data: Data<Rows>| match data.rows {
+                Rows::Stashed(stash) => Ok::<_, Fault>((data.part, stash)),
+                rows => Ok((data.part, node.memory.stash(rows.decode()?, keeping))),
+            };
+            let stash_all = || rows.into_iter().map(stash).collect::<Result<Vec<_>, _>>();
+            gathered.extend(if is_quick {
+                stash_all()
+            } else {
+                self.share.compute(self.version, None, stash_all).await
+            }?);
+            if is_last {
+                return Ok(gathered);
+            }
+        }
     }
 
     /// For a table that is kept split by split: the splits that its stage reads here.

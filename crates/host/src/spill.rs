@@ -1,0 +1,84 @@
+//! Bytes that do not fit in memory. They are in files without a name, so nothing is left of them after a crash.
+
+use std::{fs::File, io, os::unix::fs::FileExt, path::PathBuf, sync::Arc};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::Spilled;
+
+/// A file takes no more after this, and is closed when the last of its bytes are dropped.
+const FILE_BYTES: u64 = 256 << 20;
+/// Only whole blocks can be given back to the file system.
+const BLOCK_BYTES: u64 = 4 << 10;
+
+pub(crate) struct SpillFiles {
+    /// The name that a file has while it is being created.
+    path: PathBuf,
+    /// The file being filled, and its length.
+    open: Mutex<Option<(Arc<File>, u64)>>,
+}
+
+struct Extent {
+    file: Arc<File>,
+    offset: u64,
+    bytes: usize,
+}
+
+impl SpillFiles {
+    pub fn new(path: PathBuf) -> Self {
+        Self { path, open: Mutex::default() }
+    }
+
+    pub fn write(&self, contents: &[u8]) -> io::Result<Box<dyn Spilled>> {
+        let extent = self.allocate(contents.len())?;
+        extent.file.write_all_at(contents, extent.offset)?;
+        Ok(Box::new(extent))
+    }
+
+    fn allocate(&self, bytes: usize) -> io::Result<Extent> {
+        let mut open = self.open.lock();
+        let (file, offset) = match open.take().filter(|(_, length)| *length < FILE_BYTES) {
+            Some(filling) => filling,
+            None => {
+                let file = File::options().read(true).write(true).create(true).truncate(true).open(&self.path)?;
+                std::fs::remove_file(&self.path)?;
+                (Arc::new(file), 0)
+            }
+        };
+        *open = Some((file.clone(), offset + (bytes as u64).next_multiple_of(BLOCK_BYTES)));
+        Ok(Extent { file, offset, bytes })
+    }
+}
+
+impl Spilled for Extent {
+    fn read(&self) -> io::Result<Bytes> {
+        let mut contents = vec![0; self.bytes];
+        self.file.read_exact_at(&mut contents, self.offset)?;
+        Ok(contents.into())
+    }
+}
+
+#[cfg(target_os = "linux")]
+impl Drop for Extent {
+    fn drop(&mut self) {
+        use std::os::fd::AsRawFd;
+        let mode = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE;
+        let bytes = (self.bytes as u64).next_multiple_of(BLOCK_BYTES);
+        // SAFETY: the descriptor is open, and no memory is passed. If this fails, the space is freed with the file.
+        unsafe { libc::fallocate(self.file.as_raw_fd(), mode, self.offset as libc::off_t, bytes as libc::off_t) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dropping_one_leaves_its_neighbours_whole() {
+        let files = SpillFiles::new(std::env::temp_dir().join(format!("baton-spill-{}", std::process::id())));
+        let [first, second, third] = [1, 2, 3].map(|byte| files.write(&[byte; 5000]).unwrap());
+        drop(second);
+        assert_eq!([first.read().unwrap(), third.read().unwrap()], [vec![1; 5000], vec![3; 5000]]);
+    }
+}

@@ -1,0 +1,175 @@
+//! A worker's memory budget. Rows at rest are counted against it, and go to disk when it is used up.
+//!
+//! Rows in motion are bounded by credit and by the size of a lane's step. What an operator accumulates is bounded by
+//! the size of a shard: a run that would not fit gets many, and works on a few at a time.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use arrow::datatypes::SchemaRef;
+use baton_columns::Batch;
+use baton_host::{Disk, Host, Spilled};
+use baton_operators::Part;
+use baton_plan::{Placement, Plan, Scope, TableId};
+
+use super::Prepared;
+use crate::message::{Fault, Setback};
+
+/// What the process takes before it has any rows, and what each compute thread needs to work with.
+const BASE_BYTES: u64 = 48 << 20;
+const THREAD_BYTES: u64 = 32 << 20;
+/// A join keeps its table's rows once more, in one piece, and an index.
+const LOOKUP_WEIGHT: u64 = 3;
+
+/// How the rows of a table are kept.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Keeping {
+    /// They stay in memory while the tables' budget is no fuller than this.
+    up_to_percent: u64,
+    /// Each of their bytes counts so many times.
+    weight: u64,
+}
+
+impl Keeping {
+    /// For rows that are soon read and dropped. Prepared rows leave room for them.
+    pub const PASSING: Self = Self { up_to_percent: 100, weight: 1 };
+
+    /// For rows that must stay in memory.
+    pub const RESIDENT: Self = Self { up_to_percent: u64::MAX, weight: 1 };
+
+    pub fn of(plan: &Plan, id: TableId) -> Self {
+        let table = &plan.tables[id];
+        let is_looked_up = plan.stages.iter().any(|stage| stage.lookups().contains(&id));
+        let up_to_percent = match (table.placement, table.scope) {
+            // Every lane needs all of it at once. The planner makes such a table only of what it expects to be small.
+            (Placement::Replicated | Placement::Lead, _) if is_looked_up => Self::RESIDENT.up_to_percent,
+            (_, Scope::Once) => 75,
+            _ => Self::PASSING.up_to_percent,
+        };
+        Self { up_to_percent, weight: if is_looked_up { LOOKUP_WEIGHT } else { 1 } }
+    }
+}
+
+pub(crate) struct Memory {
+    pub(super) prepared: Prepared,
+    disk: Arc<dyn Disk>,
+    /// The part of the budget that is for rows at rest.
+    table_bytes: u64,
+    held_bytes: Arc<AtomicU64>,
+}
+
+impl Memory {
+    pub fn new(host: &Host, budget_bytes: u64) -> Self {
+        let working_bytes = BASE_BYTES + THREAD_BYTES * host.runtime.threads() as u64;
+        // A quarter of the rest is for operators, and for what the allocator has not given back yet.
+        let table_bytes = (budget_bytes.saturating_sub(working_bytes) / 4 * 3).max(budget_bytes / 16);
+        Self { prepared: Prepared::new(table_bytes), disk: host.disk.clone(), table_bytes, held_bytes: Arc::default() }
+    }
+
+    pub fn table_bytes(&self) -> u64 {
+        self.table_bytes
+    }
+
+    /// Whether so many more bytes would stay in memory.
+    pub(super) fn has_room(&self, bytes: usize, keeping: Keeping) -> bool {
+        let limit = (self.table_bytes / 100).max(1).saturating_mul(keeping.up_to_percent);
+        self.held_bytes.load(Relaxed) + bytes as u64 * keeping.weight <= limit
+    }
+
+    /// Puts a batch to rest. This may write to disk, so it belongs on a compute thread unless there is room.
+    pub(super) fn stash(&self, batch: Batch, keeping: Keeping) -> Arc<Stash> {
+        let (rows, bytes) = (batch.rows(), batch.bytes());
+        while !self.has_room(bytes, keeping) && self.prepared.evict_one() {}
+        // With a full disk the rows stay in memory after all: that may cost time, where giving up would cost the run.
+        let spilled = (!self.has_room(bytes, keeping)).then(|| self.disk.spill(&batch.encode()).ok()).flatten();
+        let place = spilled.map_or_else(
+            || {
+                let counted_bytes = bytes as u64 * keeping.weight;
+                self.held_bytes.fetch_add(counted_bytes, Relaxed);
+                Place::Memory { batch, counted_bytes, held_bytes: self.held_bytes.clone() }
+            },
+            Place::Disk,
+        );
+        Arc::new(Stash { rows, bytes, place })
+    }
+
+    /// Puts a whole part to rest. If it fits, it stays the very part that it is, with its indexes.
+    pub(super) fn store(&self, part: Part, keeping: Keeping) -> Arc<Stored> {
+        let stashes: Vec<_> = part.batches().iter().map(|batch| self.stash(batch.clone(), keeping)).collect();
+        let (schema, fits) = (part.schema().clone(), stashes.iter().all(|stash| stash.in_memory().is_some()));
+        Arc::new(Stored { schema, stashes, resident: fits.then(|| Arc::new(part)) })
+    }
+}
+
+/// One batch at rest.
+pub(super) struct Stash {
+    pub rows: usize,
+    bytes: usize,
+    place: Place,
+}
+
+enum Place {
+    Memory { batch: Batch, counted_bytes: u64, held_bytes: Arc<AtomicU64> },
+    Disk(Box<dyn Spilled>),
+}
+
+impl Stash {
+    pub fn in_memory(&self) -> Option<&Batch> {
+        if let Place::Memory { batch, .. } = &self.place { Some(batch) } else { None }
+    }
+
+    /// The batch's own checksum finds damage on disk. That ends the epoch, and the rows are made again.
+    pub fn load(&self) -> Result<Batch, Fault> {
+        match &self.place {
+            Place::Memory { batch, .. } => Ok(batch.clone()),
+            Place::Disk(spilled) => {
+                let batch = spilled.read().ok().and_then(|bytes| Batch::decode(bytes).ok());
+                batch.ok_or(Fault::Setback(Setback::DamagedSpill))
+            }
+        }
+    }
+}
+
+impl Drop for Stash {
+    fn drop(&mut self) {
+        if let Place::Memory { counted_bytes, held_bytes, .. } = &self.place {
+            held_bytes.fetch_sub(*counted_bytes, Relaxed);
+        }
+    }
+}
+
+/// One part of a table, at rest.
+pub(super) struct Stored {
+    schema: SchemaRef,
+    pub stashes: Vec<Arc<Stash>>,
+    /// Set if nothing of it is on disk.
+    resident: Option<Arc<Part>>,
+}
+
+impl Stored {
+    pub fn new(schema: SchemaRef, stashes: Vec<Arc<Stash>>) -> Arc<Self> {
+        let batches: Option<Vec<_>> = stashes.iter().map(|stash| stash.in_memory().cloned()).collect();
+        let resident = batches.map(|batches| Arc::new(Part::new(schema.clone(), batches)));
+        Arc::new(Self { schema, stashes, resident })
+    }
+
+    pub fn rows(&self) -> usize {
+        self.stashes.iter().map(|stash| stash.rows).sum()
+    }
+
+    /// Its size, wherever it is.
+    pub fn bytes(&self) -> usize {
+        self.stashes.iter().map(|stash| stash.bytes).sum()
+    }
+
+    /// All of it, in memory for as long as the result is held.
+    pub fn load(&self) -> Result<Arc<Part>, Fault> {
+        if let Some(part) = &self.resident {
+            return Ok(part.clone());
+        }
+        let batches = self.stashes.iter().map(|stash| stash.load()).collect::<Result<_, _>>()?;
+        Ok(Arc::new(Part::new(self.schema.clone(), batches)))
+    }
+}
