@@ -67,7 +67,8 @@ impl Cluster {
             host_name: machine.clone(),
             machine,
             address: address(node),
-            memory_bytes: 1 << 30,
+            // With the smaller budget nearly every table is spilled.
+            memory_bytes: self.world.chance.pick(&[64 << 10, 1 << 30, 1 << 30]),
             trace: true,
             tuning: self.tuning,
         };

@@ -6,7 +6,7 @@ use std::{
 };
 
 use async_trait::async_trait;
-use baton_host::Disk;
+use baton_host::{Disk, Spilled};
 use bytes::Bytes;
 
 use super::{Chance, MachineId, Moment, Owner, Process, World};
@@ -139,8 +139,23 @@ impl Process {
     }
 }
 
+struct SetAside(Bytes);
+
+impl Spilled for SetAside {
+    fn read(&self) -> io::Result<Bytes> {
+        Ok(self.0.clone())
+    }
+}
+
 #[async_trait]
 impl Disk for Process {
+    fn spill(&self, contents: &[u8]) -> io::Result<Box<dyn Spilled>> {
+        match self.world.drives.lock()[self.id.node].health {
+            DriveHealth::Full => Err(ErrorKind::StorageFull.into()),
+            _ => Ok(Box::new(SetAside(Bytes::copy_from_slice(contents)))),
+        }
+    }
+
     async fn write(&self, path: &str, contents: Bytes) -> io::Result<()> {
         let node = self.id.node;
         let write = move |world: &World, path: &str| {
