@@ -12,7 +12,7 @@ use crate::Result;
 pub struct Output {
     /// The edge.
     pub edge: EdgeId,
-    /// The shard that they hash to, if the edge's route is by hash.
+    /// The shard that they hash to, if the edge's route is by hash; for an answer, the worker that asked.
     pub shard: Option<usize>,
     /// The rows: materialised, and at least one.
     pub batch: Batch,

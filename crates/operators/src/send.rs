@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_columns::{BATCH_ROWS, Batch, Selection, hash_rows, shard_of};
+use baton_columns::{BATCH_ROWS, Batch, Int, Selection, hash_rows, shard_of, with_ints};
 use baton_plan::{EdgeId, Plan, Route, Scope, Target};
 
 use crate::{
@@ -21,20 +21,33 @@ const PIECE_ROWS: usize = 512;
 
 pub(crate) struct SenderSpec {
     edge: EdgeId,
-    key: Option<Vec<usize>>,
+    key: Option<Key>,
+    /// How many destinations a key can have.
     shards: usize,
     most_waiting_bytes: usize,
     /// A prepared table is read in every iteration, so its batches are worth making large and narrow.
     is_prepared: bool,
 }
 
+/// What decides where a row goes.
+enum Key {
+    /// The hash of these columns.
+    Hashed(Vec<usize>),
+    /// The last column, which is then dropped.
+    Asker,
+}
+
 impl SenderSpec {
     pub fn new(plan: &Plan, edge: EdgeId) -> Self {
-        let key = if let Route::Hash(key) = &plan.edges[edge].route { Some(key.clone()) } else { None };
+        let (key, shards) = match &plan.edges[edge].route {
+            Route::Hash(key) | Route::Ask(key) => (Some(Key::Hashed(key.clone())), plan.sizing.shards),
+            Route::Answer => (Some(Key::Asker), plan.sizing.workers),
+            Route::Local | Route::Broadcast | Route::Lead => (None, 1),
+        };
         let is_prepared =
             matches!(plan.edges[edge].to, Target::Table(table) if plan.tables[table].scope == Scope::Once);
         let most_waiting_bytes = (plan.sizing.table_bytes as usize / 32).clamp(1 << 20, MOST_WAITING_BYTES);
-        Self { edge, key, most_waiting_bytes, shards: plan.sizing.shards, is_prepared }
+        Self { edge, key, most_waiting_bytes, shards, is_prepared }
     }
 
     fn send(&self, waiting: &mut Waiting, shard: Option<usize>, next: &mut Downstream) {
@@ -65,20 +78,30 @@ pub(crate) struct Sender {
 
 impl Sender {
     pub fn new(spec: Arc<SenderSpec>) -> Self {
-        Self { spec, unsplit: Waiting::default(), by_shard: Vec::new() }
+        Self { spec, unsplit: Waiting::default(), by_shard: vec![Waiting::default()] }
     }
 
     fn split(&mut self, next: &mut Downstream) {
         let Some(key) = &self.spec.key else { return };
         let Some(batch) = self.unsplit.take() else { return };
         let shards = self.spec.shards;
-        self.by_shard.resize_with(shards, Waiting::default);
-        if shards == 1 {
-            return self.spec.add(&mut self.by_shard[0], batch, Some(0), next);
-        }
-        let hashes = hash_rows(batch.project(key).columns(), batch.rows());
-        let targets: Vec<u32> = hashes.iter().map(|&hash| shard_of(hash, shards) as u32).collect();
-        let Buckets { rows, starts } = Buckets::new(&targets, shards);
+        let (targets, batch): (Vec<u32>, Batch) = match key {
+            Key::Hashed(_) if shards == 1 => return self.spec.add(&mut self.by_shard[0], batch, Some(0), next),
+            Key::Hashed(key) => {
+                let hashes = hash_rows(batch.project(key).columns(), batch.rows());
+                (hashes.iter().map(|&hash| shard_of(hash, shards) as u32).collect(), batch)
+            }
+            Key::Asker => {
+                let (askers, columns) = batch.columns().split_last().expect("an answer names its asker");
+                let askers = askers.ints().expect("an asker is an integer");
+                let targets = with_ints!(askers, |askers| askers.iter().map(|asker| asker.wide() as u32).collect());
+                (targets, Batch::new(columns.to_vec(), batch.rows()))
+            }
+        };
+        // After a failure there may be more workers than the plan was made for.
+        let count = targets.iter().max().map_or(0, |&last| last as usize + 1).max(self.by_shard.len());
+        self.by_shard.resize_with(count, Waiting::default);
+        let Buckets { rows, starts } = Buckets::new(&targets, count);
         let sorted = batch.take(&Selection::new(rows));
         for (shard, ends) in starts.windows(2).enumerate().filter(|(_, ends)| ends[0] < ends[1]) {
             let piece = sorted.slice(ends[0] as usize, (ends[1] - ends[0]) as usize);

@@ -111,6 +111,7 @@ impl Printer<'_> {
             Operator::Send(edge) => match &self.plan.edges[*edge].route {
                 Route::Hash(keys) => rows(hash(each(keys, |key| input.columns[*key]))),
                 Route::Local | Route::Broadcast | Route::Lead => input.clone(),
+                Route::Ask(_) | Route::Answer => unreachable!("nothing asks before the loop"),
             },
         }
     }

@@ -209,6 +209,11 @@ pub enum Route {
     Local,
     /// The shard that the columns at these positions hash to. Equal values of one type hash alike.
     Hash(Vec<usize>),
+    /// As [`Route::Hash`], and each row arrives with one more column, an `Int32` that stands for the worker that sent it.
+    Ask(Vec<usize>),
+    /// The worker that the last column stands for, which has come down a [`Route::Ask`] in the same version. The row
+    /// arrives without that column, in a scattered table.
+    Answer,
     /// Every worker.
     Broadcast,
     /// The worker that holds Loop End.

@@ -90,7 +90,13 @@ impl Plan {
                 "a branch of stage {stage}"
             );
             if let Operator::Send(edge) = pipe.operator {
-                assert!(self.edges[edge].from == stage && sent[edge].replace(output.clone()).is_none(), "edge {edge}");
+                let mut arriving = output.clone();
+                match self.edges[edge].route {
+                    Route::Ask(_) => arriving.push(DataType::Int32),
+                    Route::Answer => assert_eq!(arriving.pop(), Some(DataType::Int32), "edge {edge} names no asker"),
+                    _ => {}
+                }
+                assert!(self.edges[edge].from == stage && sent[edge].replace(arriving).is_none(), "edge {edge}");
             }
             self.check_pipes(stage, &pipe.readers, &output, sent);
         }
@@ -114,8 +120,10 @@ impl Plan {
             Operator::Filter(condition) => passing(vec![condition]),
             Operator::Join(table, join) => {
                 let (here, there) = (stage.placement, self.readable(id, *table));
+                let is_answer =
+                    self.edges.iter().any(|edge| edge.to == Target::Table(*table) && edge.route == Route::Answer);
                 assert!(
-                    there == Replicated || (here == there && here != Scattered),
+                    there == Replicated || is_answer || (here == there && here != Scattered),
                     "stage {id} misses rows to look up"
                 );
                 assert!(
@@ -183,7 +191,8 @@ impl Plan {
         let is_placed = match &edge.route {
             Route::Local => from.placement == to || (to == Scattered && from.placement != Replicated),
             _ if from.placement == Replicated => false,
-            Route::Hash(keys) => to == Sharded && !keys.is_empty(),
+            Route::Hash(keys) | Route::Ask(keys) => to == Sharded && !keys.is_empty(),
+            Route::Answer => to == Scattered && scope == Scope::EachVersion,
             Route::Broadcast => to == Replicated,
             Route::Lead => to == Lead,
         };

@@ -8,6 +8,7 @@ use serde_json::json;
 
 use crate::{
     args::{Source, WorkflowArgs, parse_count},
+    launch::resources,
     show::{self, Format},
 };
 
@@ -18,6 +19,9 @@ pub struct ExplainArgs {
     /// Plan for this many workers
     #[arg(long, value_name = "N", default_value = "4", value_parser = parse_count)]
     workers: usize,
+    /// Plan for workers of this many threads [default: an equal share of this host's cores]
+    #[arg(long, value_name = "N", value_parser = parse_count)]
+    threads: Option<usize>,
 }
 
 pub fn check(args: WorkflowArgs, format: Format) -> Result<()> {
@@ -36,9 +40,10 @@ pub fn check(args: WorkflowArgs, format: Format) -> Result<()> {
 
 pub fn explain(args: ExplainArgs, format: Format) -> Result<()> {
     let graph = compile(&args.workflow.load()?, format)?;
+    let shards = args.workers * args.threads.unwrap_or_else(|| resources::threads_each(args.workers));
     let sizing = Sizing {
         workers: args.workers,
-        shards: args.workers,
+        shards,
         all_rule_columns: false,
         table_bytes: 2 << 30,
         strategy: Strategy::default(),

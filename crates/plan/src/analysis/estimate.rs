@@ -1,12 +1,16 @@
 //! Guesses the size of each node. A wrong guess costs time, and never changes the answer.
 
 use arrow::datatypes::{DataType, Field};
+use datafusion_common::ScalarValue;
+use datafusion_expr::Operator;
 
 use super::domains::{Domains, state_rows};
-use crate::{Expr, Graph, Join, JoinKind, NodeId, Relation, expr_tools::columns_of};
+use crate::{Expr, ExprKind, Graph, Join, JoinKind, NodeId, Relation, RuleFunction, Scope, rewrite::Scoped};
 
 /// The share of rows that pass a condition of which nothing is known.
-const SELECTIVITY: f64 = 0.2;
+const SELECTIVITY: f64 = 0.3;
+/// The same inside the loop and ahead of any grouping, where a condition is there to pick out the few.
+const FLAGGED: f64 = 0.05;
 /// The items of a list.
 const LIST_ITEMS: f64 = 3.0;
 /// Keeps chains of cross joins finite.
@@ -19,6 +23,8 @@ pub(crate) struct Estimate {
     pub rows: f64,
     /// How many values each column has.
     distinct: Vec<f64>,
+    /// Whether its rows stand for groups, and not for rows of an input.
+    is_grouped: bool,
 }
 
 impl Estimate {
@@ -28,22 +34,46 @@ impl Estimate {
     }
 
     fn values(&self, expr: &Expr) -> f64 {
-        let combinations: f64 = columns_of([expr]).into_iter().map(|column| self.distinct[column]).product();
-        combinations.min(if expr.data_type == DataType::Boolean { 2.0 } else { self.rows })
+        let combinations = || expr.children().into_iter().map(|child| self.values(child)).product::<f64>();
+        let values = match &expr.kind {
+            _ if expr.data_type == DataType::Boolean => 2.0,
+            ExprKind::Column(column) => self.distinct[*column],
+            ExprKind::Case(arms, otherwise) => {
+                arms.iter().map(|(_, then)| self.values(then)).sum::<f64>() + self.values(otherwise)
+            }
+            ExprKind::Binary(Operator::Modulo, _, divisor) => combinations().min(number(divisor).unwrap_or(f64::MAX)),
+            ExprKind::Binary(Operator::Divide, _, divisor) if expr.data_type.is_integer() => {
+                combinations() / number(divisor).unwrap_or(1.0)
+            }
+            _ => combinations(),
+        };
+        values.min(self.rows).max(1.0)
     }
 }
 
+/// The size of a numeric constant, if it is at least one.
+fn number(expr: &Expr) -> Option<f64> {
+    let ExprKind::Literal(value) = &expr.kind else { return None };
+    let ScalarValue::Float64(value) = value.cast_to(&DataType::Float64).ok()? else { return None };
+    value.map(f64::abs).filter(|value| *value >= 1.0)
+}
+
 /// Estimates each node from those that it reads.
-pub(super) fn estimates(graph: &Graph, limits: &[Option<usize>]) -> Vec<Estimate> {
+pub(super) fn estimates(scoped: &Scoped, limits: &[Option<usize>]) -> Vec<Estimate> {
+    let graph = &scoped.graph;
     let domains = Domains::of(graph);
     let mut all: Vec<Estimate> = Vec::new();
     for (id, node) in graph.nodes.iter().enumerate() {
-        let rows = rows(graph, id, &all, limits[id]).clamp(1.0, MOST_ROWS);
+        let rows = rows(scoped, id, &all, limits[id]).clamp(1.0, MOST_ROWS);
         let distinct = |column: usize| match &node.relation {
             Relation::Input(_) => domains.distinct((id, column), node.schema.field(column), rows),
             Relation::Union(inputs) => inputs.iter().map(|input| all[*input].distinct[column]).sum::<f64>(),
             Relation::Aggregate(_, aggregation) if column >= aggregation.keys.len() => rows,
-            _ => graph.makers(id, column).first().map_or(rows, |(input, expr)| all[*input].values(expr)),
+            _ => graph.makers(id, column).first().map_or(rows, |(input, expr)| match &expr.kind {
+                // The lists are nearly always unnested, and what counts then is the number of rules.
+                ExprKind::Rules(call) if call.function == RuleFunction::Hit => state_rows(graph, call.state),
+                _ => all[*input].values(expr),
+            }),
         };
         let mut distinct: Vec<f64> = (0..graph.width(id)).map(|column| distinct(column).min(rows)).collect();
         if matches!(node.relation, Relation::Union(_)) {
@@ -51,12 +81,20 @@ pub(super) fn estimates(graph: &Graph, limits: &[Option<usize>]) -> Vec<Estimate
                 *count = count.min(domains.distinct((id, column), node.schema.field(column), rows));
             }
         }
-        all.push(Estimate { rows, distinct });
+        let is_grouped = match node.relation {
+            Relation::Input(_) => false,
+            Relation::Aggregate(..) | Relation::Window(..) => true,
+            _ => node.relation.inputs().into_iter().all(|input| all[input].is_grouped),
+        };
+        all.push(Estimate { rows, distinct, is_grouped });
     }
     all
 }
 
-fn rows(graph: &Graph, node: NodeId, all: &[Estimate], limit: Option<usize>) -> f64 {
+fn rows(scoped: &Scoped, node: NodeId, all: &[Estimate], limit: Option<usize>) -> f64 {
+    let graph = &scoped.graph;
+    let selectivity =
+        |is_grouped: bool| if is_grouped || scoped.scopes[node] == Scope::Once { SELECTIVITY } else { FLAGGED };
     let limit = limit.map_or(f64::INFINITY, |limit| limit as f64);
     match &graph.nodes[node].relation {
         Relation::Input(input) => graph.inputs[*input].rows as f64,
@@ -64,8 +102,11 @@ fn rows(graph: &Graph, node: NodeId, all: &[Estimate], limit: Option<usize>) -> 
         Relation::Carried(carried) => carried_rows(graph, *carried, all),
         Relation::Values(rows) => rows.len() as f64,
         Relation::Project(input, _) => all[*input].rows,
-        Relation::Filter(input, _) => all[*input].rows * SELECTIVITY,
-        Relation::Join(left, right, join) => join_rows(&all[*left], &all[*right], join),
+        Relation::Filter(input, _) => all[*input].rows * selectivity(all[*input].is_grouped),
+        Relation::Join(left, right, join) => {
+            let (left, right) = (&all[*left], &all[*right]);
+            join_rows(left, right, join, selectivity(left.is_grouped && right.is_grouped))
+        }
         Relation::Aggregate(input, aggregation) => all[*input].groups(&aggregation.keys),
         Relation::Window(input, window) => all[*input].rows.min(all[*input].groups(&window.partition_by) * limit),
         Relation::Unnest(input, _) => all[*input].rows * LIST_ITEMS,
@@ -84,7 +125,7 @@ fn carried_rows(graph: &Graph, carried: usize, all: &[Estimate]) -> f64 {
     }
 }
 
-fn join_rows(left: &Estimate, right: &Estimate, join: &Join) -> f64 {
+fn join_rows(left: &Estimate, right: &Estimate, join: &Join, selectivity: f64) -> f64 {
     let values = left.groups(join.keys.iter().map(|key| &key.0)).max(right.groups(join.keys.iter().map(|key| &key.1)));
     let mut pairs = left.rows * right.rows / values;
     if !join.keys.is_empty() {
@@ -92,7 +133,7 @@ fn join_rows(left: &Estimate, right: &Estimate, join: &Join) -> f64 {
         pairs = pairs.min(left.rows.max(right.rows));
     }
     if join.condition.is_some() {
-        pairs *= SELECTIVITY;
+        pairs *= selectivity;
     }
     match join.kind {
         JoinKind::Inner => pairs,

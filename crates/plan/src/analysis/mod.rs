@@ -26,7 +26,7 @@ impl Facts {
     /// Runs each analysis.
     pub fn of(scoped: Scoped) -> Self {
         let limits = shortlist::limits(&scoped.graph);
-        Self { needs: Needs::of(&scoped.graph), estimates: estimate::estimates(&scoped.graph, &limits), limits, scoped }
+        Self { needs: Needs::of(&scoped.graph), estimates: estimate::estimates(&scoped, &limits), limits, scoped }
     }
 
     /// The graph.

@@ -58,18 +58,18 @@ impl Flow {
 
 impl Draft {
     /// The name of the value of an expression over a tap's rows.
-    fn name(&self, tap: TapId, expr: &Expr) -> String {
+    pub fn name(&self, tap: TapId, expr: &Expr) -> String {
         expr.as_column().map_or("key".into(), |column| self.taps[tap].schema.field(column).name().clone())
     }
 
     /// The expression for a column of a flow.
-    fn column(&self, flow: &Flow, column: usize) -> Expr {
+    pub fn column(&self, flow: &Flow, column: usize) -> Expr {
         let position = flow.position(column);
         Expr::column(position, self.taps[flow.tap].schema.field(position).data_type().clone())
     }
 
     /// Rows with exactly the values of `exprs`.
-    fn select(&mut self, tap: TapId, exprs: Vec<Expr>, owner: &Owner) -> TapId {
+    pub fn select(&mut self, tap: TapId, exprs: Vec<Expr>, owner: &Owner) -> TapId {
         if exprs.iter().map(Expr::as_column).eq((0..self.taps[tap].schema.fields().len()).map(Some)) {
             return tap;
         }

@@ -2,6 +2,7 @@
 
 use super::{
     Cutter, Home,
+    ask::Question,
     flow::{Flow, Stored},
 };
 use crate::{
@@ -16,15 +17,26 @@ impl Cutter<'_> {
         let is_flipped = self.layout[node].method.is_flipped;
         let (probe_side, lookup_side) = if is_flipped { (1, 0) } else { (0, 1) };
         let placement = self.placement(node, home);
-        let stored = self.lookup_table(node, lookup_side, placement);
+        let mut stored = self.lookup_table(node, lookup_side, placement);
         let probe = match self.prepare_moved(node, probe_side) {
             Some(Stored { table, columns }) => {
                 Flow { tap: self.draft.read(table, self.scope(node), placement), columns }
             }
             None => self.arrive(node, probe_side, home),
         };
+        if let Some(sharded_by) = &self.layout[node].method.asks_by {
+            let sides = join.keys.iter().map(|(left, right)| if is_flipped { (right, left) } else { (left, right) });
+            let (probe_keys, lookup_keys) = sides.unzip();
+            let question = Question { probe_keys, lookup_keys, sharded_by, nulls_match: join.nulls_match };
+            stored = self.ask(node, lookup_side, &probe, &stored, question);
+        }
         let probe = self.free_to_wait(node, probe_side, probe, stored.table);
+        self.look_up(node, join, probe, stored)
+    }
 
+    /// Adds the operator, and finds the node's columns among those that it gives.
+    fn look_up(&mut self, node: NodeId, join: &Join, probe: Flow, stored: Stored) -> Flow {
+        let is_flipped = self.layout[node].method.is_flipped;
         let mut fields = fields_of(&self.draft.taps[probe.tap].schema);
         let probe_width = fields.len();
         let lookup = Flow { tap: probe.tap, columns: stored.columns };

@@ -3,6 +3,7 @@
 //! An operator joins the stage of its input unless its rows must move. So a step with three readers is one pass over
 //! its rows, with three branches.
 
+mod ask;
 mod deadlock;
 mod draft;
 mod finish;
@@ -19,7 +20,7 @@ use self::{
     flow::Flow,
 };
 use crate::{
-    Graph, NodeId, Operator, Placement, Plan, Relation, Role, Route, Scope, Sizing, Source, TableId, Target,
+    Expr, Graph, NodeId, Operator, Placement, Plan, Relation, Role, Route, Scope, Sizing, Source, TableId, Target,
     analysis::Facts,
     graph_tools::{fields_of, schema_of},
     layout::{Choice, Move, Spread},
@@ -87,13 +88,7 @@ impl Cutter<'_> {
             }
             Relation::Project(input, exprs) => {
                 let input = self.flow(*input, home);
-                let needed = &self.facts.needs.outputs[node];
-                if needed.iter().all(|column| exprs[*column].as_column().is_some()) {
-                    let columns = exprs.iter().map(|expr| expr.as_column().and_then(|column| input.columns[column]));
-                    return Flow { tap: input.tap, columns: columns.collect() };
-                }
-                let operator = Operator::Project(needed.iter().map(|column| input.bind(&exprs[*column])).collect());
-                self.produce(node, &input, operator, needed.iter().copied().collect())
+                self.project(node, &input, exprs)
             }
             Relation::Filter(input, condition) => {
                 let input = self.flow(*input, home);
@@ -116,6 +111,16 @@ impl Cutter<'_> {
             }
             Relation::Union(inputs) => self.union(node, inputs, home),
         }
+    }
+
+    fn project(&mut self, node: NodeId, input: &Flow, exprs: &[Expr]) -> Flow {
+        let needed = &self.facts.needs.outputs[node];
+        if needed.iter().all(|column| exprs[*column].as_column().is_some()) {
+            let columns = exprs.iter().map(|expr| expr.as_column().and_then(|column| input.columns[column]));
+            return Flow { tap: input.tap, columns: columns.collect() };
+        }
+        let operator = Operator::Project(needed.iter().map(|column| input.bind(&exprs[*column])).collect());
+        self.produce(node, input, operator, needed.iter().copied().collect())
     }
 
     /// The rows of a node's input at position `side`, in the stage where the node is to run.

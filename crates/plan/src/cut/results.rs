@@ -8,7 +8,7 @@ use super::{
     flow::{Flow, Stored},
 };
 use crate::{
-    CarriedTable, Expr, NodeId, Operator, Placement, Role, Scope, SortKey, Source, Top,
+    CarriedTable, Expr, NodeId, Operator, Placement, Relation, Role, Scope, SortKey, Source, Top,
     expr_tools::Columns,
     graph_tools::{fields_of, schema_of},
     layout::{Move, Spread},
@@ -63,13 +63,20 @@ impl Cutter<'_> {
     }
 
     /// A state table's `start`, at the lead. If it reads files it goes by way of a replicated table, which workers keep
-    /// for the next run.
+    /// for the next run. That may begin with other constants, so those are added afterwards.
     fn kept_start(&mut self, node: NodeId, owner: &Owner) -> Flow {
         let flow = self.flow(node, Home::Lead);
         if self.layout[node].spread == Spread::Everywhere {
             return flow;
         }
-        let Stored { table, columns } = self.draft.store(&flow, &self.all_columns(node), &Move::Broadcast, owner);
+        if let Relation::Project(input, exprs) = &self.graph.nodes[node].relation
+            && self.layout[node].spread == Spread::Lead
+        {
+            let kept = self.kept_start(*input, owner);
+            return self.project(node, &kept, exprs);
+        }
+        let Stored { table, columns } =
+            self.draft.store(&flow, &self.facts.needs.outputs[node], &Move::Broadcast, owner);
         Flow { tap: self.draft.read(table, Scope::Once, Placement::Lead), columns }
     }
 

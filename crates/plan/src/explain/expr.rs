@@ -16,10 +16,16 @@ pub(super) fn sql(graph: &Graph, expr: &Expr, columns: &Schema) -> String {
         ExprKind::Iteration => "$iteration".into(),
         ExprKind::Last => "$last".into(),
         ExprKind::Binary(operator, left, right) => format!("{} {operator} {}", operand(left), operand(right)),
-        ExprKind::Not(value) => format!("NOT {}", operand(value)),
+        ExprKind::Not(value) => match not_null(expr) {
+            Some(value) => format!("{} IS NOT NULL", operand(value)),
+            None => format!("NOT {}", operand(value)),
+        },
         ExprKind::Negate(value) => format!("-{}", operand(value)),
         ExprKind::IsNull(value) => format!("{} IS NULL", operand(value)),
         ExprKind::Cast(value) | ExprKind::TryCast(value) => plain(value),
+        ExprKind::Case(arms, otherwise) if arms.iter().all(|(when, then)| not_null(when) == Some(then)) => {
+            format!("coalesce({})", list(arms.iter().map(|(_, then)| then).chain([&**otherwise]).map(plain)))
+        }
         ExprKind::Case(arms, otherwise) => {
             let arms: String =
                 arms.iter().map(|(when, then)| format!("WHEN {} THEN {} ", plain(when), plain(then))).collect();
@@ -36,6 +42,12 @@ pub(super) fn sql(graph: &Graph, expr: &Expr, columns: &Schema) -> String {
             format!("{function}({})", graph.state[call.state].name)
         }
     }
+}
+
+/// The `x` of `x IS NOT NULL`.
+fn not_null(expr: &Expr) -> Option<&Expr> {
+    let ExprKind::Not(negated) = &expr.kind else { return None };
+    if let ExprKind::IsNull(value) = &negated.kind { Some(value) } else { None }
 }
 
 fn is_compound(expr: &Expr) -> bool {

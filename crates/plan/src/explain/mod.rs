@@ -5,9 +5,12 @@ mod operator;
 
 use std::fmt::{self, Display, Formatter};
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 
-use crate::{Operator, Pipe, Placement, Plan, Role, Route, Scope, Source, StageId, TableId, Target};
+use crate::{
+    Operator, Pipe, Placement, Plan, Role, Route, Scope, Source, StageId, TableId, Target,
+    graph_tools::{fields_of, schema_of},
+};
 
 impl Display for Plan {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -70,7 +73,9 @@ impl Plan {
         let sent_to = |target: Target| {
             let edge = self.edges.iter().position(|edge| edge.to == target).expect("an edge ends there");
             let mut pipes = self.stages[self.edges[edge].from].operators().into_iter();
-            pipes.find(|pipe| pipe.operator == Operator::Send(edge)).expect("each edge has a sender").schema.clone()
+            let sender = pipes.find(|pipe| pipe.operator == Operator::Send(edge)).expect("each edge has a sender");
+            let asker = matches!(self.edges[edge].route, Route::Ask(_)).then(|| ("asker".into(), DataType::Int32));
+            schema_of(fields_of(&sender.schema).into_iter().chain(asker))
         };
         match &self.stages[id].source {
             Source::Inputs { inputs, columns } => {

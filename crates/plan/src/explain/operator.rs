@@ -124,6 +124,8 @@ impl Words<'_> {
             Route::Hash(keys) => {
                 format!("==> {target}, by {}", list(keys.iter().map(|key| self.input.field(*key).name())))
             }
+            Route::Ask(_) => format!("==> {target}, to ask for the rows that match"),
+            Route::Answer => format!("==> {target}, to the worker that asked"),
             Route::Broadcast => format!("==> {target}, to every worker"),
             Route::Lead => format!("==> {target}, to the lead worker"),
         }

@@ -97,7 +97,7 @@ impl Chooser<'_> {
             Spread::Everywhere => return vec![choice(Move::Stay, Spread::Everywhere)],
             Spread::Lead => vec![choice(Move::Broadcast, Spread::Everywhere)],
             Spread::Scattered => vec![choice(Move::Stay, Spread::Scattered)],
-            Spread::Sharded(_) => vec![choice(Move::Stay, Spread::Scattered), choice(Move::Stay, from.clone())],
+            Spread::Sharded(_) => vec![choice(Move::Stay, from.clone()), choice(Move::Stay, Spread::Scattered)],
         };
         let estimate = &self.facts.estimates[prepared];
         for column in &self.facts.needs.outputs[self.node] {

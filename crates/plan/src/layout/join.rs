@@ -3,28 +3,31 @@
 use super::{
     Choice, Method,
     choices::Chooser,
-    cost,
+    cost::{self, Load},
     spread::{Move, Spread},
 };
-use crate::{Expr, Join, JoinKind, NodeId, Relation};
+use crate::{Expr, Join, JoinKind, NodeId, Relation, Scope};
 
 impl Chooser<'_> {
-    /// For each side that can be looked up: all of it to the other's lanes, both to the lead, or both hashed.
+    /// For each side that can be looked up: all of it to the other's lanes, just the matches to them, both to the lead, or
+    /// both hashed.
     pub(super) fn join(&self, inputs: [NodeId; 2], join: &Join) -> Vec<Choice> {
         let mut choices = Vec::new();
         for (is_flipped, kind) in [(false, Some(join.kind)), (true, join.kind.flipped())] {
             let Some(kind) = kind else { continue };
             let (probe, lookup) = if is_flipped { (1, 0) } else { (0, 1) };
-            let mut meetings = self.meetings(inputs, join);
             // A lane that has all looked-up rows but not all others cannot tell which have no match.
             if !self.spread(inputs[probe]).is_one_lane() && !kind.keeps_right_rows() {
                 let mut moves = [Move::Stay, Move::Stay];
                 if *self.spread(inputs[lookup]) != Spread::Everywhere {
                     moves[lookup] = Move::Broadcast;
                 }
-                meetings.insert(0, moves);
+                choices.push(self.priced(inputs, join, moves, is_flipped));
+                choices.extend(self.asking(inputs, join, is_flipped));
             }
-            choices.extend(meetings.into_iter().map(|moves| self.priced(inputs, join, moves, is_flipped)));
+            choices.extend(
+                self.meetings(inputs, join).into_iter().map(|moves| self.priced(inputs, join, moves, is_flipped)),
+            );
         }
         choices
     }
@@ -36,8 +39,7 @@ impl Chooser<'_> {
         if join.keys.is_empty() || spreads == [&Spread::Everywhere; 2] {
             return meetings;
         }
-        let (left, right): (Vec<Expr>, Vec<Expr>) = join.keys.iter().cloned().unzip();
-        let keys = [left, right];
+        let keys = side_keys(join);
         let all = Some((0..join.keys.len()).collect());
         for chosen in [spreads[0].sharded_by(&keys[0]), spreads[1].sharded_by(&keys[1]), all].into_iter().flatten() {
             let moves = [0, 1].map(|side| {
@@ -51,12 +53,48 @@ impl Chooser<'_> {
         meetings
     }
 
+    /// The probing rows stay, and ask the other side's shards for their keys. Not before the loop, where a table that
+    /// comes straight from the files can be made again a split at a time.
+    fn asking(&self, inputs: [NodeId; 2], join: &Join, is_flipped: bool) -> Option<Choice> {
+        let (probe, lookup) = if is_flipped { (1, 0) } else { (0, 1) };
+        let (here, there) = (self.spread(inputs[probe]), self.spread(inputs[lookup]));
+        if join.keys.is_empty() || there.is_one_lane() || self.facts.scoped.scopes[self.node] != Scope::EachVersion {
+            return None;
+        }
+        let keys = side_keys(join);
+        let mut moves = [Move::Stay, Move::Stay];
+        let sharded_by = there.sharded_by(&keys[lookup]).unwrap_or_else(|| {
+            moves[lookup] = Move::Hash(keys[lookup].clone());
+            (0..join.keys.len()).collect()
+        });
+        let mut choice = self.priced(inputs, join, moves, is_flipped);
+
+        let [probing, looked_up] = [probe, lookup].map(|side| &self.facts.estimates[inputs[side]]);
+        let values = probing.groups(&keys[probe]);
+        let asks =
+            Load { rows: probing.rows.min(values * self.prices.lanes(here)), row_bytes: 4.0 * join.keys.len() as f64 };
+        let matches = looked_up.rows / values.max(looked_up.groups(&keys[lookup]));
+        let answers =
+            Load { rows: asks.rows.min(values * self.prices.workers) * matches, ..self.load(inputs[lookup], lookup) };
+        // Each key is asked for once a lane, so none is hot.
+        let (how, shards) = (Move::Hash(Vec::new()), Spread::hashed(&[], 1.0 / values));
+        choice.cost +=
+            self.prices.moving(asks, here, &how, &shards) + self.prices.moving(answers, &shards, &how, &shards);
+        choice.cost += self.prices.work(here, probing.rows * cost::PROBE + 2.0 * asks.rows * cost::INSERT);
+        choice.cost += answers.rows / self.prices.workers * cost::INSERT + cost::STAGE;
+        choice.method.asks_by = Some(sharded_by);
+        Some(choice)
+    }
+
     fn priced(&self, inputs: [NodeId; 2], join: &Join, moves: [Move; 2], is_flipped: bool) -> Choice {
         let (probe, lookup) = if is_flipped { (1, 0) } else { (0, 1) };
         let after = [0, 1].map(|side| self.after(inputs[side], &moves[side]));
         let place = if after[probe] == Spread::Everywhere { &after[lookup] } else { &after[probe] };
         let rows = |node: NodeId| self.facts.estimates[node].rows;
-        let mut cost = self.prices.work(place, rows(inputs[probe]).max(rows(self.node)) * cost::PROBE);
+        let lookup_keys = join.keys.iter().map(|(left, right)| if is_flipped { left } else { right });
+        let has_repeats = rows(inputs[lookup]) > 2.0 * self.facts.estimates[inputs[lookup]].groups(lookup_keys);
+        let pairs = if has_repeats && join.kind.gives_right_columns() { rows(self.node) } else { 0.0 };
+        let mut cost = self.prices.work(place, rows(inputs[probe]) * cost::PROBE + pairs * cost::PAIR);
         for side in [0, 1] {
             let (input, how) = (inputs[side], &moves[side]);
             let mut effort = self.prices.moving(self.load(input, side), self.spread(input), how, &after[side]);
@@ -79,6 +117,12 @@ impl Chooser<'_> {
         }
         matches!(nodes[node].relation, Relation::State(_) | Relation::NewestState(_) | Relation::Carried(_))
     }
+}
+
+/// The left's keys, and the right's.
+fn side_keys(join: &Join) -> [Vec<Expr>; 2] {
+    let (left, right) = join.keys.iter().cloned().unzip();
+    [left, right]
 }
 
 /// A joined row stays where its probing side was. The key holds for each side that is never filled with NULLs.

@@ -36,6 +36,8 @@ pub(crate) struct Method {
     pub moves: Vec<Move>,
     /// For a join: that its left input is the one that is looked up.
     pub is_flipped: bool,
+    /// For a join whose probing rows stay and ask for their matches: the keys that the other side is sharded by.
+    pub asks_by: Option<Vec<usize>>,
     /// For an aggregate: that each lane aggregates its rows before it sends them.
     pub is_partial: bool,
     /// For a handover: that the loop reads the prepared table shard by shard.
@@ -44,7 +46,7 @@ pub(crate) struct Method {
 
 impl Method {
     fn moving(moves: Vec<Move>) -> Self {
-        Self { moves, is_flipped: false, is_partial: false, keeps_shards: false }
+        Self { moves, is_flipped: false, asks_by: None, is_partial: false, keeps_shards: false }
     }
 }
 

@@ -3,9 +3,15 @@
 //! None may add an error: an expression that can fail never sees a row that it would not have seen. None looks at the
 //! number of workers, so whether a run fails does not depend on it.
 
+mod constant_keys;
+mod descent;
 mod distinct;
+mod fallible;
+mod hoist;
 mod join_keys;
 mod merge;
+mod names;
+mod pushdown;
 mod rule_columns;
 mod scopes;
 mod unions;
@@ -20,7 +26,11 @@ pub(crate) fn rewrite(graph: &Graph, sizing: Sizing) -> Scoped {
     if !sizing.all_rule_columns {
         rule_columns::prune_rule_columns(&mut graph);
     }
+    names::pass_names_back(&mut graph);
+    let graph = constant_keys::lift_constant_keys(graph);
     let graph = unions::flatten_unions(graph);
+    let graph = pushdown::push_down(graph);
+    let graph = hoist::hoist_fixed_parts(graph);
     let graph = join_keys::compute_varying_keys(graph);
     let graph = distinct::split_distinct_aggregates(graph);
     scopes::assign_scopes(merge::merge_equal_nodes(graph))

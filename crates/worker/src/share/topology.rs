@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_columns::Batch;
+use baton_columns::{Batch, Column};
 use baton_operators::Output;
 use baton_plan::{EdgeId, Placement, Plan, Route, Scope, Target};
 use baton_protocol::{Rank, frame::Data};
@@ -83,15 +83,18 @@ impl Topology {
     /// Addresses what the lane for `part` has given, and encodes what leaves this worker.
     pub fn route(&self, Output { edge, shard, batch }: Output, part: usize, parcels: &mut Vec<Parcel>) {
         let (mut receivers, part) = match (&self.plan.edges[edge].route, shard) {
+            (Route::Answer, Some(asker)) => (asker..asker + 1, 0),
             (_, Some(shard)) => (self.places[shard].0..self.places[shard].0 + 1, self.places[shard].1),
             (Route::Local, _) => (self.rank..self.rank + 1, part),
             (Route::Lead, _) => (self.lead..self.lead + 1, 0),
             (Route::Broadcast, _) => (0..self.workers, 0),
-            (Route::Hash(_), None) => unreachable!("a hashed batch has a shard"),
+            (Route::Hash(_) | Route::Ask(_) | Route::Answer, None) => unreachable!("a hashed batch has a shard"),
         };
         if !receivers.clone().any(|to| self.has_channel(edge, self.rank, to)) {
             return;
         }
+        let batch =
+            if matches!(self.plan.edges[edge].route, Route::Ask(_)) { signed(&batch, self.rank) } else { batch };
         if self.is_free(edge) {
             let to = receivers.next().expect("a local edge has one receiver");
             return parcels.push(Parcel { edge, to, data: Data { part, bytes: 0, rows: Rows::Batch(batch) } });
@@ -116,7 +119,7 @@ impl Topology {
         let is_routed = match edge.route {
             Route::Local => from == to,
             Route::Lead => to == self.lead,
-            Route::Hash(_) | Route::Broadcast => true,
+            Route::Hash(_) | Route::Ask(_) | Route::Answer | Route::Broadcast => true,
         };
         is_routed && is_on(self.plan.stages[edge.from].placement, from) && is_on(self.placement(edge.to), to)
     }
@@ -137,6 +140,12 @@ impl Topology {
         };
         edges.clone().map(window).collect()
     }
+}
+
+/// The rows, each followed by the rank of the worker that wants an answer to it.
+fn signed(batch: &Batch, asker: Rank) -> Batch {
+    let asker = Column::constant((asker as i32).into(), batch.rows());
+    Batch::new(batch.columns().iter().cloned().chain([asker]).collect(), batch.rows())
 }
 
 /// Cuts a batch into slices of about `max_bytes` at most.

@@ -1,0 +1,90 @@
+//! Which expressions and nodes can fail. When in doubt, they can.
+
+use arrow::datatypes::DataType;
+use datafusion_common::ScalarValue;
+use datafusion_expr::Operator;
+
+use crate::{AggregateFunction, Expr, ExprKind, Node, Relation};
+
+/// Functions that have a result for any arguments.
+const TOTAL: [&str; 13] = [
+    "least",
+    "greatest",
+    "nullif",
+    "lower",
+    "upper",
+    "btrim",
+    "ltrim",
+    "rtrim",
+    "concat",
+    "character_length",
+    "starts_with",
+    "ends_with",
+    "contains",
+];
+/// Functions that have one if it is a floating-point number, which may be NaN or infinite.
+const TOTAL_ON_FLOATS: [&str; 11] =
+    ["abs", "floor", "ceil", "exp", "ln", "log2", "log10", "sin", "cos", "atan", "tanh"];
+
+impl Expr {
+    /// Whether there may be a row for which it is an error.
+    pub(super) fn can_fail(&self) -> bool {
+        self.any(&|part| !is_total(part))
+    }
+}
+
+impl Node {
+    /// Whether a row of its input may make it fail.
+    pub(super) fn can_fail(&self) -> bool {
+        use AggregateFunction::{Avg, Sum};
+        let adds_up = match &self.relation {
+            Relation::Aggregate(_, aggregation) => {
+                aggregation.calls.iter().any(|call| matches!(call.function, Sum | Avg))
+            }
+            Relation::Window(..) | Relation::Single(_) => true,
+            _ => false,
+        };
+        adds_up || self.relation.exprs().into_iter().any(Expr::can_fail)
+    }
+}
+
+/// Whether the outermost step of an expression has a result for any arguments.
+fn is_total(expr: &Expr) -> bool {
+    use ExprKind::*;
+    match &expr.kind {
+        Column(_) | Literal(_) | Iteration | Last | Not(_) | IsNull(_) | TryCast(_) | Case(..) | InList(..) => true,
+        Negate(_) => expr.data_type.is_floating(),
+        Cast(value) => always_fits(&value.data_type, &expr.data_type),
+        Binary(operator, _, right) => is_total_operator(*operator, right, &expr.data_type),
+        Function(function, _) => {
+            TOTAL.contains(&function.name())
+                || (expr.data_type.is_floating() && TOTAL_ON_FLOATS.contains(&function.name()))
+        }
+        Rules(_) => false,
+    }
+}
+
+fn is_total_operator(operator: Operator, right: &Expr, result: &DataType) -> bool {
+    use Operator::*;
+    let constant = if let ExprKind::Literal(value) = &right.kind { Some(value) } else { None };
+    match operator {
+        Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom | And | Or | StringConcat => true,
+        Plus | Minus | Multiply | Divide | Modulo if result.is_floating() => true,
+        Divide | Modulo if result.is_integer() => {
+            matches!(constant.map(|value| value.cast_to(&DataType::Int64)), Some(Ok(ScalarValue::Int64(Some(1..)))))
+        }
+        LikeMatch | ILikeMatch | NotLikeMatch | NotILikeMatch => {
+            matches!(constant, Some(ScalarValue::Utf8(Some(pattern))) if !pattern.contains('\\'))
+        }
+        _ => false,
+    }
+}
+
+fn always_fits(from: &DataType, to: &DataType) -> bool {
+    let is_plain = from.is_integer() || from.is_floating() || *from == DataType::Boolean;
+    match to {
+        DataType::Float64 | DataType::Utf8 => is_plain,
+        _ if to.is_signed_integer() && from.is_integer() => from.primitive_width() < to.primitive_width(),
+        _ => to.is_integer() && *from == DataType::Boolean,
+    }
+}
