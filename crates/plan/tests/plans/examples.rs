@@ -1,0 +1,84 @@
+//! The examples get the plans that one would write by hand.
+
+use baton_plan::{Operator, Placement, Plan, Route, Scope, Sizing, Source, Strategy, plan};
+
+use super::{compile, example, operators, sizing, stages, usual_plan};
+
+/// The routes by which rows cross the network in each iteration.
+fn exchanges(plan: &Plan) -> Vec<&Route> {
+    let in_loop = plan.edges.iter().filter(|edge| plan.stages[edge.from].scope == Scope::EachVersion);
+    in_loop.map(|edge| &edge.route).filter(|route| **route != Route::Local).collect()
+}
+
+/// How many stages of an iteration read a prepared table from end to end.
+fn passes(plan: &Plan) -> usize {
+    let is_prepared =
+        |source: &Source| matches!(source, Source::Table(table) if plan.tables[*table].scope == Scope::Once);
+    stages(plan, Scope::EachVersion).filter(|stage| is_prepared(&stage.source)).count()
+}
+
+#[test]
+fn every_example_has_a_valid_plan_at_any_size_by_any_strategy() {
+    for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples")).unwrap() {
+        let path = file.unwrap().path();
+        if path.extension().is_none_or(|extension| extension != "yaml") {
+            continue;
+        }
+        for (claims, workers) in [(0, 2), (10_000, 1), (10_000_000, 7), (10_000_000_000, 400)] {
+            let graph = compile(&std::fs::read_to_string(&path).unwrap(), claims);
+            for strategy in [Strategy::Cheapest, Strategy::Shuffle].into_iter().chain((0..20).map(Strategy::Random)) {
+                let sizing = Sizing { strategy, ..sizing(workers) };
+                assert_eq!(plan(graph.clone(), sizing).to_string(), plan(graph.clone(), sizing).to_string());
+            }
+        }
+    }
+}
+
+#[test]
+fn calibrate_scans_the_claims_once_and_scores_them_in_one_pass() {
+    let plan = usual_plan(&example("calibrate"));
+    assert_eq!(stages(&plan, Scope::Once).filter(|stage| matches!(stage.source, Source::Inputs { .. })).count(), 3);
+    assert_eq!(passes(&plan), 1);
+    assert_eq!(
+        operators(&plan, Scope::EachVersion, |operator| matches!(operator, Operator::Shortlist { .. })).len(),
+        1
+    );
+}
+
+#[test]
+fn calibrate_on_a_fleet_sends_keys_and_broadcasts_nothing_in_the_loop() {
+    let plan = plan(compile(&example("calibrate"), 10_000_000_000), Sizing { shards: 400, ..sizing(400) });
+    let routes = exchanges(&plan);
+    assert!(routes.contains(&&Route::Answer) && !routes.contains(&&Route::Broadcast), "{plan}");
+    let has_policies = |table: &&baton_plan::Table| table.schema.index_of("premium_cents").is_ok();
+    assert!(plan.tables.iter().filter(has_policies).all(|table| table.placement == Placement::Sharded), "{plan}");
+}
+
+#[test]
+fn rings_keeps_its_links_by_policy() {
+    let plan = usual_plan(&example("rings"));
+    let hashed: Vec<_> = plan
+        .to_string()
+        .lines()
+        .filter(|line| line.contains("by policy_id") && line.contains("==>"))
+        .map(String::from)
+        .collect();
+    assert_eq!(hashed.len(), 1, "{plan}");
+    assert_eq!(exchanges(&plan).iter().filter(|route| matches!(route, Route::Hash(_))).count(), 1, "{plan}");
+}
+
+#[test]
+fn offices_reads_its_64_streams_in_one_stage_that_waits_for_nothing() {
+    let plan = usual_plan(&example("offices"));
+    let scans: Vec<_> =
+        stages(&plan, Scope::EachVersion).filter(|stage| matches!(stage.source, Source::Inputs { .. })).collect();
+    assert!(matches!(&scans[..], [scan] if scan.lookups().is_empty()), "{plan}");
+}
+
+#[test]
+fn no_prepared_table_is_sharded_by_a_hot_key() {
+    let plan = usual_plan(&example("clearinghouse"));
+    let is_claims =
+        |table: &&baton_plan::Table| table.scope == Scope::Once && table.schema.index_of("claim_id").is_ok();
+    assert!(plan.tables.iter().filter(is_claims).all(|table| table.placement == Placement::Scattered), "{plan}");
+}

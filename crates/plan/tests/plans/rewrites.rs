@@ -1,0 +1,94 @@
+//! What leaves the loop, and what must stay in it because it could fail.
+
+use baton_plan::{Operator, Plan, Role, Scope, Sizing, plan};
+
+use super::{compile, example, operators, sizing, usual_plan};
+
+/// A workflow with a state table `bar`, whose sink is the step `out`.
+fn with_steps(steps: &[&str]) -> Plan {
+    usual_plan(&format!(
+        "name: test\ninputs: {{claims: claims/, policies: policies/}}\nloop: {{iterations: 50}}\n\
+         state:\n  bar: {{start: 'SELECT 0 AS region, 5 AS cutoff'}}\nsteps:\n  {}\nsinks:\n  out: {{from: out}}\n",
+        steps.join("\n  ")
+    ))
+}
+
+/// Whether `explain` has these words before the loop, and not in it.
+fn runs_once(plan: &Plan, words: &str) -> bool {
+    let text = plan.to_string();
+    let (before, within) = text.split_once("\nIn each iteration\n").unwrap();
+    assert_ne!(before.contains(words), within.contains(words), "{words} in {text}");
+    before.contains(words)
+}
+
+#[test]
+fn a_fixed_join_moves_below_one_with_the_state() {
+    let plan = with_steps(&["out: SELECT c.claim_id, p.holder_age, b.cutoff FROM claims c JOIN bar b USING (region) \
+                             JOIN policies p USING (policy_id)"]);
+    assert!(runs_once(&plan, "on policy_id"));
+}
+
+#[test]
+fn a_fixed_filter_passes_another_step_only_if_that_cannot_fail() {
+    let filtered = "out: SELECT * FROM judged WHERE day = 7";
+    let compared = "judged: SELECT day, amount_cents > cutoff AS x FROM claims CROSS JOIN bar";
+    let divided = "judged: SELECT day, amount_cents / cutoff AS x FROM claims CROSS JOIN bar";
+    assert!(runs_once(&with_steps(&[compared, filtered]), "day = 7"));
+    assert!(!runs_once(&with_steps(&[divided, filtered]), "day = 7"));
+}
+
+#[test]
+fn a_part_that_can_fail_is_prepared_only_if_every_row_meets_it() {
+    let part = "amount_cents / line_items";
+    let plan = |select: &str| with_steps(&[&format!("out: SELECT {select}")]);
+    assert!(runs_once(&plan(&format!("$iteration + {part} AS x FROM claims")), part));
+    assert!(!runs_once(&plan(&format!("CASE WHEN $last THEN {part} END AS x FROM claims")), part));
+    assert!(!runs_once(&plan(&format!("cutoff + {part} AS x FROM claims JOIN bar USING (region)")), part));
+    assert!(runs_once(&plan("cutoff + amount_cents / 7 AS x FROM claims JOIN bar USING (region)"), "amount_cents / 7"));
+}
+
+#[test]
+fn a_ranking_is_cut_short_only_if_nothing_else_reads_it() {
+    let ranked =
+        "ranked: SELECT claim_id, rank() OVER (PARTITION BY region ORDER BY day + $iteration) AS place FROM claims";
+    let shortlists = |out: &str| {
+        let plan = with_steps(&[ranked, out]);
+        operators(&plan, Scope::EachVersion, |operator| matches!(operator, Operator::Shortlist { limit: 3, .. })).len()
+    };
+    assert_eq!(shortlists("out: SELECT * FROM ranked WHERE place < 4"), 1);
+    assert_eq!(shortlists("out: SELECT * FROM ranked WHERE place < 4 OR claim_id = 1"), 0);
+    assert_eq!(shortlists("out: SELECT * FROM ranked WHERE place < 4 UNION ALL SELECT * FROM ranked"), 0);
+}
+
+#[test]
+fn only_the_columns_that_rules_mention_are_read_until_a_rule_proves_that_wrong() {
+    let graph = compile(
+        "name: test\ninputs: {claims: claims/}\nloop: {iterations: 5}\nstate:\n  rules:\n    \
+         start: SELECT 1 AS rule_id, 'Day > 3' AS predicate, 1 AS weight\n\
+         steps:\n  out: SELECT sum(rule_score(rules)) AS total FROM claims\nsinks:\n  out: {from: out}\n",
+        1000,
+    );
+    assert!(plan(graph.clone(), sizing(2)).to_string().contains("reads `claims` (day)"));
+    assert!(plan(graph, Sizing { all_rule_columns: true, ..sizing(2) }).to_string().contains("notes"));
+}
+
+#[test]
+fn prepared_tables_are_known_by_their_rows_alone() {
+    let kept = |text: &str| -> Vec<u128> {
+        let plan = usual_plan(text);
+        let prepared = plan.tables.iter().filter(|table| table.scope == Scope::Once && table.role == Role::Rows);
+        prepared.map(|table| table.fingerprint).collect()
+    };
+    let shared_with_calibrate = |from: &str, to: &str| {
+        let text = example("calibrate");
+        assert!(text.contains(from));
+        let (usual, changed) = (kept(&text), kept(&text.replace(from, to)));
+        (changed.iter().filter(|print| usual.contains(print)).count(), changed.len())
+    };
+    assert_eq!(shared_with_calibrate("enriched", "joined"), (4, 4));
+    assert_eq!(shared_with_calibrate("400000, 2000, 150", "300000, 1000, 100"), (4, 4));
+    assert_eq!(shared_with_calibrate("400 AS cutoff", "450 AS cutoff"), (4, 4));
+    assert_eq!(shared_with_calibrate("400 AS cutoff FROM claims", "400 AS cutoff FROM claims WHERE day = 1"), (3, 4));
+    assert_eq!(shared_with_calibrate("least(99,", "least(98,"), (3, 4));
+    assert_eq!(shared_with_calibrate("JOIN providers v", "LEFT JOIN providers v"), (3, 4));
+}
