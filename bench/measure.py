@@ -24,8 +24,10 @@ except ModuleNotFoundError:
     os.execv(ROOT / ".venv/bin/python", [ROOT / ".venv/bin/python", *sys.argv])
 
 
-def parser(description):
+def parser(description, measures=()):
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
+    if measures:
+        parser.add_argument("measure", choices=measures)
     parser.add_argument("workflow", help="the name of an example, or a workflow file")
     parser.add_argument("--claims", type=count, default=1_000_000, help="such as 250000, 10k or 10m")
     parser.add_argument("--seed", type=int, default=1)
@@ -55,11 +57,13 @@ class Bench:
         self.data = options.data or claims_data(
             CACHE, options.claims, options.seed, bool(workflow.streams()), binary=options.baton
         )
+        self.want = self.answer_to(text)
+
+    def answer_to(self, text):
         files = sorted((str(file), file.stat().st_size, file.stat().st_mtime_ns) for file in self.data.rglob("*.*"))
         key = hashlib.sha256(repr((text, files)).encode()).hexdigest()[:16]
-        self.want = made_once(
-            CACHE / f"answer-{self.workflow.stem}-{key}", lambda out: oracle.run(workflow, self.data, out)
-        )
+        workflow = oracle.Workflow.parse(text)
+        return made_once(CACHE / f"answer-{self.workflow.stem}-{key}", lambda out: oracle.run(workflow, self.data, out))
 
     def time(self, program, *options):
         """Runs `program FILE --data ROOT --out DIR options`, and checks its answer.
@@ -86,12 +90,16 @@ class Bench:
     def time_baton(self, binary, *options):
         return self.time([binary, "run"], "--workers", self.options.workers, *options)
 
+    def time_duckdb(self, views):
+        options = ["--threads", len(self.cores), *(["--views"] if views else [])]
+        return self.time([sys.executable, ROOT / "tests/oracle", "run"], *options)
+
     def describe(self):
         data = self.options.data or f"{self.options.claims} claims"
         return f"{self.workflow.stem}, {data}, {self.options.workers} workers, {len(self.cores)} cores"
 
 
-def spread(seconds):
+def spread(seconds, unit="s"):
     """The median, and the range if there is one."""
-    middle = f"{statistics.median(seconds):.3f} s"
+    middle = f"{statistics.median(seconds):.3f} {unit}"
     return f"{middle} ({min(seconds):.3f} to {max(seconds):.3f})" if len(seconds) > 1 else middle

@@ -34,6 +34,15 @@ impl Layout {
         (0..self.shards).map(|shard| owner(shard).expect("a crew has a worker")).collect()
     }
 
+    /// For each shard, who would own it if its owner were lost.
+    pub fn next_owners(&self, crew: &[String]) -> Vec<Rank> {
+        let next = |(shard, owner): (usize, Rank)| {
+            let mut heirs = self.heirs(shard).filter_map(|heir| crew.binary_search(&self.homes[heir]).ok());
+            heirs.find(|&heir| heir != owner).unwrap_or(owner)
+        };
+        self.owners(crew).into_iter().enumerate().map(next).collect()
+    }
+
     /// The places that a shard goes to if its home is gone, in order. The shards of one home begin at different ones.
     pub fn heirs(&self, shard: usize) -> impl Iterator<Item = usize> + use<> {
         let homes = self.homes.len();

@@ -35,6 +35,8 @@ pub(crate) enum Request {
     Recall(String),
     /// Answers [`Reply::Yes`] once the record of this id is past this sequence number, or [`Reply::No`] after a while.
     Watch(String, u64),
+    /// Keep a copy of this shard of this prepared table, in case its owner is lost. Gets [`Reply::Yes`].
+    Spare(Fence, TableId, usize, Vec<Bytes>),
     Shelf(baton_store::Request),
 }
 
@@ -62,6 +64,8 @@ pub(crate) struct Start {
     pub sizing: Sizing,
     /// The owner of each shard.
     pub owners: Vec<Rank>,
+    /// Who would own each shard if its owner were lost.
+    pub heirs: Vec<Rank>,
     pub tuning: Tuning,
     /// The data may not fit in memory, so a sharded stage works on only a few of its shards at a time.
     pub is_tight: bool,

@@ -143,6 +143,10 @@ impl Node {
             Request::Watch(id, sequence) => {
                 yes_or_no(timeout(WATCH_TIME, self.witness.watch(&id, sequence)).await.is_ok())
             }
+            Request::Spare(fence, table, shard, batches) => match self.share(fence) {
+                Some(share) => yes_or_no(share.keep_spare(table, shard, batches).await.is_ok()),
+                None => Reply::No,
+            },
             Request::Shelf(request) => Reply::Shelf(self.shelf.handle(request).await),
         }
     }

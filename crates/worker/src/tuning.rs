@@ -11,6 +11,8 @@ pub struct Tuning {
     pub strategy: Strategy,
     /// Whether a stage takes no rows of a version until it has finished the one before.
     pub stop_senders: bool,
+    /// Whether each prepared shard is copied to its heir, so that its loss needs no rebuilding.
+    pub spare_shards: bool,
     /// The windows of all channels that end on one worker add up to this. A sender may pass its window by half, so what
     /// a worker holds for alignment stays under one and a half times this, whatever the skew and the size of the data.
     pub credit_bytes: usize,
@@ -34,6 +36,7 @@ impl Default for Tuning {
         Self {
             strategy: Strategy::default(),
             stop_senders: false,
+            spare_shards: false,
             credit_bytes: 20 << 20,
             min_window_bytes: 8 << 10,
             rows_per_worker: 100_000,
@@ -56,6 +59,7 @@ impl Tuning {
         Self {
             strategy: setting("BATON_STRATEGY").unwrap_or(defaults.strategy),
             stop_senders: setting::<String>("BATON_FAN_IN").is_some_and(|design| design == "stop"),
+            spare_shards: setting("BATON_SPARE_SHARDS").unwrap_or(false),
             credit_bytes: setting("BATON_CREDIT_BYTES").unwrap_or(defaults.credit_bytes),
             ..defaults
         }

@@ -108,6 +108,7 @@ impl Leading<'_> {
                 strategy: node.config.tuning.strategy,
             },
             is_tight: crew::overflow(node, self.submission, self.crew) > 0,
+            heirs: record.layout.next_owners(&record.workers),
             owners: record.layout.owners(&record.workers),
             tuning: node.config.tuning,
             first: head.version + 1,

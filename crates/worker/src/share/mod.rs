@@ -14,6 +14,7 @@ mod lane;
 mod memory;
 mod outlet;
 mod prepared;
+mod spare;
 mod stage;
 mod tables;
 mod topology;

@@ -104,6 +104,11 @@ impl Opened {
             most_held_bytes = share.inlets.take_most_held_bytes()
         );
         if version == BEFORE_LOOP {
+            for table in (0..share.plan.tables.len()).filter(|&table| self.is_read_by_the_loop(table)) {
+                if share.start.tuning.spare_shards && self.is_live(Target::Table(table)) {
+                    share.spawn(share.clone().send_spares(table));
+                }
+            }
             *share.pinned.lock() = Default::default();
             share.is_prepared.update(|is_prepared| *is_prepared = true);
         } else {
