@@ -10,17 +10,17 @@ from .queries import Queries, Table
 INPUT_COLUMNS = {"id": "int", "k": "int", "n": "int", "x": "float", "s": "text", "f": "bool"}
 
 
-def random_case(seed):
-    """The text of a case file."""
-    documents = _Builder(seed).build()
+def random_case(seed, queries=Queries):
+    """The text of a case file, whose steps are made by an instance of `queries`."""
+    documents = _Builder(seed, queries).build()
     return "---\n".join(yaml.safe_dump(part, sort_keys=False, width=110, allow_unicode=True) for part in documents)
 
 
 class _Builder:
-    def __init__(self, seed):
+    def __init__(self, seed, queries):
         self.random = Random(seed)
         self.tables = []
-        self.queries = Queries(self.random, self.tables)
+        self.queries = queries(self.random, self.tables)
         loop = {"iterations": self.random.randint(2, 7), "in_flight": self.random.choice([1, 1, 2, 3])}
         self.file = {"name": f"random_{seed}", "inputs": {}, "loop": loop, "state": {}, "steps": {}, "sinks": {}}
         self.facts = {"data": {}, "oracle_steps": {}}
