@@ -156,6 +156,10 @@ struct NoDisk;
 
 #[async_trait]
 impl baton_host::Disk for NoDisk {
+    fn spill(&self, _: &[u8]) -> io::Result<Box<dyn baton_host::Spilled>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
     async fn write(&self, _: &str, _: Bytes) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())
     }
