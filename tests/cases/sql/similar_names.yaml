@@ -21,7 +21,7 @@ steps:
     SELECT sum(CASE WHEN k IN (SELECT k FROM c) THEN 1 ELSE 0 END) AS n, sum(CASE WHEN k IN (SELECT k FROM b) THEN 1
     ELSE 0 END) AS m FROM a
   ordered: SELECT k, sum(x) AS x FROM a GROUP BY k ORDER BY sum(x) DESC, k LIMIT 3
-  beside_unnest: SELECT unnest([x, x + 1]) AS k, k AS x, id FROM a
+  beside_unnest: SELECT unnest([x, x + 1]) AS x, x AS k, k AS n, upper(s) AS s FROM a
 sinks:
   sums: {from: sums}
   running: {from: running}

@@ -9,6 +9,7 @@ mod pattern;
 mod relation;
 mod scalar;
 mod subquery;
+mod trial;
 mod window;
 
 use std::{collections::HashMap, rc::Rc};
@@ -39,7 +40,7 @@ pub fn query(plan: &LogicalPlan, node_of: &dyn Fn(&str) -> Option<NodeId>) -> Re
 /// An expression without subqueries, in which the columns of `schema` stand for `columns`.
 pub fn expression(expr: &datafusion_expr::Expr, schema: DFSchemaRef, columns: Vec<Column>) -> Result<Expr> {
     let lowered = Lowered::table(Rel::unit(), schema, columns);
-    Lowering::new(&|_| None).site(&lowered).expr(expr)
+    Lowering { is_submission: false, ..Lowering::new(&|_| None) }.site(&lowered).expr(expr)
 }
 
 /// The lowering of one query.
@@ -49,6 +50,8 @@ struct Lowering<'a> {
     outer: Vec<Scope>,
     /// What the select lists call the columns that DataFusion names, so that a plan reads like its query.
     aliases: HashMap<String, String>,
+    /// Whether to look for errors ahead of the rows. A predicate meets its rows at once.
+    is_submission: bool,
 }
 
 /// What an expression can name.
@@ -121,7 +124,7 @@ struct Site<'a, 'b> {
 
 impl<'b> Lowering<'b> {
     fn new(node_of: &'b dyn Fn(&str) -> Option<NodeId>) -> Self {
-        Self { node_of, outer: vec![], aliases: HashMap::new() }
+        Self { node_of, outer: vec![], aliases: HashMap::new(), is_submission: true }
     }
 
     /// A column for the result of `function`, which DataFusion calls `name`.

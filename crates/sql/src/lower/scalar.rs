@@ -13,7 +13,7 @@ use datafusion_expr::{
     simplify::{ExprSimplifyResult, SimplifyContext},
 };
 
-use super::{Result, Scope, Site, aggregate::unaliased};
+use super::{Result, Scope, Site, aggregate::unaliased, trial::try_call};
 use crate::{
     algebra::{Column, Rel, expr::*},
     problem::Problem,
@@ -182,7 +182,11 @@ impl Site<'_, '_> {
         if data_type.is_null() {
             return Ok(null(data_type));
         }
-        Ok(Expr { kind: ExprKind::Function(call.func.clone(), self.exprs(&call.args)?), data_type: data_type.clone() })
+        let arguments = self.exprs(&call.args)?;
+        if self.lowering.is_submission {
+            try_call(&call.func, &arguments, data_type)?;
+        }
+        Ok(Expr { kind: ExprKind::Function(call.func.clone(), arguments), data_type: data_type.clone() })
     }
 
     /// A query without a `FROM` applies the rules to the row of the query around it.

@@ -31,7 +31,7 @@ pub struct Registry {
     pub aggregates: BTreeMap<String, Arc<AggregateUDF>>,
     pub windows: BTreeMap<String, Arc<WindowUDF>>,
     pub planners: Vec<Arc<dyn ExprPlanner>>,
-    pub options: ConfigOptions,
+    pub options: Arc<ConfigOptions>,
 }
 
 impl Registry {
@@ -62,7 +62,7 @@ impl Registry {
                 Arc::new(datafusion_functions_aggregate::planner::AggregateFunctionPlanner),
                 Arc::new(datafusion_functions_window::planner::WindowFunctionPlanner),
             ],
-            options,
+            options: Arc::new(options),
         }
     }
 
@@ -81,6 +81,10 @@ impl Registry {
         matches!(name, "row_number" | "rank" | "dense_rank" | "ntile")
             || matches!(name, "cardinality" | "array_length" | "array_ndims" | "array_position")
     }
+}
+
+pub fn options() -> Arc<ConfigOptions> {
+    REGISTRY.options.clone()
 }
 
 fn by_name<T>(functions: Vec<Arc<T>>, names: fn(&T) -> (&str, &[String])) -> BTreeMap<String, Arc<T>> {

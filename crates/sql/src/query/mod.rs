@@ -9,7 +9,7 @@ mod survey;
 mod using;
 
 pub use bind::Binder;
-pub use functions::{FIRST, RuleSetFunction, SIDE, aggregate_named};
+pub use functions::{FIRST, RuleSetFunction, SIDE, aggregate_named, options};
 pub use parse::{Query, parse_condition, with_stack_for};
 pub use survey::{Mention, Survey};
 

@@ -45,13 +45,12 @@ pub fn order_by_names(items: &[ast::SelectItem], order_by: &mut ast::OrderBy) {
     }
 }
 
-/// Below an `unnest` DataFusion puts the other items beside the columns that the `unnest` needs, where an alias may
+/// Below an `unnest` DataFusion puts the other items beside the columns that any item names, where an alias may
 /// clash with one of those. An item that seems to use the `unnest` stays above it.
 pub fn lift_above_unnest(select: &mut ast::Select) {
     let surveys: Vec<_> = select.projection.iter().map(ItemSurvey::of).collect();
     let Some(unnest) = surveys.iter().find_map(|item| item.unnest.as_ref()) else { return };
-    let is_needed =
-        |alias: &Ident| surveys.iter().any(|item| item.unnest.is_some() && item.columns.contains(&folded(alias)));
+    let is_needed = |alias: &Ident| surveys.iter().any(|item| item.columns.contains(&folded(alias)));
     let mut others: Vec<_> = (select.projection.iter_mut().zip(&surveys))
         .filter_map(|(item, survey)| match item {
             ast::SelectItem::ExprWithAlias { expr, alias } if survey.unnest.is_none() => Some((expr, &*alias)),

@@ -1,0 +1,51 @@
+//! Tries a function call at submission.
+//!
+//! Many of DataFusion's functions check their arguments only when they are called: that a unit is constant and known,
+//! that a regular expression compiles, that a type is one they handle.
+
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+};
+
+use arrow::{
+    array::new_null_array,
+    datatypes::{DataType, Field},
+};
+use baton_plan::Expr;
+use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF};
+
+use super::Result;
+use crate::{
+    algebra::expr::{columns_of, constant_of},
+    problem::Problem,
+    query::options,
+};
+
+/// Refuses a call that fails whatever the rows are, which shows in its failing both on no row and on one of NULLs.
+pub fn try_call(function: &ScalarUDF, arguments: &[Expr], data_type: &DataType) -> Result<()> {
+    let computed: Vec<_> = arguments.iter().filter(|argument| constant_of(argument).is_none()).collect();
+    // What names no column reaches the function as one value, and an error in that is the run's to report.
+    if computed.is_empty() || computed.iter().any(|argument| columns_of(argument).is_empty()) {
+        return Ok(());
+    }
+    let field = |data_type: &DataType| Arc::new(Field::new("value", data_type.clone(), true));
+    let error_on = |rows| {
+        let value = |argument: &Expr| match constant_of(argument) {
+            Some(known) => ColumnarValue::Scalar(known.clone()),
+            None => ColumnarValue::Array(new_null_array(&argument.data_type, rows)),
+        };
+        let call = ScalarFunctionArgs {
+            args: arguments.iter().map(value).collect(),
+            arg_fields: arguments.iter().map(|argument| field(&argument.data_type)).collect(),
+            number_rows: rows,
+            return_field: field(data_type),
+            config_options: options(),
+        };
+        catch_unwind(AssertUnwindSafe(|| function.invoke_with_args(call))).ok()?.err()
+    };
+    let Some(error) = error_on(0).and_then(|_| error_on(1)) else { return Ok(()) };
+    let name = function.name();
+    let cause = format!("`{name}` cannot take these arguments: {}", Problem::from(error).cause);
+    Err(Problem::new(cause, "check them against DataFusion's description of the function").near(name))
+}
