@@ -26,8 +26,9 @@ The first rule has a price: `WHERE a.x * 2 > 100` stays above a join, though it 
 
 ## What running odd queries found
 
-About 250 one-query workflows were run on a cluster and compared with DuckDB; the useful ones are now in
-`tests/cases/sql`. I expected the bugs in decorrelation. None was there. Nearly all were in how DataFusion names things:
+About 300 one-query workflows were run on a cluster and compared with DuckDB; the useful ones are now in
+`tests/cases/sql`. I expected wrong answers from decorrelation, and it gave none. Nearly all the trouble was in how
+DataFusion names things:
 
 - It finds a computed column again by a name that leaves out casts, parentheses and subqueries. So
   `sum((a + b) * c)` beside `sum(a + b * c)`, or two `sum(CASE WHEN k IN (SELECT ...) ...)`, were refused as
@@ -39,6 +40,11 @@ About 250 one-query workflows were run on a cluster and compared with DuckDB; th
 Three more were seen in its source before any test, and handled from the start: a `USING` column is one side's column
 even in a full join; `INTERSECT ALL` and `EXCEPT ALL` are planned as plain semi and anti joins, which ignore the counts;
 and `row_number` is unsigned, so that `place <= 50` would compare decimals.
+
+A sweep over every scalar function with assorted arguments gave 544 calls that passed the check, of which 93 failed in
+the run. Many functions look at their arguments only when they are called. `lower/trial.rs` now calls each one at
+submission, on no row and on a row of NULLs, and that refuses 42 of the 93. The rest mostly depend on the values,
+such as text that is no date.
 
 ## Time
 

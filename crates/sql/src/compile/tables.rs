@@ -36,7 +36,7 @@ pub fn distinct_names(names: &[String]) -> Vec<String> {
 pub fn check_output(names: &[String], schema: &Schema) -> Result<(), Problem> {
     if let Some(field) = schema.fields().iter().find(|field| !is_writable(field.data_type())) {
         let cause = format!(
-            "its column `{}` is a {}, which a Parquet file cannot hold",
+            "its column `{}` has the type {}, which a Parquet file cannot hold",
             field.name(),
             type_name(field.data_type())
         );

@@ -89,6 +89,11 @@ impl Site<'_, '_> {
             [only] => only.clone(),
             _ => return Err(Problem::unsupported(&format!("`{name}` of several arguments")).near(name)),
         };
+        // SQL gives such an aggregate to the outer query, and DataFusion to this one.
+        if !columns_of(&argument).is_empty() && !self.rel.feeds(&argument) {
+            let cause = format!("this `{name}` in a subquery names only columns of the outer query");
+            return Err(Problem::new(cause, "compute it in the outer query, or in a step of its own").near(name));
+        }
         if let Some(filter) = filter {
             argument = only_if(self.condition(filter)?, argument);
         }
