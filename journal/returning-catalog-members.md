@@ -82,3 +82,10 @@ the newest log was from a member's former life, so its peers kept telling it to 
 against a disk, and is now told apart from a crash.
 After that, seeds 0 to 4 came back from all 100 faults, in 33 s at worst, and the 300 faults above were repeated with no
 write lost.
+
+## Still slow
+
+Once, a power cut just after a promotion, with another disk wiped, took 19 s to mend. Probably neither survivor had the
+promotion marked as committed on disk, so it took a rebuild. Thinking that through showed a hole: the launcher counted a
+disk from just before it asked for the promotion, so a mere learner's could have been chosen to rebuild from. A disk now
+counts once its own log holds the promotion. All the random faults were run again after this, and passed.

@@ -157,6 +157,7 @@ impl Launcher {
         loop {
             if let Ok(Ok(())) = timeout(PROBE_WITHIN, own.probe()).await {
                 if self.report.lock().stage != Stage::Serving {
+                    self.on_disk(|disk| disk.mark_learner(false)).await?;
                     tracing::info!("etcd member {}: part of a quorum", own.address);
                 }
                 self.update(|report| (report.stage, report.exit) = (Stage::Serving, None));

@@ -73,8 +73,6 @@ impl Launcher {
     }
 
     async fn vote(&mut self, seat: &Seat) -> anyhow::Result<()> {
-        // First, since a promotion may take effect although its answer is lost.
-        self.on_disk(|disk| disk.mark_learner(false)).await?;
         self.while_there_is_a_quorum(async |through| seat.promote(&through).await).await?;
         self.watch(false).await
     }

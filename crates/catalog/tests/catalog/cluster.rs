@@ -167,7 +167,7 @@ impl Cluster {
         fs::read_to_string(self.path(member, "log")).unwrap()
     }
 
-    fn path(&self, member: usize, what: &str) -> PathBuf {
+    pub fn path(&self, member: usize, what: &str) -> PathBuf {
         self.dir.path().join(format!("{member}.{what}"))
     }
 }

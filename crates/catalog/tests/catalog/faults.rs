@@ -145,6 +145,22 @@ async fn empty_members_found_no_second_cluster_but_wait_for_the_last_disk() {
 }
 
 #[tokio::test]
+async fn a_disk_counts_from_the_moment_that_its_promotion_is_in_its_log() {
+    let (mut cluster, mut load) = loaded(3).await;
+    cluster.kill(&[2]).await;
+    load.advances().await;
+    cluster.start_all().await;
+    cluster.kill(&[0]).await;
+    load.advances().await;
+    cluster.kill(&[1, 2]).await;
+    // As if its launcher had died before it heard of the promotion.
+    std::fs::write(cluster.path(2, "disk").join("etcd/learner"), "").unwrap();
+    (0..2).for_each(|member| cluster.change(member, Disk::Empty));
+    cluster.start_all().await;
+    load.finish(&cluster, 3).await;
+}
+
+#[tokio::test]
 async fn two_disks_of_five_rebuild_the_cluster() {
     let (mut cluster, mut load) = loaded(5).await;
     cluster.kill(&[0, 1]).await;

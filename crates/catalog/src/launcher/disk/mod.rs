@@ -15,7 +15,8 @@ use anyhow::Context;
 use self::wal::Log;
 pub(super) use self::wal::Position;
 
-/// A file that says that the data beside it is a learner's, which has never voted and has promised nothing.
+/// A file that says that the data beside it began as a learner's, and has not been seen in a quorum. Unless its log
+/// holds the promotion, it has never voted and has promised nothing.
 const LEARNER_MARK: &str = "learner";
 
 #[derive(Clone)]
@@ -31,7 +32,9 @@ impl Disk {
 
     /// How far the log goes, if a member could vote with it: not if it is missing, damaged or has never met a leader.
     pub fn inspect(&self) -> Option<Position> {
-        if !self.data().join("member").exists() || self.data().join(LEARNER_MARK).exists() {
+        let is_learner =
+            self.data().join(LEARNER_MARK).exists() && !self.log().is_ok_and(|log| log.promoted_at.is_some());
+        if is_learner || !self.data().join("member").exists() {
             return None;
         }
         let inspection =
@@ -83,6 +86,9 @@ impl Disk {
 
     pub fn mark_learner(&self, is_learner: bool) -> io::Result<()> {
         let mark = self.data().join(LEARNER_MARK);
+        if is_learner == mark.exists() {
+            return Ok(());
+        }
         if is_learner { fs::write(mark, "") } else { fs::remove_file(mark) }?;
         File::open(self.data())?.sync_all()
     }

@@ -13,10 +13,12 @@ use anyhow::{Context, bail, ensure};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
+const METADATA: i64 = 1;
 const ENTRY: i64 = 2;
 const HARD_STATE: i64 = 3;
 const CARRIED_CHECKSUM: i64 = 4;
 const SNAPSHOT: i64 = 5;
+const ADD_VOTER: i32 = 0;
 const MAX_RECORD_BYTES: u64 = 16 << 20;
 const SECTOR_BYTES: u64 = 512;
 
@@ -38,11 +40,29 @@ struct Record {
 }
 
 #[derive(Message)]
+struct Metadata {
+    #[prost(uint64, tag = 1)]
+    member: u64,
+}
+
+#[derive(Message)]
 struct Entry {
+    #[prost(bool, tag = 1)]
+    changes_members: bool,
     #[prost(uint64, tag = 2)]
     term: u64,
     #[prost(uint64, tag = 3)]
     index: u64,
+    #[prost(bytes = "vec", tag = 4)]
+    data: Vec<u8>,
+}
+
+#[derive(Message)]
+struct ChangeOfMembers {
+    #[prost(int32, tag = 2)]
+    kind: i32,
+    #[prost(uint64, tag = 3)]
+    member: u64,
 }
 
 #[derive(Message)]
@@ -66,6 +86,9 @@ struct HardState {
 #[derive(Default)]
 pub(super) struct Log {
     pub last: Position,
+    /// The index of the entry that makes this log's member a voter, if that is in the files.
+    pub promoted_at: Option<u64>,
+    member: u64,
     state: HardState,
     checksum: u32,
     /// Where the next record would go.
@@ -114,8 +137,15 @@ impl Log {
     fn note(&mut self, record: Record) -> anyhow::Result<()> {
         self.checksum = record.checksum;
         match record.kind {
-            // An entry replaces any at or after its index.
-            ENTRY => self.last = Entry::decode(&*record.data).map(|Entry { term, index }| Position { term, index })?,
+            METADATA => self.member = Metadata::decode(&*record.data)?.member,
+            ENTRY => {
+                // An entry replaces any at or after its index.
+                let Entry { changes_members, term, index, data } = Entry::decode(&*record.data)?;
+                self.last = Position { term, index };
+                let change = changes_members.then(|| ChangeOfMembers::decode(&*data)).transpose()?;
+                let promotes = change.is_some_and(|change| change.kind == ADD_VOTER && change.member == self.member);
+                self.promoted_at = self.promoted_at.filter(|&at| at < index).or(promotes.then_some(index));
+            }
             SNAPSHOT => {
                 let Snapshot { term, index } = Snapshot::decode(&*record.data)?;
                 self.last = self.last.max(Position { term, index });
