@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Instant};
 use baton_columns::{BATCH_ROWS, Batch, Iteration};
 use baton_plan::EdgeId;
 
-use crate::Result;
+use crate::{Result, coalesce::Coalescer};
 
 /// Rows on their way down an edge.
 #[derive(Clone, Debug)]
@@ -51,20 +51,27 @@ pub(crate) struct Node {
     /// Its place in [`baton_plan::Stage::operators`].
     pub position: usize,
     pub origin: Arc<str>,
-    pub readers: Vec<Node>,
+    pub readers: Readers,
+}
+
+/// The operators that get the rows of another, or of the source.
+#[derive(Default)]
+pub(crate) struct Readers {
+    pub nodes: Vec<Node>,
+    pub coalescer: Option<Coalescer>,
 }
 
 /// One thread's share of a stage, for one version. After an error it must be dropped.
 pub struct Lane {
-    nodes: Vec<Node>,
+    readers: Readers,
     iteration: Arc<Iteration>,
     stats: Vec<OperatorStats>,
     is_bound: bool,
 }
 
 impl Lane {
-    pub(crate) fn new(nodes: Vec<Node>, operators: usize, iteration: Arc<Iteration>) -> Self {
-        Self { nodes, iteration, stats: vec![OperatorStats::default(); operators], is_bound: false }
+    pub(crate) fn new(readers: Readers, operators: usize, iteration: Arc<Iteration>) -> Self {
+        Self { readers, iteration, stats: vec![OperatorStats::default(); operators], is_bound: false }
     }
 
     /// Takes rows of the stage's source, and appends whatever is ready to be sent.
@@ -75,27 +82,27 @@ impl Lane {
     /// Ends the source, and appends all that is left. The figures are in the order of [`baton_plan::Stage::operators`].
     pub fn finish(&mut self, outputs: &mut Vec<Output>) -> Result<Vec<OperatorStats>> {
         self.drive(outputs, |source| source.finish_readers())?;
-        self.nodes.clear();
+        self.readers = Readers::default();
         Ok(self.stats.clone())
     }
 
     fn drive(&mut self, outputs: &mut Vec<Output>, work: impl FnOnce(&mut Downstream) -> Result<()>) -> Result<()> {
         if !self.is_bound {
-            bind(&self.nodes, &self.iteration)?;
+            bind(&self.readers, &self.iteration)?;
             self.is_bound = true;
         }
         let mut ledger = Ledger { stats: &mut self.stats, outputs, since: Instant::now(), has_named_error: false };
         work(&mut Downstream {
             iteration: &self.iteration,
             position: None,
-            readers: &mut self.nodes,
+            readers: &mut self.readers,
             ledger: &mut ledger,
         })
     }
 }
 
-fn bind(nodes: &[Node], iteration: &Iteration) -> Result<()> {
-    nodes.iter().try_for_each(|node| {
+fn bind(readers: &Readers, iteration: &Iteration) -> Result<()> {
+    readers.nodes.iter().try_for_each(|node| {
         node.operation.bind(iteration).map_err(|error| error.within(&node.origin))?;
         bind(&node.readers, iteration)
     })
@@ -124,21 +131,30 @@ pub(crate) struct Downstream<'a, 'lane> {
     pub iteration: &'lane Iteration,
     /// The operator's place, or `None` for the source.
     position: Option<usize>,
-    readers: &'a mut [Node],
+    readers: &'a mut Readers,
     ledger: &'a mut Ledger<'lane>,
 }
 
 impl Downstream<'_, '_> {
-    /// Runs the readers on these rows, a slice at a time, so that each slice is still in the cache for the last of them.
+    /// Gives rows to the readers, now or, if they are few, together with the next.
     pub fn emit(&mut self, batch: Batch) -> Result<()> {
         if let Some(position) = self.position {
             self.ledger.stats[position].rows_out += batch.rows() as u64;
-            self.ledger.charge(position);
         }
+        match &mut self.readers.coalescer {
+            _ if batch.rows() == 0 => Ok(()),
+            Some(coalescer) => coalescer.push(batch).into_iter().flatten().try_for_each(|batch| self.deliver(&batch)),
+            None => self.deliver(&batch),
+        }
+    }
+
+    /// Goes a slice at a time, so that each slice is still in the cache for the last reader.
+    fn deliver(&mut self, batch: &Batch) -> Result<()> {
+        self.position.inspect(|&position| self.ledger.charge(position));
         for offset in (0..batch.rows()).step_by(BATCH_ROWS) {
             let slice = batch.slice(offset, BATCH_ROWS.min(batch.rows() - offset));
-            for reader in 0..self.readers.len() {
-                self.ledger.stats[self.readers[reader].position].rows_in += slice.rows() as u64;
+            for reader in 0..self.readers.nodes.len() {
+                self.ledger.stats[self.readers.nodes[reader].position].rows_in += slice.rows() as u64;
                 self.run(reader, |operation, next| operation.push(slice.clone(), next))?;
             }
         }
@@ -154,10 +170,13 @@ impl Downstream<'_, '_> {
     }
 
     fn finish_readers(&mut self) -> Result<()> {
-        (0..self.readers.len()).try_for_each(|reader| {
+        match self.readers.coalescer.as_mut().and_then(Coalescer::take) {
+            Some(batch) => self.deliver(&batch)?,
+            None => self.position.into_iter().for_each(|position| self.ledger.charge(position)),
+        }
+        (0..self.readers.nodes.len()).try_for_each(|reader| {
             self.run(reader, |operation, next| {
                 operation.finish(next)?;
-                next.position.inspect(|&position| next.ledger.charge(position));
                 next.finish_readers()
             })
         })
@@ -168,7 +187,7 @@ impl Downstream<'_, '_> {
         reader: usize,
         work: impl FnOnce(&mut dyn Operation, &mut Downstream) -> Result<()>,
     ) -> Result<()> {
-        let Node { operation, position, origin, readers } = &mut self.readers[reader];
+        let Node { operation, position, origin, readers } = &mut self.readers.nodes[reader];
         let mut next =
             Downstream { iteration: self.iteration, position: Some(*position), readers, ledger: self.ledger };
         let result = work(operation.as_mut(), &mut next);

@@ -10,6 +10,8 @@
 mod aggregate;
 mod canonical;
 pub mod carried;
+mod cluster;
+mod coalesce;
 mod join;
 mod keys;
 mod lane;

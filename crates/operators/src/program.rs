@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
-use baton_columns::{Evaluator, Iteration, Kernels};
-use baton_plan::{Operator, Pipe, Plan, StageId};
+use baton_columns::{Batch, Evaluator, Iteration, Kernels};
+use baton_plan::{Operator, Pipe, Plan, StageId, TableId};
 
 use crate::{
     Lane, Part,
     aggregate::{Aggregate, AggregateSpec, Phase},
+    cluster,
+    coalesce::{Coalescer, Read, read_by},
     join::{Join, JoinSpec},
-    lane::{Node, Operation},
+    lane::{Node, Operation, Readers},
     rowwise::{Filter, Pass, Project, Single},
     send::{Sender, SenderSpec},
     shortlist::{Shortlist, ShortlistSpec},
@@ -21,10 +23,13 @@ use crate::{
 /// A plan, ready to start lanes.
 pub struct Program {
     stages: Vec<CompiledStage>,
+    /// For each table, the columns by which [`Self::arrange`] sorts it.
+    cluster_keys: Vec<Vec<usize>>,
+    kernels: Kernels,
 }
 
 struct CompiledStage {
-    pipes: Vec<CompiledPipe>,
+    readers: CompiledReaders,
     operators: usize,
     lookups: usize,
 }
@@ -34,7 +39,13 @@ struct CompiledPipe {
     position: usize,
     origin: Arc<str>,
     skips_readers_at_last: bool,
-    readers: Vec<CompiledPipe>,
+    readers: CompiledReaders,
+}
+
+struct CompiledReaders {
+    pipes: Vec<CompiledPipe>,
+    /// If they may be given very few rows at a time, the columns that they read.
+    coalesces: Option<Read>,
 }
 
 /// Makes an operator with nothing accumulated, given the stage's lookups.
@@ -50,32 +61,49 @@ impl Program {
     pub fn with_kernels(plan: Arc<Plan>, kernels: Kernels) -> Arc<Self> {
         let stages = plan.stages.iter().map(|stage| {
             let mut compiler = Compiler { plan: &plan, kernels, operators: 0, lookups: 0 };
-            let pipes = compiler.pipes(&stage.pipes);
-            CompiledStage { pipes, operators: compiler.operators, lookups: compiler.lookups }
+            let readers = compiler.readers(&stage.pipes, true);
+            CompiledStage { readers, operators: compiler.operators, lookups: compiler.lookups }
         });
-        Arc::new(Self { stages: stages.collect() })
+        let cluster_keys = (0..plan.tables.len()).map(|table| cluster::key_of(&plan, table)).collect();
+        Arc::new(Self { stages: stages.collect(), cluster_keys, kernels })
+    }
+
+    /// Whether [`Self::arrange`] has anything to do for the parts of `table`.
+    pub fn arranges(&self, table: TableId) -> bool {
+        self.kernels == Kernels::Fast && !self.cluster_keys[table].is_empty()
+    }
+
+    /// The rows of one shard of a prepared table, in the order in which the loop reads them fastest.
+    pub fn arrange(&self, table: TableId, batches: Vec<Batch>) -> Vec<Batch> {
+        // A key that cannot be sorted fails, with its query's name, in the operator that uses it.
+        let clustered =
+            self.arranges(table).then(|| cluster::cluster(&batches, &self.cluster_keys[table], self.kernels));
+        clustered.and_then(Result::ok).unwrap_or(batches)
     }
 
     /// A lane of `stage` for one version. `lookups` are in the order of [`baton_plan::Stage::lookups`].
     pub fn lane(&self, stage: StageId, iteration: Arc<Iteration>, lookups: Vec<Arc<Part>>) -> Lane {
         let stage = &self.stages[stage];
         assert_eq!(lookups.len(), stage.lookups, "a lane needs one part for each join");
-        Lane::new(start(&stage.pipes, &lookups, iteration.is_last()), stage.operators, iteration)
+        Lane::new(start(&stage.readers, &lookups, iteration.is_last()), stage.operators, iteration)
     }
 }
 
-fn start(pipes: &[CompiledPipe], lookups: &[Arc<Part>], is_last: bool) -> Vec<Node> {
+fn start(readers: &CompiledReaders, lookups: &[Arc<Part>], is_last: bool) -> Readers {
     let node = |pipe: &CompiledPipe| Node {
         operation: (pipe.start)(lookups),
         position: pipe.position,
         origin: pipe.origin.clone(),
         readers: if is_last && pipe.skips_readers_at_last {
-            Vec::new()
+            Readers::default()
         } else {
             start(&pipe.readers, lookups, is_last)
         },
     };
-    pipes.iter().map(node).collect()
+    Readers {
+        nodes: readers.pipes.iter().map(node).collect(),
+        coalescer: readers.coalesces.clone().map(Coalescer::new),
+    }
 }
 
 /// Walks one stage, and counts its operators and its joins.
@@ -87,7 +115,11 @@ struct Compiler<'a> {
 }
 
 impl Compiler<'_> {
-    fn pipes(&mut self, pipes: &[Pipe]) -> Vec<CompiledPipe> {
+    fn readers(&mut self, pipes: &[Pipe], may_be_sparse: bool) -> CompiledReaders {
+        // These gather their rows anyway.
+        let gathers = |pipe: &Pipe| matches!(pipe.operator, Operator::Send(_) | Operator::Window(_));
+        let coalesces =
+            (may_be_sparse && self.kernels == Kernels::Fast && !pipes.iter().all(gathers)).then(|| read_by(pipes));
         let compile = |pipe: &Pipe| {
             self.operators += 1;
             CompiledPipe {
@@ -95,10 +127,10 @@ impl Compiler<'_> {
                 start: self.operator(pipe),
                 origin: pipe.origin.clone(),
                 skips_readers_at_last: matches!(pipe.operator, Operator::UnlessLast),
-                readers: self.pipes(&pipe.readers),
+                readers: self.readers(&pipe.readers, matches!(pipe.operator, Operator::Filter(_) | Operator::Join(..))),
             }
         };
-        pipes.iter().map(compile).collect()
+        CompiledReaders { pipes: pipes.iter().map(compile).collect(), coalesces }
     }
 
     fn operator(&mut self, pipe: &Pipe) -> Starter {

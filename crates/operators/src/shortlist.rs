@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use arrow::{buffer::BooleanBuffer, datatypes::DataType};
-use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Int, Ints, Iteration, Kernels, Selection, with_ints};
+use arrow::{array::BooleanBufferBuilder, buffer::BooleanBuffer, datatypes::DataType};
+use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Int, Iteration, Kernels, with_ints};
 use baton_plan::{Expr, SortKey};
 
 use crate::{
@@ -11,13 +11,14 @@ use crate::{
     keys::{Id, KeyTable},
     lane::{Downstream, Operation},
     order::{Buckets, Direction, Order, fixed_ordinals},
-    waiting::Waiting,
 };
 
 /// Fewer candidates than this are not worth a sort before the end.
 const FEW_ROWS: usize = 4096;
 /// The operator gives its candidates and starts afresh when it has kept this many.
 const MOST_KEPT_ROWS: usize = 16 * BATCH_ROWS;
+/// Each unread piece keeps a whole batch alive.
+const MOST_UNREAD_PIECES: usize = 8;
 
 pub(crate) struct ShortlistSpec {
     /// The keys, then the values of the order.
@@ -44,88 +45,120 @@ impl ShortlistSpec {
 pub(crate) struct Shortlist {
     spec: Arc<ShortlistSpec>,
     groups: KeyTable,
-    /// The input's columns, and then each row's group.
-    candidates: Waiting,
+    pieces: Vec<Piece>,
     /// How many candidates the last pruning left.
     kept_rows: usize,
-    /// For each group, the greatest [`standings`] with which a row still has a chance.
+    /// For each group, the greatest of [`Self::standings`] with which a row still has a chance.
     bars: Vec<i64>,
+}
+
+/// Candidates from one batch. Most will be dropped, so their columns are left unread for a while.
+struct Piece {
+    rows: Batch,
+    groups: Vec<Id>,
+    is_materialised: bool,
+}
+
+impl Piece {
+    fn filter(&self, mask: &BooleanBuffer) -> Self {
+        let groups = mask.set_indices().map(|row| self.groups[row]).collect();
+        Self { rows: self.rows.filter(mask), groups, is_materialised: false }
+    }
 }
 
 impl Shortlist {
     pub fn new(spec: Arc<ShortlistSpec>) -> Self {
         let groups = KeyTable::new(&spec.key_types, spec.kernels);
-        Self { spec, groups, candidates: Waiting::default(), kept_rows: 0, bars: Vec::new() }
+        Self { spec, groups, pieces: Vec::new(), kept_rows: 0, bars: Vec::new() }
     }
 
-    pub fn add(&mut self, batch: Batch, iteration: &Iteration) -> Result<()> {
-        let values = self.spec.values.evaluate(&batch, iteration)?;
+    pub fn add(&mut self, rows: Batch, iteration: &Iteration) -> Result<()> {
+        let values = self.spec.values.evaluate(&rows, iteration)?;
         let (keys, order) = values.split_at(self.spec.key_types.len());
-        let groups = self.groups.insert(keys, batch.rows())?;
+        let mut piece = Piece { groups: self.groups.insert(keys, rows.rows())?, rows, is_materialised: false };
         self.bars.resize(self.groups.len(), i64::MAX);
-        let has_chance = self.standings(order).map(|standings| {
-            BooleanBuffer::collect_bool(batch.rows(), |row| standings[row] <= self.bars[groups[row] as usize])
-        });
-        let groups = Ints::new(groups.into_iter().map(|group| group as i32).collect::<Vec<_>>());
-        let columns = batch.columns().iter().cloned().chain([Column::from_ints(DataType::Int32, groups, None)]);
-        let mut batch = Batch::new(columns.collect(), batch.rows());
-        if let Some(has_chance) = has_chance {
-            batch = batch.filter(&has_chance);
-        }
-        // Pruning the new rows by themselves saves copying all their columns.
-        if batch.rows() >= FEW_ROWS.max(self.spec.limit.saturating_mul(4 * self.groups.len())) {
-            batch = self.prune(&batch, iteration)?;
-        }
-        if batch.rows() > 0 {
-            self.candidates.add(batch);
-        }
-        if self.candidates.rows >= FEW_ROWS + 2 * self.kept_rows.max(self.spec.limit.min(u32::MAX as usize))
-            && let Some(candidates) = self.candidates.take()
+        if self.kept_rows > 0
+            && let Some(standings) = order.first().and_then(|first| self.standings(first))
         {
-            let kept = self.prune(&candidates, iteration)?;
-            self.kept_rows = kept.rows();
-            self.candidates.add(kept);
+            let has_chance = |row: usize| standings[row] <= self.bars[piece.groups[row] as usize];
+            piece = piece.filter(&BooleanBuffer::collect_bool(standings.len(), has_chance));
+        }
+        self.pieces.extend((piece.rows.rows() > 0).then_some(piece));
+        let room = self.kept_rows.max(self.spec.limit.saturating_mul(self.groups.len()).min(MOST_KEPT_ROWS / 2));
+        if self.rows() >= FEW_ROWS + 2 * room {
+            self.prune(iteration)?;
+        }
+        if self.pieces.iter().filter(|piece| !piece.is_materialised).count() > MOST_UNREAD_PIECES {
+            let (done, unread) = std::mem::take(&mut self.pieces).into_iter().partition(|piece| piece.is_materialised);
+            let (rows, groups): (Vec<_>, Vec<_>) =
+                Vec::into_iter(unread).map(|piece: Piece| (piece.rows, piece.groups)).unzip();
+            self.pieces = done;
+            self.pieces.push(Piece { rows: Batch::concat(&rows), groups: groups.concat(), is_materialised: true });
         }
         Ok(())
     }
 
-    /// The candidates, without their groups. It starts afresh.
-    pub fn take(&mut self, iteration: &Iteration) -> Result<Option<Batch>> {
-        let Some(mut batch) = self.candidates.take() else { return Ok(None) };
-        if batch.rows() > self.kept_rows.max(self.spec.limit) {
-            batch = self.prune(&batch, iteration)?;
+    /// The candidates. It starts afresh.
+    pub fn take(&mut self, iteration: &Iteration) -> Result<Vec<Batch>> {
+        if self.rows() > self.kept_rows.max(self.spec.limit) {
+            self.prune(iteration)?;
         }
-        *self = Self::new(self.spec.clone());
-        let (_, columns) = batch.columns().split_last().expect("a candidate has a group");
-        Ok(Some(Batch::new(columns.to_vec(), batch.rows())))
+        let old = std::mem::replace(self, Self::new(self.spec.clone()));
+        Ok(old.pieces.into_iter().map(|piece| piece.rows).collect())
     }
 
-    /// The first rows of each group, and those that tie with them. Tightens the bars.
-    fn prune(&mut self, candidates: &Batch, iteration: &Iteration) -> Result<Batch> {
-        let (limit, values) = (self.spec.limit, self.spec.values.evaluate(candidates, iteration)?);
-        let values = &values[self.spec.key_types.len()..];
-        let groups = candidates.columns().last().and_then(Column::ints).expect("a candidate has a group");
-        let groups: Vec<Id> = with_ints!(groups, |groups| groups.iter().map(|group| group.wide() as Id).collect());
-        let buckets = Buckets::new(&groups, self.groups.len());
-        let mut order = Order::new(&buckets, limit, self.spec.kernels);
-        order.refine(values.iter().zip(self.spec.directions.iter().copied()))?;
-        let (is_tied, rows, standings) = (order.is_tied(), order.into_rows(), self.standings(values));
-        let mut kept = Vec::new();
+    fn rows(&self) -> usize {
+        self.pieces.iter().map(|piece| piece.groups.len()).sum()
+    }
+
+    /// Keeps the first rows of each group, and those that tie with them. Tightens the bars.
+    fn prune(&mut self, iteration: &Iteration) -> Result<()> {
+        let ShortlistSpec { values, key_types, directions, limit, kernels } = &*self.spec;
+        let values =
+            self.pieces.iter().map(|piece| values.evaluate(&piece.rows, iteration)).collect::<Result<Vec<_>>>()?;
+        let column = |at: usize| match &values[..] {
+            [only] => only[key_types.len() + at].clone(),
+            all => Column::concat(&all.iter().map(|values| values[key_types.len() + at].clone()).collect::<Vec<_>>()),
+        };
+        let groups: Vec<Id> = self.pieces.iter().flat_map(|piece| &piece.groups).copied().collect();
+        let (buckets, first) = (Buckets::new(&groups, self.groups.len()), (!directions.is_empty()).then(|| column(0)));
+        let mut order = Order::new(&buckets, *limit, *kernels);
+        order.refine(
+            first.clone().into_iter().chain((1..directions.len()).map(column)).zip(directions.iter().copied()),
+        )?;
+        let (is_tied, rows) = (order.is_tied(), order.into_rows());
+        let standings = first.and_then(|first| self.standings(&first));
+        let mut is_kept = BooleanBufferBuilder::new(rows.len());
+        is_kept.append_n(rows.len(), false);
         for (ends, bar) in buckets.starts.windows(2).zip(&mut self.bars) {
             let (start, end) = (ends[0] as usize, ends[1] as usize);
-            let count = (end - start).min(limit);
+            let count = (end - start).min(*limit);
             let tied = is_tied[start + count..end].iter().take_while(|&&is_tied| is_tied).count();
-            kept.extend_from_slice(&rows[start..start + count + tied]);
-            if let Some(standings) = standings.as_ref().filter(|_| count == limit && limit > 0) {
+            rows[start..start + count + tied].iter().for_each(|&row| is_kept.set_bit(row as usize, true));
+            if let Some(standings) = standings.as_ref().filter(|_| count == *limit && count > 0) {
                 *bar = standings[rows[start + count - 1] as usize].min(*bar);
             }
         }
-        Ok(candidates.take(&Selection::new(kept)))
+        self.keep(&is_kept.finish());
+        Ok(())
     }
 
-    /// A number for each row that never falls along the order, and means the same in every batch.
-    fn standings(&self, order: &[Column]) -> Option<Vec<i64>> {
-        let (column, direction) = order.first().zip(self.spec.directions.first())?;
+    fn keep(&mut self, mask: &BooleanBuffer) {
+        let mut offset = 0;
+        for piece in &mut self.pieces {
+            let own = mask.slice(offset, piece.groups.len());
+            offset += own.len();
+            if own.has_false() {
+                *piece = piece.filter(&own);
+            }
+        }
+        self.pieces.retain(|piece| !piece.groups.is_empty());
+        self.kept_rows = self.rows();
+    }
+
+    /// From the order's first column, a number for each row that never falls along the order, and means the same in every batch.
+    fn standings(&self, column: &Column) -> Option<Vec<i64>> {
+        let direction = self.spec.directions.first()?;
         let ordinals = fixed_ordinals(column, *direction).filter(|_| self.spec.kernels == Kernels::Fast)?;
         let flip = if direction.descending { -1 } else { 0 };
         let mut standings: Vec<i64> =
@@ -149,6 +182,6 @@ impl Operation for Shortlist {
     }
 
     fn finish(&mut self, next: &mut Downstream) -> Result<()> {
-        self.take(next.iteration)?.map_or(Ok(()), |batch| next.emit(batch))
+        self.take(next.iteration)?.into_iter().try_for_each(|batch| next.emit(batch))
     }
 }

@@ -63,14 +63,16 @@ impl Operation for Top {
     fn finish(&mut self, next: &mut Downstream) -> Result<()> {
         let batch = match &mut self.rows {
             Rows::All(all) => all.take(),
-            Rows::Best(best) => best.take(next.iteration)?,
+            Rows::Best(best) => Some(best.take(next.iteration)?)
+                .filter(|pieces| !pieces.is_empty())
+                .map(|pieces| Batch::concat(&pieces)),
         };
         let Some(batch) = batch else { return Ok(()) };
         let ShortlistSpec { values, directions, kernels, .. } = &*self.spec.order;
         let values = values.evaluate(&batch, next.iteration)?;
         let end = self.spec.end.unwrap_or(usize::MAX).min(batch.rows());
         let mut order = Order::new(&Buckets::single(batch.rows()), end, *kernels);
-        order.refine(values.iter().zip(directions.iter().copied()))?;
+        order.refine(values.iter().cloned().zip(directions.iter().copied()))?;
         order.split_zeros(values.iter().chain(batch.columns()))?;
         let rows = order.into_rows()[self.spec.skip.min(end)..end].to_vec();
         next.emit(batch.take(&Selection::new(rows)))

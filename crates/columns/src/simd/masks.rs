@@ -52,7 +52,7 @@ pub fn bits<A: Copy>(values: &[A], f: impl Fn(A) -> bool) -> BooleanBuffer {
 
 /// Whether `f` is true of each row's pair.
 #[inline(always)]
-pub(crate) fn zip_bits<A: Copy>(left: Side<A>, right: Side<A>, rows: usize, f: impl Fn(A, A) -> bool) -> BooleanBuffer {
+pub fn zip_bits<A: Copy>(left: Side<A>, right: Side<A>, rows: usize, f: impl Fn(A, A) -> bool) -> BooleanBuffer {
     match (left, right) {
         (Side::Constant(a), Side::Constant(b)) if f(a, b) => BooleanBuffer::new_set(rows),
         (Side::Constant(_), Side::Constant(_)) => BooleanBuffer::new_unset(rows),

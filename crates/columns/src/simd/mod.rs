@@ -10,8 +10,8 @@ use std::sync::LazyLock;
 pub(crate) use lookup::{lookup_bytes, lookup_words};
 pub use loops::map;
 pub(crate) use loops::{extend, zip};
-pub use masks::{Side, bits, blend};
-pub(crate) use masks::{Words, add_where, set_positions, zip_bits};
+pub use masks::{Side, bits, blend, zip_bits};
+pub(crate) use masks::{Words, add_where, set_positions};
 
 /// Runs `kernel` compiled for the best instructions that this processor has.
 ///

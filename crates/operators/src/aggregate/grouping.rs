@@ -1,18 +1,18 @@
 //! Which group each row of a batch belongs to, and the loops that take rows to their groups.
 
-use std::{borrow::Cow, sync::Arc};
+use std::{borrow::Cow, ops::Range, sync::Arc};
 
 use arrow::buffer::BooleanBuffer;
 use baton_columns::{Column, Int, Ints, Kernels, Selection, simd, with_ints};
 
 use crate::{
     Result,
-    keys::{Codes, Id, KeyTable, MISSING},
+    keys::{Codes, Id, KeyTable, MISSING, run_starts},
 };
 
 pub(super) enum Grouping {
-    /// This many rows, all of the group 0.
-    One(usize),
+    /// Stretches of rows: the group of each, and where each starts, and then the number of rows.
+    Runs { groups: Vec<Id>, starts: Vec<u32> },
     /// The group of each row.
     Ids(Vec<Id>),
     /// The code of each row, and for each code its group and its number of rows.
@@ -22,12 +22,16 @@ pub(super) enum Grouping {
 impl Grouping {
     /// Finds each row's group in `table`, and adds the groups that are new.
     pub fn new(table: &mut KeyTable, key: &[Column], rows: usize, kernels: Kernels) -> Result<Self> {
-        let codes = match kernels {
-            Kernels::Fast if key.is_empty() => return Ok(Self::One(rows)),
-            Kernels::Fast => Codes::of(key, rows),
-            Kernels::Plain => None,
-        };
-        let Some(codes) = codes else { return Ok(Self::Ids(table.insert(key, rows)?)) };
+        if kernels == Kernels::Plain {
+            return Ok(Self::Ids(table.insert(key, rows)?));
+        }
+        if let Some(mut starts) = if key.is_empty() { Some(vec![0]) } else { run_starts(key, rows) } {
+            let firsts = Selection::new(starts.clone());
+            let key: Vec<Column> = key.iter().map(|column| column.take(&firsts)).collect();
+            starts.push(rows as u32);
+            return Ok(Self::Runs { groups: table.insert(&key, firsts.rows())?, starts });
+        }
+        let Some(codes) = Codes::of(key, rows) else { return Ok(Self::Ids(table.insert(key, rows)?)) };
         let tally = codes.tally();
         let used: Vec<u32> = simd::bits(&tally, |rows| rows > 0).set_indices_u32().collect();
         let mut groups = vec![MISSING; codes.count];
@@ -40,7 +44,9 @@ impl Grouping {
     /// The group of each row.
     pub fn ids(&self) -> Cow<'_, [Id]> {
         match self {
-            Self::One(rows) => vec![0; *rows].into(),
+            Self::Runs { groups, starts } => {
+                runs(groups, starts).flat_map(|(group, rows)| rows.map(move |_| group as Id)).collect()
+            }
             Self::Ids(ids) => ids.into(),
             Self::Coded { codes, groups, .. } => {
                 with_ints!(codes, |codes| codes.iter().map(|code| groups[code.wide() as usize]).collect())
@@ -48,11 +54,14 @@ impl Grouping {
         }
     }
 
-    /// The same for some of the rows.
+    /// The same for some of the rows, ascending.
     pub fn take(&self, rows: &Selection) -> Self {
         let positions = rows.positions().to_buffer::<i32>();
         match self {
-            Self::One(_) => Self::One(rows.rows()),
+            Self::Runs { groups, starts } => {
+                let before = |&start: &u32| positions.partition_point(|&row| (row as u32) < start) as u32;
+                Self::Runs { groups: groups.clone(), starts: starts.iter().map(before).collect() }
+            }
             Self::Ids(ids) => Self::Ids(positions.iter().map(|&row| ids[row as usize]).collect()),
             Self::Coded { codes, groups, .. } => Self::Ids(with_ints!(codes, |codes| {
                 positions.iter().map(|&row| groups[codes[row as usize].wide() as usize]).collect()
@@ -64,7 +73,12 @@ impl Grouping {
     #[inline(always)]
     pub fn each<S, V>(&self, slots: &mut [S], values: impl IntoIterator<Item = V>, mut step: impl FnMut(&mut S, V)) {
         match self {
-            Self::One(_) => values.into_iter().for_each(|value| step(&mut slots[0], value)),
+            Self::Runs { groups, starts } => {
+                let mut values = values.into_iter();
+                for (group, rows) in runs(groups, starts) {
+                    values.by_ref().take(rows.len()).for_each(|value| step(&mut slots[group], value));
+                }
+            }
             Self::Ids(ids) => ids.iter().zip(values).for_each(|(&id, value)| step(&mut slots[id as usize], value)),
             Self::Coded { codes, groups, .. } => with_ints!(codes, |codes| {
                 let groups = codes.iter().map(|code| groups[code.wide() as usize]);
@@ -77,14 +91,16 @@ impl Grouping {
     #[inline(always)]
     pub fn reduce(&self, slots: &mut [i64], values: &Ints, step: impl Fn(i64, i64) -> i64 + Copy) {
         with_ints!(values, |values| match self {
-            Self::One(_) => simd::vectorised(
+            Self::Runs { groups, starts } => simd::vectorised(
                 #[inline(always)]
                 |_| {
-                    let mut slot = slots[0];
-                    for value in values {
-                        slot = step(slot, value.wide());
+                    for (group, rows) in runs(groups, starts) {
+                        let mut slot = slots[group];
+                        for value in &values[rows] {
+                            slot = step(slot, value.wide());
+                        }
+                        slots[group] = slot;
                     }
-                    slots[0] = slot;
                 },
             ),
             _ => self.each(slots, values, |slot, value| *slot = step(*slot, value.wide())),
@@ -93,6 +109,19 @@ impl Grouping {
 
     /// Adds each row's term to its group's sum. No sum may overflow.
     pub fn add(&self, sums: &mut [i64], terms: &Ints) {
+        if let Self::Runs { groups, starts } = self
+            && !self.has_long_runs()
+        {
+            // The difference of two running totals is a run's sum, without a branch that its length decides.
+            let mut totals = Vec::with_capacity(terms.len() + 1);
+            let mut total = 0;
+            totals.push(total);
+            with_ints!(terms, |terms| totals.extend(terms.iter().map(|term| {
+                total += term.wide();
+                total
+            })));
+            return runs(groups, starts).for_each(|(group, rows)| sums[group] += totals[rows.end] - totals[rows.start]);
+        }
         match self.few_nonzero(terms) {
             Some(mask) => {
                 let rows = Selection::from_mask(&mask);
@@ -105,10 +134,15 @@ impl Grouping {
         }
     }
 
+    /// Whether a vectorised loop for each run pays.
+    pub fn has_long_runs(&self) -> bool {
+        matches!(self, Self::Runs { groups, starts } if starts[groups.len()] as usize >= 64 * groups.len())
+    }
+
     /// A conditional sum has mostly zeros, and finding the other terms is far cheaper than adding them all.
     fn few_nonzero(&self, terms: &Ints) -> Option<BooleanBuffer> {
         const SAMPLE_ROWS: usize = 256;
-        if matches!(self, Self::One(_)) || terms.len() < 4 * SAMPLE_ROWS {
+        if matches!(self, Self::Runs { .. }) || terms.len() < 4 * SAMPLE_ROWS {
             return None;
         }
         with_ints!(terms, |terms| {
@@ -121,7 +155,9 @@ impl Grouping {
     #[inline(always)]
     pub fn count<S>(&self, slots: &mut [S], step: impl Fn(&mut S, i64)) {
         match self {
-            Self::One(rows) => step(&mut slots[0], *rows as i64),
+            Self::Runs { groups, starts } => {
+                runs(groups, starts).for_each(|(group, rows)| step(&mut slots[group], rows.len() as i64))
+            }
             Self::Ids(ids) => ids.iter().for_each(|&id| step(&mut slots[id as usize], 1)),
             Self::Coded { groups, tally, .. } => {
                 let used = groups.iter().zip(tally.iter()).filter(|(_, rows)| **rows > 0);
@@ -129,4 +165,10 @@ impl Grouping {
             }
         }
     }
+}
+
+/// Each run's group and rows.
+#[inline(always)]
+pub(super) fn runs<'a>(groups: &'a [Id], starts: &'a [u32]) -> impl Iterator<Item = (usize, Range<usize>)> + 'a {
+    groups.iter().zip(starts.windows(2)).map(|(&group, ends)| (group as usize, ends[0] as usize..ends[1] as usize))
 }

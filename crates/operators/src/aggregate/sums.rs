@@ -10,7 +10,11 @@ use arrow::{
 use baton_columns::{Column, Kernels, Selection};
 use baton_plan::AggregateCall;
 
-use super::{fold::Fold, grouping::Grouping, int_sum::int64_column};
+use super::{
+    fold::Fold,
+    grouping::{Grouping, runs},
+    int_sum::int64_column,
+};
 use crate::{
     Result,
     sum::{FloatSum, Grid, WideSum, float_results, float_terms, whole_results, wide_terms},
@@ -31,13 +35,18 @@ impl FloatSums {
 
     /// Adds up the batch by itself, with plain additions, so that the exact sums get two terms each.
     fn add_on_grid(&mut self, grouping: &Grouping, terms: &[f64], grid: Grid) {
-        let mut parts = vec![[0.0; 2]; self.sums.len()];
-        match grouping {
-            Grouping::One(_) => parts[0] = grid.total(terms),
-            _ => grouping.each(&mut parts, terms, |parts, &term| grid.add(parts, term)),
-        }
-        for (sum, parts) in self.sums.iter_mut().zip(parts) {
-            parts.into_iter().for_each(|part| sum.add(part));
+        if let Grouping::Runs { groups, starts } = grouping
+            && grouping.has_long_runs()
+        {
+            for (group, rows) in runs(groups, starts) {
+                grid.total(&terms[rows]).into_iter().for_each(|part| self.sums[group].add(part));
+            }
+        } else {
+            let mut parts = vec![[0.0; 2]; self.sums.len()];
+            grouping.each(&mut parts, terms, |parts, &term| grid.add(parts, term));
+            for (sum, parts) in self.sums.iter_mut().zip(parts) {
+                parts.into_iter().for_each(|part| sum.add(part));
+            }
         }
         let inexact = grid.with_remainder(terms);
         if inexact.has_true() {
@@ -58,7 +67,8 @@ impl Fold for FloatSums {
 
     fn update(&mut self, grouping: &Grouping, values: &Column) -> Result<()> {
         let terms = float_terms(values)?;
-        let is_worth_a_grid = self.kernels == Kernels::Fast && terms.len() >= ROWS_PER_GRID_GROUP * self.sums.len();
+        let is_worth_a_grid = self.kernels == Kernels::Fast
+            && (grouping.has_long_runs() || terms.len() >= ROWS_PER_GRID_GROUP * self.sums.len());
         match is_worth_a_grid.then(|| Grid::new(&terms)).flatten() {
             Some(grid) => self.add_on_grid(grouping, &terms, grid),
             None => grouping.each(&mut self.sums, &terms, |sum, &term| sum.add(term)),

@@ -49,7 +49,8 @@ pub(super) enum Found {
 
 impl Index {
     pub fn build(rows: &Batch, key: &[Column], kernels: Kernels) -> Result<Self> {
-        let (table, ids) = KeyTable::of(key, rows.rows(), kernels)?;
+        let (mut table, ids) = KeyTable::of(key, rows.rows(), kernels)?;
+        table.prepare_to_find();
         if table.len() == rows.rows() && kernels == Kernels::Fast {
             let consecutive = if let [key] = key { Consecutive::of_unique(key) } else { None };
             return Ok(Self::with_keys(rows, Arc::new(Keys { table, starts: None, consecutive })));

@@ -10,7 +10,12 @@ use arrow::{
 };
 use baton_columns::{Column, Int, Ints, Kernels, Selection, Values, canonical_bits, is_stored_as_ints, with_ints};
 
-use super::{Id, MISSING, bytes::BytesIds, ints::IntIds, text::TextIds};
+use super::{
+    Id, MISSING,
+    bytes::{BytesIds, Probe},
+    ints::IntIds,
+    text::TextIds,
+};
 use crate::{Result, canonical::canonical, order::bools_as_ints};
 
 pub(super) struct ColumnIds {
@@ -69,10 +74,16 @@ impl ColumnIds {
             Table::Words(table) => with_ints!(words(column), |slots| table.insert(slots, Int::wide, &mut ids)),
             Table::Text(table) => table.insert(column, &mut ids),
             Table::Encoded(table) => {
-                ids.iter_mut().zip(&encode(column)?).for_each(|(id, row)| *id = table.insert(row.data()))
+                ids.iter_mut().zip(&encode(column)?).for_each(|(id, row)| *id = table.insert(Probe::new(row.data())))
             }
         }
         Ok(ids)
+    }
+
+    pub fn prepare_to_find(&mut self) {
+        if let Table::Words(table) = &mut self.table {
+            table.prepare_to_find();
+        }
     }
 
     pub fn find(&self, column: &Column, nulls_match: bool) -> Result<Vec<Id>> {
@@ -82,7 +93,7 @@ impl ColumnIds {
             Table::Words(table) => with_ints!(words(column), |slots| table.find(slots, Int::wide, &mut ids)),
             Table::Text(table) => table.find(column, &mut ids),
             Table::Encoded(table) => {
-                ids.iter_mut().zip(&encode(column)?).for_each(|(id, row)| *id = table.find(row.data()))
+                ids.iter_mut().zip(&encode(column)?).for_each(|(id, row)| *id = table.find(Probe::new(row.data())))
             }
         }
         if let Some(nulls) = column.nulls() {

@@ -4,12 +4,13 @@ use super::{Id, MISSING, next_id};
 
 /// An array indexed by the value is used while it has at most this many places, or this many for each value.
 const DIRECT_PLACES: u64 = 1 << 14;
-const DIRECT_PLACES_PER_VALUE: u64 = 16;
+const DIRECT_PLACES_PER_VALUE: u64 = 24;
 /// A hash table of more slots than this has left the fast caches, so it is kept fuller and read ahead.
 const CACHED_SLOTS: usize = 1 << 15;
 const READ_AHEAD_ROWS: usize = 16;
 
-/// The distinct integers so far. It moves between a direct array and a hash table as their spread changes.
+/// The distinct integers so far. While they come in ascending order it needs no table. After that it moves between a
+/// direct array and a hash table as their spread changes.
 #[derive(Default)]
 pub(super) struct IntIds {
     /// The value of each id.
@@ -19,6 +20,8 @@ pub(super) struct IntIds {
     /// The id of `base + i`. Empty while `slots` is in use.
     direct: Vec<Id>,
     base: i64,
+    /// Whether nearly all values of the last batch were known.
+    finds_few_new: bool,
     /// Open addressing with linear probing; the length is a power of two.
     slots: Vec<Slot>,
     /// How many values fit in `slots`.
@@ -77,6 +80,10 @@ impl IntIds {
 
     /// Writes the id of each value, or [`MISSING`].
     pub fn find<T: Copy>(&self, values: &[T], widen: impl Fn(T) -> i64, ids: &mut [Id]) {
+        assert!(
+            !self.has_no_table() || self.values.len() == usize::from(self.blank.is_some()),
+            "the table is prepared"
+        );
         if self.slots.is_empty() {
             for (id, &value) in ids.iter_mut().zip(values) {
                 *id = self.direct.get(widen(value).wrapping_sub(self.base) as usize).copied().unwrap_or(MISSING);
@@ -91,6 +98,9 @@ impl IntIds {
 
     /// Writes the id of each value, and gives new values the next ids.
     pub fn insert<T: Copy>(&mut self, values: &[T], widen: impl Fn(T) -> i64 + Copy, ids: &mut [Id]) {
+        if self.has_no_table() && self.insert_ascending(values, widen, ids) {
+            return;
+        }
         let (mut done, mut bounds) = (0, None);
         loop {
             done += if self.slots.is_empty() {
@@ -107,8 +117,68 @@ impl IntIds {
         }
     }
 
+    /// Must be called between the last insertion and [`Self::find`].
+    pub fn prepare_to_find(&mut self) {
+        if self.has_no_table() && self.values.len() > usize::from(self.blank.is_some()) {
+            self.grow((i64::MAX, i64::MIN), 0);
+        }
+    }
+
+    fn has_no_table(&self) -> bool {
+        self.direct.is_empty() && self.slots.is_empty()
+    }
+
+    /// Succeeds if no value is less than one before it, so that each is either the latest or new.
+    fn insert_ascending<T: Copy>(&mut self, values: &[T], widen: impl Fn(T) -> i64, ids: &mut [Id]) -> bool {
+        let Some(first) = values.first().map(|&value| widen(value)) else { return true };
+        let latest = self.values.last().copied();
+        if self.blank.is_some() || latest > Some(first) || !values.is_sorted_by_key(|&value| widen(value)) {
+            return false;
+        }
+        if latest != Some(first) {
+            self.values.push(first);
+        }
+        let (mut id, mut previous) = (self.values.len() - 1, first);
+        self.values.resize(next_id(id + values.len()) as usize, 0);
+        for (slot, &value) in ids.iter_mut().zip(values) {
+            id += usize::from(std::mem::replace(&mut previous, widen(value)) != widen(value));
+            self.values[id] = previous;
+            *slot = id as Id;
+        }
+        self.values.truncate(id + 1);
+        true
+    }
+
     /// Stops at the first value that has no place, and returns how many it has done.
     fn insert_direct<T: Copy>(&mut self, values: &[T], widen: impl Fn(T) -> i64, ids: &mut [Id]) -> usize {
+        let known = self.values.len();
+        let done = if self.finds_few_new {
+            self.insert_seldom(values, widen, ids)
+        } else {
+            self.insert_often(values, widen, ids)
+        };
+        self.finds_few_new = (self.values.len() - known) * 32 < done;
+        done
+    }
+
+    /// Has no branch on whether a value is new, which the processor could not guess.
+    fn insert_often<T: Copy>(&mut self, values: &[T], widen: impl Fn(T) -> i64, ids: &mut [Id]) -> usize {
+        let (direct, base, known) = (self.direct.as_mut_slice(), self.base, self.values.len());
+        let mut fresh = vec![0; values.len().min(direct.len()) + 1];
+        let (mut count, mut done) = (0, 0);
+        next_id(known + fresh.len());
+        for (id, &value) in ids.iter_mut().zip(values) {
+            let Some(place) = direct.get_mut(widen(value).wrapping_sub(base) as usize) else { break };
+            *id = (*place).min((known + count) as Id);
+            fresh[count] = widen(value);
+            count += usize::from(std::mem::replace(place, *id) == MISSING);
+            done += 1;
+        }
+        self.values.extend_from_slice(&fresh[..count]);
+        done
+    }
+
+    fn insert_seldom<T: Copy>(&mut self, values: &[T], widen: impl Fn(T) -> i64, ids: &mut [Id]) -> usize {
         let (direct, base) = (self.direct.as_mut_slice(), self.base);
         for (row, (id, &value)) in ids.iter_mut().zip(values).enumerate() {
             let Some(place) = direct.get_mut(widen(value).wrapping_sub(base) as usize) else { return row };
@@ -154,15 +224,17 @@ impl IntIds {
         let span = high.abs_diff(low);
         if span < DIRECT_PLACES.max(DIRECT_PLACES_PER_VALUE * (self.values.len() + rows) as u64) {
             // Values that keep rising, or falling, must not cost a new array in each batch.
-            let margin = if self.values.is_empty() { 0 } else { span as i64 / 2 };
-            let was_below = self.direct.is_empty() || low < self.base;
-            self.base = if was_below { low.saturating_sub(margin) } else { self.base };
+            let margin = if self.values.is_empty() || rows == 0 { 0 } else { span as i64 / 2 };
+            if !self.direct.is_empty() && low >= self.base {
+                return self.direct.resize(high.saturating_add(margin).abs_diff(self.base) as usize + 1, MISSING);
+            }
+            self.base = low.saturating_sub(margin);
             self.slots = Vec::new();
             self.direct = vec![MISSING; high.saturating_add(margin).abs_diff(self.base) as usize + 1];
             known.for_each(|(value, id)| self.direct[value.abs_diff(self.base) as usize] = id);
             return;
         }
-        self.room = (2 * self.values.len()).max(rows.min(256)).next_power_of_two();
+        self.room = (self.values.len() << usize::from(rows > 0)).max(rows.min(256)).next_power_of_two();
         let slots = if 4 * self.room <= CACHED_SLOTS { 4 * self.room } else { 2 * self.room };
         self.direct = Vec::new();
         self.slots = vec![Slot { value: 0, id: MISSING }; slots];
@@ -193,15 +265,24 @@ mod tests {
         for _ in 0..100 {
             let (mut table, mut model) = (IntIds::default(), HashMap::new());
             let mut centre = [0, i64::MIN, i64::MAX, -70_000][random.random_range(0..4)];
-            for _ in 0..12 {
+            let sorted_rounds = random.random_range(0..6);
+            for round in 0..12 {
                 let spread = 1i64 << [3, 10, 16, 18, 18, 62][random.random_range(0..6)];
                 centre = centre.saturating_add(random.random_range(-5000..5000));
-                let values: Vec<i64> = (0..random.random_range(0..6000))
+                let mut values: Vec<i64> = (0..random.random_range(0..6000))
                     .map(|_| centre.saturating_add(random.random_range(-spread..spread)))
                     .collect();
+                if round < sorted_rounds {
+                    values.iter_mut().for_each(|value| *value = centre.max(*value));
+                    values.sort();
+                    centre = values.last().map_or(centre, |last| last.saturating_add(5000));
+                }
                 let mut ids = vec![0; values.len()];
-                table.find(&values, |value| value, &mut ids);
-                assert!(values.iter().zip(&ids).all(|(value, id)| model.get(value).unwrap_or(&MISSING) == id));
+                if random.random() {
+                    table.prepare_to_find();
+                    table.find(&values, |value| value, &mut ids);
+                    assert!(values.iter().zip(&ids).all(|(value, id)| model.get(value).unwrap_or(&MISSING) == id));
+                }
                 table.insert(&values, |value| value, &mut ids);
                 for (value, id) in values.iter().zip(ids) {
                     let next = model.len() as Id;

@@ -8,12 +8,13 @@ mod codes;
 mod column;
 mod ints;
 mod pairs;
+mod runs;
 mod text;
 
 use arrow::datatypes::DataType;
 use baton_columns::{Column, Kernels, Selection};
 
-pub(crate) use self::codes::Codes;
+pub(crate) use self::{codes::Codes, runs::run_starts};
 use self::{column::ColumnIds, pairs::PairIds};
 use crate::Result;
 
@@ -65,6 +66,12 @@ impl KeyTable {
         Ok(ids)
     }
 
+    /// Must be called between the last insertion and [`Self::find`].
+    pub fn prepare_to_find(&mut self) {
+        self.columns.iter_mut().for_each(ColumnIds::prepare_to_find);
+        self.pairs.iter_mut().for_each(PairIds::prepare_to_find);
+    }
+
     /// The id of each row's key, or [`MISSING`]. Unless `nulls_match`, a key with a NULL in it is always missing.
     pub fn find(&self, key: &[Column], rows: usize, nulls_match: bool) -> Result<Vec<Id>> {
         let Some((first, others)) = self.columns.split_first() else { return Ok(vec![0; rows]) };
@@ -86,6 +93,13 @@ impl KeyTable {
         }
         Ok(keys)
     }
+}
+
+/// The selection, without NULLs, of which all columns of `key` are takes that nobody has read yet.
+fn shared_selection(key: &[Column]) -> Option<&Selection> {
+    let (_, selection) = key.first()?.as_unread_take()?;
+    let is_shared = |column: &Column| column.as_unread_take().is_some_and(|(_, other)| other.ptr_eq(selection));
+    (selection.nulls().is_none() && key.iter().all(is_shared)).then_some(selection)
 }
 
 /// The rows that brought a new key, given their ids and how many keys there were before.

@@ -33,6 +33,10 @@ impl PairIds {
         self.packed.find(&packed, |pair| pair, firsts);
     }
 
+    pub fn prepare_to_find(&mut self) {
+        self.packed.prepare_to_find();
+    }
+
     /// The first and the second half of each pair, in the order of their ids.
     pub fn halves(&self) -> (Vec<Id>, Vec<Id>) {
         let mask = (1 << self.second_bits) - 1;

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use arrow::array::{Array, StringViewArray};
 use baton_columns::{Column, Dictionary, Int, Values, with_ints};
 
-use super::{Id, MISSING, bytes::BytesIds};
+use super::{
+    Id, MISSING,
+    bytes::{BytesIds, Probe},
+};
 
 /// A dictionary is worth translating if it has at most this many texts for each row.
 const TEXTS_PER_ROW: usize = 8;
@@ -33,7 +36,7 @@ impl TextIds {
             for (id, code) in ids.iter_mut().zip(codes) {
                 let known = &mut translated[code.wide() as usize];
                 if *known == MISSING {
-                    *known = texts.insert(dictionary.values().value(code.wide() as usize).as_bytes());
+                    *known = texts.insert(probe(dictionary.values(), code.wide() as usize));
                 }
                 *id = *known;
             }
@@ -43,7 +46,8 @@ impl TextIds {
     pub fn find(&self, column: &Column, ids: &mut [Id]) {
         match column.values() {
             Values::Dictionary(codes, dictionary) if dictionary.values().len() <= ids.len() => {
-                let translated: Vec<Id> = dictionary.values().bytes_iter().map(|text| self.texts.find(text)).collect();
+                let texts = dictionary.values();
+                let translated: Vec<Id> = (0..texts.len()).map(|code| self.texts.find(probe(texts, code))).collect();
                 with_ints!(codes, |codes| {
                     ids.iter_mut().zip(codes).for_each(|(id, code)| *id = translated[code.wide() as usize])
                 })
@@ -58,7 +62,12 @@ impl TextIds {
     }
 }
 
-fn each_row(column: &Column, ids: &mut [Id], mut id_of: impl FnMut(&[u8]) -> Id) {
+fn each_row(column: &Column, ids: &mut [Id], mut id_of: impl FnMut(Probe) -> Id) {
     let texts = column.text().expect("a column of Utf8 has texts");
-    ids.iter_mut().zip(texts.bytes_iter()).for_each(|(id, text)| *id = id_of(text));
+    ids.iter_mut().enumerate().for_each(|(row, id)| *id = id_of(probe(&texts, row)));
+}
+
+#[inline(always)]
+fn probe(texts: &StringViewArray, row: usize) -> Probe<'_> {
+    Probe::of_view(texts.views()[row], || texts.value(row).as_bytes())
 }

@@ -46,7 +46,7 @@ impl Order {
     }
 
     /// Sorts the rows that are still tied by these columns, the first being the most significant.
-    pub fn refine<'a>(&mut self, keys: impl IntoIterator<Item = (&'a Column, Direction)>) -> Result<()> {
+    pub fn refine(&mut self, keys: impl IntoIterator<Item = (Column, Direction)>) -> Result<()> {
         let mut keys = keys.into_iter().peekable();
         while let Some(longest) = self.ties.iter().map(|tie| tie.places.len()).max()
             && let Some((column, direction)) = keys.next()
@@ -78,7 +78,7 @@ impl Order {
     /// Orders the rows that differ only in the sign of a zero, so that no tie is left that a reader could notice.
     pub fn split_zeros<'a>(&mut self, columns: impl IntoIterator<Item = &'a Column>) -> Result<()> {
         let floats = columns.into_iter().filter(|column| has_floats(column.data_type()));
-        self.refine(floats.map(|column| (column, Direction::BY_BITS)))
+        self.refine(floats.map(|column| (column.clone(), Direction::BY_BITS)))
     }
 
     /// `tied` and `digits` list the rows of all ties, end to end.

@@ -44,12 +44,12 @@ impl WindowSpec {
         let (table, ids) = KeyTable::of(partition_by, batch.rows(), self.kernels)?;
         let partitions = Buckets::new(&ids, table.len());
         let mut order = Order::new(&partitions, usize::MAX, self.kernels);
-        order.refine(order_by.iter().zip(self.window.order_by.iter().map(Direction::of)))?;
+        order.refine(order_by.iter().cloned().zip(self.window.order_by.iter().map(Direction::of)))?;
         let firsts = order.is_tied().into_iter().chain([false]).zip(0..).filter(|(is_tied, _)| !is_tied);
         let layout = Layout { partition_starts: partitions.starts, group_starts: firsts.map(|(_, row)| row).collect() };
         if !self.window.tie_breakers.is_empty() || self.window.calls.iter().any(tells_peers_apart) {
             let tie_breakers = || self.window.tie_breakers.iter().map(|&position| batch.column(position));
-            order.refine(tie_breakers().map(|column| (column, Direction::ASCENDING)))?;
+            order.refine(tie_breakers().map(|column| (column.clone(), Direction::ASCENDING)))?;
             order.split_zeros(keys.iter().chain(tie_breakers()))?;
         }
         Ok((Selection::new(order.into_rows()), layout))

@@ -133,6 +133,8 @@ impl Table {
     pub fn batches(&self, random: &mut StdRng) -> Vec<Batch> {
         let mut rows: Vec<&Row> = self.rows.iter().collect();
         rows.shuffle(random);
+        let sorted_columns = [0, 0, 1, self.types.len()][random.random_range(0..4)].min(self.types.len());
+        rows.sort_by(|a, b| crate::model::compare_rows(&a[..sorted_columns], &b[..sorted_columns]));
         let size = random.random_range(rows.len() / 8..=rows.len()) + 1;
         let batch = |rows: &[&Row]| {
             let column = |at: usize| {

@@ -11,7 +11,11 @@ use baton_operators::Part;
 use baton_plan::{EdgeId, Placement, Role, Scope, Source, StageId, TableId, Target};
 use baton_protocol::{BEFORE_LOOP, Digest, Version, frame::Data};
 use bytes::Bytes;
-use futures::{FutureExt, TryStreamExt, future::try_join4, stream::FuturesUnordered};
+use futures::{
+    FutureExt, TryStreamExt,
+    future::{join_all, try_join4},
+    stream::FuturesUnordered,
+};
 
 use super::{
     Share, carried, feedback,
@@ -191,11 +195,32 @@ impl Opened {
         for (part, stash) in self.gather(Target::Table(table), 0, share.tables.keeping(table)).await? {
             arrived[part % count].push(stash);
         }
+        let arrived = join_all(arrived.into_iter().map(|stashes| self.arranged(table, stashes))).await;
         let schema = &share.plan.tables[table].schema;
         let built = arrived.into_iter().map(|stashes| Stored::new(schema.clone(), stashes)).collect();
         self.keep(table, splits, &built);
         share.tables.set(table, version, self.with_kept_parts(table, built)?);
         Ok(())
+    }
+
+    /// One part's rows, in the order in which the loop reads them fastest, if there is room to sort them.
+    async fn arranged(&self, table: TableId, stashes: Vec<Arc<Stash>>) -> Vec<Arc<Stash>> {
+        let (share, keeping) = (self.share.clone(), self.share.tables.keeping(table));
+        if !share.program.arranges(table) {
+            return stashes;
+        }
+        let arrange = move || {
+            let batches: Option<Vec<_>> = stashes.iter().map(|stash| stash.in_memory().cloned()).collect();
+            let fits = |batches: &Vec<Batch>| {
+                let working_bytes: usize = batches.iter().map(|batch| 2 * batch.bytes() + 32 * batch.rows()).sum();
+                share.node.memory.has_room(working_bytes * share.node.host.runtime.threads(), keeping)
+            };
+            let Some(batches) = batches.filter(fits) else { return stashes };
+            drop(stashes);
+            let arranged = share.program.arrange(table, batches).into_iter();
+            arranged.map(|batch| share.node.memory.stash(batch, keeping)).collect()
+        };
+        self.share.compute(self.version, None, arrange).await
     }
 
     /// Puts all rows of one queue of an inlet to rest. Gives each batch with its part.

@@ -1,0 +1,48 @@
+//! Stretches of neighbouring rows with one key, as in a clustered table or after a join that repeats its left rows.
+
+use arrow::buffer::BooleanBuffer;
+use baton_columns::{
+    Column, Ints, Values,
+    simd::{self, Side},
+    with_ints,
+};
+
+/// Runs pay only if they have this many rows on average.
+const ROWS_PER_RUN: usize = 3;
+/// So many rows are looked at first, which is all that a key without runs costs.
+const SAMPLE_ROWS: usize = 128;
+
+/// The first row of each run, if the key has long enough runs. Two neighbouring runs may have the same key.
+pub(crate) fn run_starts(key: &[Column], rows: usize) -> Option<Vec<u32>> {
+    let (slots, nulls) = match super::shared_selection(key) {
+        // A join that repeats rows lists each one's copies together, and then no column need be read.
+        Some(selection) if starts_with_runs(selection.positions()) => (vec![selection.positions()], Vec::new()),
+        _ => (key.iter().map(slots).collect::<Option<Vec<_>>>()?, key.iter().filter_map(Column::nulls).collect()),
+    };
+    let changes = |rows: usize| {
+        let of_nulls = nulls.iter().map(|nulls| &nulls.inner().slice(1, rows - 1) ^ &nulls.inner().slice(0, rows - 1));
+        let all = slots.iter().map(|slots| changes(slots, rows)).chain(of_nulls).reduce(|a, b| &a | &b)?;
+        ((all.count_set_bits() + 1) * ROWS_PER_RUN <= rows).then_some(all)
+    };
+    changes(rows.min(SAMPLE_ROWS))?;
+    Some([0].into_iter().chain(changes(rows)?.set_indices_u32().map(|row| row + 1)).collect())
+}
+
+fn starts_with_runs(slots: &Ints) -> bool {
+    let rows = slots.len().min(SAMPLE_ROWS);
+    (changes(slots, rows).count_set_bits() + 1) * ROWS_PER_RUN <= rows
+}
+
+fn slots(column: &Column) -> Option<&Ints> {
+    match column.values() {
+        Values::Int(slots) | Values::Dictionary(slots, _) => Some(slots),
+        _ => None,
+    }
+}
+
+/// For each of the first `rows` but the last, whether the next one differs.
+fn changes(slots: &Ints, rows: usize) -> BooleanBuffer {
+    with_ints!(slots, |slots| {
+        simd::zip_bits(Side::Slots(&slots[..rows - 1]), Side::Slots(&slots[1..rows]), rows - 1, |a, b| a != b)
+    })
+}
