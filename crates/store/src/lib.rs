@@ -7,5 +7,5 @@ mod shelf;
 mod spread;
 mod turns;
 
-pub use shelf::{Reply, Request, Shelf, path_of};
+pub use shelf::{Reply, Request, Shelf, parse_path, path_of};
 pub use spread::{NotDurable, Shelves, Store};

@@ -3,7 +3,11 @@
 //! The disk may be old, empty or damaged. So a file is checked against the digest in its name whenever it is read,
 //! and the shelf claims to have only what it has checked and fsynced since the worker started.
 
-use std::{collections::BTreeMap, io};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+};
 
 use baton_host::Host;
 use baton_protocol::{
@@ -54,6 +58,7 @@ pub struct Shelf {
     files: Mutex<BTreeMap<RunKey, BTreeMap<FileName, bool>>>,
     writing_bytes: Semaphore,
     turns: Turns,
+    has_discovered: AtomicBool,
 }
 
 impl Shelf {
@@ -65,6 +70,7 @@ impl Shelf {
             files: Mutex::default(),
             writing_bytes: Semaphore::new(MAX_WRITING_BYTES),
             turns: Turns::default(),
+            has_discovered: false.into(),
         }
     }
 
@@ -77,6 +83,7 @@ impl Shelf {
             files.entry(run).or_default().entry(name).or_insert(false);
         }
         drop(files);
+        self.has_discovered.store(true, SeqCst);
         for (run, names) in before {
             let gone = names.iter().filter(|name| paths.binary_search(&path_of(&run, name)).is_err());
             gone.for_each(|name| self.forget(&run, name));
@@ -87,6 +94,12 @@ impl Shelf {
     /// The files that are here, by run.
     pub fn inventory(&self) -> Vec<(RunKey, Vec<FileName>)> {
         self.files.lock().iter().map(|(run, files)| (run.clone(), files.keys().copied().collect())).collect()
+    }
+
+    /// Whether there is certainly no file here, and none being written.
+    pub fn is_empty(&self) -> bool {
+        let is_writing = self.writing_bytes.available_permits() < MAX_WRITING_BYTES;
+        self.has_discovered.load(SeqCst) && !is_writing && self.files.lock().is_empty()
     }
 
     /// Answers a peer.
@@ -203,7 +216,8 @@ pub fn path_of(run: &RunKey, FileName { group, epoch, version, digest }: &FileNa
     format!("{FOLDER}/{}@{}/{group}-{epoch}-{version}-{digest}", run.id, run.generation)
 }
 
-fn parse_path(path: &str) -> Option<(RunKey, FileName)> {
+/// The reverse of [`path_of`].
+pub fn parse_path(path: &str) -> Option<(RunKey, FileName)> {
     let [FOLDER, run, name] = path.split('/').collect::<Vec<_>>()[..] else { return None };
     let (id, generation) = run.split_once('@')?;
     let [group, epoch, version, digest] = name.split('-').collect::<Vec<_>>()[..] else { return None };

@@ -84,30 +84,36 @@ impl Store {
     /// many machines they all are, not counting members that drain.
     pub async fn repair(&self, run: &RunKey, group: usize, names: &[FileName]) -> usize {
         let members = self.shelves.members();
-        let mut machines = BTreeSet::new();
+        let (mut machines, mut complete) = (BTreeSet::new(), 0);
         for member in keepers(&members, run, group) {
             if machines.len() == WANTED_COPIES || member.draining {
                 break;
             }
             let is_worth_asking = !machines.contains(&member.machine) && !self.shelves.is_suspect(member);
-            if is_worth_asking && self.supply(member, run, names).await {
+            if is_worth_asking && let Some(has_all) = self.supply(member, run, names).await {
                 machines.insert(&member.machine);
+                complete += usize::from(has_all);
             }
         }
-        machines.len()
+        complete
     }
 
-    async fn supply(&self, member: &Member, run: &RunKey, names: &[FileName]) -> bool {
+    /// Gives whether the member now has all the files, or `None` if it takes none.
+    async fn supply(&self, member: &Member, run: &RunKey, names: &[FileName]) -> Option<bool> {
         let ask = |request| timeout(REPAIR_PATIENCE, self.shelves.ask(member, request));
-        let Ok(Reply::Lacking(lacking)) = ask(Request::Lacks(run.clone(), names.to_vec())).await else { return false };
+        let Ok(Reply::Lacking(lacking)) = ask(Request::Lacks(run.clone(), names.to_vec())).await else { return None };
+        let mut has_all = true;
         for name in lacking {
-            // Our own copy has turned out damaged. Another keeper's repair will supply it.
-            let Some(contents) = self.shelf.get(run, &name).await else { continue };
+            // Our own copy is damaged, or cannot be read just now.
+            let Some(contents) = self.shelf.get(run, &name).await else {
+                has_all = false;
+                continue;
+            };
             if !matches!(ask(Request::Put(run.clone(), name, contents)).await, Ok(Reply::Fsynced(_))) {
-                return false;
+                return None;
             }
         }
-        true
+        Some(has_all)
     }
 
     async fn spread(
