@@ -147,13 +147,16 @@ impl Node {
                 Some(share) => yes_or_no(share.keep_spare(table, shard, batches).await.is_ok()),
                 None => Reply::No,
             },
+            Request::Shelf(baton_store::Request::Put(..)) if self.fleet.is_draining() => {
+                Reply::Shelf(baton_store::Reply::Failed("it is being drained".into()))
+            }
             Request::Shelf(request) => Reply::Shelf(self.shelf.handle(request).await),
         }
     }
 
     fn alive(&self) -> Reply {
         let draining = self.fleet.is_draining();
-        let idle = draining && self.shares.lock().is_empty() && self.shelf.inventory().is_empty();
+        let idle = draining && self.shares.lock().is_empty() && self.shelf.is_empty();
         Reply::Alive { draining, idle }
     }
 

@@ -71,12 +71,12 @@ impl Worker {
         Ok(self.show(&record).await)
     }
 
-    /// One run. Without a catalog quorum it is reported as paused, as far as the workers in reach have seen it.
+    /// One run. Without a catalog quorum it is reported as paused, if the workers can tell how far it has come.
     pub async fn status(&self, id: &str) -> Result<RunStatus, Refusal> {
         match self.0.registry.get(id).await {
             Ok(entry) => Ok(self.show(existing(&entry, id)?).await),
             Err(no_quorum) => {
-                let remembered = self.0.witness.consult(id).await.filter(|record| !record.deleted);
+                let remembered = self.0.witness.canvass(id).await.filter(|record| !record.deleted);
                 let mut record = remembered.ok_or_else(|| unavailable(no_quorum.clone()))?;
                 record.report(Phase::Paused, Some(no_quorum.to_string()));
                 Ok(RunStatus { unconfirmed: true, ..record.status() })

@@ -2,7 +2,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -27,6 +30,10 @@ pub(crate) struct Fleet {
     /// By name. No one is ever dropped, so a catalog that has lost its list does not take ours with it.
     members: Mutex<Arc<[Member]>>,
     suspects: Mutex<BTreeSet<String>>,
+    has_read_catalog: AtomicBool,
+    is_listed: AtomicBool,
+    /// It stays set: once this worker has said that it may be stopped, an old list must not make it take files again.
+    is_draining: AtomicBool,
 }
 
 /// On how many machines these workers are.
@@ -36,7 +43,16 @@ pub(crate) fn machines<'a>(members: impl IntoIterator<Item = &'a Member>) -> usi
 
 impl Fleet {
     pub fn new(me: Member, peers: Peers, catalog: Arc<dyn Catalog>) -> Self {
-        Self { members: Mutex::new(Arc::new([me.clone()])), me, peers, catalog, suspects: Mutex::default() }
+        Self {
+            members: Mutex::new(Arc::new([me.clone()])),
+            me,
+            peers,
+            catalog,
+            suspects: Mutex::default(),
+            has_read_catalog: false.into(),
+            is_listed: false.into(),
+            is_draining: false.into(),
+        }
     }
 
     /// The members, as last read.
@@ -45,9 +61,21 @@ impl Fleet {
     }
 
     pub async fn refresh(&self) -> Result<Arc<[Member]>, Unavailable> {
+        // Until this process is listed, a request to drain is one that its predecessor was given.
+        let was_listed = self.is_listed.load(Relaxed);
         let entries = self.catalog.list(PREFIX).await?;
         let listed = entries.iter().filter_map(|entry| serde_json::from_slice(&entry.value).ok());
-        Ok(self.merge(|known| known.iter().cloned().chain(listed).collect()))
+        let members = self.merge(|known| known.iter().cloned().chain(listed).collect());
+        self.has_read_catalog.store(true, Relaxed);
+        if was_listed && members.iter().any(|member| member.draining && member.name == self.me.name) {
+            self.is_draining.store(true, Relaxed);
+        }
+        Ok(members)
+    }
+
+    /// Until it has, this worker knows of no members but those that have called on it.
+    pub fn has_read_catalog(&self) -> bool {
+        self.has_read_catalog.load(Relaxed)
     }
 
     /// Adds members that someone else has heard of.
@@ -55,8 +83,14 @@ impl Fleet {
         self.merge(|known| [members, known].concat());
     }
 
-    /// Makes sure that the catalog lists this worker, as `member`.
-    pub async fn register(&self, member: &Member) -> Result<(), Unavailable> {
+    /// Lists this worker afresh. One that is started again is wanted again, even if it was drained.
+    pub async fn join(&self) -> Result<(), Unavailable> {
+        self.register(&self.me).await?;
+        self.is_listed.store(true, Relaxed);
+        Ok(())
+    }
+
+    async fn register(&self, member: &Member) -> Result<(), Unavailable> {
         let key = format!("{PREFIX}{}", member.name);
         let value = serde_json::to_vec(member).expect("a member is plain data");
         loop {
@@ -73,7 +107,10 @@ impl Fleet {
     pub async fn stay_registered(&self) -> Result<(), Unavailable> {
         let entry = self.catalog.get(&format!("{PREFIX}{}", self.me.name)).await?;
         let listed: Option<Member> = entry.and_then(|entry| serde_json::from_slice(&entry.value).ok());
-        let me = Member { draining: listed.as_ref().is_some_and(|listed| listed.draining), ..self.me.clone() };
+        let me = Member {
+            draining: self.is_draining() || listed.as_ref().is_some_and(|listed| listed.draining),
+            ..self.me.clone()
+        };
         if listed.as_ref() == Some(&me) { Ok(()) } else { self.register(&me).await }
     }
 
@@ -82,7 +119,7 @@ impl Fleet {
     }
 
     pub fn is_draining(&self) -> bool {
-        self.members.lock().iter().any(|member| member.draining && member.name == self.me.name)
+        self.is_draining.load(Relaxed)
     }
 
     pub fn suspect(&self, name: &str) {

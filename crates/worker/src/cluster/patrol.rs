@@ -17,9 +17,8 @@ const PAUSE_PER_MEMBER: Duration = Duration::from_millis(100);
 const RETRY: Duration = Duration::from_millis(200);
 
 pub(super) async fn run(node: Arc<Node>) {
-    // A worker that is started again is wanted again, even if it was drained.
     let mut retry = Duration::from_millis(2);
-    while node.fleet.register(&node.fleet.me).await.is_err() {
+    while node.fleet.join().await.is_err() {
         sleep(retry).await;
         retry = RETRY.min(retry * 2);
     }

@@ -20,7 +20,7 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::Fleet;
+use super::{Fleet, machines};
 use crate::{
     message::{Reply, Request},
     shared::Shared,
@@ -28,6 +28,8 @@ use crate::{
 
 const FOLDER: &str = "records-1";
 pub(crate) const WITNESS_PATIENCE: Duration = Duration::from_millis(500);
+/// A larger fleet is not called in full for one client.
+const MAX_CANVASSED: usize = 64;
 
 pub(crate) struct Witness {
     host: Host,
@@ -91,6 +93,28 @@ impl Witness {
         asked.extend(others.into_iter().filter(|other| !self.fleet.is_suspect(other)).take(WANTED_COPIES));
         join_all(asked.into_iter().map(ask).collect::<Vec<_>>()).await;
         self.recall(id).await
+    }
+
+    /// Without the catalog: a record that is as new as any that a client has been shown, if that can be established.
+    ///
+    /// What was shown is with witnesses on two machines, so one machine may be dead. None may be silent, as it could be
+    /// on the side of a partition where the run goes on.
+    pub async fn canvass(&self, id: &str) -> Option<RunRecord> {
+        let (members, request) = (self.fleet.known(), Request::Recall(id.into()));
+        if !self.fleet.has_read_catalog() || members.len() > MAX_CANVASSED {
+            return None;
+        }
+        let ask = |member| timeout(WITNESS_PATIENCE, self.fleet.call(member, &request));
+        let mut dead = Vec::new();
+        for (member, reply) in members.iter().zip(join_all(members.iter().map(ask).collect::<Vec<_>>()).await) {
+            match reply.ok()? {
+                Ok(Reply::Record(record)) => record.into_iter().for_each(|record| self.see(*record)),
+                Err(error) if error.is_gone() => dead.push(member),
+                _ => return None,
+            }
+        }
+        let was_asked = |name: &String| members.iter().any(|member| member.name == *name);
+        self.recall(id).await.filter(|record| machines(dead) < DURABLE_COPIES && record.workers.iter().all(was_asked))
     }
 
     /// Has the run's witnesses keep `record`. Whatever shows it to a client waits for this.
