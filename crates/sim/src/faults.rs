@@ -40,11 +40,13 @@ pub enum Fault {
     CatalogDown,
     CatalogFlaky,
     CatalogSlow,
-    /// After a blackout, the catalog has what it had some time before.
+    /// After a blackout or an outage, the catalog has what it had some time before.
     CatalogGoesBack,
     EmptyDisk,
     OldDisk,
     DamagedDisk,
+    /// Files are spoiled or vanish under a running worker.
+    RottingDisk,
     FullDisk,
     SlowDisk,
     FlakyDisk,
@@ -61,7 +63,7 @@ impl Fault {
         FlakyDisk,
     ];
     /// Those that destroy what workers fsynced. The catalog must then keep what it has: with both gone, nothing is left.
-    pub const LOSING_FILES: [Fault; 4] = [Loss, EmptyDisk, OldDisk, DamagedDisk];
+    pub const LOSING_FILES: [Fault; 5] = [Loss, EmptyDisk, OldDisk, DamagedDisk, RottingDisk];
     /// Those of one machine, which a cluster must work around for as long as they last.
     pub const LASTING: [Fault; 9] =
         [Crash, Pause, PowerCut, Isolation, OneWayPartition, BrokenPath, CatalogOutOfReach, FullDisk, SlowDisk];
@@ -136,7 +138,9 @@ impl Saboteur {
             Isolation | Partition | OneWayPartition | BrokenPath | CatalogOutOfReach => cut(cluster, fault, machine),
             SlowNetwork | ConnectionsReset | SlowProcessor => hinder(cluster, fault, machine),
             CatalogDown | CatalogFlaky | CatalogSlow | CatalogGoesBack => self.strike_catalog(fault, node),
-            EmptyDisk | OldDisk | DamagedDisk | FullDisk | SlowDisk | FlakyDisk => self.strike_disk(fault, node),
+            EmptyDisk | OldDisk | DamagedDisk | RottingDisk | FullDisk | SlowDisk | FlakyDisk => {
+                self.strike_disk(fault, node)
+            }
         };
         self.back_up();
         Box::new(move |cluster| {
@@ -149,8 +153,11 @@ impl Saboteur {
     fn strike_catalog(&self, fault: Fault, node: NodeId) -> Remedy {
         let world = &self.cluster.world;
         if fault == CatalogGoesBack {
-            let remedy = strike_nodes(&self.cluster, Blackout, node);
-            world.catalog.lock().entries = self.backups[world.chance.below(self.backups.len())].0.clone();
+            let remedy = match world.chance.one_in(3) {
+                true => self.strike_catalog(CatalogDown, node),
+                false => strike_nodes(&self.cluster, Blackout, node),
+            };
+            world.catalog.lock().go_back_to(self.backups[world.chance.below(self.backups.len())].0.clone());
             world.auditor.lock().catalog_went_back();
             return remedy;
         }
@@ -168,6 +175,13 @@ impl Saboteur {
             FullDisk => DriveHealth::Full,
             SlowDisk => DriveHealth::Slow(world.chance.any_scale(5000)),
             FlakyDisk => DriveHealth::Flaky,
+            RottingDisk => {
+                match &mut world.drives.lock()[node] {
+                    drive if world.chance.one_in(3) => drive.replace(Files::new()),
+                    drive => drive.damage(1 + world.chance.below(4), &world.chance),
+                }
+                return Box::new(|_| {});
+            }
             _ => {
                 let remedy = strike_nodes(&self.cluster, Crash, node);
                 let backup = self.backups[world.chance.below(self.backups.len())].1.get(node);

@@ -12,7 +12,7 @@ use tokio::{
 
 use crate::{
     Violation,
-    checks::{Auditor, RUNS_END, pauses},
+    checks::{Auditor, RUNS_END, pauses, require},
     clients::{self, Run},
     cluster::{Cluster, Role},
     data::{self, Arriving},
@@ -143,7 +143,12 @@ async fn stormy_story(cluster: Arc<Cluster>, seed: u64) {
     let remedy = lasting.map(|fault| saboteur.strike(fault, victim));
     tracing::info!("CALM, but for {lasting:?}");
     office.demand.close();
+    world.auditor.lock().recovery = Some((world.now(), Duration::ZERO));
     in_time(&cluster, &format!("the runs, with {lasting:?} lasting"), join_all(analysts)).await;
+    if let (Some((_, longest)), None) = (world.auditor.lock().recovery.take(), &office.arriving) {
+        let seconds = longest.as_secs().saturating_add(1).next_power_of_two();
+        world.count(format!("recoveries in under {seconds:2} s"));
+    }
     remedy.into_iter().for_each(|remedy| remedy(&cluster));
     aftermath(&office).await;
 }
@@ -183,14 +188,15 @@ async fn stall(office: &Office, saboteur: &mut Saboteur) {
     remedies.into_iter().for_each(|remedy| remedy(cluster));
 }
 
-/// Cuts all power, and turns the catalog back, while nothing else is wrong. Clients may notice nothing but the delay.
+/// Turns the catalog back while nothing else is wrong. Clients may notice nothing but the delay.
 async fn turn_back(office: &Office, saboteur: &mut Saboteur) {
     let cluster = &office.cluster;
     for _ in 0..cluster.world.chance.within(1..=3) {
         office.want_a_run();
         let victim = saboteur.aim().await;
         let remedy = saboteur.strike(Fault::CatalogGoesBack, victim);
-        cluster.world.dawdle(2000).await;
+        // An outage is long enough that every worker notices it.
+        sleep(TIME_TO_NOTICE).await;
         remedy(cluster);
     }
     // By then each witness has compared what it kept with the catalog.
@@ -205,15 +211,7 @@ async fn aftermath(office: &Office) {
     for run in &runs {
         in_time(cluster, &format!("reading {} again", run.submit.id), run.unless_forgotten(run.follow())).await;
     }
-    let is_draining = || cluster.nodes().into_iter().any(|node| cluster.role(node) == Role::Draining);
-    let deadline = world.now() + DEADLINE;
-    while (is_draining() || Auditor::check_repaired(world).is_err()) && world.now() < deadline {
-        sleep(Duration::from_secs(1)).await;
-    }
-    world.report(Auditor::check_repaired(world));
-    if is_draining() {
-        world.violate(RUNS_END, "a drain does not finish");
-    }
+    settle(cluster).await;
     if let Some(old) = runs.first().filter(|_| world.chance.one_in(8) && !world.auditor.lock().may_have_forgotten) {
         // Requests that clients have given up on have this long to end.
         sleep(TIME_TO_NOTICE).await;
@@ -224,7 +222,23 @@ async fn aftermath(office: &Office) {
             new.follow().await;
         })
         .await;
+        settle(cluster).await;
     }
+}
+
+/// Waits until drains have finished and the disks are in order.
+async fn settle(cluster: &Cluster) {
+    let world = &cluster.world;
+    let check = || {
+        let draining = cluster.nodes().into_iter().find(|&node| cluster.role(node) == Role::Draining);
+        require!(RUNS_END, draining.is_none(), "the drain of {draining:?} does not finish");
+        Auditor::check_tidy(world)
+    };
+    let deadline = world.now() + DEADLINE;
+    while check().is_err() && world.now() < deadline {
+        sleep(Duration::from_secs(1)).await;
+    }
+    world.report(check());
 }
 
 async fn in_time<T>(cluster: &Cluster, what: &str, work: impl Future<Output = T>) -> T {
@@ -244,7 +258,7 @@ struct Office {
     runs: Mutex<Vec<Arc<Run>>>,
     /// A permit lets an analyst begin a run. Runs are short, so without this most would be over before their fault.
     demand: Semaphore,
-    _arriving: Option<Arc<Arriving>>,
+    arriving: Option<Arc<Arriving>>,
 }
 
 impl Office {
@@ -261,7 +275,7 @@ impl Office {
         }
         let data = arriving.as_ref().map_or_else(data::complete, |arriving| arriving.root());
         let (runs, demand) = (Mutex::default(), Semaphore::new(0));
-        Arc::new(Self { cluster: cluster.clone(), data, runs, demand, _arriving: arriving })
+        Arc::new(Self { cluster: cluster.clone(), data, runs, demand, arriving })
     }
 
     fn want_a_run(&self) {
@@ -270,7 +284,8 @@ impl Office {
 
     fn prepare(&self, id: String) -> Arc<Run> {
         let chance = &self.cluster.world.chance;
-        let workflow = &WORKFLOWS[chance.below(WORKFLOWS.len())];
+        // The last takes as long as all the others together.
+        let workflow = &WORKFLOWS[chance.below(WORKFLOWS.len() - usize::from(!chance.one_in(4)))];
         let workers = chance.pick(&[None, Some(2), Some(3), Some(100), Some(100)]);
         tracing::info!(?workers, "{id} will be {}", workflow.name);
         self.cluster.world.count("runs");

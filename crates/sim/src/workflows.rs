@@ -32,11 +32,12 @@ macro_rules! workflow {
     };
 }
 
-pub static WORKFLOWS: [Workflow; 6] = [
+pub static WORKFLOWS: [Workflow; 7] = [
     workflow!("thresholds", in_flight: 3, Finished after 24),
     workflow!("history", in_flight: 2, Finished after 36),
     workflow!("settles", in_flight: 1, Finished after 10),
     workflow!("fails", in_flight: 4, Failed after 10),
     workflow!("spreads", in_flight: 5, Finished after 20),
     workflow!("widens", in_flight: 2, Finished after 10),
+    workflow!("marathon", in_flight: 40, Finished after 270),
 ];

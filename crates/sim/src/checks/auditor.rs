@@ -1,6 +1,9 @@
 //! Watches each write to the catalog and each removal from a disk, at the moment that it takes effect.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use baton_catalog::Entry;
 use baton_protocol::{
@@ -8,7 +11,7 @@ use baton_protocol::{
     checkpoint::{FileName, RunKey},
     record::{RunRecord, Saved},
 };
-use baton_store::path_of;
+use baton_store::{parse_path, path_of};
 
 use super::{
     Verdict,
@@ -21,12 +24,15 @@ use crate::{
 };
 
 const RULE: &str = "each version is saved once, by the epoch's lead";
+const TIDY_RULE: &str = "old checkpoints are removed";
 
 #[derive(Default)]
 pub struct Auditor {
     /// The catalog has gone back in time amid other faults, which may have kept its witnesses from hearing or from
     /// being heard. A client may then be told less than before, or find its run gone, but never a wrong row.
     pub may_have_forgotten: bool,
+    /// When the last fault began, and from then on the longest that a run has gone without saving.
+    pub recovery: Option<(Duration, Duration)>,
     /// By their uids.
     runs: BTreeMap<String, Books>,
 }
@@ -38,6 +44,8 @@ struct Books {
     heads: BTreeSet<FileName>,
     /// Those of the checkpoint that the catalog names.
     files: BTreeSet<FileName>,
+    /// When it last saved a version, or was submitted or resumed.
+    moved_at: Duration,
 }
 
 impl Auditor {
@@ -54,12 +62,23 @@ impl Auditor {
         tracing::info!(?phase, epoch, saved, lead, ?workers, reason, missing, deleted, "w{writer} wrote {}", run.id);
 
         let old = old.and_then(record).filter(|old| old.facts == new.facts);
-        let fresh =
-            || Books { run: run.clone(), histories: BTreeMap::new(), heads: BTreeSet::new(), files: BTreeSet::new() };
+        let fresh = || Books {
+            run: run.clone(),
+            histories: BTreeMap::new(),
+            heads: BTreeSet::new(),
+            files: BTreeSet::new(),
+            moved_at: world.now(),
+        };
         let books = self.runs.entry(new.status().uid).or_insert_with(fresh);
         if let Some(old) = &old {
             check_step(old, &new)?;
             note_recovery(world, writer, old, &new);
+            if old.saved != new.saved || old.is_stopped() {
+                let before = std::mem::replace(&mut books.moved_at, world.now());
+                if let (Some((since, longest)), false) = (&mut self.recovery, old.is_stopped()) {
+                    *longest = (world.now() - before.max(*since)).max(*longest);
+                }
+            }
         }
         let Some(saved) = new.saved else {
             books.files.clear();
@@ -78,6 +97,8 @@ impl Auditor {
             );
             let drives = world.drives.lock();
             books.files = durable::files_of(&drives, run, saved.head)?;
+            // A checkpoint that the catalog has forgotten may have replaced earlier files, and had them removed.
+            books.files.retain(|file| !self.may_have_forgotten || file.epoch == saved.head.epoch);
             books.files.iter().try_for_each(|file| durable::check_copies(&drives, run, file, Destroyed::Counts))?;
             world.count("commits");
             world.mark(Moment::Committed, writer);
@@ -104,15 +125,24 @@ impl Auditor {
         durable::check_copies(&world.drives.lock(), run, file, Destroyed::Counts)
     }
 
-    /// Every file that the catalog names is on two machines, whatever was destroyed.
-    pub fn check_repaired(world: &World) -> Verdict {
-        let drives = world.drives.lock();
-        for record in world.catalog.lock().entries.values().filter_map(record) {
+    /// Every file that the catalog names is on two machines, whatever was destroyed, and no other is kept.
+    pub fn check_tidy(world: &World) -> Verdict {
+        let (drives, may_have_forgotten) = (world.drives.lock(), world.auditor.lock().may_have_forgotten);
+        let (mut named, mut epochs) = (BTreeSet::new(), BTreeMap::new());
+        for record in world.catalog.lock().entries.values().filter_map(record).filter(|record| !record.deleted) {
+            epochs.insert(record.run.clone(), record.epoch);
+            named.insert(path_of(&record.run, &record.submission_file()));
             let Some(saved) = record.saved else { continue };
             for file in durable::files_of(&drives, &record.run, saved.head)? {
                 durable::check_copies(&drives, &record.run, &file, Destroyed::DoesNotCount)?;
+                named.insert(path_of(&record.run, &file));
             }
         }
+        let mut paths = drives.iter().flat_map(|drive| drive.files().keys()).filter(|path| !named.contains(*path));
+        // Those of an epoch that the catalog has lost look like those of one that a worker has yet to hear of.
+        let is_stray = |(run, file): (RunKey, FileName)| epochs.get(&run).is_none_or(|epoch| file.epoch <= *epoch);
+        let stray = paths.find(|path| parse_path(path).is_some_and(is_stray));
+        require!(TIDY_RULE, stray.is_none() || may_have_forgotten, "{stray:?} is still there");
         Ok(())
     }
 

@@ -11,8 +11,8 @@ pub const RULE: &str = "promise 4, in order from any node";
 
 /// `seen` is the newest version that any client had been shown when this request was sent.
 pub fn check_status(status: &RunStatus, seen: Version) -> Verdict {
-    let RunStatus { id, saved_version, unconfirmed, .. } = status;
-    require!(RULE, *saved_version >= seen || *unconfirmed, "{id} went back from version {seen} to {saved_version}");
+    let RunStatus { id, saved_version, .. } = status;
+    require!(RULE, *saved_version >= seen, "{id} went back from version {seen} to {saved_version}: {status:?}");
     Ok(())
 }
 

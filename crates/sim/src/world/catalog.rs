@@ -20,6 +20,15 @@ pub type Entries = BTreeMap<String, Entry>;
 pub struct Server {
     pub health: CatalogHealth,
     pub entries: Entries,
+    restarts: u64,
+}
+
+impl Server {
+    /// Starts again from an old disk. Requests that were on their way are lost with their connections.
+    pub fn go_back_to(&mut self, entries: Entries) {
+        self.entries = entries;
+        self.restarts += 1;
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -40,6 +49,11 @@ impl Process {
         apply: impl FnOnce(&World) -> T + Send + 'static,
     ) -> Result<T, Unavailable> {
         let (world, machine) = (self.world.clone(), self.machine);
+        let restarts = world.catalog.lock().restarts;
+        let apply = move |world: &World| {
+            let is_connected = world.catalog.lock().restarts == restarts;
+            is_connected.then(|| apply(world))
+        };
         // The request is on its way, whatever becomes of this process.
         let answer = self.world.start(Owner::Outside, async move {
             world.fly(machine).await;
@@ -63,7 +77,7 @@ impl Process {
             let slowness = world.pace.catalog + if let CatalogHealth::Slow(more) = health { more } else { 0 };
             world.dawdle(slowness).await;
             world.until(is_in_reach).await;
-            let answer = apply(&world);
+            let answer = apply(&world)?;
             world.dawdle(slowness).await;
             (!is_unlucky() && world.wires.lock().is_open(CATALOG, machine)).then_some(answer)
         });
