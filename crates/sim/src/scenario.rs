@@ -81,6 +81,7 @@ fn tuning(chance: &Chance) -> Tuning {
     Tuning {
         strategy: strategy.parse().expect("each is a strategy"),
         stop_senders: chance.one_in(4),
+        spare_shards: chance.one_in(3),
         credit_bytes: chance.pick(&[0, usual.credit_bytes]),
         min_window_bytes: chance.pick(&[64, 1024]),
         rows_per_worker: chance.pick(&[40, usual.rows_per_worker]),
