@@ -2,6 +2,7 @@ import os
 
 import pytest
 
+import oracle
 from harness import Cluster, claims_data
 
 
@@ -23,6 +24,28 @@ def cluster(tmp_path_factory):
     """Three workers that many tests share, so every test also shows that the ones before did the cluster no harm."""
     with Cluster(tmp_path_factory.mktemp("cluster"), 3) as cluster:
         yield cluster
+
+
+@pytest.fixture(scope="session")
+def run_every_way(cluster, tmp_path_factory):
+    """Runs a workflow as usual, then in ways that must give the same bits, and returns the first output.
+
+    Left to itself the planner never shuffles a small table. A number makes it choose at random, from that seed.
+    """
+    with (
+        Cluster(tmp_path_factory.mktemp("shuffling"), 4, BATON_STRATEGY="shuffle") as shuffling,
+        Cluster(tmp_path_factory.mktemp("plain"), 2, BATON_STRATEGY="1", BATON_KERNELS="plain") as plain,
+    ):
+
+        def run(workflow, data):
+            usual = workflow.parent / "usual"
+            cluster.run(workflow, data, usual)
+            for name, other in {"shuffling": shuffling, "plain": plain}.items():
+                other.run(workflow, data, workflow.parent / name)
+                oracle.compare(usual, workflow.parent / name, exact=True)
+            return usual
+
+        yield run
 
 
 @pytest.fixture(scope="session")

@@ -15,10 +15,9 @@ def assert_mentions(case, message):
 
 
 @pytest.mark.parametrize("case", load_cases("sql", "loop", "rules", "inputs"))
-def test_answer(case, cluster, tmp_path):
+def test_answer(case, run_every_way, tmp_path):
     workflow, data = case.write(tmp_path)
-    cluster.run(workflow, data, tmp_path / "got")
-    case.check(case.answer(data, tmp_path / "want"), tmp_path / "got")
+    case.check(case.answer(data, tmp_path / "want"), run_every_way(workflow, data))
 
 
 @pytest.mark.parametrize("case", load_cases("refused"))

@@ -1,12 +1,12 @@
-"""The output depends on the workflow and its input alone: not on the workers, the files or the plan."""
+"""The output depends on the workflow and its input alone: not on the workers or the files."""
 
 import pytest
 
 import oracle
 from harness import Cluster, load_cases
 
-CASES = load_cases("sql", "loop", "rules", "inputs")
 SENSITIVE = ("float", "ties", "k_means", "many_groups", "window", "with_state", "carry_update", "values", "nothing")
+CASES = [case for case in load_cases("sql", "loop") if any(word in case.name for word in SENSITIVE)]
 
 LAYOUTS = {
     2: {"files": 1},
@@ -16,23 +16,11 @@ LAYOUTS = {
 }
 
 
-def assert_same_as_on(usual, cluster, cases, folder, **layout):
-    for case in cases:
-        here = folder / case.name
-        usual.run(*case.write(here / "usual"), here / "want")
-        cluster.run(*case.write(here / "other", **layout), here / "got")
-        oracle.compare(here / "want", here / "got", exact=True)
-
-
 @pytest.mark.parametrize("workers", LAYOUTS)
 def test_same_bits_on_other_workers_and_files(workers, cluster, tmp_path):
-    cases = [case for case in CASES if any(word in case.name for word in SENSITIVE)]
     with Cluster(tmp_path / "cluster", workers) as other:
-        assert_same_as_on(cluster, other, cases, tmp_path, **LAYOUTS[workers])
-
-
-@pytest.mark.parametrize("strategy", ["shuffle", "1", "2"])
-def test_same_bits_with_other_plans(strategy, cluster, tmp_path):
-    """Small tables would never be shuffled otherwise. A number makes the planner choose at random, from that seed."""
-    with Cluster(tmp_path / "cluster", 4, BATON_STRATEGY=strategy) as other:
-        assert_same_as_on(cluster, other, CASES, tmp_path)
+        for case in CASES:
+            here = tmp_path / case.name
+            cluster.run(*case.write(here / "usual"), here / "want")
+            other.run(*case.write(here / "other", **LAYOUTS[workers]), here / "got")
+            oracle.compare(here / "want", here / "got", exact=True)

@@ -9,17 +9,15 @@ def pytest_generate_tests(metafunc):
     metafunc.parametrize("seed", range(int(first), int(end or int(first) + 1)))
 
 
-def test_random_workflow(seed, cluster, tmp_path):
-    check(Case.parse(f"random/{seed}", random_case(seed)), seed, cluster, tmp_path)
+def test_random_workflow(seed, run_every_way, tmp_path):
+    check(Case.parse(f"random/{seed}", random_case(seed)), seed, run_every_way, tmp_path)
 
 
-def test_random_pipeline(seed, cluster, tmp_path):
-    check(Case.parse(f"pipeline/{seed}", random_case(seed, Pipelines)), seed, cluster, tmp_path)
+def test_random_pipeline(seed, run_every_way, tmp_path):
+    check(Case.parse(f"pipeline/{seed}", random_case(seed, Pipelines)), seed, run_every_way, tmp_path)
 
 
-def check(case, seed, cluster, tmp_path):
+def check(case, seed, run_every_way, tmp_path):
     workflow, data = case.write(tmp_path, files=1 + seed % 5)
     print(case.workflow)
-    want = case.answer(data, tmp_path / "want")
-    cluster.run(workflow, data, tmp_path / "got")
-    case.check(want, tmp_path / "got")
+    case.check(case.answer(data, tmp_path / "want"), run_every_way(workflow, data))

@@ -27,7 +27,8 @@ WORKLOADS = [
 @contextlib.contextmanager
 def under_load(fleet, data, cache, seed=1):
     """Yields a `Trial`. The script must leave the fleet able to finish its runs."""
-    for workflow in WORKLOADS:
+    # In any order, so that tests which start together each make another answer.
+    for workflow in random.sample(WORKLOADS, len(WORKLOADS)):
         check.answer_without_failures(workflow, data, cache)
     folder = fleet.folder / "history"
     options = ["--nodes", fleet.addresses, "--data", data, "--history", folder, "--baton", fleet.binary]
