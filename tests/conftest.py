@@ -34,13 +34,14 @@ def run_every_way(cluster, tmp_path_factory):
     """
     with (
         Cluster(tmp_path_factory.mktemp("shuffling"), 4, BATON_STRATEGY="shuffle") as shuffling,
+        Cluster(tmp_path_factory.mktemp("spilling"), 2, "--memory", "1MiB", BATON_STRATEGY="2") as spilling,
         Cluster(tmp_path_factory.mktemp("plain"), 2, BATON_STRATEGY="1", BATON_KERNELS="plain") as plain,
     ):
 
         def run(workflow, data):
             usual = workflow.parent / "usual"
             cluster.run(workflow, data, usual)
-            for name, other in {"shuffling": shuffling, "plain": plain}.items():
+            for name, other in {"shuffling": shuffling, "spilling": spilling, "plain": plain}.items():
                 other.run(workflow, data, workflow.parent / name)
                 oracle.compare(usual, workflow.parent / name, exact=True)
             return usual

@@ -61,6 +61,15 @@ def _holds_whole_versions(run, answer, event, held):
             yield f"{table} has {held[table]} rows, but versions 1 to {through} have {due}", event
 
 
+def an_output_file_never_changes(run, answer):
+    """`results`. Whoever picks files up from the folder may take each as soon as it appears."""
+    seen = {}
+    for event in run.sent("results", "results-follow"):
+        for path, name in event["files"].items():
+            if seen.setdefault((event["folder"], path), name) != name:
+                yield f"{path} was rewritten or removed", event
+
+
 def what_was_saved_stays_saved(run, answer):
     """Promises 3 and 4. Once any client has seen a version or its rows, no node names an older one as the newest."""
     sightings = run.sightings()
@@ -167,6 +176,7 @@ def commands_fail_with_a_message(run, answer):
 PROMISES = [
     each_row_met_one_version,
     output_is_that_of_a_run_without_failures,
+    an_output_file_never_changes,
     what_was_saved_stays_saved,
     state_is_that_of_its_version,
     followers_miss_and_repeat_nothing,

@@ -36,6 +36,11 @@ def lose_a_file(run):
     del files[max(files)]
 
 
+def take_a_file_back(run):
+    fetched = last(run, "results")
+    run.events.append(fetched | {"files": dict.fromkeys(fetched["files"])})
+
+
 def answer_from_the_past(run):
     last(run, "status")["value"]["saved_version"] -= 1
 
@@ -72,6 +77,7 @@ FORGERIES = [
     (stamp_with_a_neighbours_version, promises.each_row_met_one_version),
     (repeat_a_row, promises.output_is_that_of_a_run_without_failures),
     (lose_a_file, promises.output_is_that_of_a_run_without_failures),
+    (take_a_file_back, promises.an_output_file_never_changes),
     (answer_from_the_past, promises.what_was_saved_stays_saved),
     (show_other_state, promises.state_is_that_of_its_version),
     (skip_a_version, promises.followers_miss_and_repeat_nothing),

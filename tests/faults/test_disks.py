@@ -81,6 +81,45 @@ def test_a_power_cut_that_costs_one_worker_and_one_member_their_disks(load, flee
             fleet.wait_for_member(member)
 
 
+@pytest.mark.parametrize("how", ["old", "empty"])
+@pytest.mark.parametrize("power_cut", [False, True], ids=["workers stay up", "workers restart too"])
+def test_the_whole_catalog_goes_back_in_time(how, power_cut, load, fleet):
+    """The workers' own records must bring it forward before any client is answered."""
+    with load(fleet) as trial:
+        with trial.fault("kill the catalog", outage=True):
+            kill(fleet.members)
+            for member in fleet.members:
+                member.back_up()
+        start(fleet.members)
+        trial.outlast()
+        trial.outlast()
+        trial.lead()
+        with trial.fault(f"every catalog member with an {how} disk", outage=True):
+            kill(fleet.nodes if power_cut else fleet.members)
+            for member in fleet.members:
+                member.restore() if how == "old" else member.wipe()
+        start(fleet.nodes)
+
+
+def test_workers_that_spill_are_killed_and_their_files_damaged(load, tmp_path):
+    fleet = Fleet(tmp_path, BATON_STRATEGY="shuffle")
+    for worker in fleet.workers:
+        worker.arguments += ["--memory", "2MiB"]
+    with load(fleet) as trial:
+        for _ in range(3):
+            with trial.fault("damage a spilling worker's files"):
+                victim = trial.lead()
+                victim.pause()
+                victim.damage(trial.random)
+                victim.wake()
+                trial.outlast()
+            with trial.fault("kill a spilling worker"):
+                victim.kill()
+                trial.outlast()
+            victim.start()
+            fleet.wait_for_workers()
+
+
 def test_a_damaged_file_is_found_while_its_worker_runs(load, fleet):
     with load(fleet) as trial:
         for worker in fleet.workers[:2]:

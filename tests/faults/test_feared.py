@@ -12,10 +12,13 @@ MIB = 2**20
 def test_a_skewed_join_holds_few_bytes_however_large_the_data(cache, tmp_path):
     def held(claims, name, **variables):
         data = claims_data(cache, claims)
-        return feared.skewed_join(tmp_path / name, data, cache, workers=4, one_is_slow=True, **variables).held_bytes
+        return feared.skewed_join(tmp_path / name, data, cache, workers=4, **variables).held_bytes
 
-    small, large = held(500_000, "small"), held(5_000_000, "large")
+    # A million claims are about enough to use up every channel's credit. Whole batches make the peak vary a little.
+    small, large = held(1_000_000, "small"), held(10_000_000, "large")
     assert small < 32 * MIB and large < 32 * MIB
+    assert large < 2 * small
+    assert held(10_000_000, "unbounded", **feared.UNBOUNDED) > 32 * MIB, "this run would not have shown the failure"
 
 
 @pytest.mark.parametrize("one_is_slow", [False, True], ids=["one has 20 times the rows", "one is 20 times slower"])

@@ -16,6 +16,7 @@ import oracle
 from harness import Cluster, wait_for
 from harness.feed import FedRun
 
+from . import trace
 from .fleet import Fleet, kill, stallable_disks, start
 
 # How long a test watches for something that must not happen.
@@ -30,6 +31,13 @@ def forget_batches(run, through):
 def copies(fleet):
     """How many workers hold each file."""
     return Counter(file.relative_to(worker.dir) for worker in fleet.workers for file in worker.files())
+
+
+def assert_sinks_begin_the_answer(run):
+    want = oracle.read_output(run.want)
+    for name, rows in oracle.read_output(run.results("--timeout", 2, check=False)).items():
+        if name.startswith("sinks/"):
+            assert rows.to_pylist() == want[name].slice(0, len(rows)).to_pylist()
 
 
 def assert_stays_at(run, version):
@@ -124,10 +132,7 @@ def test_with_every_copy_out_of_reach_a_reader_gets_no_gap(version, tmp_path):
         start(fleet.workers)
         run.feed(run.last)
         time.sleep(WATCH_S)
-        want = oracle.read_output(run.want)
-        for name, rows in oracle.read_output(run.results("--timeout", 2, check=False)).items():
-            if name.startswith("sinks/"):
-                assert rows.to_pylist() == want[name].slice(0, len(rows)).to_pylist()
+        assert_sinks_begin_the_answer(run)
         status = fleet.status(run.id)
         assert status["saved_version"] >= version and status["phase"] != "failed"
         if status["phase"] == "paused" or version == run.last:
@@ -136,6 +141,68 @@ def test_with_every_copy_out_of_reach_a_reader_gets_no_gap(version, tmp_path):
                 worker.restore()
             start(fleet.workers)
         run.finish()
+
+
+@pytest.mark.parametrize("version", [7, 12], ids=["running", "finished"])
+def test_with_every_copy_gone_for_good_the_rows_are_computed_again(version, tmp_path):
+    with Fleet(tmp_path, 3) as fleet:
+        run = FedRun(fleet, tmp_path / "run")
+        run.advance(version)
+        kill(fleet.workers)
+        for worker in fleet.workers:
+            worker.wipe()
+        start(fleet.workers)
+        run.finish()
+
+
+def test_rows_that_cannot_be_computed_again_are_never_replaced_by_others(tmp_path):
+    """Every copy is gone, and a batch has changed since it was read."""
+    with Fleet(tmp_path, 3) as fleet:
+        run = FedRun(fleet, tmp_path / "run")
+        run.advance(7)
+        kill(fleet.workers)
+        for worker in fleet.workers:
+            worker.wipe()
+        forget_batches(run, 2)
+        shutil.copytree(run.batches / "3", run.batches / "2")
+        start(fleet.workers)
+        run.feed(run.last)
+        status = fleet.wait_for_status(run.id, "a halt", lambda status: status["phase"] in ("paused", "failed"))
+        assert status["reason"] and status["saved_version"] == 7
+        time.sleep(WATCH_S)
+        assert_sinks_begin_the_answer(run)
+
+
+def test_iterations_go_on_while_the_catalog_is_frozen(tmp_path):
+    """No controller takes part in an iteration. Only saving waits."""
+    with Fleet(tmp_path, 3, BATON_TRACE="1") as fleet:
+        run = FedRun(fleet, tmp_path / "run")
+        run.advance(2)
+        for member in fleet.members:
+            member.pause()
+        run.feed(run.last)
+
+        def newest(kind, field):
+            return max(event[field] for event in trace.events(fleet.workers, run.id, kind))
+
+        wait_for("the last iteration", lambda: newest("checkpoint", "version") == run.last)
+        assert newest("committed", "last") == 2
+        for member in fleet.members:
+            member.wake()
+        run.finish()
+
+
+def test_disks_hold_a_bounded_number_of_files_and_delete_frees_them(tmp_path):
+    """Each version is saved by itself, so without compaction there would be a file or two for each."""
+    with Fleet(tmp_path, 3) as fleet:
+        idle = copies(fleet)
+        run = FedRun(fleet, tmp_path / "run", case="traced/wide")
+        for version in range(1, run.last):
+            run.advance(version)
+        wait_for("compaction", lambda: len(copies(fleet)) - len(idle) < run.last / 2)
+        run.finish()
+        fleet.command("delete", run.id)
+        wait_for("the run's files to go", lambda: not any(run.id in str(file) for file in copies(fleet)))
 
 
 def test_up_restarts_a_cluster_on_etcd_from_its_disks(tmp_path):
