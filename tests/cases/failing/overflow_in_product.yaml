@@ -7,7 +7,7 @@ loop:
 state:
   s:
     start: SELECT 1 AS x
-    next: SELECT x * 1000 FROM s
+    next: SELECT least(x, 1000000000000000) * 1000 FROM s
 steps:
   blown: SELECT max(id * x) AS top FROM sales CROSS JOIN s
 sinks:
