@@ -12,7 +12,12 @@ use super::{
     Dag, Function, Iteration, Kernels, NodeId,
     dag::{Form, Step},
 };
-use crate::{Batch, Column, Selection, fast, plain, rules::RuleSite};
+use crate::{
+    Batch, Column, Selection,
+    fast::{self, linear::Term},
+    plain,
+    rules::RuleSite,
+};
 
 pub(crate) struct Frame<'a> {
     dag: &'a Dag,
@@ -80,6 +85,12 @@ impl<'a> Frame<'a> {
     }
 
     fn apply(&mut self, function: &Function, form: &Form) -> Result<Column, Stop> {
+        if self.kernels == Kernels::Fast
+            && let Some(terms) = self.dag.terms(form)
+            && let Some(sum) = self.sum(&terms, form)?
+        {
+            return Ok(sum);
+        }
         let arguments = form.arguments.iter().map(|&argument| self.node(argument)).collect::<Result<Vec<_>, _>>()?;
         let call = plain::Call { function, is_literal: &form.is_literal, data_type: &form.data_type };
         let rows = self.batch.rows();
@@ -88,6 +99,22 @@ impl<'a> Frame<'a> {
         }
         self.stop_speculating()?;
         Ok(call.apply(&arguments, rows)?)
+    }
+
+    fn sum(&mut self, terms: &[Term<NodeId>], form: &Form) -> Result<Option<Column>, Stop> {
+        let mut values = Vec::with_capacity(terms.len());
+        for &Term { is_subtracted, factors: (first, second) } in terms {
+            let factors = (self.node(first)?, second.map(|second| self.node(second)).transpose()?);
+            values.push(Term { is_subtracted, factors });
+        }
+        let sum = fast::linear::sum(&values, &form.data_type);
+        if sum.is_none() {
+            // The sum is now done step by step, which must not compute the factors again.
+            for (&id, value) in terms.iter().flat_map(Term::factors).zip(values.iter().flat_map(Term::factors)) {
+                self.known[id] = Some(value.clone());
+            }
+        }
+        Ok(sum)
     }
 
     /// `AND`, which false settles, or `OR`, which true settles.

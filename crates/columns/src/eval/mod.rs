@@ -3,6 +3,7 @@
 mod dag;
 mod frame;
 mod iteration;
+mod terms;
 
 use std::sync::LazyLock;
 

@@ -9,6 +9,7 @@ mod compare;
 mod distinct;
 mod divide;
 mod floats;
+pub(crate) mod linear;
 mod operand;
 pub(crate) mod score;
 

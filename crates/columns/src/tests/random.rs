@@ -150,6 +150,15 @@ impl Random {
             }
             (2, _) => call(self.pick(&["least", "greatest", "nullif"]), vec![same(self), same(self)], data_type),
             (_, Boolean) => self.condition(below),
+            (6, _) if data_type.is_numeric() => (0..4).fold(same(self), |sum, _| {
+                let (x, y) = (self.leaf(data_type), self.leaf(data_type));
+                let term = match self.below(4) {
+                    0 => x,
+                    1 => binary(x, Multiply, cast(self.leaf(&Int8), data_type)),
+                    _ => binary(x, Multiply, y),
+                };
+                binary(sum, self.pick(&[Plus, Minus]), term)
+            }),
             (3..6, Utf8) => binary(same(self), StringConcat, same(self)),
             (_, Utf8) => call("upper", vec![same(self)], data_type),
             (3, Float64) => {
