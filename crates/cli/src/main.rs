@@ -14,7 +14,7 @@ use commands::{check, control, demo, generate, results, run, state, status, subm
 use show::Format;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: baton_columns::Allocator = baton_columns::Allocator;
 
 /// Runs iterative SQL workflows on a cluster, and gives the same answer whatever fails on the way.
 #[derive(Parser)]

@@ -8,6 +8,7 @@
 //! module defines each function's result, for every type, and alone reports errors. The `fast` module gives the same
 //! result for the common cases, and declines the rest.
 
+mod allocator;
 mod batch;
 mod column;
 mod eval;
@@ -20,6 +21,7 @@ pub mod simd;
 mod tests;
 mod wire;
 
+pub use allocator::Allocator;
 pub use batch::Batch;
 pub use column::{Column, Dictionary, Int, IntSlice, Ints, Selection, Values, is_stored_as_ints};
 pub use eval::{Evaluator, Iteration, Kernels};

@@ -9,7 +9,7 @@ use std::{hint::black_box, sync::Arc, time::Instant};
 use baton_columns::{BATCH_ROWS, Batch, Evaluator, Iteration, Kernels, RuleCache};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: baton_columns::Allocator = baton_columns::Allocator;
 
 const BATCHES: u64 = 306;
 const VERSIONS: i64 = 5;
@@ -17,10 +17,11 @@ const VERSIONS: i64 = 5;
 /// A name, an expression, a filter that comes before it, and each version's rules.
 type Case = (&'static str, &'static str, Option<&'static str>, fn(i64) -> Vec<String>);
 
-const CASES: [Case; 13] = [
+const CASES: [Case; 15] = [
     ("rules: calibrate", "score", None, claims::calibrate_rules),
     ("rules: 300, all move", "score", None, |version| claims::many_rules(version, 300)),
     ("rules: 300, 30 move", "score", None, |version| claims::many_rules(version, 30)),
+    ("overhead: 64 rows", "score", None, claims::calibrate_rules),
     ("hits: 1% of rows", "hits", Some("amount 437000 >"), claims::calibrate_rules),
     ("hits: all rows", "hits", None, claims::calibrate_rules),
     ("calibrate's score", "score 99 amount 10000 / least + 400 >", None, claims::calibrate_rules),
@@ -28,6 +29,7 @@ const CASES: [Case; 13] = [
     ("divide by a column", "100 amount * premium 1 + /", None, |_| vec![]),
     ("case", "delay 9 > amount 0 case", None, |_| vec![]),
     ("guarded division", "prior 0 > amount prior / 0 case", None, |_| vec![]),
+    ("weighted sum", "amount 1000 / 8 delay * + 25 items * + 330 >", None, |_| vec![]),
     ("linear model", "amount float 0.1 * delay float 0.2 * + x 0.3 * + 0.5 >", None, |_| vec![]),
     ("sigmoid", "1.0 1.0 0.0 x - exp + /", None, |_| vec![]),
     ("ln", "x ln", None, |_| vec![]),
@@ -39,6 +41,8 @@ fn main() {
     for (name, text, filter, rules) in CASES.into_iter().filter(|case| case.0.contains(&wanted)) {
         let evaluator = |text| Evaluator::new(&[claims::expression(text)]);
         let (expression, filter) = (evaluator(text), filter.map(evaluator));
+        let rows = if name.contains("64 rows") { 64 } else { BATCH_ROWS };
+        let batches: Vec<Batch> = batches.iter().map(|batch| batch.slice(0, rows)).collect();
         let cache = Arc::new(RuleCache::with_parser(Arc::new(claims::Postfix), vec!["rules".into()]));
         let (mut binds, mut passes) = (Vec::new(), Vec::new());
         for version in 0..VERSIONS {
@@ -57,7 +61,7 @@ fn main() {
             |evaluator: &Evaluator, batch: &Batch| evaluator.evaluate(batch, &at).unwrap()[0].to_arrow().unwrap();
         assert_eq!(&result(&expression, &batches[0]), &result(&plain, &claims::batch(0)), "{name}");
         let first_ms = passes[0] * 1e3;
-        let (row_ns, bind_us) = (median(passes) * 1e9 / BATCH_ROWS as f64, median(binds) * 1e6);
+        let (row_ns, bind_us) = (median(passes) * 1e9 / rows as f64, median(binds) * 1e6);
         println!("{name:24}{row_ns:8.2} ns a row{bind_us:8.0} us to bind{first_ms:8.2} ms for the first batch");
     }
 }

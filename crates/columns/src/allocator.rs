@@ -1,0 +1,193 @@
+//! An allocator that gives a thread back the buffer that it freed last, which is still in its cache.
+//!
+//! Every kernel allocates its result, and most results live for a microsecond. A general allocator hands out all the
+//! blocks of a page before it reuses one, so each size of temporary would wander through as much memory as the cache
+//! holds.
+
+use std::{
+    alloc::{GlobalAlloc, Layout},
+    cell::UnsafeCell,
+    ptr::{self, null_mut},
+};
+
+use mimalloc::MiMalloc;
+
+/// Sizes up to `1 << SMALL_BITS` go in steps of 16 bytes.
+const SMALL_BITS: u32 = 9;
+const SMALL_CLASSES: usize = (1 << SMALL_BITS) / 16;
+/// From there up to `1 << LARGE_BITS` each doubling has four sizes, as in mimalloc, so rounding wastes nothing more.
+const LARGE_BITS: u32 = 20;
+const CLASSES: usize = SMALL_CLASSES + 4 * (LARGE_BITS - SMALL_BITS) as usize;
+/// What Arrow asks for. It also keeps a vector from straddling two cache lines.
+const LARGE_ALIGNMENT: usize = 128;
+/// What one thread may hold. Beyond it, it gives everything back.
+const SPARE_BYTES: usize = 4 << 20;
+
+/// mimalloc, behind a stack of free blocks for each thread and size. For `#[global_allocator]`.
+pub struct Allocator;
+
+/// Each free block starts with a pointer to the next.
+struct Spare {
+    tops: [*mut u8; CLASSES],
+    bytes: usize,
+}
+
+thread_local! {
+    static SPARE: UnsafeCell<Spare> = const { UnsafeCell::new(Spare { tops: [null_mut(); CLASSES], bytes: 0 }) };
+}
+
+// SAFETY: a block of a class is always allocated and freed with that class's layout, which covers any layout of the
+// class, and a block is on at most one stack.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let Some(class) = class_of(layout) else {
+            // SAFETY: the caller's promise.
+            return unsafe { MiMalloc.alloc(layout) };
+        };
+        // SAFETY: no class is empty.
+        with_spare(|spare| spare.pop(class)).flatten().unwrap_or_else(|| unsafe { MiMalloc.alloc(layout_of(class)) })
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: the caller gives the block up, and it has the layout of its class, if it has a class.
+        unsafe {
+            match class_of(layout) {
+                Some(class) if with_spare(|spare| spare.push(class, block)).is_some() => {}
+                class => MiMalloc.dealloc(block, class.map_or(layout, layout_of)),
+            }
+        }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's promise; and a block that is not null has the size that was asked for.
+        unsafe {
+            if class_of(layout).is_none() {
+                return MiMalloc.alloc_zeroed(layout);
+            }
+            let block = self.alloc(layout);
+            if !block.is_null() {
+                block.write_bytes(0, layout.size());
+            }
+            block
+        }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, old: Layout, size: usize) -> *mut u8 {
+        // SAFETY: the caller promises that the size is valid for the alignment, and that the block has `old`.
+        unsafe {
+            let new = Layout::from_size_align_unchecked(size, old.align());
+            match (class_of(old), class_of(new)) {
+                (None, None) => MiMalloc.realloc(block, old, size),
+                (before, after) if before == after => block,
+                _ => {
+                    let moved = self.alloc(new);
+                    if !moved.is_null() {
+                        ptr::copy_nonoverlapping(block, moved, size.min(old.size()));
+                        self.dealloc(block, old);
+                    }
+                    moved
+                }
+            }
+        }
+    }
+}
+
+/// `None` in a thread that is ending.
+#[inline]
+fn with_spare<R>(f: impl FnOnce(&mut Spare) -> R) -> Option<R> {
+    // SAFETY: nothing that runs inside `f` allocates through this allocator, so there is no second reference.
+    SPARE.try_with(|spare| f(unsafe { &mut *spare.get() })).ok()
+}
+
+impl Spare {
+    #[inline]
+    fn pop(&mut self, class: usize) -> Option<*mut u8> {
+        let block = Some(self.tops[class]).filter(|top| !top.is_null())?;
+        // SAFETY: `push` wrote the pointer.
+        self.tops[class] = unsafe { block.cast::<*mut u8>().read() };
+        self.bytes -= layout_of(class).size();
+        Some(block)
+    }
+
+    /// # Safety
+    ///
+    /// `block` is of this class, and nobody else uses it.
+    #[inline]
+    unsafe fn push(&mut self, class: usize, block: *mut u8) {
+        if self.bytes > SPARE_BYTES {
+            self.give_back();
+        }
+        // SAFETY: the caller's promise.
+        unsafe { block.cast::<*mut u8>().write(self.tops[class]) };
+        self.tops[class] = block;
+        self.bytes += layout_of(class).size();
+    }
+
+    #[cold]
+    fn give_back(&mut self) {
+        for class in 0..CLASSES {
+            while let Some(block) = self.pop(class) {
+                // SAFETY: it was allocated with this layout.
+                unsafe { MiMalloc.dealloc(block, layout_of(class)) };
+            }
+        }
+    }
+}
+
+impl Drop for Spare {
+    fn drop(&mut self) {
+        self.give_back();
+    }
+}
+
+#[inline]
+fn class_of(layout: Layout) -> Option<usize> {
+    let last = layout.size().wrapping_sub(1);
+    if last < 1 << SMALL_BITS {
+        return (layout.align() <= 16).then_some(last / 16);
+    }
+    let doubling = last.ilog2();
+    (doubling < LARGE_BITS && layout.align() <= LARGE_ALIGNMENT)
+        .then(|| SMALL_CLASSES + 4 * (doubling - SMALL_BITS) as usize + (last >> (doubling - 2) & 3))
+}
+
+#[inline]
+fn layout_of(class: usize) -> Layout {
+    let (size, alignment) = match class.checked_sub(SMALL_CLASSES) {
+        None => (16 * (class + 1), 16),
+        Some(large) => ((5 + large % 4) << (large / 4 + SMALL_BITS as usize - 2), LARGE_ALIGNMENT),
+    };
+    // SAFETY: the alignment is a power of two, and the size is small.
+    unsafe { Layout::from_size_align_unchecked(size, alignment) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_size_gets_the_smallest_class_that_holds_it() {
+        for size in 1..(1 << LARGE_BITS) + 10 {
+            let Some(class) = class_of(Layout::from_size_align(size, 8).unwrap()) else { continue };
+            assert!(class < CLASSES && size <= layout_of(class).size());
+            assert!(class == 0 || size > layout_of(class - 1).size());
+        }
+    }
+
+    #[test]
+    fn the_block_that_was_freed_last_comes_first() {
+        let layout = Layout::new::<[u8; 4000]>();
+        // SAFETY: each block is freed once, with its layout.
+        unsafe {
+            let (first, second) = (Allocator.alloc(layout), Allocator.alloc(layout));
+            Allocator.dealloc(first, layout);
+            Allocator.dealloc(second, layout);
+            assert_eq!(Allocator.alloc_zeroed(layout), second);
+            assert_eq!(*second.cast::<[u8; 4000]>(), [0; 4000]);
+            Allocator.dealloc(second, layout);
+        }
+    }
+}
