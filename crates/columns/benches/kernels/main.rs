@@ -59,7 +59,7 @@ fn main() {
         let plain = Evaluator::with_kernels(&[claims::expression(text)], Kernels::Plain);
         let result =
             |evaluator: &Evaluator, batch: &Batch| evaluator.evaluate(batch, &at).unwrap()[0].to_arrow().unwrap();
-        assert_eq!(&result(&expression, &batches[0]), &result(&plain, &claims::batch(0)), "{name}");
+        assert_eq!(&result(&expression, &batches[0]), &result(&plain, &batches[0]), "{name}");
         let first_ms = passes[0] * 1e3;
         let (row_ns, bind_us) = (median(passes) * 1e9 / rows as f64, median(binds) * 1e6);
         println!("{name:24}{row_ns:8.2} ns a row{bind_us:8.0} us to bind{first_ms:8.2} ms for the first batch");

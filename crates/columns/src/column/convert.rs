@@ -15,7 +15,10 @@ use baton_plan::EvalError;
 use datafusion_common::ScalarValue;
 
 use super::{Column, Dictionary, Int, Ints, Selection, Stored, Values, Width, gather, with_width};
-use crate::{simd, with_ints};
+use crate::{
+    simd::{self, Side},
+    with_ints,
+};
 
 /// Whether a column of this type always has [`Values::Int`].
 pub fn is_stored_as_ints(data_type: &DataType) -> bool {
@@ -37,12 +40,21 @@ impl Column {
         Self::new(array.data_type().clone(), values, array.logical_nulls())
     }
 
-    /// An array of exactly [`Column::data_type`], in which all NaNs are alike. Fails only for over 2 GiB of text.
+    /// An array of exactly [`Column::data_type`]. All its NaNs are alike, and an integer or a float under a NULL is
+    /// zero, so that nothing downstream can tell how it was computed. Fails only for over 2 GiB of text.
     pub fn to_arrow(&self) -> Result<ArrayRef, EvalError> {
         let nulls = self.nulls().cloned();
         Ok(match self.values() {
+            Values::Int(ints) if let Some(valid) = self.nulls() => {
+                let zeroed = with_ints!(ints, |slots| Ints::new(zero_nulls(slots, valid)));
+                to_stored_arrow(&Self::from_ints(self.data_type().clone(), zeroed, nulls))
+            }
             Values::Float(floats) => {
                 let floats = simd::map(floats, |float| if float.is_nan() { f64::NAN } else { float });
+                let floats = match self.nulls() {
+                    Some(valid) => zero_nulls(&floats, valid),
+                    None => floats,
+                };
                 Arc::new(Float64Array::new(floats.into(), nulls))
             }
             Values::Arrow(array) if array.data_type() == &DataType::Float32 => {
@@ -69,6 +81,10 @@ impl Column {
         }
         Ok(ScalarValue::try_from_array(&self.slice(row, 1).to_arrow()?, 0)?)
     }
+}
+
+fn zero_nulls<T: Copy + Default>(slots: &[T], valid: &NullBuffer) -> Vec<T> {
+    simd::blend(valid.inner(), Side::Slots(slots), Side::Constant(T::default()))
 }
 
 /// The column as an array, with text as `Utf8View` and NaNs as they are.

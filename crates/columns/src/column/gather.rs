@@ -1,11 +1,14 @@
 //! Copies selected rows. Every function here needs a source with at least one row, and clamps positions to it.
 
+use std::sync::Arc;
+
 use arrow::{
-    array::{Array, ArrayRef, StringViewArray, UInt32Array},
-    buffer::{BooleanBuffer, NullBuffer},
+    array::{Array, ArrayRef, AsArray, Int64Array, ListArray, StringViewArray, UInt32Array},
+    buffer::{BooleanBuffer, NullBuffer, OffsetBuffer},
+    datatypes::{DataType, Int64Type},
 };
 
-use super::{Column, Dictionary, Int, IntSlice, Ints, Origin, Selection, Stored, Values};
+use super::{Column, Dictionary, Int, IntSlice, Ints, Selection, Stored, Values};
 use crate::{
     simd::{self, Side},
     with_ints,
@@ -13,7 +16,7 @@ use crate::{
 
 pub(super) fn take(from: &Column, selection: &Selection) -> Stored {
     // Rows that a second filter drops need never be copied for the first.
-    if let (Origin::Taken(base, earlier), None) = (&from.0.origin, from.0.stored.get())
+    if let Some((base, earlier)) = from.as_unread_take()
         && selection.rows() < from.rows()
     {
         return take(base, &selection.after(earlier));
@@ -102,6 +105,32 @@ fn arrow_array(array: &ArrayRef, selection: &Selection) -> ArrayRef {
     let last = array.len() - 1;
     let positions =
         with_ints!(selection.positions(), |slots| simd::map(slots, |at| (at.wide() as usize).min(last) as u32));
+    if let Some(lists) = array.as_list_opt::<i32>()
+        && selection.nulls().is_none()
+        && let Some(taken) = integer_lists(lists, &positions)
+    {
+        return Arc::new(taken);
+    }
     let positions = UInt32Array::new(positions.into(), selection.nulls().cloned());
     arrow::compute::take(array, &positions, None).expect("one batch has fewer than 2^31 list items or bytes")
+}
+
+/// Lists such as `rules_hit` gives, which are so short that a call of `memcpy` for each would be most of the cost.
+fn integer_lists(lists: &ListArray, positions: &[u32]) -> Option<ListArray> {
+    let items = lists.values().as_primitive_opt::<Int64Type>().filter(|items| items.null_count() == 0)?.values();
+    let (DataType::List(item), 0, offsets) = (lists.data_type(), lists.null_count(), lists.offsets()) else {
+        return None;
+    };
+    let stretch = |&at: &u32| offsets[at as usize] as usize..offsets[at as usize + 1] as usize;
+    let ends = OffsetBuffer::<i32>::try_from_lengths(positions.iter().map(|at| stretch(at).len())).ok()?;
+    let mut taken = Vec::with_capacity(ends[positions.len()] as usize + 8);
+    for stretch in positions.iter().map(stretch) {
+        let end = taken.len() + stretch.len();
+        match items[stretch.start..].first_chunk::<8>() {
+            Some(eight) if stretch.len() <= 8 => taken.extend_from_slice(eight),
+            _ => taken.extend_from_slice(&items[stretch]),
+        }
+        taken.truncate(end);
+    }
+    Some(ListArray::new(item.clone(), ends, Arc::new(Int64Array::from(taken)), None))
 }

@@ -36,13 +36,16 @@ pub struct Column(Arc<Inner>);
 struct Inner {
     data_type: DataType,
     rows: usize,
-    origin: Origin,
-    stored: OnceLock<Stored>,
+    form: Form,
     tally: OnceLock<Arc<[u32]>>,
 }
 
-enum Origin {
-    Stored,
+enum Form {
+    Stored(Stored),
+    Deferred(Recipe, OnceLock<Box<Stored>>),
+}
+
+enum Recipe {
     Constant(ScalarValue),
     Taken(Column, Selection),
 }
@@ -79,8 +82,7 @@ impl Column {
         Self(Arc::new(Inner {
             data_type,
             rows,
-            origin: Origin::Stored,
-            stored: Stored::new(values, nulls).into(),
+            form: Form::Stored(Stored::new(values, nulls)),
             tally: OnceLock::new(),
         }))
     }
@@ -103,7 +105,7 @@ impl Column {
     /// One value in every row.
     pub fn constant(value: ScalarValue, rows: usize) -> Self {
         let value = convert::plan_scalar(value);
-        Self::deferred(value.data_type(), rows, Origin::Constant(value))
+        Self::deferred(value.data_type(), rows, Recipe::Constant(value))
     }
 
     /// NULL in every row.
@@ -114,8 +116,8 @@ impl Column {
         }
     }
 
-    fn deferred(data_type: DataType, rows: usize, origin: Origin) -> Self {
-        Self(Arc::new(Inner { data_type, rows, origin, stored: OnceLock::new(), tally: OnceLock::new() }))
+    fn deferred(data_type: DataType, rows: usize, recipe: Recipe) -> Self {
+        Self(Arc::new(Inner { data_type, rows, form: Form::Deferred(recipe, OnceLock::new()), tally: OnceLock::new() }))
     }
 
     /// Its type in the plan.
@@ -135,21 +137,21 @@ impl Column {
 
     /// Which rows are valid, or `None` if all are.
     pub fn nulls(&self) -> Option<&NullBuffer> {
-        match &self.0.origin {
-            Origin::Constant(value) if !value.is_null() => None,
+        match self.as_constant() {
+            Some(value) if !value.is_null() => None,
             _ => self.stored().nulls.as_ref(),
         }
     }
 
     /// The value of every row, if the column is known to be constant. Costs nothing.
     pub fn as_constant(&self) -> Option<&ScalarValue> {
-        if let Origin::Constant(value) = &self.0.origin { Some(value) } else { None }
+        if let Form::Deferred(Recipe::Constant(value), _) = &self.0.form { Some(value) } else { None }
     }
 
     /// What it was taken from, and how, if nobody has read it yet.
     pub fn as_unread_take(&self) -> Option<(&Column, &Selection)> {
-        match (&self.0.origin, self.0.stored.get()) {
-            (Origin::Taken(from, selection), None) => Some((from, selection)),
+        match &self.0.form {
+            Form::Deferred(Recipe::Taken(from, selection), stored) if stored.get().is_none() => Some((from, selection)),
             _ => None,
         }
     }
@@ -198,14 +200,14 @@ impl Column {
     /// The selected rows, NULL where the selection is. Nothing is copied until the result is read.
     pub fn take(&self, selection: &Selection) -> Self {
         let rows = selection.rows();
-        match (&self.0.origin, selection.nulls()) {
-            (Origin::Constant(value), None) => Self::constant(value.clone(), rows),
+        match (self.as_constant(), selection.nulls()) {
+            (Some(value), None) => Self::constant(value.clone(), rows),
             _ if self.rows() == 0 => {
                 assert_eq!(selection.nulls().map_or(0, NullBuffer::null_count), rows, "rows taken from no rows");
                 Self::null(self.data_type(), rows)
             }
             (_, None) if self.rows() == 1 && !self.data_type().is_nested() => self.repeat(0, rows),
-            _ => Self::deferred(self.data_type().clone(), rows, Origin::Taken(self.clone(), selection.clone())),
+            _ => Self::deferred(self.data_type().clone(), rows, Recipe::Taken(self.clone(), selection.clone())),
         }
     }
 
@@ -215,7 +217,7 @@ impl Column {
             Ok(value) if value.data_type() == *self.data_type() => Self::constant(value, rows),
             _ => {
                 let selection = Selection::from_ints(Ints::repeat(row as i64, rows), None);
-                Self::deferred(self.data_type().clone(), rows, Origin::Taken(self.clone(), selection))
+                Self::deferred(self.data_type().clone(), rows, Recipe::Taken(self.clone(), selection))
             }
         }
     }
@@ -223,10 +225,10 @@ impl Column {
     /// A stretch of its rows, without copying.
     pub fn slice(&self, offset: usize, rows: usize) -> Self {
         assert!(offset + rows <= self.rows(), "a slice ends beyond its column");
-        match (&self.0.origin, self.0.stored.get()) {
+        match (self.as_constant(), self.as_unread_take()) {
             _ if rows == self.rows() => self.clone(),
-            (Origin::Constant(value), _) => Self::constant(value.clone(), rows),
-            (Origin::Taken(from, selection), None) => from.take(&selection.slice(offset, rows)),
+            (Some(value), _) => Self::constant(value.clone(), rows),
+            (_, Some((from, selection))) => from.take(&selection.slice(offset, rows)),
             _ => {
                 let nulls = self.nulls().map(|nulls| nulls.slice(offset, rows));
                 Self::new(self.data_type().clone(), self.values().slice(offset, rows), nulls)
@@ -236,9 +238,9 @@ impl Column {
 
     /// About how much memory its own rows take. For a column that has not been read yet, how much they will.
     pub fn bytes(&self) -> usize {
-        match (&self.0.origin, self.0.stored.get()) {
-            (Origin::Constant(value), _) => value.size(),
-            (Origin::Taken(from, _), None) => from.bytes() * self.rows() / from.rows().max(1),
+        match (self.as_constant(), self.as_unread_take()) {
+            (Some(value), _) => value.size(),
+            (_, Some((from, _))) => from.bytes() * self.rows() / from.rows().max(1),
             _ => self.values().bytes() + self.nulls().map_or(0, |nulls| nulls.len().div_ceil(8)),
         }
     }
@@ -250,11 +252,15 @@ impl Column {
 
     #[inline]
     fn stored(&self) -> &Stored {
-        self.0.stored.get_or_init(|| match &self.0.origin {
-            Origin::Stored => unreachable!("a stored column is made with its values"),
-            Origin::Constant(value) => convert::expand(value, self.rows()),
-            Origin::Taken(from, selection) => gather::take(from, selection),
-        })
+        match &self.0.form {
+            Form::Stored(stored) => stored,
+            Form::Deferred(recipe, stored) => stored.get_or_init(|| {
+                Box::new(match recipe {
+                    Recipe::Constant(value) => convert::expand(value, self.rows()),
+                    Recipe::Taken(from, selection) => gather::take(from, selection),
+                })
+            }),
+        }
     }
 }
 
