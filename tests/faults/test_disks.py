@@ -104,7 +104,7 @@ def test_the_whole_catalog_goes_back_in_time(how, power_cut, load, fleet):
 def test_workers_that_spill_are_killed_and_their_files_damaged(load, tmp_path):
     fleet = Fleet(tmp_path, BATON_STRATEGY="shuffle")
     for worker in fleet.workers:
-        worker.arguments += ["--memory", "2MiB"]
+        worker.arguments += ["--memory", "16MiB"]
     with load(fleet) as trial:
         for _ in range(3):
             with trial.fault("damage a spilling worker's files"):

@@ -202,7 +202,10 @@ def test_disks_hold_a_bounded_number_of_files_and_delete_frees_them(tmp_path):
         wait_for("compaction", lambda: len(copies(fleet)) - len(idle) < run.last / 2)
         run.finish()
         fleet.command("delete", run.id)
-        wait_for("the run's files to go", lambda: not any(run.id in str(file) for file in copies(fleet)))
+        # A witness keeps a note that the run was deleted, or an old disk could bring it back.
+        wait_for(
+            "the run's files to go", lambda: all(file.parts[0].startswith("records") for file in copies(fleet) - idle)
+        )
 
 
 def test_up_restarts_a_cluster_on_etcd_from_its_disks(tmp_path):
