@@ -1,5 +1,6 @@
 //! One column of a batch, and the ways in which it can be stored.
 
+mod answers;
 mod compact;
 mod concat;
 mod convert;
@@ -13,6 +14,8 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+use answers::Answers;
+pub(crate) use answers::{Question, Recall};
 use arrow::{
     array::{Array, ArrayRef, StringViewArray},
     buffer::{BooleanBuffer, NullBuffer, ScalarBuffer},
@@ -24,6 +27,7 @@ use datafusion_common::ScalarValue;
 pub use dictionary::Dictionary;
 pub use ints::{Int, IntSlice, Ints};
 pub(crate) use ints::{Width, with_width};
+use parking_lot::Mutex;
 pub use selection::Selection;
 
 /// Values of one of the plan's types. Cheap to clone.
@@ -38,6 +42,7 @@ struct Inner {
     rows: usize,
     form: Form,
     tally: OnceLock<Arc<[u32]>>,
+    answers: Mutex<Option<Box<Answers>>>,
 }
 
 enum Form {
@@ -79,12 +84,7 @@ impl Column {
     pub fn new(data_type: DataType, values: Values, nulls: Option<NullBuffer>) -> Self {
         let rows = values.len();
         assert!(nulls.as_ref().is_none_or(|nulls| nulls.len() == rows), "values and NULLs differ in length");
-        Self(Arc::new(Inner {
-            data_type,
-            rows,
-            form: Form::Stored(Stored::new(values, nulls)),
-            tally: OnceLock::new(),
-        }))
+        Self::of_form(data_type, rows, Form::Stored(Stored::new(values, nulls)))
     }
 
     /// An integer, date or timestamp column.
@@ -117,7 +117,12 @@ impl Column {
     }
 
     fn deferred(data_type: DataType, rows: usize, recipe: Recipe) -> Self {
-        Self(Arc::new(Inner { data_type, rows, form: Form::Deferred(recipe, OnceLock::new()), tally: OnceLock::new() }))
+        Self::of_form(data_type, rows, Form::Deferred(recipe, OnceLock::new()))
+    }
+
+    #[inline(always)]
+    fn of_form(data_type: DataType, rows: usize, form: Form) -> Self {
+        Self(Arc::new(Inner { data_type, rows, form, tally: OnceLock::new(), answers: Mutex::default() }))
     }
 
     /// Its type in the plan.

@@ -1,6 +1,9 @@
 //! Expressions as a graph in which equal subexpressions are one node.
 
-use std::sync::Arc;
+use std::{
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    sync::Arc,
+};
 
 use arrow::datatypes::DataType;
 use baton_plan::{Expr, ExprKind};
@@ -8,7 +11,7 @@ use datafusion_common::ScalarValue;
 use datafusion_expr::{Operator, ScalarUDF};
 use hashbrown::HashMap;
 
-use crate::rules::RuleSite;
+use crate::{column::Question, rules::RuleSite};
 
 pub(crate) type NodeId = usize;
 
@@ -24,6 +27,8 @@ pub(super) struct Node {
     pub is_shared: bool,
     /// Whether it reads no column.
     is_constant: bool,
+    /// If it is the whole of a rule's condition on one column of text: that column's node, and the condition.
+    pub question: Option<(NodeId, Question)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -84,6 +89,41 @@ impl DagBuilder {
         root
     }
 
+    /// As [`DagBuilder::add`], and marks the predicate's largest conditions that read one column of text alone.
+    pub fn add_predicate(&mut self, predicate: &Expr) -> NodeId {
+        let root = self.add(predicate);
+        self.mark_questions(root, predicate);
+        root
+    }
+
+    fn mark_questions(&mut self, id: NodeId, expression: &Expr) {
+        let mut leaves = Vec::new();
+        self.variables(id, &mut leaves);
+        let is_text = |leaf: &NodeId| self.nodes[*leaf].form.data_type == DataType::Utf8;
+        match leaves[..] {
+            _ if self.nodes[id].question.is_some() || !leaves.iter().any(is_text) => {}
+            [column] if expression.data_type == DataType::Boolean => {
+                let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(expression);
+                self.nodes[id].question = Some((column, Question(hash, expression.clone().into())));
+            }
+            _ => {
+                for (argument, child) in self.nodes[id].form.arguments.clone().into_iter().zip(expression.children()) {
+                    self.mark_questions(argument, child);
+                }
+            }
+        }
+    }
+
+    /// Adds the nodes at or below `id` whose value comes from outside, each once.
+    fn variables(&self, id: NodeId, found: &mut Vec<NodeId>) {
+        let form = &self.nodes[id].form;
+        if matches!(form.step, Step::Column(_) | Step::Iteration | Step::Last | Step::Rules(_)) && !found.contains(&id)
+        {
+            found.push(id);
+        }
+        form.arguments.iter().for_each(|&argument| self.variables(argument, found));
+    }
+
     /// Numbers the columns that are read from zero, and gives the position that each had.
     pub fn renumber_columns(&mut self) -> Vec<usize> {
         let mut positions = Vec::new();
@@ -113,7 +153,7 @@ impl DagBuilder {
         form.arguments.iter().for_each(|&argument| self.readers[argument] += 1);
         let is_constant = !matches!(form.step, Step::Column(_) | Step::Rules(_)) && !form.is_literal.contains(&false);
         self.known.insert(form.clone(), self.nodes.len());
-        self.nodes.push(Node { form, is_shared: false, is_constant });
+        self.nodes.push(Node { form, is_shared: false, is_constant, question: None });
         self.readers.push(0);
         self.nodes.len() - 1
     }

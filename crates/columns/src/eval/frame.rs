@@ -14,6 +14,7 @@ use super::{
 };
 use crate::{
     Batch, Column, Selection,
+    column::{Question, Recall},
     fast::{self, linear::Term},
     plain,
     rules::RuleSite,
@@ -60,11 +61,29 @@ impl<'a> Frame<'a> {
             return Ok(known.clone());
         }
         let node = &self.dag.nodes[id];
-        let value = self.compute(&node.form)?;
+        let value = match &node.question {
+            Some((column, question)) if self.kernels == Kernels::Fast => self.answer(&node.form, *column, question)?,
+            _ => self.compute(&node.form)?,
+        };
         if node.is_shared {
             self.known[id] = Some(value.clone());
         }
         Ok(value)
+    }
+
+    fn answer(&mut self, form: &Form, column: NodeId, question: &Question) -> Result<Column, Stop> {
+        let column = self.node(column)?;
+        match column.recall(question, self.iteration.version()) {
+            Recall::Known(answer) => Ok(answer),
+            Recall::Unwanted => self.compute(form),
+            Recall::Wanted => {
+                // Later versions repay even the plain path. Should a row fail, the guard finds out whether it counts.
+                let was_speculating = std::mem::replace(&mut self.is_speculating, false);
+                let answer = self.compute(form);
+                self.is_speculating = was_speculating;
+                answer.inspect(|answer| column.remember(question, answer))
+            }
+        }
     }
 
     fn compute(&mut self, form: &Form) -> Result<Column, Stop> {
@@ -94,7 +113,7 @@ impl<'a> Frame<'a> {
         let arguments = form.arguments.iter().map(|&argument| self.node(argument)).collect::<Result<Vec<_>, _>>()?;
         let call = plain::Call { function, is_literal: &form.is_literal, data_type: &form.data_type };
         let rows = self.batch.rows();
-        if let Some(value) = self.fast(|| fast::apply(&call, &arguments, rows)) {
+        if let Some(value) = self.fast(|| fast::apply(&call, &arguments, rows, self.is_speculating)) {
             return Ok(value);
         }
         self.stop_speculating()?;

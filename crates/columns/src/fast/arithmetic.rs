@@ -90,17 +90,7 @@ fn truncate(floats: &[f64]) -> Option<Ints> {
     }
 }
 
-pub(super) fn function(name: &str, arguments: &[Column], data_type: &DataType) -> Option<Column> {
-    match (name, arguments) {
-        ("abs", [column]) => abs(column, data_type),
-        ("least" | "greatest", [first, others @ ..]) if !others.is_empty() => {
-            others.iter().try_fold(first.clone(), |best, next| extreme(name == "least", &best, next, data_type))
-        }
-        _ => None,
-    }
-}
-
-fn abs(column: &Column, data_type: &DataType) -> Option<Column> {
+pub(super) fn abs(column: &Column, data_type: &DataType) -> Option<Column> {
     let x = IntOperand::typed(column, data_type)?;
     let bounds = within(data_type, 0, x.magnitude().into())?;
     Some(with_width!(x.width().max(Width::holding(0, bounds.1)), |T| {
@@ -109,11 +99,9 @@ fn abs(column: &Column, data_type: &DataType) -> Option<Column> {
     }))
 }
 
-fn extreme(is_least: bool, left: &Column, right: &Column, data_type: &DataType) -> Option<Column> {
+pub(super) fn extreme(is_least: bool, left: &Column, right: &Column, data_type: &DataType) -> Option<Column> {
     let (x, y) = (IntOperand::typed(left, data_type)?, IntOperand::typed(right, data_type)?);
-    if both_valid(left, right).is_some() {
-        return None;
-    }
+
     let pick = if is_least { i64::min } else { i64::max };
     let (bounds, rows) = ((pick(x.min, y.min), pick(x.max, y.max)), left.rows());
     Some(with_width!(x.width().max(y.width()), |T| {
@@ -122,6 +110,6 @@ fn extreme(is_least: bool, left: &Column, right: &Column, data_type: &DataType) 
             true => simd::zip(x.side(), y.side(), rows, T::min),
             false => simd::zip(x.side(), y.side(), rows, T::max),
         };
-        int_column(data_type, slots, bounds, None)
+        int_column(data_type, slots, bounds, both_valid(left, right))
     }))
 }

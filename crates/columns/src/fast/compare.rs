@@ -68,7 +68,7 @@ pub(super) fn in_list(column: &Column, list: &[ScalarValue]) -> Option<Column> {
         return None;
     }
     let found = match column.values() {
-        Values::Int(ints) if list.len() > 16 => {
+        Values::Int(ints) if list.len() * ints.width() as usize > 500 => {
             let mut wanted = list.iter().map(constant_int).collect::<Option<Vec<_>>>()?;
             wanted.sort_unstable();
             let is_wanted = |value: i64| wanted.binary_search(&value).is_ok();

@@ -30,6 +30,7 @@ pub(super) fn function(name: &str, arguments: &[Column]) -> Option<Column> {
     match (name, arguments) {
         ("abs", [x]) => map(x, f64::abs),
         ("floor", [x]) => map(x, f64::floor),
+        ("trunc", [x]) => map(x, f64::trunc),
         ("ceil", [x]) => map(x, f64::ceil),
         ("round", [x]) => map(x, f64::round),
         ("round", [x, digits]) => {
@@ -48,16 +49,47 @@ pub(super) fn function(name: &str, arguments: &[Column]) -> Option<Column> {
             #[inline(always)]
             |x| plain::ln(x),
         ),
+        ("log2", [x]) => map(
+            x,
+            #[inline(always)]
+            |x| plain::log2(x),
+        ),
+        ("log" | "log10", [x]) => map(
+            x,
+            #[inline(always)]
+            |x| plain::log10(x),
+        ),
         ("power", [x, y]) if y.as_constant() == Some(&ScalarValue::from(2.0)) => map(x, |x| x * x),
-        ("least" | "greatest", _) if arguments.iter().any(|argument| argument.nulls().is_some()) => None,
-        // As in Arrow's total order, NaN is the greatest, and -0 is less than 0.
-        ("least", [first, others @ ..]) => others.iter().try_fold(first.clone(), |best, next| {
-            zip(&best, next, |a, b| if b.is_nan() | (a < b) | (a == b) & a.is_sign_negative() { a } else { b })
-        }),
-        ("greatest", [first, others @ ..]) => others.iter().try_fold(first.clone(), |best, next| {
-            zip(&best, next, |a, b| if a.is_nan() | (a > b) | (a == b) & a.is_sign_positive() { a } else { b })
-        }),
+        ("power", [x, y]) => power(x, y),
         _ => None,
+    }
+}
+
+fn power(bases: &Column, exponents: &Column) -> Option<Column> {
+    let (x, y, rows) = (Operand::float(bases)?, Operand::float(exponents)?, bases.rows());
+    let mut powers = simd::zip(
+        x.side(),
+        y.side(),
+        rows,
+        #[inline(always)]
+        |x, y| plain::ordinary_power(x, y),
+    );
+    let others = simd::zip_bits(x.side(), y.side(), rows, |x, y| !plain::is_ordinary_power(x, y));
+    for row in others.set_indices() {
+        let (x, y) = (x.side().at(row), y.side().at(row));
+        if x == 0.0 && y < 0.0 {
+            return None;
+        }
+        powers[row] = plain::power(x, y);
+    }
+    Some(Column::from_floats(powers, both_valid(bases, exponents)))
+}
+
+/// As in Arrow's total order, NaN is the greatest, and -0 is less than 0.
+pub(super) fn extreme(is_least: bool, left: &Column, right: &Column) -> Option<Column> {
+    match is_least {
+        true => zip(left, right, |a, b| if b.is_nan() | (a < b) | (a == b) & a.is_sign_negative() { a } else { b }),
+        false => zip(left, right, |a, b| if a.is_nan() | (a > b) | (a == b) & a.is_sign_positive() { a } else { b }),
     }
 }
 

@@ -21,9 +21,12 @@ use datafusion_expr::Operator;
 
 use crate::{Column, eval::Function, plain::Call};
 
-/// The function of at least one row, if a kernel can give it.
-pub(crate) fn apply(call: &Call, arguments: &[Column], rows: usize) -> Option<Column> {
-    distinct::apply(call, arguments, rows).or_else(|| by_rows(call, arguments))
+/// The function of at least one row, if a kernel can give it. For a guess, it must also cost less than leaving out the
+/// rows that do not matter, which searching a text does not.
+pub(crate) fn apply(call: &Call, arguments: &[Column], rows: usize, is_guess: bool) -> Option<Column> {
+    let is_search = matches!(call.function, Function::Binary(Operator::LikeMatch | Operator::NotLikeMatch));
+    distinct::apply(call, arguments, rows)
+        .or_else(|| if is_guess && is_search { None } else { by_rows(call, arguments) })
 }
 
 fn by_rows(call: &Call, arguments: &[Column]) -> Option<Column> {
@@ -47,9 +50,25 @@ fn by_rows(call: &Call, arguments: &[Column]) -> Option<Column> {
         (Function::Cast | Function::TryCast, [x]) if is_float => floats::from_ints(x),
         (Function::Cast | Function::TryCast, [x]) => arithmetic::cast(x, data_type),
         (Function::Scalar(function), [x, y]) if function.name() == "nullif" => compare::null_if(x, y, data_type),
+        (Function::Scalar(function), [first, others @ ..]) if matches!(function.name(), "least" | "greatest") => others
+            .iter()
+            .try_fold(first.clone(), |best, next| extreme(function.name() == "least", &best, next, data_type)),
         (Function::Scalar(function), _) if is_float => floats::function(function.name(), arguments),
-        (Function::Scalar(function), _) => arithmetic::function(function.name(), arguments, data_type),
+        (Function::Scalar(function), [x]) if function.name() == "abs" => arithmetic::abs(x, data_type),
         _ => None,
+    }
+}
+
+/// `least` or `greatest`, which skip NULLs.
+fn extreme(is_least: bool, left: &Column, right: &Column, data_type: &DataType) -> Option<Column> {
+    let or_else = |x: &Column, y: &Column| match x.nulls() {
+        None => Some(x.clone()),
+        Some(valid) => choose(&[(x.clone(), valid.inner().clone()), (y.clone(), valid.inner().not())], data_type),
+    };
+    let (left, right) = (or_else(left, right)?, or_else(right, left)?);
+    match data_type {
+        DataType::Float64 => floats::extreme(is_least, &left, &right),
+        _ => arithmetic::extreme(is_least, &left, &right, data_type),
     }
 }
 

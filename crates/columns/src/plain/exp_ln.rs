@@ -1,6 +1,6 @@
-//! `exp` and `ln`, which a model calls for every row, without branches or tables, so that a loop over them vectorises.
+//! Powers and logarithms, which a model takes of every row, without branches or tables, so that their loops vectorise.
 //!
-//! Both carry their leading terms in two floats and round once at the end. That makes them almost always the nearest
+//! They carry their leading terms in two floats and round once at the end. That makes them almost always the nearest
 //! float, and so the same as in other databases.
 
 /// ln 2 in two parts. The first has 32 bits, so its product with an exponent is exact.
@@ -10,14 +10,64 @@ const LN_2_LOW: f64 = 1.908_214_929_270_587_7e-10;
 /// Adding this rounds a small float to an integer, and leaves that in the low bits.
 const ROUNDER: f64 = (3u64 << 51) as f64;
 
+/// The natural logarithms of 2 and of 10, inverted, and what rounding took from each.
+const LOG2_E: (f64, f64) = (std::f64::consts::LOG2_E, 2.035_527_374_093_103_3e-17);
+const LOG10_E: (f64, f64) = (std::f64::consts::LOG10_E, 1.098_319_650_216_765e-17);
+
 /// e to the power of `x`.
 #[inline(always)]
 pub(crate) fn exp(x: f64) -> f64 {
+    exp_of_sum(x, 0.0)
+}
+
+/// The natural logarithm.
+#[inline(always)]
+pub(crate) fn ln(x: f64) -> f64 {
+    logarithm(x, precise_ln(x).0)
+}
+
+#[inline(always)]
+pub(crate) fn log2(x: f64) -> f64 {
+    let (high, low) = product(precise_ln(x), LOG2_E);
+    logarithm(x, high + low)
+}
+
+#[inline(always)]
+pub(crate) fn log10(x: f64) -> f64 {
+    let (high, low) = product(precise_ln(x), LOG10_E);
+    logarithm(x, high + low)
+}
+
+/// `x` to the power of `y`.
+pub(crate) fn power(x: f64, y: f64) -> f64 {
+    if is_ordinary_power(x, y) {
+        ordinary_power(x, y)
+    } else if y == 2.0 {
+        x * x
+    } else {
+        libm::pow(x, y)
+    }
+}
+
+/// The exponent multiplies the error of the logarithm, so it must be small.
+#[inline(always)]
+pub(crate) fn is_ordinary_power(x: f64, y: f64) -> bool {
+    (x > 0.0) & (x < f64::INFINITY) & (y.abs() <= 8.0) & (y != 2.0)
+}
+
+#[inline(always)]
+pub(crate) fn ordinary_power(x: f64, y: f64) -> f64 {
+    let (high, low) = product(precise_ln(x), (y, 0.0));
+    exp_of_sum(high, low)
+}
+
+#[inline(always)]
+fn exp_of_sum(x: f64, x_low: f64) -> f64 {
     // x = k ln 2 + r. Beyond these limits the result is zero or infinite anyway.
     let x = x.clamp(-760.0, 720.0);
     let rounded = x * std::f64::consts::LOG2_E + ROUNDER;
     let k = rounded - ROUNDER;
-    let (r, r_low) = two_sum(x - k * LN_2_HIGH, -k * LN_2_LOW);
+    let (r, r_low) = two_sum(x - k * LN_2_HIGH, x_low - k * LN_2_LOW);
     let square = r * r;
     let tail = square * r * polynomial(r, &INVERSE_FACTORIALS);
     let (linear, linear_low) = ordered_sum(1.0, r);
@@ -28,9 +78,9 @@ pub(crate) fn exp(x: f64) -> f64 {
     mantissa * power_of_two(k >> 1) * power_of_two(k - (k >> 1))
 }
 
-/// The natural logarithm of `x`.
+/// The natural logarithm of a positive number, and what rounding took from it.
 #[inline(always)]
-pub(crate) fn ln(x: f64) -> f64 {
+fn precise_ln(x: f64) -> (f64, f64) {
     // x = 2^k (1 + f), with 1 + f between the roots of 1/2 and of 2.
     let is_subnormal = x < f64::MIN_POSITIVE;
     let bits = if is_subnormal { x * power_of_two(54) } else { x }.to_bits();
@@ -46,7 +96,12 @@ pub(crate) fn ln(x: f64) -> f64 {
     let square = s * s;
     let tail = s * square * polynomial(square, &TWICE_ODD_INVERSES);
     let (head, head_low) = ordered_sum(k * LN_2_HIGH, 2.0 * s_high);
-    let result = head + (tail + (head_low + 2.0 * s_low + k * LN_2_LOW));
+    ordered_sum(head, tail + (head_low + 2.0 * s_low + k * LN_2_LOW))
+}
+
+/// `result`, or the logarithm of an `x` that is not a positive number.
+#[inline(always)]
+fn logarithm(x: f64, result: f64) -> f64 {
     let special = if x == 0.0 {
         f64::NEG_INFINITY
     } else if x < 0.0 {
@@ -102,6 +157,14 @@ fn ordered_sum(large: f64, small: f64) -> (f64, f64) {
     (sum, small - (sum - large))
 }
 
+/// The product of two numbers that are each held in two floats.
+#[inline(always)]
+fn product((a, a_low): (f64, f64), (b, b_low): (f64, f64)) -> (f64, f64) {
+    let (a_high, b_high) = (leading_bits(a), leading_bits(b));
+    ordered_sum(a_high * b_high, a_high * (b - b_high + b_low) + (a - a_high + a_low) * b)
+}
+
+/// The first 24 bits, so that the product of two is exact.
 #[inline(always)]
 fn leading_bits(x: f64) -> f64 {
     f64::from_bits(x.to_bits() & !0x1fff_ffff)

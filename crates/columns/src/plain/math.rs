@@ -43,8 +43,8 @@ fn unary(name: &str) -> Option<fn(f64) -> f64> {
     Some(match name {
         "exp" => super::exp,
         "ln" => super::ln,
-        "log2" => libm::log2,
-        "log" | "log10" => libm::log10,
+        "log2" => super::log2,
+        "log" | "log10" => super::log10,
         "cbrt" => libm::cbrt,
         "sin" => libm::sin,
         "cos" => libm::cos,
@@ -65,9 +65,9 @@ fn unary(name: &str) -> Option<fn(f64) -> f64> {
 
 fn binary(name: &str) -> Option<fn(f64, f64) -> f64> {
     Some(match name {
-        "power" => |x, y| if y == 2.0 { x * x } else { libm::pow(x, y) },
+        "power" => super::power,
         "atan2" => libm::atan2,
-        "log" => |base, x| libm::log10(x) / libm::log10(base),
+        "log" => |base, x| super::log10(x) / super::log10(base),
         _ => return None,
     })
 }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt32Array},
+    array::{Array, ArrayRef, AsArray, ListArray, RecordBatch, RecordBatchOptions, UInt32Array},
     compute::{self, CastOptions},
     datatypes::{DataType, Decimal128Type, Decimal256Type, Field, Schema},
 };
@@ -22,7 +22,7 @@ pub(crate) use control::{choose, logic, rows_equal_to};
 use datafusion_common::config::ConfigOptions;
 use datafusion_expr::{ColumnarValue, Operator, ScalarFunctionArgs, ScalarUDF};
 use datafusion_physical_expr::{PhysicalExpr, expressions as physical};
-pub(crate) use exp_ln::{exp, ln};
+pub(crate) use exp_ln::{exp, is_ordinary_power, ln, log2, log10, ordinary_power, power};
 
 use crate::{Column, eval::Function};
 
@@ -87,7 +87,11 @@ fn argument(column: &Column, is_literal: bool) -> Result<ColumnarValue, EvalErro
         return Ok(ColumnarValue::Scalar(column.scalar(0)?));
     }
     let array = column.to_arrow()?;
-    if !array.data_type().is_nested() {
+    let is_tight = |lists: &ListArray| {
+        let items = lists.offsets()[lists.len()] - lists.offsets()[0];
+        items as usize == lists.values().len() && lists.null_count() == 0 && !lists.value_type().is_nested()
+    };
+    if !array.data_type().is_nested() || array.as_list_opt().is_some_and(is_tight) {
         return Ok(ColumnarValue::Array(array));
     }
     // A slice of a list keeps the items of other rows, and a cast would fail for them too.

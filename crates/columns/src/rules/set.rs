@@ -35,7 +35,7 @@ pub(super) enum Weights {
 impl RuleSet {
     pub(super) fn new(name: &str, ids: Vec<i64>, weights: Weights, predicates: &[Arc<Expr>]) -> Self {
         let mut builder = DagBuilder::default();
-        let predicates = predicates.iter().map(|predicate| builder.add(predicate)).collect();
+        let predicates = predicates.iter().map(|predicate| builder.add_predicate(predicate)).collect();
         let columns = builder.renumber_columns();
         Self { name: name.into(), ids, weights, predicates, dag: builder.finish(), columns }
     }

@@ -20,6 +20,16 @@ pub enum Side<'a, T> {
     Slots(&'a [T]),
 }
 
+impl<T: Copy> Side<'_, T> {
+    #[inline(always)]
+    pub(crate) fn at(self, row: usize) -> T {
+        match self {
+            Self::Constant(value) => value,
+            Self::Slots(values) => values[row],
+        }
+    }
+}
+
 /// A bitmap as aligned words. The bits beyond its length may be anything.
 pub(crate) struct Words(ScalarBuffer<u64>);
 
@@ -96,16 +106,13 @@ pub fn blend<T: Copy>(mask: &BooleanBuffer, chosen: Side<T>, other: Side<T>) -> 
     let (rows, words) = (mask.len(), Words::new(mask));
     let mut out = Vec::with_capacity(rows);
     let (slots, rest) = out.spare_capacity_mut()[..rows].as_chunks_mut::<64>();
-    let at = |side: Side<T>, row: usize| match side {
-        Side::Constant(value) => value,
-        Side::Slots(values) => values[row],
-    };
+
     for (slot, row) in rest.iter_mut().zip(slots.len() * 64..) {
-        slot.write(at(if mask.value(row) { chosen } else { other }, row));
+        slot.write(if mask.value(row) { chosen } else { other }.at(row));
     }
     if !slots.is_empty() {
         // A constant is one chunk that is read again and again.
-        let repeated = ([at(chosen, 0); 64], [at(other, 0); 64]);
+        let repeated = ([chosen.at(0); 64], [other.at(0); 64]);
         blend_chunks(slots, &words, chunks(chosen, &repeated.0), chunks(other, &repeated.1));
     }
     // SAFETY: every whole chunk has been written, and the rest.

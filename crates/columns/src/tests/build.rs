@@ -1,6 +1,9 @@
 //! Short ways to write expressions and columns, and to read results.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
 
 use arrow::{
     array::{Array, ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray},
@@ -77,8 +80,15 @@ impl PredicateParser for Numbered {
     }
 }
 
+/// Each is of another version.
 pub fn iteration(state: Vec<RecordBatch>, predicates: Vec<Expr>) -> Iteration {
-    Iteration::new(7, false, state, RuleCache::with_parser(Arc::new(Numbered(predicates)), vec!["rules".into()]).into())
+    static VERSION: AtomicU64 = AtomicU64::new(1);
+    Iteration::new(
+        VERSION.fetch_add(1, Ordering::Relaxed),
+        false,
+        state,
+        RuleCache::with_parser(Arc::new(Numbered(predicates)), vec!["rules".into()]).into(),
+    )
 }
 
 pub fn evaluate(expression: &Expr, batch: &Batch, at: &Iteration, kernels: Kernels) -> Result<Column, EvalError> {

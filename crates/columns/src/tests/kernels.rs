@@ -56,7 +56,7 @@ fn division_is_exact_beside_each_multiple() {
 }
 
 #[test]
-fn exp_and_ln_are_almost_always_the_nearest_float() {
+fn powers_and_logarithms_are_almost_always_the_nearest_float() {
     let mut random = Random::new(0);
     let (mut tried, mut off) = (0, 0);
     let mut compare = |x: f64, found: f64, wanted: f64| {
@@ -70,9 +70,29 @@ fn exp_and_ln_are_almost_always_the_nearest_float() {
     for x in spread.chain(edges).chain([f64::NEG_INFINITY]) {
         compare(x, plain::exp(x), x.exp());
         compare(x, plain::ln(x), x.ln());
+        compare(x, plain::log2(x), x.log2());
+
+        // The C library's log10 is itself off by up to two units.
+        assert!(x <= 0.0 || x.is_nan() || plain::log10(x).to_bits().abs_diff(x.log10().to_bits()) <= 2);
+        for y in [0.37, -7.9] {
+            compare(x, plain::power(x, y), x.powf(y));
+        }
         compare(x, plain::ln(1.0 + x), (1.0 + x).ln());
     }
     println!("{off} of {tried} differ from the C library's");
     assert!(off * 50 < tried);
     assert_eq!((plain::exp(0.0), plain::ln(1.0), plain::ln(8.0) / plain::ln(2.0)), (1.0, 0.0, 3.0));
+}
+
+#[test]
+fn whole_powers_and_logarithms_are_exact() {
+    for base in 1..20_000u64 {
+        for (exponent, exact) in (0..20).map_while(|at| Some((at, base.checked_pow(at).filter(|&all| all < 1 << 53)?)))
+        {
+            assert_eq!(plain::power(base as f64, exponent.into()), exact as f64);
+        }
+        assert_eq!(plain::power((base * base) as f64, 0.5), base as f64);
+    }
+    (-22..=22).for_each(|at| assert_eq!(plain::log10(format!("1e{at}").parse().unwrap()), f64::from(at)));
+    (-1000..1000).for_each(|at| assert_eq!(plain::log2(libm::scalbn(1.0, at)), f64::from(at)));
 }

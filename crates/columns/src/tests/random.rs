@@ -161,12 +161,18 @@ impl Random {
             }),
             (3..6, Utf8) => binary(same(self), StringConcat, same(self)),
             (_, Utf8) => call("upper", vec![same(self)], data_type),
-            (3, Float64) => {
-                call(self.pick(&["floor", "ceil", "round", "sqrt", "exp", "ln"]), vec![same(self)], data_type)
-            }
+            (3, Float64) => call(
+                self.pick(&["floor", "ceil", "round", "trunc", "sqrt", "exp", "ln", "log2", "log10"]),
+                vec![same(self)],
+                data_type,
+            ),
             (4, Float64) => match self.below(3) {
                 0 => call("round", vec![same(self), lit(self.pick(&[0, 2, 15, -1]))], data_type),
-                1 => call("power", vec![same(self), lit(self.pick(&[2.0, 0.5]))], data_type),
+                1 => call(
+                    "power",
+                    vec![same(self), if self.below(2) == 0 { lit(self.pick(&[2.0, 0.5])) } else { same(self) }],
+                    data_type,
+                ),
                 _ => cast(self.expression(&Int64, below), data_type),
             },
             (5, _) if !data_type.is_unsigned_integer() && self.below(2) == 0 => {
@@ -187,7 +193,7 @@ impl Random {
             0 => typed(ExprKind::IsNull(value.into()), &Boolean),
             1 => typed(ExprKind::Not(self.expression(&Boolean, depth).into()), &Boolean),
             2 => {
-                let list = (0..self.pick(&[1, 2, 3, 20])).map(|_| self.literal(&data_type)).collect();
+                let list = (0..self.pick(&[1, 2, 3, 20, 140])).map(|_| self.literal(&data_type)).collect();
                 typed(ExprKind::InList(value.into(), list), &Boolean)
             }
             3 => binary(self.expression(&Utf8, depth), self.pick(&[LikeMatch, NotLikeMatch]), lit("%e_%")),

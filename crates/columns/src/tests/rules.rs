@@ -76,7 +76,8 @@ fn random_rule_sets_agree_on_both_paths() {
     for seed in 0..150 {
         let mut random = Random::new(seed);
         let (batch, count) = (random.batch(), random.pick(&[1, 3, 40]));
-        let predicates = (0..count).map(|_| random.expression(&DataType::Boolean, 1)).collect();
+        let depth = if count > 3 { 1 } else { 3 };
+        let predicates: Vec<_> = (0..count).map(|_| random.expression(&DataType::Boolean, depth)).collect();
         let scale = random.pick(&[1, 300, 1 << 20, 1 << 55]);
         let weights: Vec<i64> = (0..count).map(|_| (random.below(200) as i64 - 60) * scale).collect();
         let weights: ArrayRef = match random.below(3) {
@@ -86,8 +87,26 @@ fn random_rule_sets_agree_on_both_paths() {
         let score = rules(RuleFunction::Score, &COLUMNS, COLUMNS.len(), weights.data_type());
         let hit = rules(RuleFunction::Hit, &COLUMNS, COLUMNS.len(), &DataType::new_list(DataType::Int64, true));
         let ids = (0..count).map(|at| Some(at * 37 % 101)).collect();
-        let at = iteration(table(ids, (0..count).map(|at| at.to_string()).collect(), weights), predicates);
-        check(&score, &batch, &at, seed);
-        check(&hit, &batch, &at, seed);
+        let state = table(ids, (0..count).map(|at| at.to_string()).collect(), weights);
+        // From the second version on, columns of text remember their answers.
+        for call in [&score, &hit, &score] {
+            check(call, &batch, &iteration(state.clone(), predicates.clone()), seed);
+        }
+    }
+}
+
+#[test]
+fn a_remembered_condition_still_heeds_its_guard() {
+    let (text, number) = (|| Expr::column(0, DataType::Utf8), Expr::column(1, DataType::Int64));
+    let is_large = binary(cast(text(), &DataType::Int64), Operator::Gt, lit(5i64));
+    let guarded = binary(binary(number, Operator::Gt, lit(0i64)), Operator::And, is_large);
+    let predicates =
+        vec![guarded, binary(text(), Operator::LikeMatch, lit("%x")), binary(text(), Operator::LikeMatch, lit("7%"))];
+    let batch = Batch::new(vec![texts(&["7", "x", "3"]), ints(&[1, 0, 1])], 3);
+    let score = rules(RuleFunction::Score, &[DataType::Utf8, DataType::Int64], 2, &DataType::Int64);
+    for (predicate, wanted) in [(0, "1 0 0"), (0, "1 0 0"), (1, "0 1 0"), (2, "1 0 0"), (1, "0 1 0")] {
+        let state = table(vec![Some(1)], vec![predicate.to_string()], Arc::new(Int64Array::from(vec![1])));
+        let found = evaluate(&score, &batch, &iteration(state, predicates.clone()), Kernels::Fast).unwrap();
+        assert_eq!(show(&found).join(" "), wanted);
     }
 }
