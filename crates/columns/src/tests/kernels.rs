@@ -1,11 +1,16 @@
 //! The fast kernels against the plain path, on random expressions.
 
-use arrow::{buffer::BooleanBuffer, datatypes::DataType};
-use baton_plan::Expr;
-use datafusion_expr::Operator;
+use std::sync::Arc;
+
+use arrow::{
+    buffer::BooleanBuffer,
+    datatypes::{DataType, Field, FieldRef},
+};
+use baton_plan::{Expr, ExprKind};
+use datafusion_expr::{Operator, ReturnFieldArgs, ScalarUDF, Volatility, type_coercion::functions::fields_with_udf};
 
 use super::{
-    build::{binary, evaluate, ints, iteration, lit, show},
+    build::{binary, evaluate, ints, iteration, lit, show, typed},
     random::{COLUMNS, Random},
 };
 use crate::{Batch, Kernels, plain, simd::at_each_level};
@@ -95,4 +100,36 @@ fn whole_powers_and_logarithms_are_exact() {
     }
     (-22..=22).for_each(|at| assert_eq!(plain::log10(format!("1e{at}").parse().unwrap()), f64::from(at)));
     (-1000..1000).for_each(|at| assert_eq!(plain::log2(libm::scalbn(1.0, at)), f64::from(at)));
+}
+
+/// DataFusion's kernels were not written to this rule, so each is tried with every short list of common types.
+#[test]
+fn every_scalar_function_depends_on_the_row_alone() {
+    // The first three would be given lengths in the billions, and no plan has a union.
+    let is_tried = |function: &Arc<ScalarUDF>| {
+        function.signature().volatility == Volatility::Immutable
+            && !["repeat", "lpad", "rpad", "union_tag"].contains(&function.name())
+    };
+    let at = iteration(vec![], vec![]);
+
+    for function in datafusion_functions::all_default_functions().into_iter().filter(is_tried) {
+        let mut random = Random::new(0);
+        let mut cases = 0;
+        for _ in 0..600 {
+            let types = [DataType::Int64, DataType::Int32, DataType::Float64, DataType::Utf8, DataType::Utf8];
+            let types: Vec<DataType> = (0..=random.below(4)).map(|_| random.pick(&types)).collect();
+            let fields: Vec<FieldRef> = types.iter().map(|of| Field::new("", of.clone(), true).into()).collect();
+            let arguments = ReturnFieldArgs { arg_fields: &fields, scalar_arguments: &vec![None; fields.len()] };
+            if cases < 60
+                && fields_with_udf(&fields, &*function).is_ok_and(|coerced| coerced == fields)
+                && let Ok(result) = function.return_field_from_args(arguments)
+            {
+                let data_type = if result.data_type().is_string() { &DataType::Utf8 } else { result.data_type() };
+                let arguments = types.iter().map(|of| random.expression(of, 0)).collect();
+                let (call, batch) = (typed(ExprKind::Function(function.clone(), arguments), data_type), random.batch());
+                check(&call, &batch.slice(0, batch.rows().min(20)), &at, cases);
+                cases += 1;
+            }
+        }
+    }
 }
