@@ -66,6 +66,12 @@ impl Call {
         self.fold.as_ref().map_or(0, |fold| fold.width()) + usize::from(self.counts.is_some())
     }
 
+    /// Allocates for this many groups.
+    pub fn expect(&mut self, groups: usize) {
+        self.counts.iter_mut().for_each(|counts| counts.reserve(groups));
+        self.fold.iter_mut().for_each(|fold| fold.reserve(groups));
+    }
+
     /// Takes rows, after which there are `groups` groups. `count(*)` has no argument.
     pub fn update(&mut self, grouping: &Grouping, groups: usize, argument: Option<&Column>) -> Result<()> {
         let nulls = argument.and_then(Column::nulls);

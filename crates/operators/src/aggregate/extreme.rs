@@ -6,7 +6,7 @@ use arrow::{
     datatypes::DataType,
     row::{RowConverter, Rows, SortField},
 };
-use baton_columns::{Column, Ints};
+use baton_columns::{Column, Ints, simd};
 use baton_plan::AggregateCall;
 
 use super::{fold::Fold, grouping::Grouping};
@@ -19,29 +19,25 @@ use crate::{
 /// For the types that have [`fixed_ordinals`].
 pub(super) struct OrdinalExtremes {
     data_type: DataType,
-    /// All ones for a maximum, which is then the minimum of the flipped ordinals.
-    flip: i64,
-    least: Vec<i64>,
+    is_max: bool,
+    best: Vec<i64>,
+    /// The least and the greatest ordinal that any row may have had.
+    bounds: (i64, i64),
 }
 
 impl OrdinalExtremes {
     pub fn new(data_type: &DataType, is_max: bool) -> Self {
-        Self { data_type: data_type.clone(), flip: -i64::from(is_max), least: Vec::new() }
+        Self { data_type: data_type.clone(), is_max, best: Vec::new(), bounds: (i64::MAX, i64::MIN) }
     }
 
-    fn column(self, nulls: Option<NullBuffer>) -> Column {
-        let ordinals = self.least.iter().map(|least| least ^ self.flip);
+    fn column(mut self, nulls: Option<NullBuffer>) -> Column {
+        let (low, high) = if self.bounds.0 <= self.bounds.1 { self.bounds } else { (0, 0) };
+        // The slot of a group that has seen nothing must be within the bounds too.
+        nulls.iter().for_each(|nulls| (!nulls.inner()).set_indices().for_each(|group| self.best[group] = low));
         match self.data_type {
-            DataType::Boolean => Column::from_bools(ordinals.map(|ordinal| ordinal == 1).collect(), nulls),
-            DataType::Float64 => Column::from_floats(ordinals.map(ordinal_to_float).collect::<Vec<_>>(), nulls),
-            // The slot of a group that has seen nothing must also fit the type.
-            _ if nulls.is_some() => {
-                let valid = nulls.iter().flatten();
-                let ordinals: Vec<i64> =
-                    ordinals.zip(valid).map(|(ordinal, valid)| if valid { ordinal } else { 0 }).collect();
-                Column::from_ints(self.data_type, Ints::new(ordinals), nulls)
-            }
-            _ => Column::from_ints(self.data_type.clone(), Ints::new(ordinals.collect::<Vec<_>>()), nulls),
+            DataType::Boolean => Column::from_bools(simd::bits(&self.best, |ordinal| ordinal == 1), nulls),
+            DataType::Float64 => Column::from_floats(simd::map(&self.best, ordinal_to_float), nulls),
+            _ => Column::from_ints(self.data_type, Ints::bounded(self.best, low, high), nulls),
         }
     }
 }
@@ -51,13 +47,21 @@ impl Fold for OrdinalExtremes {
         1
     }
 
+    fn reserve(&mut self, groups: usize) {
+        self.best.reserve(groups);
+    }
+
     fn resize(&mut self, groups: usize) {
-        self.least.resize(groups, i64::MAX);
+        self.best.resize(groups, if self.is_max { i64::MIN } else { i64::MAX });
     }
 
     fn update(&mut self, grouping: &Grouping, values: &Column) -> Result<()> {
-        let (ordinals, flip) = (fixed_ordinals(values, Direction::BY_BITS).expect("the type has ordinals"), self.flip);
-        grouping.reduce(&mut self.least, &ordinals, move |least, ordinal| least.min(ordinal ^ flip));
+        let ordinals = fixed_ordinals(values, Direction::BY_BITS).expect("the type has ordinals");
+        self.bounds = (self.bounds.0.min(ordinals.min()), self.bounds.1.max(ordinals.max()));
+        match self.is_max {
+            true => grouping.reduce(&mut self.best, &ordinals, i64::max),
+            false => grouping.reduce(&mut self.best, &ordinals, i64::min),
+        }
         Ok(())
     }
 
@@ -120,6 +124,10 @@ impl EncodedExtremes {
 impl Fold for EncodedExtremes {
     fn width(&self) -> usize {
         1
+    }
+
+    fn reserve(&mut self, groups: usize) {
+        self.best.reserve(groups);
     }
 
     fn resize(&mut self, groups: usize) {

@@ -14,7 +14,10 @@ pub(super) trait Fold: Send {
     /// How many columns its state has.
     fn width(&self) -> usize;
 
-    /// Makes room for this many groups. The new ones have seen nothing.
+    /// Allocates for this many more groups.
+    fn reserve(&mut self, groups: usize);
+
+    /// Makes it have this many groups. The new ones have seen nothing.
     fn resize(&mut self, groups: usize);
 
     fn update(&mut self, grouping: &Grouping, values: &Column) -> Result<()>;

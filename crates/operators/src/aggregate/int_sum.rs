@@ -54,6 +54,10 @@ impl Fold for IntSums {
         2
     }
 
+    fn reserve(&mut self, groups: usize) {
+        self.lows.reserve(groups);
+    }
+
     fn resize(&mut self, groups: usize) {
         self.lows.resize(groups, 0);
     }

@@ -7,7 +7,7 @@ mod grouping;
 mod int_sum;
 mod sums;
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::{AtomicUsize, Ordering::Relaxed}};
 
 use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels};
 use baton_plan::{Aggregation, Expr};
@@ -41,6 +41,8 @@ pub(crate) struct AggregateSpec {
     phase: Phase,
     /// The keys, then the arguments of the calls that have one.
     values: Evaluator,
+    /// How many groups the latest lane had. Versions are much alike, so the next lane makes room for as many.
+    latest_groups: AtomicUsize,
     kernels: Kernels,
 }
 
@@ -49,7 +51,7 @@ impl AggregateSpec {
         let arguments = aggregation.calls.iter().filter_map(|call| call.argument.as_ref());
         let values: Vec<Expr> =
             aggregation.keys.iter().chain(arguments).filter(|_| phase != Phase::Merge).cloned().collect();
-        Self { aggregation: aggregation.clone(), phase, values: Evaluator::with_kernels(&values, kernels), kernels }
+        Self { aggregation: aggregation.clone(), phase, values: Evaluator::with_kernels(&values, kernels), latest_groups: AtomicUsize::new(0), kernels }
     }
 
     /// The argument of each call, given those that were evaluated.
@@ -77,6 +79,12 @@ impl Aggregate {
     }
 
     fn group(&mut self, keys: &[Column], rows: usize) -> Result<Grouping> {
+        let expected = self.spec.latest_groups.load(Relaxed);
+        // Only a lane that is given a large batch is likely to be given more.
+        if self.rows == 0 && rows >= BATCH_ROWS / 8 && expected > 0 {
+            self.groups.expect(expected + expected / 8);
+            self.calls.iter_mut().for_each(|call| call.expect(expected + expected / 8));
+        }
         self.rows += rows;
         Grouping::new(&mut self.groups, keys, rows, self.spec.kernels)
     }
@@ -104,6 +112,7 @@ impl Aggregate {
     /// Gives the groups so far, and forgets them.
     fn flush(&mut self, next: &mut Downstream) -> Result<()> {
         let Self { spec, groups, calls, .. } = std::mem::replace(self, Self::new(self.spec.clone()));
+        spec.latest_groups.store(groups.len(), Relaxed);
         let mut columns = groups.keys()?;
         for (call, described) in calls.into_iter().zip(&spec.aggregation.calls) {
             match spec.phase {

@@ -61,6 +61,10 @@ impl Fold for FloatSums {
         3
     }
 
+    fn reserve(&mut self, groups: usize) {
+        self.sums.reserve(groups);
+    }
+
     fn resize(&mut self, groups: usize) {
         self.sums.resize_with(groups, FloatSum::default);
     }
@@ -127,6 +131,10 @@ fn wide_column(values: Vec<i256>, nulls: Option<NullBuffer>) -> Column {
 impl Fold for WideSums {
     fn width(&self) -> usize {
         2
+    }
+
+    fn reserve(&mut self, groups: usize) {
+        self.0.reserve(groups);
     }
 
     fn resize(&mut self, groups: usize) {

@@ -61,6 +61,12 @@ impl BytesIds {
         self.views.len()
     }
 
+    pub fn expect(&mut self, values: usize) {
+        let more = values.saturating_sub(self.len());
+        self.table.reserve(more, |&(_, hash)| spread(hash));
+        self.views.reserve(more);
+    }
+
     pub fn value(&self, id: Id) -> &[u8] {
         let view = u128::from_le_bytes(self.views[id as usize]);
         let length = view as u32 as usize;

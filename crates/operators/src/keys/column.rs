@@ -51,6 +51,13 @@ impl ColumnIds {
         }
     }
 
+    pub fn expect(&mut self, values: usize) {
+        match &mut self.table {
+            Table::Words(words) => words.expect(values),
+            Table::Text(TextIds { texts: bytes, .. }) | Table::Encoded(bytes) => bytes.expect(values),
+        }
+    }
+
     pub fn insert(&mut self, column: &Column) -> Result<Vec<Id>> {
         let Some(nulls) = column.nulls() else { return self.insert_valid(column) };
         let valid = column.take(&Selection::from_mask(nulls.inner()));

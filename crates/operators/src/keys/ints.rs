@@ -26,6 +26,8 @@ pub(super) struct IntIds {
     slots: Vec<Slot>,
     /// How many values fit in `slots`.
     room: usize,
+    /// How many values there will probably be.
+    expected: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -70,6 +72,12 @@ impl IntIds {
 
     pub fn values(&self) -> &[i64] {
         &self.values
+    }
+
+    /// Prepares for about this many values in all, so that the table need not grow step by step.
+    pub fn expect(&mut self, values: usize) {
+        self.values.reserve(values.saturating_sub(self.values.len()));
+        self.expected = values;
     }
 
     /// An id that no value finds, for NULL.
@@ -138,14 +146,15 @@ impl IntIds {
         if latest != Some(first) {
             self.values.push(first);
         }
-        let (mut id, mut previous) = (self.values.len() - 1, first);
-        self.values.resize(next_id(id + values.len()) as usize, 0);
-        for (slot, &value) in ids.iter_mut().zip(values) {
-            id += usize::from(std::mem::replace(&mut previous, widen(value)) != widen(value));
-            self.values[id] = previous;
-            *slot = id as Id;
+        let (latest_id, mut count, mut previous) = (self.values.len() - 1, 0, first);
+        let mut fresh = vec![0; values.len() + 1];
+        next_id(latest_id + values.len());
+        for (id, &value) in ids.iter_mut().zip(values) {
+            fresh[count] = widen(value);
+            count += usize::from(std::mem::replace(&mut previous, widen(value)) != widen(value));
+            *id = (latest_id + count) as Id;
         }
-        self.values.truncate(id + 1);
+        self.values.extend_from_slice(&fresh[..count]);
         true
     }
 
@@ -222,7 +231,7 @@ impl IntIds {
         let known = self.values.iter().copied().zip(0..).filter(|&(_, id)| Some(id) != blank);
         let (low, high) = known.clone().fold(bounds, |(low, high), (value, _)| (low.min(value), high.max(value)));
         let span = high.abs_diff(low);
-        if span < DIRECT_PLACES.max(DIRECT_PLACES_PER_VALUE * (self.values.len() + rows) as u64) {
+        if span < DIRECT_PLACES.max(DIRECT_PLACES_PER_VALUE * (self.values.len() + rows).max(self.expected) as u64) {
             // Values that keep rising, or falling, must not cost a new array in each batch.
             let margin = if self.values.is_empty() || rows == 0 { 0 } else { span as i64 / 2 };
             if !self.direct.is_empty() && low >= self.base {
@@ -234,11 +243,12 @@ impl IntIds {
             known.for_each(|(value, id)| self.direct[value.abs_diff(self.base) as usize] = id);
             return;
         }
-        self.room = (self.values.len() << usize::from(rows > 0)).max(rows.min(256)).next_power_of_two();
+        self.room = (self.values.len() << usize::from(rows > 0)).max(rows.min(256)).max(self.expected).next_power_of_two();
         let slots = if 4 * self.room <= CACHED_SLOTS { 4 * self.room } else { 2 * self.room };
         self.direct = Vec::new();
         self.slots = vec![Slot { value: 0, id: MISSING }; slots];
         for (value, id) in known {
+            self.read_ahead(&self.values, |value| value, id as usize);
             let at = probe(&self.slots, value);
             self.slots[at] = Slot { value, id };
         }

@@ -55,6 +55,14 @@ impl KeyTable {
         self.pairs.last().map(PairIds::len).or(self.columns.first().map(ColumnIds::len)).unwrap_or(1)
     }
 
+    /// Prepares for about this many keys in all, so that the table need not grow step by step.
+    pub fn expect(&mut self, keys: usize) {
+        match self.pairs.last_mut() {
+            Some(pairs) => pairs.expect(keys),
+            None => self.columns.iter_mut().for_each(|column| column.expect(keys)),
+        }
+    }
+
     /// The id of each row's key. New keys are added.
     pub fn insert(&mut self, key: &[Column], rows: usize) -> Result<Vec<Id>> {
         let Some((first, others)) = self.columns.split_first_mut() else { return Ok(vec![0; rows]) };

@@ -7,11 +7,17 @@ use super::{Id, MISSING, ints::IntIds};
 pub(super) struct PairIds {
     packed: IntIds,
     second_bits: u32,
+    expected: usize,
 }
 
 impl PairIds {
     pub fn len(&self) -> usize {
         self.packed.len()
+    }
+
+    pub fn expect(&mut self, pairs: usize) {
+        self.expected = pairs;
+        self.packed.expect(pairs);
     }
 
     /// Replaces each of `firsts` by the id of its pair. Every second half is less than `second_count`.
@@ -20,7 +26,8 @@ impl PairIds {
             let (mut known_firsts, known_seconds) = self.halves();
             // Repacking reads every pair, so beyond what could index an array it is done for the last time.
             let bits = second_count.next_power_of_two().ilog2();
-            *self = Self { packed: IntIds::default(), second_bits: if bits > 16 { 31 } else { bits } };
+            (self.packed, self.second_bits) = (IntIds::default(), if bits > 16 { 31 } else { bits });
+            self.packed.expect(self.expected);
             self.insert(&mut known_firsts, &known_seconds, second_count);
         }
         let packed = self.pack(firsts, seconds);
