@@ -3,11 +3,13 @@
 //! This costs about as much as one iteration would. After it, every look-up of that key is next to the one before, and
 //! a batch has a narrow range of keys. It changes only the speed: no operator relies on the order.
 
-use baton_columns::{BATCH_ROWS, Batch, Kernels, Selection};
+use arrow::datatypes::DataType;
+use baton_columns::{BATCH_ROWS, Batch, Column, Kernels, Selection, Values};
 use baton_plan::{Expr, ExprKind, Operator, Pipe, Placement, Plan, Role, Scope, Source, TableId};
 
 use crate::{
     Result,
+    keys::SharedDictionary,
     order::{Buckets, Direction, Order},
 };
 
@@ -51,10 +53,23 @@ pub(crate) fn cluster(batches: &[Batch], key: &[usize], kernels: Kernels) -> Res
         let rows_before = rest.iter().scan(0, |rows, batch| Some(std::mem::replace(rows, *rows + batch.rows())));
         let count = rows_before.take_while(|&rows| rows < MOST_ROWS).count();
         let all = Batch::concat(rest.split_off(..count).expect("these were just counted"));
+        let columns: Vec<Column> = all.columns().iter().map(with_one_dictionary).collect();
         let mut order = Order::new(&Buckets::single(all.rows()), usize::MAX, kernels);
-        order.refine(key.iter().map(|&at| (all.column(at).clone(), Direction::ASCENDING)))?;
-        let sorted = order.into_rows();
-        clustered.extend(sorted.chunks(BATCH_ROWS).map(|rows| all.take(&Selection::new(rows.to_vec())).compact()));
+        order.refine(key.iter().map(|&at| (columns[at].clone(), Direction::ASCENDING)))?;
+        for rows in order.into_rows().chunks(BATCH_ROWS) {
+            let selection = Selection::new(rows.to_vec());
+            // A key has few values in each batch now, and is best left with a dictionary of just those.
+            let column = |(at, column): (usize, &Column)| match column.data_type() {
+                DataType::Utf8 if key.first() != Some(&at) => column.take(&selection).materialise(),
+                _ => column.take(&selection).compact(),
+            };
+            clustered.push(Batch::new(columns.iter().enumerate().map(column).collect(), rows.len()));
+        }
     }
     Ok(clustered)
+}
+
+fn with_one_dictionary(column: &Column) -> Column {
+    let is_text = column.as_constant().is_none() && matches!(column.values(), Values::Text(_));
+    is_text.then(|| SharedDictionary::new(BATCH_ROWS).encode(column)).flatten().unwrap_or_else(|| column.clone())
 }

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use baton_columns::{BATCH_ROWS, Batch, Int, Selection, hash_rows, shard_of, with_ints};
+use baton_columns::{BATCH_ROWS, Batch, Column, Int, Selection, hash_rows, shard_of, with_ints};
 use baton_plan::{EdgeId, Plan, Route, Scope, Target};
 
 use crate::{
     Output, Result,
+    keys::SharedDictionary,
     lane::{Downstream, Operation},
     order::Buckets,
     waiting::Waiting,
@@ -25,8 +26,9 @@ pub(crate) struct SenderSpec {
     /// How many destinations a key can have.
     shards: usize,
     most_waiting_bytes: usize,
-    /// A prepared table is read in every iteration, so its batches are worth making large and narrow.
-    is_prepared: bool,
+    /// A prepared table is read in every iteration, so its batches are worth making large and narrow. It has one of
+    /// these for each column.
+    prepared: Option<Vec<SharedDictionary>>,
 }
 
 /// What decides where a row goes.
@@ -44,15 +46,22 @@ impl SenderSpec {
             Route::Answer => (Some(Key::Asker), plan.sizing.workers),
             Route::Local | Route::Broadcast | Route::Lead => (None, 1),
         };
-        let is_prepared =
-            matches!(plan.edges[edge].to, Target::Table(table) if plan.tables[table].scope == Scope::Once);
+        // A dictionary that crosses the network does so with every batch.
+        let most_texts = if plan.edges[edge].route == Route::Local { BATCH_ROWS } else { BATCH_ROWS / 8 };
+        let prepared = match plan.edges[edge].to {
+            Target::Table(table) if plan.tables[table].scope == Scope::Once => {
+                Some(plan.tables[table].schema.fields().iter().map(|_| SharedDictionary::new(most_texts)).collect())
+            }
+            _ => None,
+        };
         let most_waiting_bytes = (plan.sizing.table_bytes as usize / 32).clamp(1 << 20, MOST_WAITING_BYTES);
-        Self { edge, key, most_waiting_bytes, shards, is_prepared }
+        Self { edge, key, most_waiting_bytes, shards, prepared }
     }
 
     fn send(&self, waiting: &mut Waiting, shard: Option<usize>, next: &mut Downstream) {
         if let Some(batch) = waiting.take() {
-            let batch = if self.is_prepared { batch.compact() } else { batch };
+            let batch =
+                self.prepared.as_ref().map_or_else(|| batch.clone(), |dictionaries| compact(&batch, dictionaries));
             next.send(Output { edge: self.edge, shard, batch });
         }
     }
@@ -63,11 +72,19 @@ impl SenderSpec {
             self.send(waiting, shard, next);
         }
         waiting.add(batch);
-        let full_rows = if self.is_prepared { BATCH_ROWS } else { BATCH_ROWS / 2 };
+        let full_rows = if self.prepared.is_some() { BATCH_ROWS } else { BATCH_ROWS / 2 };
         if waiting.rows >= full_rows || waiting.bytes >= FULL_BYTES {
             self.send(waiting, shard, next);
         }
     }
+}
+
+/// The state of a partial aggregate may have more columns than its table's schema.
+fn compact(batch: &Batch, dictionaries: &[SharedDictionary]) -> Batch {
+    let compact = |(at, column): (usize, &Column)| {
+        dictionaries.get(at).map_or_else(|| column.compact(), |shared| shared.compact(column))
+    };
+    Batch::new(batch.columns().iter().enumerate().map(compact).collect(), batch.rows())
 }
 
 pub(crate) struct Sender {

@@ -13,6 +13,7 @@ use super::{
     grouping::Grouping,
     int_sum::{IntSums, int64_column},
     sums::{FloatSums, WideSums},
+    text_extreme::TextExtremes,
 };
 use crate::{
     Result,
@@ -46,6 +47,7 @@ impl Call {
             Sum | Avg if is_int => Some(Box::<IntSums>::default()),
             Sum | Avg if argument.is_floating() => Some(Box::new(FloatSums::new(kernels))),
             Sum | Avg => Some(Box::<WideSums>::default()),
+            _ if kernels == Kernels::Fast && argument == &DataType::Utf8 => Some(Box::new(TextExtremes::new(is_max))),
             _ if has_ordinals => Some(Box::new(OrdinalExtremes::new(argument, is_max))),
             _ => Some(Box::new(EncodedExtremes::new(argument, is_max))),
         };

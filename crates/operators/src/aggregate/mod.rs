@@ -6,8 +6,12 @@ mod fold;
 mod grouping;
 mod int_sum;
 mod sums;
+mod text_extreme;
 
-use std::sync::{Arc, atomic::{AtomicUsize, Ordering::Relaxed}};
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels};
 use baton_plan::{Aggregation, Expr};
@@ -51,7 +55,13 @@ impl AggregateSpec {
         let arguments = aggregation.calls.iter().filter_map(|call| call.argument.as_ref());
         let values: Vec<Expr> =
             aggregation.keys.iter().chain(arguments).filter(|_| phase != Phase::Merge).cloned().collect();
-        Self { aggregation: aggregation.clone(), phase, values: Evaluator::with_kernels(&values, kernels), latest_groups: AtomicUsize::new(0), kernels }
+        Self {
+            aggregation: aggregation.clone(),
+            phase,
+            values: Evaluator::with_kernels(&values, kernels),
+            latest_groups: AtomicUsize::new(0),
+            kernels,
+        }
     }
 
     /// The argument of each call, given those that were evaluated.

@@ -1,59 +1,57 @@
 //! Numbers byte strings in the order in which they are first seen.
 
 use arrow::array::make_view;
-use hashbrown::{HashTable, hash_table::Entry};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Id, MISSING, next_id};
+use super::{CACHED_SLOTS, Id, MISSING, READ_AHEAD_ROWS, next_id, read_ahead};
 
 /// A string this short is all in its Arrow view, followed by zeros, and is compared and hashed as that one number.
 const INLINE_BYTES: usize = 12;
 
 /// The distinct byte strings so far.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct BytesIds {
-    /// Each id with half of its hash, so that growing reads no string, and a mismatch seldom does.
-    table: HashTable<(Id, u32)>,
+    /// Open addressing with linear probing; the length is a power of two.
+    slots: Vec<Slot>,
     /// The view of each id. That of a long string has, in its upper half, where it starts in `long`.
     views: Vec<[u8; 16]>,
     long: Vec<u8>,
 }
 
-/// A string to look up.
+/// With the hash at hand, growing reads no string, and a mismatch seldom does.
 #[derive(Clone, Copy)]
-pub(super) struct Probe<'a> {
-    view: u128,
-    /// Its bytes, if it is long.
-    long: Option<&'a [u8]>,
+struct Slot {
     hash: u32,
+    id: Id,
 }
 
-impl<'a> Probe<'a> {
-    pub fn new(bytes: &'a [u8]) -> Self {
-        Self::of_view(make_view(bytes, 0, 0), || bytes)
-    }
-
-    #[inline(always)]
-    pub fn of_view(view: u128, bytes: impl FnOnce() -> &'a [u8]) -> Self {
-        let long = (view as u32 as usize > INLINE_BYTES).then(bytes);
-        // This must differ from the hash that chooses a shard, some of whose bits are alike for all keys of a lane.
-        let short = || baton_columns::hash_int(baton_columns::hash_int(view as i64) as i64 ^ (view >> 64) as i64);
-        Self { view, long, hash: long.map_or_else(short, |long| xxh3_64_with_seed(long, 1)) as u32 }
-    }
-
-    #[inline(always)]
-    fn is(&self, view: [u8; 16], all_long: &[u8]) -> bool {
-        let view = u128::from_le_bytes(view);
-        match self.long {
-            None => view == self.view,
-            Some(long) => view as u64 == self.view as u64 && all_long[(view >> 64) as usize..][..long.len()] == *long,
-        }
-    }
+/// Strings to look up: their Arrow views, and a way to the bytes of a long one.
+pub(super) struct Strings<'a, F: Fn(usize) -> &'a [u8]> {
+    pub views: &'a [u128],
+    pub bytes: F,
 }
 
-/// The table takes its bucket from the low bits and its tag from the high ones.
-fn spread(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
+/// The views of these strings, as far as [`Strings`] needs them.
+pub(super) fn views_of<'a>(strings: impl Iterator<Item = &'a [u8]>) -> Vec<u128> {
+    strings.map(|bytes| make_view(bytes, 0, 0)).collect()
+}
+
+#[inline(always)]
+fn is_short(view: u128) -> bool {
+    view as u32 as usize <= INLINE_BYTES
+}
+
+impl<'a, F: Fn(usize) -> &'a [u8]> Strings<'a, F> {
+    /// These differ from the hashes that choose a shard, some of whose bits are alike for all keys of a lane.
+    fn hashes(&self) -> Vec<u32> {
+        let fold =
+            |a: u64, b: u64| (u128::from(a) * u128::from(b)) as u64 ^ ((u128::from(a) * u128::from(b)) >> 64) as u64;
+        let hash = |(row, &view): (usize, &u128)| match is_short(view) {
+            true => fold(fold(view as u64, 0x9e37_79b9_7f4a_7c15) ^ (view >> 64) as u64, 0xd6e8_feb8_6659_fd93) as u32,
+            false => xxh3_64_with_seed((self.bytes)(row), 1) as u32,
+        };
+        self.views.iter().enumerate().map(hash).collect()
+    }
 }
 
 impl BytesIds {
@@ -61,45 +59,80 @@ impl BytesIds {
         self.views.len()
     }
 
-    pub fn expect(&mut self, values: usize) {
-        let more = values.saturating_sub(self.len());
-        self.table.reserve(more, |&(_, hash)| spread(hash));
-        self.views.reserve(more);
-    }
-
     pub fn value(&self, id: Id) -> &[u8] {
         let view = u128::from_le_bytes(self.views[id as usize]);
-        let length = view as u32 as usize;
-        &(if length <= INLINE_BYTES { &self.views[id as usize][4..] } else { &self.long[(view >> 64) as usize..] })
-            [..length]
+        let bytes = if is_short(view) { &self.views[id as usize][4..] } else { &self.long[(view >> 64) as usize..] };
+        &bytes[..view as u32 as usize]
     }
 
-    #[inline(always)]
-    pub fn insert(&mut self, probe: Probe) -> Id {
-        let Self { table, views, long } = self;
-        let is_same = |&(id, hash): &(Id, u32)| hash == probe.hash && probe.is(views[id as usize], long);
-        match table.entry(spread(probe.hash), is_same, |&(_, hash)| spread(hash)) {
-            Entry::Occupied(entry) => entry.get().0,
-            Entry::Vacant(entry) => {
-                let id = next_id(views.len());
-                entry.insert((id, probe.hash));
-                let placed = u128::from(probe.view as u64) | (long.len() as u128) << 64;
-                views.push(if probe.long.is_some() { placed } else { probe.view }.to_le_bytes());
-                long.extend_from_slice(probe.long.unwrap_or_default());
-                id
+    /// Makes room for this many strings in all.
+    pub fn expect(&mut self, strings: usize) {
+        let slots = (strings.max(16) * if strings <= CACHED_SLOTS { 4 } else { 2 }).next_power_of_two();
+        if slots <= self.slots.len() {
+            return;
+        }
+        let old = std::mem::replace(&mut self.slots, vec![Slot { hash: 0, id: MISSING }; slots]);
+        for slot in old.into_iter().filter(|slot| slot.id != MISSING) {
+            let mut at = slot.hash as usize & (slots - 1);
+            while self.slots[at].id != MISSING {
+                at = (at + 1) & (slots - 1);
             }
+            self.slots[at] = slot;
         }
     }
 
-    /// An id that no value finds, for NULL.
+    /// Writes the id of each string, and gives new ones the next ids.
+    pub fn insert<'a>(&mut self, strings: &Strings<'a, impl Fn(usize) -> &'a [u8]>, ids: &mut [Id]) {
+        const STEP_ROWS: usize = 256;
+        let hashes = strings.hashes();
+        for (row, id) in ids.iter_mut().enumerate() {
+            if row % STEP_ROWS == 0 {
+                self.expect(self.len() + STEP_ROWS.min(hashes.len()));
+            }
+            let at = self.probe(strings, &hashes, row);
+            if self.slots[at].id == MISSING {
+                self.slots[at] = Slot { hash: hashes[row], id: next_id(self.len()) };
+                let mut view = strings.views[row];
+                if !is_short(view) {
+                    view = u128::from(view as u64) | (self.long.len() as u128) << 64;
+                    self.long.extend_from_slice((strings.bytes)(row));
+                }
+                self.views.push(view.to_le_bytes());
+            }
+            *id = self.slots[at].id;
+        }
+    }
+
+    /// An id that no string finds, for NULL.
     pub fn insert_blank(&mut self) -> Id {
         self.views.push([0; 16]);
         next_id(self.len() - 1)
     }
 
+    /// Writes the id of each string, or [`MISSING`].
+    pub fn find<'a>(&self, strings: &Strings<'a, impl Fn(usize) -> &'a [u8]>, ids: &mut [Id]) {
+        if self.slots.is_empty() {
+            return ids.fill(MISSING);
+        }
+        let hashes = strings.hashes();
+        ids.iter_mut().enumerate().for_each(|(row, id)| *id = self.slots[self.probe(strings, &hashes, row)].id);
+    }
+
+    /// The slot that holds the string of `row`, or else the empty one in which it belongs.
     #[inline(always)]
-    pub fn find(&self, probe: Probe) -> Id {
-        let is_same = |&(id, hash): &(Id, u32)| hash == probe.hash && probe.is(self.views[id as usize], &self.long);
-        self.table.find(spread(probe.hash), is_same).map_or(MISSING, |&(id, _)| id)
+    fn probe<'a>(&self, strings: &Strings<'a, impl Fn(usize) -> &'a [u8]>, hashes: &[u32], row: usize) -> usize {
+        let (mask, view) = (self.slots.len() - 1, strings.views[row]);
+        if let Some(&later) = hashes.get(row + READ_AHEAD_ROWS) {
+            read_ahead(&self.slots[later as usize & mask]);
+        }
+        let is_same = |id: Id| match is_short(view) {
+            true => self.views[id as usize] == view.to_le_bytes(),
+            false => self.value(id) == (strings.bytes)(row),
+        };
+        let mut at = hashes[row] as usize & mask;
+        while self.slots[at].id != MISSING && !(self.slots[at].hash == hashes[row] && is_same(self.slots[at].id)) {
+            at = (at + 1) & mask;
+        }
+        at
     }
 }

@@ -12,7 +12,7 @@ use baton_columns::{Column, Int, Ints, Kernels, Selection, Values, canonical_bit
 
 use super::{
     Id, MISSING,
-    bytes::{BytesIds, Probe},
+    bytes::{BytesIds, Strings, views_of},
     ints::IntIds,
     text::TextIds,
 };
@@ -81,7 +81,9 @@ impl ColumnIds {
             Table::Words(table) => with_ints!(words(column), |slots| table.insert(slots, Int::wide, &mut ids)),
             Table::Text(table) => table.insert(column, &mut ids),
             Table::Encoded(table) => {
-                ids.iter_mut().zip(&encode(column)?).for_each(|(id, row)| *id = table.insert(Probe::new(row.data())))
+                let rows = encode(column)?;
+                let views = views_of(rows.iter().map(|row| row.data()));
+                table.insert(&Strings { views: &views, bytes: |row| rows.row(row).data() }, &mut ids);
             }
         }
         Ok(ids)
@@ -100,7 +102,9 @@ impl ColumnIds {
             Table::Words(table) => with_ints!(words(column), |slots| table.find(slots, Int::wide, &mut ids)),
             Table::Text(table) => table.find(column, &mut ids),
             Table::Encoded(table) => {
-                ids.iter_mut().zip(&encode(column)?).for_each(|(id, row)| *id = table.find(Probe::new(row.data())))
+                let rows = encode(column)?;
+                let views = views_of(rows.iter().map(|row| row.data()));
+                table.find(&Strings { views: &views, bytes: |row| rows.row(row).data() }, &mut ids);
             }
         }
         if let Some(nulls) = column.nulls() {

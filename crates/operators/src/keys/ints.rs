@@ -1,13 +1,10 @@
 //! Numbers integers in the order in which they are first seen.
 
-use super::{Id, MISSING, next_id};
+use super::{CACHED_SLOTS, Id, MISSING, READ_AHEAD_ROWS, next_id, read_ahead};
 
 /// An array indexed by the value is used while it has at most this many places, or this many for each value.
 const DIRECT_PLACES: u64 = 1 << 14;
 const DIRECT_PLACES_PER_VALUE: u64 = 24;
-/// A hash table of more slots than this has left the fast caches, so it is kept fuller and read ahead.
-const CACHED_SLOTS: usize = 1 << 15;
-const READ_AHEAD_ROWS: usize = 16;
 
 /// The distinct integers so far. While they come in ascending order it needs no table. After that it moves between a
 /// direct array and a hash table as their spread changes.
@@ -37,22 +34,16 @@ struct Slot {
     id: Id,
 }
 
+/// Whether so many values, so far apart, are best found in an array.
+pub(super) fn is_dense(span: u64, values: usize) -> bool {
+    span < DIRECT_PLACES.max(DIRECT_PLACES_PER_VALUE * values as u64)
+}
+
 /// Two rounds, because the values of one shard, and pairs of ids, are far from random.
 #[inline(always)]
 fn home(value: i64, slots: usize) -> usize {
     let mixed = (value as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     ((mixed ^ mixed >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93) >> 32) as usize & (slots - 1)
-}
-
-#[inline(always)]
-fn read_ahead(slot: &Slot) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch has no effect on memory, and every x86-64 processor has the instruction.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch(std::ptr::from_ref(slot).cast(), std::arch::x86_64::_MM_HINT_T0);
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = slot;
 }
 
 /// The slot that holds `value`, or else the empty one in which it belongs.
@@ -231,7 +222,7 @@ impl IntIds {
         let known = self.values.iter().copied().zip(0..).filter(|&(_, id)| Some(id) != blank);
         let (low, high) = known.clone().fold(bounds, |(low, high), (value, _)| (low.min(value), high.max(value)));
         let span = high.abs_diff(low);
-        if span < DIRECT_PLACES.max(DIRECT_PLACES_PER_VALUE * (self.values.len() + rows).max(self.expected) as u64) {
+        if is_dense(span, self.expected.max(self.values.len() + rows)) {
             // Values that keep rising, or falling, must not cost a new array in each batch.
             let margin = if self.values.is_empty() || rows == 0 { 0 } else { span as i64 / 2 };
             if !self.direct.is_empty() && low >= self.base {
@@ -243,7 +234,9 @@ impl IntIds {
             known.for_each(|(value, id)| self.direct[value.abs_diff(self.base) as usize] = id);
             return;
         }
-        self.room = (self.values.len() << usize::from(rows > 0)).max(rows.min(256)).max(self.expected).next_power_of_two();
+        // The more rows are waiting, the larger the step, because each step moves every value.
+        let room = (8 * self.values.len()).max(256).min(self.values.len() + rows).max(self.expected);
+        self.room = room.max(self.values.len() + rows.min(1)).next_power_of_two();
         let slots = if 4 * self.room <= CACHED_SLOTS { 4 * self.room } else { 2 * self.room };
         self.direct = Vec::new();
         self.slots = vec![Slot { value: 0, id: MISSING }; slots];

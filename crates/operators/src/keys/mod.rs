@@ -9,12 +9,13 @@ mod column;
 mod ints;
 mod pairs;
 mod runs;
+mod shared;
 mod text;
 
 use arrow::datatypes::DataType;
 use baton_columns::{Column, Kernels, Selection};
 
-pub(crate) use self::{codes::Codes, runs::run_starts};
+pub(crate) use self::{codes::Codes, runs::run_starts, shared::SharedDictionary};
 use self::{column::ColumnIds, pairs::PairIds};
 use crate::Result;
 
@@ -23,6 +24,22 @@ pub(crate) type Id = u32;
 
 /// The answer for a key that is not there.
 pub(crate) const MISSING: Id = Id::MAX;
+
+/// A hash table of more slots than this has left the fast caches, so it is kept fuller.
+const CACHED_SLOTS: usize = 1 << 15;
+/// A row's slot is fetched this many rows before it is needed.
+const READ_AHEAD_ROWS: usize = 16;
+
+#[inline(always)]
+fn read_ahead<T>(slot: &T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch has no effect on memory, and every x86-64 processor has the instruction.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(std::ptr::from_ref(slot).cast(), std::arch::x86_64::_MM_HINT_T0);
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = slot;
+}
 
 #[inline(always)]
 fn next_id(count: usize) -> Id {

@@ -1,6 +1,9 @@
 //! Numbers pairs of ids.
 
-use super::{Id, MISSING, ints::IntIds};
+use super::{
+    Id, MISSING,
+    ints::{IntIds, is_dense},
+};
 
 /// A pair is packed as tightly as its second half allows, so that two small columns still index an array.
 #[derive(Default)]
@@ -24,9 +27,11 @@ impl PairIds {
     pub fn insert(&mut self, firsts: &mut [Id], seconds: &[Id], second_count: usize) {
         if second_count > 1 << self.second_bits {
             let (mut known_firsts, known_seconds) = self.halves();
-            // Repacking reads every pair, so beyond what could index an array it is done for the last time.
+            // Repacking reads every pair, so once they are too sparse to index an array it is done for the last time.
             let bits = second_count.next_power_of_two().ilog2();
-            (self.packed, self.second_bits) = (IntIds::default(), if bits > 16 { 31 } else { bits });
+            let first_count = firsts.iter().chain(&known_firsts).max().map_or(0, |&last| u64::from(last) + 1);
+            let is_dense = is_dense(first_count << bits, self.expected.max(self.len() + firsts.len()));
+            (self.packed, self.second_bits) = (IntIds::default(), if is_dense { bits } else { 31 });
             self.packed.expect(self.expected);
             self.insert(&mut known_firsts, &known_seconds, second_count);
         }

@@ -3,9 +3,10 @@
 use std::cmp::Ordering;
 
 use arrow::{
-    array::{Array, ArrayRef, make_comparator},
+    array::{Array, ArrayRef, AsArray, make_comparator},
     buffer::BooleanBuffer,
-    compute::{SortOptions, sort_to_indices},
+    compute::{SortOptions, cast, sort_to_indices},
+    datatypes::{DataType, Decimal128Type},
 };
 use baton_columns::{
     Column, Int, Ints, Kernels, Values,
@@ -75,7 +76,7 @@ impl Digits {
     }
 }
 
-/// Integers that ascend with the values, and mean the same in every batch, if the type has such.
+/// Integers that ascend with the values, and mean the same in every batch, if the column has such.
 pub(crate) fn fixed_ordinals(column: &Column, direction: Direction) -> Option<Ints> {
     match column.values() {
         Values::Int(ints) => Some(ints.clone()),
@@ -85,6 +86,15 @@ pub(crate) fn fixed_ordinals(column: &Column, direction: Direction) -> Option<In
             let zero = if direction.splits_zeros { -0.0 } else { 0.0 };
             Some(Ints::new(simd::map(floats, move |float| float_to_ordinal(float + zero))))
         }
+        Values::Arrow(array) => match array.data_type() {
+            DataType::Float32 => fixed_ordinals(&Column::from_arrow(&cast(array, &DataType::Float64).ok()?), direction),
+            DataType::Decimal128(..) => {
+                let units =
+                    array.as_primitive::<Decimal128Type>().values().iter().map(|&units| i64::try_from(units).ok());
+                Some(Ints::new(units.collect::<Option<Vec<_>>>()?))
+            }
+            _ => None,
+        },
         _ => None,
     }
 }

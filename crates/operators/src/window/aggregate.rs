@@ -32,7 +32,10 @@ pub(super) fn over(
     let distinct =
         call.distinct.then(|| KeyTable::of(std::slice::from_ref(values), values.rows(), kernels)).transpose()?;
     let slider = Slider { frames, nulls: values.nulls(), distinct: distinct.map(|(table, ids)| (ids, table.len())) };
-    let counts = slider.slide(0, |count, _, sign| *count += sign, |&count| count);
+    let counts = match values.nulls() {
+        None if !call.distinct => frames.iter().map(|frame| frame.len() as i64).collect(),
+        _ => slider.sums(|_| 1),
+    };
     if call.function == Count {
         return Ok(int64(counts, None));
     }
@@ -48,7 +51,7 @@ pub(super) fn over(
     let is_plain_sum = is_stored_as_ints(values.data_type()) && call.data_type == DataType::Int64 && counts.is_none();
     if let Some(ints) = values.ints().filter(cannot_overflow).filter(|_| is_plain_sum && kernels == Kernels::Fast) {
         let terms = ints.to_buffer::<i64>();
-        return Ok(int64(slider.slide(0, |sum, row, sign| *sum += sign * terms[row], |&sum| sum), nulls));
+        return Ok(int64(slider.sums(|row| terms[row]), nulls));
     }
     let terms = wide_terms(values)?;
     let step =
@@ -69,6 +72,19 @@ struct Slider<'a> {
 }
 
 impl Slider<'_> {
+    /// The sum of `term` of each frame's values. No sum of them may overflow.
+    fn sums(&self, term: impl Fn(usize) -> i64) -> Vec<i64> {
+        if self.distinct.is_some() {
+            return self.slide(0, |sum, row, sign| *sum += sign * term(row), |&sum| sum);
+        }
+        let mut totals = vec![0; self.frames.len() + 1];
+        for row in 0..self.frames.len() {
+            totals[row + 1] =
+                totals[row] + if self.nulls.is_none_or(|nulls| nulls.is_valid(row)) { term(row) } else { 0 };
+        }
+        self.frames.iter().map(|frame| totals[frame.end as usize] - totals[frame.start as usize]).collect()
+    }
+
     /// Calls `step` with 1 for each value that enters and with -1 for each that leaves, and `read` for each frame.
     fn slide<S, R: Copy>(
         &self,

@@ -1,23 +1,25 @@
 //! Which rows a window function sees. Rows are numbered in the window's order.
 
-use std::ops::Range;
+use std::{cmp::Ordering, ops::Range};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, make_comparator},
     compute::{SortOptions, cast, kernels::numeric},
     datatypes::{DataType, Decimal256Type, Float64Type, Int64Type, i256},
 };
+use baton_columns::{Column, Kernels};
 use baton_plan::EvalError;
 use datafusion_common::ScalarValue;
 use datafusion_expr::{WindowFrame, WindowFrameBound, WindowFrameUnits};
 
-use super::layout::{Layout, Place};
+use super::layout::Layout;
 use crate::canonical::canonical;
 
 /// The one `ORDER BY` value that a `RANGE` frame with an offset measures, in the window's order.
 pub(super) struct RangeKey {
     pub values: ArrayRef,
     pub options: SortOptions,
+    pub kernels: Kernels,
 }
 
 /// Whether `frame` needs a [`RangeKey`].
@@ -87,24 +89,54 @@ fn measured(
     side: Side,
     layout: &Layout,
 ) -> Result<Vec<u32>, EvalError> {
-    let (values, targets) = shifted(&key.values, &offset.to_array()?, is_ahead != key.options.descending)?;
-    let compare = make_comparator(&canonical(&values), &canonical(&targets), key.options)?;
-    let edge = |place: &Place| {
-        let (mut low, mut high) = (place.partition.start, place.partition.end);
-        while low < high {
-            let middle = low + (high - low) / 2;
-            let order = compare(middle as usize, place.row as usize);
-            if order.is_lt() || (order.is_eq() && side == Side::End) { low = middle + 1 } else { high = middle }
-        }
-        low
-    };
-    let mut latest = 0;
-    Ok(layout.map(|place| {
+    let (offset, adds) = (offset.to_array()?, is_ahead != key.options.descending);
+    if let Some((places, offset)) = whole_places(key, &offset) {
+        let offset = if is_ahead { offset } else { -offset };
+        let is_null = |place: i128| place == i128::MIN || place == i128::MAX;
+        let target = |row: usize| if is_null(places[row]) { places[row] } else { places[row] + offset };
+        return Ok(search(layout, side, |other, row| places[other].cmp(&target(row))));
+    }
+    let (values, targets) = shifted(&key.values, &offset, adds)?;
+    Ok(search(layout, side, make_comparator(&canonical(&values), &canonical(&targets), key.options)?))
+}
+
+/// `compare(other, row)` tells whether `other` is before, at or after the bound of `row`. Each search starts from the
+/// last edge, which it seldom is far from.
+fn search(layout: &Layout, side: Side, compare: impl Fn(usize, usize) -> Ordering) -> Vec<u32> {
+    let mut edge = 0;
+    layout.map(|place| {
+        let is_before = |other: u32| match compare(other as usize, place.row as usize) {
+            Ordering::Equal => side == Side::End,
+            order => order.is_lt(),
+        };
         if place.row == place.peers.start {
-            latest = edge(place);
+            edge = place.partition.start.max(edge);
+            while edge < place.partition.end && is_before(edge) {
+                edge += 1;
+            }
+            // Adding months to a time can overtake an earlier one, at the end of a month.
+            while edge > place.partition.start && !is_before(edge - 1) {
+                edge -= 1;
+            }
         }
-        latest
-    }))
+        edge
+    })
+}
+
+/// For an integer key, numbers that ascend along the order, with the NULLs beyond any offset; and the offset.
+fn whole_places(key: &RangeKey, offset: &ArrayRef) -> Option<(Vec<i128>, i128)> {
+    if key.kernels == Kernels::Plain {
+        return None;
+    }
+    let (values, offset) = (Column::from_arrow(&key.values), Column::from_arrow(offset));
+    let (ints, offset) = values
+        .ints()
+        .zip(offset.ints())
+        .filter(|_| values.data_type().is_integer() && offset.data_type().is_integer())?;
+    let (sign, null) =
+        (if key.options.descending { -1 } else { 1 }, if key.options.nulls_first { i128::MIN } else { i128::MAX });
+    let place = |(row, &value): (usize, &i64)| if key.values.is_null(row) { null } else { sign * i128::from(value) };
+    Some((ints.to_buffer::<i64>().iter().enumerate().map(place).collect(), offset.get(0).into()))
 }
 
 /// The values, and the values plus or minus `offset`, in a type in which that cannot overflow.

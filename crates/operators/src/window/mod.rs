@@ -67,7 +67,7 @@ impl WindowSpec {
             let key = first_key.zip(self.window.order_by.first()).filter(|_| frame::measures_values(&call.frame));
             let key = key.map(|(column, key)| {
                 let options = SortOptions { descending: key.descending, nulls_first: key.nulls_first };
-                column.to_arrow().map(|values| RangeKey { values, options })
+                column.to_arrow().map(|values| RangeKey { values, options, kernels: self.kernels })
             });
             frame::frames(&call.frame, layout, key.transpose()?.as_ref())
         };

@@ -37,7 +37,8 @@ impl Chain {
         Self { operators, types: Vec::new(), route: Route::Local, lookups: Vec::new(), is_last: false }
     }
 
-    pub fn lane(&self, kernels: Kernels) -> Lane {
+    /// One stage, whose edge ends in another.
+    pub fn plan(&self) -> Plan {
         let operators = self.operators.iter().cloned().chain([Operator::Send(0)]).enumerate().collect::<Vec<_>>();
         let pipes = operators.into_iter().rev().fold(Vec::new(), |readers, (at, operator)| {
             vec![Pipe { operator, schema: schema(&self.types), origin: format!("step `{at}`").into(), readers }]
@@ -55,8 +56,7 @@ impl Chain {
             until: None,
             predicates: Arc::new(NoRules),
         });
-        let iteration = Iteration::new(1, self.is_last, Vec::new(), RuleCache::new(&graph).into());
-        let plan = Plan {
+        Plan {
             graph,
             sizing: Sizing {
                 workers: 1,
@@ -68,8 +68,13 @@ impl Chain {
             stages: vec![Stage { scope: Scope::EachVersion, placement: Placement::Lead, source: Source::Edges, pipes }],
             edges: vec![Edge { from: 0, route: self.route.clone(), to: Target::Stage(1) }],
             tables: Vec::new(),
-        };
-        Program::with_kernels(Arc::new(plan), kernels).lane(0, Arc::new(iteration), self.lookups.clone())
+        }
+    }
+
+    pub fn lane(&self, kernels: Kernels) -> Lane {
+        let plan = Arc::new(self.plan());
+        let iteration = Iteration::new(1, self.is_last, Vec::new(), RuleCache::new(&plan.graph).into());
+        Program::with_kernels(plan, kernels).lane(0, Arc::new(iteration), self.lookups.clone())
     }
 
     pub fn outputs(&self, kernels: Kernels, batches: Vec<Batch>) -> Result<Vec<Output>, EvalError> {

@@ -1,6 +1,7 @@
 use arrow::datatypes::DataType;
 use baton_columns::Kernels;
-use baton_plan::{Aggregation, Operator, Route};
+use baton_plan::{Aggregation, Expr, Operator, Route};
+use rand::Rng;
 
 use crate::{
     harness::{Chain, SHARDS},
@@ -20,6 +21,22 @@ fn equal_keys_go_to_one_shard_in_one_batch() {
         let keys = shards.iter().map(|rows| model::groups(rows, 2).len()).sum::<usize>();
         assert_eq!(keys, model::groups(&table.rows, 2).len());
         assert_same_rows(shards.concat(), table.rows);
+    });
+}
+
+#[test]
+fn few_rows_are_joined_in_order_with_every_column_that_is_read() {
+    for_seeds(100, |random| {
+        let types = [any_types(random, 4..5), vec![DataType::Boolean]].concat();
+        let table = Table::random(random, types, 3000);
+        let picked: Vec<usize> = (0..3).map(|_| random.random_range(0..5)).collect();
+        let first = Operator::Project(picked.iter().map(|&at| table.column(at)).collect());
+        let second = Operator::Project(vec![Expr::column(1, table.types[picked[1]].clone())]);
+        let chain = Chain::new(vec![Operator::Filter(table.column(4)), Operator::UnlessLast, first, second]);
+        let batches = table.batches(random);
+        let kept = batches.iter().flat_map(rows_of).filter(|row| row[4] == true.into());
+        let want: Vec<Row> = kept.map(|row| vec![row[picked[1]].clone()]).collect();
+        model::assert_same_order(&chain.rows(Kernels::Fast, batches).unwrap(), &want);
     });
 }
 

@@ -8,5 +8,6 @@ mod join;
 mod lane;
 mod model;
 mod order;
+mod prepared;
 mod table;
 mod window;

@@ -1,0 +1,105 @@
+//! `min` and `max` of text, without an allocation for each group.
+
+use std::ops::Range;
+
+use arrow::{array::StringViewArray, buffer::NullBuffer, datatypes::DataType};
+use baton_columns::{Column, Values};
+use baton_plan::AggregateCall;
+
+use super::{fold::Fold, grouping::Grouping};
+use crate::Result;
+
+/// Texts that have been beaten are dropped when they take this much more than twice the room of the others.
+const SLACK_BYTES: usize = 1 << 20;
+
+pub(super) struct TextExtremes {
+    is_max: bool,
+    best: Vec<Option<Best>>,
+    /// Every text that has been a group's best.
+    texts: String,
+    /// How long `texts` was after it was last tidied.
+    tidy_bytes: usize,
+}
+
+#[derive(Clone)]
+struct Best {
+    /// The first four bytes, as a number that sorts as they do. It decides most comparisons.
+    prefix: u32,
+    bytes: Range<usize>,
+}
+
+impl TextExtremes {
+    pub fn new(is_max: bool) -> Self {
+        Self { is_max, best: Vec::new(), texts: String::new(), tidy_bytes: 0 }
+    }
+
+    fn tidy(&mut self) {
+        let all = std::mem::take(&mut self.texts);
+        for best in self.best.iter_mut().flatten() {
+            best.bytes = append(&mut self.texts, &all[best.bytes.clone()]);
+        }
+        self.tidy_bytes = self.texts.len();
+    }
+
+    fn column(&self, nulls: Option<NullBuffer>) -> Column {
+        let texts = self.best.iter().map(|best| best.as_ref().map_or("", |best| &self.texts[best.bytes.clone()]));
+        Column::new(DataType::Utf8, Values::Text(StringViewArray::from_iter_values(texts)), nulls)
+    }
+}
+
+fn append(texts: &mut String, text: &str) -> Range<usize> {
+    texts.push_str(text);
+    texts.len() - text.len()..texts.len()
+}
+
+impl Fold for TextExtremes {
+    fn width(&self) -> usize {
+        1
+    }
+
+    fn reserve(&mut self, groups: usize) {
+        self.best.reserve(groups);
+    }
+
+    fn resize(&mut self, groups: usize) {
+        self.best.resize(groups, None);
+    }
+
+    fn update(&mut self, grouping: &Grouping, values: &Column) -> Result<()> {
+        let values = values.text().expect("a column of Utf8 has texts");
+        let (texts, is_max) = (&mut self.texts, self.is_max);
+        grouping.each(&mut self.best, values.views().iter().enumerate(), |best, (row, view)| {
+            let prefix = ((view >> 32) as u32).swap_bytes();
+            let order =
+                |best: &Best| prefix.cmp(&best.prefix).then_with(|| values.value(row).cmp(&texts[best.bytes.clone()]));
+            if best.as_ref().map(order).is_none_or(|order| if is_max { order.is_gt() } else { order.is_lt() }) {
+                *best = Some(Best { prefix, bytes: append(texts, values.value(row)) });
+            }
+        });
+        if self.texts.len() > 2 * self.tidy_bytes + SLACK_BYTES + self.best.len() {
+            self.tidy();
+        }
+        Ok(())
+    }
+
+    fn merge(&mut self, grouping: &Grouping, state: &[Column]) -> Result<()> {
+        self.update(grouping, &state[0])
+    }
+
+    fn into_state(self: Box<Self>, nulls: Option<NullBuffer>) -> Result<Vec<Column>> {
+        Ok(vec![self.column(nulls)])
+    }
+
+    fn state_of_rows(&self, values: &Column) -> Result<Vec<Column>> {
+        Ok(vec![values.clone()])
+    }
+
+    fn into_results(
+        self: Box<Self>,
+        _: &AggregateCall,
+        _: Option<&[i64]>,
+        nulls: Option<NullBuffer>,
+    ) -> Result<Column> {
+        Ok(self.column(nulls))
+    }
+}
