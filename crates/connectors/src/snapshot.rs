@@ -24,6 +24,8 @@ pub struct Snapshot {
     pub files: Vec<File>,
     /// How many rows they have.
     pub rows: u64,
+    /// For each column, about the most different values that it has, if the files show that. It may be empty.
+    pub variety: Vec<Option<u64>>,
     /// Tells these files from any others. It stays the same for as long as they do.
     pub fingerprint: u128,
     #[serde(with = "as_flatbuffer")]
@@ -39,6 +41,7 @@ impl Snapshot {
 
 /// Pins the input at `path`, or its first batch if it is a stream. Every Parquet footer is read, and all of a CSV file.
 pub fn pin(root: &str, path: &str) -> Result<Snapshot, InputError> {
+    let mut variety = Vec::new();
     let (files, schema, rows) = match Root::parse(root)? {
         Root::Synthetic(spec) => synthetic::pin(&spec, &inside(path)?)?,
         Root::Folder(folder) => {
@@ -54,7 +57,11 @@ pub fn pin(root: &str, path: &str) -> Result<Snapshot, InputError> {
                     return Err(InputError::path(&first, "holds no .parquet or .csv file to take the columns from"));
                 }
                 Some(Layout::Csv { .. }) => csv::survey(folder, &mut files)?,
-                Some(_) => parquet::survey(folder, &mut files)?,
+                Some(_) => {
+                    let (schema, rows) = parquet::survey(folder, &mut files)?;
+                    variety = parquet::variety(folder, &files, &schema);
+                    (schema, rows)
+                }
             };
             (files, schema, rows)
         }
@@ -67,7 +74,7 @@ pub fn pin(root: &str, path: &str) -> Result<Snapshot, InputError> {
     let schema = Arc::new(Schema::new(schema.fields().iter().map(typed).collect::<Vec<_>>()));
     let mut hasher = Xxh3::new();
     (root, path.contains(ITERATION).then_some(path), &files).hash(&mut hasher);
-    Ok(Snapshot { files, rows, fingerprint: hasher.digest128(), schema })
+    Ok(Snapshot { files, rows, variety, fingerprint: hasher.digest128(), schema })
 }
 
 /// Pins the batch that a stream has for `iteration`, or gives `None` if its `_SUCCESS` file is not there yet. No file

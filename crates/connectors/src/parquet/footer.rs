@@ -30,6 +30,10 @@ pub(super) struct Footer {
 
 impl Footer {
     pub fn read(file: &OpenFile) -> Result<Self> {
+        Self::read_keeping(file, ParquetStatisticsPolicy::SkipAll)
+    }
+
+    pub fn read_keeping(file: &OpenFile, statistics: ParquetStatisticsPolicy) -> Result<Self> {
         let damaged = |cause: &dyn std::fmt::Display| InputError::damaged(&file.path, cause);
         let Some(&[a, b, c, d, b'P', b'A', b'R', b'1']) = file.tail.last_chunk() else {
             return Err(damaged(&"it does not end as a Parquet file does; it may be cut short, or encrypted"));
@@ -37,7 +41,7 @@ impl Footer {
         let length = u64::from(u32::from_le_bytes([a, b, c, d]));
         let encoded = file.read((file.bytes - 8).wrapping_sub(length), length)?;
         let options = ParquetMetaDataOptions::new()
-            .with_column_stats_policy(ParquetStatisticsPolicy::SkipAll)
+            .with_column_stats_policy(statistics)
             .with_size_stats_policy(ParquetStatisticsPolicy::SkipAll);
         guarded(&file.path, || {
             let metadata = ParquetMetaDataReader::decode_metadata_with_options(&encoded, Some(&options));

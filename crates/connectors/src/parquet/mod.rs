@@ -3,11 +3,13 @@
 mod chunks;
 mod footer;
 mod rows;
+mod variety;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 pub(crate) use footer::survey;
 pub(crate) use rows::Rows;
+pub(crate) use variety::variety;
 
 use crate::{InputError, error::Result};
 

@@ -21,6 +21,14 @@ fn sample(rows: i64) -> Vec<(&'static str, ArrayRef)> {
 }
 
 #[test]
+fn footers_show_about_how_many_values_a_column_has() {
+    let data = Data::new();
+    data.write("t/a.parquet", encode(&sample(5000), None));
+    let variety = data.pin("t").unwrap().variety;
+    assert!(matches!(variety[..], [Some(5000), Some(3..20), _, None]), "{variety:?}");
+}
+
+#[test]
 fn every_row_is_read_once_however_a_file_is_cut() {
     let data = Data::new();
     let columns = sample(5000);

@@ -1,0 +1,50 @@
+//! Guesses from a footer how many different values each column has. Only the choice of plan depends on it.
+
+use std::path::Path;
+
+use arrow::datatypes::Schema;
+use parquet::file::{
+    metadata::{ColumnChunkMetaData, ParquetStatisticsPolicy},
+    statistics::Statistics,
+};
+
+use super::footer::Footer;
+use crate::{File, folder::OpenFile};
+
+/// About what an entry of a compressed dictionary takes.
+const ENTRY_BYTES: i64 = 4;
+/// A writer gives up on a dictionary when it grows large, so a large one says nothing.
+const MOST_DICTIONARY_BYTES: i64 = 128 << 10;
+
+/// For each column, about the most values that it has, if that shows. The first and the last file are enough to span
+/// a column that the files are sorted by.
+pub(crate) fn variety(root: &Path, files: &[File], schema: &Schema) -> Vec<Option<u64>> {
+    let ends = files.iter().take(1).chain(files.iter().skip(1).next_back());
+    let read = |file| Footer::read_keeping(&OpenFile::open(root, file)?, ParquetStatisticsPolicy::KeepAll);
+    let footers: Vec<Footer> = ends.filter_map(|file| read(file).ok()).collect();
+    let of_column = |name: &String| {
+        let groups = footers.iter().flat_map(|footer| footer.metadata.row_groups());
+        let named = |chunk: &&ColumnChunkMetaData| chunk.column_path().parts() == std::slice::from_ref(name);
+        let chunks: Vec<_> = groups.flat_map(|group| group.columns()).filter(named).collect();
+        span(&chunks).or_else(|| chunks.iter().try_fold(None, |most, chunk| Some(most.max(Some(entries(chunk)?))))?)
+    };
+    schema.fields().iter().map(|field| of_column(field.name())).collect()
+}
+
+/// How many integers lie between the least and the greatest.
+fn span(chunks: &[&ColumnChunkMetaData]) -> Option<u64> {
+    let range = |chunk: &&ColumnChunkMetaData| match chunk.statistics()? {
+        Statistics::Int32(ints) => Some((i64::from(*ints.min_opt()?), i64::from(*ints.max_opt()?))),
+        Statistics::Int64(ints) => Some((*ints.min_opt()?, *ints.max_opt()?)),
+        _ => None,
+    };
+    let (least, greatest) = chunks.iter().filter_map(range).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))?;
+    Some(greatest.abs_diff(least).saturating_add(1))
+}
+
+/// How many values a chunk's dictionary has.
+fn entries(chunk: &ColumnChunkMetaData) -> Option<u64> {
+    let bytes = chunk.data_page_offset().checked_sub(chunk.dictionary_page_offset()?)?;
+    let counted = chunk.statistics().and_then(Statistics::distinct_count_opt);
+    (1..MOST_DICTIONARY_BYTES).contains(&bytes).then(|| counted.unwrap_or((bytes / ENTRY_BYTES) as u64))
+}
