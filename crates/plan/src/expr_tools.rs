@@ -20,6 +20,9 @@ pub(crate) fn columns_of<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> Colum
 }
 
 impl Expr {
+    /// The [`Expr::effort`] of a function, a division of integers, or anything done to text.
+    pub(crate) const CALL_EFFORT: usize = 4;
+
     /// Its position, if it is a bare column.
     pub(crate) fn as_column(&self) -> Option<usize> {
         if let ExprKind::Column(position) = self.kind { Some(position) } else { None }
@@ -56,6 +59,29 @@ impl Expr {
     /// Whether one row can give different values in different versions.
     pub(crate) fn depends_on_version(&self) -> bool {
         self.any(&|part| matches!(part.kind, ExprKind::Iteration | ExprKind::Last | ExprKind::Rules(_)))
+    }
+
+    /// Whether values that fall in one group are the same in every way. The two zeros of a float are not.
+    pub(crate) fn groups_exactly(&self) -> bool {
+        !self.data_type.is_floating() && !self.data_type.is_nested()
+    }
+
+    /// About how many additions it is worth.
+    pub(crate) fn effort(&self) -> usize {
+        let own = match &self.kind {
+            ExprKind::Column(_) | ExprKind::Literal(_) => 0,
+            ExprKind::Cast(value) if value.data_type.is_numeric() && self.data_type.is_numeric() => 0,
+            ExprKind::Cast(_) | ExprKind::TryCast(_) | ExprKind::Function(..) => Self::CALL_EFFORT,
+            ExprKind::Binary(Operator::Divide | Operator::Modulo, ..) if self.data_type.is_integer() => {
+                Self::CALL_EFFORT
+            }
+            ExprKind::Binary(operator, ..) if operator.is_numerical_operators() || operator.is_logic_operator() => 1,
+            ExprKind::Binary(operator, ..) if operator.supports_propagation() => 1,
+            ExprKind::Binary(..) => Self::CALL_EFFORT,
+            ExprKind::Rules(_) => 5 * Self::CALL_EFFORT,
+            _ => 1,
+        };
+        own + self.children().into_iter().map(Expr::effort).sum::<usize>()
     }
 
     /// The operands of its outermost `AND`s, in the order in which they are evaluated.

@@ -51,6 +51,8 @@ pub struct Input {
     pub is_stream: bool,
     /// About how many rows it has, or its first batch has.
     pub rows: u64,
+    /// For each column, about the most different values that it has, if that is known. It may be empty.
+    pub variety: Vec<Option<u64>>,
     /// Tells these files from any others, so that what is prepared from them can be shared between runs.
     pub fingerprint: u128,
 }

@@ -51,6 +51,8 @@ pub struct InputFacts {
     pub schema: SchemaRef,
     /// About how many rows they have.
     pub rows: u64,
+    /// For each column, about the most different values that it has, if that is known. It may be empty.
+    pub variety: Vec<Option<u64>>,
     /// Tells these files from any others.
     pub fingerprint: u128,
 }

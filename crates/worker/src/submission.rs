@@ -91,7 +91,12 @@ impl Definition {
 }
 
 fn facts(input: &Snapshot) -> InputFacts {
-    InputFacts { schema: input.schema(), rows: input.rows, fingerprint: input.fingerprint }
+    InputFacts {
+        schema: input.schema(),
+        rows: input.rows,
+        variety: input.variety.clone(),
+        fingerprint: input.fingerprint,
+    }
 }
 
 impl Submission {

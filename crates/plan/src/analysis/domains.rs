@@ -1,4 +1,5 @@
-//! Guesses how many distinct values a stored column has, from the tables that it is joined with.
+//! Guesses how many distinct values a stored column has. Where its files do not say, the tables that it is joined
+//! with do.
 //!
 //! A claim's `provider_id` is joined with that of `providers`, so it has about as many values as that table has rows.
 //! Columns that are compared or merged anywhere in the workflow form one **domain**.
@@ -12,17 +13,25 @@ use crate::{Expr, ExprKind, Graph, NodeId, Relation};
 /// The rows of a state table whose `start` does not show its size.
 const USUAL_STATE_ROWS: f64 = 100.0;
 /// About as many rows as fit in one version of the state.
-const MOST_STATE_ROWS: f64 = 500_000.0;
+pub(super) const MOST_STATE_ROWS: f64 = 500_000.0;
 
 /// A column of a node.
 type Column = (NodeId, usize);
+
+/// What sort of table holds a column.
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Fixed,
+    Stream,
+    State,
+}
 
 /// The domains of a graph's columns.
 pub(super) struct Domains {
     /// Leads from a column toward the one that stands for its domain.
     parents: HashMap<Column, Column>,
-    /// For each domain, the sizes of the tables that hold it, and whether each is a stream.
-    tables: HashMap<Column, Vec<(f64, bool)>>,
+    /// For each domain, the sizes of the tables that hold it.
+    tables: HashMap<Column, Vec<(f64, Kind)>>,
 }
 
 impl Domains {
@@ -32,8 +41,11 @@ impl Domains {
         (0..graph.nodes.len()).for_each(|node| domains.link(graph, node));
         for (id, node) in graph.nodes.iter().enumerate() {
             let table = match node.relation {
-                Relation::Input(input) => (graph.inputs[input].rows as f64, graph.inputs[input].is_stream),
-                Relation::State(state) | Relation::NewestState(state) => (state_rows(graph, state), false),
+                Relation::Input(input) if graph.inputs[input].is_stream => {
+                    (graph.inputs[input].rows as f64, Kind::Stream)
+                }
+                Relation::Input(input) => (graph.inputs[input].rows as f64, Kind::Fixed),
+                Relation::State(state) | Relation::NewestState(state) => (state_rows(graph, state), Kind::State),
                 _ => continue,
             };
             for column in 0..graph.width(id) {
@@ -43,17 +55,25 @@ impl Domains {
         domains
     }
 
-    /// About how many values a column has, of a stored table with so many `rows`.
-    pub fn distinct(&self, column: Column, field: &Field, rows: f64) -> f64 {
+    /// About how many values a column has, of a stored table with so many `rows`. `variety` is what its files show, if they
+    /// show anything.
+    pub fn distinct(&self, column: Column, field: &Field, rows: f64, variety: Option<Option<u64>>) -> f64 {
         let tables = self.tables.get(&self.find(column)).map_or(&[][..], Vec::as_slice);
         // The largest, since a short list of suspects says nothing of how many providers there are.
-        let smaller = tables.iter().filter(|(size, is_stream)| *size < rows && !is_stream).map(|(size, _)| *size);
-        let guess = match smaller.reduce(f64::max) {
+        let largest_smaller = |kind: Kind| {
+            tables.iter().filter(|table| table.0 < rows && table.1 == kind).map(|table| table.0).reduce(f64::max)
+        };
+        let at_most = variety.flatten().map(|values| values as f64);
+        let guess = match (at_most, largest_smaller(Kind::Fixed).or(largest_smaller(Kind::State))) {
             _ if *field.data_type() == DataType::Boolean => 2.0,
-            Some(size) => size,
-            None if tables.iter().any(|(size, _)| *size > rows) => rows,
-            None if field.name().ends_with("id") || field.name().ends_with("key") => rows / 10.0,
-            None => rows.sqrt(),
+            (Some(values), _) if values < rows => values,
+            (_, Some(size)) => size,
+            (Some(_), None) => rows,
+            _ if tables.iter().any(|(size, _)| *size > rows) => rows,
+            _ if field.name().ends_with("id") || field.name().ends_with("key") => rows / 10.0,
+            // The files would have shown a few values.
+            _ if variety.is_some() => rows.powf(2.0 / 3.0),
+            _ => rows.sqrt(),
         };
         guess.min(rows).max(1.0)
     }
@@ -105,8 +125,8 @@ fn uncast(node: NodeId, expr: &Expr) -> Option<Column> {
     }
 }
 
-/// About how many rows a state table has.
-pub(super) fn state_rows(graph: &Graph, state: usize) -> f64 {
+/// About how many rows a state table has, before anything else is known.
+fn state_rows(graph: &Graph, state: usize) -> f64 {
     let mut node = graph.state[state].start;
     let rows = loop {
         match &graph.nodes[node].relation {

@@ -4,25 +4,34 @@ use arrow::datatypes::{DataType, Field};
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
-use super::domains::{Domains, state_rows};
-use crate::{Expr, ExprKind, Graph, Join, JoinKind, NodeId, Relation, RuleFunction, Scope, rewrite::Scoped};
+use super::domains::{Domains, MOST_STATE_ROWS};
+use crate::{
+    Expr, ExprKind, Graph, Join, JoinKind, NodeId, Relation, RuleFunction, Scope, expr_tools::columns_of,
+    rewrite::Scoped,
+};
 
 /// The share of rows that pass a condition of which nothing is known.
 const SELECTIVITY: f64 = 0.3;
 /// The same inside the loop and ahead of any grouping, where a condition is there to pick out the few.
 const FLAGGED: f64 = 0.05;
+/// The least share of a join's larger side that finds a match.
+const LEAST_MATCHED: f64 = 0.01;
 /// The items of a list.
 const LIST_ITEMS: f64 = 3.0;
+/// The different scores that a rule set gives.
+const SCORES: f64 = 1000.0;
 /// Keeps chains of cross joins finite.
 const MOST_ROWS: f64 = 1e18;
 
 /// The size of a node, in one version.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Estimate {
     /// How many rows it has; at least one.
     pub rows: f64,
     /// How many values each column has.
     distinct: Vec<f64>,
+    /// Of how many like it this is one: the batches of a stream, for rows that come from one.
+    pub batches: f64,
     /// Whether its rows stand for groups, and not for rows of an input.
     is_grouped: bool,
 }
@@ -37,6 +46,7 @@ impl Estimate {
         let combinations = || expr.children().into_iter().map(|child| self.values(child)).product::<f64>();
         let values = match &expr.kind {
             _ if expr.data_type == DataType::Boolean => 2.0,
+            ExprKind::Rules(_) => SCORES,
             ExprKind::Column(column) => self.distinct[*column],
             ExprKind::Case(arms, otherwise) => {
                 arms.iter().map(|(_, then)| self.values(then)).sum::<f64>() + self.values(otherwise)
@@ -62,33 +72,49 @@ fn number(expr: &Expr) -> Option<f64> {
 pub(super) fn estimates(scoped: &Scoped, limits: &[Option<usize>]) -> Vec<Estimate> {
     let graph = &scoped.graph;
     let domains = Domains::of(graph);
-    let mut all: Vec<Estimate> = Vec::new();
-    for (id, node) in graph.nodes.iter().enumerate() {
+    let mut all = vec![Estimate::default(); graph.nodes.len()];
+    // Each `start` comes first, since it tells the size of its table.
+    let (once, later): (Vec<_>, Vec<_>) = (0..all.len()).partition(|node| scoped.scopes[*node] == Scope::Once);
+    for id in once.into_iter().chain(later) {
         let rows = rows(scoped, id, &all, limits[id]).clamp(1.0, MOST_ROWS);
-        let distinct = |column: usize| match &node.relation {
-            Relation::Input(_) => domains.distinct((id, column), node.schema.field(column), rows),
-            Relation::Union(inputs) => inputs.iter().map(|input| all[*input].distinct[column]).sum::<f64>(),
-            Relation::Aggregate(_, aggregation) if column >= aggregation.keys.len() => rows,
-            _ => graph.makers(id, column).first().map_or(rows, |(input, expr)| match &expr.kind {
-                // The lists are nearly always unnested, and what counts then is the number of rules.
-                ExprKind::Rules(call) if call.function == RuleFunction::Hit => state_rows(graph, call.state),
-                _ => all[*input].values(expr),
-            }),
-        };
-        let mut distinct: Vec<f64> = (0..graph.width(id)).map(|column| distinct(column).min(rows)).collect();
-        if matches!(node.relation, Relation::Union(_)) {
-            for (column, count) in distinct.iter_mut().enumerate() {
-                *count = count.min(domains.distinct((id, column), node.schema.field(column), rows));
-            }
-        }
-        let is_grouped = match node.relation {
+        let distinct = (0..graph.width(id)).map(|column| distinct(graph, &domains, &all, (id, column), rows).min(rows));
+        let is_grouped = match &graph.nodes[id].relation {
             Relation::Input(_) => false,
             Relation::Aggregate(..) | Relation::Window(..) => true,
-            _ => node.relation.inputs().into_iter().all(|input| all[input].is_grouped),
+            relation => relation.inputs().into_iter().all(|input| all[input].is_grouped),
         };
-        all.push(Estimate { rows, distinct, is_grouped });
+        let batches = match &graph.nodes[id].relation {
+            Relation::Input(input) if graph.inputs[*input].is_stream => graph.iterations as f64,
+            Relation::Aggregate(..) => 1.0,
+            relation => relation.inputs().into_iter().map(|input| all[input].batches).fold(1.0, f64::max),
+        };
+        all[id] = Estimate { rows, distinct: distinct.collect(), batches, is_grouped };
     }
     all
+}
+
+fn distinct(graph: &Graph, domains: &Domains, all: &[Estimate], (node, column): (NodeId, usize), rows: f64) -> f64 {
+    let field = graph.nodes[node].schema.field(column);
+    match &graph.nodes[node].relation {
+        Relation::Input(input) => {
+            domains.distinct((node, column), field, rows, graph.inputs[*input].variety.get(column).copied())
+        }
+        Relation::Union(inputs) => {
+            let counts = || inputs.iter().map(|input| all[*input].distinct[column]);
+            let guess = domains.distinct((node, column), field, rows, None);
+            counts().fold(counts().sum::<f64>().min(guess), f64::max)
+        }
+        Relation::Aggregate(_, aggregation) if column >= aggregation.keys.len() => rows,
+        _ => graph.makers(node, column).first().map_or(rows, |(input, expr)| match &expr.kind {
+            // The lists are nearly always unnested, and what counts then is the number of rules.
+            ExprKind::Rules(call) if call.function == RuleFunction::Hit => state_rows(graph, call.state, all),
+            _ => all[*input].values(expr),
+        }),
+    }
+}
+
+fn state_rows(graph: &Graph, state: usize, all: &[Estimate]) -> f64 {
+    all[graph.state[state].start].rows.clamp(1.0, MOST_STATE_ROWS)
 }
 
 fn rows(scoped: &Scoped, node: NodeId, all: &[Estimate], limit: Option<usize>) -> f64 {
@@ -98,10 +124,12 @@ fn rows(scoped: &Scoped, node: NodeId, all: &[Estimate], limit: Option<usize>) -
     let limit = limit.map_or(f64::INFINITY, |limit| limit as f64);
     match &graph.nodes[node].relation {
         Relation::Input(input) => graph.inputs[*input].rows as f64,
-        Relation::State(state) | Relation::NewestState(state) => state_rows(graph, *state),
+        Relation::State(state) | Relation::NewestState(state) => state_rows(graph, *state, all),
         Relation::Carried(carried) => carried_rows(graph, *carried, all),
         Relation::Values(rows) => rows.len() as f64,
         Relation::Project(input, _) => all[*input].rows,
+        // A gate lets all rows pass, or none.
+        Relation::Filter(input, condition) if columns_of([condition]).is_empty() => all[*input].rows,
         Relation::Filter(input, _) => all[*input].rows * selectivity(all[*input].is_grouped),
         Relation::Join(left, right, join) => {
             let (left, right) = (&all[*left], &all[*right]);
@@ -119,18 +147,17 @@ fn rows(scoped: &Scoped, node: NodeId, all: &[Estimate], limit: Option<usize>) -
 /// A carried table is as large as its `start`; but one that starts with next to nothing is there to be filled.
 fn carried_rows(graph: &Graph, carried: usize, all: &[Estimate]) -> f64 {
     let largest_input = graph.inputs.iter().map(|input| input.rows as f64).fold(1.0, f64::max);
-    match all.get(graph.carried[carried].start) {
-        Some(start) if start.rows >= 100.0 => start.rows,
-        _ => largest_input / 10.0,
-    }
+    let start = all[graph.carried[carried].start].rows;
+    if start >= 5.0 { start } else { largest_input / 10.0 }
 }
 
 fn join_rows(left: &Estimate, right: &Estimate, join: &Join, selectivity: f64) -> f64 {
     let values = left.groups(join.keys.iter().map(|key| &key.0)).max(right.groups(join.keys.iter().map(|key| &key.1)));
     let mut pairs = left.rows * right.rows / values;
     if !join.keys.is_empty() {
-        // Nearly always the key is unique on one side.
-        pairs = pairs.min(left.rows.max(right.rows));
+        // Nearly always the key is unique on one side. A short list may grow, or name just the busiest keys.
+        let larger = left.rows.max(right.rows);
+        pairs = pairs.clamp(larger * LEAST_MATCHED, larger);
     }
     if join.condition.is_some() {
         pairs *= selectivity;

@@ -2,13 +2,14 @@
 
 mod domains;
 mod estimate;
+mod keys;
 mod needs;
 mod shortlist;
 
 pub(crate) use estimate::{Estimate, is_free_text};
 pub(crate) use needs::Needs;
 
-use crate::{Graph, NodeId, rewrite::Scoped};
+use crate::{Graph, NodeId, expr_tools::Columns, rewrite::Scoped};
 
 /// A rewritten graph, and what is known or guessed of its nodes.
 pub(crate) struct Facts {
@@ -20,13 +21,21 @@ pub(crate) struct Facts {
     pub estimates: Vec<Estimate>,
     /// For a window or a top: how many rows of each partition, from its start, can reach any reader.
     pub limits: Vec<Option<usize>>,
+    /// For each node, the columns that a later node joins, groups or partitions by.
+    pub keys: Vec<Columns>,
 }
 
 impl Facts {
     /// Runs each analysis.
     pub fn of(scoped: Scoped) -> Self {
         let limits = shortlist::limits(&scoped.graph);
-        Self { needs: Needs::of(&scoped.graph), estimates: estimate::estimates(&scoped, &limits), limits, scoped }
+        Self {
+            needs: Needs::of(&scoped.graph),
+            estimates: estimate::estimates(&scoped, &limits),
+            limits,
+            keys: keys::key_columns(&scoped.graph),
+            scoped,
+        }
     }
 
     /// The graph.

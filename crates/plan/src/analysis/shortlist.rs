@@ -43,7 +43,10 @@ fn window_limit(
                 places = (0..exprs.len()).filter(|column| is_place(&exprs[*column], &places)).collect();
             }
             Relation::Filter(_, condition) => {
-                return condition.conjuncts().into_iter().filter_map(|conjunct| bound(conjunct, &places)).min();
+                let bounds = condition.conjuncts().into_iter().filter_map(|conjunct| bound(conjunct, &places));
+                if let Some(limit) = bounds.min() {
+                    return Some(limit);
+                }
             }
             _ => return None,
         }

@@ -2,7 +2,7 @@
 
 use super::{Cutter, Home, flow::Flow};
 use crate::{
-    AggregateCall, Aggregation, Expr, NodeId, Operator, Placement, Route, SortKey, Top, Window, WindowCall,
+    AggregateCall, Aggregation, Expr, NodeId, Operator, Placement, Relation, Route, SortKey, Top, Window, WindowCall,
     layout::Move,
 };
 
@@ -70,7 +70,10 @@ impl Cutter<'_> {
     fn gather(&mut self, node: NodeId, input: NodeId, keys: &[Expr], order_by: &[SortKey], home: Home) -> Flow {
         let (kept, owner) = (&self.facts.needs.inputs[node][0], self.owner(node));
         let mut flow = self.flow(input, home);
-        if let Some(limit) = self.facts.limits[node].filter(|_| !order_by.is_empty()) {
+        // A top drops rows early by itself.
+        let is_top = matches!(self.graph.nodes[node].relation, Relation::Top(..));
+        let helps = !order_by.is_empty() && !(is_top && self.layout[node].method.moves[0] == Move::Stay);
+        if let Some(limit) = self.facts.limits[node].filter(|_| helps) {
             flow = self.draft.narrow(&flow, kept, &owner);
             let (keys, order_by) = (keys.iter().map(|key| flow.bind(key)).collect(), bind_order(&flow, order_by));
             flow = self.pass(&flow, Operator::Shortlist { keys, order_by, limit: limit.max(1) }, &owner);

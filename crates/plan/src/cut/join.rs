@@ -6,7 +6,7 @@ use super::{
     flow::{Flow, Stored},
 };
 use crate::{
-    Join, JoinKind, NodeId, Operator, Placement, Role, Scope, Source, TableId,
+    Aggregation, Expr, Join, JoinKind, NodeId, Operator, Placement, Relation, Role, Scope, Source, TableId,
     graph_tools::{fields_of, schema_of},
     layout::Move,
 };
@@ -72,8 +72,33 @@ impl Cutter<'_> {
         }
         let how = &self.layout[node].method.moves[side];
         let home = if *how == Move::Stay && placement != Placement::Lead { Home::EachWorker } else { Home::Lead };
-        let flow = self.flow(self.graph.nodes[node].relation.inputs()[side], home);
+        let input = self.graph.nodes[node].relation.inputs()[side];
+        let mut flow = self.flow(input, home);
+        if *how != Move::Stay
+            && matches!(&self.graph.nodes[node].relation, Relation::Join(_, _, join) if !join.kind.gives_right_columns())
+        {
+            flow = self.thinned(node, input, flow);
+        }
         self.draft.store(&flow, &self.facts.needs.inputs[node][side], how, &self.owner(node))
+    }
+
+    /// For a join that only asks whether there is a match: its right side, less the repeats that each lane sees.
+    fn thinned(&mut self, node: NodeId, right: NodeId, flow: Flow) -> Flow {
+        let kept = &self.facts.needs.inputs[node][1];
+        let columns: Vec<Expr> = kept.iter().map(|column| self.graph.column(right, *column)).collect();
+        let estimate = &self.facts.estimates[right];
+        if estimate.rows < 4.0 * estimate.groups(&columns) || !columns.iter().all(Expr::groups_exactly) {
+            return flow;
+        }
+        let keys = columns.iter().map(|column| flow.bind(column)).collect();
+        let fields = fields_of(&self.graph.nodes[right].schema);
+        let schema = schema_of(kept.iter().map(|column| fields[*column].clone()));
+        let distinct = Operator::PartialAggregate(Aggregation { keys, calls: vec![] });
+        Flow::having(
+            self.draft.attach(flow.tap, distinct, schema, &self.owner(node)),
+            fields.len(),
+            kept.iter().copied(),
+        )
     }
 
     /// The probing rows, in a stage that may wait for `table`.

@@ -69,7 +69,7 @@ impl Chooser<'_> {
             Move::Stay => self.spread(input).clone(),
             Move::Lead => Spread::Lead,
             Move::Broadcast => Spread::Everywhere,
-            Move::Hash(keys) => Spread::hashed(keys, cost::hottest(estimate, estimate.groups(keys))),
+            Move::Hash(keys) => Spread::hashed(keys, cost::hottest(estimate, keys)),
         }
     }
 
@@ -79,12 +79,12 @@ impl Chooser<'_> {
     }
 
     fn row_by_row(&self, input: NodeId, spread: Spread) -> Vec<Choice> {
-        let is_free = self.facts.graph().nodes[self.node].relation.as_renaming().is_some();
-        let cost = if is_free { 0.0 } else { self.prices.work(&spread, self.facts.estimates[input].rows * cost::SCAN) };
+        let steps: usize = self.facts.graph().nodes[self.node].relation.exprs().into_iter().map(Expr::effort).sum();
+        let cost = self.prices.work(&spread, self.facts.estimates[input].rows * steps as f64 * cost::STEP);
         vec![Choice { method: Method::moving(vec![Move::Stay]), spread, cost }]
     }
 
-    /// A prepared table stays where it was made, or is sharded by a column that has no hot values. It is never left
+    /// A prepared table stays where it was made, or is sharded by a column that the loop joins or groups by. It is never left
     /// at the lead, where no later epoch could use it.
     fn handover(&self, prepared: NodeId) -> Vec<Choice> {
         let from = self.spread(prepared);
@@ -99,10 +99,9 @@ impl Chooser<'_> {
             Spread::Scattered => vec![choice(Move::Stay, Spread::Scattered)],
             Spread::Sharded(_) => vec![choice(Move::Stay, from.clone()), choice(Move::Stay, Spread::Scattered)],
         };
-        let estimate = &self.facts.estimates[prepared];
-        for column in &self.facts.needs.outputs[self.node] {
+        for column in self.facts.keys[self.node].intersection(&self.facts.needs.outputs[self.node]) {
             let key = vec![self.facts.graph().column(prepared, *column)];
-            if !cost::is_crowded(estimate, estimate.groups(&key)) && !from.is_hashed_by(&key) {
+            if !from.is_hashed_by(&key) {
                 let how = Move::Hash(key);
                 choices.push(choice(how.clone(), self.after(prepared, &how)));
             }
@@ -131,7 +130,8 @@ impl Chooser<'_> {
         let (from, load) = (self.spread(input), self.load(input, 0));
         let groups = self.facts.estimates[self.node].rows;
         let aggregating = |spread: &Spread, rows: f64, groups: f64| {
-            self.prices.work(spread, rows * cost::PROBE + groups * cost::INSERT)
+            let probe = cost::probe(aggregation.keys.len(), groups / self.prices.lanes(spread));
+            self.prices.work(spread, rows * probe + groups * cost::INSERT)
         };
         let mut choices = Vec::new();
         for how in self.gatherings(input, &aggregation.keys) {
@@ -141,8 +141,13 @@ impl Chooser<'_> {
                 let partials = Load { rows: load.rows.min(groups * self.prices.lanes(from)), row_bytes };
                 let to = match &how {
                     Move::Hash(keys) => {
-                        let values = self.facts.estimates[input].groups(keys);
-                        Spread::hashed(keys, cost::hottest(&self.facts.estimates[self.node], values))
+                        let position = |key| aggregation.keys.iter().position(|other| other == key);
+                        let columns =
+                            keys.iter().filter_map(position).map(|at| self.facts.graph().column(self.node, at));
+                        Spread::hashed(
+                            keys,
+                            cost::hottest(&self.facts.estimates[self.node], &columns.collect::<Vec<_>>()),
+                        )
                     }
                     _ => Spread::Lead,
                 };

@@ -1,7 +1,7 @@
 //! About how long things take, in nanoseconds on the busiest worker. Only the ratios matter.
 
 use super::spread::{Move, Spread};
-use crate::{Sizing, analysis::Estimate};
+use crate::{Expr, Sizing, analysis::Estimate};
 
 /// A byte sent or received, for a worker of one thread: 50 MB/s. The network is taken to grow with the machine.
 const BYTE: f64 = 20.0;
@@ -11,10 +11,12 @@ const MESSAGE: f64 = 100_000.0;
 const SENT_ROW: f64 = 15.0;
 /// Opening and closing a stage.
 pub(super) const STAGE: f64 = 50_000.0;
-/// A row through a filter or a projection.
-pub(super) const SCAN: f64 = 1.0;
-/// A row that finds its one match, or its group.
-pub(super) const PROBE: f64 = 3.0;
+/// One addition or comparison, for one row.
+pub(super) const STEP: f64 = 0.3;
+/// One key of a row that finds its one match, or its group, among few.
+const PROBE: f64 = 2.0;
+/// A table of more entries than this is out of the fast caches.
+const CACHED_ENTRIES: f64 = 16_000.0;
 /// A row that comes out of a join with several matches to a key. All its columns are copied.
 pub(super) const PAIR: f64 = 12.0;
 /// A row that is put in a join's index, or that starts a group.
@@ -24,8 +26,10 @@ pub(super) const SORT: f64 = 80.0;
 
 /// A table beyond this may not fit on one worker, beside that worker's own share of the rows.
 const MOST_GATHERED_BYTES: f64 = 512e6;
-/// A key with more rows than this for each value is a category, and one value may have a third of the rows.
+/// A key with more rows than this for each value is a category, and some of its values may be hot.
 const CROWDED_ROWS_PER_KEY: f64 = 64.0;
+/// The share of the rows that one value of a category may have, however many values there are.
+const HOT_SHARE: f64 = 0.3;
 
 /// Prices work on one cluster.
 pub(super) struct Prices {
@@ -94,12 +98,16 @@ fn share(spread: &Spread, takers: f64) -> f64 {
     }
 }
 
-/// Whether a key with so many `values` among these rows is likely to have hot ones.
-pub(super) fn is_crowded(estimate: &Estimate, values: f64) -> bool {
-    estimate.rows > values * CROWDED_ROWS_PER_KEY
+/// Finding a row's match, or its group, by so many `keys` among so many `entries`.
+pub(super) fn probe(keys: usize, entries: f64) -> f64 {
+    let misses_cache = (entries / CACHED_ENTRIES).log2().clamp(0.0, 4.0);
+    PROBE * keys.max(1) as f64 * (1.0 + misses_cache)
 }
 
-/// The share of the rows that the most common of so many `values` may have.
-pub(super) fn hottest(estimate: &Estimate, values: f64) -> f64 {
-    (1.0 / values).max(if is_crowded(estimate, values) { 1.0 / 3.0 } else { 0.0 })
+/// The share of the rows that the most common value of `keys` may have. Fewer values are always worse.
+pub(super) fn hottest(estimate: &Estimate, keys: &[Expr]) -> f64 {
+    let values = estimate.groups(keys);
+    let of_category = |key: &Expr| HOT_SHARE + (1.0 - HOT_SHARE) / estimate.groups([key]).sqrt();
+    let is_crowded = estimate.rows > 2.0 * values && estimate.rows * estimate.batches > values * CROWDED_ROWS_PER_KEY;
+    if is_crowded { keys.iter().map(of_category).product() } else { 1.0 / values }
 }

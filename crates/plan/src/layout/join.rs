@@ -4,7 +4,7 @@ use super::{
     Choice, Method,
     choices::Chooser,
     cost::{self, Load},
-    spread::{Move, Spread},
+    spread::{Move, Sharding, Spread},
 };
 use crate::{Expr, Join, JoinKind, NodeId, Relation, Scope};
 
@@ -80,7 +80,9 @@ impl Chooser<'_> {
         let (how, shards) = (Move::Hash(Vec::new()), Spread::hashed(&[], 1.0 / values));
         choice.cost +=
             self.prices.moving(asks, here, &how, &shards) + self.prices.moving(answers, &shards, &how, &shards);
-        choice.cost += self.prices.work(here, probing.rows * cost::PROBE + 2.0 * asks.rows * cost::INSERT);
+        choice.cost += self
+            .prices
+            .work(here, probing.rows * cost::probe(join.keys.len(), values) + 2.0 * asks.rows * cost::INSERT);
         choice.cost += answers.rows / self.prices.workers * cost::INSERT + cost::STAGE;
         choice.method.asks_by = Some(sharded_by);
         Some(choice)
@@ -89,33 +91,49 @@ impl Chooser<'_> {
     fn priced(&self, inputs: [NodeId; 2], join: &Join, moves: [Move; 2], is_flipped: bool) -> Choice {
         let (probe, lookup) = if is_flipped { (1, 0) } else { (0, 1) };
         let after = [0, 1].map(|side| self.after(inputs[side], &moves[side]));
-        let place = if after[probe] == Spread::Everywhere { &after[lookup] } else { &after[probe] };
         let rows = |node: NodeId| self.facts.estimates[node].rows;
+        let place = &match (after[probe].clone(), &after[lookup]) {
+            (Spread::Everywhere, other) => other.clone(),
+            // The joined rows are as uneven as the larger side.
+            (Spread::Sharded(own), Spread::Sharded(other)) if rows(inputs[lookup]) > rows(inputs[probe]) => {
+                Spread::Sharded(Sharding { hottest: other.hottest, ..own })
+            }
+            (own, _) => own,
+        };
         let lookup_keys = join.keys.iter().map(|(left, right)| if is_flipped { left } else { right });
         let has_repeats = rows(inputs[lookup]) > 2.0 * self.facts.estimates[inputs[lookup]].groups(lookup_keys);
         let pairs = if has_repeats && join.kind.gives_right_columns() { rows(self.node) } else { 0.0 };
-        let mut cost = self.prices.work(place, rows(inputs[probe]) * cost::PROBE + pairs * cost::PAIR);
+        let finding = cost::probe(join.keys.len(), rows(inputs[lookup]) / self.prices.lanes(&after[lookup]));
+        let mut cost = self.prices.work(place, rows(inputs[probe]) * finding + pairs * cost::PAIR);
         for side in [0, 1] {
-            let (input, how) = (inputs[side], &moves[side]);
+            let (input, is_prepared) = (inputs[side], self.facts.scoped.prepared(inputs[side]).is_some());
+            // The lead reads a prepared table from a copy that every worker has.
+            let how = if is_prepared && moves[side] == Move::Lead { &Move::Broadcast } else { &moves[side] };
             let mut effort = self.prices.moving(self.load(input, side), self.spread(input), how, &after[side]);
             if side == lookup {
-                effort += self.prices.work(&after[side], rows(input) * cost::INSERT);
-                effort += if *how == Move::Stay && !self.is_stored(input) { cost::STAGE } else { 0.0 };
+                let indexing = self.prices.work(&after[side], rows(input) * cost::INSERT);
+                effort += match self.unrenamed(input) {
+                    _ if *how != Move::Stay => indexing,
+                    // Each version inherits the index on its key.
+                    Relation::Carried(_) => 0.0,
+                    Relation::State(_) | Relation::NewestState(_) => indexing,
+                    _ => indexing + cost::STAGE,
+                };
             }
             // A prepared side is moved before the loop, and keeps its index.
-            cost += if self.facts.scoped.prepared(input).is_some() { self.amortised(effort) } else { effort };
+            cost += if is_prepared { self.amortised(effort) } else { effort };
         }
         let spread = joined_spread(place, is_flipped, self.facts.graph().width(inputs[0]), join);
         Choice { method: Method { is_flipped, ..Method::moving(moves.into()) }, spread, cost }
     }
 
-    /// Whether a node's rows are in a table already, so that looking them up needs no stage.
-    fn is_stored(&self, mut node: NodeId) -> bool {
+    /// What a node is, apart from any picking of columns.
+    fn unrenamed(&self, mut node: NodeId) -> &Relation {
         let nodes = &self.facts.graph().nodes;
         while let Some((input, _)) = nodes[node].relation.as_renaming() {
             node = input;
         }
-        matches!(nodes[node].relation, Relation::State(_) | Relation::NewestState(_) | Relation::Carried(_))
+        &nodes[node].relation
     }
 }
 

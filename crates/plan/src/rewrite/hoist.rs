@@ -14,7 +14,7 @@ use super::{
 use crate::{Expr, ExprKind, Graph, JoinKind, Node, NodeId, Relation, expr_tools::columns_of};
 
 /// A prepared column takes memory, and must be read. It has to save at least this many simple steps.
-const LEAST_EFFORT: usize = 4;
+const LEAST_EFFORT: usize = Expr::CALL_EFFORT;
 
 /// Moves such parts into the nodes that run once.
 pub(super) fn hoist_fixed_parts(mut graph: Graph) -> Graph {
@@ -73,7 +73,7 @@ impl Hoister {
         is_certain: bool,
     ) -> bool {
         if !expr.depends_on_version()
-            && effort(expr) >= LEAST_EFFORT
+            && expr.effort() >= LEAST_EFFORT
             && !columns_of([&*expr]).is_empty()
             && let Some(position) = self.request(graph, reader, input, expr.clone(), is_certain)
         {
@@ -97,13 +97,12 @@ impl Hoister {
     /// `is_certain` says that it is now evaluated for each of the node's rows.
     fn request(&mut self, graph: &Graph, reader: NodeId, node: NodeId, expr: Expr, is_certain: bool) -> Option<usize> {
         let extra = if !self.is_prepared[node] {
-            let keeps_rows = match &graph.nodes[node].relation {
-                Relation::Project(..) => true,
-                Relation::Join(_, _, join) => matches!(join.kind, JoinKind::Left | JoinKind::Mark),
-                // Few rows may pass a filter, and a column for all of them would cost more than it saves.
-                _ => return None,
-            };
+            // Few rows may pass a filter, and a column for all of them would cost more than it saves.
+            if matches!(graph.nodes[node].relation, Relation::Filter(..)) {
+                return None;
+            }
             let Descent { side, input, mut exprs } = descend(graph, node, &[expr], |made| !made.depends_on_version())?;
+            let keeps_rows = keeps_rows_at_first(graph, node, side);
             Extra::Passed {
                 side,
                 position: self.request(graph, reader, input, exprs.pop()?, is_certain && keeps_rows)?,
@@ -170,17 +169,26 @@ impl Hoister {
     }
 }
 
-/// About how many additions an expression is worth.
-fn effort(expr: &Expr) -> usize {
-    let own = match &expr.kind {
-        ExprKind::Column(_) | ExprKind::Literal(_) => 0,
-        ExprKind::Cast(value) if value.data_type.is_numeric() && expr.data_type.is_numeric() => 0,
-        ExprKind::Cast(_) | ExprKind::TryCast(_) | ExprKind::Function(..) => LEAST_EFFORT,
-        ExprKind::Binary(Operator::Divide | Operator::Modulo, ..) if expr.data_type.is_integer() => LEAST_EFFORT,
-        ExprKind::Binary(operator, ..) if operator.is_numerical_operators() || operator.is_logic_operator() => 1,
-        ExprKind::Binary(operator, ..) if operator.supports_propagation() => 1,
-        ExprKind::Binary(..) => LEAST_EFFORT,
-        _ => 1,
-    };
-    own + expr.children().into_iter().map(effort).sum::<usize>()
+/// Whether, in the first iteration, each row of a projection's or a join's input at position `side` comes out of it.
+fn keeps_rows_at_first(graph: &Graph, node: NodeId, side: usize) -> bool {
+    let Relation::Join(left, right, join) = &graph.nodes[node].relation else { return true };
+    match join.kind {
+        JoinKind::Left | JoinKind::Mark => side == 0,
+        JoinKind::Inner if join.keys.is_empty() && join.condition.is_none() => {
+            has_a_row_at_first(graph, *[right, left][side])
+        }
+        _ => false,
+    }
+}
+
+fn has_a_row_at_first(graph: &Graph, mut node: NodeId) -> bool {
+    loop {
+        node = match &graph.nodes[node].relation {
+            Relation::State(state) | Relation::NewestState(state) => graph.state[*state].start,
+            Relation::Project(input, _) => *input,
+            Relation::Values(rows) => return !rows.is_empty(),
+            Relation::Aggregate(_, aggregation) => return aggregation.keys.is_empty(),
+            relation => return matches!(relation, Relation::Single(_)),
+        }
+    }
 }

@@ -7,10 +7,12 @@ mod constant_keys;
 mod descent;
 mod distinct;
 mod fallible;
+mod gates;
 mod hoist;
 mod join_keys;
 mod merge;
 mod names;
+mod partition_totals;
 mod pushdown;
 mod rule_columns;
 mod scopes;
@@ -27,8 +29,10 @@ pub(crate) fn rewrite(graph: &Graph, sizing: Sizing) -> Scoped {
         rule_columns::prune_rule_columns(&mut graph);
     }
     names::pass_names_back(&mut graph);
+    let graph = partition_totals::join_partition_totals(graph);
     let graph = constant_keys::lift_constant_keys(graph);
     let graph = unions::flatten_unions(graph);
+    let graph = gates::close_gates_early(graph);
     let graph = pushdown::push_down(graph);
     let graph = hoist::hoist_fixed_parts(graph);
     let graph = join_keys::compute_varying_keys(graph);

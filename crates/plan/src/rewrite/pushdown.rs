@@ -95,9 +95,7 @@ impl Pusher {
         let Relation::Aggregate(input, aggregation) = &graph.nodes[node].relation else {
             return descend(graph, node, std::slice::from_ref(condition), |_| false);
         };
-        // The two zeros are one group, though a condition can tell them apart.
-        let is_exact =
-            |key: &Expr| key.as_column().is_some() && !key.data_type.is_floating() && !key.data_type.is_nested();
+        let is_exact = |key: &Expr| key.as_column().is_some() && key.groups_exactly();
         let reads_keys =
             columns_of([condition]).iter().all(|column| aggregation.keys.get(*column).is_some_and(is_exact));
         let descent = || Descent { side: 0, input: *input, exprs: vec![inline(condition, &aggregation.keys)] };

@@ -42,6 +42,7 @@ fn a_part_that_can_fail_is_prepared_only_if_every_row_meets_it() {
     let part = "amount_cents / line_items";
     let plan = |select: &str| with_steps(&[&format!("out: SELECT {select}")]);
     assert!(runs_once(&plan(&format!("$iteration + {part} AS x FROM claims")), part));
+    assert!(runs_once(&plan(&format!("cutoff + {part} AS x FROM claims CROSS JOIN bar")), part));
     assert!(!runs_once(&plan(&format!("CASE WHEN $last THEN {part} END AS x FROM claims")), part));
     assert!(!runs_once(&plan(&format!("cutoff + {part} AS x FROM claims JOIN bar USING (region)")), part));
     assert!(runs_once(&plan("cutoff + amount_cents / 7 AS x FROM claims JOIN bar USING (region)"), "amount_cents / 7"));
@@ -56,8 +57,28 @@ fn a_ranking_is_cut_short_only_if_nothing_else_reads_it() {
         operators(&plan, Scope::EachVersion, |operator| matches!(operator, Operator::Shortlist { limit: 3, .. })).len()
     };
     assert_eq!(shortlists("out: SELECT * FROM ranked WHERE place < 4"), 1);
+    assert_eq!(shortlists("out: SELECT * FROM ranked WHERE $last AND claim_id > 9 AND place < 4"), 1);
     assert_eq!(shortlists("out: SELECT * FROM ranked WHERE place < 4 OR claim_id = 1"), 0);
     assert_eq!(shortlists("out: SELECT * FROM ranked WHERE place < 4 UNION ALL SELECT * FROM ranked"), 0);
+}
+
+#[test]
+fn a_final_report_is_not_computed_before_the_last_iteration() {
+    let plan = with_steps(&[
+        "totals: SELECT policy_id, sum(amount_cents * $iteration) AS cents FROM claims GROUP BY policy_id",
+        "out: SELECT * FROM totals WHERE $last",
+    ]);
+    let text = plan.to_string();
+    assert!(text.find("where $last").unwrap() < text.find("sum(").unwrap(), "{text}");
+}
+
+#[test]
+fn a_total_over_a_partition_moves_no_rows() {
+    let windows = |over: &str| {
+        let plan = with_steps(&[&format!("out: SELECT sum(day + $iteration) OVER ({over}) AS x FROM claims")]);
+        operators(&plan, Scope::EachVersion, |operator| matches!(operator, Operator::Window(_))).len()
+    };
+    assert_eq!([windows("PARTITION BY region"), windows(""), windows("PARTITION BY region ORDER BY day")], [0, 0, 1]);
 }
 
 #[test]

@@ -52,6 +52,7 @@ impl Compiler<'_> {
             schema: self.nodes[table.node].schema.clone(),
             is_stream: definition.kind == Kind::Stream,
             rows: facts.rows,
+            variety: facts.variety.clone(),
             fingerprint: facts.fingerprint,
         })
     }
