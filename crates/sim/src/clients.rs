@@ -78,7 +78,7 @@ pub struct Run {
     pub workflow: &'static Workflow,
     pub submit: Submit,
     told: Mutex<Told>,
-    forgotten: CancellationToken,
+    gone: CancellationToken,
 }
 
 #[derive(Default)]
@@ -86,6 +86,7 @@ struct Told {
     last: Option<RunStatus>,
     newest: Version,
     has_asked_to_cancel: bool,
+    has_asked_to_delete: bool,
 }
 
 impl Run {
@@ -102,7 +103,7 @@ impl Run {
             workflow,
             submit,
             told: Mutex::default(),
-            forgotten: CancellationToken::new(),
+            gone: CancellationToken::new(),
         })
     }
 
@@ -111,9 +112,13 @@ impl Run {
         self.told.lock().last.clone()
     }
 
-    /// Does `work`, unless the run turns out to have been lost with the catalog.
-    pub async fn unless_forgotten(&self, work: impl Future) {
-        self.forgotten.run_until_cancelled(work).await;
+    pub fn may_be_deleted(&self) -> bool {
+        self.told.lock().has_asked_to_delete
+    }
+
+    /// Does `work`, unless the run is deleted, or turns out to have been lost with the catalog.
+    pub async fn unless_gone(&self, work: impl Future) {
+        self.gone.run_until_cancelled(work).await;
     }
 
     /// Submits it, perhaps for the second time.
@@ -169,6 +174,16 @@ impl Run {
         }
     }
 
+    /// Deletes it while it goes on. A retry of its submission may then start it anew, with no one to follow it.
+    pub async fn abandon(&self) {
+        let world = &self.cluster.world;
+        world.dawdle(world.chance.any_scale(3000)).await;
+        world.count("requests to Delete");
+        self.told.lock().has_asked_to_delete = true;
+        let _ = insist(&self.cluster, |worker| self.with_id(|id| async move { worker.delete(&id).await })).await;
+        self.gone.cancel();
+    }
+
     /// Deletes it. The caller sees to it that no earlier request is still under way.
     pub async fn delete(&self) {
         let id = &self.submit.id;
@@ -214,6 +229,7 @@ impl Run {
                 self.cluster.world.report(check(&answer));
                 return answer;
             }
+            Err(Refusal::NotFound(_)) if self.told.lock().has_asked_to_delete => self.gone.cancel(),
             Err(_) if self.may_be_forgotten() => self.forget(),
             Err(refusal) => self.cluster.world.violate(RULE, format!("{} was refused: {refusal:?}", self.submit.id)),
         }
@@ -226,7 +242,7 @@ impl Run {
 
     fn forget(&self) {
         self.cluster.world.count("runs forgotten by the catalog and all witnesses in reach");
-        self.forgotten.cancel();
+        self.gone.cancel();
     }
 
     fn floor(&self, seen: Version) -> Version {
@@ -237,6 +253,10 @@ impl Run {
         tracing::debug!(?status.phase, status.saved_version, status.reason, status.unconfirmed, "told of {}", status.id);
         let mut told = self.told.lock();
         let uid = told.last.as_ref().map_or(&status.uid, |last| &last.uid);
+        if told.has_asked_to_delete && *uid != status.uid {
+            self.gone.cancel();
+            return Ok(());
+        }
         let has_lost_submission = status.reason.as_ref().is_some_and(|reason| reason.contains(LOST_SUBMISSION));
         if self.may_be_forgotten() && (*uid != status.uid || has_lost_submission) {
             self.forget();
@@ -257,7 +277,7 @@ impl Run {
 
     fn check_page(&self, read: Read, page: &Page, seen: Version) -> Verdict {
         self.check_status(&page.status, seen)?;
-        in_order::check_page(read, page, self.floor(seen))?;
+        in_order::check_page(read, page, if self.gone.is_cancelled() { 0 } else { self.floor(seen) })?;
         for version in &page.versions {
             one_version::check(self.workflow, version)?;
             same_output::check_version(self.workflow, version, read.sinks)?;

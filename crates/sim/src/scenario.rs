@@ -114,7 +114,7 @@ where
 async fn stormy_story(cluster: Arc<Cluster>, seed: u64) {
     let world = &cluster.world;
     let chance = &world.chance;
-    for machine in 0..chance.pick(&[2, 3, 3, 3, 4, 4, 5]) {
+    for machine in 0..chance.pick(&[2, 2, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 8]) {
         (0..chance.pick(&[1, 1, 1, 2])).for_each(|_| _ = cluster.add(machine));
     }
     join_all(
@@ -181,7 +181,8 @@ async fn stall(office: &Office, saboteur: &mut Saboteur) {
         remedies.push(saboteur.strike(Fault::CatalogDown, survivor));
     }
     sleep(TIME_TO_NOTICE).await;
-    let accepted: Vec<_> = office.runs.lock().iter().filter_map(|run| run.last_status()).collect();
+    let accepted: Vec<_> =
+        office.runs.lock().iter().filter(|run| !run.may_be_deleted()).filter_map(|run| run.last_status()).collect();
     for status in accepted {
         let answer = clients::ask(cluster, survivor, |worker| async move { worker.status(&status.id).await }).await;
         cluster.world.report(pauses::check_stalled(answer.as_ref(), has_quorum));
@@ -210,7 +211,7 @@ async fn aftermath(office: &Office) {
     let world = &cluster.world;
     let runs = office.runs.lock().clone();
     for run in &runs {
-        in_time(cluster, &format!("reading {} again", run.submit.id), run.unless_forgotten(run.follow())).await;
+        in_time(cluster, &format!("reading {} again", run.submit.id), run.unless_gone(run.follow())).await;
     }
     settle(cluster).await;
     if let Some(old) = runs.first().filter(|_| world.chance.one_in(8) && !world.auditor.lock().may_have_forgotten) {
@@ -300,13 +301,14 @@ impl Office {
             let run = self.prepare(id);
             self.runs.lock().push(run.clone());
             let extras = async {
-                match world.chance.below(6) {
-                    0 => run.meddle().await,
-                    1 => run.submit().await,
+                match world.chance.below(12) {
+                    0 | 1 => run.meddle().await,
+                    2 | 3 => run.submit().await,
+                    4 => run.abandon().await,
                     _ => {}
                 }
             };
-            run.unless_forgotten(async {
+            run.unless_gone(async {
                 run.submit().await;
                 tokio::select! {
                     biased;
