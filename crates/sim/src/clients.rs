@@ -145,6 +145,23 @@ impl Run {
         }
     }
 
+    /// The same, for a run that was seen to end.
+    pub async fn follow_again(&self) {
+        // If a resume or a cancel has been forgotten, the pause before it has come back.
+        let resume = async {
+            while self.may_be_forgotten() {
+                sleep(Duration::from_secs(5)).await;
+                self.control(Control::Resume).await;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            _ = self.follow() => {}
+            () = resume => {}
+        }
+    }
+
     /// Looks at the newest state, or the status, again and again until the run has ended.
     pub async fn watch(&self) {
         let chance = &self.cluster.world.chance;

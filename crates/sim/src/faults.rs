@@ -12,6 +12,8 @@ use crate::{
 
 /// The longest that a fault of a storm lasts.
 const LONGEST_MS: u64 = 12_000;
+/// After a blackout, every node has started within this time.
+pub const SLOWEST_START: Duration = Duration::from_secs(3);
 /// The next fault comes after this long, even if the moment that it was aimed at does not.
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
 
@@ -40,7 +42,7 @@ pub enum Fault {
     CatalogDown,
     CatalogFlaky,
     CatalogSlow,
-    /// After a blackout or an outage, the catalog has what it had some time before.
+    /// After a blackout or an outage, the catalog has what it had some time before, or nothing.
     CatalogGoesBack,
     EmptyDisk,
     OldDisk,
@@ -157,7 +159,8 @@ impl Saboteur {
                 true => self.strike_catalog(CatalogDown, node),
                 false => strike_nodes(&self.cluster, Blackout, node),
             };
-            world.catalog.lock().go_back_to(self.backups[world.chance.below(self.backups.len())].0.clone());
+            let backup = &self.backups[world.chance.below(self.backups.len())].0;
+            world.catalog.lock().go_back_to(if world.chance.one_in(3) { Entries::new() } else { backup.clone() });
             world.auditor.lock().catalog_went_back();
             return remedy;
         }
@@ -207,13 +210,17 @@ impl Saboteur {
 fn strike_nodes(cluster: &Arc<Cluster>, fault: Fault, node: NodeId) -> Remedy {
     let world = &cluster.world;
     let is_spare = cluster.role(node) == Role::Staying && cluster.staying_machines(|other| other != node).len() >= 2;
-    let restart_on = |machines: Vec<MachineId>| -> Remedy {
-        machines.iter().for_each(|&machine| cluster.cut_power(machine));
-        Box::new(move |cluster| machines.iter().flat_map(|&m| cluster.nodes_on(m)).for_each(|node| cluster.start(node)))
-    };
     match fault {
-        PowerCut => return restart_on(vec![cluster.machine(node)]),
-        Blackout => return restart_on(cluster.machines()),
+        PowerCut => {
+            let machine = cluster.machine(node);
+            cluster.cut_power(machine);
+            return Box::new(move |cluster| cluster.nodes_on(machine).into_iter().for_each(|node| cluster.start(node)));
+        }
+        Blackout => {
+            cluster.machines().into_iter().for_each(|machine| cluster.cut_power(machine));
+            let cluster = cluster.clone();
+            return Box::new(move |_| start_one_by_one(&cluster));
+        }
         Pause => {
             let process = cluster.process(node);
             world.scheduler.freeze(process);
@@ -231,6 +238,17 @@ fn strike_nodes(cluster: &Arc<Cluster>, fault: Fault, node: NodeId) -> Remedy {
         _ => cluster.kill(node),
     }
     Box::new(move |cluster| cluster.start(node))
+}
+
+fn start_one_by_one(cluster: &Arc<Cluster>) {
+    let most_ms = cluster.world.chance.pick(&[0, 100, SLOWEST_START.as_millis() as u64]);
+    for node in cluster.nodes() {
+        let this = cluster.clone();
+        cluster.world.spawn(Owner::Fate, async move {
+            this.world.dawdle(most_ms).await;
+            this.start(node);
+        });
+    }
 }
 
 fn cut(cluster: &Cluster, fault: Fault, machine: MachineId) -> Remedy {

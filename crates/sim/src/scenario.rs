@@ -16,7 +16,7 @@ use crate::{
     clients::{self, Run},
     cluster::{Cluster, Role},
     data::{self, Arriving},
-    faults::{Fault, Saboteur},
+    faults::{Fault, SLOWEST_START, Saboteur},
     workflows::{Answer, WORKFLOWS, Workflow},
     world::{Chance, Owner, Pace, World},
 };
@@ -200,6 +200,7 @@ async fn turn_back(office: &Office, saboteur: &mut Saboteur) {
         // An outage is long enough that every worker notices it.
         sleep(TIME_TO_NOTICE).await;
         remedy(cluster);
+        sleep(SLOWEST_START).await;
     }
     // By then each witness has compared what it kept with the catalog.
     sleep(TIME_TO_NOTICE).await;
@@ -211,7 +212,7 @@ async fn aftermath(office: &Office) {
     let world = &cluster.world;
     let runs = office.runs.lock().clone();
     for run in &runs {
-        in_time(cluster, &format!("reading {} again", run.submit.id), run.unless_gone(run.follow())).await;
+        in_time(cluster, &format!("reading {} again", run.submit.id), run.unless_gone(run.follow_again())).await;
     }
     settle(cluster).await;
     if let Some(old) = runs.first().filter(|_| world.chance.one_in(8) && !world.auditor.lock().may_have_forgotten) {

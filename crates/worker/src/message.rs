@@ -33,6 +33,9 @@ pub(crate) enum Request {
     Witness(Box<RunRecord>),
     /// The newest record of this id that the worker has seen. Gets [`Reply::Record`].
     Recall(String),
+    /// The same, but gets [`Reply::No`] from a worker that has not read the catalog since it started, or that knows of
+    /// more members than this.
+    Canvass(String, usize),
     /// Answers [`Reply::Yes`] once the record of this id is past this sequence number, or [`Reply::No`] after a while.
     Watch(String, u64),
     /// Keep a copy of this shard of this prepared table, in case its owner is lost. Gets [`Reply::Yes`].

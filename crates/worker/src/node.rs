@@ -139,7 +139,12 @@ impl Node {
             },
             Request::Leads(id) => yes_or_no(self.duties.is_leading(&id)),
             Request::Witness(record) => yes_or_no(self.witness.keep(*record).await),
-            Request::Recall(id) => Reply::Record(self.witness.recall(&id).await.map(Box::new)),
+            Request::Canvass(_, members) if !self.witness.has_seen_all() || self.fleet.known().len() > members => {
+                Reply::No
+            }
+            Request::Recall(id) | Request::Canvass(id, _) => {
+                Reply::Record(self.witness.recall(&id).await.map(Box::new))
+            }
             Request::Watch(id, sequence) => {
                 yes_or_no(timeout(WATCH_TIME, self.witness.watch(&id, sequence)).await.is_ok())
             }

@@ -30,7 +30,6 @@ pub(crate) struct Fleet {
     /// By name. No one is ever dropped, so a catalog that has lost its list does not take ours with it.
     members: Mutex<Arc<[Member]>>,
     suspects: Mutex<BTreeSet<String>>,
-    has_read_catalog: AtomicBool,
     is_listed: AtomicBool,
     /// It stays set: once this worker has said that it may be stopped, an old list must not make it take files again.
     is_draining: AtomicBool,
@@ -49,7 +48,6 @@ impl Fleet {
             peers,
             catalog,
             suspects: Mutex::default(),
-            has_read_catalog: false.into(),
             is_listed: false.into(),
             is_draining: false.into(),
         }
@@ -66,16 +64,10 @@ impl Fleet {
         let entries = self.catalog.list(PREFIX).await?;
         let listed = entries.iter().filter_map(|entry| serde_json::from_slice(&entry.value).ok());
         let members = self.merge(|known| known.iter().cloned().chain(listed).collect());
-        self.has_read_catalog.store(true, Relaxed);
         if was_listed && members.iter().any(|member| member.draining && member.name == self.me.name) {
             self.is_draining.store(true, Relaxed);
         }
         Ok(members)
-    }
-
-    /// Until it has, this worker knows of no members but those that have called on it.
-    pub fn has_read_catalog(&self) -> bool {
-        self.has_read_catalog.load(Relaxed)
     }
 
     /// Adds members that someone else has heard of.
@@ -103,10 +95,15 @@ impl Fleet {
         }
     }
 
+    /// This worker, as the catalog lists it.
+    pub async fn listing(&self) -> Result<Option<Member>, Unavailable> {
+        let entry = self.catalog.get(&format!("{PREFIX}{}", self.me.name)).await?;
+        Ok(entry.and_then(|entry| serde_json::from_slice(&entry.value).ok()))
+    }
+
     /// Lists this worker again if the catalog has lost it, and keeps a request to drain.
     pub async fn stay_registered(&self) -> Result<(), Unavailable> {
-        let entry = self.catalog.get(&format!("{PREFIX}{}", self.me.name)).await?;
-        let listed: Option<Member> = entry.and_then(|entry| serde_json::from_slice(&entry.value).ok());
+        let listed = self.listing().await?;
         let me = Member {
             draining: self.is_draining() || listed.as_ref().is_some_and(|listed| listed.draining),
             ..self.me.clone()

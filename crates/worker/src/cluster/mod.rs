@@ -1,5 +1,6 @@
 //! A worker as a member of the cluster: whom and which runs it knows, and its chores in the background.
 
+mod amnesia;
 mod fleet;
 mod patrol;
 mod registry;

@@ -18,7 +18,7 @@ const RETRY: Duration = Duration::from_millis(200);
 
 pub(super) async fn run(node: Arc<Node>) {
     let mut retry = Duration::from_millis(2);
-    while node.fleet.join().await.is_err() {
+    while node.registry.amnesia.join().await.is_err() {
         sleep(retry).await;
         retry = RETRY.min(retry * 2);
     }

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 
 use super::{
     Fleet, Witness,
+    amnesia::Amnesia,
     witness::{is_behind, is_news},
 };
 
@@ -39,20 +40,34 @@ pub(crate) struct Registry {
     catalog: Arc<dyn Catalog>,
     fleet: Arc<Fleet>,
     witness: Arc<Witness>,
+    pub amnesia: Amnesia,
     /// The runs whose witnesses have been asked since the catalog last failed to answer.
     consulted: Mutex<BTreeSet<String>>,
 }
 
 impl Registry {
     pub fn new(host: Host, catalog: Arc<dyn Catalog>, fleet: Arc<Fleet>, witness: Arc<Witness>) -> Self {
-        Self { host, catalog, fleet, witness, consulted: Mutex::default() }
+        Self {
+            amnesia: Amnesia::new(host.clone(), fleet.clone()),
+            host,
+            catalog,
+            fleet,
+            witness,
+            consulted: Mutex::default(),
+        }
     }
 
     /// A linearizable read.
     pub async fn get(&self, id: &str) -> Result<Entry, Unavailable> {
         let is_consulted = self.consulted.lock().contains(id);
         if !is_consulted {
+            self.amnesia.check().await?;
             self.checked(self.fleet.refresh().await)?;
+            if self.amnesia.has_just_returned() && !self.witness.are_enough_in_reach(id).await {
+                return Err(Unavailable(
+                    "it may be out of date, and the workers that could tell are not back yet".into(),
+                ));
+            }
             if self.witness.consult(id).await.is_some() {
                 self.consulted.lock().insert(id.into());
             }
@@ -74,6 +89,7 @@ impl Registry {
 
     /// All records, those of deleted runs too.
     pub async fn list(&self) -> Result<Vec<RunRecord>, Unavailable> {
+        self.amnesia.check().await?;
         let seen = self.witness.recall_all().await;
         let found = self.checked(self.catalog.list(PREFIX).await)?;
         let by_id = |record: RunRecord| (record.run.id.clone(), record);
@@ -83,7 +99,7 @@ impl Registry {
                 records.extend(self.get(id).await?.record.map(by_id));
             }
         }
-        records.values().for_each(|record| self.witness.see(record.clone()));
+        self.witness.see_all(records.values());
         Ok(records.into_values().collect())
     }
 

@@ -4,7 +4,14 @@
 //! disk. A client is told of a change only once they have, so what it was told outlasts the catalog's disks together
 //! with a power cut. Witnesses that are slow or out of reach are not waited for long: the catalog has the record too.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use baton_host::Host;
 use baton_protocol::{
@@ -20,7 +27,7 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::{Fleet, machines};
+use super::Fleet;
 use crate::{
     message::{Reply, Request},
     shared::Shared,
@@ -36,6 +43,7 @@ pub(crate) struct Witness {
     fleet: Arc<Fleet>,
     seen: Shared<BTreeMap<String, RunRecord>>,
     has_read_disk: Shared<bool>,
+    has_seen_all: AtomicBool,
     /// By id. Each is locked for the whole of a write.
     kept: Mutex<BTreeMap<String, Arc<tokio::sync::Mutex<Kept>>>>,
     /// The newest record of each id that its witnesses have been given.
@@ -51,8 +59,8 @@ struct Kept {
 
 impl Witness {
     pub fn new(host: Host, fleet: Arc<Fleet>) -> Self {
-        let (seen, has_read_disk, kept, vouched) = Default::default();
-        Self { host, fleet, seen, has_read_disk, kept, vouched }
+        let (seen, has_read_disk, has_seen_all, kept, vouched) = Default::default();
+        Self { host, fleet, seen, has_read_disk, has_seen_all, kept, vouched }
     }
 
     /// Notes a record that was read from the catalog or written to it.
@@ -95,26 +103,45 @@ impl Witness {
         self.recall(id).await
     }
 
-    /// Without the catalog: a record that is as new as any that a client has been shown, if that can be established.
-    ///
-    /// What was shown is with witnesses on two machines, so one machine may be dead. None may be silent, as it could be
-    /// on the side of a partition where the run goes on.
+    /// Without the catalog: a record that is as new as any that a client has been shown, if every member answers. One
+    /// that is silent, dead or just started may have been the only one to see it.
     pub async fn canvass(&self, id: &str) -> Option<RunRecord> {
-        let (members, request) = (self.fleet.known(), Request::Recall(id.into()));
-        if !self.fleet.has_read_catalog() || members.len() > MAX_CANVASSED {
+        let members = self.fleet.known();
+        let request = Request::Canvass(id.into(), members.len());
+        if members.len() > MAX_CANVASSED {
             return None;
         }
         let ask = |member| timeout(WITNESS_PATIENCE, self.fleet.call(member, &request));
-        let mut dead = Vec::new();
         for (member, reply) in members.iter().zip(join_all(members.iter().map(ask).collect::<Vec<_>>()).await) {
             match reply.ok()? {
                 Ok(Reply::Record(record)) => record.into_iter().for_each(|record| self.see(*record)),
-                Err(error) if error.is_gone() => dead.push(member),
+                Err(error) if error.is_gone() && member.draining => {}
                 _ => return None,
             }
         }
         let was_asked = |name: &String| members.iter().any(|member| member.name == *name);
-        self.recall(id).await.filter(|record| machines(dead) < DURABLE_COPIES && record.workers.iter().all(was_asked))
+        // Our list of members may be as old as the record. A crew that is all in it vouches for the rest.
+        self.recall(id).await.filter(|record| !record.workers.is_empty() && record.workers.iter().all(was_asked))
+    }
+
+    /// Notes all the catalog's records.
+    pub fn see_all<'a>(&self, records: impl Iterator<Item = &'a RunRecord>) {
+        records.for_each(|record| self.see(record.clone()));
+        self.has_seen_all.store(true, Relaxed);
+    }
+
+    /// Whether this process knows at least what any earlier one of this worker may have told a client.
+    pub fn has_seen_all(&self) -> bool {
+        self.has_seen_all.load(Relaxed)
+    }
+
+    /// Whether so many of the run's usual witnesses answer that one of them has what was vouched for.
+    pub async fn are_enough_in_reach(&self, id: &str) -> bool {
+        let members = self.fleet.known();
+        let mut copies = Copies::new(keepers(&members, &RunKey { id: id.into(), generation: 0 }, 0));
+        let ask = |member| timeout(WITNESS_PATIENCE, self.fleet.call(member, &Request::Ping));
+        let replies = join_all(std::iter::from_fn(|| copies.poll()).map(ask).collect::<Vec<_>>()).await;
+        replies.iter().filter(|reply| !matches!(reply, Ok(Ok(_)))).count() < DURABLE_COPIES
     }
 
     /// Has the run's witnesses keep `record`. Whatever shows it to a client waits for this.
