@@ -26,7 +26,9 @@ use crate::{
 const WORKFLOW: &str = include_str!("../../../../../examples/calibrate.yaml");
 
 /// A worker is killed when each of these versions has been saved.
-const KILL_AT: [Version; 3] = [10, 35, 60];
+const KILL_AT: [Version; 3] = [1, 35, 60];
+/// A short run can end before a kill lands. It is then run again, so many times at most.
+const TRIES: usize = 5;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -107,18 +109,22 @@ impl Demo {
 
     async fn again_with_kills(&mut self, out: &Path, calm: &Findings) -> Result<()> {
         show::note("\nRunning it again, and this time killing workers with SIGKILL.");
-        let mut assassin = Assassin::default();
-        let stormy = self.run(out, |cluster, status| assassin.watch(cluster, status)).await?;
-        if stormy != *calm {
-            bail!("the two outputs differ, which is a bug in Baton; please report it, with the files that --dir keeps");
+        for _ in 0..TRIES {
+            let mut assassin = Assassin::default();
+            if self.run(out, |cluster, status| assassin.watch(cluster, status)).await? != *calm {
+                bail!("the outputs differ, which is a bug in Baton; please report it, with the files that --dir keeps");
+            }
+            if assassin.recoveries > 0 {
+                let (kills, rows) = (show::count(assassin.kills, "kill"), show::count(calm.rows(), "row"));
+                let all = format!("all {rows} of the queue and the state, in order");
+                let text = format!("\nAfter {kills}, the output is identical: {all}.");
+                self.format.answer(json!({ "kills": assassin.kills, "identical": true }), text);
+                return Ok(());
+            }
+            show::note("That run ended before a kill could disturb it.");
         }
-        if assassin.recoveries == 0 {
-            bail!("the run ended before a kill could disturb it, so this shows nothing; give more --claims");
-        }
-        let (kills, rows) = (show::count(assassin.kills, "kill"), show::count(calm.rows(), "row"));
-        let text =
-            format!("\nAfter {kills}, the output is identical: all {rows} of the queue and the state, in order.");
-        self.format.answer(json!({ "kills": assassin.kills, "identical": true }), text);
+        let text = "\nThese runs are too short to be disturbed, so they show nothing; give more --claims.";
+        self.format.answer(json!({ "kills": 0, "identical": true }), text.to_owned());
         Ok(())
     }
 }
