@@ -34,8 +34,8 @@ pub(super) async fn run(node: Arc<Node>) {
 
 /// Gives the number of members.
 async fn patrol(node: &Arc<Node>) -> Result<usize, Unavailable> {
-    node.fleet.stay_registered().await?;
-    let members = node.fleet.refresh().await?.len();
+    node.registry.checked(node.fleet.stay_registered().await)?;
+    let members = node.registry.checked(node.fleet.refresh().await)?.len();
     let mut sequences = BTreeMap::new();
     for _ in 0..2 {
         for record in node.registry.list().await?.iter().filter(|record| record.wants_lead()) {

@@ -123,7 +123,8 @@ impl Registry {
         self.consulted.lock().contains(id)
     }
 
-    fn checked<T>(&self, outcome: Result<T, Unavailable>) -> Result<T, Unavailable> {
+    /// Notes the outcome of a call to the catalog. One that was away may have come back older.
+    pub fn checked<T>(&self, outcome: Result<T, Unavailable>) -> Result<T, Unavailable> {
         outcome.inspect_err(|_| self.consulted.lock().clear())
     }
 }
