@@ -7,8 +7,8 @@
 //! | `POST /v1/runs` | `Submit` | `RunStatus` |
 //! | `GET /v1/runs` | | a list of `RunStatus` |
 //! | `GET /v1/runs/{id}` | | `RunStatus` |
-//! | `POST /v1/runs/{id}/pause`, `resume` or `cancel` | | `RunStatus` |
-//! | `DELETE /v1/runs/{id}` | | `null` |
+//! | `POST /v1/runs/{id}/pause?orders=`, `resume` or `cancel` | | `RunStatus` |
+//! | `DELETE /v1/runs/{id}?orders=` | | `null` |
 //! | `GET /v1/runs/{id}/state?from=&wait_ms=` | | `{"status", "versions": [{"version", "tables"}]}` |
 //! | `GET /v1/runs/{id}/page?from=&wait_ms=&sinks=` | | `Page`, in postcard's encoding |
 //! | `GET /v1/workers` | | a list of `WorkerStatus` |

@@ -77,16 +77,28 @@ async fn status(State(worker): State<Worker>, Path(id): Path<String>) -> Answer<
     Ok(Json(worker.status(&id).await?))
 }
 
+/// See [`RunStatus::orders`].
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct OrderQuery {
+    orders: Option<u64>,
+}
+
 async fn control(
     State(worker): State<Worker>,
     path: Result<Path<(String, Control)>, PathRejection>,
+    query: Result<Query<OrderQuery>, QueryRejection>,
 ) -> Answer<Json<RunStatus>> {
     let (id, control) = path?.0;
-    Ok(Json(worker.control(&id, control).await?))
+    Ok(Json(worker.control(&id, control, query?.orders).await?))
 }
 
-async fn delete(State(worker): State<Worker>, Path(id): Path<String>) -> Answer<Json<()>> {
-    Ok(Json(worker.delete(&id).await?))
+async fn delete(
+    State(worker): State<Worker>,
+    Path(id): Path<String>,
+    query: Result<Query<OrderQuery>, QueryRejection>,
+) -> Answer<Json<()>> {
+    Ok(Json(worker.delete(&id, query?.orders).await?))
 }
 
 async fn workers(State(worker): State<Worker>) -> Answer<Json<Vec<WorkerStatus>>> {

@@ -86,14 +86,14 @@ impl Client {
             Control::Resume => "resume",
             Control::Cancel => "cancel",
         };
-        self.call(Request::new(Method::POST, &["v1", "runs", id, verb])).await
+        let path = &["v1", "runs", id, verb];
+        self.persist(|failures| self.attempt_order(id, Request::new(Method::POST, path), failures)).await
     }
 
     /// Removes a run and all that it released.
     pub async fn delete(&self, id: &str) -> Result<(), Error> {
-        let request = &Request::new(Method::DELETE, &["v1", "runs", id]);
         self.persist(|failures| async move {
-            match self.attempt_json(request, failures).await {
+            match self.attempt_order(id, Request::new(Method::DELETE, &["v1", "runs", id]), failures).await {
                 // An earlier attempt may have worked, and only its answer been lost.
                 Err(Error::Refused(Refusal::NotFound(_))) if failures > 0 => Ok(()),
                 outcome => outcome,
@@ -169,6 +169,12 @@ impl Client {
 
     async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T, Error> {
         self.persist(|failures| self.attempt_json(&request, failures)).await
+    }
+
+    /// Quotes [`RunStatus::orders`], so that an attempt which is given up on is void once another has succeeded.
+    async fn attempt_order<T: DeserializeOwned>(&self, id: &str, order: Request, failures: u32) -> Result<T, Error> {
+        let status: RunStatus = self.attempt_json(&Request::new(Method::GET, &["v1", "runs", id]), failures).await?;
+        self.attempt_json(&Request { query: vec![("orders", status.orders.to_string())], ..order }, failures).await
     }
 
     async fn attempt_json<T: DeserializeOwned>(&self, request: &Request, failures: u32) -> Result<T, Error> {

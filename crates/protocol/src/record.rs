@@ -21,6 +21,8 @@ pub struct RunRecord {
     pub facts: Facts,
     /// Counts the writes to this id. It shows that the lead is alive, and that the catalog has not gone back in time.
     pub sequence: u64,
+    /// Counts what users have asked of this id. See [`RunStatus::orders`].
+    pub orders: u64,
     /// Where the run is in its life.
     pub phase: Phase,
     /// Why it is waiting, paused or failed.
@@ -87,6 +89,7 @@ impl RunRecord {
             run: RunKey { id, generation: deleted.map_or(1, |old| old.run.generation + 1) },
             facts,
             sequence: deleted.map_or(0, |old| old.sequence),
+            orders: deleted.map_or(1, |old| old.orders + 1),
             phase: Phase::Queued,
             reason: None,
             epoch: 0,
@@ -159,6 +162,15 @@ impl RunRecord {
         }
     }
 
+    /// Counts an order, unless another has been carried out since its sender saw `seen` of them.
+    pub fn take_order(&mut self, seen: Option<u64>) -> Result<(), Refusal> {
+        if seen.is_some_and(|seen| seen != self.orders) {
+            return Err(Refusal::Unavailable(format!("run {} has just had another order; ask again", self.run.id)));
+        }
+        self.orders += 1;
+        Ok(())
+    }
+
     /// Does as a user asks. Asking twice is no error, so a client may retry.
     pub fn control(&mut self, control: Control) -> Result<(), Refusal> {
         let (phase, reason) = match control {
@@ -211,6 +223,7 @@ impl RunRecord {
             lead: self.lead.as_ref().map(|lead| lead.name.clone()),
             workers: self.workers.clone(),
             submitted_at_ms: self.facts.submitted_at_ms,
+            orders: self.orders,
             unconfirmed: false,
         }
     }
@@ -236,6 +249,15 @@ mod tests {
         assert!(!record.is_led_under(7) && !record.wants_lead() && record.phase == Phase::Paused);
         record.control(Control::Resume).unwrap();
         assert!(!record.is_led_under(7) && record.wants_lead());
+    }
+
+    #[test]
+    fn a_late_copy_of_an_order_is_refused_also_by_the_next_run_with_that_id() {
+        let mut record = led_under(7);
+        let seen = Some(record.orders);
+        record.take_order(seen).unwrap();
+        assert!(record.take_order(seen).is_err());
+        assert!(RunRecord::new("run".into(), record.facts.clone(), Some(&record)).take_order(seen).is_err());
     }
 
     #[test]

@@ -72,6 +72,9 @@ pub struct RunStatus {
     pub workers: Vec<String>,
     /// When it was accepted, in milliseconds since 1970.
     pub submitted_at_ms: u64,
+    /// How many submissions, pauses, resumes, cancels and deletes this id has had. An order that quotes this number is
+    /// carried out only while it holds, so a copy that was held up in a frozen node cannot undo a later order.
+    pub orders: u64,
     /// Set if the catalog had no quorum, so that this is only the newest that the workers in reach have seen.
     pub unconfirmed: bool,
 }

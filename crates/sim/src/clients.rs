@@ -22,6 +22,8 @@ use crate::{
 const RULE: &str = "an accepted run stays, once, until it is deleted";
 const NEWEST: Read = Read { from: None, sinks: false, wait_ms: 0 };
 const LOST_SUBMISSION: &str = "lost the submission";
+/// How long a client waits for its first attempt at an order. It is short, so that frozen nodes are left with copies.
+const ORDER_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a client waits for one node.
 const PATIENCE: Duration = Duration::from_secs(20);
 
@@ -184,10 +186,13 @@ impl Run {
         self.control(Control::Pause).await;
         world.dawdle(world.chance.any_scale(3000)).await;
         let then = if world.chance.one_in(4) { Control::Cancel } else { Control::Resume };
-        // A request to pause that was given up on may yet be carried out, by a node that was frozen.
+        self.control(then).await;
+        // Once is enough, though a node that was frozen may yet wake with a copy of the pause.
         loop {
-            self.control(then).await;
             sleep(Duration::from_secs(5)).await;
+            if self.may_be_forgotten() {
+                self.control(then).await;
+            }
         }
     }
 
@@ -197,14 +202,14 @@ impl Run {
         world.dawdle(world.chance.any_scale(3000)).await;
         world.count("requests to Delete");
         self.told.lock().has_asked_to_delete = true;
-        let _ = insist(&self.cluster, |worker| self.with_id(|id| async move { worker.delete(&id).await })).await;
+        let _ = self.order(|worker, id, orders| async move { worker.delete(&id, orders).await }).await;
         self.gone.cancel();
     }
 
     /// Deletes it. The caller sees to it that no earlier request is still under way.
     pub async fn delete(&self) {
         let id = &self.submit.id;
-        let _ = insist(&self.cluster, |worker| self.with_id(|id| async move { worker.delete(&id).await })).await;
+        let _ = self.order(|worker, id, orders| async move { worker.delete(&id, orders).await }).await;
         let after = insist(&self.cluster, |worker| self.with_id(|id| async move { worker.status(&id).await })).await;
         if !matches!(after, Err(Refusal::NotFound(_))) {
             self.cluster.world.violate(RULE, format!("{id} was deleted, and its status is {after:?}"));
@@ -228,10 +233,27 @@ impl Run {
         self.cluster.world.count(format!("requests to {control:?}"));
         self.told.lock().has_asked_to_cancel |= control == Control::Cancel;
         let seen = self.told.lock().newest;
-        let request = |worker: Worker| self.with_id(|id| async move { worker.control(&id, control).await });
-        match insist(&self.cluster, request).await {
+        match self.order(|worker, id, orders| async move { worker.control(&id, control, orders).await }).await {
             Err(Refusal::Invalid(_)) if self.read(NEWEST).await.status.phase.has_ended() => {}
             answer => drop(self.accept(answer, |status| self.check_status(status, seen)).await),
+        }
+    }
+
+    /// Insists on an order, and quotes [`RunStatus::orders`] anew in each attempt, as the real client does.
+    async fn order<T: Send + 'static, F: Future<Output = Result<T, Refusal>> + Send + 'static>(
+        &self,
+        request: impl Fn(Worker, String, Option<u64>) -> F,
+    ) -> Result<T, Refusal> {
+        let (cluster, chance) = (&self.cluster, &self.cluster.world.chance);
+        let mut patience = ORDER_PATIENCE;
+        loop {
+            let status = insist(cluster, |worker| self.with_id(|id| async move { worker.status(&id).await })).await?;
+            let attempt = |worker| self.with_id(|id| request(worker, id, Some(status.orders)));
+            match timeout(patience, ask(cluster, chance.pick(&cluster.nodes()), attempt)).await.ok().flatten() {
+                Some(Err(Refusal::Unavailable(_))) | None => sleep(chance.millis(1..=300)).await,
+                Some(answer) => return answer,
+            }
+            patience += ORDER_PATIENCE;
         }
     }
 

@@ -111,8 +111,9 @@ impl Worker {
     }
 
     /// Pauses, resumes or cancels a run. No version is saved after a pause or a cancel has returned.
-    pub async fn control(&self, id: &str, control: Control) -> Result<RunStatus, Refusal> {
-        let record = self.change(id, |record| record.control(control)).await?;
+    /// `orders` is the [`RunStatus::orders`] that the client last saw, here and for a delete.
+    pub async fn control(&self, id: &str, control: Control, orders: Option<u64>) -> Result<RunStatus, Refusal> {
+        let record = self.change(id, orders, |record| record.control(control)).await?;
         if record.wants_lead() {
             lead::consider(&self.0, id);
         }
@@ -120,12 +121,12 @@ impl Worker {
     }
 
     /// Ends a run if it is going, and has its output removed.
-    pub async fn delete(&self, id: &str) -> Result<(), Refusal> {
+    pub async fn delete(&self, id: &str, orders: Option<u64>) -> Result<(), Refusal> {
         let delete = |record: &mut RunRecord| {
             record.delete();
             Ok(())
         };
-        let record = self.change(id, delete).await?;
+        let record = self.change(id, orders, delete).await?;
         self.0.witness.vouch(&record).await;
         if let Err(error) = self.0.submissions.remove(record.facts.submission).await {
             tracing::warn!(run = id, %error, "the run is deleted, but its submission stays in the catalog");
@@ -157,15 +158,15 @@ impl Worker {
     async fn change(
         &self,
         id: &str,
+        orders: Option<u64>,
         change: impl Fn(&mut RunRecord) -> Result<(), Refusal>,
     ) -> Result<RunRecord, Refusal> {
         loop {
             let entry = self.0.registry.get(id).await.map_err(unavailable)?;
             let mut record = existing(&entry, id)?.clone();
+            record.take_order(orders)?;
             change(&mut record)?;
-            if entry.record.as_ref() == Some(&record)
-                || self.0.registry.swap(&entry, record.clone()).await.map_err(unavailable)?.is_some()
-            {
+            if self.0.registry.swap(&entry, record.clone()).await.map_err(unavailable)?.is_some() {
                 return Ok(record);
             }
         }

@@ -38,6 +38,7 @@ fn page(uid: &str, versions: RangeInclusive<Version>) -> Page {
         lead: None,
         workers: vec![],
         submitted_at_ms: 0,
+        orders: 1,
         unconfirmed: false,
     };
     Page { status, columns: saved(0), versions: versions.map(saved).collect() }
