@@ -11,6 +11,7 @@
 //! | `DELETE /v1/runs/{id}?orders=` | | `null` |
 //! | `GET /v1/runs/{id}/state?from=&wait_ms=` | | `{"status", "versions": [{"version", "tables"}]}` |
 //! | `GET /v1/runs/{id}/page?from=&wait_ms=&sinks=` | | `Page`, in postcard's encoding |
+//! | `GET /v1/runs/{id}/explain` | | [`baton_protocol::explanation::Explanation`] |
 //! | `GET /v1/workers` | | a list of `WorkerStatus` |
 //! | `POST /v1/workers/{name}/drain` | | `null` |
 //!

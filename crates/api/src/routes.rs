@@ -13,6 +13,7 @@ use axum::{
 };
 use baton_protocol::{
     Version,
+    explanation::Explanation,
     view::{Control, Page, Read, Refusal, RunStatus, Submit, WorkerStatus},
 };
 use baton_worker::Worker;
@@ -38,6 +39,7 @@ pub fn router(worker: Worker) -> Router {
         .route("/v1/runs", get(runs).post(submit))
         .route("/v1/runs/{id}", get(status).delete(delete))
         .route("/v1/runs/{id}/state", get(state))
+        .route("/v1/runs/{id}/explain", get(explain))
         .route("/v1/runs/{id}/page", get(page))
         .route("/v1/runs/{id}/{control}", post(control))
         .route("/v1/workers", get(workers))
@@ -82,6 +84,10 @@ async fn status(State(worker): State<Worker>, Path(id): Path<String>) -> Answer<
 #[serde(deny_unknown_fields)]
 struct OrderQuery {
     orders: Option<u64>,
+}
+
+async fn explain(State(worker): State<Worker>, Path(id): Path<String>) -> Answer<Json<Explanation>> {
+    Ok(Json(worker.explain(&id).await?))
 }
 
 async fn control(

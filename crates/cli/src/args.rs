@@ -37,10 +37,10 @@ pub struct RunArgs {
 #[derive(clap::Args)]
 pub struct WorkflowArgs {
     /// The workflow's YAML file
-    file: PathBuf,
+    pub file: PathBuf,
     /// The folder that the workflow's inputs are in
     #[arg(long, value_name = "ROOT")]
-    data: String,
+    pub data: String,
 }
 
 impl WorkflowArgs {

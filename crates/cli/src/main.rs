@@ -10,7 +10,7 @@ mod show;
 use anyhow::Result;
 use baton_protocol::view::Control;
 use clap::{Parser, Subcommand};
-use commands::{check, control, demo, generate, results, run, state, status, submit, up};
+use commands::{check, control, demo, explain, generate, results, run, state, status, submit, up};
 use show::Format;
 
 #[global_allocator]
@@ -35,8 +35,8 @@ enum Command {
     Gen(generate::Args),
     /// Validate a workflow, and point at each mistake
     Check(args::WorkflowArgs),
-    /// Show a workflow's stages: what is done once, what in each iteration, and where rows cross the network
-    Explain(check::ExplainArgs),
+    /// Show a workflow's stages and where rows cross the network; for a run, with rows, bytes and time
+    Explain(explain::Args),
     /// Submit a workflow, follow it, and write its results
     Run(run::Args),
     /// Submit a workflow, and print the run's id
@@ -79,7 +79,7 @@ fn dispatch(command: Command, format: Format) -> Result<()> {
         Command::Demo(args) => block_on(demo::demo(args, format)),
         Command::Gen(args) => generate::generate(args, format),
         Command::Check(args) => check::check(args, format),
-        Command::Explain(args) => check::explain(args, format),
+        Command::Explain(args) => block_on(explain::explain(args, format)),
         Command::Run(args) => block_on(run::run(args, format)),
         Command::Submit(args) => block_on(submit::submit(args, format)),
         Command::Status(args) => block_on(status::status(args, format)),

@@ -2,7 +2,10 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
-use baton_protocol::view::{Control, Page, Read, Refusal, RunStatus, Submit, WorkerStatus};
+use baton_protocol::{
+    explanation::Explanation,
+    view::{Control, Page, Read, Refusal, RunStatus, Submit, WorkerStatus},
+};
 use parking_lot::Mutex;
 use reqwest::Method;
 use serde::de::DeserializeOwned;
@@ -67,6 +70,11 @@ impl Client {
         };
         let worth = |status: &RunStatus| (!status.unconfirmed, status.saved_version);
         Ok(other.filter(|other| worth(other) > worth(&status)).unwrap_or(status))
+    }
+
+    /// A run's plan, with what each part of it has done.
+    pub async fn explain(&self, id: &str) -> Result<Explanation, Error> {
+        self.call(Request::new(Method::GET, &["v1", "runs", id, "explain"])).await
     }
 
     /// Every run.

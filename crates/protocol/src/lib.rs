@@ -12,6 +12,7 @@ pub mod codec;
 pub mod copies;
 pub mod credit;
 mod digest;
+pub mod explanation;
 pub mod frame;
 pub mod layout;
 pub mod ledger;

@@ -9,6 +9,7 @@ mod cluster;
 mod ipc;
 mod lead;
 mod message;
+mod meter;
 mod node;
 mod pages;
 mod requests;

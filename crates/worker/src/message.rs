@@ -15,7 +15,11 @@ use baton_protocol::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Tuning, submission::Definition};
+use crate::{
+    Tuning,
+    meter::{Reading, Survey},
+    submission::Definition,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -41,6 +45,8 @@ pub(crate) enum Request {
     /// Keep a copy of this shard of this prepared table, in case its owner is lost. Gets [`Reply::Yes`].
     Spare(Fence, TableId, usize, Vec<Bytes>),
     Shelf(baton_store::Request),
+    /// What these workers have done in an epoch. Gets [`Reply::Reading`].
+    Survey(Survey),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,6 +57,7 @@ pub(crate) enum Reply {
     Started(Holdings),
     Record(Option<Box<RunRecord>>),
     Shelf(baton_store::Reply),
+    Reading(Option<Box<Reading>>),
     Failed(String),
 }
 

@@ -21,6 +21,7 @@ use crate::{
     cluster::{self, Fleet, Registry, Witness},
     lead::Duties,
     message::{Message, Reply, Request},
+    meter::{self, Meters},
     share::{Memory, Share},
     shared::Shared,
     submission::Submissions,
@@ -55,6 +56,8 @@ pub struct Worker(pub(crate) Arc<Node>);
 pub(crate) struct Node {
     pub config: Config,
     pub host: Host,
+    pub catalog: Arc<dyn Catalog>,
+    pub meters: Meters,
     pub fleet: Arc<Fleet>,
     pub registry: Registry,
     pub witness: Arc<Witness>,
@@ -96,6 +99,8 @@ impl Worker {
             let store = Store::new(host.clone(), shelf.clone(), fleet.clone());
             let witness = Arc::new(Witness::new(host.clone(), fleet.clone()));
             Node {
+                catalog: catalog.clone(),
+                meters: Meters::default(),
                 registry: Registry::new(host.clone(), catalog.clone(), fleet.clone(), witness.clone()),
                 witness,
                 submissions: Submissions::new(catalog, store.clone()),
@@ -137,6 +142,7 @@ impl Node {
                 }
                 None => Reply::No,
             },
+            Request::Survey(survey) => Reply::Reading(meter::gather(&self, survey).await.map(Box::new)),
             Request::Leads(id) => yes_or_no(self.duties.is_leading(&id)),
             Request::Witness(record) => yes_or_no(self.witness.keep(*record).await),
             Request::Canvass(_, members) if !self.witness.has_seen_all() || self.fleet.known().len() > members => {

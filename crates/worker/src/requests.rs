@@ -131,6 +131,9 @@ impl Worker {
         if let Err(error) = self.0.submissions.remove(record.facts.submission).await {
             tracing::warn!(run = id, %error, "the run is deleted, but its submission stays in the catalog");
         }
+        if let Err(error) = crate::meter::forget(&self.0, &record).await {
+            tracing::warn!(run = id, %error, "the run is deleted, but its figures stay in the catalog");
+        }
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 pub mod check;
 pub mod control;
 pub mod demo;
+pub mod explain;
 pub mod generate;
 pub mod results;
 pub mod run;

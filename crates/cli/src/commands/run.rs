@@ -9,7 +9,7 @@ use anyhow::{Result, anyhow};
 use baton_client::{Client, Event, Output, Until};
 use baton_protocol::view::{RunStatus, Submit};
 
-use super::{results::Outcome, status::note_if_on_one_host, submit};
+use super::{explain, results::Outcome, status::note_if_on_one_host, submit};
 use crate::{
     args::{DEFAULT_TIMEOUT_S, Source, WorkflowArgs, parse_count, parse_id, parse_size},
     interrupt::{Interrupt, Interrupted},
@@ -39,6 +39,9 @@ pub struct Args {
     /// Name the run. With the same id again, the command carries on where it was
     #[arg(long, value_parser = parse_id, requires = "cluster")]
     id: Option<String>,
+    /// At the end, show on stderr what `baton explain RUN` would
+    #[arg(long)]
+    explain: bool,
 }
 
 /// A run that is about to be submitted, and the folder for its output.
@@ -47,6 +50,7 @@ pub struct Job<'a> {
     pub submission: Submit,
     pub output: Output,
     pub format: Format,
+    pub explain: bool,
 }
 
 pub async fn run(args: Args, format: Format) -> Result<()> {
@@ -59,7 +63,7 @@ pub async fn run(args: Args, format: Format) -> Result<()> {
     }
     let output = Output::open(&args.out, &submission.id)
         .map_err(|error| anyhow!("{error}\n(--overwrite replaces an earlier run's output)"))?;
-    let job = Job { source: &source, submission, output, format };
+    let job = Job { source: &source, submission, output, format, explain: args.explain };
     let interrupt = &mut Interrupt::catch()?;
     let outcome = match &args.cluster {
         Some(cluster) => job.run_on(cluster, interrupt).await?,
@@ -94,7 +98,11 @@ impl Job<'_> {
                     watch(&cluster, &page.status);
                 }
             };
-            Ok(Outcome::of(client.download(&self.submission.id, self.output, Until::End, watch).await?, began))
+            let download = client.download(&self.submission.id, self.output, Until::End, watch).await?;
+            if self.explain {
+                explain::note(&client, &self.submission.id).await;
+            }
+            Ok(Outcome::of(download, began))
         };
         let fetched = interrupt.unless(cluster.watch_over(follow)).await;
         // The workers are not needed for writing the last files.
@@ -113,6 +121,9 @@ impl Job<'_> {
             let mut progress = Progress::new();
             let download = client.download(id, self.output, Until::End, |event| progress.show(event)).await?;
             let outcome = Outcome::of(download, began).await;
+            if self.explain {
+                explain::note(&client, id).await;
+            }
             let _ = tokio::time::timeout(Duration::from_millis(100), hosts).await;
             outcome
         };

@@ -1,5 +1,6 @@
 //! What a user sees. Answers go to stdout; progress, notes and errors go to stderr.
 
+mod explanation;
 mod mistakes;
 mod progress;
 mod table;
@@ -10,6 +11,7 @@ use std::{
 };
 
 use baton_protocol::view::{Phase, RunStatus};
+pub use explanation::explanation;
 pub use mistakes::mistakes;
 pub use progress::Progress;
 use serde_json::json;

@@ -28,9 +28,9 @@ impl Display for Plan {
             if stages.peek().is_some() {
                 writeln!(f, "\n{title}")?;
             }
-            for (id, stage) in stages {
+            for (id, _) in stages {
                 writeln!(f, "\n  {}", self.describe_stage(id))?;
-                self.write_branches(f, &stage.pipes, &self.source_schema(id), "    ", "")?;
+                self.describe_operators(id).iter().try_for_each(|line| writeln!(f, "    {line}"))?;
             }
         }
         Ok(())
@@ -68,6 +68,13 @@ impl Plan {
         format!("stage {id}, {place}, reads {source}")
     }
 
+    /// A stage's tree: one line for each of [`crate::Stage::operators`].
+    pub fn describe_operators(&self, id: StageId) -> Vec<String> {
+        let mut lines = Vec::new();
+        self.draw_branches(&mut lines, &self.stages[id].pipes, &self.source_schema(id), "", "");
+        lines
+    }
+
     /// The columns that a stage's first operators get.
     pub fn source_schema(&self, id: StageId) -> SchemaRef {
         let sent_to = |target: Target| {
@@ -92,14 +99,7 @@ impl Plan {
     }
 
     /// Draws the readers of some rows: one below its input, several as a tree. An origin is named where it changes.
-    fn write_branches(
-        &self,
-        f: &mut Formatter<'_>,
-        pipes: &[Pipe],
-        input: &SchemaRef,
-        indent: &str,
-        origin: &str,
-    ) -> fmt::Result {
+    fn draw_branches(&self, lines: &mut Vec<String>, pipes: &[Pipe], input: &SchemaRef, indent: &str, origin: &str) {
         for (position, pipe) in pipes.iter().enumerate() {
             let (first, rest) = match pipes.len() {
                 1 => ("", ""),
@@ -110,13 +110,13 @@ impl Plan {
             if *pipe.origin != *origin {
                 line = format!("{line}  [{}]", pipe.origin);
             }
-            writeln!(f, "{indent}{first}{line}")?;
-            self.write_branches(f, &pipe.readers, &pipe.schema, &format!("{indent}{rest}"), &pipe.origin)?;
+            lines.push(format!("{indent}{first}{line}"));
+            self.draw_branches(lines, &pipe.readers, &pipe.schema, &format!("{indent}{rest}"), &pipe.origin);
         }
-        Ok(())
     }
 
-    fn table_name(&self, id: TableId) -> String {
+    /// A table, in words.
+    pub fn table_name(&self, id: TableId) -> String {
         let state = |state: usize| &self.graph.state[state].name;
         let carried = |carried: usize| &self.graph.carried[carried].name;
         match self.tables[id].role {

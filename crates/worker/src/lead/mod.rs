@@ -74,6 +74,7 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch) -> Result<(), Unavai
         tracing::info!(run = id, epoch, workers = crew.len(), saved = record.saved_version(), "an epoch begins");
 
         let Outcome::Setback(reporter, cause) = epoch::run(&tenure, &submission, &crew, &strikes).await else {
+            crate::meter::archive(node, id);
             return Ok(());
         };
         tracing::warn!(run = id, epoch, reporter = crew[reporter].name, ?cause, "the epoch ends early");

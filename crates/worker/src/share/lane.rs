@@ -10,7 +10,7 @@ use baton_plan::{EdgeId, Placement, StageId, Target};
 use baton_protocol::checkpoint::FileName;
 
 use super::{carried, inlet::Rows, tables::Parts, topology::Parcel, version::Opened};
-use crate::{message::Fault, node::trace};
+use crate::{message::Fault, meter::Tally, node::trace};
 
 /// A step ends after this many rows, so that an older version or another run can have the thread.
 const STEP_ROWS: usize = 256 << 10;
@@ -68,7 +68,8 @@ pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut supply: Supply) -> Re
     loop {
         let (step, parcels) = share.compute(opened.version, Some(slot.stage), || running.step()).await?;
         for parcel in parcels {
-            share.emit(opened.version, opened.digest, parcel).await;
+            let (edge, version) = (parcel.edge, opened.version);
+            share.meter.send(slot.stage, edge, version, share.emit(version, opened.digest, parcel)).await;
         }
         running = match step {
             Step::Paused(running) => running,
@@ -77,6 +78,7 @@ pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut supply: Supply) -> Re
                 Running { feed, is_last_feed, ..running }
             }
             Step::Finished(stats) => {
+                share.meter.add_lane(slot.stage, &stats);
                 audit(slot, &stats);
                 return Ok(());
             }
@@ -137,13 +139,14 @@ impl Running {
         let mut lane = self.lane.take().map_or_else(|| slot.lane(part), Ok)?;
         let mut outputs = Vec::new();
         let mut rows = 0;
+        let mut tally = Tally::new(&slot.opened.share.plan.stages[slot.stage].source);
         let step = loop {
             if rows >= STEP_ROWS
                 || outputs.iter().map(|output: &Output| output.batch.bytes()).sum::<usize>() >= STEP_BYTES
             {
                 break Step::Paused(Self { lane: Some(lane), ..self });
             }
-            match self.feed.next().transpose()? {
+            match tally.read(|| self.feed.next().transpose())? {
                 Some(batch) => {
                     rows += batch.rows();
                     lane.push(batch, &mut outputs)?;
@@ -154,8 +157,17 @@ impl Running {
         };
         let mut parcels = Vec::new();
         for output in outputs.into_iter().filter(|output| slot.is_wanted(output, part)) {
-            slot.opened.share.topology.route(output, part, &mut parcels);
+            tally.send(output.edge, output.batch.rows(), output.batch.bytes(), || {
+                let (topology, routed) = (&slot.opened.share.topology, parcels.len());
+                topology.route(output, part, &mut parcels);
+                parcels[routed..]
+                    .iter()
+                    .filter(|parcel| parcel.to != topology.rank)
+                    .map(|parcel| parcel.data.bytes)
+                    .sum()
+            });
         }
+        slot.opened.share.meter.add_step(slot.stage, slot.opened.version, tally);
         parcels.iter_mut().for_each(|parcel| slot.stash_local(parcel));
         Ok((step, parcels))
     }

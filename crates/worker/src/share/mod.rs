@@ -50,6 +50,7 @@ use self::{
 use crate::{
     lead::{self, LoopEnd},
     message::{Body, Fault, Holdings, Message, Setback, Start},
+    meter::Meter,
     node::Node,
     shared::Shared,
 };
@@ -69,6 +70,7 @@ pub(crate) struct Share {
     pub plan: Arc<Plan>,
     program: Arc<Program>,
     rules: Arc<baton_columns::RuleCache>,
+    meter: Arc<Meter>,
     topology: Topology,
     /// Set on the lead.
     loop_end: Option<Arc<LoopEnd>>,
@@ -109,6 +111,7 @@ impl Share {
         let share = Arc::new(Self {
             outlets: (0..plan.edges.len()).map(|edge| Outlet::new(&topology, edge, start.first)).collect(),
             inlets: Inlets::new(&topology, start.first),
+            meter: node.meters.start(&start, rank, &plan),
             tables: Tables::new(&plan),
             finished: plan.stages.iter().map(|_| Shared::new(start.first - 1)).collect(),
             is_prepared: Shared::default(),
@@ -243,6 +246,7 @@ impl Share {
         let stages = self.plan.stages.len();
         let rank = version * (stages as u64 + 1) + stage.map_or(0, |stage| stages - stage) as u64;
         let owner = Digest::of(self.start.run.id.as_bytes()).0 as u64;
-        self.node.host.compute(Turn { owner, rank }, work).await
+        let meter = self.meter.clone();
+        self.node.host.compute(Turn { owner, rank }, move || meter.time(version, stage, work)).await
     }
 }

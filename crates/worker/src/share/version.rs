@@ -84,11 +84,11 @@ impl Opened {
         self.provide_tables()?;
         let dataflow = FuturesUnordered::new();
         for stage in self.stages() {
-            dataflow.push(stage::run(self, stage).boxed());
+            dataflow.push(share.meter.follow(Target::Stage(stage), version, stage::run(self, stage)).boxed());
         }
         for target in self.targets() {
             if let Target::Table(table) = target {
-                dataflow.push(self.fill(table).boxed());
+                dataflow.push(share.meter.follow(target, version, self.fill(table)).boxed());
             }
         }
         let (dataflow, is_prepared) = (dataflow.try_collect::<()>(), self.wait_until_prepared());
@@ -107,6 +107,7 @@ impl Opened {
             version,
             most_held_bytes = share.inlets.take_most_held_bytes()
         );
+        share.meter.add_version(version);
         if version == BEFORE_LOOP {
             for table in (0..share.plan.tables.len()).filter(|&table| self.is_read_by_the_loop(table)) {
                 if share.start.tuning.spare_shards && self.is_live(Target::Table(table)) {

@@ -99,7 +99,7 @@ impl Demo {
         let submission = self.source.submission(None, Some(self.workers));
         Output::clear(out)?;
         let output = Output::open(out, &submission.id)?;
-        let job = Job { source: &self.source, submission, output, format: self.format };
+        let job = Job { source: &self.source, submission, output, format: self.format, explain: false };
         let Outcome { status, rows, seconds } = job.run_here(None, &mut self.interrupt, watch).await?;
         fail_if_cut_short(&status)?;
         let (versions, rows) = (show::count(status.saved_version, "version"), show::count(rows, "row"));

@@ -1,0 +1,69 @@
+//! `explain`: the plan of a workflow file, or that of a run with its figures.
+
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use baton_client::Client;
+use baton_plan::{Sizing, Strategy};
+use serde_json::json;
+
+use super::check::compile;
+use crate::{
+    args::{DEFAULT_TIMEOUT_S, WorkflowArgs, parse_count, parse_id},
+    launch::resources,
+    show::{self, Format},
+};
+
+const USAGE: &str = "give a workflow's file with --data, or a run's id with --cluster";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A workflow's YAML file, with --data; or a run's id, with --cluster
+    #[arg(value_name = "FILE|RUN")]
+    subject: String,
+    /// The folder that the workflow's inputs are in
+    #[arg(long, value_name = "ROOT")]
+    data: Option<String>,
+    /// Plan the file for this many workers
+    #[arg(long, value_name = "N", default_value = "4", value_parser = parse_count, requires = "data")]
+    workers: usize,
+    /// Plan the file for workers of this many threads [default: an equal share of this host's cores]
+    #[arg(long, value_name = "N", value_parser = parse_count, requires = "data")]
+    threads: Option<usize>,
+    /// Workers' host:port, with commas between them, or the path of a cluster.json
+    #[arg(long, env = "BATON_CLUSTER")]
+    cluster: Option<String>,
+}
+
+pub async fn explain(args: Args, format: Format) -> Result<()> {
+    if let Some(data) = args.data {
+        let threads = args.threads.unwrap_or_else(|| resources::threads_each(args.workers));
+        return explain_file(WorkflowArgs { file: args.subject.into(), data }, args.workers, threads, format);
+    }
+    let (id, cluster) = parse_id(&args.subject).ok().zip(args.cluster).ok_or_else(|| anyhow!(USAGE))?;
+    let explanation = Client::new(&cluster, Duration::from_secs(DEFAULT_TIMEOUT_S))?.explain(&id).await?;
+    format.answer(&explanation, show::explanation(&explanation));
+    Ok(())
+}
+
+/// Shows a run's figures on stderr. The run's outcome does not depend on whether there are any.
+pub async fn note(client: &Client, id: &str) {
+    match client.explain(id).await {
+        Ok(explanation) => show::note(show::explanation(&explanation)),
+        Err(error) => show::note(format_args!("cannot explain the run: {error}")),
+    }
+}
+
+fn explain_file(workflow: WorkflowArgs, workers: usize, threads: usize, format: Format) -> Result<()> {
+    let graph = compile(&workflow.load()?, format)?;
+    let sizing = Sizing {
+        workers,
+        shards: workers * threads,
+        all_rule_columns: false,
+        table_bytes: 2 << 30,
+        strategy: Strategy::default(),
+    };
+    let plan = baton_plan::plan(graph, sizing).to_string();
+    format.answer(json!({ "plan": plan }), plan.trim_end());
+    Ok(())
+}

@@ -1,0 +1,100 @@
+//! A run's plan with its figures: first every stage, then the steps by their cost, where the eye comes to rest.
+
+use baton_protocol::explanation::{Explanation, Part, Stage, When};
+use indicatif::{HumanBytes, HumanCount};
+
+use super::{count, standing};
+
+pub fn explanation(explanation: &Explanation) -> String {
+    let Explanation { status, first_version, versions, absent, .. } = explanation;
+    let mut lines = vec![format!("{} ({}): {}", status.id, status.name, standing(status))];
+    if status.epoch > 1 {
+        lines.push(format!("These figures are of the newest epoch alone, which began at version {first_version}."));
+    }
+    if !absent.is_empty() {
+        lines.push(format!("They lack those of {}, which did not answer or was restarted.", absent.join(", ")));
+    }
+    let in_loop = format!("In the loop, over {}", count(*versions, "iteration"));
+    let parts =
+        [(When::Once, "Once, before the loop", &explanation.once), (When::InLoop, &in_loop, &explanation.in_loop)];
+    for (when, title, _) in parts {
+        lines.extend([String::new(), title.to_owned(), row("ROWS", "BYTES", "NETWORK", "BUSY", "")]);
+        for stage in explanation.stages.iter().filter(|stage| stage.when == when) {
+            lines.push(String::new());
+            describe_stage(explanation, stage, &mut lines);
+        }
+    }
+    for (_, title, part) in parts {
+        lines.push(String::new());
+        describe_part(title, part, &mut lines);
+    }
+    lines.join("\n")
+}
+
+fn describe_stage(explanation: &Explanation, stage: &Stage, lines: &mut Vec<String>) {
+    let Some((slowest, slowest_s)) = &stage.slowest else {
+        let why = if stage.when == When::Once { "not needed, or prepared earlier" } else { "not begun" };
+        return lines.push(row("", "", "", "", &format!("{}: {why}", stage.title)));
+    };
+    lines.push(row(&rows(stage.rows), &bytes(stage.bytes), "", &time(stage.reading_s), &stage.title));
+    for operator in &stage.operators {
+        let edge = operator.edge.map(|edge| &explanation.edges[edge]);
+        let (sent, network) = edge.map(|edge| (bytes(edge.bytes), bytes(edge.network_bytes))).unwrap_or_default();
+        let blocked = edge.filter(|edge| edge.blocked_s > 0.0).map(|edge| time(edge.blocked_s));
+        let blocked = blocked.map(|blocked| format!("  (lanes waited {blocked} for credit)")).unwrap_or_default();
+        let line = format!("  {}{blocked}", operator.line);
+        lines.push(row(&rows(operator.rows_out), &sent, &network, &time(operator.busy_s), &line));
+    }
+    let done = match &stage.progress {
+        Some(progress) if progress.oldest <= progress.newest && stage.when == When::Once => "not done yet".to_owned(),
+        _ => format!("done {} after its version opened", time(stage.done_after_s)),
+    };
+    let operators_s: f64 = stage.operators.iter().map(|operator| operator.busy_s).sum();
+    let setting_up = time((stage.busy_s - stage.reading_s - operators_s).max(0.0));
+    let summary =
+        format!("  = in all, with {setting_up} of setting up; slowest {slowest}, with {}; {done}", time(*slowest_s));
+    lines.push(row("", "", "", &time(stage.busy_s), &summary));
+}
+
+fn describe_part(title: &str, part: &Part, lines: &mut Vec<String>) {
+    let busy_s: f64 = part.workers.iter().map(|worker| worker.busy_s).sum();
+    let network_bytes: u64 = part.workers.iter().map(|worker| worker.network_bytes).sum();
+    lines.push(format!(
+        "{title}: took {}; threads were busy for {}; {} crossed the network",
+        time(part.elapsed_s),
+        time(busy_s),
+        HumanBytes(network_bytes)
+    ));
+    lines.push(row("ROWS", "BYTES", "NETWORK", "BUSY", "SHARE  STEP"));
+    for step in &part.steps {
+        let name = format!("{:>4.0}%  {}", 100.0 * step.busy_s / busy_s.max(f64::MIN_POSITIVE), step.name);
+        let rows = if step.rows == 0 { String::new() } else { rows(step.rows) };
+        lines.push(row(&rows, &bytes(step.bytes), &bytes(step.network_bytes), &time(step.busy_s), &name));
+    }
+    if let [slowest, .., fastest] = &part.workers[..] {
+        lines.push(format!(
+            "  The slowest worker was {}, busy for {}; the median of {} was {}, and the least {}.",
+            slowest.worker,
+            time(slowest.busy_s),
+            part.workers.len(),
+            time(part.workers[part.workers.len() / 2].busy_s),
+            time(fastest.busy_s)
+        ));
+    }
+}
+
+fn row(rows: &str, bytes: &str, network: &str, busy: &str, text: &str) -> String {
+    format!("{rows:>17} {bytes:>11} {network:>11} {busy:>9}  {text}").trim_end().to_owned()
+}
+
+fn rows(rows: u64) -> String {
+    HumanCount(rows).to_string()
+}
+
+fn bytes(bytes: u64) -> String {
+    if bytes == 0 { String::new() } else { HumanBytes(bytes).to_string() }
+}
+
+fn time(seconds: f64) -> String {
+    if seconds < 1.0 { format!("{:.1} ms", seconds * 1e3) } else { format!("{seconds:.2} s") }
+}

@@ -1,0 +1,160 @@
+//! A run's plan, with what each part of it has done. It is what `baton explain RUN` and the console show.
+//!
+//! The figures are those of the run's newest epoch, summed over its workers. They hold no rows and no state, so they
+//! may speak of versions that are not saved yet. A time that is called busy is compute threads' time, added up.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Version, view::RunStatus};
+
+/// See the module.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Explanation {
+    /// The run.
+    pub status: RunStatus,
+    /// The first version of the epoch that the figures are of.
+    pub first_version: Version,
+    /// How many versions all workers have finished in it.
+    pub versions: u64,
+    /// Workers of the epoch whose figures are missing, as they did not answer or have been restarted.
+    pub absent: Vec<String>,
+    /// The work before the loop.
+    pub once: Part,
+    /// The work of all iterations.
+    pub in_loop: Part,
+    /// Every stage, each after those that feed it.
+    pub stages: Vec<Stage>,
+    /// Every edge.
+    pub edges: Vec<Edge>,
+}
+
+/// The work before the loop, or that in it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Part {
+    /// How long it has taken on the worker that took longest.
+    pub elapsed_s: f64,
+    /// Its steps, the dearest first.
+    pub steps: Vec<Step>,
+    /// Its workers, the busiest first.
+    pub workers: Vec<Effort>,
+}
+
+/// What one query of the workflow, or the reading of one input, has cost.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Step {
+    /// Such as ``step `scored` ``.
+    pub name: String,
+    /// The most rows that one of its operators took or gave.
+    pub rows: u64,
+    /// The size in memory of the rows that it read from an input, or sent on to other stages and tables.
+    pub bytes: u64,
+    /// What it sent to other workers.
+    pub network_bytes: u64,
+    /// Its time.
+    pub busy_s: f64,
+}
+
+/// What one worker has done.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Effort {
+    /// Its name.
+    pub worker: String,
+    /// Its time.
+    pub busy_s: f64,
+    /// The rows that it sent to other workers.
+    pub network_bytes: u64,
+}
+
+/// When a stage runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum When {
+    /// Before the loop.
+    Once,
+    /// In each iteration.
+    InLoop,
+    /// Inside Loop End, to see whether an iteration is the last. It has no figures of its own.
+    Until,
+}
+
+/// Fused operators, between two exchanges.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stage {
+    /// When it runs.
+    pub when: When,
+    /// Where it runs and what it reads, in words.
+    pub title: String,
+    /// Whether it reads the loop state, which comes round the back edge.
+    pub reads_state: bool,
+    /// The rows of its source.
+    pub rows: u64,
+    /// Their size in memory, if the source is an input.
+    pub bytes: u64,
+    /// All of its time.
+    pub busy_s: f64,
+    /// The part of that which went into getting its source's rows.
+    pub reading_s: f64,
+    /// How long after a version's `Open` it ended, in the mean, on the worker where that took longest.
+    pub done_after_s: f64,
+    /// The worker that it has kept busiest, and for how long. There is none if it has not run.
+    pub slowest: Option<(String, f64)>,
+    /// Which versions it is on, if it has run.
+    pub progress: Option<Progress>,
+    /// Its operators, each before its readers.
+    pub operators: Vec<Operator>,
+}
+
+/// Which versions a stage is on. It is idle if `oldest` is past `newest`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Progress {
+    /// The oldest that some worker has yet to finish.
+    pub oldest: Version,
+    /// The newest that some worker has begun.
+    pub newest: Version,
+    /// A worker that has yet to finish `oldest`, if others have. Its channels are the ones that receivers wait for.
+    pub behind: Option<String>,
+}
+
+/// One operator of a stage. Its figures grow whenever a lane ends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Operator {
+    /// Its line in the stage's tree.
+    pub line: String,
+    /// The query that it came from.
+    pub step: String,
+    /// The rows that it was given.
+    pub rows_in: u64,
+    /// The rows that it gave.
+    pub rows_out: u64,
+    /// Its own time.
+    pub busy_s: f64,
+    /// The edge, if it sends down one.
+    pub edge: Option<usize>,
+}
+
+/// The way from a stage to a stage or a table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Edge {
+    /// The stage that sends.
+    pub from: usize,
+    /// The stages that read what it brings.
+    pub readers: Vec<usize>,
+    /// What it ends in, if that is taken by Loop End or carried to the next iteration, and not read by a stage.
+    pub end: Option<String>,
+    /// Whether that is the next version of the state.
+    pub is_feedback: bool,
+    /// Whether rows may go to other workers.
+    pub crosses_network: bool,
+    /// The rows that were sent.
+    pub rows: u64,
+    /// Their size in memory.
+    pub bytes: u64,
+    /// What went to other workers, as encoded.
+    pub network_bytes: u64,
+    /// Back-pressure: how long lanes have waited for credit, added up.
+    pub blocked_s: f64,
+    /// How many are waiting now.
+    pub blocked_lanes: u64,
+    /// The markers in flight: for each version that the receivers have yet to pass, how many senders have closed it.
+    pub markers: Vec<(Version, u64)>,
+}

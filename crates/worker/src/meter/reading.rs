@@ -1,0 +1,215 @@
+//! What a meter shows. Two readings merge into one, so a crew's is little larger than one worker's.
+//!
+//! Times are floats, and ranks that were picked by time are of fixed width. So no time can change the size of a
+//! message, which would keep the simulator from replaying it.
+
+use std::collections::BTreeMap;
+
+use baton_plan::{Plan, Sizing};
+use baton_protocol::{Epoch, Rank, Version};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Reading {
+    pub(super) epoch: Epoch,
+    pub(super) first: Version,
+    /// With the submission, it gives the plan that the lists below follow.
+    pub(super) sizing: Sizing,
+    pub(super) stages: Vec<StageReading>,
+    pub(super) tables: Vec<Standing>,
+    pub(super) edges: Vec<EdgeReading>,
+    pub(super) workers: BTreeMap<Rank, WorkerReading>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct StageReading {
+    pub rows: u64,
+    pub bytes: u64,
+    pub busy_s: f64,
+    pub reading_s: f64,
+    /// Added up over the versions; of several workers, the most.
+    pub done_after_s: f64,
+    pub slowest: Suspect,
+    /// Of the workers that are on the oldest version, the busiest.
+    pub behind: Suspect,
+    pub standing: Standing,
+    pub operators: Vec<OperatorReading>,
+}
+
+/// A worker, and how busy a stage has kept it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Suspect {
+    rank: [u8; 4],
+    pub busy_s: f64,
+}
+
+/// How far workers have come with a stage or a table. One that has not begun it is not counted.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Standing {
+    /// How many workers have each version as the first that they have not finished.
+    pub unfinished: BTreeMap<Version, u64>,
+    pub newest_begun: Version,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct OperatorReading {
+    pub rows_in: u64,
+    pub rows_out: u64,
+    pub busy_s: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct EdgeReading {
+    pub rows: u64,
+    pub bytes: u64,
+    pub network_bytes: u64,
+    pub encoding_s: f64,
+    pub blocked_s: f64,
+    pub blocked_lanes: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct WorkerReading {
+    pub name: String,
+    /// How many iterations it has finished.
+    pub versions: u64,
+    pub once: Totals,
+    pub in_loop: Totals,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Totals {
+    pub busy_s: f64,
+    pub elapsed_s: f64,
+    pub network_bytes: u64,
+}
+
+impl Reading {
+    /// Whether its lists are as long as the plan's. One that came from another release may not be.
+    pub(super) fn fits(&self, plan: &Plan) -> bool {
+        let operators = self.stages.iter().map(|stage| stage.operators.len());
+        (self.tables.len(), self.edges.len()) == (plan.tables.len(), plan.edges.len())
+            && operators.eq(plan.stages.iter().map(|stage| stage.operators().len()))
+    }
+
+    /// Adds the reading of other workers of the same epoch.
+    pub(super) fn merged(mut self, other: Self) -> Self {
+        self.stages.iter_mut().zip(other.stages).for_each(|(stage, other)| stage.merge(other));
+        self.tables.iter_mut().zip(other.tables).for_each(|(table, other)| table.merge(other));
+        for (edge, other) in self.edges.iter_mut().zip(other.edges) {
+            edge.rows += other.rows;
+            edge.bytes += other.bytes;
+            edge.network_bytes += other.network_bytes;
+            edge.encoding_s += other.encoding_s;
+            edge.blocked_s += other.blocked_s;
+            edge.blocked_lanes += other.blocked_lanes;
+        }
+        self.workers.extend(other.workers);
+        self
+    }
+}
+
+impl StageReading {
+    fn merge(&mut self, other: Self) {
+        let Some(others_oldest) = other.standing.oldest() else { return };
+        let Some(oldest) = self.standing.oldest() else { return *self = other };
+        if (others_oldest, -other.behind.busy_s) < (oldest, -self.behind.busy_s) {
+            self.behind = other.behind;
+        }
+        if other.slowest.busy_s > self.slowest.busy_s {
+            self.slowest = other.slowest;
+        }
+        self.rows += other.rows;
+        self.bytes += other.bytes;
+        self.busy_s += other.busy_s;
+        self.reading_s += other.reading_s;
+        self.done_after_s = self.done_after_s.max(other.done_after_s);
+        self.standing.merge(other.standing);
+        self.operators.iter_mut().zip(other.operators).for_each(|(operator, other)| operator.add(other));
+    }
+}
+
+impl Suspect {
+    pub fn new(rank: Rank, busy_s: f64) -> Self {
+        Self { rank: (rank as u32).to_le_bytes(), busy_s }
+    }
+
+    pub fn rank(&self) -> Rank {
+        u32::from_le_bytes(self.rank) as Rank
+    }
+}
+
+impl Standing {
+    /// The one worker that this is of has begun a version.
+    pub fn begin(&mut self, version: Version) {
+        self.newest_begun = self.newest_begun.max(version);
+        if self.unfinished.is_empty() {
+            self.unfinished.insert(version, 1);
+        }
+    }
+
+    /// It has finished one, and so all before it.
+    pub fn finish(&mut self, version: Version) {
+        let unfinished = self.unfinished.pop_first().map_or(0, |(unfinished, _)| unfinished);
+        self.unfinished.insert(unfinished.max(version + 1), 1);
+    }
+
+    /// The oldest version that some worker has not finished.
+    pub fn oldest(&self) -> Option<Version> {
+        self.unfinished.keys().next().copied()
+    }
+
+    /// How many workers have finished a version.
+    pub fn finishers(&self, version: Version) -> u64 {
+        self.unfinished.range(version + 1..).map(|(_, workers)| workers).sum()
+    }
+
+    fn merge(&mut self, other: Self) {
+        self.newest_begun = self.newest_begun.max(other.newest_begun);
+        for (version, workers) in other.unfinished {
+            *self.unfinished.entry(version).or_default() += workers;
+        }
+    }
+}
+
+impl OperatorReading {
+    pub fn add(&mut self, other: Self) {
+        self.rows_in += other.rows_in;
+        self.rows_out += other.rows_out;
+        self.busy_s += other.busy_s;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::codec;
+
+    use super::*;
+
+    fn stage(rank: Rank, finished: Version, busy_s: f64) -> StageReading {
+        let suspect = Suspect::new(rank, busy_s);
+        let mut stage = StageReading { busy_s, slowest: suspect, behind: suspect, ..Default::default() };
+        stage.standing.begin(1);
+        stage.standing.finish(finished);
+        stage
+    }
+
+    fn merged(stages: impl IntoIterator<Item = StageReading>) -> StageReading {
+        let mut all = StageReading::default();
+        stages.into_iter().for_each(|stage| all.merge(stage));
+        all
+    }
+
+    #[test]
+    fn the_worker_that_is_behind_need_not_be_the_busiest() {
+        let all = merged([stage(0, 9, 5.0), stage(1, 7, 1.0), StageReading::default(), stage(3, 7, 2.0)]);
+        assert_eq!((all.slowest.rank(), all.behind.rank(), all.busy_s), (0, 3, 8.0));
+        assert_eq!((all.standing.oldest(), all.standing.finishers(7), all.standing.finishers(8)), (Some(8), 3, 1));
+    }
+
+    #[test]
+    fn no_time_changes_the_size_of_a_reading() {
+        let size = |first_s, second_s| codec::encode(&merged([stage(0, 9, first_s), stage(999, 9, second_s)])).len();
+        assert_eq!(size(0.0, 1e9), size(1e-9, 0.0));
+    }
+}

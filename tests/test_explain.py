@@ -1,0 +1,82 @@
+"""`baton explain RUN` counts what really happened, while a run goes and after its workers have gone."""
+
+import json
+import os
+import signal
+from pathlib import Path
+
+from harness import Cluster, baton, wait_for
+from harness.feed import FedRun
+
+CLAIMS, ITERATIONS = 100_000, 5
+WORKFLOW = f"""
+name: counted
+inputs: {{claims: claims/}}
+loop: {{iterations: {ITERATIONS}, in_flight: 2}}
+state:
+  knob: {{start: SELECT 0 AS k, next: SELECT k + 1 FROM knob}}
+steps:
+  judged: SELECT c.claim_id FROM claims c CROSS JOIN knob WHERE (c.claim_id + k) % 100 = 0
+sinks:
+  queue: {{from: judged, order_by: [claim_id]}}
+"""
+
+
+def explain(cluster, run):
+    return json.loads(cluster.command("explain", run, "--json").stdout)
+
+
+def steps(part):
+    return {step["name"]: step for step in part["steps"]}
+
+
+def archived(cluster):
+    (catalog,) = cluster.nodes("catalog")
+    return any(b"readings/" in file.read_bytes() for file in Path(catalog["dir"]).rglob("*") if file.is_file())
+
+
+def test_a_finished_run_keeps_its_figures_when_every_worker_has_gone(claims, tmp_path):
+    (tmp_path / "counted.yaml").write_text(WORKFLOW)
+    with Cluster(tmp_path / "cluster", 3) as cluster:
+        run = cluster.submit(tmp_path / "counted.yaml", claims)
+        cluster.wait_for_phase(run, "finished")
+        wait_for("the figures to reach the catalog", lambda: archived(cluster))
+        before = explain(cluster, run)
+        baton("down", "--dir", cluster.folder)
+        cluster.up()
+        figures = explain(cluster, run)
+        text = cluster.command("explain", run).stdout
+
+    assert figures == before
+    assert (figures["versions"], figures["absent"]) == (ITERATIONS, [])
+    assert steps(figures["once"])["input `claims`"]["rows"] == CLAIMS
+    assert "input `claims`" not in steps(figures["in_loop"])
+    assert steps(figures["in_loop"])["step `judged`"]["rows"] == CLAIMS * ITERATIONS
+    (into_sink,) = [edge for edge in figures["edges"] if edge["end"] == "the sink `queue`"]
+    assert into_sink["rows"] == CLAIMS // 100 * ITERATIONS
+    assert all(edge["markers"] == [] and edge["blocked_lanes"] == 0 for edge in figures["edges"])
+    assert all(edge["crosses_network"] or edge["network_bytes"] == 0 for edge in figures["edges"])
+    sent = [worker["network_bytes"] for part in ("once", "in_loop") for worker in figures[part]["workers"]]
+    assert sum(sent) == sum(edge["network_bytes"] for edge in figures["edges"]) > 0
+    assert f"The slowest worker was {figures['in_loop']['workers'][0]['worker']}" in text
+
+
+def test_a_running_run_is_explained_and_begins_anew_after_a_failure(tmp_path):
+    with Cluster(tmp_path / "cluster", 3) as cluster:
+        run = FedRun(cluster, tmp_path / "run")
+        status = run.advance(3)
+        figures = explain(cluster, run.id)
+        assert (figures["first_version"], figures["versions"], len(figures["in_loop"]["workers"])) == (1, 3, 3)
+        assert {stage["progress"]["oldest"] for stage in figures["stages"] if stage["when"] == "in_loop"} == {4}
+
+        (lead,) = [node for node in cluster.nodes("worker") if node["name"] == status["lead"]]
+        os.kill(lead["pid"], signal.SIGKILL)
+        run.advance(5)
+        figures = explain(cluster, run.id)
+        assert (figures["first_version"], figures["versions"], len(figures["in_loop"]["workers"])) == (4, 2, 2)
+        assert "began at version 4" in cluster.command("explain", run.id).stdout
+
+
+def test_explain_says_what_it_needs(cluster):
+    assert "there is no run nothing" in cluster.command("explain", "nothing", check=False).stderr
+    assert "with --data" in baton("explain", "some/file.yaml", check=False).stderr
