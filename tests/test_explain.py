@@ -11,12 +11,13 @@ from harness.feed import FedRun
 CLAIMS, ITERATIONS = 100_000, 5
 WORKFLOW = f"""
 name: counted
-inputs: {{claims: claims/}}
+inputs: {{claims: claims/, providers: providers/}}
 loop: {{iterations: {ITERATIONS}, in_flight: 2}}
 state:
   knob: {{start: SELECT 0 AS k, next: SELECT k + 1 FROM knob}}
 steps:
-  judged: SELECT c.claim_id FROM claims c CROSS JOIN knob WHERE (c.claim_id + k) % 100 = 0
+  enriched: SELECT c.claim_id, p.specialty FROM claims c JOIN providers p ON p.provider_id = c.provider_id
+  judged: SELECT c.claim_id, c.specialty FROM enriched c CROSS JOIN knob WHERE (c.claim_id + k) % 100 = 0
 sinks:
   queue: {{from: judged, order_by: [claim_id]}}
 """
