@@ -5,6 +5,9 @@ import pytest
 import oracle
 from harness import Cluster, claims_data
 
+# With little credit some channels stay quiet and some go direct, even on this little data.
+GRID = {"BATON_ROUTING": "grid", "BATON_CREDIT_BYTES": "1"}
+
 
 def pytest_addoption(parser):
     parser.addoption("--seeds", default="0:150", help="which random workflows to run: SEED or FIRST:END")
@@ -34,6 +37,7 @@ def run_every_way(cluster, tmp_path_factory):
     """
     with (
         Cluster(tmp_path_factory.mktemp("shuffling"), 4, BATON_STRATEGY="shuffle") as shuffling,
+        Cluster(tmp_path_factory.mktemp("grid"), 7, BATON_STRATEGY="3", **GRID) as grid,
         Cluster(tmp_path_factory.mktemp("spilling"), 2, "--memory", "1MiB", BATON_STRATEGY="2") as spilling,
         Cluster(tmp_path_factory.mktemp("plain"), 2, BATON_STRATEGY="1", BATON_KERNELS="plain") as plain,
     ):
@@ -41,7 +45,7 @@ def run_every_way(cluster, tmp_path_factory):
         def run(workflow, data):
             usual = workflow.parent / "usual"
             cluster.run(workflow, data, usual)
-            for name, other in {"shuffling": shuffling, "spilling": spilling, "plain": plain}.items():
+            for name, other in {"shuffling": shuffling, "grid": grid, "spilling": spilling, "plain": plain}.items():
                 other.run(workflow, data, workflow.parent / name)
                 oracle.compare(usual, workflow.parent / name, exact=True)
             return usual

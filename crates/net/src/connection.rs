@@ -1,6 +1,12 @@
 //! The dialling end's account of one connection: what it has sent, what it waits for, and whether it has broken.
 
-use std::{collections::BTreeMap, mem, pin::pin, sync::OnceLock};
+use std::{
+    collections::BTreeMap,
+    mem,
+    pin::pin,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -16,6 +22,8 @@ use crate::{
 pub(crate) struct Connection {
     pub address: String,
     pub outbox: Outbox,
+    /// How long the peer may be silent. The node has one such limit for all its connections.
+    silence: Arc<Mutex<Duration>>,
     owed: Mutex<Owed>,
     began_waiting: Notify,
     error: OnceLock<NetError>,
@@ -40,10 +48,11 @@ impl Owed {
 }
 
 impl Connection {
-    pub fn new(address: &str) -> Connection {
+    pub fn new(address: &str, silence: Arc<Mutex<Duration>>) -> Connection {
         Connection {
             address: address.into(),
             outbox: Outbox::default(),
+            silence,
             owed: Mutex::default(),
             began_waiting: Notify::new(),
             error: OnceLock::new(),
@@ -107,18 +116,22 @@ impl Connection {
         Ok(())
     }
 
+    pub fn patience(&self) -> Patience {
+        Patience::lasting(*self.silence.lock())
+    }
+
     /// Ends when the peer has owed something for too long without a sign of life.
     pub async fn fall_silent(&self) {
-        let mut patience = Patience::default();
+        let mut patience = self.patience();
         loop {
             while !self.owed.lock().is_anything() {
                 self.began_waiting.notified().await;
-                patience = Patience::default();
+                patience = self.patience();
             }
             let patient = patience.tick().await;
             let mut owed = self.owed.lock();
             if mem::take(&mut owed.heard) || !owed.is_anything() {
-                patience = Patience::default();
+                patience = self.patience();
             } else if !patient {
                 return;
             }

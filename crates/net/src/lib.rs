@@ -18,6 +18,7 @@ mod reader;
 use std::{
     collections::BTreeMap,
     sync::{Arc, Weak},
+    time::Duration,
 };
 
 use async_trait::async_trait;
@@ -25,7 +26,7 @@ use baton_host::Host;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::connection::Connection;
+use crate::{connection::Connection, patience::SILENCE};
 pub use crate::{
     error::{Cause, NetError},
     frame::MAX_MESSAGE_BYTES,
@@ -60,6 +61,7 @@ struct Node {
     service: Weak<dyn Service>,
     /// By address: one table for each class of `Traffic`, and then the links.
     connections: [Mutex<BTreeMap<String, Arc<Connection>>>; 3],
+    silence: Arc<Mutex<Duration>>,
 }
 
 const LINKS: usize = 2;
@@ -67,9 +69,15 @@ const LINKS: usize = 2;
 impl Peers {
     /// Starts serving. Peers must dial `own_address`, letter for letter.
     pub fn start(host: Host, own_address: String, service: Arc<dyn Service>) -> Peers {
-        let node = Node { host, own_address, service: Arc::downgrade(&service), connections: Default::default() };
+        let (connections, silence) = (Default::default(), Arc::new(Mutex::new(SILENCE)));
+        let node = Node { host, own_address, service: Arc::downgrade(&service), connections, silence };
         node.host.spawn(inbound::accept_all(node.host.clone(), node.own_address.as_str().into(), service));
         Peers(Arc::new(node))
+    }
+
+    /// From now on, a peer may be silent so many times as long as usual.
+    pub fn set_leniency(&self, leniency: f64) {
+        *self.0.silence.lock() = SILENCE.mul_f64(leniency);
     }
 
     /// Sends a request, and waits for the reply for as long as the peer shows signs of life. After an error, or if
@@ -88,7 +96,7 @@ impl Peers {
         if let Some(connection) = connections.get(address).filter(|connection| connection.error().is_none()) {
             return connection.clone();
         }
-        let connection = Arc::new(Connection::new(address));
+        let connection = Arc::new(Connection::new(address, self.0.silence.clone()));
         connections.insert(address.into(), connection.clone());
         drop(connections);
         self.0.host.spawn(self.0.clone().drive(table, connection.clone()));

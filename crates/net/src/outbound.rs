@@ -5,14 +5,14 @@ use std::sync::Arc;
 use baton_host::{Host, Socket};
 use tokio::io::{AsyncRead, AsyncWriteExt};
 
-use crate::{Cause, Service, connection::Connection, frame::Kind, hello, patience::Patience, reader::Reader};
+use crate::{Cause, Service, connection::Connection, frame::Kind, hello, reader::Reader};
 
 /// Connects, and carries frames until something goes wrong.
 pub(crate) async fn dial(host: &Host, connection: &Connection) -> Cause {
     let socket = tokio::select! {
         biased;
         socket = greet(host, &connection.address) => socket,
-        () = Patience::default().run_out() => Err(Cause::Silent),
+        () = connection.patience().run_out() => Err(Cause::Silent),
     };
     let (mut reading, mut writing) = match socket {
         Ok(socket) => tokio::io::split(socket),

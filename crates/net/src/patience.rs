@@ -6,18 +6,12 @@ use tokio::time::{Instant, sleep};
 
 /// How often a peer that owes something gives a sign of life, and how often its caller looks for one.
 pub(crate) const TICK: Duration = Duration::from_millis(250);
-const SILENCE: Duration = Duration::from_millis(1500);
+pub(crate) const SILENCE: Duration = Duration::from_millis(1500);
 
 /// Counts silence in ticks that this node was there to see, because the clock also runs while it is paused.
 pub(crate) struct Patience {
     quiet: Duration,
     limit: Duration,
-}
-
-impl Default for Patience {
-    fn default() -> Patience {
-        Patience::lasting(SILENCE)
-    }
 }
 
 impl Patience {

@@ -15,6 +15,9 @@ pub enum Violation {
     /// Two workers gave one version different states.
     #[error("version {0} came with two different states")]
     TwoStates(Version),
+    /// A relay or a receiver got what cannot be meant for it.
+    #[error("markers of version {0} have gone astray")]
+    Astray(Version),
 }
 
 /// Where a channel is within its version.
@@ -37,6 +40,7 @@ struct Tally {
 #[derive(Debug)]
 pub struct Aligner {
     channels: Vec<(Version, Place)>,
+    has_relays: bool,
     /// The versions that some channel has opened, until they are retired. The bound on unsaved versions bounds it.
     tallies: BTreeMap<Version, Tally>,
 }
@@ -44,12 +48,22 @@ pub struct Aligner {
 impl Aligner {
     /// Expects `Open(first)` on each of so many channels.
     pub fn new(channels: usize, first: Version) -> Self {
-        Self { channels: vec![(first, Place::BeforeOpen); channels], tallies: BTreeMap::new() }
+        Self { channels: vec![(first, Place::BeforeOpen); channels], has_relays: false, tallies: BTreeMap::new() }
+    }
+
+    /// The same, but a channel leaves out the versions in which a [relay](crate::relay) speaks for it.
+    pub fn with_relays(channels: usize, first: Version) -> Self {
+        Self { has_relays: true, ..Self::new(channels, first) }
     }
 
     /// Takes a channel's next frame, and gives the version that it belongs to.
     pub fn accept<R>(&mut self, channel: usize, frame: &Frame<R>) -> Result<Version, Violation> {
-        let (version, place) = self.channels[channel];
+        let (version, place) = match (self.channels[channel], frame) {
+            ((next, Place::BeforeOpen), &Frame::Open(opened, _)) if self.has_relays => {
+                (opened.max(next), Place::BeforeOpen)
+            }
+            (position, _) => position,
+        };
         if frame.marker().is_some_and(|(_, marked)| marked != version) {
             return Err(Violation::OutOfOrder(version));
         }
@@ -70,6 +84,18 @@ impl Aligner {
             _ => return Err(Violation::OutOfOrder(version)),
         };
         Ok(version)
+    }
+
+    /// Takes all the markers of `version` on so many channels at once.
+    pub fn accept_merged(&mut self, version: Version, state: Digest, channels: usize) -> Result<(), Violation> {
+        self.expect_state(version, state)?;
+        if channels > self.channels.len().saturating_sub(self.tally(version).closed) {
+            return Err(Violation::Astray(version));
+        }
+        let tally = self.tally(version);
+        tally.closed += channels;
+        tally.checkpointed += channels;
+        Ok(())
     }
 
     /// Notes the state that someone applies to `version`: a sender, or the receiver itself. All must agree.
@@ -126,6 +152,19 @@ mod tests {
             let mut aligner = Aligner::new(1, 1);
             assert!(frames.iter().any(|frame| aligner.accept(0, frame).is_err()));
         }
+    }
+
+    #[test]
+    fn a_version_is_closed_by_its_direct_and_its_merged_channels_together() {
+        let mut aligner = Aligner::with_relays(3, 1);
+        aligner.accept_merged(2, Digest(2), 2).unwrap();
+        for frame in version(2) {
+            assert!(!aligner.retire(2));
+            assert_eq!(aligner.accept(0, &frame), Ok(2));
+        }
+        assert_eq!(aligner.accept_merged(2, Digest(2), 1), Err(Violation::Astray(2)));
+        assert_eq!(aligner.accept(0, &version(1)[0]), Err(Violation::OutOfOrder(3)));
+        assert!(aligner.retire(2) && !aligner.is_closed(1));
     }
 
     proptest! {

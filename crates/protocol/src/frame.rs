@@ -35,12 +35,19 @@ pub struct Data<R> {
     pub rows: R,
 }
 
+impl<R> Data<R> {
+    /// The same rows, in another form.
+    pub fn map<T>(self, change: impl FnOnce(R) -> T) -> Data<T> {
+        Data { part: self.part, bytes: self.bytes, rows: change(self.rows) }
+    }
+}
+
 impl<R> Frame<R> {
     /// The same frame, with its rows in another form.
     pub fn map<T>(self, change: impl FnOnce(R) -> T) -> Frame<T> {
         match self {
             Self::Open(version, digest) => Frame::Open(version, digest),
-            Self::Data(Data { part, bytes, rows }) => Frame::Data(Data { part, bytes, rows: change(rows) }),
+            Self::Data(data) => Frame::Data(data.map(change)),
             Self::Close(version) => Frame::Close(version),
             Self::Checkpoint(version) => Frame::Checkpoint(version),
         }

@@ -10,6 +10,9 @@ use crate::{Version, checkpoint::CarriedRows};
 const MAX_UNSAVED_VERSIONS: u64 = 256;
 /// It also waits once their output takes this much.
 const MAX_UNSAVED_BYTES: usize = 128 << 20;
+/// On a crew with relays it also waits while this many more than `in_flight` are open on some worker. Relayed rows take
+/// no credit, so this is what bounds them.
+pub const SPARE_UNFINISHED_VERSIONS: u64 = 4;
 
 /// How a run ends.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,6 +57,7 @@ struct Underway<O> {
 pub struct Ledger<S, O> {
     workers: usize,
     in_flight: u64,
+    has_relays: bool,
     states: BTreeMap<Version, S>,
     underway: BTreeMap<Version, Underway<O>>,
     unsaved_bytes: BTreeMap<Version, usize>,
@@ -68,8 +72,13 @@ impl<S: Clone, O> Ledger<S, O> {
     /// Begins after `saved`. Nothing opens until [`Ledger::set_state`] has given the first states.
     pub fn new(workers: usize, in_flight: u64, saved: Version) -> Self {
         let (states, underway, unsaved_bytes) = Default::default();
-        let (opened, cut) = (saved, saved);
-        Self { workers, in_flight, states, underway, unsaved_bytes, opened, cut, saved, last: None, failure: None }
+        let (opened, cut, has_relays, last, failure) = (saved, saved, false, None, None);
+        Self { workers, in_flight, has_relays, states, underway, unsaved_bytes, opened, cut, saved, last, failure }
+    }
+
+    /// Says whether [`SPARE_UNFINISHED_VERSIONS`] applies.
+    pub fn with_relays(self, has_relays: bool) -> Self {
+        Self { has_relays, ..self }
     }
 
     /// Notes a version of the state: from `start`, a checkpoint, or the iteration `in_flight` before it.
@@ -87,7 +96,8 @@ impl<S: Clone, O> Ledger<S, O> {
     pub fn openable(&self) -> Option<(Version, S)> {
         let version = self.opened + 1;
         let has_room = version - self.saved <= MAX_UNSAVED_VERSIONS.max(self.in_flight)
-            && self.unsaved_bytes.values().sum::<usize>() < MAX_UNSAVED_BYTES;
+            && self.unsaved_bytes.values().sum::<usize>() < MAX_UNSAVED_BYTES
+            && (!self.has_relays || version - self.complete_through() <= self.in_flight + SPARE_UNFINISHED_VERSIONS);
         let state = self.states.get(&version)?;
         (has_room && self.last.is_none() && self.failure.is_none()).then(|| (version, state.clone()))
     }
@@ -106,11 +116,11 @@ impl<S: Clone, O> Ledger<S, O> {
         *self.unsaved_bytes.entry(version).or_default() += bytes;
     }
 
-    /// One worker's `Checkpoint` marker has arrived.
-    pub fn checkpoint(&mut self, version: Version, carried: Vec<CarriedRows>) {
+    /// The `Checkpoint` markers of so many workers have arrived.
+    pub fn checkpoint(&mut self, version: Version, workers: usize, carried: Vec<CarriedRows>) {
         let Some(underway) = self.underway.get_mut(&version) else { return };
         *self.unsaved_bytes.entry(version).or_default() += carried.iter().map(CarriedRows::bytes).sum::<usize>();
-        underway.checkpoints += 1;
+        underway.checkpoints += workers;
         underway.carried.extend(carried);
     }
 
@@ -184,8 +194,8 @@ mod tests {
     fn complete(ledger: &mut Ledger<Version, ()>, version: Version) {
         ledger.set_state(version + 3, version + 3);
         ledger.set_output(version, (), 0);
-        ledger.checkpoint(version, vec![]);
-        ledger.checkpoint(version, vec![]);
+        ledger.checkpoint(version, 1, vec![]);
+        ledger.checkpoint(version, 1, vec![]);
     }
 
     fn numbers(cut: &Cut<Version, ()>) -> Vec<Version> {

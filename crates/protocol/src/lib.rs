@@ -3,7 +3,7 @@
 //! Nothing here opens a socket, reads a clock or knows what a row is. A version's life, in the order of the modules:
 //! Loop End opens it ([`ledger`]); its markers and rows go down channels ([`frame`], [`credit`]) and meet again at each
 //! fan-in ([`align`]); its checkpoint ([`checkpoint`]) is copied to several machines ([`copies`]); and one write to the
-//! run's [`record`] makes it saved.
+//! run's [`record`] makes it saved. On a wide crew, markers are merged on their way ([`grid`], [`relay`]).
 
 pub mod align;
 pub mod balance;
@@ -14,9 +14,11 @@ pub mod credit;
 mod digest;
 pub mod explanation;
 pub mod frame;
+pub mod grid;
 pub mod layout;
 pub mod ledger;
 pub mod record;
+pub mod relay;
 pub mod view;
 
 pub use digest::Digest;

@@ -89,6 +89,7 @@ fn tuning(chance: &Chance) -> Tuning {
         min_split_bytes: chance.pick(&[16, 16, 1200, usual.min_split_bytes]),
         inline_carried_bytes: chance.pick(&[0, 1500, usual.inline_carried_bytes]),
         file_bytes: chance.pick(&[1500, 200_000, usual.file_bytes]),
+        grid_from_workers: chance.pick(&[0, usual.grid_from_workers]),
         ..usual
     }
 }

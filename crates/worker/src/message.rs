@@ -11,6 +11,7 @@ use baton_protocol::{
     copies::Member,
     frame::Frame,
     record::RunRecord,
+    relay::{Closing, Merged},
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -54,7 +55,7 @@ pub(crate) enum Reply {
     Yes,
     No,
     Alive { draining: bool, idle: bool },
-    Started(Holdings),
+    Started(Joined),
     Record(Option<Box<RunRecord>>),
     Shelf(baton_store::Reply),
     Reading(Option<Box<Reading>>),
@@ -83,6 +84,9 @@ pub(crate) struct Start {
     pub first: Version,
 }
 
+/// What a worker holds, and if it is a hub, each of its row. Or else a setback, and who reports it.
+pub(crate) type Joined = Result<Vec<(Rank, Holdings)>, (Rank, Setback)>;
+
 /// The prepared tables that a worker has from earlier epochs and runs.
 pub(crate) type Holdings = BTreeMap<TableId, Holding>;
 
@@ -108,12 +112,18 @@ pub(crate) struct Message {
 pub(crate) enum Body {
     /// The back edge: from Loop End to every worker.
     Open(Open),
+    /// The same, to a hub: once for its whole row, with each worker's work.
+    OpenRow(Open, Vec<(Rank, Work)>),
     /// The next frames of one channel.
     Frames(EdgeId, Vec<Frame<Bytes>>),
     /// Against the flow of that channel: so many bytes may follow.
     Credit(EdgeId, usize),
-    /// To Loop End: `Checkpoint` has passed through all of this worker's stages.
-    Checkpoint(Version, Vec<CarriedRows>),
+    /// To a relay: the sender's quiet channels of that edge have ended a version.
+    Closing(EdgeId, Closing<Bytes>),
+    /// From a relay: so have those of its whole row.
+    Merged(EdgeId, Merged<Bytes>),
+    /// To Loop End, or to the hub on the way: `Checkpoint` has passed through all the stages of so many workers.
+    Checkpoint { version: Version, workers: usize, carried: Vec<CarriedRows> },
     /// To Loop End, in place of that.
     Fault(Version, Fault),
     /// From the lead: the epoch is over.

@@ -132,7 +132,7 @@ impl Node {
             Request::Ping => self.alive(),
             Request::Refresh => yes_or_no(self.fleet.refresh().await.is_ok()),
             Request::Start(start) => match Share::join(&self, *start, None).await {
-                Ok(share) => Reply::Started(share.holdings()),
+                Ok(share) => Reply::Started(share.start_row().await),
                 Err(cause) => Reply::Failed(cause),
             },
             Request::Beat(fence) => match self.share(fence) {

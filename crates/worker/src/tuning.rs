@@ -2,6 +2,7 @@
 //! the paths of large ones. A crew uses its lead's.
 
 use baton_plan::Strategy;
+use baton_protocol::{Rank, grid::Grid};
 use serde::{Deserialize, Serialize};
 
 /// See the module.
@@ -13,6 +14,8 @@ pub struct Tuning {
     pub stop_senders: bool,
     /// Whether each prepared shard is copied to its heir, so that its loss needs no rebuilding.
     pub spare_shards: bool,
+    /// A crew of at least so many sends markers and small frames through the grid, and a smaller one sends all direct.
+    pub grid_from_workers: usize,
     /// The windows of all channels that end on one worker add up to this. A sender may pass its window by half, so what
     /// a worker holds for alignment stays under one and a half times this, whatever the skew and the size of the data.
     pub credit_bytes: usize,
@@ -37,6 +40,7 @@ impl Default for Tuning {
             strategy: Strategy::default(),
             stop_senders: false,
             spare_shards: false,
+            grid_from_workers: 48,
             credit_bytes: 20 << 20,
             min_window_bytes: 8 << 10,
             rows_per_worker: 100_000,
@@ -49,8 +53,14 @@ impl Default for Tuning {
 }
 
 impl Tuning {
+    /// The grid of such a crew, if it has one.
+    pub(crate) fn grid(&self, workers: usize, lead: Rank) -> Option<Grid> {
+        (workers >= self.grid_from_workers).then(|| Grid::new(workers, lead))
+    }
+
     /// The defaults, but for what tests and benchmarks set: `BATON_STRATEGY` runs small data by the plans that large
     /// data gets, and `BATON_CREDIT_BYTES` shows what happens with more or less flow control.
+    /// `BATON_ROUTING` is `mesh` or `grid`, for crews of any size.
     pub fn from_env() -> Self {
         fn setting<T: std::str::FromStr>(name: &str) -> Option<T> {
             std::env::var(name).ok()?.parse().ok()
@@ -60,6 +70,11 @@ impl Tuning {
             strategy: setting("BATON_STRATEGY").unwrap_or(defaults.strategy),
             stop_senders: setting::<String>("BATON_FAN_IN").is_some_and(|design| design == "stop"),
             spare_shards: setting("BATON_SPARE_SHARDS").unwrap_or(false),
+            grid_from_workers: match setting::<String>("BATON_ROUTING").as_deref() {
+                Some("grid") => 0,
+                Some("mesh") => usize::MAX,
+                _ => defaults.grid_from_workers,
+            },
             credit_bytes: setting("BATON_CREDIT_BYTES").unwrap_or(defaults.credit_bytes),
             ..defaults
         }

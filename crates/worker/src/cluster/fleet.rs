@@ -22,6 +22,9 @@ use crate::message::{Reply, Request};
 const PREFIX: &str = "members/";
 /// A worker whose last call failed gets only this long to answer, so that recovery does not wait for the dead twice.
 const SUSPECT_PATIENCE: Duration = Duration::from_millis(50);
+/// In a larger fleet, silence is borne for longer in proportion. A shuffle between hundreds of machines holds packets
+/// up for seconds, and there a false alarm, from any of n * n links, costs far more than a late one.
+const PROMPT_MEMBERS: usize = 125;
 
 pub(crate) struct Fleet {
     pub me: Member,
@@ -56,6 +59,11 @@ impl Fleet {
     /// The members, as last read.
     pub fn known(&self) -> Arc<[Member]> {
         self.members.lock().clone()
+    }
+
+    /// How many times as long as usual a member may be silent.
+    pub fn leniency(&self) -> f64 {
+        leniency(self.members.lock().len())
     }
 
     pub async fn refresh(&self) -> Result<Arc<[Member]>, Unavailable> {
@@ -154,8 +162,13 @@ impl Fleet {
         let mut members = self.members.lock();
         let by_name: BTreeMap<_, _> = list(&members).into_iter().map(|member| (member.name.clone(), member)).collect();
         *members = by_name.into_values().collect();
+        self.peers.set_leniency(leniency(members.len()));
         members.clone()
     }
+}
+
+fn leniency(members: usize) -> f64 {
+    (members as f64 / PROMPT_MEMBERS as f64).max(1.0)
 }
 
 #[async_trait]

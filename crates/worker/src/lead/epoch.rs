@@ -1,7 +1,7 @@
 //! One epoch, as the lead sees it: it starts the crew from the last checkpoint, runs Loop End and the saver, and
 //! watches for whatever ends the epoch.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use baton_plan::Sizing;
 use baton_protocol::{
@@ -16,12 +16,12 @@ use tokio::time::{Instant, sleep};
 use super::{
     LoopEnd,
     crew::{self, Strikes},
-    preparation,
+    preparation, roll_call,
     saver::Saver,
     tenure::{Deposed, Tenure},
 };
 use crate::{
-    message::{Body, Holdings, Reply, Request, Setback, Start},
+    message::{Body, Holdings, Request, Setback, Start},
     node::Node,
     pages::load,
     share::Share,
@@ -60,9 +60,7 @@ struct Leading<'a> {
 pub(super) async fn run(tenure: &Tenure, submission: &Submission, crew: &[Member], strikes: &Strikes) -> Outcome {
     let rank = crew.iter().position(|member| member.name == tenure.node.config.name).expect("the lead is in its crew");
     let leading = Leading { tenure, submission, crew, rank, loop_end: Arc::new(LoopEnd::new(crew.len())) };
-    let beats = try_join_all(
-        (0..crew.len()).filter(|&other| other != rank).map(|other| leading.beat(other)).collect::<Vec<_>>(),
-    );
+    let beats = try_join_all(leading.called().into_iter().map(|other| leading.beat(other)).collect::<Vec<_>>());
     let outcome = tokio::select! {
         biased;
         Err(outcome) = leading.work(strikes) => outcome,
@@ -132,31 +130,25 @@ impl Leading<'_> {
     async fn start_crew(&self, start: Start) -> Result<(Arc<Share>, Vec<Holdings>), Outcome> {
         let node = &self.tenure.node;
         let request = Request::Start(Box::new(start.clone()));
-        let start_other = async |rank: Rank| match node.fleet.call(&self.crew[rank], &request).await {
-            Ok(Reply::Started(holdings)) => Ok(holdings),
-            Ok(Reply::Failed(cause)) => Err(Outcome::Setback(rank, Setback::Local(cause))),
-            Ok(_) => Err(Outcome::Setback(rank, Setback::Local("it did not join the epoch".into()))),
-            Err(error) => Err(Outcome::Setback(self.rank, Setback::lost(rank, &error))),
-        };
-        let others: Vec<_> = (0..self.crew.len()).filter(|&rank| rank != self.rank).map(start_other).collect();
-        let (holdings, share) = join(try_join_all(others), Share::join(node, start, Some(self.loop_end.clone()))).await;
+        let start_other = |other| roll_call::start(node, self.crew, self.rank, other, &request);
+        let others: Vec<_> = self.called().into_iter().map(start_other).collect();
+        let (joined, share) = join(try_join_all(others), Share::join(node, start, Some(self.loop_end.clone()))).await;
         let share = share.map_err(|cause| Outcome::Setback(self.rank, Setback::Local(cause)))?;
-        let mut holdings = holdings?;
+        let joined = joined.map_err(|(reporter, setback)| Outcome::Setback(reporter, setback))?;
+        let mut holdings = BTreeMap::from_iter(joined.into_iter().flatten());
         holdings.insert(self.rank, share.holdings());
-        Ok((share, holdings))
+        assert!(holdings.keys().copied().eq(0..self.crew.len()), "the hubs answer for the whole crew");
+        Ok((share, holdings.into_values().collect()))
+    }
+
+    fn called(&self) -> Vec<Rank> {
+        roll_call::called_by_lead(&self.tenure.node.config.tuning, self.crew.len(), self.rank)
     }
 
     async fn beat(&self, rank: Rank) -> Result<Infallible, Setback> {
         loop {
             sleep(BEAT_GAP).await;
-            let has_begun = self.loop_end.has_begun();
-            match self.tenure.node.fleet.call(&self.crew[rank], &Request::Beat(self.tenure.fence)).await {
-                Ok(Reply::Alive { draining: true, .. }) => return Err(Setback::Regroup),
-                Ok(Reply::Alive { .. }) => {}
-                Ok(_) if !has_begun => {}
-                Ok(_) => return Err(Setback::Lost { worker: rank, is_dead: false, cause: "it left the epoch".into() }),
-                Err(error) => return Err(Setback::lost(rank, &error)),
-            }
+            roll_call::beat(&self.tenure.node, self.crew, rank, self.tenure.fence, self.loop_end.has_begun()).await?;
         }
     }
 

@@ -22,7 +22,7 @@ use tokio::time::sleep;
 
 use super::preparation::MAX_SPLIT_BYTES;
 use crate::{
-    message::{Body, Fault, Open, Piece, Setback, Work},
+    message::{Fault, Open, Piece, Setback, Work},
     share::{Share, evaluate_until},
     shared::Shared,
     submission::Submission,
@@ -52,7 +52,7 @@ impl LoopEnd {
     /// Puts the checkpoint's states back on the back edge, and opens the work before the loop.
     pub(super) fn begin(&self, share: &Arc<Share>, head: &Head, work: Vec<Work>) {
         self.ledger.update(|ledger| {
-            *ledger = Ledger::new(self.workers, share.plan.graph.in_flight, head.version);
+            *ledger = Ledger::new(self.workers, share.plan.graph.in_flight, head.version).with_relays(share.has_grid());
             (head.version + 1..)
                 .zip(&head.pending)
                 .for_each(|(version, state)| ledger.set_state(version, state.clone()));
@@ -163,9 +163,7 @@ impl LoopEnd {
 }
 
 fn send_open(share: &Arc<Share>, version: Version, last: bool, state: &[Bytes], work: Vec<Work>) {
-    for (rank, work) in work.into_iter().enumerate() {
-        share.send(rank, Body::Open(Open { version, last, state: state.to_vec(), work }));
-    }
+    share.open_everywhere(&Open { version, last, state: state.to_vec(), work: Work::default() }, work);
 }
 
 /// Each worker's splits of the streams' batches.

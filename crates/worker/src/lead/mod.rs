@@ -7,6 +7,7 @@ mod crew;
 mod epoch;
 mod loop_end;
 mod preparation;
+pub(crate) mod roll_call;
 mod saver;
 mod takeover;
 mod tenure;

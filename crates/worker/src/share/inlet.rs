@@ -18,6 +18,7 @@ use baton_protocol::{
     align::Aligner,
     credit::Receiver,
     frame::{Data, Frame},
+    relay::Merged,
 };
 use bytes::Bytes;
 
@@ -91,8 +92,8 @@ struct State {
 
 #[derive(Default)]
 struct Queue {
-    /// Each with its channel.
-    rows: VecDeque<(usize, Data<Rows>)>,
+    /// Each with its channel, unless it came through a relay and so took no credit.
+    rows: VecDeque<(Option<usize>, Data<Rows>)>,
     bytes: usize,
 }
 
@@ -124,6 +125,14 @@ impl Inlets {
         self.of(target).state.wait(|inlet| inlet.aligner.retire(version).then_some(())).await;
     }
 
+    fn hold(&self, state: &mut State, slot: (Version, usize), channel: Option<usize>, data: Data<Rows>) {
+        let held_bytes = self.held_bytes.fetch_add(data.bytes, Relaxed) + data.bytes;
+        self.most_held_bytes.fetch_max(held_bytes, Relaxed);
+        let queue = state.slots.entry(slot).or_default();
+        queue.bytes += data.bytes;
+        queue.rows.push_back((channel, data));
+    }
+
     fn of(&self, target: Target) -> &Inlet {
         match target {
             Target::Stage(stage) => &self.stages[stage],
@@ -139,8 +148,9 @@ impl Inlet {
         let channels: Vec<_> = edges.clone().flat_map(channels_of).collect();
         let queues = if matches!(target, Target::Stage(_)) { topology.parts(topology.placement(target)) } else { 1 };
         let smallest_window = edges.map(|edge| topology.window_bytes(edge)).min().unwrap_or(0);
+        let aligner = if topology.grid.is_some() { Aligner::with_relays } else { Aligner::new };
         let state = State {
-            aligner: Aligner::new(channels.len(), first),
+            aligner: aligner(channels.len(), first),
             receivers: channels.iter().map(|&(edge, _)| Receiver::new(topology.window_bytes(edge))).collect(),
             slots: BTreeMap::new(),
         };
@@ -168,12 +178,24 @@ impl Share {
                     trace!(self.node, event = "marker_received", run, epoch, version, marker, edge, from);
                 }
                 if let Frame::Data(data) = frame {
-                    let held_bytes = self.inlets.held_bytes.fetch_add(data.bytes, Relaxed) + data.bytes;
-                    self.inlets.most_held_bytes.fetch_max(held_bytes, Relaxed);
-                    let queue = state.slots.entry((version, data.part % inlet.queues)).or_default();
-                    queue.bytes += data.bytes;
-                    queue.rows.push_back((channel, data));
+                    self.inlets.hold(state, (version, data.part % inlet.queues), Some(channel), data);
                 }
+            }
+            Ok(())
+        })
+    }
+
+    /// A whole version of several quiet channels has arrived, from their relay.
+    pub(super) fn deliver_merged(&self, edge: EdgeId, relay: Rank, merged: Merged<Bytes>) -> Result<(), Fault> {
+        let unknown = || Fault::garbled("markers came on an edge that does not exist");
+        let inlet = self.inlets.of(self.plan.edges.get(edge).ok_or_else(unknown)?.to);
+        let Merged { version, state: digest, channels, rows } = merged;
+        let (run, epoch, from) = (&self.start.run.id, self.start.epoch, &self.start.crew[relay].name);
+        trace!(self.node, event = "marker_received", run, epoch, version, marker = "merged", edge, from, channels);
+        inlet.state.update(|state| {
+            state.aligner.accept_merged(version, digest, channels).map_err(Fault::garbled)?;
+            for data in rows {
+                self.inlets.hold(state, (version, data.part % inlet.queues), None, data.map(Rows::Encoded));
             }
             Ok(())
         })
@@ -195,7 +217,7 @@ impl Share {
             }
             let (mut rows, mut bytes) = (Vec::new(), 0);
             while let Some((channel, data)) = waiting.rows.pop_front_if(|_| bytes < TAKE_BYTES) {
-                credits.extend(state.receivers[channel].used(data.bytes).map(|credit| (channel, credit)));
+                credits.extend(channel.and_then(|channel| Some((channel, state.receivers[channel].used(data.bytes)?))));
                 bytes += data.bytes;
                 rows.push(data);
             }

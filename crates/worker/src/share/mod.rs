@@ -9,11 +9,13 @@
 
 mod carried;
 mod feedback;
+mod hub;
 mod inlet;
 mod lane;
 mod memory;
 mod outlet;
 mod prepared;
+mod relay;
 mod spare;
 mod stage;
 mod tables;
@@ -41,9 +43,11 @@ pub(crate) use self::{
     stage::tables_read,
 };
 use self::{
+    hub::Hub,
     inlet::Inlets,
     outlet::Outlet,
     prepared::{Pinned, Prepared},
+    relay::Relayed,
     tables::Tables,
     topology::Topology,
 };
@@ -76,6 +80,9 @@ pub(crate) struct Share {
     loop_end: Option<Arc<LoopEnd>>,
     /// By edge.
     outlets: Vec<Outlet>,
+    /// By edge.
+    relayed: Vec<Option<Relayed>>,
+    hub: Hub,
     inlets: Inlets,
     tables: Tables,
     /// For each stage, the newest version that it has finished here.
@@ -110,6 +117,8 @@ impl Share {
         let topology = Topology::new(plan.clone(), rank, &start);
         let share = Arc::new(Self {
             outlets: (0..plan.edges.len()).map(|edge| Outlet::new(&topology, edge, start.first)).collect(),
+            relayed: (0..plan.edges.len()).map(|edge| Relayed::new(&topology, edge)).collect(),
+            hub: Hub::default(),
             inlets: Inlets::new(&topology, start.first),
             meter: node.meters.start(&start, rank, &plan),
             tables: Tables::new(&plan),
@@ -140,6 +149,11 @@ impl Share {
 
     pub fn hear_lead(&self) {
         *self.silent_checks.lock() = 0;
+        self.hub.hear_lead();
+    }
+
+    pub fn has_grid(&self) -> bool {
+        self.topology.grid.is_some()
     }
 
     /// Ends all of the epoch's work on this worker.
@@ -151,20 +165,24 @@ impl Share {
     pub fn receive(self: &Arc<Self>, from: Rank, body: Body) {
         let outcome = match (body, &self.loop_end) {
             (Body::Open(open), _) => version::open(self, open),
+            (Body::OpenRow(open, row), _) => self.open_row(&open, row),
             (Body::Frames(edge, frames), _) => {
                 self.deliver(edge, from, frames.into_iter().map(|frame| frame.map(inlet::Rows::Encoded)))
             }
             (Body::Credit(edge, bytes), _) => self.credit(edge, from, bytes),
-            (Body::Checkpoint(version, carried), Some(loop_end)) => {
-                loop_end.ledger.update(|ledger| ledger.checkpoint(version, carried));
+            (Body::Closing(edge, closing), _) => self.relay(edge, closing),
+            (Body::Merged(edge, merged), _) => self.deliver_merged(edge, from, merged),
+            (Body::Checkpoint { version, workers, carried }, Some(loop_end)) => {
+                loop_end.ledger.update(|ledger| ledger.checkpoint(version, workers, carried));
                 Ok(())
             }
+            (Body::Checkpoint { version, carried, .. }, None) => self.merge_checkpoint(version, carried),
             (Body::Fault(version, fault), Some(loop_end)) => {
                 loop_end.fault(from, version, fault);
                 Ok(())
             }
             (Body::Stop, _) => return self.leave(),
-            (Body::Checkpoint(..) | Body::Fault(..), None) => Err(Fault::garbled("a message for the lead went astray")),
+            (Body::Fault(..), None) => Err(Fault::garbled("a message for the lead went astray")),
         };
         outcome.unwrap_or_else(|fault| self.report(BEFORE_LOOP, fault));
     }
@@ -202,7 +220,7 @@ impl Share {
         // The link breaks at once if the lead's process dies.
         self.link(self.start.lead);
         loop {
-            sleep(BEAT_CHECK).await;
+            sleep(BEAT_CHECK.mul_f64(self.node.fleet.leniency())).await;
             let mut silent_checks = self.silent_checks.lock();
             *silent_checks += 1;
             match *silent_checks {

@@ -1,9 +1,16 @@
 //! The sending ends of one edge's channels.
+//!
+//! If the edge goes through the grid, a channel keeps its rows back until they are worth a packet. If they never are,
+//! it stays quiet for that version, and they leave with the markers that go to its relay.
 
 use std::sync::Arc;
 
 use baton_plan::{EdgeId, Scope};
-use baton_protocol::{BEFORE_LOOP, Digest, Rank, Version, credit::Sender, frame::Frame};
+use baton_protocol::{
+    BEFORE_LOOP, Digest, Rank, Version,
+    credit::Sender,
+    frame::{Data, Frame},
+};
 
 use super::{
     Share,
@@ -27,6 +34,8 @@ struct Channels {
     queued_bytes: usize,
     /// In the order of their ranks.
     channels: Vec<Channel>,
+    /// Which of them have had rows in this version, if the edge goes through the grid.
+    used: Vec<usize>,
 }
 
 struct Channel {
@@ -34,14 +43,22 @@ struct Channel {
     sender: Sender<Rows>,
     /// `Open` leaves with the first rows or with `Close`, which saves a packet.
     has_opened: bool,
+    kept_back: Vec<Data<Rows>>,
+    kept_back_bytes: usize,
 }
 
 impl Outlet {
     pub fn new(topology: &Topology, edge: EdgeId, first: Version) -> Self {
-        let channel = |to| Channel { to, sender: Sender::new(topology.window_bytes(edge)), has_opened: false };
+        let channel = |to| Channel {
+            to,
+            sender: Sender::new(topology.window_bytes(edge)),
+            has_opened: false,
+            kept_back: Vec::new(),
+            kept_back_bytes: 0,
+        };
         let channels = topology.receivers(edge).into_iter().map(channel).collect();
         let version = if topology.scope(edge) == Scope::Once { BEFORE_LOOP } else { first };
-        Self(Shared::new(Channels { version, queued_bytes: 0, channels }))
+        Self(Shared::new(Channels { version, queued_bytes: 0, channels, used: Vec::new() }))
     }
 }
 
@@ -60,17 +77,46 @@ impl Channels {
         }
         channel.sender.push(frame);
     }
+
+    /// Gives how many bytes the channel now keeps back.
+    fn keep_back(&mut self, position: usize, data: Data<Rows>) -> usize {
+        let channel = &mut self.channels[position];
+        if !channel.has_opened && channel.kept_back.is_empty() {
+            self.used.push(position);
+        }
+        channel.kept_back_bytes += data.bytes;
+        channel.kept_back.push(data);
+        channel.kept_back_bytes
+    }
+
+    fn take_kept_back(&mut self, position: usize) -> Vec<Data<Rows>> {
+        self.channels[position].kept_back_bytes = 0;
+        std::mem::take(&mut self.channels[position].kept_back)
+    }
+
+    fn push_kept_back(&mut self, position: usize, state: Digest) {
+        self.take_kept_back(position).into_iter().for_each(|data| self.push(position, state, Frame::Data(data)));
+    }
 }
 
 impl Share {
     /// Sends rows of `version`, once the edge has closed the version before and has room.
     pub(super) async fn emit(self: &Arc<Self>, version: Version, state: Digest, parcel: Parcel) {
         let Parcel { edge, to, data } = parcel;
-        let mut frame = Some(Frame::Data(data));
+        let mut data = Some(data);
         let attempt = |channels: &mut Channels| {
             (channels.version == version && channels.queued_bytes < MAX_QUEUED_BYTES).then(|| {
                 let position = channels.position(to).expect("rows are routed only down channels that exist");
-                channels.push(position, state, frame.take().expect("an attempt succeeds once"));
+                let data = data.take().expect("an attempt succeeds once");
+                match &self.relayed[edge] {
+                    None => channels.push(position, state, Frame::Data(data)),
+                    Some(relayed) => {
+                        if channels.keep_back(position, data) <= relayed.quiet_bytes && to != self.topology.rank {
+                            return;
+                        }
+                        channels.push_kept_back(position, state);
+                    }
+                }
                 self.flush(edge, channels, position);
             })
         };
@@ -82,14 +128,29 @@ impl Share {
         let outlet = &self.outlets[edge].0;
         outlet.until(|channels| channels.version == version).await;
         outlet.update(|channels| {
-            for position in 0..channels.channels.len() {
-                channels.push(position, state, Frame::Close(version));
-                channels.push(position, state, Frame::Checkpoint(version));
-                channels.channels[position].has_opened = false;
-                self.flush(edge, channels, position);
+            if let Some(relayed) = &self.relayed[edge] {
+                let mut used = Vec::new();
+                for position in std::mem::take(&mut channels.used) {
+                    let Channel { to, has_opened: is_direct, .. } = channels.channels[position];
+                    if is_direct {
+                        channels.push_kept_back(position, state);
+                        self.close_channel(edge, channels, position, state);
+                    }
+                    used.push((to, (!is_direct).then(|| channels.take_kept_back(position))));
+                }
+                self.send_closings(edge, relayed.closings(version, state, used));
+            } else {
+                (0..channels.channels.len()).for_each(|position| self.close_channel(edge, channels, position, state));
             }
             channels.version += 1;
         });
+    }
+
+    fn close_channel(self: &Arc<Self>, edge: EdgeId, channels: &mut Channels, position: usize, state: Digest) {
+        channels.push(position, state, Frame::Close(channels.version));
+        channels.push(position, state, Frame::Checkpoint(channels.version));
+        channels.channels[position].has_opened = false;
+        self.flush(edge, channels, position);
     }
 
     /// Credit has come from a receiver.

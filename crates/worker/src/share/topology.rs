@@ -5,7 +5,7 @@ use std::sync::Arc;
 use baton_columns::{Batch, Column};
 use baton_operators::Output;
 use baton_plan::{EdgeId, Placement, Plan, Route, Scope, Target};
-use baton_protocol::{Rank, frame::Data};
+use baton_protocol::{Rank, frame::Data, grid::Grid};
 
 use super::inlet::Rows;
 use crate::{Tuning, message::Start};
@@ -23,6 +23,7 @@ pub(super) struct Parcel {
 pub(super) struct Topology {
     pub plan: Arc<Plan>,
     pub rank: Rank,
+    pub grid: Option<Grid>,
     lead: Rank,
     workers: usize,
     /// By shard: its owner, and which of the owner's parts it is.
@@ -42,8 +43,9 @@ impl Topology {
             places.push((owner, shards[owner].len()));
             shards[owner].push(shard);
         }
+        let grid = start.tuning.grid(workers, lead);
         let topology =
-            Self { plan, rank, lead, workers, places, shards: shards.swap_remove(rank), windows: Vec::new() };
+            Self { plan, rank, grid, lead, workers, places, shards: shards.swap_remove(rank), windows: Vec::new() };
         Self { windows: topology.share_out_credit(&start.tuning), ..topology }
     }
 
@@ -74,6 +76,14 @@ impl Topology {
 
     pub fn receivers(&self, edge: EdgeId) -> Vec<Rank> {
         (0..self.workers).filter(|&to| self.has_channel(edge, self.rank, to)).collect()
+    }
+
+    /// Those who send to the lead on this edge, and those to whom it sends. Unless the edge is local, that is all its
+    /// senders and all its receivers, and each of the first has a channel to each of the second.
+    pub fn ends(&self, edge: EdgeId) -> (Vec<Rank>, Vec<Rank>) {
+        let senders = (0..self.workers).filter(|&from| self.has_channel(edge, from, self.lead));
+        let receivers = (0..self.workers).filter(|&to| self.has_channel(edge, self.lead, to));
+        (senders.collect(), receivers.collect())
     }
 
     pub fn window_bytes(&self, edge: EdgeId) -> usize {

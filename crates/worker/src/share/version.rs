@@ -26,7 +26,7 @@ use super::{
 };
 use crate::{
     ipc,
-    message::{Body, Fault, Open, Piece, Supply, Work},
+    message::{Fault, Open, Piece, Supply, Work},
     node::trace,
 };
 
@@ -118,7 +118,7 @@ impl Opened {
             share.is_prepared.update(|is_prepared| *is_prepared = true);
         } else {
             let carried = carried::save(self, carried).await?;
-            share.send(share.start.lead, Body::Checkpoint(version, carried));
+            share.send_checkpoint(version, carried);
         }
         Ok(())
     }

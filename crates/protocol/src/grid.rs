@@ -1,0 +1,82 @@
+//! The crew as a square, through which any worker reaches any other in two hops, by about `2 * sqrt(n)` links.
+//!
+//! ```text
+//!   0   1   2          3 reaches 8 along its row to 5, and from there down the column.
+//!   3 ──4─► 5          Each row has a hub, which stands between the row and the lead.
+//!   6   7   8
+//! ```
+
+use crate::Rank;
+
+/// See the module.
+#[derive(Clone, Copy, Debug)]
+pub struct Grid {
+    workers: usize,
+    lead: Rank,
+    width: usize,
+    /// Only full rows count. Each worker that is left over joins one of them, and relays nothing.
+    rows: usize,
+}
+
+impl Grid {
+    /// The grid of a crew of at least two.
+    pub fn new(workers: usize, lead: Rank) -> Self {
+        assert!(workers >= 2 && lead < workers, "a crew has a lead and another worker");
+        let width = (workers - 1).isqrt() + 1;
+        Self { workers, lead, width, rows: workers / width }
+    }
+
+    /// Who passes on what `from` has for `to`. That may be either of them.
+    pub fn relay(&self, from: Rank, to: Rank) -> Rank {
+        self.row(from) * self.width + to % self.width
+    }
+
+    /// Who speaks to the lead for the row of `rank`. It is never the lead, which has enough to do.
+    pub fn hub(&self, rank: Rank) -> Rank {
+        self.hub_of_row(self.row(rank))
+    }
+
+    /// Every row's hub.
+    pub fn hubs(&self) -> impl Iterator<Item = Rank> {
+        (0..self.rows).map(|row| self.hub_of_row(row))
+    }
+
+    /// The workers in the row of `rank`, in order.
+    pub fn row_of(&self, rank: Rank) -> impl Iterator<Item = Rank> {
+        let row = self.row(rank);
+        let left_over = (self.rows * self.width..self.workers).filter(move |&other| self.row(other) == row);
+        (row * self.width..(row + 1) * self.width).chain(left_over)
+    }
+
+    fn row(&self, rank: Rank) -> usize {
+        if rank < self.rows * self.width { rank / self.width } else { rank % self.width % self.rows }
+    }
+
+    fn hub_of_row(&self, row: usize) -> Rank {
+        let first = row * self.width;
+        if first == self.lead { first + 1 } else { first }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn the_rows_hold_everyone_once_and_no_one_has_many_links() {
+        for workers in (2..70).chain([399, 400, 401, 1000]) {
+            let (grid, side) = (Grid::new(workers, workers / 3), workers.isqrt() + 1);
+            let mut everyone: Vec<_> = grid.hubs().flat_map(|hub| grid.row_of(hub)).collect();
+            everyone.sort_unstable();
+            assert!(everyone.into_iter().eq(0..workers));
+            for rank in 0..workers {
+                let row: BTreeSet<_> = grid.row_of(rank).collect();
+                assert!(row.len() <= side + 2 && row.contains(&grid.hub(rank)) && grid.hub(rank) != grid.lead);
+                assert!((0..workers).all(|to| row.contains(&grid.relay(rank, to))));
+                assert!((0..workers).filter(|&to| grid.relay(rank, to) == rank).count() <= side + 1);
+            }
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! The calls that take a worker into an epoch, and that find out whether it is still there. The lead makes them to
+//! every worker; or, in a grid, to the hubs, which make them to their rows.
+
+use baton_protocol::{Fence, Rank, copies::Member};
+
+use crate::{
+    Tuning,
+    message::{Joined, Reply, Request, Setback},
+    node::Node,
+};
+
+/// Those whom the lead calls itself.
+pub(super) fn called_by_lead(tuning: &Tuning, workers: usize, lead: Rank) -> Vec<Rank> {
+    match tuning.grid(workers, lead) {
+        Some(grid) => grid.hubs().collect(),
+        None => (0..workers).filter(|&other| other != lead).collect(),
+    }
+}
+
+/// Sends `request`, a [`Request::Start`], from `caller` to `rank`.
+pub(crate) async fn start(node: &Node, crew: &[Member], caller: Rank, rank: Rank, request: &Request) -> Joined {
+    match node.fleet.call(&crew[rank], request).await {
+        Ok(Reply::Started(joined)) => joined,
+        Ok(Reply::Failed(cause)) => Err((rank, Setback::Local(cause))),
+        Ok(_) => Err((rank, Setback::Local("it did not join the epoch".into()))),
+        Err(error) => Err((caller, Setback::lost(rank, &error))),
+    }
+}
+
+/// One beat. Until the epoch `has_begun`, the worker may not have joined yet.
+pub(crate) async fn beat(
+    node: &Node,
+    crew: &[Member],
+    rank: Rank,
+    fence: Fence,
+    has_begun: bool,
+) -> Result<(), Setback> {
+    match node.fleet.call(&crew[rank], &Request::Beat(fence)).await {
+        Ok(Reply::Alive { draining: true, .. }) => Err(Setback::Regroup),
+        Ok(Reply::Alive { .. }) => Ok(()),
+        Ok(_) if !has_begun => Ok(()),
+        Ok(_) => Err(Setback::Lost { worker: rank, is_dead: false, cause: "it left the epoch".into() }),
+        Err(error) => Err(Setback::lost(rank, &error)),
+    }
+}

@@ -1,0 +1,26 @@
+"""Workers fail under load while markers go through the grid, which only a much larger crew would use by itself.
+
+Of seven workers, six are relays and two are hubs.
+"""
+
+import pytest
+
+from .fleet import Fleet
+from .test_partitions import survive
+
+GRID = {"BATON_ROUTING": "grid", "BATON_STRATEGY": "shuffle"}
+
+
+@pytest.mark.parametrize("how", ["kill", "freeze"])
+def test_a_hub_or_a_relay_fails(how, load, tmp_path):
+    with load(Fleet(tmp_path, 7, **GRID)) as trial:
+        for victim in trial.fleet.workers[:2]:
+            with trial.fault(f"{how} a worker"):
+                victim.kill() if how == "kill" else victim.pause()
+                trial.outlast()
+            victim.start() if how == "kill" else victim.wake()
+
+
+def test_the_lead_is_cut_off_from_a_hub(load, namespaces, tmp_path):
+    with load(Fleet(tmp_path, 7, network=namespaces, **GRID)) as trial:
+        survive(trial, ["lead from one worker"], one_way=False)
