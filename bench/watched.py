@@ -18,7 +18,13 @@ class Run:
     def __init__(self, cluster, bench, workflow=None, id="run"):
         self.cluster, self.id, self.node = cluster, id, cluster.nodes("worker")[0]
         text = workflow or bench.workflow.read_text()
-        body = {"id": id, "workflow": text, "data": str(bench.data.resolve()), "owner": "bench", "workers": cluster.width}
+        body = {
+            "id": id,
+            "workflow": text,
+            "data": str(bench.data.resolve()),
+            "owner": "bench",
+            "workers": cluster.width,
+        }
         self.began = time.time()
         self.ask("", json.dumps(body).encode())
 
