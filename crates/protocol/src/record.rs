@@ -205,7 +205,15 @@ impl RunRecord {
     /// What to write to a catalog that has gone back in time to `found`, if this record was once read from it.
     pub fn brought_forward(&self, found: Option<&RunRecord>) -> Self {
         let (epoch, sequence) = found.map_or((0, 0), |found| (found.epoch, found.sequence));
-        Self { epoch: self.epoch.max(epoch), sequence: self.sequence.max(sequence), lead: None, ..self.clone() }
+        let mut record =
+            Self { epoch: self.epoch.max(epoch), sequence: self.sequence.max(sequence), lead: None, ..self.clone() };
+        // A user may have given an order since the catalog went back, and been told that it holds.
+        let is_ordered_since = |found: &&Self| found.facts == self.facts && found.orders > self.orders;
+        if let Some(found) = found.filter(is_ordered_since).filter(|_| !self.phase.has_ended()) {
+            (record.orders, record.held) = (found.orders, found.held);
+            (record.phase, record.reason) = (found.phase, found.reason.clone());
+        }
+        record
     }
 
     /// The run as clients see it.
@@ -258,6 +266,16 @@ mod tests {
         record.take_order(seen).unwrap();
         assert!(record.take_order(seen).is_err());
         assert!(RunRecord::new("run".into(), record.facts.clone(), Some(&record)).take_order(seen).is_err());
+    }
+
+    #[test]
+    fn bringing_the_catalog_forward_keeps_an_order_that_it_has_taken_since() {
+        let (mut witnessed, mut found) = (led_under(7), led_under(7));
+        let head = FileName { group: 0, epoch: 1, version: 3, digest: Digest(2) };
+        witnessed.commit(Saved { head, history: Digest(3) });
+        found.take_order(None).and_then(|()| found.control(Control::Pause)).unwrap();
+        let forward = witnessed.brought_forward(Some(&found));
+        assert_eq!((forward.saved_version(), forward.held, forward.phase), (3, true, Phase::Paused));
     }
 
     #[test]

@@ -165,7 +165,7 @@ impl Worker {
         change: impl Fn(&mut RunRecord) -> Result<(), Refusal>,
     ) -> Result<RunRecord, Refusal> {
         loop {
-            let entry = self.0.registry.get(id).await.map_err(unavailable)?;
+            let entry = self.0.registry.get_for_order(id).await.map_err(unavailable)?;
             let mut record = existing(&entry, id)?.clone();
             record.take_order(orders)?;
             change(&mut record)?;

@@ -146,14 +146,20 @@ impl Submissions {
         if let Some((_, submission)) = self.cache.lock().iter().find(|(cached, _)| *cached == digest) {
             return Ok(submission.clone());
         }
-        let chunks = self.catalog.list(&prefix(digest)).await.map_err(|error| error.to_string())?;
-        let mut bytes = Bytes::from(Vec::from_iter(chunks.iter().map(|chunk| &chunk.value[..])).concat());
-        if Digest::of(&bytes) != digest {
-            let spare = self.store.get(&record.run, record.submission_file()).await;
-            bytes = spare.ok_or("the catalog has lost the submission, and no worker in reach has a copy")?;
-        }
+        let bytes = match self.read(digest).await.map_err(|error| error.to_string())? {
+            Some(bytes) => Some(bytes),
+            None => self.store.get(&record.run, record.submission_file()).await,
+        };
+        let bytes = bytes.ok_or("the catalog has lost the submission, and no worker in reach has a copy")?;
         let submission = codec::decode(&bytes).map_err(|_| "it was submitted to another release of Baton")?;
         Ok(self.remember(digest, submission))
+    }
+
+    /// Its encoded form, if the catalog has all of it.
+    pub async fn read(&self, digest: Digest) -> Result<Option<Bytes>, Unavailable> {
+        let chunks = self.catalog.list(&prefix(digest)).await?;
+        let bytes = Bytes::from(Vec::from_iter(chunks.iter().map(|chunk| &chunk.value[..])).concat());
+        Ok(Some(bytes).filter(|bytes| Digest::of(bytes) == digest))
     }
 
     /// Puts the spare copy into the catalog, if that has lost the submission.

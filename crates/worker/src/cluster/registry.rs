@@ -10,7 +10,7 @@ use std::{
 
 use baton_catalog::{Catalog, Revision, Unavailable};
 use baton_host::Host;
-use baton_protocol::record::RunRecord;
+use baton_protocol::{copies::DURABLE_COPIES, record::RunRecord};
 use parking_lot::Mutex;
 
 use super::{
@@ -63,11 +63,8 @@ impl Registry {
         if !is_consulted {
             self.amnesia.check().await?;
             self.checked(self.fleet.refresh().await)?;
-            if self.amnesia.has_just_returned() && !self.witness.are_enough_in_reach(id).await {
-                return Err(Unavailable(
-                    "it may be out of date, and the workers that could tell are not back yet".into(),
-                ));
-            }
+            // One of the others then has what was vouched for.
+            self.await_witnesses(id, DURABLE_COPIES - 1).await?;
             if self.witness.consult(id).await.is_some() {
                 self.consulted.lock().insert(id.into());
             }
@@ -85,6 +82,26 @@ impl Registry {
             tracing::warn!(run = id, "the catalog has gone back in time; bringing it forward");
             self.swap(&entry, newer.brought_forward(entry.record.as_ref())).await?;
         }
+    }
+
+    /// The same, before a user's order. A version that only one witness has heard of may still come to light, and would
+    /// then seem to have been saved after a pause or a cancel. So this makes do without none of them.
+    pub async fn get_for_order(&self, id: &str) -> Result<Entry, Unavailable> {
+        let entry = self.get(id).await?;
+        if !self.amnesia.has_just_returned() {
+            return Ok(entry);
+        }
+        self.await_witnesses(id, 0).await?;
+        self.witness.consult(id).await;
+        self.get(id).await
+    }
+
+    /// Fails if this worker has just returned, and more than so many of the run's witnesses have not.
+    async fn await_witnesses(&self, id: &str, most_absent: usize) -> Result<(), Unavailable> {
+        if self.amnesia.has_just_returned() && self.witness.count_absent(id).await > most_absent {
+            return Err(Unavailable("it may be out of date, and the workers that could tell are not back yet".into()));
+        }
+        Ok(())
     }
 
     /// All records, those of deleted runs too.

@@ -13,7 +13,7 @@ use baton_protocol::{
     copies::DURABLE_COPIES,
     record::RunRecord,
 };
-use baton_store::Shelves;
+use baton_store::{Request, Shelves};
 use futures::future::join_all;
 use tokio::time::sleep;
 
@@ -78,14 +78,23 @@ async fn recheck_suspects(node: &Node) {
 }
 
 /// Whoever has a submission's spare copy sees to it, after each start and each outage, that the catalog has it too.
+/// Whoever has the head and no spare takes one from the catalog: it may have been submitted with no keeper in reach.
 async fn restore_submission(
     node: &Node,
     run: &RunKey,
     files: &[FileName],
     in_catalog: &mut BTreeSet<RunKey>,
 ) -> Result<(), Unavailable> {
-    let has_spare = node.witness.recall(&run.id).await.is_some_and(|record| files.contains(&record.submission_file()));
-    if has_spare && !in_catalog.contains(run) {
+    let Some(known) = node.witness.recall(&run.id).await.filter(|known| known.run == *run) else { return Ok(()) };
+    if !files.contains(&known.submission_file()) {
+        let has_head = known.saved.is_some_and(|saved| files.contains(&saved.head));
+        if has_head
+            && !node.fleet.is_draining()
+            && let Some(bytes) = node.submissions.read(known.facts.submission).await?
+        {
+            node.shelf.handle(Request::Put(run.clone(), known.submission_file(), bytes)).await;
+        }
+    } else if !in_catalog.contains(run) {
         if let Some(record) = node.registry.get(&run.id).await?.live() {
             node.submissions.restore(record).await?;
         }

@@ -135,13 +135,13 @@ impl Witness {
         self.has_seen_all.load(Relaxed)
     }
 
-    /// Whether so many of the run's usual witnesses answer that one of them has what was vouched for.
-    pub async fn are_enough_in_reach(&self, id: &str) -> bool {
+    /// How many of the run's usual witnesses do not answer.
+    pub async fn count_absent(&self, id: &str) -> usize {
         let members = self.fleet.known();
         let mut copies = Copies::new(keepers(&members, &RunKey { id: id.into(), generation: 0 }, 0));
         let ask = |member| timeout(WITNESS_PATIENCE, self.fleet.call(member, &Request::Ping));
         let replies = join_all(std::iter::from_fn(|| copies.poll()).map(ask).collect::<Vec<_>>()).await;
-        replies.iter().filter(|reply| !matches!(reply, Ok(Ok(_)))).count() < DURABLE_COPIES
+        replies.iter().filter(|reply| !matches!(reply, Ok(Ok(_)))).count()
     }
 
     /// Has the run's witnesses keep `record`. Whatever shows it to a client waits for this.
