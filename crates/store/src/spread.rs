@@ -10,8 +10,11 @@ use baton_protocol::{
     copies::{Copies, DURABLE_COPIES, Member, WANTED_COPIES, keepers},
 };
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
-use tokio::{sync::oneshot, time::timeout};
+use futures::{FutureExt, StreamExt, future::select_ok, stream::FuturesUnordered};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
 
 use crate::{Reply, Request, Shelf};
 
@@ -60,6 +63,24 @@ impl Store {
         let (report, outcome) = oneshot::channel();
         self.host.spawn(self.clone().spread(run.clone(), name, contents, report));
         outcome.await.unwrap_or(Err(NotDurable { machines: 0, detail: String::new() }))
+    }
+
+    /// The same, but if that takes longer than `patience`, this worker's own disk will do. Repair makes the other copies.
+    pub async fn put_somewhere(
+        &self,
+        run: &RunKey,
+        name: FileName,
+        contents: Bytes,
+        patience: Duration,
+    ) -> Result<(), NotDurable> {
+        let here = async {
+            sleep(patience).await;
+            match self.shelf.handle(Request::Put(run.clone(), name, contents.clone())).await {
+                Reply::Fsynced(_) => Ok(()),
+                _ => Err(NotDurable { machines: 0, detail: String::new() }),
+            }
+        };
+        select_ok([self.put(run, name, contents.clone()).boxed(), here.boxed()]).await.map(drop)
     }
 
     /// The file, from whichever member has it. `None` if every member that answers lacks it.

@@ -51,7 +51,7 @@ impl Worker {
         node.submissions
             .save(&RunRecord::new(id.clone(), facts.clone(), entry.record.as_ref()), submission, &bytes)
             .await
-            .map_err(unavailable)?;
+            .map_err(Refusal::Unavailable)?;
 
         let record = loop {
             if let Some(record) = entry.live() {

@@ -18,7 +18,6 @@ use bytes::Bytes;
 use futures::future::{join, try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 
 use crate::{cluster::WITNESS_PATIENCE, ipc};
 
@@ -133,10 +132,15 @@ impl Submissions {
 
     /// Writes a submission, which is given with its encoded form, for the record that is about to name it. The spare
     /// copy comes before the record, as the record's witnesses may bring it back to a catalog that has lost the rest.
-    pub async fn save(&self, record: &RunRecord, submission: Submission, bytes: &Bytes) -> Result<(), Unavailable> {
+    pub async fn save(&self, record: &RunRecord, submission: Submission, bytes: &Bytes) -> Result<(), String> {
         let digest = record.facts.submission;
-        let spare = timeout(WITNESS_PATIENCE, self.store.put(&record.run, record.submission_file(), bytes.clone()));
-        join(self.write(digest, bytes), spare).await.0?;
+        let spare = self.store.put_somewhere(&record.run, record.submission_file(), bytes.clone(), WITNESS_PATIENCE);
+        let (written, spare) = join(self.write(digest, bytes), spare).await;
+        written.map_err(|error| error.to_string())?;
+        if spare.is_err() {
+            let _ = self.remove(digest).await;
+            return Err("no worker in reach can write the submission to its disk".into());
+        }
         self.remember(digest, submission);
         Ok(())
     }

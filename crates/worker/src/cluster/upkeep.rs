@@ -78,7 +78,7 @@ async fn recheck_suspects(node: &Node) {
 }
 
 /// Whoever has a submission's spare copy sees to it, after each start and each outage, that the catalog has it too.
-/// Whoever has the head and no spare takes one from the catalog: it may have been submitted with no keeper in reach.
+/// Whoever has the head and no spare takes one from the catalog, as every spare may have been lost.
 async fn restore_submission(
     node: &Node,
     run: &RunKey,
