@@ -84,7 +84,7 @@ def test_every_node_is_killed_at_once(load, fleet):
 
 @pytest.mark.parametrize("members", [3, 5])
 def test_a_minority_of_the_catalog_fails(members, load, tmp_path):
-    """Every member has its turn, so the leader does too."""
+    """Every member has its turn, so the leader does too. One that is back counts as failed until it has caught up."""
     fleet = Fleet(tmp_path, members=members)
     with load(fleet) as trial:
         for first in range(0, members, members // 2):
@@ -98,6 +98,31 @@ def test_a_minority_of_the_catalog_fails(members, load, tmp_path):
                 trial.outlast()
             start(minority)
             trial.outlast()
+            for member in minority:
+                fleet.wait_for_member(member)
+
+
+@pytest.mark.parametrize("members", [3, 5])
+def test_a_minority_of_the_catalog_fails_while_another_catches_up(members, load, tmp_path):
+    """Together they are a majority, so the quorum may go. It must come back with them."""
+    fleet, size = Fleet(tmp_path, members=members), members // 2
+    with load(fleet) as trial:
+        for delay_s in (0.05, 0.15, 0.4):
+            order = trial.random.sample(fleet.members, members)
+            early, late = order[:size], order[size : 2 * size]
+            with trial.fault("freeze and kill catalog members while others catch up"):
+                kill(early)
+                trial.outlast()
+                start(early)
+                time.sleep(delay_s)
+                for member in late:
+                    member.pause()
+                time.sleep(4)
+                kill(late)
+            start(late)
+            trial.outlast()
+            for member in fleet.members:
+                fleet.wait_for_member(member)
 
 
 def test_one_machine_is_too_few(load, tmp_path):
