@@ -112,7 +112,7 @@ async fn remove_garbage(
 ) -> Vec<FileName> {
     let Some(record) = node.witness.recall(&run.id).await.filter(|record| record.run >= *run) else { return files };
     // Witnesses come and go with the files.
-    node.witness.keep(record.clone()).await;
+    node.witness.keep_twice(record.clone()).await;
     let is_deleted = record.deleted || record.run != *run;
     let mut named = &BTreeSet::new();
     if let Some(saved) = record.saved.filter(|_| !is_deleted) {

@@ -55,6 +55,8 @@ pub(crate) struct Witness {
 struct Kept {
     record: Option<RunRecord>,
     is_in_second_file: bool,
+    /// Whether the other file is as good.
+    is_in_both: bool,
 }
 
 impl Witness {
@@ -158,6 +160,15 @@ impl Witness {
 
     /// Acts as a witness of `record`. Gives whether it, or a newer one, is fsynced.
     pub async fn keep(&self, record: RunRecord) -> bool {
+        self.write(record, false).await
+    }
+
+    /// The same, but a record that has come to rest goes into the other file too, so that damage to one loses nothing.
+    pub async fn keep_twice(&self, record: RunRecord) {
+        self.write(record, true).await;
+    }
+
+    async fn write(&self, record: RunRecord, wants_both: bool) -> bool {
         let id = record.run.id.clone();
         if !is_valid_id(&id) {
             return false;
@@ -165,10 +176,11 @@ impl Witness {
         self.see(record.clone());
         self.has_read_disk.until(|has| *has).await;
         let mut kept = self.kept(&id).lock_owned().await;
-        if !is_news(kept.record.as_ref(), &record) {
+        if !is_news(kept.record.as_ref(), &record) && (kept.is_in_both || !wants_both) {
             return true;
         }
         let newest = self.recall(&id).await.unwrap_or(record);
+        let is_in_both = !is_news(kept.record.as_ref(), &newest);
         let (bytes, disk) = (codec::encode(&newest), &self.host.disk);
         let path = format!("{FOLDER}/{id}@{}", u8::from(!kept.is_in_second_file));
         let written = async {
@@ -179,7 +191,7 @@ impl Witness {
             tracing::warn!(run = id, %error, "cannot keep a copy of the run's record");
             return false;
         }
-        *kept = Kept { record: Some(newest), is_in_second_file: !kept.is_in_second_file };
+        *kept = Kept { record: Some(newest), is_in_second_file: !kept.is_in_second_file, is_in_both };
         true
     }
 
@@ -199,7 +211,10 @@ impl Witness {
             self.see(record.clone());
             let mut kept = self.kept(&record.run.id).lock_owned().await;
             if is_fsynced && is_behind(kept.record.as_ref(), &record) {
-                *kept = Kept { record: Some(record), is_in_second_file };
+                let is_in_both = !is_news(kept.record.as_ref(), &record);
+                *kept = Kept { record: Some(record), is_in_second_file, is_in_both };
+            } else if is_fsynced {
+                kept.is_in_both = kept.record.as_ref().is_some_and(|newer| !is_news(Some(&record), newer));
             }
         }
         self.has_read_disk.update(|has| *has = true);
