@@ -80,7 +80,6 @@ fn tuning(chance: &Chance) -> Tuning {
     let strategy = chance.pick(&["cheapest".into(), "shuffle".into(), chance.bits().to_string()]);
     Tuning {
         strategy: strategy.parse().expect("each is a strategy"),
-        stop_senders: chance.one_in(4),
         spare_shards: chance.one_in(3),
         credit_bytes: chance.pick(&[0, usual.credit_bytes]),
         min_window_bytes: chance.pick(&[64, 1024]),

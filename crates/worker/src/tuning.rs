@@ -10,8 +10,6 @@ use serde::{Deserialize, Serialize};
 pub struct Tuning {
     /// How the planner chooses where rows go.
     pub strategy: Strategy,
-    /// Whether a stage takes no rows of a version until it has finished the one before.
-    pub stop_senders: bool,
     /// Whether each prepared shard is copied to its heir, so that its loss needs no rebuilding.
     pub spare_shards: bool,
     /// A crew of at least so many sends markers and small frames through the grid, and a smaller one sends all direct.
@@ -38,7 +36,6 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             strategy: Strategy::default(),
-            stop_senders: false,
             spare_shards: false,
             grid_from_workers: 48,
             credit_bytes: 20 << 20,
@@ -68,7 +65,6 @@ impl Tuning {
         let defaults = Self::default();
         Self {
             strategy: setting("BATON_STRATEGY").unwrap_or(defaults.strategy),
-            stop_senders: setting::<String>("BATON_FAN_IN").is_some_and(|design| design == "stop"),
             spare_shards: setting("BATON_SPARE_SHARDS").unwrap_or(false),
             grid_from_workers: match setting::<String>("BATON_ROUTING").as_deref() {
                 Some("grid") => 0,

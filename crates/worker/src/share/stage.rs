@@ -45,8 +45,7 @@ pub(crate) fn tables_read(stage: &Stage) -> Vec<TableId> {
 pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> {
     let (share, version) = (&opened.share, opened.version);
     let stage = &share.plan.stages[id];
-    let slots = if share.start.tuning.stop_senders && matches!(stage.source, Source::Edges) { 1 } else { MAX_SLOTS };
-    share.finished[id].until(|finished| version <= finished + slots).await;
+    share.finished[id].until(|finished| version <= finished + MAX_SLOTS).await;
 
     let lookups = join_all(stage.lookups().into_iter().map(|table| share.tables.get(table, version))).await;
     let slot = Arc::new(Slot { opened: opened.clone(), stage: id, lookups, edges: opened.live_edges(id) });
