@@ -5,14 +5,14 @@ use std::{sync::Arc, time::Instant};
 use baton_columns::{BATCH_ROWS, Batch, Iteration};
 use baton_plan::EdgeId;
 
-use crate::{Result, coalesce::Coalescer};
+use crate::{Destinations, Result, coalesce::Coalescer};
 
 /// Rows on their way down an edge.
 #[derive(Clone, Debug)]
 pub struct Output {
     /// The edge.
     pub edge: EdgeId,
-    /// The shard that they hash to, if the edge's route is by hash; for an answer, the worker that asked.
+    /// If the edge's route is by hash, their shard or its [`Destinations`]; for an answer, the worker that asked.
     pub shard: Option<usize>,
     /// The rows: materialised, and at least one.
     pub batch: Batch,
@@ -67,11 +67,23 @@ pub struct Lane {
     iteration: Arc<Iteration>,
     stats: Vec<OperatorStats>,
     is_bound: bool,
+    destinations: Vec<(EdgeId, Destinations)>,
 }
 
 impl Lane {
     pub(crate) fn new(readers: Readers, operators: usize, iteration: Arc<Iteration>) -> Self {
-        Self { readers, iteration, stats: vec![OperatorStats::default(); operators], is_bound: false }
+        Self {
+            readers,
+            iteration,
+            stats: vec![OperatorStats::default(); operators],
+            is_bound: false,
+            destinations: Vec::new(),
+        }
+    }
+
+    /// Has the rows of a hashed edge split by these destinations, and not shard by shard.
+    pub fn direct(&mut self, edge: EdgeId, destinations: Destinations) {
+        self.destinations.push((edge, destinations));
     }
 
     /// Takes rows of the stage's source, and appends whatever is ready to be sent.
@@ -91,7 +103,13 @@ impl Lane {
             bind(&self.readers, &self.iteration)?;
             self.is_bound = true;
         }
-        let mut ledger = Ledger { stats: &mut self.stats, outputs, since: Instant::now(), has_named_error: false };
+        let mut ledger = Ledger {
+            stats: &mut self.stats,
+            destinations: &self.destinations,
+            outputs,
+            since: Instant::now(),
+            has_named_error: false,
+        };
         work(&mut Downstream {
             iteration: &self.iteration,
             position: None,
@@ -111,6 +129,7 @@ fn bind(readers: &Readers, iteration: &Iteration) -> Result<()> {
 /// What all operators of a lane write to, during one call.
 struct Ledger<'a> {
     stats: &'a mut [OperatorStats],
+    destinations: &'a [(EdgeId, Destinations)],
     outputs: &'a mut Vec<Output>,
     /// The time up to here has been charged to some operator.
     since: Instant,
@@ -159,6 +178,10 @@ impl Downstream<'_, '_> {
             }
         }
         Ok(())
+    }
+
+    pub fn destinations(&self, edge: EdgeId) -> Option<&Destinations> {
+        self.ledger.destinations.iter().find(|(directed, _)| *directed == edge).map(|(_, destinations)| destinations)
     }
 
     /// Hands rows to the worker.

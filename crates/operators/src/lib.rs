@@ -30,5 +30,6 @@ mod window;
 pub use lane::{Lane, OperatorStats, Output};
 pub use part::Part;
 pub use program::Program;
+pub use send::Destinations;
 
 type Result<T, E = baton_plan::EvalError> = std::result::Result<T, E>;

@@ -17,8 +17,29 @@ use crate::{
 const FULL_BYTES: usize = 4 << 20;
 /// The most that wait for all shards together, if the worker has memory to spare.
 const MOST_WAITING_BYTES: usize = 32 << 20;
+/// With thousands of shards more may wait, this much for each, or their batches would be tiny.
+const WAITING_BYTES_EACH: usize = 16 << 10;
 /// Rows are split only when each shard will get about this many, because every piece has a fixed cost.
 const PIECE_ROWS: usize = 512;
+
+/// Where the rows of each shard go. Shards that go to one place travel together, and rows that no one wants are dropped
+/// before they are copied.
+#[derive(Clone, Debug)]
+pub struct Destinations {
+    of_shard: Arc<[u32]>,
+    count: usize,
+}
+
+impl Destinations {
+    const NOWHERE: u32 = u32::MAX;
+
+    /// From the number of each shard's destination, if it has one.
+    pub fn new(of_shard: impl IntoIterator<Item = Option<usize>>) -> Self {
+        let of_shard: Arc<[u32]> = of_shard.into_iter().map(|to| to.map_or(Self::NOWHERE, |to| to as u32)).collect();
+        let count = of_shard.iter().map(|to| to.wrapping_add(1) as usize).max().unwrap_or(0);
+        Self { of_shard, count }
+    }
+}
 
 pub(crate) struct SenderSpec {
     edge: EdgeId,
@@ -54,7 +75,8 @@ impl SenderSpec {
             }
             _ => None,
         };
-        let most_waiting_bytes = (plan.sizing.table_bytes as usize / 32).clamp(1 << 20, MOST_WAITING_BYTES);
+        let wanted_bytes = MOST_WAITING_BYTES.max(shards * WAITING_BYTES_EACH);
+        let most_waiting_bytes = (plan.sizing.table_bytes as usize / 32).clamp(1 << 20, wanted_bytes);
         Self { edge, key, most_waiting_bytes, shards, prepared }
     }
 
@@ -87,6 +109,17 @@ fn compact(batch: &Batch, dictionaries: &[SharedDictionary]) -> Batch {
     Batch::new(batch.columns().iter().enumerate().map(compact).collect(), batch.rows())
 }
 
+/// Drops the rows that go nowhere.
+fn wanted(mut targets: Vec<u32>, batch: Batch) -> (Vec<u32>, Batch) {
+    if !targets.contains(&Destinations::NOWHERE) {
+        return (targets, batch);
+    }
+    let rows = (0..).zip(&targets).filter(|(_, to)| **to != Destinations::NOWHERE).map(|(row, _)| row);
+    let batch = batch.take(&Selection::new(rows.collect()));
+    targets.retain(|&to| to != Destinations::NOWHERE);
+    (targets, batch)
+}
+
 pub(crate) struct Sender {
     spec: Arc<SenderSpec>,
     unsplit: Waiting,
@@ -103,10 +136,13 @@ impl Sender {
         let Some(batch) = self.unsplit.take() else { return };
         let shards = self.spec.shards;
         let (targets, batch): (Vec<u32>, Batch) = match key {
-            Key::Hashed(_) if shards == 1 => return self.spec.add(&mut self.by_shard[0], batch, Some(0), next),
             Key::Hashed(key) => {
                 let hashes = hash_rows(batch.project(key).columns(), batch.rows());
-                (hashes.iter().map(|&hash| shard_of(hash, shards) as u32).collect(), batch)
+                let shards = hashes.iter().map(|&hash| shard_of(hash, shards));
+                match next.destinations(self.spec.edge) {
+                    Some(destinations) => wanted(shards.map(|shard| destinations.of_shard[shard]).collect(), batch),
+                    None => (shards.map(|shard| shard as u32).collect(), batch),
+                }
             }
             Key::Asker => {
                 let (askers, columns) = batch.columns().split_last().expect("an answer names its asker");
@@ -143,8 +179,8 @@ impl Operation for Sender {
             return Ok(());
         }
         self.unsplit.add(batch);
-        if self.unsplit.rows >= PIECE_ROWS * self.spec.shards || self.unsplit.bytes >= self.spec.most_waiting_bytes / 2
-        {
+        let pieces = next.destinations(self.spec.edge).map_or(self.spec.shards, |destinations| destinations.count);
+        if self.unsplit.rows >= PIECE_ROWS * pieces || self.unsplit.bytes >= self.spec.most_waiting_bytes / 2 {
             self.split(next);
         }
         Ok(())

@@ -1,11 +1,13 @@
 //! Which worker owns which shard.
 //!
 //! Shards are laid out once, for a run's first crew. When a worker is lost, only its shards move, each to another
-//! heir; so the survivors keep what they have prepared, and share the extra work.
+//! heir; so the survivors keep what they have prepared, and share the extra work. Shards also move away from a worker that is slow.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Rank;
+use crate::{Rank, pace::Move};
 
 /// See the module.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,6 +16,8 @@ pub struct Layout {
     pub homes: Vec<String>,
     /// How many shards there are: the same number for each of those workers.
     pub shards: usize,
+    /// The shards that have left a slow worker, each with the number of its new home.
+    pub moved: BTreeMap<usize, usize>,
 }
 
 impl Layout {
@@ -25,26 +29,47 @@ impl Layout {
 
     /// The owner of each shard, in a crew that it suits. Everyone owns at least one.
     pub fn owners(&self, crew: &[String]) -> Vec<Rank> {
-        let ranks: Vec<Option<Rank>> = self.homes.iter().map(|home| crew.binary_search(home).ok()).collect();
-        // A newcomer takes the place of a worker that is gone.
-        let mut newcomers = (0..crew.len()).filter(|&rank| self.homes.binary_search(&crew[rank]).is_err());
-        let ranks: Vec<_> = ranks.into_iter().map(|rank| rank.or_else(|| newcomers.next())).collect();
-        let owner =
-            |shard: usize| ranks[shard % ranks.len()].or_else(|| self.heirs(shard).find_map(|heir| ranks[heir]));
-        (0..self.shards).map(|shard| owner(shard).expect("a crew has a worker")).collect()
+        let ranks = self.ranks(crew);
+        let owner = |shard: usize| {
+            let homes = [self.home(shard), shard % ranks.len()].into_iter().chain(self.heirs(shard));
+            homes.filter_map(|home| ranks[home]).next().expect("a crew has a worker")
+        };
+        (0..self.shards).map(owner).collect()
     }
 
-    /// For each shard, who would own it if its owner were lost.
-    pub fn next_owners(&self, crew: &[String]) -> Vec<Rank> {
-        let next = |(shard, owner): (usize, Rank)| {
-            let mut heirs = self.heirs(shard).filter_map(|heir| crew.binary_search(&self.homes[heir]).ok());
-            heirs.find(|&heir| heir != owner).unwrap_or(owner)
-        };
-        self.owners(crew).into_iter().enumerate().map(next).collect()
+    /// By rank, how many shards are at home on each worker. That is its due share of any other work too.
+    pub fn capacities(&self, crew: &[String]) -> Vec<u64> {
+        let (ranks, mut capacities) = (self.ranks(crew), vec![0; crew.len()]);
+        (0..self.shards).filter_map(|shard| ranks[self.home(shard)]).for_each(|rank| capacities[rank] += 1);
+        capacities
+    }
+
+    /// Every home keeps its first shard, so that no worker is ever left without one.
+    pub fn may_move(&self, shard: usize) -> bool {
+        shard >= self.homes.len()
+    }
+
+    /// Gives shards new homes.
+    pub fn apply(&mut self, moves: &[Move], crew: &[String]) {
+        let ranks = self.ranks(crew);
+        for moved in moves {
+            let home = ranks.iter().position(|&rank| rank == Some(moved.to)).expect("every worker has a home");
+            self.moved.insert(moved.shard, home);
+        }
+    }
+
+    fn home(&self, shard: usize) -> usize {
+        self.moved.get(&shard).copied().unwrap_or(shard % self.homes.len())
+    }
+
+    /// Who is at each home. A newcomer takes the place of a worker that is gone.
+    fn ranks(&self, crew: &[String]) -> Vec<Option<Rank>> {
+        let mut newcomers = (0..crew.len()).filter(|&rank| self.homes.binary_search(&crew[rank]).is_err());
+        self.homes.iter().map(|home| crew.binary_search(home).ok().or_else(|| newcomers.next())).collect()
     }
 
     /// The places that a shard goes to if its home is gone, in order. The shards of one home begin at different ones.
-    pub fn heirs(&self, shard: usize) -> impl Iterator<Item = usize> + use<> {
+    fn heirs(&self, shard: usize) -> impl Iterator<Item = usize> + use<> {
         let homes = self.homes.len();
         (0..homes - 1).map(move |attempt| (shard + 1 + (shard / homes + attempt) % (homes - 1)) % homes)
     }
@@ -54,17 +79,25 @@ impl Layout {
 mod tests {
     use super::*;
 
-    fn owners(crew: &str) -> String {
+    fn owners(crew: &str, moves: &[Move]) -> String {
         let names = |letters: &str| letters.chars().map(String::from).collect::<Vec<_>>();
-        let (layout, crew) = (Layout { homes: names("abcd"), shards: 12 }, names(crew));
+        let (mut layout, crew) = (Layout { homes: names("abcd"), shards: 12, ..Layout::default() }, names(crew));
+        layout.apply(moves, &names("abcd"));
         assert!(layout.suits(&crew));
         layout.owners(&crew).into_iter().map(|rank| &*crew[rank]).collect()
     }
 
     #[test]
     fn only_a_lost_workers_shards_move() {
-        assert_eq!(owners("abcd"), "abcdabcdabcd");
-        assert_eq!(owners("acd"), "accdadcdaacd");
-        assert_eq!(owners("acdx"), "axcdaxcdaxcd");
+        assert_eq!(owners("abcd", &[]), "abcdabcdabcd");
+        assert_eq!(owners("acd", &[]), "accdadcdaacd");
+        assert_eq!(owners("acdx", &[]), "axcdaxcdaxcd");
+    }
+
+    #[test]
+    fn a_moved_shard_goes_back_if_its_new_home_is_lost() {
+        let moves = [Move { shard: 4, from: 0, to: 1 }];
+        assert_eq!(owners("abcd", &moves), "abcdbbcdabcd");
+        assert_eq!(owners("acd", &moves), "accdadcdaacd");
     }
 }

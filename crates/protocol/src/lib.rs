@@ -17,6 +17,7 @@ pub mod frame;
 pub mod grid;
 pub mod layout;
 pub mod ledger;
+pub mod pace;
 pub mod record;
 pub mod relay;
 pub mod view;

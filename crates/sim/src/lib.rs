@@ -24,5 +24,5 @@ mod world;
 
 pub use checks::Violation;
 pub use log::log_to_stdout;
-pub use scenario::{Outcome, simulate};
+pub use scenario::{FIRST_UNEVEN_SEED, Outcome, simulate};
 pub use sweep::{Summary, sweep};

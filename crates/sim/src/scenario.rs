@@ -26,6 +26,9 @@ const DEADLINE: Duration = Duration::from_secs(300);
 /// How long a cluster has to notice that it cannot save.
 const TIME_TO_NOTICE: Duration = Duration::from_secs(20);
 
+/// From this seed on, workers have many shards each, and one machine is slow throughout, so that shards move.
+pub const FIRST_UNEVEN_SEED: u64 = 1_000_000_000;
+
 /// What came of one seed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Outcome {
@@ -46,7 +49,8 @@ pub fn simulate(seed: u64) -> Outcome {
     }
     let chance = Chance::new(seed);
     let [network, compute, disk, catalog] = [10, 60, 30, 30].map(|most_ms| 1 + chance.any_scale(most_ms));
-    let tuning = tuning(&chance);
+    let is_uneven = seed >= FIRST_UNEVEN_SEED;
+    let tuning = if is_uneven { with_many_shards(&chance, tuning(&chance)) } else { tuning(&chance) };
     tracing::info!(seed, network, compute, disk, catalog, ?tuning);
     enact(chance, Pace { network, compute, disk, catalog }, tuning, |cluster| stormy_story(cluster, seed))
 }
@@ -80,7 +84,6 @@ fn tuning(chance: &Chance) -> Tuning {
     let strategy = chance.pick(&["cheapest".into(), "shuffle".into(), chance.bits().to_string()]);
     Tuning {
         strategy: strategy.parse().expect("each is a strategy"),
-        spare_shards: chance.one_in(3),
         credit_bytes: chance.pick(&[0, usual.credit_bytes]),
         min_window_bytes: chance.pick(&[64, 1024]),
         rows_per_worker: chance.pick(&[40, usual.rows_per_worker]),
@@ -91,6 +94,11 @@ fn tuning(chance: &Chance) -> Tuning {
         grid_from_workers: chance.pick(&[0, usual.grid_from_workers]),
         ..usual
     }
+}
+
+fn with_many_shards(chance: &Chance, tuning: Tuning) -> Tuning {
+    let (rows_per_spreading_shard, pace_time) = (chance.pick(&[1, 4]), Duration::from_millis(20));
+    Tuning { rows_per_spreading_shard, rows_per_piece: chance.pick(&[1, 1000]), pace_time, ..tuning }
 }
 
 fn enact<F>(chance: Chance, pace: Pace, tuning: Tuning, story: impl FnOnce(Arc<Cluster>) -> F) -> Outcome
@@ -124,6 +132,9 @@ async fn stormy_story(cluster: Arc<Cluster>, seed: u64) {
             .map(|node| cluster.request(node, |worker| Box::pin(async move { worker.ready().await }))),
     )
     .await;
+    if seed >= FIRST_UNEVEN_SEED {
+        world.wires.lock().slow_processors.insert(0, 4 * world.pace.compute);
+    }
     let office = Office::open(&cluster, seed);
     let analysts: Vec<_> =
         (0..chance.pick(&[1, 1, 2])).map(|_| world.start(Owner::Outside, office.clone().work())).collect();

@@ -1,6 +1,6 @@
 //! The seeds that every change must pass.
 
-use baton_sim::{simulate, sweep};
+use baton_sim::{FIRST_UNEVEN_SEED, simulate, sweep};
 
 #[test]
 fn three_hundred_seeds_keep_every_promise() {
@@ -11,6 +11,13 @@ fn three_hundred_seeds_keep_every_promise() {
     {
         assert!(summary.counts.get(what).is_some_and(|&count| count >= least), "too few {what}:\n{summary}");
     }
+}
+
+#[test]
+fn shards_leave_a_slow_worker_and_every_promise_is_kept() {
+    let summary = sweep(FIRST_UNEVEN_SEED..FIRST_UNEVEN_SEED + 60, None);
+    assert!(summary.failures.is_empty(), "{summary}");
+    assert!(summary.counts.get("moves of shards").is_some_and(|&count| count >= 5), "too few moves:\n{summary}");
 }
 
 #[test]

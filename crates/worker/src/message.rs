@@ -1,6 +1,9 @@
 //! Everything that workers say to each other: calls, and the one-way messages of an epoch.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use arrow::error::ArrowError;
 use baton_connectors::{InputError, Split};
@@ -43,8 +46,17 @@ pub(crate) enum Request {
     Canvass(String, usize),
     /// Answers [`Reply::Yes`] once the record of this id is past this sequence number, or [`Reply::No`] after a while.
     Watch(String, u64),
-    /// Keep a copy of this shard of this prepared table, in case its owner is lost. Gets [`Reply::Yes`].
-    Spare(Fence, TableId, usize, Vec<Bytes>),
+    /// How busy the epoch has kept the worker. Gets [`Reply::Effort`].
+    Effort(Fence),
+    /// Copy this shard from its owner, so as to own it in the next epoch. Gets [`Reply::Yes`] once that is done.
+    Adopt(Fence, usize),
+    /// Gets [`Reply::Rows`]: the next batches of one shard of a prepared table.
+    Rows {
+        fence: Fence,
+        table: TableId,
+        shard: usize,
+        from_batch: usize,
+    },
     Shelf(baton_store::Request),
     /// What these workers have done in an epoch. Gets [`Reply::Reading`].
     Survey(Survey),
@@ -56,10 +68,20 @@ pub(crate) enum Reply {
     No,
     Alive { draining: bool, idle: bool },
     Started(Joined),
+    Effort(Effort),
+    Rows(Vec<Bytes>),
     Record(Option<Box<RunRecord>>),
     Shelf(baton_store::Reply),
     Reading(Option<Box<Reading>>),
     Failed(String),
+}
+
+/// What one worker has done in an epoch so far.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Effort {
+    pub versions: u64,
+    /// For how long they took all of its compute threads.
+    pub busy: Duration,
 }
 
 /// What a worker needs to join an epoch. It makes the plan itself.
@@ -75,8 +97,10 @@ pub(crate) struct Start {
     pub sizing: Sizing,
     /// The owner of each shard.
     pub owners: Vec<Rank>,
-    /// Who would own each shard if its owner were lost.
-    pub heirs: Vec<Rank>,
+    /// By rank, each worker's due share of the work that is not sharded.
+    pub capacities: Vec<u64>,
+    /// In the loop, a worker joins its shards into at most so many parts.
+    pub parts_each: usize,
     pub tuning: Tuning,
     /// The data may not fit in memory, so a sharded stage works on only a few of its shards at a time.
     pub is_tight: bool,

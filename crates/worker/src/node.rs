@@ -154,8 +154,13 @@ impl Node {
             Request::Watch(id, sequence) => {
                 yes_or_no(timeout(WATCH_TIME, self.witness.watch(&id, sequence)).await.is_ok())
             }
-            Request::Spare(fence, table, shard, batches) => match self.share(fence) {
-                Some(share) => yes_or_no(share.keep_spare(table, shard, batches).await.is_ok()),
+            Request::Effort(fence) => self.share(fence).map_or(Reply::No, |share| Reply::Effort(share.effort())),
+            Request::Adopt(fence, shard) => match self.share(fence) {
+                Some(share) => yes_or_no(share.adopt(shard).await.is_some()),
+                None => Reply::No,
+            },
+            Request::Rows { fence, table, shard, from_batch } => match self.share(fence) {
+                Some(share) => share.rows_of(table, shard, from_batch).await.map_or(Reply::No, Reply::Rows),
                 None => Reply::No,
             },
             Request::Shelf(baton_store::Request::Put(..)) if self.fleet.is_draining() => {

@@ -1,6 +1,8 @@
 //! Sizes that change how a run goes, and never what it gives. The simulator shrinks them, so that tiny workflows take
 //! the paths of large ones. A crew uses its lead's.
 
+use std::time::Duration;
+
 use baton_plan::Strategy;
 use baton_protocol::{Rank, grid::Grid};
 use serde::{Deserialize, Serialize};
@@ -10,8 +12,6 @@ use serde::{Deserialize, Serialize};
 pub struct Tuning {
     /// How the planner chooses where rows go.
     pub strategy: Strategy,
-    /// Whether each prepared shard is copied to its heir, so that its loss needs no rebuilding.
-    pub spare_shards: bool,
     /// A crew of at least so many sends markers and small frames through the grid, and a smaller one sends all direct.
     pub grid_from_workers: usize,
     /// The windows of all channels that end on one worker add up to this. A sender may pass its window by half, so what
@@ -23,6 +23,12 @@ pub struct Tuning {
     pub rows_per_worker: u64,
     /// Likewise a shard.
     pub rows_per_shard: u64,
+    /// Likewise a shard that keeps no further thread busy, and is there only so that a worker's share can be spread.
+    pub rows_per_spreading_shard: u64,
+    /// The loop takes several shards in one lane, if an exchange would otherwise have a piece for fewer rows than this.
+    pub rows_per_piece: u64,
+    /// The workers' pace is measured over no less time, and shards move only to gain more.
+    pub pace_time: Duration,
     /// No split of an input is made smaller.
     pub min_split_bytes: u64,
     /// Loop End saves up to this much of a version's carried rows, from all workers together, which spares each of them
@@ -36,12 +42,14 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             strategy: Strategy::default(),
-            spare_shards: false,
             grid_from_workers: 48,
             credit_bytes: 20 << 20,
             min_window_bytes: 8 << 10,
             rows_per_worker: 100_000,
             rows_per_shard: 50_000,
+            rows_per_spreading_shard: 800_000,
+            rows_per_piece: 50_000,
+            pace_time: Duration::from_secs(1),
             min_split_bytes: 6 << 20,
             inline_carried_bytes: 2 << 20,
             file_bytes: 8 << 20,
@@ -57,7 +65,8 @@ impl Tuning {
 
     /// The defaults, but for what tests and benchmarks set: `BATON_STRATEGY` runs small data by the plans that large
     /// data gets, and `BATON_CREDIT_BYTES` shows what happens with more or less flow control.
-    /// `BATON_ROUTING` is `mesh` or `grid`, for crews of any size.
+    /// `BATON_ROUTING` is `mesh` or `grid`, for crews of any size. With a large `BATON_PACE_MS` no shard leaves a slow
+    /// worker.
     pub fn from_env() -> Self {
         fn setting<T: std::str::FromStr>(name: &str) -> Option<T> {
             std::env::var(name).ok()?.parse().ok()
@@ -65,13 +74,13 @@ impl Tuning {
         let defaults = Self::default();
         Self {
             strategy: setting("BATON_STRATEGY").unwrap_or(defaults.strategy),
-            spare_shards: setting("BATON_SPARE_SHARDS").unwrap_or(false),
             grid_from_workers: match setting::<String>("BATON_ROUTING").as_deref() {
                 Some("grid") => 0,
                 Some("mesh") => usize::MAX,
                 _ => defaults.grid_from_workers,
             },
             credit_bytes: setting("BATON_CREDIT_BYTES").unwrap_or(defaults.credit_bytes),
+            pace_time: setting("BATON_PACE_MS").map_or(defaults.pace_time, Duration::from_millis),
             ..defaults
         }
     }

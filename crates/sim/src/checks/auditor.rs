@@ -188,6 +188,9 @@ fn note_recovery(world: &World, writer: NodeId, old: &RunRecord, new: &RunRecord
             _ => "epochs: from a checkpoint",
         });
     }
+    if new.epoch == old.epoch && !new.deleted && new.layout.moved != old.layout.moved {
+        world.count("moves of shards");
+    }
     if new.missing.is_some() && old.missing.is_none() {
         world.count("reports that every copy of a file is out of reach");
     }

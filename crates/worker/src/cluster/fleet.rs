@@ -137,7 +137,7 @@ impl Fleet {
 
     pub async fn call_at(&self, name: &str, address: &str, request: &Request) -> Result<Reply, NetError> {
         let traffic =
-            if matches!(request, Request::Shelf(_) | Request::Spare(..)) { Traffic::Bulk } else { Traffic::Control };
+            if matches!(request, Request::Shelf(_) | Request::Rows { .. }) { Traffic::Bulk } else { Traffic::Control };
         let answer = self.peers.call(address, traffic, codec::encode(request)).await;
         match answer {
             Ok(_) => drop(self.suspects.lock().remove(name)),

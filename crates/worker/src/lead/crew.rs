@@ -13,10 +13,10 @@ use tokio::time::Instant;
 
 use crate::{Tuning, cluster::machines, message::Setback, node::Node, submission::Submission};
 
-/// A lost worker's shards go to this many others, which each get an eighth more to do.
-const HEIRS: usize = 8;
-/// A shard that keeps no further thread busy must be this many times as large as one that does.
-const SPREADING_SHARD_FACTOR: usize = 16;
+/// A lost or slow worker's shards go to this many others, which each get a sixteenth more to do.
+const HEIRS: usize = 16;
+/// A very wide crew makes do with fewer, as each sender keeps rows waiting for every shard.
+const MOST_SHARDS: usize = 8000;
 /// A guess at the size of a prepared row.
 const ROW_BYTES: u64 = 48;
 const MOST_SHARDS_EACH: u64 = 64;
@@ -123,12 +123,29 @@ async fn first_available(node: &Node, members: Vec<&Member>) -> Option<Member> {
 /// worker's share had better be spread.
 pub(super) fn layout(node: &Node, submission: &Submission, crew: &[Member]) -> Layout {
     let tuning = &node.config.tuning;
-    let threads = crew.iter().map(|member| member.threads).min().unwrap_or(1).max(1);
-    let affordable = (submission.rows / tuning.rows_per_shard) as usize / crew.len();
-    let shards_each = affordable.clamp(1, threads).max(HEIRS.min(affordable / SPREADING_SHARD_FACTOR));
+    let threads = threads(crew);
+    let affordable = |rows_each: u64| (submission.rows / rows_each) as usize / crew.len();
+    let to_spread = HEIRS.min(affordable(tuning.rows_per_spreading_shard)).min(MOST_SHARDS / crew.len());
+    let shards_each = affordable(tuning.rows_per_shard).clamp(1, threads).max(to_spread / threads * threads);
     // The shards that are being worked on should take no more than half of the memory for tables.
     let to_fit = (2 * threads as u64 * overflow(node, submission, crew)).min(MOST_SHARDS_EACH) as usize;
-    Layout { homes: names(crew), shards: crew.len() * shards_each.max(to_fit) }
+    Layout { homes: names(crew), shards: crew.len() * shards_each.max(to_fit), moved: BTreeMap::new() }
+}
+
+/// Every lane of an exchange has a piece for every part, so a worker's pieces grow with the square of its parts. Many
+/// small parts are still best where that is affordable, as their hash tables fit the cache.
+pub(super) fn parts_each(node: &Node, submission: &Submission, crew: &[Member]) -> usize {
+    if overflow(node, submission, crew) > 0 {
+        return usize::MAX;
+    }
+    let affordable_pieces = (submission.rows / node.config.tuning.rows_per_piece) as usize / crew.len();
+    let affordable = (affordable_pieces / crew.len()).isqrt();
+    // A worker that has inherited a shard is still busy on all threads, as versions overlap.
+    (affordable / threads(crew)).max(1) * threads(crew)
+}
+
+fn threads(crew: &[Member]) -> usize {
+    crew.iter().map(|member| member.threads).min().unwrap_or(1).max(1)
 }
 
 /// How many times over the run's rows may fill a worker's memory for tables: 0 if they fit.

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use super::{
     LoopEnd,
     crew::{self, Strikes},
-    preparation, roll_call,
+    pace, preparation, roll_call,
     saver::Saver,
     tenure::{Deposed, Tenure},
 };
@@ -106,7 +106,8 @@ impl Leading<'_> {
                 strategy: node.config.tuning.strategy,
             },
             is_tight: crew::overflow(node, self.submission, self.crew) > 0,
-            heirs: record.layout.next_owners(&record.workers),
+            capacities: record.layout.capacities(&record.workers),
+            parts_each: crew::parts_each(node, self.submission, self.crew),
             owners: record.layout.owners(&record.workers),
             tuning: node.config.tuning,
             first: head.version + 1,
@@ -121,6 +122,7 @@ impl Leading<'_> {
             ended = Saver::new(self.tenure, &self.loop_end, head, replay).run() => ended?,
             never = self.loop_end.run(&share, self.submission, replay.map(|saved| saved.head.version)) => match never {},
             reviewed = self.review(strikes, lost) => reviewed?,
+            moved = pace::even_out(self.tenure, &share.start), if lost.is_none() => moved?,
         }
         let is_still_led = self.tenure.record().is_led_under(self.tenure.fence);
         Err(if is_still_led { Outcome::Setback(self.rank, Setback::Regroup) } else { Outcome::Done })

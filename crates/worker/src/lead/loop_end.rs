@@ -170,6 +170,8 @@ fn send_open(share: &Arc<Share>, version: Version, last: bool, state: &[Bytes], 
 fn share_out_batches(share: &Share, version: Version, batches: &[Vec<File>]) -> Vec<Work> {
     let crew = &share.start.crew;
     let threads: usize = crew.iter().map(|member| member.threads).sum();
+    let mut capacities = share.start.capacities.clone();
+    capacities.rotate_left(version as usize % crew.len());
     let mut work = vec![Work::default(); crew.len()];
     for (id, stage) in share.plan.stages.iter().enumerate().filter(|(_, stage)| stage.scope == Scope::EachVersion) {
         let Source::Inputs { inputs, .. } = &stage.source else { continue };
@@ -181,7 +183,7 @@ fn share_out_batches(share: &Share, version: Version, batches: &[Vec<File>]) -> 
         };
         let splits: Vec<_> = inputs.iter().flat_map(splits_of).collect();
         let jobs: Vec<_> = splits.iter().map(|(_, split)| Job { weight: split.bytes(), holders: Vec::new() }).collect();
-        for ((input, split), rank) in splits.into_iter().zip(balance(&jobs, crew.len())) {
+        for ((input, split), rank) in splits.into_iter().zip(balance(&jobs, &capacities)) {
             // The largest split goes to another worker in each version, so versions that overlap even each other out.
             let rank = (rank + version as usize) % crew.len();
             work[rank].stages.entry(id).or_default().push(Piece::Split(input, split));

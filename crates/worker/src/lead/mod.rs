@@ -6,6 +6,7 @@
 mod crew;
 mod epoch;
 mod loop_end;
+mod pace;
 mod preparation;
 pub(crate) mod roll_call;
 mod saver;

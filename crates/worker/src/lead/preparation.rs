@@ -142,7 +142,7 @@ impl Preparation<'_> {
             splits.iter().map(|(key, _, split)| Job { weight: split.bytes(), holders: holders(key) }).collect();
 
         let mut must_run = jobs.is_empty();
-        for ((key, input, split), rank) in splits.into_iter().zip(balance(&jobs, self.own.len())) {
+        for ((key, input, split), rank) in splits.into_iter().zip(balance(&jobs, &self.start.capacities)) {
             if kept[rank].contains(&key) {
                 let tables =
                     wanted.iter().filter_map(|target| if let Target::Table(id) = target { Some(*id) } else { None });

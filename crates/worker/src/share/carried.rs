@@ -32,10 +32,10 @@ async fn hand_on(opened: &Opened, table: usize) -> Result<Parts, Fault> {
     let id = share.tables.with_role(Role::Carried(table)).expect("every carried table is in the plan");
     let next = if version == BEFORE_LOOP && first == 1 {
         let start = |table: &_, _, rows: &_| Ok(carried::start(table, rows)?);
-        for_each_shard(opened, table, id, get(Role::StartCarried(table)).await, start).await?
+        for_each_shard(opened, table, id, share.tables.joined(&get(Role::StartCarried(table)).await), start).await?
     } else if version == BEFORE_LOOP {
         let restore = |table: &_, _, rows: &_| Ok(carried::restore(table, rows));
-        for_each_shard(opened, table, id, get(Role::SavedCarried(table)).await, restore).await?
+        for_each_shard(opened, table, id, share.tables.joined(&get(Role::SavedCarried(table)).await), restore).await?
     } else if share.plan.graph.carried[table].update.is_some() {
         changes = get(Role::Update(table)).await;
         let changes = changes.clone();

@@ -146,7 +146,7 @@ impl Inlet {
         let edges = (0..topology.plan.edges.len()).filter(|&edge| topology.plan.edges[edge].to == target);
         let channels_of = |edge| topology.senders(edge).into_iter().map(move |from| (edge, from));
         let channels: Vec<_> = edges.clone().flat_map(channels_of).collect();
-        let queues = if matches!(target, Target::Stage(_)) { topology.parts(topology.placement(target)) } else { 1 };
+        let queues = if matches!(target, Target::Stage(_)) { topology.parts(target) } else { 1 };
         let smallest_window = edges.map(|edge| topology.window_bytes(edge)).min().unwrap_or(0);
         let aligner = if topology.grid.is_some() { Aligner::with_relays } else { Aligner::new };
         let state = State {

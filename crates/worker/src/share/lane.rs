@@ -5,9 +5,9 @@
 use std::sync::Arc;
 
 use baton_columns::Batch;
-use baton_operators::{Lane, OperatorStats, Output};
-use baton_plan::{EdgeId, Placement, StageId, Target};
-use baton_protocol::checkpoint::FileName;
+use baton_operators::{Destinations, Lane, OperatorStats, Output};
+use baton_plan::{EdgeId, Placement, Route, StageId, Target};
+use baton_protocol::{BEFORE_LOOP, checkpoint::FileName};
 
 use super::{carried, inlet::Rows, tables::Parts, topology::Parcel, version::Opened};
 use crate::{message::Fault, meter::Tally, node::trace};
@@ -89,7 +89,25 @@ pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut supply: Supply) -> Re
 impl Slot {
     fn lane(&self, part: usize) -> Result<Lane, Fault> {
         let lookups = self.lookups.iter().map(|parts| parts[part % parts.len()].load()).collect::<Result<_, _>>()?;
-        Ok(self.opened.share.program.lane(self.stage, self.opened.iteration.clone(), lookups))
+        let mut lane = self.opened.share.program.lane(self.stage, self.opened.iteration.clone(), lookups);
+        for &edge in &self.edges {
+            self.destinations(edge).into_iter().for_each(|destinations| lane.direct(edge, destinations));
+        }
+        Ok(lane)
+    }
+
+    /// Where a hashed edge's rows go, unless that is simply to every shard.
+    fn destinations(&self, edge: EdgeId) -> Option<Destinations> {
+        let Opened { share, version, work, .. } = &*self.opened;
+        let (edge, shards) = (&share.plan.edges[edge], share.plan.sizing.shards);
+        match edge.route {
+            Route::Hash(_) | Route::Ask(_) if *version != BEFORE_LOOP => Some(share.topology.loop_destinations.clone()),
+            Route::Hash(_) => {
+                let wanted = work.shards.get(&edge.to).filter(|wanted| wanted.len() < shards)?;
+                Some(Destinations::new((0..shards).map(|shard| wanted.contains(&shard).then_some(shard))))
+            }
+            _ => None,
+        }
     }
 
     /// Rows for a table of this worker are put to rest at once, as no credit holds their sender back.
@@ -102,10 +120,11 @@ impl Slot {
         }
     }
 
-    /// The shard of the lane for `part`, if the stage is sharded.
+    /// The shard of the lane for `part`, if the stage is sharded and runs before the loop.
     fn shard(&self, part: usize) -> Option<usize> {
         let share = &self.opened.share;
-        (share.plan.stages[self.stage].placement == Placement::Sharded).then(|| share.topology.shards[part])
+        (share.plan.stages[self.stage].placement == Placement::Sharded && self.opened.version == BEFORE_LOOP)
+            .then(|| share.topology.shards[part])
     }
 
     fn is_wanted(&self, output: &Output, part: usize) -> bool {

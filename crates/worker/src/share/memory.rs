@@ -155,6 +155,14 @@ impl Stored {
         Arc::new(Self { schema, stashes, resident })
     }
 
+    /// The rows of all of these, of which there is at least one. Nothing is copied.
+    pub fn join(parts: &[&Arc<Self>]) -> Arc<Self> {
+        match parts {
+            [only] => Arc::clone(only),
+            _ => Self::new(parts[0].schema.clone(), parts.iter().flat_map(|part| part.stashes.clone()).collect()),
+        }
+    }
+
     pub fn rows(&self) -> usize {
         self.stashes.iter().map(|stash| stash.rows).sum()
     }

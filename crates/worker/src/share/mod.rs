@@ -8,7 +8,9 @@
 //! has a current state or a current version: the only way to an operator is through that task.
 
 mod carried;
+mod effort;
 mod feedback;
+mod handover;
 mod hub;
 mod inlet;
 mod lane;
@@ -16,7 +18,6 @@ mod memory;
 mod outlet;
 mod prepared;
 mod relay;
-mod spare;
 mod stage;
 mod tables;
 mod topology;
@@ -36,13 +37,8 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-pub(crate) use self::{
-    feedback::evaluate_until,
-    memory::Memory,
-    prepared::{is_split_wise, split_key},
-    stage::tables_read,
-};
 use self::{
+    effort::Timesheet,
     hub::Hub,
     inlet::Inlets,
     outlet::Outlet,
@@ -51,9 +47,15 @@ use self::{
     tables::Tables,
     topology::Topology,
 };
+pub(crate) use self::{
+    feedback::evaluate_until,
+    memory::Memory,
+    prepared::{is_split_wise, split_key},
+    stage::tables_read,
+};
 use crate::{
     lead::{self, LoopEnd},
-    message::{Body, Fault, Holdings, Message, Setback, Start},
+    message::{Body, Effort, Fault, Holdings, Message, Setback, Start},
     meter::Meter,
     node::Node,
     shared::Shared,
@@ -93,6 +95,7 @@ pub(crate) struct Share {
     pinned: Mutex<Pinned>,
     /// By rank. A link is dialled when it is first used, and is never replaced: a new one could have missed a frame.
     links: Vec<OnceLock<Link>>,
+    timesheet: Timesheet,
     silent_checks: Mutex<u32>,
     over: CancellationToken,
 }
@@ -121,12 +124,13 @@ impl Share {
             hub: Hub::default(),
             inlets: Inlets::new(&topology, start.first),
             meter: node.meters.start(&start, rank, &plan),
-            tables: Tables::new(&plan),
+            tables: Tables::new(&topology),
             finished: plan.stages.iter().map(|_| Shared::new(start.first - 1)).collect(),
             is_prepared: Shared::default(),
             pinned: Mutex::new(node.memory.prepared.pin(&topology, &start.crew)),
             links: start.crew.iter().map(|_| OnceLock::new()).collect(),
             rules: Arc::new(baton_columns::RuleCache::new(&plan.graph)),
+            timesheet: Timesheet::new(node.host.runtime.threads()),
             silent_checks: Mutex::new(0),
             over: CancellationToken::new(),
             node: node.clone(),
@@ -145,6 +149,10 @@ impl Share {
 
     pub fn holdings(&self) -> Holdings {
         self.pinned.lock().holdings()
+    }
+
+    pub fn effort(&self) -> Effort {
+        self.timesheet.effort()
     }
 
     pub fn hear_lead(&self) {
@@ -261,6 +269,7 @@ impl Share {
         stage: Option<StageId>,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
+        let _job = self.timesheet.job();
         let stages = self.plan.stages.len();
         let rank = version * (stages as u64 + 1) + stage.map_or(0, |stage| stages - stage) as u64;
         let owner = Digest::of(self.start.run.id.as_bytes()).0 as u64;

@@ -37,7 +37,7 @@ pub(crate) fn split_key(plan: &Plan, input: usize, split: &Split) -> Digest {
     Digest(hasher.digest128())
 }
 
-fn is_kept(plan: &Plan, table: TableId) -> bool {
+pub(super) fn is_kept(plan: &Plan, table: TableId) -> bool {
     plan.tables[table].scope == Scope::Once && plan.tables[table].role == Role::Rows
 }
 
@@ -137,6 +137,11 @@ impl Prepared {
                 [(Extent::Shard(plan.sizing.shards, shard), vec![part.clone()])],
             );
         }
+    }
+
+    pub fn has_shard(&self, plan: &Plan, table: TableId, shard: usize) -> bool {
+        let key = (plan.tables[table].fingerprint, Extent::Shard(plan.sizing.shards, shard));
+        self.cache.lock().entries.contains_key(&key)
     }
 
     /// Drops the least recently used entry that no run is using, if there is one.

@@ -70,17 +70,18 @@ async fn supplies(slot: &Slot) -> Result<Vec<Supply>, Fault> {
     let (opened, share) = (&slot.opened, &slot.opened.share);
     let stage = &share.plan.stages[slot.stage];
     let threads = share.node.host.runtime.threads();
+    let parts = share.topology.parts(Target::Stage(slot.stage));
     let pieces = opened.work.stages.get(&slot.stage).map_or(&[][..], Vec::as_slice);
     Ok(match (&stage.source, stage.placement) {
         (Source::Edges, Placement::Scattered) => (0..threads).map(|_| Supply::Inlet(0)).collect(),
         (Source::Edges, Placement::Sharded) if share.start.is_tight => {
             let gather = |queue| opened.gather(Target::Stage(slot.stage), queue, Keeping::PASSING);
-            let shards = try_join_all((0..share.topology.shards.len()).map(gather).collect::<Vec<_>>()).await?;
+            let shards = try_join_all((0..parts).map(gather).collect::<Vec<_>>()).await?;
             let feed =
                 |shard: Vec<(usize, Arc<Stash>)>| Box::new(shard.into_iter().map(|(_, stash)| stash.load())) as Feed;
             shards.into_iter().map(feed).map(Supply::Feed).collect()
         }
-        (Source::Edges, placement) => (0..share.topology.parts(placement)).map(Supply::Inlet).collect(),
+        (Source::Edges, _) => (0..parts).map(Supply::Inlet).collect(),
         (Source::Table(table), placement) => {
             let parts = share.tables.get(*table, opened.version).await;
             let rows: usize = parts.iter().map(|part| part.rows()).sum();

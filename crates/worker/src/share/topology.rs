@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use baton_columns::{Batch, Column};
-use baton_operators::Output;
+use baton_operators::{Destinations, Output};
 use baton_plan::{EdgeId, Placement, Plan, Route, Scope, Target};
 use baton_protocol::{Rank, frame::Data, grid::Grid};
 
@@ -12,6 +12,11 @@ use crate::{Tuning, message::Start};
 
 /// A longer frame would keep the markers of other channels waiting.
 const MAX_FRAME_BYTES: usize = 1 << 20;
+
+/// Before the loop, whole inputs cross the network. In a crew of more than so many, the smallest window is so many times
+/// larger then, or the load would go in packets of a few KiB. It costs memory that the loop's tables do not need yet.
+const WIDE_CREW: usize = 64;
+const LOADING_FACTOR: usize = 12;
 
 /// Rows for one channel of an edge.
 pub(super) struct Parcel {
@@ -30,6 +35,12 @@ pub(super) struct Topology {
     places: Vec<(Rank, usize)>,
     /// This worker's shards, by part.
     pub shards: Vec<usize>,
+    /// In the loop a part may be several shards. This numbers the parts of all workers, and gives each shard's.
+    pub loop_destinations: Destinations,
+    /// By that number: the part's owner, and which of the owner's it is.
+    loop_places: Vec<(Rank, usize)>,
+    /// How many of them this worker has.
+    pub loop_parts: usize,
     /// By edge.
     windows: Vec<usize>,
 }
@@ -43,9 +54,25 @@ impl Topology {
             places.push((owner, shards[owner].len()));
             shards[owner].push(shard);
         }
-        let grid = start.tuning.grid(workers, lead);
-        let topology =
-            Self { plan, rank, grid, lead, workers, places, shards: shards.swap_remove(rank), windows: Vec::new() };
+        let loop_parts = |rank: Rank| shards[rank].len().min(start.parts_each);
+        let loop_places: Vec<_> =
+            (0..workers).flat_map(|rank| (0..loop_parts(rank)).map(move |part| (rank, part))).collect();
+        let number =
+            |&(owner, part): &(Rank, usize)| loop_places.binary_search(&(owner, part % loop_parts(owner))).ok();
+        let (loop_destinations, loop_parts) = (Destinations::new(places.iter().map(number)), loop_parts(rank));
+        let topology = Self {
+            plan,
+            rank,
+            grid: start.tuning.grid(workers, lead),
+            lead,
+            workers,
+            places,
+            loop_destinations,
+            loop_places,
+            loop_parts,
+            shards: shards.swap_remove(rank),
+            windows: Vec::new(),
+        };
         Self { windows: topology.share_out_credit(&start.tuning), ..topology }
     }
 
@@ -54,9 +81,17 @@ impl Topology {
         placement != Placement::Lead || self.rank == self.lead
     }
 
-    /// How many parts this worker has of what is placed so.
-    pub fn parts(&self, placement: Placement) -> usize {
-        if placement == Placement::Sharded { self.shards.len() } else { 1 }
+    /// How many parts this worker has of a stage or a table.
+    pub fn parts(&self, target: Target) -> usize {
+        let scope = match target {
+            Target::Stage(stage) => self.plan.stages[stage].scope,
+            Target::Table(table) => self.plan.tables[table].scope,
+        };
+        match self.placement(target) {
+            Placement::Sharded if scope == Scope::Once => self.shards.len(),
+            Placement::Sharded => self.loop_parts,
+            _ => 1,
+        }
     }
 
     pub fn placement(&self, target: Target) -> Placement {
@@ -94,7 +129,11 @@ impl Topology {
     pub fn route(&self, Output { edge, shard, batch }: Output, part: usize, parcels: &mut Vec<Parcel>) {
         let (mut receivers, part) = match (&self.plan.edges[edge].route, shard) {
             (Route::Answer, Some(asker)) => (asker..asker + 1, 0),
-            (_, Some(shard)) => (self.places[shard].0..self.places[shard].0 + 1, self.places[shard].1),
+            (_, Some(destination)) => {
+                let places = if self.scope(edge) == Scope::Once { &self.places } else { &self.loop_places };
+                let (owner, part) = places[destination];
+                (owner..owner + 1, part)
+            }
             (Route::Local, _) => (self.rank..self.rank + 1, part),
             (Route::Lead, _) => (self.lead..self.lead + 1, 0),
             (Route::Broadcast, _) => (0..self.workers, 0),
@@ -139,6 +178,10 @@ impl Topology {
         matches!(self.plan.edges[edge], baton_plan::Edge { route: Route::Local, to: Target::Table(_), .. })
     }
 
+    fn is_wide_load(&self, edge: EdgeId) -> bool {
+        self.scope(edge) == Scope::Once && self.workers > WIDE_CREW
+    }
+
     /// Each edge of a scope gets an equal part of the credit, and each of its channels an equal part of that. This goes
     /// by the lead, which has the most channels, so that both ends of a channel come to the same window.
     fn share_out_credit(&self, tuning: &Tuning) -> Vec<usize> {
@@ -146,7 +189,8 @@ impl Topology {
         let window = |edge: EdgeId| {
             let rivals = edges.clone().filter(|&other| self.scope(other) == self.scope(edge) && !self.is_free(other));
             let channels = (0..self.workers).filter(|&from| self.has_channel(edge, from, self.lead));
-            (tuning.credit_bytes / rivals.count().max(1) / channels.count().max(1)).max(tuning.min_window_bytes)
+            let least = tuning.min_window_bytes * if self.is_wide_load(edge) { LOADING_FACTOR } else { 1 };
+            (tuning.credit_bytes / rivals.count().max(1) / channels.count().max(1)).max(least)
         };
         edges.clone().map(window).collect()
     }

@@ -109,15 +109,11 @@ impl Opened {
         );
         share.meter.add_version(version);
         if version == BEFORE_LOOP {
-            for table in (0..share.plan.tables.len()).filter(|&table| self.is_read_by_the_loop(table)) {
-                if share.start.tuning.spare_shards && self.is_live(Target::Table(table)) {
-                    share.spawn(share.clone().send_spares(table));
-                }
-            }
             *share.pinned.lock() = Default::default();
             share.is_prepared.update(|is_prepared| *is_prepared = true);
         } else {
             let carried = carried::save(self, carried).await?;
+            share.timesheet.end_version();
             share.send_checkpoint(version, carried);
         }
         Ok(())
@@ -191,7 +187,7 @@ impl Opened {
     async fn fill(&self, table: TableId) -> Result<(), Fault> {
         let (share, version) = (&self.share, self.version);
         let splits = self.splits_read_into(table);
-        let count = splits.as_ref().map_or(share.topology.parts(share.plan.tables[table].placement), Vec::len);
+        let count = splits.as_ref().map_or(share.topology.parts(Target::Table(table)), Vec::len);
         let mut arrived = vec![Vec::new(); count];
         for (part, stash) in self.gather(Target::Table(table), 0, share.tables.keeping(table)).await? {
             arrived[part % count].push(stash);

@@ -1,0 +1,90 @@
+//! Watches each worker's pace, and moves shards from the slow to the fast. They are copied while the loop runs; then a
+//! new epoch begins, in which their new owners find them among their prepared tables.
+
+use std::{future::pending, time::Duration};
+
+use baton_protocol::{
+    copies::Member,
+    pace::{Move, Outlook, Pace, moves},
+};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use super::tenure::{Deposed, Tenure};
+use crate::{
+    message::{Effort, Reply, Request, Start},
+    node::Node,
+};
+
+/// With fewer shards to a worker, a single one is too coarse a step.
+const LEAST_SHARDS_EACH: usize = 4;
+/// Pace is measured over at least so many versions. Each later stretch is longer, as asking a wide crew is not free.
+const FIRST_STRETCH_VERSIONS: u64 = 4;
+
+/// Returns once shards have moved.
+pub(super) async fn even_out(tenure: &Tenure, start: &Start) -> Result<(), Deposed> {
+    let (node, record) = (&tenure.node, tenure.record());
+    let shards_each = record.layout.shards / record.layout.homes.len();
+    if shards_each < LEAST_SHARDS_EACH || start.is_tight {
+        return pending().await;
+    }
+    let mut readings: Vec<(Instant, Vec<Effort>)> = Vec::new();
+    let (mut due, mut stretch) = (start.first, FIRST_STRETCH_VERSIONS);
+    loop {
+        sleep(start.tuning.pace_time).await;
+        let saved = tenure.record().saved_version();
+        if saved < due {
+            continue;
+        }
+        due = saved + stretch;
+        stretch += 1;
+        readings.extend(efforts(node, start).await.map(|efforts| (Instant::now(), efforts)));
+        let [.., (_, oldest), (then, older), (now, newest)] = &readings[..] else { continue };
+
+        let mut crew: Vec<_> = (0..start.crew.len())
+            .map(|rank| [newest[rank].per_version_since(older[rank]), older[rank].per_version_since(oldest[rank])])
+            .map(|seconds| Pace { seconds, shards: 0, movable: Vec::new() })
+            .collect();
+        for (shard, &owner) in start.owners.iter().enumerate() {
+            crew[owner].shards += 1;
+            crew[owner].movable.extend(record.layout.may_move(shard).then_some(shard));
+        }
+        let outlook = Outlook {
+            iterations: record.facts.iterations.saturating_sub(saved),
+            iteration: (*now - *then) / (newest[start.lead].versions - older[start.lead].versions).max(1) as u32,
+            least_gain: start.tuning.pace_time,
+            most_shards: shards_each + shards_each / 2,
+        };
+        let copied = copy(node, start, moves(crew, outlook)).await;
+        if !copied.is_empty() {
+            tracing::info!(run = start.run.id, shards = copied.len(), "shards move away from slow workers");
+            tenure.write(|record| record.layout.apply(&copied, &record.workers)).await?;
+            return Ok(());
+        }
+        readings.drain(..readings.len() - 2);
+    }
+}
+
+impl Effort {
+    fn per_version_since(self, earlier: Self) -> f64 {
+        let busy: Duration = self.busy.saturating_sub(earlier.busy);
+        busy.as_secs_f64() / self.versions.saturating_sub(earlier.versions).max(1) as f64
+    }
+}
+
+async fn efforts(node: &Node, start: &Start) -> Option<Vec<Effort>> {
+    let ask = async |member: &Member| match node.fleet.call(member, &Request::Effort(start.fence)).await {
+        Ok(Reply::Effort(effort)) => Some(effort),
+        _ => None,
+    };
+    join_all(start.crew.iter().map(ask).collect::<Vec<_>>()).await.into_iter().collect()
+}
+
+/// Gives the moves whose rows have arrived.
+async fn copy(node: &Node, start: &Start, moves: Vec<Move>) -> Vec<Move> {
+    let copy = async |moved: Move| {
+        let reply = node.fleet.call(&start.crew[moved.to], &Request::Adopt(start.fence, moved.shard)).await;
+        matches!(reply, Ok(Reply::Yes)).then_some(moved)
+    };
+    join_all(moves.into_iter().map(copy).collect::<Vec<_>>()).await.into_iter().flatten().collect()
+}

@@ -1,0 +1,71 @@
+//! Copies a shard's prepared rows to its next owner, while the loop goes on.
+
+use std::sync::Arc;
+
+use baton_columns::Batch;
+use baton_plan::{Placement, Scope, TableId};
+use baton_protocol::{BEFORE_LOOP, Version};
+use bytes::Bytes;
+
+use super::{Share, memory::Stored, prepared::is_kept, stage::tables_read};
+use crate::message::{Reply, Request};
+
+/// About this much is asked for at a time.
+const CHUNK_BYTES: usize = 2 << 20;
+/// The copy goes ahead of the loop's work, or the slowest worker, which is never idle, would never get to it.
+const URGENT: Version = BEFORE_LOOP;
+
+impl Share {
+    /// Fetches the shard from its owner, and leaves it where the next epoch looks for prepared tables.
+    pub async fn adopt(self: Arc<Self>, shard: usize) -> Option<()> {
+        let owner = &self.start.crew[*self.start.owners.get(shard)?];
+        let prepared = &self.node.memory.prepared;
+        for table in self.movable_tables().into_iter().filter(|&table| !prepared.has_shard(&self.plan, table, shard)) {
+            let mut stashes = Vec::new();
+            loop {
+                let request = Request::Rows { fence: self.start.fence, table, shard, from_batch: stashes.len() };
+                let Reply::Rows(batches) = self.node.fleet.call(owner, &request).await.ok()? else { return None };
+                if batches.is_empty() {
+                    break;
+                }
+                let (node, keeping) = (self.node.clone(), self.tables.keeping(table));
+                let stash = move |bytes| Some(node.memory.stash(Batch::decode(bytes).ok()?, keeping));
+                let stash_all = || batches.into_iter().map(stash).collect::<Option<Vec<_>>>();
+                stashes.extend(self.compute(URGENT, None, stash_all).await?);
+            }
+            let part = Stored::new(self.plan.tables[table].schema.clone(), stashes);
+            prepared.keep_shard(&self.plan, table, shard, &part);
+        }
+        Some(())
+    }
+
+    /// The next batches of one of this worker's shards. There are none after the last.
+    pub async fn rows_of(&self, table: TableId, shard: usize, from_batch: usize) -> Option<Vec<Bytes>> {
+        let part = self.topology.shards.binary_search(&shard).ok()?;
+        if !self.movable_tables().contains(&table) {
+            return None;
+        }
+        let part = self.tables.try_get(table, BEFORE_LOOP)?.swap_remove(part);
+        let encode = move || {
+            let (mut batches, mut bytes) = (Vec::new(), 0);
+            for stash in part.stashes.iter().skip(from_batch) {
+                if bytes >= CHUNK_BYTES {
+                    break;
+                }
+                let batch = stash.load().ok()?.encode();
+                bytes += batch.len();
+                batches.push(batch);
+            }
+            Some(batches)
+        };
+        self.compute(URGENT, None, encode).await
+    }
+
+    /// The sharded prepared tables that the loop reads. A new epoch makes or restores all others.
+    fn movable_tables(&self) -> Vec<TableId> {
+        let in_loop = self.plan.stages.iter().filter(|stage| stage.scope != Scope::Once);
+        let is_movable =
+            |&table: &TableId| is_kept(&self.plan, table) && self.plan.tables[table].placement == Placement::Sharded;
+        in_loop.flat_map(tables_read).filter(is_movable).collect()
+    }
+}
