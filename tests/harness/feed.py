@@ -11,7 +11,7 @@ class FedRun:
     """Submits a case with one stream, of which only the first batch is there. `last` is its last version."""
 
     def __init__(self, cluster, folder, *submit_options, case="loop/carry_in_flight"):
-        self.cluster, self.folder, self.case = cluster, folder, load_case(case)
+        self.cluster, self.folder, self.case = cluster, folder, load_case(case) if isinstance(case, str) else case
         self.workflow, self.data = self.case.write(folder)
         self.want = self.case.answer(self.data, folder / "want")
         workflow = oracle.Workflow.parse(self.case.workflow)

@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use baton_delivery::Connection;
 use baton_host::Host;
 use baton_worker::{Config, Worker};
 use tokio::net::TcpListener;
@@ -20,7 +21,8 @@ use crate::{
 const TRACE_TARGET: &str = "baton::trace";
 
 #[derive(clap::Args)]
-#[command(after_help = "BATON_LOG=debug logs more. BATON_TRACE=1 writes every marker to DIR/trace.jsonl.")]
+#[command(after_help = "BATON_POSTGRES_NAME=postgres://... gives sinks a connection called `name`.\n\
+    BATON_LOG=debug logs more. BATON_TRACE=1 writes every marker to DIR/trace.jsonl.")]
 pub struct WorkerArgs {
     /// The folder for all that it keeps on disk
     #[arg(long)]
@@ -90,12 +92,15 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
                 .await
                 .with_context(|| format!("cannot listen on {}; choose another --listen", args.listen))?,
         };
-        let config = configure(&args, listener.local_addr()?, trace);
+        let connections = Connection::from_env()?;
+        let mut config = configure(&args, listener.local_addr()?, trace);
+        config.connections.extend(connections.iter().map(|connection| connection.name().to_owned()));
         let catalog = baton_catalog::connect(&args.catalog)?;
         let (host, clients) = Host::real(&args.dir, listener, threads)
             .with_context(|| format!("cannot use the folder {}", args.dir.display()))?;
         tracing::info!(config.name, config.machine, config.address, config.memory_bytes, threads, "worker starts");
-        let worker = Worker::start(config, host, catalog);
+        let worker = Worker::start(config, host, catalog.clone());
+        baton_delivery::start(&worker, &catalog, connections);
         Ok(tokio::spawn(baton_api::serve(worker, clients)).await??)
     })
 }
@@ -115,6 +120,7 @@ fn configure(args: &WorkerArgs, bound: std::net::SocketAddr, trace: bool) -> Con
         address: args.advertise.clone().unwrap_or_else(|| format!("{host}:{}", bound.port())),
         memory_bytes: args.memory.unwrap_or_else(|| resources::memory_each(1)),
         host_name,
+        connections: Vec::new(),
         trace,
         tuning: baton_worker::Tuning::from_env(),
     }

@@ -21,7 +21,8 @@ const FILE_BYTES: usize = 32 << 20;
 
 /// All of a run's output has arrived, and the last of it is being written.
 pub struct Download {
-    status: RunStatus,
+    /// The run, as of its last page.
+    pub status: RunStatus,
     writer: JoinHandle<Result<u64, Error>>,
 }
 

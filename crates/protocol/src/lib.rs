@@ -11,6 +11,7 @@ pub mod checkpoint;
 pub mod codec;
 pub mod copies;
 pub mod credit;
+pub mod delivery;
 mod digest;
 pub mod explanation;
 pub mod frame;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Digest, Epoch, Fence, Version,
     checkpoint::{FileName, RunKey},
+    delivery::Destination,
     layout::Layout,
     ledger::Ending,
     view::{Control, Phase, Refusal, RunStatus},
@@ -60,6 +61,8 @@ pub struct Facts {
     pub submitted_at_ms: u64,
     /// The digest of the submission: the workflow, the pinned inputs, and a random number.
     pub submission: Digest,
+    /// The sinks that go to PostgreSQL.
+    pub destinations: Vec<Destination>,
 }
 
 /// The worker that holds Loop End.
@@ -232,6 +235,7 @@ impl RunRecord {
             workers: self.workers.clone(),
             submitted_at_ms: self.facts.submitted_at_ms,
             orders: self.orders,
+            deliveries: self.facts.destinations.iter().map(Destination::unreported).collect(),
             unconfirmed: false,
         }
     }
@@ -242,8 +246,8 @@ mod tests {
     use super::*;
 
     fn led_under(fence: Fence) -> RunRecord {
-        let (name, owner) = Default::default();
-        let facts = Facts { name, owner, iterations: 9, submitted_at_ms: 0, submission: Digest(1) };
+        let (name, owner, destinations) = Default::default();
+        let facts = Facts { name, owner, iterations: 9, submitted_at_ms: 0, submission: Digest(1), destinations };
         let mut record = RunRecord::new("run".into(), facts, None);
         record.claim(Lead { name: "a".into(), address: String::new(), fence }, vec![]);
         record

@@ -69,6 +69,7 @@ impl Cluster {
             address: address(node),
             // With the smaller budget nearly every table is spilled.
             memory_bytes: self.world.chance.pick(&[64 << 10, 1 << 30, 1 << 30]),
+            connections: Vec::new(),
             trace: true,
             tuning: self.tuning,
         };

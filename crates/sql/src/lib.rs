@@ -16,7 +16,7 @@ mod types;
 
 use arrow::datatypes::SchemaRef;
 use baton_plan::Graph;
-use baton_protocol::view::Mistake;
+use baton_protocol::{delivery::Destination, view::Mistake};
 
 use crate::file::{Kind, Sections};
 pub use crate::predicate::Predicates;
@@ -72,6 +72,16 @@ impl Workflow {
     /// The inputs, in the order of the file.
     pub fn inputs(&self) -> &[InputPath] {
         &self.inputs
+    }
+
+    /// The sinks that go to PostgreSQL, each with the line and column of its connection's name.
+    pub fn destinations(&self) -> Vec<(Destination, usize, usize)> {
+        let named = self.sections.sinks.iter().filter_map(|sink| {
+            let to = sink.destination.as_ref()?;
+            let [sink, connection, table] = [&sink.name, &to.connection, &to.table].map(|it| it.value.to_string());
+            Some((Destination { sink, connection, table }, to.connection.line, to.connection.column))
+        });
+        named.collect()
     }
 
     /// The graph, or every mistake, in the order of the file. `facts` has one entry for each of [`Self::inputs`].

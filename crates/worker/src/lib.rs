@@ -6,6 +6,7 @@
 //! worker answers any client (`requests`, `pages`).
 
 mod cluster;
+mod deliveries;
 mod ipc;
 mod lead;
 mod message;

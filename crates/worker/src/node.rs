@@ -43,6 +43,8 @@ pub struct Config {
     pub address: String,
     /// Its memory budget.
     pub memory_bytes: u64,
+    /// The names of the PostgreSQL connections that it has been given.
+    pub connections: Vec<String>,
     /// Whether it reports every marker, operator and checkpoint, as `tracing` events with the target `baton::trace`.
     pub trace: bool,
     /// The sizes that the runs which it leads go by.

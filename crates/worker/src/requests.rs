@@ -17,7 +17,7 @@ use futures::future::join_all;
 use crate::{
     Worker,
     cluster::{Entry, machines},
-    lead,
+    deliveries, lead,
     message::{Reply, Request},
     submission::Submission,
 };
@@ -36,9 +36,11 @@ impl Worker {
             return Ok(self.show(record).await);
         }
 
+        let workflow = request.workflow.clone();
         let (owner, nonce) = (request.owner.clone(), node.host.runtime.random());
         let checked = node.host.compute(Turn { owner: nonce, rank: 0 }, move || Submission::new(&request, nonce));
         let (submission, graph) = checked.await.map_err(Refusal::Mistakes)?;
+        let destinations = deliveries::destinations(node, &workflow).await?;
         let bytes = codec::encode(&submission);
         let since_1970 = node.host.runtime.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
         let facts = Facts {
@@ -47,6 +49,7 @@ impl Worker {
             iterations: graph.iterations,
             submitted_at_ms: since_1970.as_millis() as u64,
             submission: Digest::of(&bytes),
+            destinations,
         };
         node.submissions
             .save(&RunRecord::new(id.clone(), facts.clone(), entry.record.as_ref()), submission, &bytes)
@@ -74,12 +77,18 @@ impl Worker {
     /// One run. Without a catalog quorum it is reported as paused, if the workers can tell how far it has come.
     pub async fn status(&self, id: &str) -> Result<RunStatus, Refusal> {
         match self.0.registry.get(id).await {
-            Ok(entry) => Ok(self.show(existing(&entry, id)?).await),
+            Ok(entry) => {
+                let mut status = self.show(existing(&entry, id)?).await;
+                deliveries::describe(&self.0, std::slice::from_mut(&mut status)).await;
+                Ok(status)
+            }
             Err(no_quorum) => {
                 let remembered = self.0.witness.canvass(id).await.filter(|record| !record.deleted);
                 let mut record = remembered.ok_or_else(|| unavailable(no_quorum.clone()))?;
                 record.report(Phase::Paused, Some(no_quorum.to_string()));
-                Ok(RunStatus { unconfirmed: true, ..record.status() })
+                let mut status = RunStatus { unconfirmed: true, ..record.status() };
+                status.deliveries.iter_mut().for_each(|delivery| delivery.reason = Some(no_quorum.to_string()));
+                Ok(status)
             }
         }
     }
@@ -87,7 +96,9 @@ impl Worker {
     /// Every run, by id.
     pub async fn runs(&self) -> Result<Vec<RunStatus>, Refusal> {
         let records = self.0.registry.list().await.map_err(unavailable)?;
-        Ok(records.iter().filter(|record| !record.deleted).map(RunRecord::status).collect())
+        let mut runs: Vec<_> = records.iter().filter(|record| !record.deleted).map(RunRecord::status).collect();
+        deliveries::describe(&self.0, &mut runs).await;
+        Ok(runs)
     }
 
     /// Every worker, by name.

@@ -2,6 +2,7 @@
 
 pub mod check;
 pub mod control;
+mod delivered;
 pub mod demo;
 pub mod explain;
 pub mod generate;

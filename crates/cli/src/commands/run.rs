@@ -9,7 +9,7 @@ use anyhow::{Result, anyhow};
 use baton_client::{Client, Event, Output, Until};
 use baton_protocol::view::{RunStatus, Submit};
 
-use super::{explain, results::Outcome, status::note_if_on_one_host, submit};
+use super::{delivered, explain, results::Outcome, status::note_if_on_one_host, submit};
 use crate::{
     args::{DEFAULT_TIMEOUT_S, Source, WorkflowArgs, parse_count, parse_id, parse_size},
     interrupt::{Interrupt, Interrupted},
@@ -98,7 +98,9 @@ impl Job<'_> {
                     watch(&cluster, &page.status);
                 }
             };
-            let download = client.download(&self.submission.id, self.output, Until::End, watch).await?;
+            let mut download = client.download(&self.submission.id, self.output, Until::End, watch).await?;
+            drop(progress);
+            delivered::wait(&client, &mut download.status).await?;
             if self.explain {
                 explain::note(&client, &self.submission.id).await;
             }
@@ -119,7 +121,9 @@ impl Job<'_> {
             submit::send(&client, self.source, &self.submission, self.format).await?;
             show::note(format_args!("submitted as {id}"));
             let mut progress = Progress::new();
-            let download = client.download(id, self.output, Until::End, |event| progress.show(event)).await?;
+            let mut download = client.download(id, self.output, Until::End, |event| progress.show(event)).await?;
+            drop(progress);
+            delivered::wait(&client, &mut download.status).await?;
             let outcome = Outcome::of(download, began).await;
             if self.explain {
                 explain::note(&client, id).await;

@@ -57,6 +57,7 @@ fn describe(status: &RunStatus) -> String {
         let workers = show::count(status.workers.len(), "worker");
         text += &format!("\nepoch {}, on {workers}, with Loop End on {lead}", status.epoch);
     }
+    text.extend(status.deliveries.iter().map(|delivery| format!("\n{}", show::delivery(delivery))));
     if status.unconfirmed {
         text += "\nthe catalog has no quorum in reach, so this is only the newest that these workers have seen";
     }
@@ -69,7 +70,8 @@ fn list_runs(runs: &[RunStatus]) -> String {
     }
     let row = |run: &RunStatus| {
         let saved = format!("{} of {}", run.saved_version, run.iterations);
-        let reason = run.reason.as_deref().and_then(|reason| reason.lines().next()).unwrap_or_default();
+        let reason = run.reason.as_ref().or(run.deliveries.iter().find_map(|delivery| delivery.reason.as_ref()));
+        let reason = reason.and_then(|reason| reason.lines().next()).unwrap_or_default();
         vec![run.id.clone(), run.name.clone(), run.owner.clone(), show::phase(run.phase), saved, reason.to_owned()]
     };
     show::table(&["RUN", "WORKFLOW", "OWNER", "PHASE", "SAVED", "REASON"], runs.iter().map(row).collect())

@@ -10,7 +10,10 @@ use std::{
     io::{self, Write},
 };
 
-use baton_protocol::view::{Phase, RunStatus};
+use baton_protocol::{
+    delivery::Delivery,
+    view::{Phase, RunStatus},
+};
 pub use explanation::explanation;
 pub use mistakes::mistakes;
 pub use progress::Progress;
@@ -68,6 +71,13 @@ pub fn standing(status: &RunStatus) -> String {
     let reason = status.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
     let limit = if status.phase == Phase::Finished { String::new() } else { format!(" of {}", status.iterations) };
     format!("{} at version {}{limit}{reason}", phase(status.phase), status.saved_version)
+}
+
+/// Such as `queue is in the table reviews on claims_db up to version 7; waiting: the database does not answer`.
+pub fn delivery(delivery: &Delivery) -> String {
+    let Delivery { sink, connection, table, version, reason } = delivery;
+    let reason = reason.as_ref().map(|reason| format!("; waiting: {reason}")).unwrap_or_default();
+    format!("{sink} is in the table {table} on {connection} up to version {version}{reason}")
 }
 
 /// Such as `1 row` or `12,000 rows`.

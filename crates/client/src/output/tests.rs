@@ -39,6 +39,7 @@ fn page(uid: &str, versions: RangeInclusive<Version>) -> Page {
         workers: vec![],
         submitted_at_ms: 0,
         orders: 1,
+        deliveries: vec![],
         unconfirmed: false,
     };
     Page { status, columns: saved(0), versions: versions.map(saved).collect() }

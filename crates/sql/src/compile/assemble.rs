@@ -112,6 +112,7 @@ impl Compiler<'_> {
         let schema = self.nodes[table.node].schema.clone();
         let order_by = tables::positions(&sink.order_by, &from.value, &schema, &mut self.mistakes);
         tables::check_output(&table.names, &schema).map_err(|problem| self.report(from, &origin, [problem])).ok()?;
+        self.mistakes.extend(sink.destination.as_ref().and_then(|destination| destination.check_columns(&schema)));
         Some(Sink { name: sink.name.value.to_string(), schema, from: table.node, order_by })
     }
 }

@@ -1,5 +1,6 @@
 //! The workflow file: its YAML, its sections, and the way back from a place in a query to a line of the file.
 
+mod destination;
 mod sections;
 mod text;
 mod yaml;

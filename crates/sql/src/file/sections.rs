@@ -6,6 +6,7 @@ use baton_protocol::view::Mistake;
 
 use super::{
     Text,
+    destination::DestinationSection,
     yaml::{self, Shape, Yaml},
 };
 use crate::problem::suggest;
@@ -73,6 +74,7 @@ pub struct SinkSection {
     pub name: Text,
     pub from: Text,
     pub order_by: Vec<Text>,
+    pub destination: Option<DestinationSection>,
 }
 
 impl Sections {
@@ -144,11 +146,24 @@ impl Sections {
     }
 
     fn read_sink(&mut self, name: &Text, sink: &Yaml) {
-        let [from, order_by] = self.fields(Some(sink), "a sink", ["from", "order_by"]);
+        let [from, order_by, postgres] = self.fields(Some(sink), "a sink", ["from", "order_by", "postgres"]);
+        let destination = postgres.and_then(|postgres| self.read_destination(name, postgres));
         let order_by = order_by.map(|columns| self.column_names(columns)).unwrap_or_default();
         if let Some(from) = self.required(name, "from", from).and_then(|from| self.scalar(from, "a table's name")) {
-            self.sinks.push(SinkSection { name: name.clone(), from, order_by });
+            self.sinks.push(SinkSection { name: name.clone(), from, order_by, destination });
         }
+    }
+
+    fn read_destination(&mut self, sink: &Text, postgres: &Yaml) -> Option<DestinationSection> {
+        let [connection, table] = self.fields(Some(postgres), "`postgres`", ["connection", "table"]);
+        let owner = Text { value: "postgres".into(), ..postgres.text.clone() };
+        let connection = self.required(&owner, "connection", connection).and_then(|it| self.scalar(it, "a name"))?;
+        let table = table.map_or(Some(sink.clone()), |table| self.scalar(table, "a table's name"))?;
+        let destination = DestinationSection { connection, table };
+        let mistakes = destination.mistakes(self.sinks.iter().filter_map(|sink| sink.destination.as_ref()));
+        let is_sound = mistakes.is_empty();
+        self.mistakes.extend(mistakes);
+        is_sound.then_some(destination)
     }
 
     fn define(&mut self, table: Definition) {

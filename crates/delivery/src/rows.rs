@@ -1,0 +1,147 @@
+//! A sink's columns as PostgreSQL's types, and its rows as the text that `COPY` reads.
+//!
+//! Text, and not the binary form, so that a table which someone has made beforehand may have other types that fit.
+
+use std::{fmt::Write, io::Cursor};
+
+use arrow::{
+    array::{Array, AsArray, RecordBatch},
+    datatypes::DataType,
+    error::ArrowError,
+    ipc::reader::StreamReader,
+    util::display::{ArrayFormatter, FormatOptions},
+};
+use bytes::Bytes;
+
+pub type Batches = StreamReader<Cursor<Bytes>>;
+
+/// What has no like in PostgreSQL becomes text, as `baton` prints it.
+pub fn column_type(data_type: &DataType) -> String {
+    use DataType::*;
+    let name = match data_type {
+        Boolean => "boolean",
+        Int8 | Int16 | UInt8 => "smallint",
+        Int32 | UInt16 => "integer",
+        Int64 | UInt32 => "bigint",
+        UInt64 | Decimal32(..) | Decimal64(..) | Decimal128(..) | Decimal256(..) => "numeric",
+        Float16 | Float32 => "real",
+        Float64 => "double precision",
+        Binary | FixedSizeBinary(_) => "bytea",
+        Date32 => "date",
+        Time32(_) | Time64(_) => "time",
+        Date64 | Timestamp(_, None) => "timestamp",
+        Timestamp(_, Some(_)) => "timestamptz",
+        List(item) if !item.data_type().is_nested() => return column_type(item.data_type()) + "[]",
+        _ => "text",
+    };
+    name.into()
+}
+
+/// The rows that one version gives one sink, a few at a time.
+pub struct Pieces {
+    batches: Batches,
+    /// What is left of the last batch.
+    rest: Option<RecordBatch>,
+    /// The columns before `_row`.
+    prefix: String,
+    rows: u64,
+}
+
+impl Pieces {
+    pub fn new(batches: Batches, prefix: String) -> Self {
+        Self { batches, rest: None, prefix, rows: 0 }
+    }
+
+    /// The lines of at most `limit` more rows.
+    pub fn next(&mut self, limit: usize) -> Result<Option<String>, ArrowError> {
+        let Some(batch) = self.rest.take().map(Ok).or_else(|| self.batches.next()).transpose()? else {
+            return Ok(None);
+        };
+        let rows = batch.num_rows().min(limit);
+        self.rest = (rows < batch.num_rows()).then(|| batch.slice(rows, batch.num_rows() - rows));
+        let columns: Vec<_> = batch.columns().iter().map(|column| Values::new(column)).collect::<Result<_, _>>()?;
+        let (mut lines, mut value) = (String::new(), String::new());
+        for row in 0..rows {
+            self.rows += 1;
+            write!(lines, "{}{}", self.prefix, self.rows).expect("a string takes any text");
+            for column in &columns {
+                lines.push('\t');
+                value.clear();
+                if column.write(row, &mut value)? { escape(&value, &mut lines) } else { lines.push_str("\\N") }
+            }
+            lines.push('\n');
+        }
+        Ok(Some(lines))
+    }
+}
+
+/// A column's values, as PostgreSQL reads them.
+struct Values<'a> {
+    array: &'a dyn Array,
+    form: Form<'a>,
+}
+
+enum Form<'a> {
+    /// With what comes before each value.
+    Scalar(&'static str, ArrayFormatter<'a>),
+    List(&'a [i32], Box<Values<'a>>),
+}
+
+impl<'a> Values<'a> {
+    fn new(array: &'a dyn Array) -> Result<Self, ArrowError> {
+        const OPTIONS: FormatOptions = FormatOptions::new().with_display_error(false).with_null("NULL");
+        let form = match array.data_type() {
+            DataType::List(item) if !item.data_type().is_nested() => {
+                let list = array.as_list::<i32>();
+                Form::List(list.value_offsets(), Box::new(Self::new(list.values())?))
+            }
+            DataType::Binary | DataType::FixedSizeBinary(_) => {
+                Form::Scalar("\\x", ArrayFormatter::try_new(array, &OPTIONS)?)
+            }
+            _ => Form::Scalar("", ArrayFormatter::try_new(array, &OPTIONS)?),
+        };
+        Ok(Self { array, form })
+    }
+
+    /// Gives false, and writes nothing, for a NULL.
+    fn write(&self, row: usize, out: &mut String) -> Result<bool, ArrowError> {
+        if self.array.is_null(row) || self.array.data_type().is_null() {
+            return Ok(false);
+        }
+        match &self.form {
+            Form::Scalar(prefix, formatter) => {
+                out.push_str(prefix);
+                formatter.value(row).write(out)?;
+            }
+            Form::List(offsets, items) => {
+                let mut item = String::new();
+                out.push('{');
+                for at in offsets[row]..offsets[row + 1] {
+                    out.push_str(if at > offsets[row] { "," } else { "" });
+                    item.clear();
+                    if items.write(at as usize, &mut item)? {
+                        out.extend(["\"", &item.replace('\\', "\\\\").replace('"', "\\\""), "\""]);
+                    } else {
+                        out.push_str("NULL");
+                    }
+                }
+                out.push('}');
+            }
+        }
+        Ok(true)
+    }
+}
+
+fn escape(value: &str, out: &mut String) {
+    for character in value.chars() {
+        match character {
+            '\\' => out.push_str("\\\\"),
+            '\t' => out.push_str("\\t"),
+            '\n' => out.push_str("\\n"),
+            '\r' => out.push_str("\\r"),
+            // PostgreSQL's text cannot hold it, and one such claim would hold up the queue for good.
+            '\0' => out.push(char::REPLACEMENT_CHARACTER),
+            other => out.push(other),
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Chooses a connection's courier. Whoever wrote its report last has the seat, and keeps it by writing again.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_catalog::{Catalog, Entry, Revision, Unavailable};
+use baton_protocol::{
+    codec,
+    delivery::{REPORTS, Report},
+};
+use baton_worker::Worker;
+use tokio::time::{sleep, timeout};
+
+use crate::{Connection, courier::Courier};
+
+/// A report that has stood still for this long is a dead courier's.
+const LEASE: Duration = Duration::from_secs(3);
+const BEAT: Duration = Duration::from_secs(1);
+/// The least time between two reports.
+const REPORT_GAP: Duration = Duration::from_millis(100);
+/// Each member lengthens the pause between looks by this, so that the catalog's load does not grow with the fleet.
+const PAUSE_PER_MEMBER: Duration = Duration::from_millis(100);
+
+/// Has the worker stand by as the courier of each connection, and be that whenever no other is.
+pub fn start(worker: &Worker, catalog: &Arc<dyn Catalog>, connections: Vec<Connection>) {
+    for connection in connections {
+        let serving = tokio::spawn(serve(worker.clone(), catalog.clone(), connection));
+        // It ends only by a panic, which is a broken invariant.
+        tokio::spawn(async { serving.await.unwrap_or_else(|_| std::process::abort()) });
+    }
+}
+
+async fn serve(worker: Worker, catalog: Arc<dyn Catalog>, connection: Connection) {
+    let (name, key) = (worker.name().to_owned(), format!("{REPORTS}{}", connection.name));
+    let seat = Seat { worker, name, catalog, key, connection: Arc::new(connection) };
+    seat.worker.ready().await;
+    loop {
+        let _ = seat.stand().await;
+        sleep(REPORT_GAP + (PAUSE_PER_MEMBER * seat.worker.members() as u32).mul_f64(rand::random())).await;
+    }
+}
+
+struct Seat {
+    worker: Worker,
+    name: String,
+    catalog: Arc<dyn Catalog>,
+    key: String,
+    connection: Arc<Connection>,
+}
+
+impl Seat {
+    /// Takes the seat if it is free, and then returns only on losing it.
+    async fn stand(&self) -> Result<(), Unavailable> {
+        let mut entry = self.catalog.get(&self.key).await?;
+        let mut is_taken = false;
+        if let Some(first) = entry.as_ref().filter(|entry| !self.is_mine(entry)).map(|entry| entry.revision) {
+            sleep(LEASE).await;
+            entry = self.catalog.get(&self.key).await?;
+            is_taken = entry.as_ref().is_some_and(|entry| entry.revision != first);
+        }
+        let found = entry.as_ref().map(report).unwrap_or_default();
+        let is_troubled = found.trouble.is_some();
+        let mine = Report { courier: self.name.clone(), ..found };
+        let courier = Courier::new(self.worker.clone(), self.connection.clone(), mine.clone());
+        // A courier that is cut off from the database makes way for one that is not.
+        if is_taken && !(is_troubled && courier.reaches_database().await) {
+            return Ok(());
+        }
+        let expected = entry.map(|entry| entry.revision);
+        let Some(revision) = self.catalog.swap(&self.key, expected, codec::encode(&mine)).await? else { return Ok(()) };
+        tracing::info!(connection = self.connection.name, "this worker delivers");
+        tokio::select! {
+            () = courier.clone().work() => {}
+            () = self.hold(&courier, revision) => {}
+        }
+        Ok(())
+    }
+
+    /// Writes the courier's reports until another worker has the seat.
+    async fn hold(&self, courier: &Courier, revision: Revision) {
+        let (mut reports, mut expected) = (courier.report.subscribe(), Some(revision));
+        loop {
+            sleep(REPORT_GAP).await;
+            let _ = timeout(BEAT, reports.changed()).await;
+            let value = codec::encode(&*reports.borrow_and_update());
+            if let Ok(Some(revision)) = self.catalog.swap(&self.key, expected, value).await {
+                expected = Some(revision);
+                continue;
+            }
+            match self.catalog.get(&self.key).await {
+                Ok(Some(entry)) if !self.is_mine(&entry) => return,
+                Ok(entry) => expected = entry.map(|entry| entry.revision),
+                Err(_) => {}
+            }
+        }
+    }
+
+    fn is_mine(&self, entry: &Entry) -> bool {
+        report(entry).courier == self.name
+    }
+}
+
+fn report(entry: &Entry) -> Report {
+    codec::decode(&entry.value).unwrap_or_default()
+}

@@ -1,0 +1,108 @@
+//! Sessions with a database, none of which is waited on for ever.
+
+use std::{error::Error, time::Duration};
+
+use arrow::error::ArrowError;
+use parking_lot::Mutex;
+use tokio::{sync::Semaphore, task::JoinSet, time::timeout};
+use tokio_postgres::{Client, error::SqlState};
+
+use crate::Connection;
+
+/// For a statement that moves no rows.
+const PATIENCE: Duration = Duration::from_secs(5);
+const MAX_REASON_CHARS: usize = 300;
+
+/// Why something was not done. The words are fit for a log and for a client.
+#[derive(Debug, thiserror::Error)]
+pub enum Setback {
+    #[error("the database does not answer")]
+    Silent,
+    #[error("another session of the database holds a lock on the table or on the run's progress row")]
+    Locked,
+    #[error("another worker is delivering the same versions")]
+    Rival,
+    #[error("{0:.MAX_REASON_CHARS$}")]
+    Other(String),
+}
+
+impl From<tokio_postgres::Error> for Setback {
+    fn from(error: tokio_postgres::Error) -> Self {
+        match (error.as_db_error(), error.source()) {
+            (Some(said), _) if *said.code() == SqlState::LOCK_NOT_AVAILABLE => Self::Locked,
+            // Its own words would name the user.
+            (Some(said), _) if said.code().code().starts_with("28") => {
+                Self::Other("the database refuses the connection's credentials".into())
+            }
+            // Without the detail, which may quote the rows of another run.
+            (Some(said), _) => Self::Other(format!("the database says: {}", said.message())),
+            (None, Some(cause)) => Self::Other(format!("cannot reach the database: {error}: {cause}")),
+            (None, None) => Self::Other(format!("cannot reach the database: {error}")),
+        }
+    }
+}
+
+impl From<ArrowError> for Setback {
+    fn from(error: ArrowError) -> Self {
+        Self::Other(format!("a value has no form in PostgreSQL: {error}"))
+    }
+}
+
+/// Waits for the database, but not for longer than `limit`.
+pub async fn within<T>(
+    limit: Duration,
+    answer: impl Future<Output = Result<T, tokio_postgres::Error>>,
+) -> Result<T, Setback> {
+    Ok(timeout(limit, answer).await.map_err(|_| Setback::Silent)??)
+}
+
+/// The same, for a small statement.
+pub async fn promptly<T>(answer: impl Future<Output = Result<T, tokio_postgres::Error>>) -> Result<T, Setback> {
+    within(PATIENCE, answer).await
+}
+
+/// Dropping it closes the socket, which rolls back what was not committed.
+pub struct Session {
+    pub client: Client,
+    _socket: JoinSet<()>,
+}
+
+/// At most so many sessions, handed out in the order of asking.
+pub struct Pool {
+    turns: Semaphore,
+    idle: Mutex<Vec<Session>>,
+}
+
+impl Pool {
+    pub fn new(size: usize) -> Self {
+        Self { turns: Semaphore::new(size), idle: Mutex::default() }
+    }
+
+    /// Lends a session. It is used again only if `work` hands it back, as it may else be in mid-transaction.
+    pub async fn lend<T, F>(&self, connection: &Connection, work: impl FnOnce(Session) -> F) -> Result<T, Setback>
+    where
+        F: Future<Output = Result<(Session, T), Setback>>,
+    {
+        let _turn = self.turns.acquire().await.expect("the semaphore is never closed");
+        let idle = self.idle.lock().pop().filter(|session| !session.client.is_closed());
+        let session = match idle {
+            Some(session) => session,
+            None => open(connection).await?,
+        };
+        // What broke one session has most likely broken the others.
+        let (session, outcome) = work(session).await.inspect_err(|_| self.idle.lock().clear())?;
+        self.idle.lock().push(session);
+        Ok(outcome)
+    }
+}
+
+async fn open(connection: &Connection) -> Result<Session, Setback> {
+    let hosts = connection.config.get_hosts().len().max(1) as u32;
+    let mut config = connection.config.clone();
+    // So that a silent host leaves time for the next on the list.
+    config.connect_timeout(PATIENCE - Duration::from_secs(1));
+    let (client, socket) = within(PATIENCE * hosts, config.connect(connection.tls.clone())).await?;
+    let mut task = JoinSet::new();
+    task.spawn(async move { drop(socket.await) });
+    Ok(Session { client, _socket: task })
+}

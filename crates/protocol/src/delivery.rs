@@ -1,0 +1,88 @@
+//! Sinks whose rows also go to a table in PostgreSQL, and what the catalog says of how far they have come.
+//!
+//! For each connection one worker is the **courier**. Only the database says what has been delivered: a [`Report`] is
+//! for people to read, and for other workers to see that the courier is alive.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Version, view::RunStatus};
+
+/// The catalog has a [`Report`] under this and the connection's name.
+pub const REPORTS: &str = "couriers/";
+
+/// The table in which a database keeps how far each run has come.
+pub const PROGRESS_TABLE: &str = "baton_progress";
+
+/// The columns that come ahead of a sink's own in its table.
+pub const ADDED_COLUMNS: [&str; 4] = ["_run", "_uid", "_version", "_row"];
+
+/// Whether `name` can be a connection's. It is part of an environment variable, and of a session's name.
+pub fn is_valid_connection(name: &str) -> bool {
+    (1..=24).contains(&name.len()) && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
+}
+
+/// The environment variable that gives a worker a connection's URL.
+pub fn variable(connection: &str) -> String {
+    format!("BATON_POSTGRES_{}", connection.to_ascii_uppercase())
+}
+
+/// Where a sink's rows go.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Destination {
+    /// The sink's name.
+    pub sink: String,
+    /// The name by which the workers know the database.
+    pub connection: String,
+    /// `table` or `schema.table`.
+    pub table: String,
+}
+
+/// How far a sink has been delivered, as `baton status` shows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delivery {
+    /// The sink's name.
+    pub sink: String,
+    /// The name by which the workers know the database.
+    pub connection: String,
+    /// `table` or `schema.table`.
+    pub table: String,
+    /// The newest version that the database had when it was last asked, or 0.
+    pub version: Version,
+    /// Why delivery waits.
+    pub reason: Option<String>,
+}
+
+/// What a connection's courier has last found.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// The courier's name.
+    pub courier: String,
+    /// What keeps it from the database.
+    pub trouble: Option<String>,
+    /// The newest version in the database, by the run's uid.
+    pub delivered: BTreeMap<String, Version>,
+    /// Why the next version was not taken, by the run's uid.
+    pub setbacks: BTreeMap<String, String>,
+}
+
+impl Destination {
+    /// The delivery, before any report.
+    pub fn unreported(&self) -> Delivery {
+        let Self { sink, connection, table } = self.clone();
+        Delivery { sink, connection, table, version: 0, reason: None }
+    }
+}
+
+impl Report {
+    /// Fills in a run's deliveries on the connection that this report is of.
+    pub fn describe(&self, connection: &str, run: &mut RunStatus) {
+        let version = self.delivered.get(&run.uid).copied().unwrap_or(0);
+        let is_complete = run.phase.has_ended() && version >= run.saved_version;
+        let reason = self.trouble.as_ref().or(self.setbacks.get(&run.uid)).filter(|_| !is_complete);
+        for delivery in run.deliveries.iter_mut().filter(|delivery| delivery.connection == connection) {
+            (delivery.version, delivery.reason) = (version, reason.cloned());
+        }
+    }
+}

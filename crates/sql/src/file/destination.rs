@@ -1,0 +1,56 @@
+//! A sink's `postgres` key.
+
+use arrow::datatypes::Schema;
+use baton_protocol::{
+    delivery::{ADDED_COLUMNS, PROGRESS_TABLE, is_valid_connection},
+    view::Mistake,
+};
+
+use super::Text;
+
+/// PostgreSQL cuts a longer name short without an error.
+const MAX_NAME_BYTES: usize = 63;
+
+#[derive(Clone, Debug)]
+pub struct DestinationSection {
+    pub connection: Text,
+    pub table: Text,
+}
+
+impl DestinationSection {
+    /// What is wrong with the names, given the destinations of the sinks before.
+    pub fn mistakes<'a>(&self, mut earlier: impl Iterator<Item = &'a Self>) -> Vec<Mistake> {
+        let Self { connection, table } = self;
+        let mut mistakes = vec![];
+        // The value is not repeated: it may be a URL with a password.
+        if !is_valid_connection(&connection.value) {
+            let hint = "give the name by which the workers know the database, and never a URL: \
+                        at most 24 lower case letters, digits and underscores";
+            mistakes.push(connection.mistake("this is not a connection's name", hint));
+        }
+        let is_name = |name: &str| {
+            (1..=MAX_NAME_BYTES).contains(&name.len())
+                && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
+        };
+        if !table.value.splitn(2, '.').all(is_name) || table.value.rsplit('.').next() == Some(PROGRESS_TABLE) {
+            let hint = "write `table` or `schema.table`, each at most 63 lower case letters, digits and underscores";
+            mistakes.push(table.mistake(format!("a sink cannot go to the table `{}`", table.value), hint));
+        }
+        let is_same = |other: &&Self| other.connection.value == connection.value && other.table.value == table.value;
+        if let Some(other) = earlier.find(is_same) {
+            let cause = format!("the sink on line {} goes to `{}` already", other.table.line, table.value);
+            mistakes.push(table.mistake(cause, "give each sink a table of its own, or join them with UNION ALL"));
+        }
+        mistakes
+    }
+
+    /// The first of a sink's columns that a table cannot have, as a mistake.
+    pub fn check_columns(&self, schema: &Schema) -> Option<Mistake> {
+        let is_unfit = |name: &&str| {
+            ADDED_COLUMNS.contains(name) || !(1..=MAX_NAME_BYTES).contains(&name.len()) || name.contains('\0')
+        };
+        let name = schema.fields().iter().map(|field| field.name().as_str()).find(is_unfit)?;
+        let hint = format!("rename it with AS: at most 63 bytes, and none of {}", ADDED_COLUMNS.join(", "));
+        Some(self.table.mistake(format!("the table cannot have a column `{name}`"), hint))
+    }
+}

@@ -1,0 +1,83 @@
+//! What every worker knows of sinks that go to PostgreSQL: which connections exist, and what their couriers report.
+//! The couriers themselves are in `baton-delivery`, and read a run as any client does.
+
+use std::time::Duration;
+
+use baton_catalog::Unavailable;
+use baton_protocol::{
+    codec,
+    delivery::{Destination, REPORTS, Report, variable},
+    view::{Mistake, Refusal, RunStatus},
+};
+use baton_sql::Workflow;
+use tokio::time::timeout;
+
+use crate::{
+    Worker,
+    message::{Reply, Request},
+    node::Node,
+    requests::unavailable,
+};
+
+const COURIER_PATIENCE: Duration = Duration::from_millis(500);
+
+impl Worker {
+    /// Its name in the cluster.
+    pub fn name(&self) -> &str {
+        &self.0.config.name
+    }
+
+    /// How many workers this one has heard of. It asks no one.
+    pub fn members(&self) -> usize {
+        self.0.fleet.known().len()
+    }
+}
+
+/// Where a workflow's sinks go. A connection that no worker has ever had is a mistake.
+pub(crate) async fn destinations(node: &Node, workflow: &str) -> Result<Vec<Destination>, Refusal> {
+    let named = Workflow::parse(workflow).map_err(Refusal::Mistakes)?.destinations();
+    let mut mistakes = Vec::new();
+    for (Destination { connection, .. }, line, column) in &named {
+        if !node.config.connections.contains(connection)
+            && report(node, connection).await.map_err(unavailable)?.is_none()
+        {
+            let cause = format!("no worker has a connection called `{connection}`");
+            let hint = format!("an operator sets {}=postgres://... for the workers", variable(connection));
+            mistakes.push(Mistake { line: *line, column: *column, cause, hint });
+        }
+    }
+    let destinations = named.into_iter().map(|(destination, ..)| destination).collect();
+    if mistakes.is_empty() { Ok(destinations) } else { Err(Refusal::Mistakes(mistakes)) }
+}
+
+/// Says how far the sinks of these runs have been delivered. It costs nothing if none goes to a database.
+pub(crate) async fn describe(node: &Node, runs: &mut [RunStatus]) {
+    let mut connections = Vec::from_iter(runs.iter().flat_map(|run| &run.deliveries).map(|it| it.connection.clone()));
+    connections.sort();
+    connections.dedup();
+    for connection in connections {
+        let report = current_report(node, &connection).await;
+        runs.iter_mut().for_each(|run| report.describe(&connection, run));
+    }
+}
+
+/// A dead courier cannot say that it is, so it is called.
+async fn current_report(node: &Node, connection: &str) -> Report {
+    let troubled = |trouble: String, report| Report { trouble: Some(trouble), ..report };
+    let report = match report(node, connection).await {
+        Ok(Some(report)) => report,
+        Ok(None) => return troubled("no worker with this connection has come forward yet".into(), Report::default()),
+        Err(no_quorum) => return troubled(no_quorum.to_string(), Report::default()),
+    };
+    let members = node.fleet.known();
+    let Some(courier) = members.iter().find(|member| member.name == report.courier) else { return report };
+    match timeout(COURIER_PATIENCE, node.fleet.call(courier, &Request::Ping)).await {
+        Ok(Ok(Reply::Alive { .. })) => report,
+        _ => troubled(format!("{} does not answer; any worker with the connection takes over", courier.name), report),
+    }
+}
+
+async fn report(node: &Node, connection: &str) -> Result<Option<Report>, Unavailable> {
+    let entry = node.catalog.get(&format!("{REPORTS}{connection}")).await?;
+    Ok(entry.and_then(|entry| codec::decode(&entry.value).ok()))
+}

@@ -1,0 +1,130 @@
+"""A real PostgreSQL server, with a password and TLS."""
+
+import contextlib
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import tempfile
+from pathlib import Path
+
+import psycopg
+
+from .command import wait_for
+
+PASSWORD = "never-show-this"
+
+
+def make_certificate(folder, name):
+    """A certificate for localhost in NAME.crt and NAME.key, and its authority's in NAME-ca.crt, which is returned."""
+    common = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2"
+    for options in (
+        f"-subj /CN={name} -keyout {name}-ca.key -out {name}-ca.crt",
+        f"-subj /CN=localhost -keyout {name}.key -out {name}.crt -CA {name}-ca.crt -CAkey {name}-ca.key"
+        " -addext subjectAltName=DNS:localhost -addext basicConstraints=CA:FALSE",
+    ):
+        subprocess.run(f"{common} {options}".split(), cwd=folder, check=True, capture_output=True)
+    return Path(folder, f"{name}-ca.crt")
+
+
+def free_port():
+    """One below the range from which the kernel gives ports out, so that it stays free while the server is down."""
+    for port in range(20000 + os.getpid() * 7 % 10000, 32000):
+        with socket.socket() as probe, contextlib.suppress(OSError):
+            probe.bind(("127.0.0.1", port))
+            return port
+
+
+class Postgres:
+    """Up inside a `with` block. The role `baton` owns the database `claims`, and is no superuser."""
+
+    def __enter__(self):
+        # PostgreSQL refuses to run as root, and another user cannot reach pytest's folders.
+        self._user = {"user": "nobody", "group": "nogroup", "extra_groups": []} if os.getuid() == 0 else {}
+        self.folder = Path(tempfile.mkdtemp(prefix="baton-postgres-"))
+        self.data, self.port, self._server = self.folder / "data", free_port(), None
+        self.url = f"postgres://baton:{PASSWORD}@localhost:{self.port}/claims"
+        self.authority = make_certificate(self.folder, "server")
+        for path in [self.folder, *self.folder.iterdir()] if self._user else []:
+            shutil.chown(path, "nobody")
+        assert self._spawn("initdb", "--no-sync", "-U", "admin", "-E", "UTF8", "--no-locale", self.data).wait() == 0
+        rules = ["local all all trust", "local replication all trust", "host all all all scram-sha-256"]
+        (self.data / "pg_hba.conf").write_text("\n".join(rules))
+        self.start()
+        with self.connect("admin", "postgres") as admin:
+            admin.execute(f"CREATE ROLE baton LOGIN PASSWORD '{PASSWORD}'")
+            admin.execute("CREATE DATABASE claims OWNER baton")
+        return self
+
+    def __exit__(self, *_):
+        self.kill()
+        shutil.rmtree(self.folder)
+
+    def _spawn(self, program, *arguments):
+        binary = max(Path("/usr/lib/postgresql").glob(f"*/bin/{program}"))
+        with open(self.folder / "log", "a") as log:
+            return subprocess.Popen([binary, *arguments], stdout=log, stderr=log, cwd=self.folder, **self._user)
+
+    def start(self):
+        settings = {
+            "port": self.port,
+            "unix_socket_directories": self.folder,
+            "shared_buffers": "16MB",
+            "dynamic_shared_memory_type": "mmap",
+            "fsync": "off",  # A killed process loses no writes, and recovery would sync every file.
+            "ssl": "on",
+            "ssl_cert_file": self.folder / "server.crt",
+            "ssl_key_file": self.folder / "server.key",
+        }
+        self._server = self._spawn("postgres", "-D", self.data, *(f"--{k}={v}" for k, v in settings.items()))
+
+        def answers():
+            assert self._server.poll() is None, (self.folder / "log").read_text()[-2000:]
+            with contextlib.suppress(psycopg.OperationalError), self.connect("admin", "postgres"):
+                return True
+
+        wait_for("PostgreSQL to start", answers)
+
+    def signal(self, number):
+        """Sends it to every process of the server, and returns the pids of all but the first."""
+        first = self._server.pid
+        os.kill(first, signal.SIGSTOP)
+        children = [int(pid) for pid in os.listdir("/proc") if pid.isdigit() and _stat(pid)[1] == str(first)]
+        for pid in [*children, first]:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+        return children
+
+    def kill(self):
+        if self._server.poll() is None:
+            children = self.signal(signal.SIGKILL)
+            self._server.wait()
+            wait_for("PostgreSQL to die", lambda: all(_stat(pid)[0] in "ZX" for pid in children))
+
+    def back_up(self):
+        address = "-h", self.folder, "-p", str(self.port), "-U", "admin"
+        assert self._spawn("pg_basebackup", *address, "-c", "fast", "--no-sync", "-D", "backup").wait() == 0
+
+    def restore(self):
+        """Starts again from the backup."""
+        self.kill()
+        shutil.rmtree(self.data)
+        (self.folder / "backup").rename(self.data)
+        self.start()
+
+    def connect(self, user="baton", database="claims"):
+        return psycopg.connect(host=str(self.folder), port=self.port, user=user, dbname=database, autocommit=True)
+
+    def query(self, sql, *parameters):
+        with self.connect() as session:
+            cursor = session.execute(sql, parameters or None)
+            return cursor.fetchall() if cursor.description is not None else None
+
+
+def _stat(pid):
+    """A process's state and its parent's pid."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rsplit(") ", 1)[1].split()[:2]
+    except OSError:
+        return "X", None

@@ -1,0 +1,295 @@
+"""Sinks that go to PostgreSQL: each version in one transaction, exactly once and in order, whichever side dies."""
+
+import dataclasses
+import datetime
+import decimal
+import json
+import math
+import os
+import random
+import shutil
+import signal
+import threading
+import time
+
+import pytest
+import yaml
+
+import oracle
+from harness import Cluster, Processes, baton, load_case, wait_for
+from harness.feed import FedRun
+from harness.postgres import PASSWORD, Postgres, make_certificate
+
+SINKS = ("queue", "totals")
+
+# Made beforehand, as an insurer might, so that the database itself notes when each row came, and with which others.
+TABLES = """
+CREATE SEQUENCE arrivals;
+CREATE TABLE queue (_run text, _uid text, _version bigint, _row bigint, id bigint, cents numeric,
+                    arrival bigint DEFAULT nextval('arrivals'), transaction bigint DEFAULT txid_current());
+CREATE TABLE totals (LIKE queue INCLUDING DEFAULTS);
+CREATE TABLE gate (shut boolean);
+CREATE FUNCTION wait_at_gate() RETURNS trigger LANGUAGE plpgsql
+    AS 'BEGIN WHILE EXISTS (SELECT FROM gate) LOOP PERFORM pg_sleep(0.02); END LOOP; RETURN NULL; END';
+"""
+GATE = "CREATE CONSTRAINT TRIGGER gate AFTER INSERT ON totals {} FOR EACH ROW EXECUTE FUNCTION wait_at_gate()"
+MOMENTS = {"before_commit": "NOT DEFERRABLE", "in_commit": "INITIALLY DEFERRED"}
+
+
+def to_tables(workflow, connection="claims"):
+    parsed = yaml.safe_load(workflow)
+    for sink in parsed["sinks"].values():
+        sink["postgres"] = {"connection": connection}
+    return yaml.safe_dump(parsed)
+
+
+def fed_run(cluster, folder, *options, connection="claims"):
+    case = load_case("loop/two_sinks_fed_by_day")
+    case = dataclasses.replace(case, workflow=to_tables(case.workflow, connection))
+    folder.mkdir(exist_ok=True)
+    return FedRun(cluster, folder, *options, case=case)
+
+
+@pytest.fixture
+def database():
+    with Postgres() as database:
+        database.query(TABLES)
+        yield database
+
+
+@pytest.fixture
+def cluster(database, tmp_path):
+    with Cluster(tmp_path / "cluster", 3, BATON_POSTGRES_CLAIMS=database.url, BATON_LOG="debug") as cluster:
+        yield cluster
+    assert not any(PASSWORD in log.read_text() for log in (cluster.folder / "logs").iterdir())
+
+
+def delivery(cluster, run):
+    return cluster.status(run)["deliveries"][0]
+
+
+def wait_for_reason(cluster, run, words):
+    return wait_for(f"the reason `{words}`", lambda: words in ((it := delivery(cluster, run))["reason"] or "") and it)
+
+
+def check_tables(database, uid, want):
+    """Checks, as of one moment, that the tables hold exactly the first versions of `want`. Returns how many."""
+    with database.connect() as session:
+        session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        version = 0
+        if session.execute("SELECT count(*) FROM pg_class WHERE relname = 'baton_progress'").fetchone()[0]:
+            query = "SELECT coalesce(max(version), 0) FROM baton_progress WHERE uid = %s"
+            (version,) = session.execute(query, [uid]).fetchone()
+        transactions = set()
+        for sink in SINKS:
+            query = f"SELECT _version, id, cents, transaction, _row FROM {sink} WHERE _uid = %s ORDER BY arrival"
+            got = session.execute(query, [uid]).fetchall()
+            rows = want[f"sinks/{sink}"].select(["_version", "id", "cents"]).to_pylist()
+            assert [row[:3] for row in got] == [tuple(row.values()) for row in rows if row["_version"] <= version]
+            assert got == sorted(got, key=lambda row: (row[0], row[4]))
+            transactions |= {(row[0], row[3]) for row in got}
+    in_order = [transaction for _, transaction in sorted(transactions)]
+    assert len(dict(transactions)) == len(transactions) and in_order == sorted(set(in_order))
+    return version
+
+
+def wait_for_tables(database, cluster, run, version):
+    uid, want = cluster.status(run.id)["uid"], oracle.read_output(run.want)
+    wait_for(f"version {version} in the tables", lambda: check_tables(database, uid, want) == version)
+    wait_for("the status to say so", lambda: delivery(cluster, run.id)["version"] == version)
+    assert check_tables(database, uid, want) == version
+
+
+def courier(cluster):
+    """The worker that was the last to say that it delivers."""
+
+    def last_claim(node):
+        lines = (cluster.folder / "logs" / f"{node['name']}.log").read_text().splitlines()
+        return max((line for line in lines if "this worker delivers" in line), default="")
+
+    return max(cluster.nodes("worker"), key=last_claim)
+
+
+@pytest.mark.parametrize("moment", MOMENTS)
+@pytest.mark.parametrize("fault", ["kill_courier", "freeze_courier", "kill_database"])
+def test_a_fault_in_mid_transaction(fault, moment, database, cluster, tmp_path):
+    database.query(GATE.format(MOMENTS[moment]))
+    run = fed_run(cluster, tmp_path)
+    run.advance(4)
+    wait_for_tables(database, cluster, run, 4)
+    database.query("INSERT INTO gate VALUES (true)")
+    run.advance(7)
+    wait_for(
+        "version 5 to be half way", lambda: database.query("SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+    )
+    wait_for_tables(database, cluster, run, 4)
+
+    victim = courier(cluster)["pid"]
+    if fault == "kill_database":
+        database.kill()
+        database.start()
+    else:
+        os.kill(victim, signal.SIGKILL if fault == "kill_courier" else signal.SIGSTOP)
+        # The next courier has read the progress from before that transaction, which may yet commit.
+        wait_for("a rival", lambda: database.query("SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock'"))
+    database.query("DELETE FROM gate")
+    wait_for_tables(database, cluster, run, 7)
+    if fault == "freeze_courier":
+        os.kill(victim, signal.SIGCONT)
+    run.finish()
+    wait_for_tables(database, cluster, run, run.last)
+
+
+def test_the_run_goes_on_without_the_database_and_delivery_outlives_every_worker(database, cluster, tmp_path):
+    run = fed_run(cluster, tmp_path)
+    run.advance(3)
+    wait_for_tables(database, cluster, run, 3)
+    database.back_up()
+    database.signal(signal.SIGSTOP)
+    run.advance(6)
+    assert wait_for_reason(cluster, run.id, "database does not answer")["version"] == 3
+    database.kill()
+    run.finish()
+    assert wait_for_reason(cluster, run.id, "cannot reach the database")["version"] == 3
+    assert "up to version 3; waiting: cannot reach" in cluster.command("status", run.id).stdout
+
+    cluster.processes.kill()
+    database.start()
+    cluster.up()
+    wait_for_tables(database, cluster, run, run.last)
+
+    database.restore()
+    wait_for_tables(database, cluster, run, run.last)
+
+
+def test_a_deleted_run_keeps_what_was_delivered_and_its_id_can_be_used_again(database, cluster, tmp_path):
+    first = fed_run(cluster, tmp_path / "first", "--id", "monday")
+    first.advance(2)
+    wait_for_tables(database, cluster, first, 2)
+    database.query("ALTER TABLE queue ADD CONSTRAINT early CHECK (_version < 3)")
+    first.advance(5)
+    assert wait_for_reason(cluster, "monday", 'violates check constraint "early"')["version"] == 2
+    uid = cluster.status("monday")["uid"]
+    cluster.command("delete", "monday")
+
+    second = fed_run(cluster, tmp_path / "second", "--id", "monday")
+    second.advance(2)
+    wait_for_tables(database, cluster, second, 2)
+    database.query("ALTER TABLE queue DROP CONSTRAINT early")
+    second.finish()
+    wait_for_tables(database, cluster, second, second.last)
+    assert check_tables(database, uid, oracle.read_output(first.want)) == 2
+
+
+LOAD = """
+loop: {iterations: 60, in_flight: 3}
+inputs: {claims: claims/, today: "days/{iteration}/"}
+steps:
+  some: SELECT claim_id AS id, amount_cents AS cents FROM claims WHERE (claim_id + $iteration) % 500 = 0
+  total: SELECT count(*) AS id, sum(amount_cents) AS cents FROM today
+sinks:
+  queue: {from: some, order_by: [cents]}
+  totals: {from: total}
+"""
+
+
+def test_both_sides_die_at_random_under_load(database, cluster, claims, tmp_path):
+    data, chance = tmp_path / "data", random.Random(1)
+    for folder in ("claims", "days/1"):
+        shutil.copytree(claims / folder, data / folder)
+    (tmp_path / "load.yaml").write_text(to_tables(LOAD))
+    oracle.run(oracle.Workflow.parse(LOAD), claims, tmp_path / "want")
+    want = oracle.read_output(tmp_path / "want")
+    runs = [cluster.submit(tmp_path / "load.yaml", data) for _ in range(6)]
+    uids = [cluster.status(run)["uid"] for run in runs]
+
+    def feed():
+        for day in range(2, 61):
+            shutil.copytree(claims / f"days/{day}", tmp_path / "next").rename(data / f"days/{day}")
+            time.sleep(0.25)
+
+    feeder = threading.Thread(target=feed)
+    feeder.start()
+    seen = dict.fromkeys(uids, 0)
+
+    def look():
+        for uid in uids:
+            version = check_tables(database, uid, want)
+            assert version >= seen[uid]
+            seen[uid] = version
+        return all(version == 60 for version in seen.values())
+
+    while feeder.is_alive():
+        time.sleep(chance.uniform(0.2, 1))
+        fault = chance.choice(["database", "sessions", "courier", "worker"])
+        if fault == "database":
+            database.kill()
+            database.start()
+        elif fault == "sessions":
+            database.query("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name ~ '^baton'")
+        else:
+            victim = courier(cluster) if fault == "courier" else chance.choice(cluster.nodes("worker"))
+            os.kill(victim["pid"], signal.SIGKILL)
+            cluster.up()
+        look()
+    wait_for("every run to be delivered", look)
+
+
+TYPES = r"""
+loop: {iterations: 2}
+steps:
+  odd: |
+    SELECT true AS yes, CAST(-3 AS TINYINT) AS tiny, -9223372036854775807 AS big, 0.1 + 0.2 AS sum,
+           CAST('-inf' AS DOUBLE) AS low, CAST('NaN' AS FLOAT) AS nan, CAST(12.5 AS DECIMAL(9, 2)) AS price,
+           'a' || chr(9) || chr(10) || chr(13) || '\N "ü' || chr(0) AS "Odd ""name", '' AS empty,
+           CAST(NULL AS VARCHAR) AS nothing, DATE '2024-02-29' AS day, TIMESTAMP '2024-02-29 01:02:03.5' AS moment,
+           decode('00ff', 'hex') AS bytes, [1, NULL, 3] AS numbers, ['NULL', NULL, '{"\,'] AS words,
+           named_struct('a', 1) AS pair
+    WHERE $last
+  none: SELECT 1 AS id WHERE false
+sinks:
+  odd: {from: odd, postgres: {connection: claims, table: review.odd_values}}
+  none: {from: none, postgres: {connection: claims}}
+"""
+
+
+def test_run_makes_the_tables_and_waits_for_every_kind_of_value_over_tls(database, tmp_path):
+    database.query("CREATE SCHEMA review")
+    (database.data / "pg_hba.conf").write_text("local all all trust\nhostssl all all all scram-sha-256")
+    database.kill()
+    database.start()
+    (tmp_path / "types.yaml").write_text(TYPES)
+    url = f"{database.url}?sslmode=verify-full&sslrootcert={database.authority}"
+    with Processes(BATON_POSTGRES_CLAIMS=url) as processes:
+        options = "--data", tmp_path, "--out", tmp_path / "out", "--workers", 2, "--json"
+        status = json.loads(baton("run", tmp_path / "types.yaml", *options, env=processes.env).stdout)
+    assert [it["version"] for it in status["deliveries"]] == [2, 2]
+    assert database.query("SELECT * FROM public.none") == []
+    ((*got,),) = database.query("SELECT * FROM review.odd_values")
+    assert math.isnan(got.pop(9))
+    assert got == [
+        *(status["id"], status["uid"], 2, 1),
+        *(True, -3, -9223372036854775807, 0.1 + 0.2, -math.inf, decimal.Decimal("12.50")),
+        *('a\t\n\r\\N "ü\ufffd', "", None),
+        *(datetime.date(2024, 2, 29), datetime.datetime(2024, 2, 29, 1, 2, 3, 500000)),
+        *(b"\x00\xff", [1, None, 3], ["NULL", None, '{"\\,'], "{a: 1}"),
+    ]
+
+
+def test_a_connection_that_cannot_work_says_why_and_gives_nothing_away(database, tmp_path):
+    stranger = make_certificate(tmp_path, "stranger")
+    urls = {
+        "BATON_POSTGRES_MISTYPED": database.url.replace(PASSWORD, PASSWORD + "x"),
+        "BATON_POSTGRES_FORGED": f"{database.url}?sslmode=require&sslrootcert={stranger}",
+    }
+    with Cluster(tmp_path / "cluster", 2, BATON_LOG="trace", **urls) as cluster:
+        for connection, words in [("mistyped", "refuses the connection's credentials"), ("forged", "certificate")]:
+            run = fed_run(cluster, tmp_path / connection, connection=connection)
+            run.finish()
+            assert wait_for_reason(cluster, run.id, words)["version"] == 0
+        assert PASSWORD not in cluster.command("status", "--json").output
+
+        run.workflow.write_text(to_tables(run.case.workflow, "unheard_of"))
+        refused = cluster.command("submit", run.workflow, "--data", run.data, check=False)
+        assert refused.returncode and "BATON_POSTGRES_UNHEARD_OF" in refused.output
+    assert not any(PASSWORD.encode() in file.read_bytes() for file in cluster.folder.rglob("*") if file.is_file())
