@@ -4,6 +4,7 @@
 //! file. `etcd` is the client of a real etcd cluster, and `launcher` keeps one member of that cluster running.
 
 mod embedded;
+mod era;
 mod etcd;
 mod http;
 mod launcher;
@@ -46,6 +47,8 @@ pub trait Catalog: Send + Sync {
     async fn swap(&self, key: &str, expected: Option<Revision>, value: Bytes) -> Result<Option<Revision>, Unavailable>;
     /// Removes `key`, whatever its revision.
     async fn remove(&self, key: &str) -> Result<(), Unavailable>;
+    /// Changes when a read shows that the catalog may have started again, and so perhaps from older disks.
+    fn era(&self) -> u64;
 }
 
 /// A catalog's address is not understood.

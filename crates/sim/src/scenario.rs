@@ -208,8 +208,8 @@ async fn turn_back(office: &Office, saboteur: &mut Saboteur) {
         office.want_a_run();
         let victim = saboteur.aim().await;
         let remedy = saboteur.strike(Fault::CatalogGoesBack, victim);
-        // An outage is long enough that every worker notices it.
-        sleep(TIME_TO_NOTICE).await;
+        // An outage may be so short that no worker notices it.
+        sleep(cluster.world.chance.pick(&[Duration::ZERO, Duration::from_millis(300), TIME_TO_NOTICE])).await;
         remedy(cluster);
         sleep(SLOWEST_START).await;
     }

@@ -10,12 +10,13 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub(crate) use self::server::serve;
 use crate::{
     Catalog, Entry, Revision, Unavailable,
+    era::{Era, Sign},
     http::{self, Address},
 };
 
 const PATH: &str = "/catalog/v1";
 
-/// Answered with what the method of `Catalog` of the same name gives.
+/// Answered with a number that the server drew when it started, and what the method of `Catalog` of the same name gives.
 #[derive(Serialize, Deserialize)]
 enum Request {
     Get { key: String },
@@ -27,11 +28,12 @@ enum Request {
 pub(crate) struct Client {
     http: reqwest::Client,
     address: Address,
+    era: Era,
 }
 
 impl Client {
     pub fn new(address: Address) -> Client {
-        Client { http: http::client(), address }
+        Client { http: http::client(), address, era: Era::default() }
     }
 
     async fn ask<T: DeserializeOwned>(&self, request: Request) -> Result<T, Unavailable> {
@@ -45,7 +47,9 @@ impl Client {
         if !status.is_success() {
             return Err(unavailable(&format!("{status} {}", String::from_utf8_lossy(&body))));
         }
-        postcard::from_bytes(&body).map_err(|_| unavailable("this is not an embedded catalog"))
+        let (life, answer) = postcard::from_bytes(&body).map_err(|_| unavailable("this is not an embedded catalog"))?;
+        self.era.note(None, Sign { life, writes: 0 });
+        Ok(answer)
     }
 }
 
@@ -65,5 +69,9 @@ impl Catalog for Client {
 
     async fn remove(&self, key: &str) -> Result<(), Unavailable> {
         self.ask(Request::Remove { key: key.into() }).await
+    }
+
+    fn era(&self) -> u64 {
+        self.era.number()
     }
 }

@@ -19,6 +19,7 @@ use self::{
 };
 use crate::{
     Catalog, Entry, Revision, Unavailable,
+    era::{Era, Sign},
     http::{self, Address, CALL_WITHIN},
 };
 
@@ -27,17 +28,22 @@ const LATE_ANSWERS_WITHIN: Duration = Duration::from_millis(500);
 
 pub(crate) struct Client {
     members: Members,
+    era: Era,
 }
 
 impl Client {
     pub fn new(addresses: &[Address]) -> Client {
         let http = http::client();
         let gateways = addresses.iter().map(|address| Gateway { http: http.clone(), address: address.clone() });
-        Client { members: Members::new(gateways.collect()) }
+        Client { members: Members::new(gateways.collect()), era: Era::default() }
     }
 
     async fn range(&self, range: Value) -> Result<Vec<Entry>, Unavailable> {
+        let before = self.era.newest();
         let answer = self.members.ask(Instant::now() + CALL_WITHIN, |member| member.call("kv/range", &range)).await?;
+        let number = |field| answer.value["header"][field].as_str().and_then(|text| text.parse().ok()).unwrap_or(0);
+        // A cluster that starts again holds an election, and so has another term than its disks had.
+        self.era.note(before, Sign { life: number("raft_term"), writes: number("revision") });
         items(&answer.value["kvs"]).iter().map(|pair| entry(VALUES, pair)).collect()
     }
 
@@ -114,6 +120,10 @@ impl Catalog for Client {
     async fn remove(&self, key: &str) -> Result<(), Unavailable> {
         let delete = |family| json!({ "request_delete_range": { "key": encode([family, key].concat()) } });
         self.send_once(&json!({ "success": [delete(VALUES), delete(REVISIONS)] })).await.map(drop)
+    }
+
+    fn era(&self) -> u64 {
+        self.era.number()
     }
 }
 

@@ -96,11 +96,15 @@ async fn acknowledged_writes_survive_kills(cluster: &mut Cluster, all: &[usize])
 }
 
 async fn revisions_do_not_return_with_a_new_disk(cluster: &mut Cluster, all: &[usize]) {
-    let mut stale = None;
+    let (mut stale, bystander) = (None, cluster.client());
     for _ in 0..2 {
+        bystander.get("key").await.unwrap();
+        let era = bystander.era();
         cluster.kill(all).await;
         all.iter().for_each(|&member| cluster.change(member, Disk::Empty));
         cluster.start_all().await;
+        while bystander.get("key").await.is_err() {}
+        assert_ne!(bystander.era(), era);
         let revision = cluster.client().swap("key", None, "same".into()).await.unwrap().unwrap();
         assert_eq!(cluster.client().swap("key", stale.replace(revision), "no".into()).await.unwrap(), None);
     }

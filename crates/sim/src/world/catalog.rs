@@ -127,4 +127,8 @@ impl Catalog for Process {
         let key = key.to_owned();
         self.call(move |world| drop(world.catalog.lock().entries.remove(&key))).await
     }
+
+    fn era(&self) -> u64 {
+        self.world.catalog.lock().restarts
+    }
 }

@@ -3,10 +3,7 @@
 //! A catalog that lost most of its disks may come back older than it was. Whoever reads something older from it than a
 //! [`Witness`] remembers writes the newer back, and never hands the older on.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use baton_catalog::{Catalog, Revision, Unavailable};
 use baton_host::Host;
@@ -41,8 +38,8 @@ pub(crate) struct Registry {
     fleet: Arc<Fleet>,
     witness: Arc<Witness>,
     pub amnesia: Amnesia,
-    /// The runs whose witnesses have been asked since the catalog last failed to answer.
-    consulted: Mutex<BTreeSet<String>>,
+    /// The runs whose witnesses have been asked since the catalog last failed to answer, and in which of its eras.
+    consulted: Mutex<BTreeMap<String, u64>>,
 }
 
 impl Registry {
@@ -59,26 +56,28 @@ impl Registry {
 
     /// A linearizable read.
     pub async fn get(&self, id: &str) -> Result<Entry, Unavailable> {
-        let is_consulted = self.consulted.lock().contains(id);
-        if !is_consulted {
-            self.amnesia.check().await?;
-            self.checked(self.fleet.refresh().await)?;
-            // One of the others then has what was vouched for.
-            self.await_witnesses(id, DURABLE_COPIES - 1).await?;
-            if self.witness.consult(id).await.is_some() {
-                self.consulted.lock().insert(id.into());
-            }
-        }
         loop {
+            let (era, was_consulted) = (self.catalog.era(), self.is_consulted(id));
+            if !was_consulted {
+                self.consult(id, era).await?;
+            }
             // Only what was seen before the read began proves anything about the catalog.
             let seen = self.witness.recall(id).await;
             let found = self.checked(self.catalog.get(&format!("{PREFIX}{id}")).await)?;
+            if self.catalog.era() != era {
+                continue;
+            }
             let record = found.as_ref().map(parse).transpose()?;
             let entry = Entry { record, revision: found.map(|found| found.revision) };
             let Some(newer) = seen.filter(|seen| is_behind(entry.record.as_ref(), seen)) else {
                 entry.record.iter().for_each(|record| self.witness.see(record.clone()));
                 return Ok(entry);
             };
+            if was_consulted {
+                // What this worker remembers may be old too.
+                self.consulted.lock().remove(id);
+                continue;
+            }
             tracing::warn!(run = id, "the catalog has gone back in time; bringing it forward");
             self.swap(&entry, newer.brought_forward(entry.record.as_ref())).await?;
         }
@@ -94,6 +93,17 @@ impl Registry {
         self.await_witnesses(id, 0).await?;
         self.witness.consult(id).await;
         self.get(id).await
+    }
+
+    async fn consult(&self, id: &str, era: u64) -> Result<(), Unavailable> {
+        self.amnesia.check().await?;
+        self.checked(self.fleet.refresh().await)?;
+        // One of the others then has what was vouched for.
+        self.await_witnesses(id, DURABLE_COPIES - 1).await?;
+        if self.witness.consult(id).await.is_some() {
+            self.consulted.lock().insert(id.into(), era);
+        }
+        Ok(())
     }
 
     /// Fails if this worker has just returned, and more than so many of the run's witnesses have not.
@@ -135,9 +145,9 @@ impl Registry {
         Ok(Some(Entry { record: Some(record), revision: Some(revision) }))
     }
 
-    /// Whether the run's witnesses have been asked since the catalog last failed to answer.
+    /// Whether the run's witnesses have been asked since the catalog last failed to answer, or started again.
     pub fn is_consulted(&self, id: &str) -> bool {
-        self.consulted.lock().contains(id)
+        self.consulted.lock().get(id) == Some(&self.catalog.era())
     }
 
     /// Notes the outcome of a call to the catalog. One that was away may have come back older.
