@@ -180,7 +180,7 @@ impl RunRecord {
             Control::Cancel if self.phase == Phase::Cancelled => return Ok(()),
             _ if self.phase.has_ended() => return Err(Refusal::Invalid(format!("run {} has ended", self.run.id))),
             Control::Resume if !self.held => return Ok(()),
-            Control::Resume => (Phase::Queued, None),
+            Control::Resume => (Phase::Queued, Some("resumed, and looking for workers".into())),
             Control::Pause => (Phase::Paused, Some("paused by a user; `baton resume` goes on".into())),
             Control::Cancel => (Phase::Cancelled, None),
         };

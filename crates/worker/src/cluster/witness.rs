@@ -243,9 +243,7 @@ pub(super) fn is_behind(record: Option<&RunRecord>, other: &RunRecord) -> bool {
 
 /// Whether `new` tells a client something that must not be taken back. A new epoch or reason is not worth an fsync.
 pub(super) fn is_news(old: Option<&RunRecord>, new: &RunRecord) -> bool {
-    let gist = |record: &RunRecord| {
-        (record.run.generation, record.deleted, record.saved, record.held, record.phase.has_ended())
-    };
+    let gist = |record: &RunRecord| (record.run.generation, record.orders, record.saved, record.phase.has_ended());
     is_behind(old, new) && old.is_none_or(|old| gist(old) != gist(new))
 }
 
