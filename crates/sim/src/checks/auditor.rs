@@ -10,6 +10,7 @@ use baton_protocol::{
     Digest, Version,
     checkpoint::{FileName, RunKey},
     record::{RunRecord, Saved},
+    view::Phase,
 };
 use baton_store::{parse_path, path_of};
 
@@ -134,7 +135,12 @@ impl Auditor {
             named.insert(path_of(&record.run, &record.submission_file()));
             let Some(saved) = record.saved else { continue };
             for file in durable::files_of(&drives, &record.run, saved.head)? {
-                durable::check_copies(&drives, &record.run, &file, Destroyed::DoesNotCount)?;
+                // Nothing will read a cancelled run's carried rows, so with every copy gone they are not computed again.
+                let is_moot = record.phase == Phase::Cancelled
+                    && durable::is_carried_and_extinct(&drives, &record.run, saved.head, &file);
+                if !is_moot {
+                    durable::check_copies(&drives, &record.run, &file, Destroyed::DoesNotCount)?;
+                }
                 named.insert(path_of(&record.run, &file));
             }
         }

@@ -8,6 +8,7 @@ use baton_protocol::{
     codec::decode,
 };
 use baton_store::path_of;
+use bytes::Bytes;
 
 use super::{Verdict, Violation, require};
 use crate::world::Drive;
@@ -27,12 +28,22 @@ pub enum Destroyed {
 /// The head and the files that it names, as far as any disk still has the head.
 pub fn files_of(drives: &[Drive], run: &RunKey, head: FileName) -> Result<BTreeSet<FileName>, Violation> {
     let path = path_of(run, &head);
-    let mut copies = drives.iter().filter_map(|drive| drive.files().get(&path));
-    let Some(contents) = copies.find(|contents| Digest::of(contents) == head.digest) else { return Ok([head].into()) };
+    let Some(contents) = any_copy(drives, run, &head) else { return Ok([head].into()) };
     let decoded: Head = decode(contents).map_err(|error| Violation::new(RULE, format!("{path}: {error}")))?;
     let covered = decoded.segments.iter().flat_map(|segment| segment.first..=segment.last);
     require!(RULE, covered.eq(1..=head.version), "{path} does not hold each version once: {:?}", decoded.segments);
     Ok(decoded.files().into_iter().chain([head]).collect())
+}
+
+/// Whether `file` holds carried rows, and no disk has it.
+pub fn is_carried_and_extinct(drives: &[Drive], run: &RunKey, head: FileName, file: &FileName) -> bool {
+    let head = any_copy(drives, run, &head).and_then(|contents| decode::<Head>(contents).ok());
+    head.is_some_and(|head| head.carried.contains(file)) && any_copy(drives, run, file).is_none()
+}
+
+fn any_copy<'a>(drives: &'a [Drive], run: &RunKey, file: &FileName) -> Option<&'a Bytes> {
+    let path = path_of(run, file);
+    drives.iter().filter_map(|drive| drive.files().get(&path)).find(|contents| Digest::of(contents) == file.digest)
 }
 
 /// The file would survive a power cut on two machines.
