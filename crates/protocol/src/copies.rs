@@ -24,6 +24,8 @@ pub struct Member {
     pub address: String,
     /// Its compute threads.
     pub threads: usize,
+    /// Its memory for tables.
+    pub table_bytes: u64,
     /// Whether it is handing over its work and its copies.
     pub draining: bool,
 }
@@ -99,6 +101,7 @@ mod tests {
             host: String::new(),
             address: String::new(),
             threads: 1,
+            table_bytes: 0,
             draining: false,
         };
         machines.chars().enumerate().map(member).collect()

@@ -4,7 +4,9 @@
 //! Loop End opens it ([`ledger`]); its markers and rows go down channels ([`frame`], [`credit`]) and meet again at each
 //! fan-in ([`align`]); its checkpoint ([`checkpoint`]) is copied to several machines ([`copies`]); and one write to the
 //! run's [`record`] makes it saved. On a wide crew, markers are merged on their way ([`grid`], [`relay`]).
+//! Before all that, a run waits for its turn ([`admission`]).
 
+pub mod admission;
 pub mod align;
 pub mod balance;
 pub mod checkpoint;

@@ -127,6 +127,17 @@ impl RunRecord {
         !self.deleted && (self.missing.is_some() || !self.is_stopped())
     }
 
+    /// Whether it must wait for its turn. One that has had a setback has not lost its seat.
+    pub fn needs_admission(&self) -> bool {
+        !self.is_stopped() && self.missing.is_none() && (self.phase == Phase::Queued || self.workers.is_empty())
+    }
+
+    /// Ends the epoch, so that another run can have its memory.
+    pub fn go_back_to_queue(&mut self) {
+        self.lead = None;
+        self.report(Phase::Queued, None);
+    }
+
     /// Whether the epoch with this fence is still the run's own.
     pub fn is_led_under(&self, fence: Fence) -> bool {
         self.lead.as_ref().is_some_and(|lead| lead.fence == fence)
@@ -229,6 +240,7 @@ impl RunRecord {
             phase: self.phase,
             saved_version: self.saved_version(),
             reason: self.reason.clone(),
+            place: None,
             iterations: self.facts.iterations,
             epoch: self.epoch,
             lead: self.lead.as_ref().map(|lead| lead.name.clone()),

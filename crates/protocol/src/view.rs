@@ -62,6 +62,8 @@ pub struct RunStatus {
     pub saved_version: Version,
     /// Why it is waiting, paused or failed.
     pub reason: Option<String>,
+    /// While it is queued, its place in the queue, from 1.
+    pub place: Option<usize>,
     /// The most iterations that may run.
     pub iterations: u64,
     /// Its current epoch.

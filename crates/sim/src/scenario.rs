@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use baton_protocol::admission::Policy;
 use baton_worker::Tuning;
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
@@ -92,6 +93,12 @@ fn tuning(chance: &Chance) -> Tuning {
         inline_carried_bytes: chance.pick(&[0, 1500, usual.inline_carried_bytes]),
         file_bytes: chance.pick(&[1500, 200_000, usual.file_bytes]),
         grid_from_workers: chance.pick(&[0, usual.grid_from_workers]),
+        admission: Policy {
+            small_bytes: chance.pick(&[0, usual.admission.small_bytes]),
+            large_slots: chance.pick(&[1, usual.admission.large_slots]),
+            turn: chance.pick(&[Duration::from_secs(1), usual.admission.turn]),
+            ..usual.admission
+        },
         ..usual
     }
 }

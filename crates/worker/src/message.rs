@@ -10,6 +10,7 @@ use baton_connectors::{InputError, Split};
 use baton_plan::{EdgeId, EvalError, Sizing, StageId, TableId, Target};
 use baton_protocol::{
     Digest, Epoch, Fence, Rank, Version,
+    admission::{Application, Place, Verdict},
     checkpoint::{CarriedRows, FileName, RunKey},
     copies::Member,
     frame::Frame,
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Tuning,
+    lead::Offer,
     meter::{Reading, Survey},
     submission::Definition,
 };
@@ -35,6 +37,14 @@ pub(crate) enum Request {
     Start(Box<Start>),
     /// The lead is alive. Gets [`Reply::Alive`] from a worker that is still in the epoch, and else [`Reply::No`].
     Beat(Fence),
+    /// To the usher, from a worker that knows of so many members. Gets [`Reply::Verdict`], perhaps after a while.
+    Apply(Box<Application>, usize),
+    /// To the usher: this epoch needs no seat. Gets [`Reply::Yes`].
+    Leave(RunKey, Epoch),
+    /// To the usher: where the run with this id stands, or all that wait. Gets [`Reply::Queue`].
+    Queue(Option<String>),
+    /// Lead the run with this id, if no one does. Gets [`Reply::Yes`] if the worker will try.
+    Lead(String, Option<Offer>),
     /// Whether the worker is leading the run with this id.
     Leads(String),
     /// Keep this record, in case the catalog goes back in time. Gets [`Reply::Yes`] once it is fsynced.
@@ -70,6 +80,8 @@ pub(crate) enum Reply {
     Started(Joined),
     Effort(Effort),
     Rows(Vec<Bytes>),
+    Verdict(Verdict),
+    Queue(Vec<Place>),
     Record(Option<Box<RunRecord>>),
     Shelf(baton_store::Reply),
     Reading(Option<Box<Reading>>),

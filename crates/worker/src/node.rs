@@ -18,8 +18,9 @@ use tokio::time::timeout;
 
 use crate::{
     Tuning,
+    admission::Desk,
     cluster::{self, Fleet, Registry, Witness},
-    lead::Duties,
+    lead::{self, Duties},
     message::{Message, Reply, Request},
     meter::{self, Meters},
     share::{Memory, Share},
@@ -67,6 +68,7 @@ pub(crate) struct Node {
     pub shelf: Arc<Shelf>,
     pub store: Store,
     pub memory: Memory,
+    pub desk: Desk,
     pub duties: Duties,
     /// The epochs that this worker is in.
     pub shares: Mutex<BTreeMap<Fence, Arc<Share>>>,
@@ -87,12 +89,14 @@ impl Worker {
     /// Starts serving, and joins the cluster as soon as the catalog answers.
     pub fn start(config: Config, host: Host, catalog: Arc<dyn Catalog>) -> Self {
         let node = Arc::new_cyclic(|node| {
+            let memory = Memory::new(&host, config.memory_bytes);
             let me = Member {
                 name: config.name.clone(),
                 machine: config.machine.clone(),
                 host: config.host_name.clone(),
                 address: config.address.clone(),
                 threads: host.runtime.threads(),
+                table_bytes: memory.table_bytes(),
                 draining: false,
             };
             let peers = Peers::start(host.clone(), me.address.clone(), Arc::new(Door(node.clone())));
@@ -106,7 +110,8 @@ impl Worker {
                 registry: Registry::new(host.clone(), catalog.clone(), fleet.clone(), witness.clone()),
                 witness,
                 submissions: Submissions::new(catalog, store.clone()),
-                memory: Memory::new(&host, config.memory_bytes),
+                memory,
+                desk: Desk::new(config.tuning.admission),
                 duties: Duties::default(),
                 shares: Mutex::default(),
                 is_registered: Shared::default(),
@@ -145,6 +150,17 @@ impl Node {
                 None => Reply::No,
             },
             Request::Survey(survey) => Reply::Reading(meter::gather(&self, survey).await.map(Box::new)),
+            Request::Apply(application, members) => Reply::Verdict(self.desk.apply(&self, *application, members).await),
+            Request::Leave(run, epoch) => {
+                self.desk.leave(&self, &run, epoch);
+                Reply::Yes
+            }
+            Request::Queue(id) => Reply::Queue(self.desk.queue(id.as_deref())),
+            Request::Lead(..) if self.fleet.is_draining() => Reply::No,
+            Request::Lead(id, offer) => {
+                lead::accept(&self, &id, offer);
+                Reply::Yes
+            }
             Request::Leads(id) => yes_or_no(self.duties.is_leading(&id)),
             Request::Witness(record) => yes_or_no(self.witness.keep(*record).await),
             Request::Canvass(_, members) if !self.witness.has_seen_all() || self.fleet.known().len() > members => {

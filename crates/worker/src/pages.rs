@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
-    Worker, lead,
+    Worker, admission, lead,
     message::{Reply, Request},
     requests::{existing, unavailable},
 };
@@ -50,7 +50,9 @@ impl Worker {
                     let columns = submission.columns.clone();
                     let named = |(version, output)| name_tables(&columns, version, output, read.sinks);
                     let versions = (from..).zip(outputs).map(named).collect();
-                    return Ok(Page { status: record.status(), columns, versions });
+                    let mut status = record.status();
+                    admission::add_places(node, std::slice::from_mut(&mut status)).await;
+                    return Ok(Page { status, columns, versions });
                 }
                 // A newer checkpoint may have replaced the file, or a new member may have it. If not, it is lost.
                 Err(file) if missed.replace(file) != Some(file) => drop(node.fleet.refresh().await),

@@ -15,7 +15,7 @@ use baton_protocol::{
 use futures::future::join_all;
 
 use crate::{
-    Worker,
+    Worker, admission,
     cluster::{Entry, machines},
     deliveries, lead,
     message::{Reply, Request},
@@ -37,8 +37,9 @@ impl Worker {
         }
 
         let workflow = request.workflow.clone();
-        let (owner, nonce) = (request.owner.clone(), node.host.runtime.random());
-        let checked = node.host.compute(Turn { owner: nonce, rank: 0 }, move || Submission::new(&request, nonce));
+        let (owner, tuning, nonce) = (request.owner.clone(), node.config.tuning, node.host.runtime.random());
+        let checked =
+            node.host.compute(Turn { owner: nonce, rank: 0 }, move || Submission::new(&request, &tuning, nonce));
         let (submission, graph) = checked.await.map_err(Refusal::Mistakes)?;
         let destinations = deliveries::destinations(node, &workflow).await?;
         let bytes = codec::encode(&submission);
@@ -80,6 +81,7 @@ impl Worker {
             Ok(entry) => {
                 let mut status = self.show(existing(&entry, id)?).await;
                 deliveries::describe(&self.0, std::slice::from_mut(&mut status)).await;
+                admission::add_places(&self.0, std::slice::from_mut(&mut status)).await;
                 Ok(status)
             }
             Err(no_quorum) => {
@@ -98,6 +100,7 @@ impl Worker {
         let records = self.0.registry.list().await.map_err(unavailable)?;
         let mut runs: Vec<_> = records.iter().filter(|record| !record.deleted).map(RunRecord::status).collect();
         deliveries::describe(&self.0, &mut runs).await;
+        admission::add_places(&self.0, &mut runs).await;
         Ok(runs)
     }
 

@@ -8,7 +8,9 @@ use baton_catalog::{Catalog, Unavailable};
 use baton_connectors::{File, InputError, Snapshot};
 use baton_plan::Graph;
 use baton_protocol::{
-    Digest, codec,
+    Digest,
+    admission::Demand,
+    codec,
     record::RunRecord,
     view::{Mistake, NamedTable, SavedVersion, Submit},
 };
@@ -19,7 +21,7 @@ use futures::future::{join, try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{cluster::WITNESS_PATIENCE, ipc};
+use crate::{Tuning, admission, cluster::WITNESS_PATIENCE, ipc};
 
 /// A value in the catalog is at most 1 MiB, and the list of a large input's files is more.
 const CHUNK_BYTES: usize = 512 << 10;
@@ -53,7 +55,7 @@ pub(crate) struct Submission {
     pub inputs: Vec<PinnedInput>,
     /// About how many rows the run works on at a time.
     pub rows: u64,
-    pub workers: Option<usize>,
+    pub demand: Demand,
     /// The state tables and the sinks, without rows.
     pub columns: SavedVersion,
     /// Makes the digest of each submission its own.
@@ -100,7 +102,7 @@ fn facts(input: &Snapshot) -> InputFacts {
 
 impl Submission {
     /// Pins the inputs and checks the workflow. This reads files.
-    pub fn new(request: &Submit, nonce: u64) -> Result<(Self, Arc<Graph>), Vec<Mistake>> {
+    pub fn new(request: &Submit, tuning: &Tuning, nonce: u64) -> Result<(Self, Arc<Graph>), Vec<Mistake>> {
         let (definition, inputs) = Definition::pin(&request.workflow, &request.data)?;
         let graph = definition.compile()?;
         let empty = |name: &str, schema: &SchemaRef| NamedTable {
@@ -114,7 +116,8 @@ impl Submission {
         };
         // A stream's rows are decoded anew in each iteration, which is far more work than a pass over prepared ones.
         let rows = graph.inputs.iter().map(|input| input.rows * if input.is_stream { 8 } else { 1 }).sum();
-        Ok((Self { definition, inputs, rows, workers: request.workers, columns, nonce }, graph))
+        let demand = admission::demand(request, &graph, rows, tuning);
+        Ok((Self { definition, inputs, rows, demand, columns, nonce }, graph))
     }
 }
 

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use baton_plan::Strategy;
-use baton_protocol::{Rank, grid::Grid};
+use baton_protocol::{Rank, admission::Policy, grid::Grid};
 use serde::{Deserialize, Serialize};
 
 /// See the module.
@@ -36,6 +36,8 @@ pub struct Tuning {
     pub inline_carried_bytes: usize,
     /// A checkpoint's files are cut to about this size, so that none holds up a socket or a disk for long.
     pub file_bytes: usize,
+    /// How many runs go at once. The usher's counts.
+    pub admission: Policy,
 }
 
 impl Default for Tuning {
@@ -53,6 +55,7 @@ impl Default for Tuning {
             min_split_bytes: 6 << 20,
             inline_carried_bytes: 2 << 20,
             file_bytes: 8 << 20,
+            admission: Policy::default(),
         }
     }
 }

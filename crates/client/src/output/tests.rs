@@ -33,6 +33,7 @@ fn page(uid: &str, versions: RangeInclusive<Version>) -> Page {
         phase: Phase::Running,
         saved_version: *versions.end(),
         reason: None,
+        place: None,
         iterations: 100,
         epoch: 1,
         lead: None,

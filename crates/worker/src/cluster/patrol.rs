@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use baton_catalog::Unavailable;
 use tokio::time::sleep;
 
-use crate::{lead, node::Node};
+use crate::{admission, lead, node::Node};
 
 /// A lead writes to its record at least twice in this time.
 const GLANCE_GAP: Duration = Duration::from_secs(1);
@@ -38,7 +38,14 @@ async fn patrol(node: &Arc<Node>) -> Result<usize, Unavailable> {
     let members = node.registry.checked(node.fleet.refresh().await)?.len();
     let mut sequences = BTreeMap::new();
     for _ in 0..2 {
-        for record in node.registry.list().await?.iter().filter(|record| record.wants_lead()) {
+        let mut records = node.registry.list().await?;
+        records.retain(|record| record.wants_lead());
+        if records.iter().any(|record| record.needs_admission()) {
+            // Someone is waiting on behalf of these.
+            let queue = admission::places(node, None).await;
+            records.retain(|record| !queue.contains_key(&record.run.id));
+        }
+        for record in &records {
             let has_stood_still = sequences.insert(record.run.clone(), record.sequence) == Some(record.sequence);
             if has_stood_still || record.lead.as_ref().is_some_and(|lead| lead.name == node.config.name) {
                 lead::consider(node, &record.run.id);

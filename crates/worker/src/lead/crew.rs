@@ -4,21 +4,19 @@ use std::{collections::BTreeMap, time::Duration};
 
 use baton_protocol::{
     Rank,
-    copies::{DURABLE_COPIES, Member, keepers},
+    admission::affinity,
+    copies::{DURABLE_COPIES, Member},
     layout::Layout,
-    record::RunRecord,
 };
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::Instant;
 
-use crate::{Tuning, cluster::machines, message::Setback, node::Node, submission::Submission};
+use crate::{cluster::machines, message::Setback, node::Node, submission::Submission};
 
 /// A lost or slow worker's shards go to this many others, which each get a sixteenth more to do.
 const HEIRS: usize = 16;
 /// A very wide crew makes do with fewer, as each sender keeps rows waiting for every shard.
 const MOST_SHARDS: usize = 8000;
-/// A guess at the size of a prepared row.
-const ROW_BYTES: u64 = 48;
 const MOST_SHARDS_EACH: u64 = 64;
 /// A worker that is alive, and yet has had a part in this many setbacks, is left out for a while.
 const STRIKES_TO_SHUN: u32 = 2;
@@ -62,26 +60,27 @@ pub(super) fn names(crew: &[Member]) -> Vec<String> {
     crew.iter().map(|member| member.name.clone()).collect()
 }
 
-pub(super) fn wanted(tuning: &Tuning, submission: &Submission) -> usize {
-    submission.workers.unwrap_or((submission.rows / tuning.rows_per_worker) as usize).max(DURABLE_COPIES)
-}
-
-/// This worker and others that answer, in the order of their names; or why there are too few.
+/// This worker and others that answer, in the order of their names; or why there are too few. Those of `team`, which is
+/// in order, come first: the usher has chosen them, or they have the last epoch's prepared tables.
 pub(super) async fn gather(
     node: &Node,
-    record: &RunRecord,
+    team: &[String],
     submission: &Submission,
     strikes: &Strikes,
 ) -> Result<Vec<Member>, String> {
     let fleet = &node.fleet;
     let members = fleet.refresh().await.unwrap_or_else(|_| fleet.known());
-    let mut others = keepers(&members, &record.run, 0);
+    let mut others = Vec::from_iter(members.iter());
     others.retain(|member| !member.draining && member.name != fleet.me.name);
-    // Those of the last epoch have its prepared tables.
-    others.sort_by_cached_key(|member| record.workers.binary_search(&member.name).is_err());
+    // The gaps in a team are filled as the usher fills them, so that later runs find this one's tables.
+    let place = |name: &String| affinity(submission.demand.data, name);
+    let first = team.iter().map(place).min().unwrap_or(0);
+    others.sort_by_cached_key(|member| {
+        (team.binary_search(&member.name).is_err(), place(&member.name).wrapping_sub(first))
+    });
 
     let mut crew = vec![fleet.me.clone()];
-    let wanted = wanted(&node.config.tuning, submission);
+    let wanted = submission.demand.workers;
     let mut untried = others.clone();
     untried.retain(|member| strikes.against(&member.name) < STRIKES_TO_SHUN);
     while crew.len() < wanted && !untried.is_empty() {
@@ -150,5 +149,5 @@ fn threads(crew: &[Member]) -> usize {
 
 /// How many times over the run's rows may fill a worker's memory for tables: 0 if they fit.
 pub(super) fn overflow(node: &Node, submission: &Submission, crew: &[Member]) -> u64 {
-    submission.rows.saturating_mul(ROW_BYTES) / crew.len() as u64 / node.memory.table_bytes().max(1)
+    submission.demand.bytes / crew.len() as u64 / node.memory.table_bytes().max(1)
 }

@@ -67,6 +67,7 @@ pub(super) async fn run(tenure: &Tenure, submission: &Submission, crew: &[Member
         (reporter, setback) = leading.loop_end.setback() => Outcome::Setback(reporter, setback),
         Err(setback) = beats => Outcome::Setback(rank, setback),
         Err(outcome) = leading.renew() => outcome,
+        outcome = leading.yield_seat() => outcome,
     };
     let share = tenure.node.shares.lock().get(&tenure.fence).cloned();
     if let Some(share) = share {
@@ -170,6 +171,23 @@ impl Leading<'_> {
         }
     }
 
+    /// Sends the run back to the queue when the usher asks, but only once this epoch has been of some use.
+    async fn yield_seat(&self) -> Outcome {
+        let before = self.tenure.record().saved_version();
+        loop {
+            self.tenure.seat.told_to_yield().await;
+            let record = self.tenure.record();
+            if record.saved_version() > before && record.missing.is_none() {
+                if self.tenure.write(RunRecord::go_back_to_queue).await.is_ok() {
+                    tracing::info!(run = record.run.id, "the run has had its turn, and goes back to the queue");
+                }
+                super::consider(&self.tenure.node, &record.run.id);
+                return Outcome::Done;
+            }
+            sleep(REVIEW_GAP).await;
+        }
+    }
+
     /// Returns when a new epoch would do better than this one.
     async fn review(&self, strikes: &Strikes, lost: Option<FileName>) -> Result<(), Deposed> {
         let (node, began) = (&self.tenure.node, Instant::now());
@@ -186,10 +204,9 @@ impl Leading<'_> {
                 }
             }
             let worth_growing_to = self.crew.len() + self.crew.len().div_ceil(4);
-            let may_grow =
-                crew::wanted(&node.config.tuning, self.submission).min(node.fleet.known().len()) >= worth_growing_to;
+            let may_grow = self.submission.demand.workers.min(node.fleet.known().len()) >= worth_growing_to;
             if may_grow && lost.is_none() && began.elapsed() > MIN_AGE_TO_GROW {
-                let crew = crew::gather(node, &record, self.submission, strikes).await;
+                let crew = crew::gather(node, &record.workers, self.submission, strikes).await;
                 if crew.is_ok_and(|crew| crew.len() >= worth_growing_to) {
                     return Ok(());
                 }

@@ -5,6 +5,7 @@
 
 mod crew;
 mod epoch;
+mod handover;
 mod loop_end;
 mod pace;
 mod preparation;
@@ -25,10 +26,11 @@ use tokio::time::sleep;
 
 use self::{crew::Strikes, epoch::Outcome, tenure::Tenure};
 pub(crate) use self::{
+    handover::Offer,
     loop_end::LoopEnd,
-    takeover::{Duties, consider},
+    takeover::{Duties, accept, consider},
 };
-use crate::{cluster::Entry, message::Setback, node::Node};
+use crate::{admission::Seat, cluster::Entry, message::Setback, node::Node};
 
 /// The first epoch after a setback begins at once. Each further one that saves nothing waits this much longer.
 const BACKOFF_STEP: Duration = Duration::from_millis(100);
@@ -39,6 +41,7 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch) -> Result<(), Unavai
     let mut strikes = Strikes::default();
     let mut setback = None;
     let mut steps = 0;
+    let (mut seat, mut team) = (None, None);
     loop {
         let entry = node.registry.get(id).await?;
         let Some(record) = entry.record.clone().filter(|record| record.epoch == epoch && record.wants_lead()) else {
@@ -51,7 +54,17 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch) -> Result<(), Unavai
             Ok(submission) => submission,
             Err(reason) => return step_down(node, &entry, record, Some(reason)).await,
         };
-        let crew = match crew::gather(node, &record, &submission, &strikes).await {
+        if seat.is_none() && record.needs_admission() {
+            let offered = node.duties.take_offer(id, epoch);
+            team = if offered.is_some() {
+                offered
+            } else {
+                handover::await_turn(node, &record, &submission.demand).await?
+            };
+            let Some(team) = &team else { return Ok(()) };
+            seat = Some(Arc::new(Seat::keep(node, &record, &submission.demand, team.clone())));
+        }
+        let crew = match crew::gather(node, team.as_ref().unwrap_or(&record.workers), &submission, &strikes).await {
             Ok(crew) => crew,
             Err(reason) => return step_down(node, &entry, record, Some(reason)).await,
         };
@@ -71,8 +84,11 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch) -> Result<(), Unavai
             _ => {}
         }
         let Some(entry) = node.registry.swap(&entry, claimed).await? else { continue };
-        let tenure = Tenure::new(node.clone(), entry);
-        epoch = tenure.epoch;
+        let seat =
+            seat.get_or_insert_with(|| Arc::new(Seat::keep(node, &record, &submission.demand, crew::names(&crew))));
+        let tenure = Tenure::new(node.clone(), entry, seat.clone());
+        (epoch, team) = (tenure.epoch, None);
+        seat.begin(epoch, crew::names(&crew));
         tracing::info!(run = id, epoch, workers = crew.len(), saved = record.saved_version(), "an epoch begins");
 
         let Outcome::Setback(reporter, cause) = epoch::run(&tenure, &submission, &crew, &strikes).await else {

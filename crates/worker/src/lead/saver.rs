@@ -24,6 +24,8 @@ use crate::node::trace;
 
 /// The least time between checkpoints, but for the last. It keeps a quick run to a few catalog writes a second.
 const CHECKPOINT_GAP: Duration = Duration::from_millis(50);
+/// With many runs at once it is this much for each, so that all together write no more than 200 times a second.
+const CHECKPOINT_GAP_PER_RUN: Duration = Duration::from_millis(5);
 const RETRY: Duration = Duration::from_millis(500);
 /// A last segment that fills less than this part of a file is replaced by a longer one, so that a long run has few.
 const SMALL_SEGMENT_DIVISOR: usize = 64;
@@ -55,6 +57,9 @@ impl<'a> Saver<'a> {
         let ledger = &self.loop_end.ledger;
         loop {
             let cut = ledger.wait(Ledger::cut).await;
+            if !cut.versions.is_empty() {
+                self.tenure.seat.note_prepared();
+            }
             let ending = cut.ending.clone();
             let saved = if cut.versions.is_empty() { None } else { Some(self.write(cut).await) };
             if let Some(replay) = self.replay {
@@ -68,7 +73,8 @@ impl<'a> Saver<'a> {
                 }
             }
             ledger.update(Ledger::saved);
-            let _ = timeout(CHECKPOINT_GAP, ledger.until(Ledger::is_ending)).await;
+            let gap = CHECKPOINT_GAP.max(CHECKPOINT_GAP_PER_RUN * self.tenure.seat.seated() as u32);
+            let _ = timeout(gap, ledger.until(Ledger::is_ending)).await;
         }
     }
 

@@ -7,6 +7,7 @@ use baton_protocol::{Epoch, record::RunRecord};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::Offer;
 use crate::{
     message::{Reply, Request},
     node::Node,
@@ -27,6 +28,7 @@ struct Duty {
     is_leading: bool,
     /// Something has happened since the record was read, so it must be read again before the duty is laid down.
     is_asked_again: bool,
+    offer: Option<Offer>,
 }
 
 impl Duties {
@@ -39,10 +41,18 @@ impl Duties {
     }
 
     /// Gives whether a task must be started for it.
-    fn take_up(&self, id: &str) -> bool {
+    fn take_up(&self, id: &str, offer: Option<Offer>) -> bool {
         let mut duties = self.0.lock();
-        let known = duties.get_mut(id).map(|duty| duty.is_asked_again = true);
-        known.is_none() && duties.insert(id.into(), Duty::default()).is_none()
+        let is_known = duties.contains_key(id);
+        let duty = duties.entry(id.into()).or_default();
+        (duty.is_asked_again, duty.offer) = (is_known, offer.or(duty.offer.take()));
+        !is_known
+    }
+
+    /// The team that this worker has been offered for the run, as its record was in `epoch`.
+    pub(super) fn take_offer(&self, id: &str, epoch: Epoch) -> Option<Vec<String>> {
+        let offer = self.0.lock().get_mut(id)?.offer.take()?;
+        (offer.epoch == epoch).then_some(offer.team)
     }
 
     /// Gives whether the task may end.
@@ -55,7 +65,12 @@ impl Duties {
 
 /// Leads the run if no one else does, in the background.
 pub(crate) fn consider(node: &Arc<Node>, id: &str) {
-    if !node.duties.take_up(id) {
+    accept(node, id, None);
+}
+
+/// The same, at another worker's wish.
+pub(crate) fn accept(node: &Arc<Node>, id: &str, offer: Option<Offer>) {
+    if !node.duties.take_up(id, offer) {
         return;
     }
     let (this, id) = (node.clone(), id.to_owned());

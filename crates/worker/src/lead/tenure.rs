@@ -6,7 +6,7 @@ use baton_protocol::{Epoch, Fence, checkpoint::RunKey, record::RunRecord};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use crate::{cluster::Entry, node::Node};
+use crate::{admission::Seat, cluster::Entry, node::Node};
 
 const RETRY: Duration = Duration::from_millis(100);
 
@@ -18,6 +18,7 @@ pub(super) struct Tenure {
     pub run: RunKey,
     pub epoch: Epoch,
     pub fence: Fence,
+    pub seat: Arc<Seat>,
     /// As last written.
     record: Mutex<RunRecord>,
     /// Locked for the whole of a write, so that the lead's own writes do not undo each other's compare-and-swap.
@@ -26,7 +27,7 @@ pub(super) struct Tenure {
 
 impl Tenure {
     /// `entry` is the lead's claim.
-    pub fn new(node: Arc<Node>, entry: Entry) -> Self {
+    pub fn new(node: Arc<Node>, entry: Entry, seat: Arc<Seat>) -> Self {
         let record = entry.record.clone().expect("a claim is a record");
         let fence = record.lead.as_ref().expect("a claim names its lead").fence;
         Self {
@@ -34,6 +35,7 @@ impl Tenure {
             run: record.run.clone(),
             epoch: record.epoch,
             fence,
+            seat,
             record: Mutex::new(record),
             entry: entry.into(),
         }

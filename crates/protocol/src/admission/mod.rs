@@ -1,0 +1,117 @@
+//! Which runs start now, on which workers, and which wait.
+//!
+//! One worker at a time is the **usher**. Whoever would lead a new run applies to it, and gets a **seat** on a **team**
+//! of workers, or a place in the queue. The usher keeps nothing on disk and nothing in the catalog: every applicant and
+//! every lead repeats itself each second, and is forgotten when it stops. So no crash can leak a seat, and a new usher
+//! knows all that the old one did within a second. Two ushers at once admit too much, which costs time and nothing else.
+
+mod floor;
+mod queue;
+#[cfg(test)]
+mod tests;
+mod usher;
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::{floor::affinity, usher::Usher};
+use crate::{Digest, Epoch, checkpoint::RunKey};
+
+/// Applicants and leads repeat themselves at least this often.
+pub const RENEWAL_GAP: Duration = Duration::from_secs(1);
+
+/// What a run needs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Demand {
+    /// Who submitted it.
+    pub analyst: String,
+    /// Stands for its largest input. Runs over the same data get the same teams.
+    pub data: Digest,
+    /// Stands for the tables that it prepares. Runs that have the same ones, on one team, share them.
+    pub tables: Digest,
+    /// A guess at the size of those tables, on all workers together.
+    pub bytes: u64,
+    /// How many workers it would like.
+    pub workers: usize,
+}
+
+/// Asks for a seat, or to keep one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Application {
+    /// For which run.
+    pub run: RunKey,
+    /// The epoch that is running, or that would begin. What is said of an earlier one is out of date.
+    pub epoch: Epoch,
+    /// The worker that applies.
+    pub from: String,
+    /// See there.
+    pub demand: Demand,
+    /// See there.
+    pub standing: Standing,
+}
+
+/// How far a run has come.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// It has waited so long. A new usher puts the queue in order by this.
+    Waiting(Duration),
+    /// It runs on these workers, whatever any usher has said: recovery does not queue.
+    Running {
+        /// Their names, in order.
+        crew: Vec<String>,
+        /// Whether its tables are made.
+        is_prepared: bool,
+    },
+}
+
+/// The answer to an [`Application`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// Not yet.
+    Wait,
+    /// Begin.
+    Go {
+        /// The names of its team, in order.
+        crew: Vec<String>,
+        /// The one of them that should lead.
+        lead: String,
+    },
+    /// Go on.
+    Stay {
+        /// So many runs have a seat.
+        seated: usize,
+        /// It has had its turn, and another run needs its memory: it should go back to the queue.
+        must_yield: bool,
+    },
+}
+
+/// Where a run stands in the queue.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    /// Its id.
+    pub id: String,
+    /// From 1. Small runs have a queue of their own.
+    pub place: usize,
+    /// What it is waiting for, in words for its analyst.
+    pub reason: String,
+}
+
+/// The sizes that an usher goes by.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Policy {
+    /// A run whose tables take no more is small. Small runs never wait for large ones, nor large for small.
+    pub small_bytes: u64,
+    /// How many small runs a worker takes at once.
+    pub small_slots: usize,
+    /// How many large ones. A few fill each other's waits; more only make all of them end late.
+    pub large_slots: usize,
+    /// After this long a run holds no slot, and must give its memory to one that has waited as long.
+    pub turn: Duration,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self { small_bytes: 64 << 20, small_slots: 16, large_slots: 3, turn: Duration::from_secs(30) }
+    }
+}

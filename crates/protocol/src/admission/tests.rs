@@ -1,0 +1,229 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use proptest::prelude::*;
+
+use super::*;
+use crate::copies::Member;
+
+const MIB: u64 = 1 << 20;
+/// Each worker has room for 300 MiB of large runs.
+const TABLE_BYTES: u64 = 400 * MIB;
+
+/// An usher, and applicants and leads that do as they are told.
+struct Hall {
+    usher: Usher,
+    members: Vec<Member>,
+    absent: BTreeSet<String>,
+    now: Duration,
+    /// With the moment when each began to wait.
+    runs: BTreeMap<String, (Application, Duration)>,
+    prepares_at_once: bool,
+}
+
+impl Hall {
+    fn new(workers: usize) -> Self {
+        let member = |number| Member {
+            name: format!("w{number:03}"),
+            machine: format!("m{number}"),
+            host: String::new(),
+            address: String::new(),
+            threads: 1,
+            table_bytes: TABLE_BYTES,
+            draining: false,
+        };
+        Self {
+            usher: Usher::new(Policy::default()),
+            members: (0..workers).map(member).collect(),
+            absent: BTreeSet::new(),
+            now: Duration::from_secs(1000),
+            runs: BTreeMap::new(),
+            prepares_at_once: true,
+        }
+    }
+
+    /// The analyst is the id's first letter.
+    fn submit(&mut self, id: &str, data: u128, mib_each: u64, workers: usize) {
+        let (data, bytes) = (Digest(data), mib_each * MIB * workers as u64);
+        let demand = Demand { analyst: id[..1].into(), data, tables: data, bytes, workers };
+        let (run, standing) = (RunKey { id: id.into(), generation: 1 }, Standing::Waiting(Duration::ZERO));
+        self.runs.insert(id.into(), (Application { run, epoch: 1, from: "w000".into(), demand, standing }, self.now));
+        self.step(Duration::from_millis(1));
+    }
+
+    fn end(&mut self, id: &str) {
+        let (application, _) = self.runs.remove(id).unwrap();
+        self.usher.leave(&application.run, application.epoch);
+        self.step(Duration::from_millis(1));
+    }
+
+    fn wait(&mut self, seconds: u64) {
+        (0..seconds).for_each(|_| self.step(RENEWAL_GAP));
+    }
+
+    fn step(&mut self, time: Duration) {
+        self.now += time;
+        for (application, since) in self.runs.values_mut() {
+            match &mut application.standing {
+                Standing::Waiting(waited) => *waited = self.now - *since,
+                Standing::Running { is_prepared, .. } => *is_prepared |= self.prepares_at_once,
+            }
+            self.usher.hear(self.now, application.clone());
+        }
+        self.usher.expire(self.now);
+        self.usher.admit(self.now, &self.members, &self.absent);
+        for (application, since) in self.runs.values_mut() {
+            match self.usher.verdict(application) {
+                Verdict::Go { crew, .. } => application.standing = Standing::Running { crew, is_prepared: false },
+                Verdict::Stay { must_yield: true, .. } => {
+                    (application.standing, *since) = (Standing::Waiting(Duration::ZERO), self.now);
+                    application.epoch += 1;
+                }
+                Verdict::Stay { .. } | Verdict::Wait => {}
+            }
+        }
+    }
+
+    fn crew(&self, id: &str) -> Option<Vec<String>> {
+        if let Standing::Running { crew, .. } = &self.runs[id].0.standing { Some(crew.clone()) } else { None }
+    }
+
+    fn running(&self) -> String {
+        Vec::from_iter(self.runs.keys().filter(|id| self.crew(id).is_some()).cloned()).join(" ")
+    }
+
+    fn queue(&self) -> String {
+        let queue: BTreeMap<_, _> = self.usher.queue().map(|place| (place.place, place.id)).collect();
+        Vec::from_iter(queue.into_values()).join(" ")
+    }
+}
+
+#[test]
+fn runs_over_the_same_data_share_a_team_and_one_of_them_prepares() {
+    let mut hall = Hall::new(20);
+    hall.prepares_at_once = false;
+    hall.submit("a", 1, 200, 5);
+    hall.submit("b", 1, 200, 5);
+    assert!(hall.usher.queue().next().unwrap().reason.contains("run a is preparing"));
+    hall.prepares_at_once = true;
+    hall.wait(1);
+    assert_eq!(hall.crew("a"), hall.crew("b"), "twice 200 MiB fit, as the tables count once");
+}
+
+#[test]
+fn many_small_runs_spread_over_the_fleet() {
+    let mut hall = Hall::new(20);
+    (0..20).for_each(|number| hall.submit(&format!("a{number}"), 1, 1, 2));
+    hall.wait(1);
+    let crews: BTreeSet<_> = (0..20).map(|number| hall.crew(&format!("a{number}")).unwrap()).collect();
+    assert_eq!(crews.len(), 10);
+}
+
+#[test]
+fn a_death_changes_only_the_team_that_it_hits() {
+    let crews = |absent: &[&str]| {
+        let mut hall = Hall::new(20);
+        hall.absent = absent.iter().map(|name| name.to_string()).collect();
+        (0..12).for_each(|number| hall.submit(&format!("a{number}"), 1, 100, 5));
+        hall.wait(1);
+        BTreeSet::from_iter(hall.runs.keys().filter_map(|id| hall.crew(id)))
+    };
+    assert_eq!(crews(&[]).intersection(&crews(&["w007"])).count(), 3);
+}
+
+#[test]
+fn analysts_take_turns() {
+    let mut hall = Hall::new(2);
+    for (id, data) in ["a1", "a2", "a3", "a4", "b1", "b2", "c1"].into_iter().zip(1..) {
+        hall.submit(id, data, 200, 2);
+    }
+    assert_eq!((&*hall.running(), &*hall.queue()), ("a1", "a2 b1 c1 a3 b2 a4"));
+    hall.end("a1");
+    hall.wait(1);
+    assert_eq!((&*hall.running(), &*hall.queue()), ("a2", "b1 c1 a3 b2 a4"));
+}
+
+#[test]
+fn a_small_run_passes_large_ones_and_a_large_one_is_not_passed_for_ever() {
+    let mut hall = Hall::new(4);
+    hall.submit("a", 1, 100, 4);
+    hall.submit("b", 2, 5000, 4);
+    hall.submit("c", 3, 100, 4);
+    hall.submit("d", 4, 1, 2);
+    assert_eq!((&*hall.running(), &*hall.queue()), ("a d", "b c"));
+    hall.end("a");
+    assert_eq!(hall.running(), "b d", "what never fits goes alone");
+}
+
+#[test]
+fn an_endless_run_gives_up_its_slot_and_takes_turns_with_its_memory() {
+    let mut hall = Hall::new(2);
+    for (id, data) in ["a", "b", "c", "d"].into_iter().zip(1..) {
+        hall.submit(id, data, 40, 2);
+    }
+    assert_eq!(hall.running(), "a b c");
+    hall.wait(30);
+    assert_eq!(hall.running(), "a b c d");
+    hall.submit("e", 9, 250, 2);
+    hall.wait(40);
+    assert_eq!(hall.running(), "e");
+    hall.wait(35);
+    assert_eq!(hall.running(), "a b c");
+}
+
+#[test]
+fn a_new_usher_hears_everyone_first_and_keeps_the_order() {
+    let mut hall = Hall::new(2);
+    for (id, data) in ["c", "b", "a"].into_iter().zip(1..) {
+        hall.submit(id, data, 200, 2);
+        hall.wait(1);
+    }
+    hall.usher = Usher::new(Policy::default());
+    let late = hall.runs.remove("c").unwrap();
+    hall.step(Duration::ZERO);
+    hall.runs.insert("c".into(), late);
+    hall.wait(3);
+    assert_eq!((&*hall.running(), &*hall.queue()), ("c", "b a"));
+}
+
+#[test]
+fn a_silent_run_is_reported_once_and_then_forgotten() {
+    let mut hall = Hall::new(2);
+    hall.submit("a", 1, 200, 2);
+    let at = |seconds| hall.now + Duration::from_secs(seconds);
+    assert_eq!([2, 3, 4].map(at).map(|now| hall.usher.expire(now).len()), [0, 1, 0]);
+    hall.usher.expire(hall.now + Duration::from_secs(6));
+    assert!(hall.usher.is_idle());
+}
+
+proptest! {
+    /// Whatever is submitted and however often the usher dies, memory is not promised twice and every run gets its turn.
+    #[test]
+    fn memory_is_never_overbooked_and_no_run_starves(
+        runs in prop::collection::vec((0..4_u8, 40..400_u64, 2..8_usize, 0..8_u8), 1..30),
+    ) {
+        let mut hall = Hall::new(7);
+        let check = |hall: &Hall| {
+            for member in &hall.members {
+                let here = hall.runs.iter().filter(|(id, _)| hall.crew(id).is_some_and(|crew| crew.contains(&member.name)));
+                let bytes: Vec<_> = here.map(|(_, (run, _))| run.demand.bytes / run.demand.workers as u64).collect();
+                assert!(bytes.len() == 1 || bytes.iter().sum::<u64>() <= TABLE_BYTES / 4 * 3);
+            }
+        };
+        for (number, &(analyst, mib_each, workers, event)) in runs.iter().enumerate() {
+            hall.submit(&format!("{analyst}-{number}"), number as u128, mib_each, workers);
+            match event {
+                0 => hall.usher = Usher::new(Policy::default()),
+                1 => hall.wait(20),
+                _ => {}
+            }
+            check(&hall);
+        }
+        for _ in &runs {
+            hall.wait(3);
+            check(&hall);
+            let first = hall.runs.keys().find(|id| hall.crew(id).is_some()).expect("some run has a seat").clone();
+            hall.end(&first);
+        }
+        prop_assert!(hall.usher.is_idle());
+    }
+}

@@ -1,0 +1,270 @@
+//! The usher's state: who has a seat, and who waits. Time is an argument, counted from any moment.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use super::{
+    Application, Demand, Place, Policy, RENEWAL_GAP, Standing, Verdict,
+    floor::{Choice, Floor, Lack, bytes_each, tables_on},
+    queue::{Obstacle, in_turn},
+};
+use crate::{Digest, Epoch, checkpoint::RunKey, copies::Member};
+
+/// A run that is not heard of for this long may have lost its lead. After twice as long it is forgotten.
+const LEASE: Duration = RENEWAL_GAP.saturating_mul(3);
+/// A new usher has heard from every lead by then.
+const HUSH: Duration = RENEWAL_GAP.saturating_add(Duration::from_millis(200));
+/// A run need not yield until it has run this many times as long as it prepared, as it may have to prepare again.
+const WORTH_PREPARING: u32 = 4;
+/// A run yields only once it has saved something. One that has not, after so many turns, is no longer waited for.
+const TURNS_TO_OVERSTAY: u32 = 10;
+const MAX_PREPARED: usize = 1024;
+
+/// See [the module](super).
+#[derive(Debug)]
+pub struct Usher {
+    policy: Policy,
+    runs: BTreeMap<RunKey, Run>,
+    /// When each analyst who has a run here last had a small or a large one seated.
+    served: BTreeMap<(bool, String), Duration>,
+    /// Tables that a crew has made, and probably still has; the newest first.
+    prepared: VecDeque<Digest>,
+    /// When it last went from having no runs to having one.
+    woke_at: Duration,
+    hushed_until: Duration,
+}
+
+#[derive(Debug)]
+struct Run {
+    epoch: Epoch,
+    from: String,
+    demand: Demand,
+    heard_at: Duration,
+    is_reported_silent: bool,
+    state: State,
+}
+
+#[derive(Debug)]
+enum State {
+    Waiting { arrived: Duration, place: Option<(usize, Obstacle)> },
+    Seated(Seat),
+}
+
+#[derive(Debug)]
+struct Seat {
+    crew: Vec<String>,
+    lead: String,
+    tables: Digest,
+    since: Duration,
+    prepared_at: Option<Duration>,
+    must_yield: bool,
+}
+
+impl Usher {
+    /// One that knows of no run.
+    pub fn new(policy: Policy) -> Self {
+        let (runs, served, prepared, woke_at, hushed_until) = Default::default();
+        Self { policy, runs, served, prepared, woke_at, hushed_until }
+    }
+
+    /// Gives whether it is news, so that [`Usher::admit`] may now decide otherwise.
+    pub fn hear(&mut self, now: Duration, application: Application) -> bool {
+        let Application { run, epoch, from, demand, standing } = application;
+        if self.runs.is_empty() {
+            self.woke_at = now;
+        }
+        let known = match self.runs.remove(&run) {
+            Some(newer) if newer.epoch > epoch => return self.runs.insert(run, newer).is_some(),
+            known => known.map(|known| (known.epoch, known.state)),
+        };
+        // A run with a past has it from another usher, whose other runs have yet to call.
+        if known.is_none() && !matches!(standing, Standing::Waiting(waited) if waited < RENEWAL_GAP / 4) {
+            self.hushed_until = self.woke_at + HUSH;
+        }
+        let (state, is_news) = match (standing, known) {
+            (Standing::Waiting(_), Some((known, state))) if known == epoch => (state, false),
+            (Standing::Waiting(waited), _) => {
+                (State::Waiting { arrived: now.saturating_sub(waited), place: None }, true)
+            }
+            (Standing::Running { crew, is_prepared }, known) => {
+                let old = if let Some((_, State::Seated(seat))) = known { Some(seat) } else { None };
+                let mut seat = Seat::new(now, &demand, crew, from.clone());
+                if let Some(old) = old {
+                    (seat.since, seat.prepared_at, seat.must_yield) = (old.since, old.prepared_at, old.must_yield);
+                }
+                seat.prepared_at = seat.prepared_at.or(is_prepared.then_some(now));
+                let is_news = is_prepared && self.note_prepared(seat.tables);
+                (State::Seated(seat), is_news)
+            }
+        };
+        self.runs.insert(run, Run { epoch, from, demand, heard_at: now, is_reported_silent: false, state });
+        is_news
+    }
+
+    /// The run has ended or is paused, or its applicant has given up.
+    pub fn leave(&mut self, run: &RunKey, epoch: Epoch) {
+        if self.runs.get(run).is_some_and(|known| known.epoch <= epoch) {
+            self.runs.remove(run);
+        }
+    }
+
+    /// Forgets the runs that are long silent. Gives the ids of those that have just fallen silent.
+    pub fn expire(&mut self, now: Duration) -> Vec<String> {
+        self.runs.retain(|_, run| now < run.heard_at + 2 * LEASE);
+        let analysts: BTreeSet<_> = self.runs.values().map(|run| &run.demand.analyst).collect();
+        self.served.retain(|(_, analyst), _| analysts.contains(analyst));
+        let silent = self.runs.iter_mut().filter(|(_, run)| now >= run.heard_at + LEASE);
+        let news =
+            silent.filter_map(|(key, run)| (!std::mem::replace(&mut run.is_reported_silent, true)).then_some(key));
+        news.map(|key| key.id.clone()).collect()
+    }
+
+    /// Seats every run that can begin. `members` are by name.
+    pub fn admit(&mut self, now: Duration, members: &[Member], absent: &BTreeSet<String>) {
+        self.admit_size(now, true, Floor::new(members, absent, self.policy.small_slots, 1));
+        self.admit_size(now, false, Floor::new(members, absent, self.policy.large_slots, 3));
+    }
+
+    /// What to tell whoever has applied for this epoch.
+    pub fn verdict(&self, application: &Application) -> Verdict {
+        let seat = self.runs.get(&application.run).filter(|run| run.epoch == application.epoch).and_then(Run::seat);
+        match (&application.standing, seat) {
+            (Standing::Waiting(_), None) => Verdict::Wait,
+            (Standing::Waiting(_), Some(seat)) => Verdict::Go { crew: seat.crew.clone(), lead: seat.lead.clone() },
+            (Standing::Running { .. }, _) => Verdict::Stay {
+                seated: self.runs.values().filter_map(Run::seat).count(),
+                must_yield: seat.is_some_and(|seat| seat.must_yield),
+            },
+        }
+    }
+
+    /// The runs that wait.
+    pub fn queue(&self) -> impl Iterator<Item = Place> {
+        self.runs.iter().filter_map(|(key, run)| match &run.state {
+            State::Waiting { place: Some((place, obstacle)), .. } => {
+                Some(Place { id: key.id.clone(), place: *place, reason: obstacle.describe(*place) })
+            }
+            _ => None,
+        })
+    }
+
+    /// The workers of the run's seat that are not in `crew`, which is in order.
+    pub fn dropped_from(&self, run: &RunKey, crew: &[String]) -> Vec<String> {
+        let seated = self.runs.get(run).and_then(Run::seat).into_iter().flat_map(|seat| &seat.crew);
+        seated.filter(|name| crew.binary_search(name).is_err()).cloned().collect()
+    }
+
+    /// Whether it knows of no run.
+    pub fn is_idle(&self) -> bool {
+        self.runs.is_empty()
+    }
+
+    /// Goes through one queue. The first run that has no room is counted as if it were seated, so that those behind it
+    /// take only what it will not need.
+    fn admit_size(&mut self, now: Duration, is_small: bool, mut floor: Floor) {
+        let Policy { small_bytes, turn, .. } = self.policy;
+        let is_of_size = |run: &Run| (run.demand.bytes <= small_bytes) == is_small;
+        for run in self.runs.values_mut().filter(|run| is_of_size(run)) {
+            if let State::Seated(seat) = &mut run.state {
+                seat.must_yield = false;
+                if seat.prepared_at.is_some() || now < seat.since + TURNS_TO_OVERSTAY * turn {
+                    floor.seat(&run.demand, &seat.crew, now < seat.since + turn);
+                }
+            }
+        }
+        let waiting = self.runs.iter().filter(|(_, run)| is_of_size(run));
+        let waiting = waiting.filter_map(|(key, run)| Some((key.clone(), &*run.demand.analyst, run.arrived()?)));
+        let order = in_turn(waiting, |analyst| self.served.get(&(is_small, analyst.into())).copied());
+
+        let (mut ahead, mut has_reserved) = (0, false);
+        for key in order {
+            let run = &self.runs[&key];
+            let (demand, arrived) = (run.demand.clone(), run.arrived().expect("it waits"));
+            let Choice { crew, lack } = floor.choose(&demand, |tables| self.prepared.contains(&tables));
+            let obstacle = match lack {
+                _ if now < self.hushed_until => Some(Obstacle::NewUsher),
+                Some(Lack::Slots) => Some(Obstacle::Slots),
+                Some(Lack::Memory) => {
+                    Some(Obstacle::Memory { bytes_each: bytes_each(&demand, crew.len(), false), workers: crew.len() })
+                }
+                None => self.preparer(now, tables_on(&demand, &crew)).map(Obstacle::Preparing),
+            };
+            // One that only waits for the tables keeps its room, or all that want them would choose this one team.
+            if lack.is_none() || !std::mem::replace(&mut has_reserved, true) {
+                floor.seat(&demand, &crew, true);
+                if lack == Some(Lack::Memory) && now >= arrived + turn {
+                    self.ask_to_yield(now, &crew, is_of_size);
+                }
+            }
+            let state = match obstacle {
+                Some(obstacle) => {
+                    ahead += 1;
+                    State::Waiting { arrived, place: Some((ahead, obstacle)) }
+                }
+                None => {
+                    self.served.insert((is_small, demand.analyst.clone()), now);
+                    let lead = self.lead_for(&crew, &self.runs[&key].from);
+                    State::Seated(Seat::new(now, &demand, crew, lead))
+                }
+            };
+            self.runs.get_mut(&key).expect("it waits").state = state;
+        }
+    }
+
+    /// The run that is making these tables, unless they are made or it takes too long.
+    fn preparer(&self, now: Duration, tables: Digest) -> Option<String> {
+        let prepares =
+            |seat: &Seat| seat.tables == tables && seat.prepared_at.is_none() && now < seat.since + self.policy.turn;
+        let (key, _) = self.runs.iter().find(|(_, run)| run.seat().is_some_and(prepares))?;
+        (!self.prepared.contains(&tables)).then(|| key.id.clone())
+    }
+
+    /// Picks the run that has sat longest on any of these workers, if it has had its turn.
+    fn ask_to_yield(&mut self, now: Duration, crew: &[String], is_of_size: impl Fn(&Run) -> bool) {
+        let turn = self.policy.turn;
+        let seats = self.runs.values_mut().filter(|run| is_of_size(run)).filter_map(|run| match &mut run.state {
+            State::Seated(seat) => Some(seat),
+            State::Waiting { .. } => None,
+        });
+        let in_the_way = seats.filter(|seat| {
+            seat.prepared_at.is_some_and(|at| now >= at + turn.max(WORTH_PREPARING * (at - seat.since)))
+                && seat.crew.iter().any(|name| crew.binary_search(name).is_ok())
+        });
+        if let Some(seat) = in_the_way.min_by_key(|seat| seat.since) {
+            seat.must_yield = true;
+        }
+    }
+
+    /// The worker that leads the fewest runs; the applicant, if that does as well.
+    fn lead_for(&self, crew: &[String], applicant: &str) -> String {
+        let leads: Vec<_> = self.runs.values().filter_map(Run::seat).map(|seat| &seat.lead).collect();
+        let burden = |name: &&String| (leads.iter().filter(|lead| *lead == name).count(), *name != applicant);
+        crew.iter().min_by_key(burden).map_or(applicant, String::as_str).into()
+    }
+
+    /// Gives whether that is news.
+    fn note_prepared(&mut self, tables: Digest) -> bool {
+        let known = self.prepared.iter().position(|known| *known == tables);
+        self.prepared.remove(known.unwrap_or(MAX_PREPARED - 1));
+        self.prepared.push_front(tables);
+        known.is_none()
+    }
+}
+
+impl Run {
+    fn seat(&self) -> Option<&Seat> {
+        if let State::Seated(seat) = &self.state { Some(seat) } else { None }
+    }
+
+    fn arrived(&self) -> Option<Duration> {
+        if let State::Waiting { arrived, .. } = self.state { Some(arrived) } else { None }
+    }
+}
+
+impl Seat {
+    fn new(now: Duration, demand: &Demand, crew: Vec<String>, lead: String) -> Self {
+        Self { tables: tables_on(demand, &crew), crew, lead, since: now, prepared_at: None, must_yield: false }
+    }
+}

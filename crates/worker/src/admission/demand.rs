@@ -1,0 +1,37 @@
+//! What a run is taken to need. It is worked out once, at submission.
+
+use std::sync::Arc;
+
+use baton_plan::{Graph, Role, Scope, Sizing};
+use baton_protocol::{Digest, admission::Demand, copies::DURABLE_COPIES, view::Submit};
+
+use crate::{Tuning, share::tables_read};
+
+/// A guess at the size of a prepared row.
+const ROW_BYTES: u64 = 48;
+
+/// Of a run that works on about so many rows at a time.
+pub(crate) fn demand(request: &Submit, graph: &Arc<Graph>, rows: u64, tuning: &Tuning) -> Demand {
+    let largest = graph.inputs.iter().max_by_key(|input| input.rows);
+    Demand {
+        analyst: request.owner.clone(),
+        data: Digest(largest.map_or(0, |input| input.fingerprint)),
+        tables: prepared_tables(graph, tuning),
+        bytes: rows.saturating_mul(ROW_BYTES),
+        workers: request.workers.unwrap_or((rows / tuning.rows_per_worker) as usize).max(DURABLE_COPIES),
+    }
+}
+
+/// Workflows whose loops read the same prepared tables with one size of crew do so with any.
+fn prepared_tables(graph: &Arc<Graph>, tuning: &Tuning) -> Digest {
+    let sizing =
+        Sizing { workers: 2, shards: 2, all_rule_columns: false, table_bytes: u64::MAX, strategy: tuning.strategy };
+    let plan = baton_plan::plan(graph.clone(), sizing);
+    let read = plan.stages.iter().filter(|stage| stage.scope != Scope::Once).flat_map(tables_read);
+    let prepared =
+        read.map(|id| &plan.tables[id]).filter(|table| table.scope == Scope::Once && table.role == Role::Rows);
+    let mut fingerprints: Vec<_> = prepared.map(|table| table.fingerprint.to_le_bytes()).collect();
+    fingerprints.sort_unstable();
+    fingerprints.dedup();
+    Digest::of_parts(fingerprints)
+}

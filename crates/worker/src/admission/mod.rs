@@ -1,0 +1,65 @@
+//! Admission, as workers speak it. The decisions are in [`baton_protocol::admission`].
+//!
+//! The usher is the first worker, by name, that is not suspected of being dead. Each worker finds it for itself, so a
+//! worker that reaches no other is its own.
+
+mod demand;
+mod desk;
+mod seat;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use baton_protocol::{
+    admission::Place,
+    copies::Member,
+    view::{Phase, RunStatus},
+};
+use baton_store::Shelves;
+use tokio::time::timeout;
+
+pub(crate) use self::{
+    demand::demand,
+    desk::{Desk, attend},
+    seat::{Seat, queue_up},
+};
+use crate::{
+    message::{Reply, Request},
+    node::Node,
+};
+
+/// A status does not wait longer for its place in the queue.
+const PLACE_PATIENCE: Duration = Duration::from_millis(500);
+
+/// The places of the runs that wait, or of the one with this id; none if the usher does not answer.
+pub(crate) async fn places(node: &Node, id: Option<&str>) -> BTreeMap<String, Place> {
+    match timeout(PLACE_PATIENCE, ask_usher(node, &Request::Queue(id.map(Into::into)))).await {
+        Ok(Some(Reply::Queue(places))) => places.into_iter().map(|place| (place.id.clone(), place)).collect(),
+        _ => BTreeMap::new(),
+    }
+}
+
+/// Tells those that are queued their places. No record has them, as one admission would change them all.
+pub(crate) async fn add_places(node: &Node, statuses: &mut [RunStatus]) {
+    let queued: Vec<_> = statuses.iter_mut().filter(|status| status.phase == Phase::Queued).collect();
+    let mut places = match &queued[..] {
+        [] => return,
+        [only] => places(node, Some(&only.id)).await,
+        _ => places(node, None).await,
+    };
+    for status in queued {
+        if let Some(Place { place, reason, .. }) = places.remove(&status.id) {
+            (status.place, status.reason) = (Some(place), Some(reason));
+        }
+    }
+}
+
+/// `None` if it does not answer, after which the next in line is the usher.
+async fn ask_usher(node: &Node, request: &Request) -> Option<Reply> {
+    let members = node.fleet.known();
+    let usher = members.iter().find(|member| !is_passed_over(node, member)).unwrap_or(&node.fleet.me);
+    node.fleet.call(usher, request).await.ok()
+}
+
+fn is_passed_over(node: &Node, member: &Member) -> bool {
+    member.name != node.config.name && node.fleet.is_suspect(member)
+}

@@ -1,0 +1,138 @@
+//! The applicant's side, and the lead's: waiting for a seat, keeping it, and giving it back.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_catalog::Unavailable;
+use baton_protocol::{
+    Epoch,
+    admission::{Application, Demand, RENEWAL_GAP, Standing, Verdict},
+    record::RunRecord,
+    view::Phase,
+};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::ask_usher;
+use crate::{
+    message::{Reply, Request},
+    node::Node,
+    shared::Shared,
+};
+
+/// After an usher that does not answer, and before the next.
+const RETRY: Duration = Duration::from_millis(10);
+
+/// Waits for the run's turn. Gives its team and who should lead; or nothing if the record has moved on.
+pub(crate) async fn queue_up(
+    node: &Node,
+    record: &RunRecord,
+    demand: &Demand,
+) -> Result<Option<(Vec<String>, String)>, Unavailable> {
+    let (arrived, epoch) = (Instant::now(), record.epoch + 1);
+    loop {
+        let asked = Instant::now();
+        match apply(node, application(node, record, epoch, demand, Standing::Waiting(arrived.elapsed()))).await {
+            Some(Verdict::Go { crew, lead }) => return Ok(Some((crew, lead))),
+            _ if asked.elapsed() < RENEWAL_GAP => sleep(RETRY).await,
+            _ => {}
+        }
+        let entry = node.registry.get(&record.run.id).await?;
+        match entry.record.clone() {
+            Some(now) if now.run == record.run && now.epoch > record.epoch => return Ok(None),
+            // It was paused for lack of machines, and that is no longer what it waits for.
+            Some(mut now) if now.run == record.run && now.wants_lead() && now.phase == Phase::Paused => {
+                now.go_back_to_queue();
+                node.registry.swap(&entry, now).await?;
+            }
+            Some(now) if now.run == record.run && now.wants_lead() => {}
+            _ => {
+                ask_usher(node, &Request::Leave(record.run.clone(), epoch)).await;
+                return Ok(None);
+            }
+        }
+    }
+}
+
+/// A lead's hold on its run's seat, which is given back when this is dropped.
+pub(crate) struct Seat(Arc<Shared<Lease>>);
+
+struct Lease {
+    application: Application,
+    is_given_back: bool,
+    /// The rest is as the usher last said.
+    seated: usize,
+    must_yield: bool,
+}
+
+impl Seat {
+    /// Keeps the seat for the epoch that `record` is about to be followed by.
+    pub fn keep(node: &Arc<Node>, record: &RunRecord, demand: &Demand, crew: Vec<String>) -> Self {
+        let standing = Standing::Running { crew, is_prepared: false };
+        let application = application(node, record, record.epoch + 1, demand, standing);
+        let lease = Arc::new(Shared::new(Lease { application, is_given_back: false, seated: 1, must_yield: false }));
+        node.host.spawn(renew(node.clone(), lease.clone()));
+        Self(lease)
+    }
+
+    /// Goes on with this epoch and crew.
+    pub fn begin(&self, epoch: Epoch, crew: Vec<String>) {
+        self.0.update(|lease| {
+            lease.application.epoch = epoch;
+            lease.application.standing = Standing::Running { crew, is_prepared: false };
+        });
+    }
+
+    /// Lets the runs begin that wait to share this one's tables.
+    pub fn note_prepared(&self) {
+        self.0.update(|lease| {
+            if let Standing::Running { is_prepared, .. } = &mut lease.application.standing {
+                *is_prepared = true;
+            }
+        });
+    }
+
+    /// How many runs the cluster is working on.
+    pub fn seated(&self) -> usize {
+        self.0.peek(|lease| lease.seated)
+    }
+
+    /// Returns when the run should go back to the queue.
+    pub async fn told_to_yield(&self) {
+        self.0.until(|lease| lease.must_yield).await;
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.0.update(|lease| lease.is_given_back = true);
+    }
+}
+
+/// One call at a time, so that no renewal overtakes the farewell.
+async fn renew(node: Arc<Node>, lease: Arc<Shared<Lease>>) {
+    let mut told = None;
+    loop {
+        let (application, is_given_back) = lease.peek(|lease| (lease.application.clone(), lease.is_given_back));
+        if is_given_back && told.as_ref().is_none_or(|told| *told == application) {
+            ask_usher(&node, &Request::Leave(application.run, application.epoch)).await;
+            return;
+        }
+        let verdict = apply(&node, application.clone()).await;
+        if let Some(Verdict::Stay { seated, must_yield }) = verdict {
+            lease.update(|lease| (lease.seated, lease.must_yield) = (seated, must_yield));
+        }
+        let changed = lease.until(|lease| lease.is_given_back || lease.application != application);
+        let _ = timeout(if verdict.is_some() { RENEWAL_GAP } else { RETRY }, changed).await;
+        told = Some(application);
+    }
+}
+
+fn application(node: &Node, record: &RunRecord, epoch: Epoch, demand: &Demand, standing: Standing) -> Application {
+    Application { run: record.run.clone(), epoch, from: node.config.name.clone(), demand: demand.clone(), standing }
+}
+
+async fn apply(node: &Node, application: Application) -> Option<Verdict> {
+    match ask_usher(node, &Request::Apply(Box::new(application), node.fleet.known().len())).await? {
+        Reply::Verdict(verdict) => Some(verdict),
+        _ => None,
+    }
+}
