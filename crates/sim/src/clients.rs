@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    checks::{Verdict, durable, in_order, one_version, pauses, require, same_output},
+    checks::{Verdict, durable, in_order, one_version, pauses, queue, require, same_output},
     cluster::{Cluster, Role, name},
     workflows::Workflow,
     world::{NodeId, Owner},
@@ -99,7 +99,8 @@ impl Run {
         data: String,
         workers: Option<usize>,
     ) -> Arc<Self> {
-        let submit = Submit { id, workflow: workflow.text.into(), data, owner: "analyst".into(), workers };
+        let owner = cluster.world.chance.pick(&["ann", "bob", "cy"]).into();
+        let submit = Submit { id, workflow: workflow.text.into(), data, owner, workers };
         Arc::new(Self {
             cluster: cluster.clone(),
             workflow,
@@ -216,7 +217,7 @@ impl Run {
         }
     }
 
-    async fn status(&self) -> RunStatus {
+    pub async fn status(&self) -> RunStatus {
         let seen = self.told.lock().newest;
         let answer = insist(&self.cluster, |worker| self.with_id(|id| async move { worker.status(&id).await })).await;
         self.accept(answer, |status| self.check_status(status, seen)).await
@@ -306,6 +307,10 @@ impl Run {
         durable::check_released(&status.id, status.saved_version, saved)?;
         in_order::check_status(status, self.floor(seen))?;
         pauses::check_reason(status)?;
+        queue::check_place(status)?;
+        if status.place.is_some() && told.last.as_ref().is_none_or(|last| last.place.is_none()) {
+            self.cluster.world.count("places in the queue that a client saw");
+        }
         same_output::check_ending(self.workflow, status, told.has_asked_to_cancel)?;
         if status.phase == Phase::Paused && told.last.as_ref().is_some_and(|last| last.phase != Phase::Paused) {
             self.cluster.world.count("pauses that a client saw");

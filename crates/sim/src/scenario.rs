@@ -13,7 +13,7 @@ use tokio::{
 
 use crate::{
     Violation,
-    checks::{Auditor, RUNS_END, pauses, require},
+    checks::{Auditor, RUNS_END, pauses, queue, require},
     clients::{self, Run},
     cluster::{Cluster, Role},
     data::{self, Arriving},
@@ -144,7 +144,7 @@ async fn stormy_story(cluster: Arc<Cluster>, seed: u64) {
     }
     let office = Office::open(&cluster, seed);
     let analysts: Vec<_> =
-        (0..chance.pick(&[1, 1, 2])).map(|_| world.start(Owner::Outside, office.clone().work())).collect();
+        (0..chance.pick(&[1, 1, 1, 2, 2, 4])).map(|_| world.start(Owner::Outside, office.clone().work())).collect();
 
     let mut saboteur = Saboteur::new(cluster.clone());
     match chance.below(6) {
@@ -240,6 +240,7 @@ async fn aftermath(office: &Office) {
         in_time(cluster, "a run with a deleted run's id", async {
             old.delete().await;
             new.submit().await;
+            world.report(queue::check_alone(&new.status().await));
             new.follow().await;
         })
         .await;

@@ -7,8 +7,12 @@ fn three_hundred_seeds_keep_every_promise() {
     let summary = sweep(0..300, None);
     assert!(summary.failures.is_empty(), "{summary}");
     // Faults that all missed the runs would pass too.
-    for (what, least) in [("epochs: from a checkpoint", 100), ("epochs: from the start again", 100), ("commits", 1000)]
-    {
+    for (what, least) in [
+        ("epochs: from a checkpoint", 100),
+        ("epochs: from the start again", 100),
+        ("commits", 1000),
+        ("places in the queue that a client saw", 20),
+    ] {
         assert!(summary.counts.get(what).is_some_and(|&count| count >= least), "too few {what}:\n{summary}");
     }
 }

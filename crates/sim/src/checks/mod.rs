@@ -6,6 +6,7 @@ pub mod durable;
 pub mod in_order;
 pub mod one_version;
 pub mod pauses;
+pub mod queue;
 pub mod same_output;
 
 use std::fmt;
