@@ -1,0 +1,92 @@
+"""Many runs at once: they share tables, wait their turn for memory, and a bad one hurts no other."""
+
+import json
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+import oracle
+from faults import trace
+from harness import Cluster, baton, claims_data, wait_for
+
+CUTOFFS = """
+name: cutoffs
+inputs: {{claims: claims/}}
+loop: {{iterations: {iterations}}}
+state:
+  knob:
+    start: SELECT {start} AS cutoff
+    next: SELECT cutoff + 1 FROM knob
+steps:
+  load: SELECT c.region, count(*) AS flagged FROM claims c, knob k WHERE c.amount_cents > k.cutoff GROUP BY c.region
+sinks:
+  load: {{from: load, order_by: [region]}}
+"""
+ENDLESS = 10**9
+
+
+class Office:
+    def __init__(self, cluster, folder, data):
+        self.cluster, self.folder, self.data = cluster, folder, data
+
+    def submit(self, id, owner, text=None, iterations=5, start=100_000, data=None, through=None, workers=2):
+        file = self.folder / f"{id}.yaml"
+        file.write_text(text or CUTOFFS.format(iterations=iterations, start=start))
+        where = ["--cluster", through["address"] if through else self.cluster.file, "--data", data or self.data]
+        baton("submit", file, "--id", id, "--workers", workers, *where, env=os.environ | {"BATON_OWNER": owner})
+
+    def check(self, id):
+        self.cluster.command("results", id, "--follow", "--out", self.folder / id)
+        oracle.run(oracle.Workflow.parse((self.folder / f"{id}.yaml").read_text()), self.data, self.folder / f"{id}-want")
+        oracle.compare(self.folder / f"{id}-want", self.folder / id)
+
+    def queue(self):
+        runs = map(json.loads, self.cluster.command("status", "--json").stdout.splitlines())
+        return [run["id"] for run in sorted((run for run in runs if run["place"]), key=lambda run: run["place"])]
+
+
+@pytest.fixture
+def data(cache):
+    return claims_data(cache, 20_000)
+
+
+def test_runs_that_start_together_prepare_once_on_each_team(tmp_path, data):
+    with Cluster(tmp_path / "cluster", 6, BATON_TRACE="1") as cluster, ThreadPoolExecutor(12) as analysts:
+        office, nodes, ids = Office(cluster, tmp_path, data), cluster.nodes("worker"), [f"run-{n}" for n in range(12)]
+        list(analysts.map(lambda n: office.submit(ids[n], ids[n], start=1000 * n, through=nodes[n % 6]), range(12)))
+        for id in ids:
+            office.check(id)
+        workers = [SimpleNamespace(name=node["name"], dir=Path(node["dir"])) for node in nodes]
+
+        def has_read_claims(id):
+            before_loop = [event for event in trace.events(workers, id, "operator") if event["version"] == 0]
+            return sum(event["rows_in"] for event in before_loop) >= 20_000
+
+        teams = {id: tuple(cluster.status(id)["workers"]) for id in ids}
+        assert len(set(teams.values())) <= 3
+        assert sorted(teams[id] for id in ids if has_read_claims(id)) == sorted(set(teams.values()))
+
+
+def test_what_does_not_fit_is_queued_in_turns_and_the_queue_outlives_its_keeper(tmp_path, data):
+    with Cluster(tmp_path / "cluster", 3, "--memory", "1MiB") as cluster:
+        office = Office(cluster, tmp_path, data)
+        usher = min(cluster.nodes("worker"), key=lambda node: node["name"])
+        other = max(cluster.nodes("worker"), key=lambda node: node["name"])
+        office.submit("hog", "ann", iterations=ENDLESS, data="synthetic:claims=9000", workers=3)
+        cluster.wait_for_version("hog", 1)
+        for id, owner in [("ann-1", "ann"), ("ann-2", "ann"), ("ann-3", "ann"), ("bob-1", "bob")]:
+            office.submit(id, owner, through=other)
+            status = cluster.wait_for_status(id, "a place in the queue", lambda status: status["place"])
+            assert status["phase"] == "queued" and "memory" in status["reason"]
+        assert office.queue() == ["ann-1", "bob-1", "ann-2", "ann-3"]
+
+        cluster.command("cancel", "ann-2")
+        os.kill(usher["pid"], signal.SIGKILL)
+        wait_for("the same queue", lambda: office.queue() == ["ann-1", "bob-1", "ann-3"])
+        cluster.command("cancel", "hog")
+        for id in ["ann-1", "bob-1", "ann-3"]:
+            office.check(id)
