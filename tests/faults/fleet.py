@@ -15,6 +15,7 @@ from harness.client import Client
 from harness.command import PATIENCE_S, assert_no_panic
 from harness.data import made_once
 
+from .damage import damage
 from .network import Loopback
 
 PORT = 7700
@@ -88,21 +89,7 @@ class Node:
         return sorted(file for file in self.dir.rglob("*") if file.is_file())
 
     def damage(self, random):
-        """Flips bits in, cuts short or overwrites part of every file."""
-        for file in self.files():
-            content = bytearray(file.read_bytes())
-            # etcd's files end in zeros that it has not used yet.
-            if not (used := len(content.rstrip(b"\0"))):
-                continue
-            how, at = random.choice(["flip", "flip", "cut", "overwrite"]), random.randrange(used)
-            if how == "flip":
-                for at in random.choices(range(used), k=1 + used // 20_000):
-                    content[at] ^= 1 << random.randrange(8)
-            elif how == "cut":
-                del content[at:]
-            else:
-                content[at : at + 512] = random.randbytes(len(content[at : at + 512]))
-            file.write_bytes(content)
+        damage(self.files(), random)
 
 
 class Fleet(Client):

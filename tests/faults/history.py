@@ -3,7 +3,7 @@
 import json
 from collections import defaultdict
 from dataclasses import dataclass
-from functools import cache
+from functools import lru_cache
 from pathlib import Path
 
 import pyarrow.parquet as pq
@@ -31,7 +31,7 @@ class History:
     def __init__(self, folder):
         self.folder = Path(folder)
         self.faults = read_lines(self.folder / "faults.jsonl")
-        self.read_file = cache(lambda name: pq.ParquetFile(self.folder / "files" / name).read())
+        self.read_file = lru_cache(1000)(lambda name: pq.ParquetFile(self.folder / "files" / name).read())
         events = defaultdict(list)
         for event in sorted(read_lines(self.folder / "events.jsonl"), key=lambda event: event["end"]):
             events[event["run"]].append(event)
@@ -67,6 +67,14 @@ class Run:
         seen += [(event, rows["_version"][-1].as_py()) for event, _, rows in self.new_files() if len(rows)]
         sightings = [Sighting(version or 0, event["start"], event["end"], event) for event, version in seen]
         return sorted(sightings, key=lambda sighting: sighting.end)
+
+    def gaps(self):
+        """(from, to) for each stretch in which clients waited for a newer version, from the submission on."""
+        newest, since = 0, min((event["end"] for event in self.answered("submit")), default=0)
+        for sighting in self.sightings():
+            if sighting.version > newest:
+                yield since, sighting.end
+                newest, since = sighting.version, sighting.end
 
     def reads(self):
         """The sightings that claim to be of the newest saved version."""

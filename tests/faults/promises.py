@@ -17,6 +17,10 @@ from .history import ENDED
 # In an outage, a commit that was already on its way may still land, and silence takes a while to be noticed.
 LANDING_S = 3
 NOTICING_S = 10
+# Not a measure of speed: a run that saves nothing for so long, with machines and a quorum, is stuck.
+STUCK_S = 120
+# The workflows that are in error, and the step that the run's reason must name.
+IN_ERROR = {"overflowing": "scaled"}
 
 
 def each_row_met_one_version(run, answer):
@@ -127,17 +131,46 @@ def an_outage_saves_nothing_and_says_why(run, answer):
 
 
 def a_submitted_run_ends_well(run, answer):
-    """Promise 5, and `submit`. With no help, a run finishes with every version, unless a client cancelled it."""
+    """Promise 5, and `submit`. With no help, a run gets through every version that it can, unless it is cancelled."""
     status = run.final_status()
     last = max(pc.max(rows["_version"]).as_py() or 0 for rows in answer.values())
-    finished = (status.get("phase"), status.get("saved_version")) == ("finished", last)
-    if not finished and not (status.get("phase") == "cancelled" and run.sent("cancel")):
+    due = "failed" if run.workflow in IN_ERROR else "finished"
+    through = (status.get("phase"), status.get("saved_version")) == (due, last)
+    if through and due == "failed" and IN_ERROR[run.workflow] not in status["reason"]:
+        yield "the reason does not name the step", run.events[-1]
+    if not through and not (status.get("phase") == "cancelled" and run.sent("cancel")):
         yield f"the run was left as {status}", run.events[-1]
     if not any(event["folder"] == "at-the-end" for event in run.answered("results")):
         yield "its results could not be read at the end", run.events[-1]
     for event in run.answered("submit"):
         if event["value"] != run.id:
             yield "submit named another run", event
+
+
+def a_run_goes_on_by_itself(run, answer):
+    """Promise 5. It does not wait for a later fault to shake it loose."""
+    if run.sent("pause"):
+        return
+    for start, end in (gap for gap in run.gaps() if gap[1] - gap[0] > STUCK_S):
+        outages = [fault for fault in run.history.faults if fault["outage"]]
+        excused = sum(max(0, min(end, outage["end"]) - max(start, outage["start"])) for outage in outages)
+        if end - start - excused > STUCK_S:
+            yield f"nothing was saved for {end - start:.0f} s from {start:.0f}", run.events[0]
+
+
+def an_answered_order_is_kept(run, answer):
+    """`cancel` and `pause`. Once one has been answered, no failure makes the run forget it and run to its end."""
+    status = run.final_status()
+    for order in run.answered("cancel", "pause"):
+        resumed = min((event["start"] for event in run.sent("resume")), default=float("inf"))
+        after = [seen for seen in run.answered("status") if order["end"] < seen["start"] and seen["end"] < resumed]
+        stopped = [seen for seen in after if seen["value"]["phase"] in ("paused", "cancelled")]
+        for seen in (seen for seen in after if stopped and seen["start"] > stopped[0]["end"]):
+            if seen["value"]["phase"] in ("queued", "running"):
+                yield f"the run went on after {order['op']}", seen
+        unfinished = [seen for seen in after if seen["value"]["phase"] not in ENDED]
+        if order["op"] == "cancel" and unfinished and status.get("phase") != "cancelled":
+            yield f"a cancelled run ended as {status}", order
 
 
 def a_submitted_run_is_never_forgotten(run, answer):
@@ -182,6 +215,8 @@ PROMISES = [
     followers_miss_and_repeat_nothing,
     an_outage_saves_nothing_and_says_why,
     a_submitted_run_ends_well,
+    a_run_goes_on_by_itself,
+    an_answered_order_is_kept,
     a_submitted_run_is_never_forgotten,
     an_end_is_final_and_a_pause_holds,
     commands_fail_with_a_message,

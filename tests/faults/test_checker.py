@@ -61,6 +61,17 @@ def fail(run):
     last(run, "status")["value"]["phase"] = "failed"
 
 
+def get_stuck(run):
+    run.answered("submit")[0]["end"] -= 2 * promises.STUCK_S
+    run.events = [event for event in run.events if event["op"] != "pause"]
+
+
+def forget_a_cancel(run):
+    run.events.insert(0, run.answered("submit")[0] | {"op": "cancel"})
+    run.events = [event for event in run.events if event["op"] != "resume"]
+    run.answered("status")[0]["value"]["phase"] = "running"
+
+
 def forget_the_run(run):
     last(run, "status").update(exit=1, message=f"error: there is no run {run.id}")
 
@@ -83,6 +94,8 @@ FORGERIES = [
     (skip_a_version, promises.followers_miss_and_repeat_nothing),
     (save_during_an_outage, promises.an_outage_saves_nothing_and_says_why),
     (fail, promises.a_submitted_run_ends_well),
+    (get_stuck, promises.a_run_goes_on_by_itself),
+    (forget_a_cancel, promises.an_answered_order_is_kept),
     (forget_the_run, promises.a_submitted_run_is_never_forgotten),
     (go_on_after_the_end, promises.an_end_is_final_and_a_pause_holds),
     (crash, promises.commands_fail_with_a_message),

@@ -1,0 +1,49 @@
+"""How long clients waited for the next saved version after each fault of a history."""
+
+import statistics
+from collections import defaultdict
+from dataclasses import dataclass
+
+# A fault takes a moment to make, and versions that were on their way may still arrive after it.
+MAKING_S = 2
+
+
+@dataclass
+class Wait:
+    fault: dict
+    seconds: float
+    runs: int
+    """How many were in progress."""
+    needed_the_end: bool
+    """Whether some run saved nothing until the fault was over."""
+
+
+def waits(history):
+    """For each fault, the longest wait that it began for any run. After an outage, the wait counts from its end."""
+    gaps = [(run.id, *gap) for run in history.runs if not run.sent("pause") for gap in run.gaps()]
+    for fault in history.faults:
+        at = fault["end"] if fault["outage"] else fault["start"]
+        begun = [(run, max(at, start), end) for run, start, end in gaps if start < at + MAKING_S and at < end]
+        seconds = max((end - start for _, start, end in begun), default=0)
+        needed_the_end = not fault["outage"] and any(end > fault["end"] for *_, end in begun)
+        yield Wait(fault, seconds, len({run for run, *_ in begun}), needed_the_end)
+
+
+def table(history):
+    by_kind = defaultdict(list)
+    for wait in sorted(waits(history), key=lambda wait: wait.fault["kind"]):
+        by_kind[wait.fault["kind"] + " (outage)" * wait.fault["outage"]].append(wait)
+    if not by_kind:
+        return []
+    by_kind["all"] = [wait for kind in by_kind.values() for wait in kind]
+    lines = [
+        "| fault | count | next saved version: median | worst | not before the fault was over |",
+        "| --- " * 5 + "|",
+    ]
+    for kind, its in by_kind.items():
+        seconds = [wait.seconds for wait in its if wait.runs] or [float("nan")]
+        late = sum(wait.needed_the_end for wait in its)
+        lines.append(f"| {kind} | {len(its)} | {statistics.median(seconds):.2f} s | {max(seconds):.2f} s | {late} |")
+    if idle := sum(not wait.runs for wait in by_kind["all"]):
+        lines.append(f"{idle} faults met no run, and are left out of the times")
+    return lines
