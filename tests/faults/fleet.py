@@ -35,11 +35,10 @@ class Node:
         if self.process:
             return
         command = [*self.fleet.network.enter(self.host), BATON, *self.arguments, "--dir", self.dir]
+        command += ["--listen", self.address, *self.fleet.protection(self)]
         environment = self.fleet.processes.env | {"STALL_FSYNC_WHILE": str(self._stall_flag)}
         with (self.fleet.folder / "logs" / f"{self.name}.log").open("a") as log:
-            self.process = subprocess.Popen(
-                [*command, "--listen", self.address], stdout=log, stderr=log, env=environment, start_new_session=True
-            )
+            self.process = subprocess.Popen(command, stdout=log, stderr=log, env=environment, start_new_session=True)
 
     def signal(self, number):
         with contextlib.suppress(ProcessLookupError):
@@ -128,6 +127,10 @@ class Fleet(Client):
             f"etcd://{self._members}",
         ]
         return worker
+
+    def protection(self, node):
+        """The options that say whom a node lets in. A network namespace's addresses are not loopback."""
+        return ["--insecure"] if self.network.enter() else []
 
     @property
     def nodes(self):

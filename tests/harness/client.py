@@ -12,9 +12,10 @@ class Client:
 
     def __init__(self, addresses, width, binary=BATON):
         self.addresses, self.width, self.binary = addresses, width, binary
+        self.env = None
 
     def command(self, *arguments, check=True):
-        return baton(*arguments, "--cluster", self.addresses, check=check, binary=self.binary)
+        return baton(*arguments, "--cluster", self.addresses, check=check, env=self.env, binary=self.binary)
 
     def run(self, workflow, data, out, check=True):
         return self.command("run", workflow, "--data", data, "--out", out, "--workers", self.width, check=check)

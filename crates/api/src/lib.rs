@@ -16,39 +16,40 @@
 //! | `POST /v1/workers/{name}/drain` | | `null` |
 //!
 //! The types are those of [`baton_protocol::view`], as JSON unless the table says otherwise. A failure's body is a
-//! `Refusal`, with the status 400, 404, 422 or 503; only after 503 is it worth asking again.
+//! `Refusal`, with the status 400, 401, 403, 404, 422 or 503; only after 503 is it worth asking again.
 
 mod answer;
+mod guard;
+mod revoked;
 mod routes;
 mod state_json;
 
-use std::{io, net::SocketAddr};
+use std::{io, sync::Arc};
 
+use baton_host::Socket;
 use baton_worker::Worker;
+pub use guard::Guard;
 pub use state_json::state_json;
-use tokio::{net::TcpStream, sync::mpsc};
+use tokio::sync::mpsc;
 
-/// Answers requests on `connections`, for ever.
-pub async fn serve(worker: Worker, connections: mpsc::Receiver<TcpStream>) -> io::Result<()> {
-    axum::serve(Connections(connections), routes::router(worker)).await
+/// Answers requests on `connections`, for ever. Without a `guard`, anyone may ask anything.
+pub async fn serve(worker: Worker, guard: Option<Arc<Guard>>, connections: mpsc::Receiver<Socket>) -> io::Result<()> {
+    axum::serve(Connections(connections), routes::router(worker, guard)).await
 }
 
 /// The connections to the worker's port that did not come from another worker.
-struct Connections(mpsc::Receiver<TcpStream>);
+struct Connections(mpsc::Receiver<Socket>);
 
 impl axum::serve::Listener for Connections {
-    type Io = TcpStream;
-    type Addr = Option<SocketAddr>;
+    type Io = Socket;
+    type Addr = ();
 
-    async fn accept(&mut self) -> (TcpStream, Self::Addr) {
-        let Some(stream) = self.0.recv().await else { return std::future::pending().await };
-        // This fails only on a connection that is closed already, which the first read will notice.
-        let _ = stream.set_nodelay(true);
-        let client = stream.peer_addr().ok();
-        (stream, client)
+    async fn accept(&mut self) -> (Socket, ()) {
+        let Some(socket) = self.0.recv().await else { return std::future::pending().await };
+        (socket, ())
     }
 
-    fn local_addr(&self) -> io::Result<Self::Addr> {
-        Ok(None)
+    fn local_addr(&self) -> io::Result<()> {
+        Ok(())
     }
 }

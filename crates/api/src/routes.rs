@@ -1,7 +1,9 @@
 //! One handler for each request.
 
+use std::sync::Arc;
+
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     extract::{
         DefaultBodyLimit, Path, Query, Request, State,
         rejection::{JsonRejection, PathRejection, QueryRejection},
@@ -14,25 +16,26 @@ use axum::{
 use baton_protocol::{
     Version,
     explanation::Explanation,
-    view::{Control, Page, Read, Refusal, RunStatus, Submit, WorkerStatus},
+    view::{Control, Page, Read, Refusal, Revoke, RunStatus, Submit, WorkerStatus},
 };
-use baton_worker::Worker;
+use baton_worker::{Terms, Worker};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::{
     answer::{Answer, Refused},
+    guard::{self, Caller, Guard},
     state_json,
 };
 
-/// The only body is a submission, whose workflow must fit in one entry of the catalog.
+/// The largest body is a submission, whose workflow must fit in one entry of the catalog.
 const MAX_BODY_BYTES: usize = 2 << 20;
 
 /// A client that wants to wait for longer asks again, which shows that it is still there.
 const MAX_WAIT_MS: u64 = 60_000;
 
 /// Every route.
-pub fn router(worker: Worker) -> Router {
+pub fn router(worker: Worker, guard: Option<Arc<Guard>>) -> Router {
     Router::new()
         .route("/health", get(health))
         .route("/ready", get(ready))
@@ -44,8 +47,11 @@ pub fn router(worker: Worker) -> Router {
         .route("/v1/runs/{id}/{control}", post(control))
         .route("/v1/workers", get(workers))
         .route("/v1/workers/{name}/drain", post(drain))
+        .route("/v1/whoami", get(whoami))
+        .route("/v1/tokens/revoke", post(revoke).with_state(guard.clone()))
         .fallback(unknown)
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(middleware::from_fn_with_state(guard, guard::admit))
         .layer(middleware::from_fn(in_own_task))
         .with_state(worker)
 }
@@ -67,8 +73,19 @@ async fn ready(State(worker): State<Worker>) -> Answer<Json<Value>> {
     Ok(health().await)
 }
 
-async fn submit(State(worker): State<Worker>, body: Result<Json<Submit>, JsonRejection>) -> Answer<Json<RunStatus>> {
-    Ok(Json(worker.submit(body?.0).await?))
+async fn submit(
+    State(worker): State<Worker>,
+    Extension(caller): Extension<Caller>,
+    body: Result<Json<Submit>, JsonRejection>,
+) -> Answer<Json<RunStatus>> {
+    let submit = body?.0;
+    let status = worker.submit(Submit { owner: caller.name().map_or(submit.owner, str::to_owned), ..submit }).await?;
+    // They would take another's rows for the answer to their own workflow.
+    if caller.name().is_some_and(|name| name != status.owner) {
+        let RunStatus { id, owner, .. } = status;
+        return Err(Refusal::Forbidden(format!("the id {id} is taken by a run of {owner}'s; choose another")).into());
+    }
+    Ok(Json(status))
 }
 
 async fn runs(State(worker): State<Worker>) -> Answer<Json<Vec<RunStatus>>> {
@@ -86,33 +103,61 @@ struct OrderQuery {
     orders: Option<u64>,
 }
 
+impl OrderQuery {
+    fn terms(&self, caller: &Caller) -> Terms {
+        Terms { orders: self.orders, owner: caller.confined_to().map(str::to_owned) }
+    }
+}
+
 async fn explain(State(worker): State<Worker>, Path(id): Path<String>) -> Answer<Json<Explanation>> {
     Ok(Json(worker.explain(&id).await?))
 }
 
 async fn control(
     State(worker): State<Worker>,
+    Extension(caller): Extension<Caller>,
     path: Result<Path<(String, Control)>, PathRejection>,
     query: Result<Query<OrderQuery>, QueryRejection>,
 ) -> Answer<Json<RunStatus>> {
     let (id, control) = path?.0;
-    Ok(Json(worker.control(&id, control, query?.orders).await?))
+    Ok(Json(worker.control(&id, control, query?.terms(&caller)).await?))
 }
 
 async fn delete(
     State(worker): State<Worker>,
+    Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
     query: Result<Query<OrderQuery>, QueryRejection>,
 ) -> Answer<Json<()>> {
-    Ok(Json(worker.delete(&id, query?.orders).await?))
+    Ok(Json(worker.delete(&id, query?.terms(&caller)).await?))
 }
 
 async fn workers(State(worker): State<Worker>) -> Answer<Json<Vec<WorkerStatus>>> {
     Ok(Json(worker.workers().await?))
 }
 
-async fn drain(State(worker): State<Worker>, Path(name): Path<String>) -> Answer<Json<()>> {
+async fn drain(
+    State(worker): State<Worker>,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+) -> Answer<Json<()>> {
+    caller.must_be_admin("drain a worker")?;
     Ok(Json(worker.drain(&name).await?))
+}
+
+async fn whoami(Extension(caller): Extension<Caller>) -> Json<Value> {
+    Json(json!({ "name": caller.name(), "admin": caller.confined_to().is_none() }))
+}
+
+async fn revoke(
+    State(guard): State<Option<Arc<Guard>>>,
+    Extension(caller): Extension<Caller>,
+    body: Result<Json<Revoke>, JsonRejection>,
+) -> Answer<Json<()>> {
+    caller.must_be_admin("revoke tokens")?;
+    let guard =
+        guard.ok_or_else(|| Refusal::Invalid("this cluster is not secured, so it asks for no tokens".into()))?;
+    Ok(Json(guard.revoked.add(body?.0).await?))
 }
 
 async fn unknown(uri: Uri) -> Refused {

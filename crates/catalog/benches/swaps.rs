@@ -12,7 +12,7 @@ const LASTING: Duration = Duration::from_secs(5);
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> anyhow::Result<()> {
-    let catalog = baton_catalog::connect(&std::env::var("BATON_CATALOG").unwrap_or_default())?;
+    let catalog = baton_catalog::connect(&std::env::var("BATON_CATALOG").unwrap_or_default(), None)?;
     for runs in [1, 120] {
         let mut times = try_join_all((0..runs).map(|run| swap_repeatedly(&*catalog, run))).await?.concat();
         times.sort();

@@ -13,6 +13,7 @@ use std::{path::PathBuf, sync::Arc};
 
 use anyhow::Context;
 use async_trait::async_trait;
+use baton_security::Credentials;
 use bytes::Bytes;
 
 /// Tells one write of a key from another. Revisions can only be compared for equality. They are drawn at random, so
@@ -57,18 +58,19 @@ pub trait Catalog: Send + Sync {
 pub struct BadSpec(pub String);
 
 /// A client of the catalog at `embedded://host:port` or `etcd://host:port,host:port,...`. It dials when it is used.
-pub fn connect(spec: &str) -> Result<Arc<dyn Catalog>, BadSpec> {
+/// With `credentials` it speaks mutual TLS.
+pub fn connect(spec: &str, credentials: Option<&Credentials>) -> Result<Arc<dyn Catalog>, BadSpec> {
     let (kind, addresses) = spec.split_once("://").ok_or_else(|| BadSpec(spec.into()))?;
     let addresses: Option<Vec<_>> = addresses.split(',').map(|address| http::Address::parse(address.trim())).collect();
+    let http = http::Http::new(credentials);
     match (kind, addresses.as_deref()) {
-        ("embedded", Some([address])) => Ok(Arc::new(embedded::Client::new(address.clone()))),
-        ("etcd", Some(addresses)) => Ok(Arc::new(etcd::Client::new(addresses))),
+        ("embedded", Some([address])) => Ok(Arc::new(embedded::Client::new(http, address.clone()))),
+        ("etcd", Some(addresses)) => Ok(Arc::new(etcd::Client::new(&http, addresses))),
         _ => Err(BadSpec(spec.into())),
     }
 }
 
 /// What `baton catalog` is told.
-#[derive(Debug)]
 pub struct Options {
     /// Everything that this node keeps on disk.
     pub dir: PathBuf,
@@ -78,6 +80,8 @@ pub struct Options {
     pub members: Vec<String>,
     /// For the embedded catalog: a non-blocking socket that already listens at `listen`.
     pub listener: Option<std::net::TcpListener>,
+    /// With these, every port of the node takes only machines of the fleet.
+    pub credentials: Option<Arc<Credentials>>,
 }
 
 /// Runs a catalog node, and returns only if it cannot. Call it outside any async runtime, on a thread that lasts:

@@ -2,6 +2,7 @@
 
 mod args;
 mod commands;
+mod exposure;
 mod interrupt;
 mod launch;
 mod node;
@@ -10,7 +11,7 @@ mod show;
 use anyhow::Result;
 use baton_protocol::view::Control;
 use clap::{Parser, Subcommand};
-use commands::{check, control, demo, explain, generate, results, run, state, status, submit, up};
+use commands::{check, control, demo, explain, generate, results, run, state, status, submit, trust, up};
 use show::Format;
 
 #[global_allocator]
@@ -61,6 +62,12 @@ enum Command {
     Down(up::DownArgs),
     /// Move work and copies off a worker, so that it can be stopped
     Drain(control::DrainArgs),
+    /// Make a fleet's authority, and the certificates of its machines
+    Certs(trust::CertsArgs),
+    /// Print a new token for an analyst or an admin
+    Token(trust::TokenArgs),
+    /// Revoke every token that has been made for someone
+    Revoke(trust::RevokeArgs),
     /// Be one worker of a fleet
     Worker(node::WorkerArgs),
     /// Be a fleet's catalog, or one etcd member of it
@@ -92,6 +99,9 @@ fn dispatch(command: Command, format: Format) -> Result<()> {
         Command::Up(args) => block_on(up::up(args, format)),
         Command::Down(args) => up::down(args, format),
         Command::Drain(args) => block_on(control::drain(args, format)),
+        Command::Certs(args) => trust::certs(args, format),
+        Command::Token(args) => trust::token(args, format),
+        Command::Revoke(args) => block_on(trust::revoke(args, format)),
         Command::Worker(args) => node::worker(args),
         Command::Catalog(args) => node::catalog(args),
     }

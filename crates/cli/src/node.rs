@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use baton_api::Guard;
 use baton_delivery::Connection;
 use baton_host::Host;
 use baton_worker::{Config, Worker};
@@ -15,6 +16,7 @@ use tracing_subscriber::{EnvFilter, Layer, filter::Targets, fmt, layer::Subscrib
 
 use crate::{
     args::{parse_count, parse_size},
+    exposure::{AllowData, Exposure},
     launch::{Parent, resources},
 };
 
@@ -30,7 +32,7 @@ pub struct WorkerArgs {
     /// embedded://HOST:PORT, or etcd://HOST:PORT,HOST:PORT,...
     #[arg(long, env = "BATON_CATALOG")]
     catalog: String,
-    /// Where clients and other workers connect. There is no authentication: go beyond loopback only on a trusted network
+    /// Where clients and other workers connect. Beyond loopback it needs --tls
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7420")]
     listen: String,
     /// The address by which others reach it [default: as --listen, with the host's name in place of 0.0.0.0]
@@ -49,6 +51,10 @@ pub struct WorkerArgs {
     #[arg(long, value_name = "N", value_parser = parse_count)]
     threads: Option<usize>,
     #[command(flatten)]
+    exposure: Exposure,
+    #[command(flatten)]
+    data: AllowData,
+    #[command(flatten)]
     parent: Parent,
 }
 
@@ -64,14 +70,17 @@ pub struct CatalogArgs {
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     members: Vec<String>,
     #[command(flatten)]
+    exposure: Exposure,
+    #[command(flatten)]
     parent: Parent,
 }
 
 pub fn catalog(args: CatalogArgs) -> Result<()> {
-    let CatalogArgs { dir, listen, members, parent } = args;
+    let CatalogArgs { dir, listen, members, exposure, parent } = args;
     let listener = parent.attach()?;
     start_logging(None);
-    baton_catalog::serve(baton_catalog::Options { dir, listen, members, listener })
+    let credentials = exposure.credentials(&listen, &dialled_as(&listen))?;
+    baton_catalog::serve(baton_catalog::Options { dir, listen, members, listener, credentials })
 }
 
 pub fn worker(args: WorkerArgs) -> Result<()> {
@@ -95,21 +104,35 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
         let connections = Connection::from_env()?;
         let mut config = configure(&args, listener.local_addr()?, trace);
         config.connections.extend(connections.iter().map(|connection| connection.name().to_owned()));
-        let catalog = baton_catalog::connect(&args.catalog)?;
-        let (host, clients) = Host::real(&args.dir, listener, threads)
+        let credentials = args.exposure.credentials(&args.listen, &config.address)?;
+        let catalog = baton_catalog::connect(&args.catalog, credentials.as_deref())?;
+        let (host, clients) = Host::real(&args.dir, listener, threads, credentials.clone())
             .with_context(|| format!("cannot use the folder {}", args.dir.display()))?;
+        let private = Vec::from_iter([args.dir.as_path()].into_iter().chain(args.exposure.folder()));
+        if let Some(roots) = args.data.roots(credentials.is_some(), &private)? {
+            roots.enforce();
+        }
         tracing::info!(config.name, config.machine, config.address, config.memory_bytes, threads, "worker starts");
+        let guard = match credentials {
+            Some(credentials) => Some(Guard::start(credentials, catalog.clone(), host.disk.clone()).await),
+            None => None,
+        };
         let worker = Worker::start(config, host, catalog.clone());
         baton_delivery::start(&worker, &catalog, connections);
-        Ok(tokio::spawn(baton_api::serve(worker, clients)).await??)
+        Ok(tokio::spawn(baton_api::serve(worker, guard, clients)).await??)
     })
+}
+
+/// A catalog that listens on every interface is dialled by the host's name.
+fn dialled_as(listen: &str) -> String {
+    match listen.parse::<std::net::SocketAddr>() {
+        Ok(address) if address.ip().is_unspecified() => format!("{}:{}", resources::host_name(), address.port()),
+        _ => listen.to_owned(),
+    }
 }
 
 fn configure(args: &WorkerArgs, bound: std::net::SocketAddr, trace: bool) -> Config {
     let host_name = resources::host_name();
-    if !bound.ip().is_loopback() {
-        tracing::warn!("anyone who can reach {bound} can run workflows here, and read what this process can");
-    }
     let host = match args.listen.rsplit_once(':') {
         Some((host, _)) if !bound.ip().is_unspecified() => host,
         _ => &host_name,

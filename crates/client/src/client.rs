@@ -4,7 +4,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use baton_protocol::{
     explanation::Explanation,
-    view::{Control, Page, Read, Refusal, RunStatus, Submit, WorkerStatus},
+    view::{Control, Page, Read, Refusal, Revoke, RunStatus, Submit, WorkerStatus},
 };
 use parking_lot::Mutex;
 use reqwest::Method;
@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Error,
+    Access, Error,
     nodes::Nodes,
     transport::{Request, Transport, stranger},
 };
@@ -33,8 +33,14 @@ pub struct Client {
 impl Client {
     /// `cluster` is `host:port,host:port` or the path of a `cluster.json`. No attempt begins after `give_up_after`.
     pub fn new(cluster: &str, give_up_after: Duration) -> Result<Self, Error> {
-        let nodes = Arc::new(Mutex::new(Nodes::parse(cluster)?));
-        Ok(Self { transport: Transport::default(), nodes, give_up_after })
+        let nodes = Nodes::parse(cluster)?;
+        Ok(Self { transport: Transport::new(nodes.access()?), nodes: Arc::new(Mutex::new(nodes)), give_up_after })
+    }
+
+    /// A client of workers that are known not to be secured, whatever the environment says of another cluster.
+    pub fn plain(addresses: &str, give_up_after: Duration) -> Result<Self, Error> {
+        let nodes = Arc::new(Mutex::new(Nodes::parse(addresses)?));
+        Ok(Self { transport: Transport::new(Access::default()), nodes, give_up_after })
     }
 
     /// Returns once the submission is durable.
@@ -113,6 +119,12 @@ impl Client {
     /// Asks a worker to hand over its work and its copies.
     pub async fn drain(&self, worker: &str) -> Result<(), Error> {
         self.call(Request::new(Method::POST, &["v1", "workers", worker, "drain"])).await
+    }
+
+    /// Revokes the tokens that were made for `name` up to a moment.
+    pub async fn revoke(&self, name: &str, up_to_ms: u64) -> Result<(), Error> {
+        let json = Some(serde_json::json!(Revoke { name: name.into(), up_to_ms }));
+        self.call(Request { json, ..Request::new(Method::POST, &["v1", "tokens", "revoke"]) }).await
     }
 
     /// One attempt to read a page, after `failures` others in a row.

@@ -8,6 +8,9 @@ pub enum Error {
     /// The text that should name a cluster does not.
     #[error("{0}")]
     Address(String),
+    /// The authority's certificate or the token cannot be used.
+    #[error("{0}")]
+    Access(String),
     /// A node answered, and said no.
     #[error(transparent)]
     Refused(#[from] Refusal),

@@ -3,6 +3,7 @@
 //! From the bottom: `nodes` knows whom to ask, `transport` makes one attempt and notices silence, `client` retries,
 //! `versions` reads a run's saved versions in order, and `download` writes them to an `output` folder.
 
+mod access;
 mod client;
 mod download;
 mod error;
@@ -11,6 +12,7 @@ mod output;
 mod transport;
 mod versions;
 
+pub use access::Access;
 pub use client::Client;
 pub use download::Download;
 pub use error::Error;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use rand::seq::SliceRandom;
 use serde::Deserialize;
 
-use crate::Error;
+use crate::{Access, Error};
 
 /// Whom to ask, best first.
 pub struct Nodes {
@@ -17,6 +17,8 @@ pub struct Nodes {
 #[derive(Deserialize)]
 struct ClusterFile {
     nodes: Vec<ListedNode>,
+    ca: Option<PathBuf>,
+    token_file: Option<PathBuf>,
 }
 
 #[derive(Deserialize)]
@@ -44,6 +46,14 @@ impl Nodes {
                  them, or the path of the cluster.json that `baton up` wrote"
             ))),
         }
+    }
+
+    /// How they are spoken to.
+    pub fn access(&self) -> Result<Access, Error> {
+        let Some(file) = &self.file else { return Access::from_env() };
+        let ClusterFile { ca, token_file, .. } = read(file)?;
+        let beside_file = |path| file.with_file_name("").join::<PathBuf>(path);
+        Access::listed(ca.map(beside_file), token_file.map(beside_file))
     }
 
     /// Every address, best first. There is at least one.
@@ -92,13 +102,19 @@ impl Nodes {
     }
 }
 
+fn read(file: &Path) -> Result<ClusterFile, Error> {
+    let text = std::fs::read(file).map_err(|error| bad_file(file, error))?;
+    serde_json::from_slice(&text).map_err(|error| bad_file(file, error))
+}
+
+fn bad_file(file: &Path, why: impl std::fmt::Display) -> Error {
+    Error::Address(format!("{}: {why}; `baton up` writes this file", file.display()))
+}
+
 fn read_workers(file: &Path) -> Result<Vec<String>, Error> {
-    let bad = |why: String| Error::Address(format!("{}: {why}; `baton up` writes this file", file.display()));
-    let text = std::fs::read(file).map_err(|error| bad(error.to_string()))?;
-    let cluster: ClusterFile = serde_json::from_slice(&text).map_err(|error| bad(error.to_string()))?;
-    let workers = cluster.nodes.into_iter().filter(|node| node.role == "worker" && is_address(&node.address));
+    let workers = read(file)?.nodes.into_iter().filter(|node| node.role == "worker" && is_address(&node.address));
     let addresses: Vec<String> = workers.map(|node| node.address).collect();
-    if addresses.is_empty() { Err(bad("it names no worker".into())) } else { Ok(addresses) }
+    if addresses.is_empty() { Err(bad_file(file, "it names no worker")) } else { Ok(addresses) }
 }
 
 fn is_address(text: &str) -> bool {

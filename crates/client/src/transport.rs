@@ -9,10 +9,13 @@ use std::{error::Error as _, time::Duration};
 use baton_protocol::view::Refusal;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use reqwest::{Method, Url};
+use reqwest::{
+    Method, Url,
+    header::{AUTHORIZATION, HeaderMap},
+};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Error;
+use crate::{Access, Error};
 
 /// How often a node that owes an answer is asked whether it is alive.
 const PROBE_EVERY: Duration = Duration::from_millis(400);
@@ -36,9 +39,9 @@ impl Request {
         Self { method, path, query: Vec::new(), json: None, limit: Duration::from_secs(30) }
     }
 
-    fn url(&self, address: &str) -> Result<Url, Error> {
+    fn url(&self, scheme: &str, address: &str) -> Result<Url, Error> {
         let bad = || Error::Address(format!("`{address}` is not host:port"));
-        let mut url = Url::parse(&format!("http://{address}")).map_err(|_| bad())?;
+        let mut url = Url::parse(&format!("{scheme}://{address}")).map_err(|_| bad())?;
         url.path_segments_mut().map_err(|()| bad())?.extend(&self.path);
         if !self.query.is_empty() {
             url.query_pairs_mut().extend_pairs(&self.query);
@@ -51,25 +54,28 @@ impl Request {
 #[derive(Clone)]
 pub struct Transport {
     http: reqwest::Client,
+    scheme: &'static str,
 }
 
-impl Default for Transport {
-    fn default() -> Self {
+impl Transport {
+    /// It dials when it is used.
+    pub fn new(access: Access) -> Self {
         // Keep-alives notice a connection that a power cut has ended without a word, though the node is back and
         // answers its probes. A proxy would see the data, and hide whether a node is dead.
-        let http = reqwest::Client::builder()
+        let builder = reqwest::Client::builder()
             .no_proxy()
             .redirect(reqwest::redirect::Policy::none())
             .tcp_keepalive(Duration::from_secs(2))
             .tcp_keepalive_interval(Duration::from_secs(1))
             .tcp_keepalive_retries(8)
-            .build()
-            .expect("a client without TLS has nothing to load");
-        Self { http }
+            .default_headers(HeaderMap::from_iter(access.authorization.map(|value| (AUTHORIZATION, value))));
+        let (builder, scheme) = match access.tls {
+            Some(tls) => (builder.use_preconfigured_tls(tls), "https"),
+            None => (builder, "http"),
+        };
+        Self { http: builder.build().expect("all that TLS needs has been loaded"), scheme }
     }
-}
 
-impl Transport {
     /// Returns once the worker at `address` has joined its cluster, or fails within a few seconds.
     pub async fn ready(&self, address: &str) -> Result<(), Error> {
         self.get(address, "ready", Duration::from_secs(10)).await
@@ -127,7 +133,7 @@ impl Transport {
     }
 
     async fn exchange(&self, address: &str, request: &Request, heard: &Mutex<Instant>) -> Result<Vec<u8>, Error> {
-        let mut builder = self.http.request(request.method.clone(), request.url(address)?);
+        let mut builder = self.http.request(request.method.clone(), request.url(self.scheme, address)?);
         if let Some(json) = &request.json {
             builder = builder.json(json);
         }
@@ -154,6 +160,9 @@ fn silent(address: &str, quiet: Duration) -> Error {
 }
 
 fn broken(address: &str, error: &reqwest::Error) -> Error {
+    if let Some(why) = baton_security::explain(error) {
+        return Error::Unreachable(format!("{address} is not trusted, as {why} (BATON_CA names the authority)"));
+    }
     let cause = std::iter::successors(error.source(), |&cause| cause.source()).last().unwrap_or(error);
     match cause.downcast_ref::<std::io::Error>().map(std::io::Error::kind) {
         Some(std::io::ErrorKind::ConnectionRefused) => Error::Down(address.to_owned()),

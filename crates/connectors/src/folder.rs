@@ -10,7 +10,7 @@ use std::{
     fs::{self, Metadata},
     io::{self, ErrorKind},
     os::unix::fs::{FileExt, MetadataExt},
-    path::Path,
+    path::{Path, PathBuf},
     sync::LazyLock,
     time::UNIX_EPOCH,
 };
@@ -19,7 +19,7 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    File, InputError,
+    File, InputError, confine,
     error::Result,
     file::{Layout, Witness},
 };
@@ -37,13 +37,17 @@ static MACHINE: LazyLock<u64> = LazyLock::new(|| {
 
 /// Whether the writer of a stream's batch has finished it.
 pub(crate) fn is_complete(root: &Path, folder: &str) -> Result<bool> {
-    root.join(folder).join("_SUCCESS").try_exists().map_err(|error| InputError::io(folder, error))
+    match confine::with(root.join(folder).join("_SUCCESS"), fs::metadata) {
+        Ok(_) => Ok(true),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        Err(error) => Err(InputError::io(folder, error)),
+    }
 }
 
 /// The file at `path`, or the data files directly in that folder, by name.
 pub(crate) fn list(root: &Path, path: &str) -> Result<Vec<File>> {
     let witness = Witness { machine: *MACHINE, time_ns: UNIX_EPOCH.elapsed().map_or(0, |time| time.as_nanos() as i64) };
-    let names = match names_in(&root.join(path)) {
+    let names = match confine::with(root.join(path), names_in) {
         Ok(names) => names,
         Err(error) if error.kind() == ErrorKind::NotADirectory => {
             let unknown = || InputError::path(path, "is neither a .parquet file nor a .csv file");
@@ -71,7 +75,7 @@ pub(crate) fn list(root: &Path, path: &str) -> Result<Vec<File>> {
 }
 
 /// Names that begin with `_` or `.` are, by custom, not data.
-fn names_in(folder: &Path) -> io::Result<Vec<String>> {
+fn names_in(folder: PathBuf) -> io::Result<Vec<String>> {
     let names = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
     let mut names = names.collect::<io::Result<Vec<_>>>()?;
     names.retain(|name| !name.starts_with(['_', '.']));
@@ -92,7 +96,7 @@ fn layout_of(path: &str) -> Result<Option<Layout>> {
 }
 
 fn describe(root: &Path, path: String, layout: Layout, witness: Witness) -> Result<File> {
-    let metadata = fs::metadata(root.join(&path)).map_err(|error| InputError::io(&path, error))?;
+    let metadata = confine::with(root.join(&path), fs::metadata).map_err(|error| InputError::io(&path, error))?;
     if !metadata.is_file() {
         return Err(InputError::path(&path, "is not a file; folders inside an input's folder are not read"));
     }
@@ -117,7 +121,7 @@ impl OpenFile {
     /// Opens a file, if it is still as it was pinned.
     pub fn open(root: &Path, file: &File) -> Result<Self> {
         let path = &file.path;
-        let handle = fs::File::open(root.join(path)).map_err(|error| match error.kind() {
+        let handle = confine::with(root.join(path), fs::File::open).map_err(|error| match error.kind() {
             ErrorKind::NotFound => InputError::changed(path, format!("it is no longer in {}", root.display())),
             _ => InputError::io(path, error),
         })?;

@@ -6,6 +6,7 @@
 //! Everything here blocks, so it belongs on a compute thread.
 
 mod columns;
+mod confine;
 mod csv;
 mod error;
 mod file;
@@ -18,6 +19,7 @@ mod snapshot;
 mod split;
 mod synthetic;
 
+pub use confine::AllowedRoots;
 pub use error::InputError;
 pub use file::File;
 pub use reader::{Reader, read};

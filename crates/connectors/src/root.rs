@@ -4,7 +4,7 @@ use std::path::Path;
 
 use baton_datagen::Spec;
 
-use crate::{InputError, error::Result, synthetic};
+use crate::{InputError, confine, error::Result, synthetic};
 
 /// Where a run's inputs are.
 pub(crate) enum Root<'a> {
@@ -16,6 +16,7 @@ pub(crate) enum Root<'a> {
 
 impl<'a> Root<'a> {
     pub fn parse(root: &'a str) -> Result<Self> {
+        confine::check_root(root)?;
         if let Some(settings) = root.strip_prefix("synthetic:") {
             return synthetic::parse(settings).map(Root::Synthetic).ok_or_else(|| {
                 InputError::path(root, "is not a synthetic data root; write it like `synthetic:claims=1000000,seed=1`")
@@ -38,7 +39,7 @@ pub fn resolve_root(root: &str) -> Result<String, InputError> {
 }
 
 /// A workflow's path without `.` and spare slashes. It may not lead out of the root, though a symbolic link that the
-/// root's owner put there may.
+/// root's owner put there may, as far as `confine` lets it.
 pub(crate) fn inside(path: &str) -> Result<String> {
     if path.starts_with('/') || path.contains("://") || path.split('/').any(|part| part == "..") {
         return Err(InputError::path(path, "leads out of the data root; give a path relative to it, without `..`"));

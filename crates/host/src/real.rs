@@ -2,26 +2,29 @@
 
 use std::{io, panic::AssertUnwindSafe, path::Path, sync::Arc, time::SystemTime};
 
+use baton_security::Credentials;
 use futures::{FutureExt, future::BoxFuture};
-use tokio::{
-    net::{TcpListener, TcpStream},
-    runtime::Handle,
-    sync::mpsc,
-};
+use tokio::{net::TcpListener, runtime::Handle, sync::mpsc};
 
-use crate::{Host, Runtime, Turn, disk::Folder, pool::Pool, tcp::Tcp};
+use crate::{Host, Runtime, Socket, Turn, disk::Folder, pool::Pool, tcp::Tcp};
 
 impl Host {
     /// This machine, with tasks on the current tokio runtime, files in `dir` and `threads` compute threads.
     ///
     /// One port serves nodes and clients. A connection that begins with [`PEER_BYTE`](crate::PEER_BYTE) comes out of
     /// [`Network::accept`](crate::Network::accept), and any other out of the receiver, with nothing read from either.
+    /// With `credentials` all connections are TLS, and only machines of the fleet count as nodes.
     /// Fails if another process is using `dir`.
-    pub fn real(dir: &Path, listener: TcpListener, threads: usize) -> io::Result<(Host, mpsc::Receiver<TcpStream>)> {
+    pub fn real(
+        dir: &Path,
+        listener: TcpListener,
+        threads: usize,
+        credentials: Option<Arc<Credentials>>,
+    ) -> io::Result<(Host, mpsc::Receiver<Socket>)> {
         raise_open_file_limit();
         let disk = Folder::open(dir)?;
         let runtime = Threads { tasks: Handle::current(), pool: Pool::start(threads.max(1))? };
-        let (network, clients) = Tcp::start(listener);
+        let (network, clients) = Tcp::start(listener, credentials);
         Ok((Host { runtime: Arc::new(runtime), network: Arc::new(network), disk: Arc::new(disk) }, clients))
     }
 }

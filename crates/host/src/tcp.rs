@@ -1,10 +1,12 @@
 //! Real sockets, and the sorting of one port's connections into peers and clients.
 
-use std::{io, time::Duration};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
+use baton_security::{Accepted, Credentials};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
+    io::AsyncWriteExt,
     net::{TcpListener, TcpSocket, TcpStream},
     sync::{Mutex, mpsc},
     time::{sleep, timeout},
@@ -19,6 +21,12 @@ const FIRST_BYTE_WITHIN: Duration = Duration::from_secs(60);
 /// Only frees the sockets of machines that vanished. Failures are noticed by other means, long before.
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(600);
 
+/// The first byte of a TLS handshake.
+const TLS_BYTE: u8 = 0x16;
+/// The answer to plain HTTP on a secured port, in the form of the API's refusals.
+const ONLY_TLS: &[u8] = b"HTTP/1.1 400 Bad Request\r\nconnection: close\r\ncontent-type: application/json\r\n\r\n\
+    {\"invalid\": \"this worker speaks only TLS; use https, or set BATON_CA to the fleet's ca.pem\"}";
+
 /// Listens on `host:port`, also if a process that has just died did so.
 pub async fn listen(address: &str) -> io::Result<TcpListener> {
     let mut addresses: Vec<_> = tokio::net::lookup_host(address).await?.collect();
@@ -31,22 +39,31 @@ pub async fn listen(address: &str) -> io::Result<TcpListener> {
 }
 
 pub(crate) struct Tcp {
-    peers: Mutex<mpsc::Receiver<TcpStream>>,
+    peers: Mutex<mpsc::Receiver<Socket>>,
+    credentials: Option<Arc<Credentials>>,
+}
+
+/// Where accepted connections go.
+struct Sorter {
+    peers: mpsc::Sender<Socket>,
+    clients: mpsc::Sender<Socket>,
+    credentials: Option<Arc<Credentials>>,
 }
 
 impl Tcp {
     /// Starts accepting. The receiver gets the connections that are not from peers.
-    pub fn start(listener: TcpListener) -> (Tcp, mpsc::Receiver<TcpStream>) {
+    pub fn start(listener: TcpListener, credentials: Option<Arc<Credentials>>) -> (Tcp, mpsc::Receiver<Socket>) {
         let (to_peers, peers) = mpsc::channel(BACKLOG as usize);
         let (to_clients, clients) = mpsc::channel(BACKLOG as usize);
+        let sorter = Arc::new(Sorter { peers: to_peers, clients: to_clients, credentials: credentials.clone() });
         tokio::spawn(async move {
             tokio::select! {
                 biased;
-                _ = async { tokio::join!(to_peers.closed(), to_clients.closed()) } => {}
-                _ = accept_all(listener, &to_peers, &to_clients) => {}
+                _ = async { tokio::join!(sorter.peers.closed(), sorter.clients.closed()) } => {}
+                _ = accept_all(listener, &sorter) => {}
             }
         });
-        (Tcp { peers: Mutex::new(peers) }, clients)
+        (Tcp { peers: Mutex::new(peers), credentials }, clients)
     }
 }
 
@@ -59,22 +76,25 @@ impl Network for Tcp {
             return Err(io::ErrorKind::ConnectionRefused.into());
         }
         tune(&stream)?;
-        Ok(Box::new(stream))
+        Ok(match &self.credentials {
+            Some(credentials) => Box::new(credentials.dial(address, stream).await?),
+            None => Box::new(stream),
+        })
     }
 
     async fn accept(&self) -> Socket {
         match self.peers.lock().await.recv().await {
-            Some(stream) => Box::new(stream),
+            Some(socket) => socket,
             None => std::future::pending().await,
         }
     }
 }
 
-async fn accept_all(listener: TcpListener, peers: &mpsc::Sender<TcpStream>, clients: &mpsc::Sender<TcpStream>) {
+async fn accept_all(listener: TcpListener, sorter: &Arc<Sorter>) {
     loop {
         match listener.accept().await {
             // A task for each, so that a silent one holds up nobody. The limit on open files bounds them.
-            Ok((stream, _)) => drop(tokio::spawn(sort(stream, peers.clone(), clients.clone()))),
+            Ok((stream, caller)) => drop(tokio::spawn(sorter.clone().take(stream, caller))),
             Err(error) => {
                 tracing::warn!("cannot accept a connection: {error}");
                 sleep(Duration::from_millis(50)).await;
@@ -83,12 +103,38 @@ async fn accept_all(listener: TcpListener, peers: &mpsc::Sender<TcpStream>, clie
     }
 }
 
-async fn sort(stream: TcpStream, peers: mpsc::Sender<TcpStream>, clients: mpsc::Sender<TcpStream>) {
-    let mut first = [0];
-    if tune(&stream).is_ok()
-        && let Ok(Ok(1)) = timeout(FIRST_BYTE_WITHIN, stream.peek(&mut first)).await
-    {
-        let _ = if first == [PEER_BYTE] { peers } else { clients }.send(stream).await;
+impl Sorter {
+    async fn take(self: Arc<Self>, stream: TcpStream, caller: SocketAddr) {
+        match self.sort(stream).await {
+            Ok((queue, socket)) => drop(queue.send(socket).await),
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                tracing::warn!(%caller, "refused a connection: {error}");
+            }
+            Err(_) => {}
+        }
+    }
+
+    async fn sort(&self, mut stream: TcpStream) -> io::Result<(&mpsc::Sender<Socket>, Socket)> {
+        let mut first = [0];
+        tune(&stream)?;
+        if timeout(FIRST_BYTE_WITHIN, stream.peek(&mut first)).await?? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        match (&self.credentials, first[0]) {
+            (None, PEER_BYTE) => Ok((&self.peers, Box::new(stream))),
+            (None, _) => Ok((&self.clients, Box::new(stream))),
+            (Some(credentials), TLS_BYTE) => Ok(match credentials.accept(stream).await? {
+                Accepted::Peer(stream) => (&self.peers, Box::new(stream)),
+                Accepted::Client(stream) => (&self.clients, Box::new(stream)),
+            }),
+            (Some(_), _) => {
+                stream.write_all(ONLY_TLS).await?;
+                stream.shutdown().await?;
+                // Closing with bytes unread would send a reset, which can overtake the answer.
+                let _ = timeout(Duration::from_secs(2), tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
+                Err(io::Error::new(io::ErrorKind::InvalidData, "it does not speak TLS"))
+            }
+        }
     }
 }
 
@@ -99,7 +145,7 @@ fn tune(stream: &TcpStream) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::io::AsyncReadExt;
 
     use super::*;
 
@@ -107,7 +153,7 @@ mod tests {
     async fn one_port_serves_peers_and_clients_past_a_silent_connection() {
         let listener = listen("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let (tcp, mut clients) = Tcp::start(listener);
+        let (tcp, mut clients) = Tcp::start(listener, None);
         let _silent = tcp.connect(&address).await.unwrap();
         let (mut peer, mut client) = (tcp.connect(&address).await.unwrap(), tcp.connect(&address).await.unwrap());
         peer.write_u8(PEER_BYTE).await.unwrap();

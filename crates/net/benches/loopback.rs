@@ -68,7 +68,7 @@ fn on_a_node(work: impl AsyncFnOnce(Host, Peers, String)) {
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
         let listener = baton_host::listen("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let (host, _) = Host::real(dir.path(), listener, 4).unwrap();
+        let (host, _) = Host::real(dir.path(), listener, 4, None).unwrap();
         work(host.clone(), Peers::start(host, address.clone(), Arc::new(Counter::default())), address).await;
     });
 }

@@ -14,7 +14,8 @@ pub struct Submit {
     pub workflow: String,
     /// The data root: an absolute path that is the same on every worker.
     pub data: String,
-    /// Who is waiting for it.
+    /// Who is waiting for it. A secured cluster goes by the token instead.
+    #[serde(default)]
     pub owner: String,
     /// Spreads the run over this many workers, if there are as many. Left out, the size of the input decides.
     pub workers: Option<usize>,
@@ -114,6 +115,15 @@ pub enum Control {
     Cancel,
 }
 
+/// A request to stop honouring someone's tokens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revoke {
+    /// Whose.
+    pub name: String,
+    /// Those that were made up to this moment, in milliseconds since 1970.
+    pub up_to_ms: u64,
+}
+
 /// Which saved versions a client wants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Read {
@@ -179,6 +189,12 @@ pub enum Refusal {
     /// The request makes no sense, or does not fit the run's phase. Asking again will not help.
     #[error("{0}")]
     Invalid(String),
+    /// The token is missing, or is not a good one.
+    #[error("{0}")]
+    Unauthenticated(String),
+    /// Only the run's owner, or only an admin, may do that.
+    #[error("{0}")]
+    Forbidden(String),
     /// There is no such run or worker.
     #[error("{0}")]
     NotFound(String),

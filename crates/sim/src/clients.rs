@@ -6,7 +6,7 @@ use baton_protocol::{
     Version,
     view::{Control, Page, Phase, Read, Refusal, RunStatus, SavedVersion, Submit},
 };
-use baton_worker::Worker;
+use baton_worker::{Terms, Worker};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -203,14 +203,14 @@ impl Run {
         world.dawdle(world.chance.any_scale(3000)).await;
         world.count("requests to Delete");
         self.told.lock().has_asked_to_delete = true;
-        let _ = self.order(|worker, id, orders| async move { worker.delete(&id, orders).await }).await;
+        let _ = self.order(|worker, id, terms| async move { worker.delete(&id, terms).await }).await;
         self.gone.cancel();
     }
 
     /// Deletes it. The caller sees to it that no earlier request is still under way.
     pub async fn delete(&self) {
         let id = &self.submit.id;
-        let _ = self.order(|worker, id, orders| async move { worker.delete(&id, orders).await }).await;
+        let _ = self.order(|worker, id, terms| async move { worker.delete(&id, terms).await }).await;
         let after = insist(&self.cluster, |worker| self.with_id(|id| async move { worker.status(&id).await })).await;
         if !matches!(after, Err(Refusal::NotFound(_))) {
             self.cluster.world.violate(RULE, format!("{id} was deleted, and its status is {after:?}"));
@@ -234,7 +234,7 @@ impl Run {
         self.cluster.world.count(format!("requests to {control:?}"));
         self.told.lock().has_asked_to_cancel |= control == Control::Cancel;
         let seen = self.told.lock().newest;
-        match self.order(|worker, id, orders| async move { worker.control(&id, control, orders).await }).await {
+        match self.order(|worker, id, terms| async move { worker.control(&id, control, terms).await }).await {
             Err(Refusal::Invalid(_)) if self.read(NEWEST).await.status.phase.has_ended() => {}
             answer => drop(self.accept(answer, |status| self.check_status(status, seen)).await),
         }
@@ -243,13 +243,14 @@ impl Run {
     /// Insists on an order, and quotes [`RunStatus::orders`] anew in each attempt, as the real client does.
     async fn order<T: Send + 'static, F: Future<Output = Result<T, Refusal>> + Send + 'static>(
         &self,
-        request: impl Fn(Worker, String, Option<u64>) -> F,
+        request: impl Fn(Worker, String, Terms) -> F,
     ) -> Result<T, Refusal> {
         let (cluster, chance) = (&self.cluster, &self.cluster.world.chance);
         let mut patience = ORDER_PATIENCE;
         loop {
             let status = insist(cluster, |worker| self.with_id(|id| async move { worker.status(&id).await })).await?;
-            let attempt = |worker| self.with_id(|id| request(worker, id, Some(status.orders)));
+            let attempt =
+                |worker| self.with_id(|id| request(worker, id, Terms { orders: Some(status.orders), owner: None }));
             match timeout(patience, ask(cluster, chance.pick(&cluster.nodes()), attempt)).await.ok().flatten() {
                 Some(Err(Refusal::Unavailable(_))) | None => sleep(chance.millis(1..=300)).await,
                 Some(answer) => return answer,

@@ -23,7 +23,7 @@ fn a_damaged_file_is_never_served_and_is_reported_as_lacking() {
     let (runtime, dir) = (tokio::runtime::Runtime::new().unwrap(), tempfile::tempdir().unwrap());
     let _inside = runtime.enter();
     let listener = runtime.block_on(baton_host::listen("127.0.0.1:0")).unwrap();
-    let (host, _) = Host::real(dir.path(), listener, 1).unwrap();
+    let (host, _) = Host::real(dir.path(), listener, 1, None).unwrap();
     let run = RunKey { id: "run".into(), generation: 1 };
 
     proptest!(ProptestConfig::with_cases(1000), |(contents in vec(any::<u8>(), 1..2000), damage in damage())| {

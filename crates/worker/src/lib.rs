@@ -22,5 +22,6 @@ mod submission;
 mod tuning;
 
 pub use node::{Config, Worker};
+pub use requests::Terms;
 pub use submission::check;
 pub use tuning::Tuning;

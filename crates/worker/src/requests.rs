@@ -22,6 +22,15 @@ use crate::{
     submission::Submission,
 };
 
+/// What must be true of a run for a pause, resume, cancel or delete to be carried out.
+#[derive(Clone, Debug, Default)]
+pub struct Terms {
+    /// The [`RunStatus::orders`] that the client last saw.
+    pub orders: Option<u64>,
+    /// Its owner, unless the client may steer anyone's.
+    pub owner: Option<String>,
+}
+
 impl Worker {
     /// Accepts a run, unless there is one with that id. Returns once the submission is durable.
     pub async fn submit(&self, request: Submit) -> Result<RunStatus, Refusal> {
@@ -125,9 +134,8 @@ impl Worker {
     }
 
     /// Pauses, resumes or cancels a run. No version is saved after a pause or a cancel has returned.
-    /// `orders` is the [`RunStatus::orders`] that the client last saw, here and for a delete.
-    pub async fn control(&self, id: &str, control: Control, orders: Option<u64>) -> Result<RunStatus, Refusal> {
-        let record = self.change(id, orders, |record| record.control(control)).await?;
+    pub async fn control(&self, id: &str, control: Control, terms: Terms) -> Result<RunStatus, Refusal> {
+        let record = self.change(id, terms, |record| record.control(control)).await?;
         if record.wants_lead() {
             lead::consider(&self.0, id);
         }
@@ -135,12 +143,12 @@ impl Worker {
     }
 
     /// Ends a run if it is going, and has its output removed.
-    pub async fn delete(&self, id: &str, orders: Option<u64>) -> Result<(), Refusal> {
+    pub async fn delete(&self, id: &str, terms: Terms) -> Result<(), Refusal> {
         let delete = |record: &mut RunRecord| {
             record.delete();
             Ok(())
         };
-        let record = self.change(id, orders, delete).await?;
+        let record = self.change(id, terms, delete).await?;
         self.0.witness.vouch(&record).await;
         if let Err(error) = self.0.submissions.remove(record.facts.submission).await {
             tracing::warn!(run = id, %error, "the run is deleted, but its submission stays in the catalog");
@@ -175,12 +183,17 @@ impl Worker {
     async fn change(
         &self,
         id: &str,
-        orders: Option<u64>,
+        Terms { orders, owner }: Terms,
         change: impl Fn(&mut RunRecord) -> Result<(), Refusal>,
     ) -> Result<RunRecord, Refusal> {
         loop {
             let entry = self.0.registry.get_for_order(id).await.map_err(unavailable)?;
             let mut record = existing(&entry, id)?.clone();
+            // Judged on the very record that is swapped, as the id may pass to another owner at any moment.
+            if owner.as_ref().is_some_and(|owner| *owner != record.facts.owner) {
+                let owner = &record.facts.owner;
+                return Err(Refusal::Forbidden(format!("run {id} is {owner}'s; only they or an admin may do that")));
+            }
             record.take_order(orders)?;
             change(&mut record)?;
             if self.0.registry.swap(&entry, record.clone()).await.map_err(unavailable)?.is_some() {

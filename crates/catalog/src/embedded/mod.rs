@@ -11,7 +11,7 @@ pub(crate) use self::server::serve;
 use crate::{
     Catalog, Entry, Revision, Unavailable,
     era::{Era, Sign},
-    http::{self, Address},
+    http::{self, Address, Http},
 };
 
 const PATH: &str = "/catalog/v1";
@@ -26,21 +26,21 @@ enum Request {
 }
 
 pub(crate) struct Client {
-    http: reqwest::Client,
+    http: Http,
     address: Address,
     era: Era,
 }
 
 impl Client {
-    pub fn new(address: Address) -> Client {
-        Client { http: http::client(), address, era: Era::default() }
+    pub fn new(http: Http, address: Address) -> Client {
+        Client { http, address, era: Era::default() }
     }
 
     async fn ask<T: DeserializeOwned>(&self, request: Request) -> Result<T, Unavailable> {
         let unavailable = |cause: &str| Unavailable(format!("{}: {cause:.200}", self.address));
         let body = postcard::to_stdvec(&request).expect("a request is plain data");
         let exchange = async {
-            let response = self.http.post(format!("http://{}{PATH}", self.address)).body(body).send().await?;
+            let response = self.http.client.post(self.http.url(&self.address, PATH)).body(body).send().await?;
             Ok((response.status(), response.bytes().await?))
         };
         let (status, body) = exchange.await.map_err(|error| unavailable(&http::explain(&error)))?;

@@ -20,8 +20,9 @@ pub(crate) async fn serve(options: Options) -> anyhow::Result<()> {
     let (queue, waiting) = mpsc::channel(MAX_WAITING);
     let owner = tokio::task::spawn_blocking(move || answer_all(table, waiting));
     tracing::info!("the embedded catalog is at {}", options.listen);
+    let router = Router::new().route(PATH, post(handle)).with_state(queue);
     tokio::select! {
-        outcome = http::serve(listener, Router::new().route(PATH, post(handle)).with_state(queue)) => outcome,
+        outcome = http::serve(listener, options.credentials, router) => outcome,
         outcome = owner => Ok(outcome?),
     }
 }

@@ -4,11 +4,11 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use serde_json::{Value, json};
 
 use super::record::NAMESPACE;
-use crate::http::{self, Address};
+use crate::http::{self, Address, Http};
 
 #[derive(Clone)]
 pub(crate) struct Gateway {
-    pub http: reqwest::Client,
+    pub http: Http,
     pub address: Address,
 }
 
@@ -26,7 +26,8 @@ impl Gateway {
     /// 64-bit numbers are strings.
     pub async fn call(&self, method: &str, request: &Value) -> Result<Value, Failure> {
         let exchange = async {
-            let response = self.http.post(format!("http://{}/v3/{method}", self.address)).json(request).send().await?;
+            let url = self.http.url(&self.address, &format!("/v3/{method}"));
+            let response = self.http.client.post(url).json(request).send().await?;
             Ok((response.status(), response.json::<Value>().await?))
         };
         let failure = |cause: &str, in_doubt| Failure { reason: format!("{}: {cause}", self.address), in_doubt };

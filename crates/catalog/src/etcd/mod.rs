@@ -20,7 +20,7 @@ use self::{
 use crate::{
     Catalog, Entry, Revision, Unavailable,
     era::{Era, Sign},
-    http::{self, Address, CALL_WITHIN},
+    http::{Address, CALL_WITHIN, Http},
 };
 
 /// How long a refused swap waits to hear what became of its other copies.
@@ -32,8 +32,7 @@ pub(crate) struct Client {
 }
 
 impl Client {
-    pub fn new(addresses: &[Address]) -> Client {
-        let http = http::client();
+    pub fn new(http: &Http, addresses: &[Address]) -> Client {
         let gateways = addresses.iter().map(|address| Gateway { http: http.clone(), address: address.clone() });
         Client { members: Members::new(gateways.collect()), era: Era::default() }
     }

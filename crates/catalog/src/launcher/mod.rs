@@ -47,7 +47,7 @@ pub(crate) async fn serve(options: &Options) -> anyhow::Result<()> {
     let mut launcher =
         Launcher { roster, bound, disk, report, most_present: 0, waiting_since: Instant::now(), setbacks: 0 };
     tokio::select! {
-        outcome = http::serve(listener, router) => outcome,
+        outcome = http::serve(listener, options.credentials.clone(), router) => outcome,
         outcome = launcher.run() => outcome,
     }
 }

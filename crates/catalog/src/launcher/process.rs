@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::Context;
+use baton_security::Files;
 use tokio::process::{Child, Command};
 
 use super::roster::{Port, Roster};
@@ -53,7 +54,7 @@ pub(super) async fn check_installed() -> anyhow::Result<()> {
 impl Etcd {
     /// `bound` is the launcher's own socket. etcd listens on the same interface, which it takes only as a number.
     pub fn start(roster: &Roster, bound: SocketAddr, data: &Path, start: Start) -> io::Result<Etcd> {
-        let listen = |port| SocketAddr::new(bound.ip(), roster.address(roster.me, port).port);
+        let listen = |port| roster.http.url(SocketAddr::new(bound.ip(), roster.address(roster.me, port).port), "");
         let (state, members) = match &start {
             Start::New => ("new", (0..roster.len()).collect()),
             Start::Join(members) => ("existing", members.clone()),
@@ -64,14 +65,15 @@ impl Etcd {
         let mut command = Command::new("etcd");
         command.args(SETTINGS).arg("--data-dir").arg(data).args([
             format!("--name=member-{}", roster.me),
-            format!("--listen-client-urls=http://{}", listen(Port::Clients)),
-            format!("--listen-peer-urls=http://{}", listen(Port::Peers)),
-            format!("--advertise-client-urls=http://{}", roster.address(roster.me, Port::Clients)),
+            format!("--listen-client-urls={}", listen(Port::Clients)),
+            format!("--listen-peer-urls={}", listen(Port::Peers)),
+            format!("--advertise-client-urls={}", roster.http.url(roster.address(roster.me, Port::Clients), "")),
             format!("--initial-advertise-peer-urls={}", roster.peer_url(roster.me)),
             format!("--initial-cluster={}", members.join(",")),
             format!("--initial-cluster-state={state}"),
             format!("--force-new-cluster={}", matches!(start, Start::Alone)),
         ]);
+        command.args(roster.credentials.iter().flat_map(|credentials| mutual_tls(credentials.files())));
         // etcd would take settings and proxies from the environment.
         command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
         // Before 3.5, etcd must be told by name that a processor other than x86 will do.
@@ -89,6 +91,18 @@ impl Etcd {
     pub async fn stop(mut self) {
         let _ = self.child.kill().await;
     }
+}
+
+fn mutual_tls(files: &Files) -> Vec<String> {
+    let settings = [
+        format!("cert-file={}", files.certificate.display()),
+        format!("key-file={}", files.key.display()),
+        format!("trusted-ca-file={}", files.authority.display()),
+        "client-cert-auth=true".into(),
+    ];
+    let both_ports = settings.iter().flat_map(|setting| [format!("--{setting}"), format!("--peer-{setting}")]);
+    // A caller's certificate must be the fleet's, but need not name the interface that its packets happen to leave by.
+    both_ports.chain(["--experimental-peer-skip-client-san-verification=true".into()]).collect()
 }
 
 #[cfg(target_os = "linux")]

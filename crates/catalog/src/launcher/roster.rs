@@ -4,13 +4,14 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 use axum::{Json, Router, routing::get};
+use baton_security::Credentials;
 use parking_lot::Mutex;
 
 use super::report::Report;
 use crate::{
     Options,
     etcd::gateway::Gateway,
-    http::{self, Address},
+    http::{Address, Http},
 };
 
 const REPORT_PATH: &str = "/member";
@@ -28,7 +29,8 @@ pub(super) struct Roster {
     /// Sorted, so that all launchers number the members alike.
     members: Vec<Address>,
     pub me: usize,
-    http: reqwest::Client,
+    pub http: Http,
+    pub credentials: Option<Arc<Credentials>>,
 }
 
 impl Roster {
@@ -45,7 +47,8 @@ impl Roster {
         }
         let own = parse(&options.listen)?;
         let me = members.binary_search(&own).ok().with_context(|| format!("{own} must be one of the members"))?;
-        Ok(Roster { members, me, http: http::client() })
+        let credentials = options.credentials.clone();
+        Ok(Roster { members, me, http: Http::new(credentials.as_deref()), credentials })
     }
 
     pub fn len(&self) -> usize {
@@ -58,7 +61,7 @@ impl Roster {
 
     /// What etcd knows a member by.
     pub fn peer_url(&self, member: usize) -> String {
-        format!("http://{}", self.address(member, Port::Peers))
+        self.http.url(self.address(member, Port::Peers), "")
     }
 
     pub fn gateway(&self, member: usize) -> Gateway {
@@ -73,7 +76,7 @@ impl Roster {
 
     pub async fn report(&self, member: usize) -> Option<Report> {
         let address = self.address(member, Port::Launchers);
-        let response = self.http.get(format!("http://{address}{REPORT_PATH}")).timeout(REPORT_WITHIN).send().await;
+        let response = self.http.client.get(self.http.url(&address, REPORT_PATH)).timeout(REPORT_WITHIN).send().await;
         let (members, report): (String, Report) = response.ok()?.json().await.ok()?;
         if members != self.names() {
             tracing::warn!("{address} was given other members ({members}); give every member the same list");

@@ -23,7 +23,7 @@ fn node() {
     // SAFETY: the call takes no pointer. It leaves no node behind if the tests are killed.
     unsafe { libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL) };
     tracing_subscriber::fmt().with_ansi(false).with_writer(std::io::stderr).init();
-    baton_catalog::serve(Options { dir, listen, members, listener: None }).unwrap();
+    baton_catalog::serve(Options { dir, listen, members, listener: None, credentials: None }).unwrap();
 }
 
 /// What a node finds on its disk when it returns.
@@ -78,7 +78,7 @@ impl Cluster {
     }
 
     fn connect(&self, addresses: &str) -> Arc<dyn Catalog> {
-        connect(&format!("{}://{addresses}", if self.is_etcd { "etcd" } else { "embedded" })).unwrap()
+        connect(&format!("{}://{addresses}", if self.is_etcd { "etcd" } else { "embedded" }), None).unwrap()
     }
 
     pub fn start(&mut self, member: usize) {

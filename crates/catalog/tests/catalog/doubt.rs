@@ -34,7 +34,7 @@ async fn a_swap_that_took_effect_is_never_reported_as_refused() {
     // A client begins with a member at random, so about half of the rounds lose their first answer.
     for round in 0..30 {
         let (key, is_overwritten) = (round.to_string(), round % 2 == 0);
-        let client = connect(&spec).unwrap();
+        let client = connect(&spec, None).unwrap();
         let first = direct.swap(&key, None, "first".into()).await.unwrap();
         let overwrite = async {
             while is_overwritten

@@ -27,9 +27,9 @@ async fn one_etcd_member_keeps_the_interface() {
 #[test]
 fn a_bad_address_is_refused() {
     for spec in ["", "a:1", "etcd://", "etcd://a", "etcd://a:1,", "embedded://a:1,b:2", "http://a:1", "etcd://a/b:1"] {
-        assert!(connect(spec).is_err(), "{spec}");
+        assert!(connect(spec, None).is_err(), "{spec}");
     }
-    assert!(connect("etcd://a:1, [::1]:2").is_ok());
+    assert!(connect("etcd://a:1, [::1]:2", None).is_ok());
 }
 
 async fn check(mut cluster: Cluster, all: &[usize]) {

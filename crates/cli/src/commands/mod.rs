@@ -11,6 +11,7 @@ pub mod run;
 pub mod state;
 pub mod status;
 pub mod submit;
+pub mod trust;
 pub mod up;
 
 use anyhow::{Result, bail};

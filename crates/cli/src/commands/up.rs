@@ -7,6 +7,7 @@ use serde_json::json;
 
 use crate::{
     args::{parse_count, parse_size},
+    exposure::{AllowData, Insecure},
     launch::{Background, ONE_HOST, Role, Wishes},
     show::{self, Format},
 };
@@ -31,6 +32,16 @@ pub struct UpArgs {
     /// Each worker's compute threads [default: an equal share of this host's cores]
     #[arg(long, value_name = "N", value_parser = parse_count)]
     threads: Option<usize>,
+    /// The address of this host that the nodes listen on. Beyond loopback it needs --secure [default: 127.0.0.1]
+    #[arg(long, value_name = "HOST")]
+    listen: Option<String>,
+    /// Make an authority in DIR/security. Nodes then speak mutual TLS, and clients need tokens
+    #[arg(long)]
+    secure: bool,
+    #[command(flatten)]
+    insecure: Insecure,
+    #[command(flatten)]
+    data: AllowData,
 }
 
 #[derive(clap::Args)]
@@ -41,10 +52,12 @@ pub struct DownArgs {
 }
 
 pub async fn up(args: UpArgs, format: Format) -> Result<()> {
-    let UpArgs { dir, workers, machines, etcd, memory, threads } = args;
+    let UpArgs { dir, workers, machines, etcd, memory, threads, listen, secure, insecure, data } = args;
     std::fs::create_dir_all(&dir).with_context(|| format!("cannot make the folder {}", dir.display()))?;
     let mut cluster = Background::open(&dir)?;
-    let started = cluster.up(Wishes { workers, machines, etcd, memory_bytes: memory, threads }).await?;
+    let wishes =
+        Wishes { workers, machines, etcd, memory_bytes: memory, threads, host: listen, secure, insecure, data };
+    let started = cluster.up(wishes).await?;
 
     let labels: Vec<&str> = cluster.file.with_role(Role::Worker).map(|worker| worker.node.machine.as_str()).collect();
     show::note(ONE_HOST);

@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use baton_client::{Client, Transport};
+use baton_client::{Access, Client, Transport};
 use futures::future::try_join_all;
 use rayon::prelude::*;
 use tempfile::TempDir;
@@ -65,6 +65,9 @@ impl Attached {
             catalog: format!("embedded://{catalog_address}"),
             memory_bytes: memory_bytes.unwrap_or_else(|| resources::memory_each(workers)),
             threads: resources::threads_each(workers),
+            tls: None,
+            insecure: false,
+            allow_data: Vec::new(),
         };
         let (root, most_deaths) = (scratch.path().to_owned(), DEATHS_EACH * (workers + 1));
         let shared = Arc::new(Shared { settings, scratch: root.clone(), lifeline, deaths: 0.into(), most_deaths });
@@ -91,7 +94,7 @@ impl Attached {
 
     /// A client, once every worker has joined, so that all of them take part in the first run.
     pub async fn client(&self) -> Result<Client> {
-        let transport = &Transport::default();
+        let transport = &Transport::new(Access::default());
         let joined = self.workers.iter().map(|worker| async move {
             let wait = async {
                 while transport.ready(&worker.address).await.is_err() {
@@ -103,7 +106,7 @@ impl Attached {
         });
         try_join_all(joined).await?;
         let addresses: Vec<&str> = self.workers.iter().map(|worker| worker.address.as_str()).collect();
-        Ok(Client::new(&addresses.join(","), Duration::from_secs(120))?)
+        Ok(Client::plain(&addresses.join(","), Duration::from_secs(120))?)
     }
 
     /// What `work` gives, unless the nodes cannot be kept alive.

@@ -2,13 +2,15 @@
 
 use std::{
     fs::{self, File},
+    net::TcpListener,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail};
-use baton_client::Transport;
+use baton_client::{Access, Transport};
+use baton_security::Credentials;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{
@@ -17,8 +19,13 @@ use super::{
     ports::{self, Ports},
     process::{Life, Process},
     resources,
+    secured::Secured,
 };
-use crate::{interrupt::Interrupt, show};
+use crate::{
+    exposure::{AllowData, Insecure},
+    interrupt::Interrupt,
+    show,
+};
 
 const START_LIMIT: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(5);
@@ -33,6 +40,10 @@ pub struct Wishes {
     pub etcd: Option<usize>,
     pub memory_bytes: Option<u64>,
     pub threads: Option<usize>,
+    pub host: Option<String>,
+    pub secure: bool,
+    pub insecure: Insecure,
+    pub data: AllowData,
 }
 
 /// A cluster's folder, locked against another `up` or `down`.
@@ -60,29 +71,70 @@ impl Background {
     pub async fn up(&mut self, wishes: Wishes) -> Result<usize> {
         // A signal must not come between starting a process and writing down its pid.
         let mut interrupt = Interrupt::catch()?;
-        let new = self.new_nodes(&wishes)?;
+        self.settle_data_roots(&wishes)?;
+        let host = self.settle_host(&wishes)?;
+        let insecure = self.file.secured.is_none() && wishes.insecure.is_exposed(&format!("{host}:0"), "--secure")?;
+        let new = self.new_nodes(&wishes, &host)?;
         let workers = self.file.with_role(Role::Worker).count().max(wishes.workers.unwrap_or(0));
         let settings = Settings {
             catalog: self.file.catalog.clone(),
             memory_bytes: self.file.memory_bytes.unwrap_or_else(|| resources::memory_each(workers)),
             threads: self.file.threads.unwrap_or_else(|| resources::threads_each(workers)),
+            tls: self.file.secured.as_ref().map(|secured| secured.tls.clone()),
+            insecure,
+            allow_data: self.file.allow_data.clone(),
         };
+        let credentials = settings.tls.as_ref().map(|dir| Credentials::load(dir, &format!("{host}:0"))).transpose()?;
+        let access = self.file.secured.as_ref().map(|secured| Access::trusting(&secured.ca)).transpose()?;
+        let transport = Transport::new(access.unwrap_or_default());
         let mut count = 0;
         for role in [Role::Catalog, Role::Worker] {
             let mut nodes = interrupt.unless(async { Ok(self.dead_nodes(role).await) }).await?;
             nodes.extend(new.iter().filter(|node| node.role == role).cloned());
             count += nodes.len();
-            let started: Result<Vec<Started>> = nodes.into_iter().map(|node| self.start(node, &settings)).collect();
+            let started: Result<Vec<Started>> =
+                nodes.into_iter().map(|node| self.start(node, &settings, &host)).collect();
             self.file.write(&self.root)?;
-            let transport = Transport::default();
-            let waits = stream::iter(started?).map(|started| wait_until_ready(started, &settings, &transport));
+            let waits = stream::iter(started?)
+                .map(|started| wait_until_ready(started, &settings, &transport, credentials.as_ref()));
             interrupt.unless(waits.buffer_unordered(ASKED_AT_ONCE).try_collect::<()>()).await?;
         }
         Ok(count)
     }
 
+    /// Takes in what workflows may read. A running worker would not hear of a change.
+    fn settle_data_roots(&mut self, wishes: &Wishes) -> Result<()> {
+        let needs_some = wishes.secure && self.file.allow_data.is_empty();
+        let Some(roots) = wishes.data.roots(needs_some, &[&self.root])? else { return Ok(()) };
+        let is_up = self.file.with_role(Role::Worker).any(|worker| !worker.process.life().is_over());
+        if is_up && roots.names() != self.file.allow_data {
+            bail!("the running workers have other data roots; run `baton down` first, or leave out --allow-data");
+        }
+        self.file.allow_data = roots.names().to_vec();
+        Ok(())
+    }
+
+    /// Takes in where the nodes listen and whether they are secured, neither of which can change later.
+    fn settle_host(&mut self, wishes: &Wishes) -> Result<String> {
+        let host = self.file.host().or(wishes.host.as_deref()).unwrap_or("127.0.0.1").to_owned();
+        if wishes.host.as_ref().is_some_and(|wished| *wished != host) {
+            bail!("this cluster listens on {host}, which cannot change; leave out --listen, or use a new --dir");
+        }
+        if wishes.secure && self.file.secured.is_none() && !self.file.nodes.is_empty() {
+            bail!("this cluster was started without --secure, which cannot change; use a new --dir");
+        }
+        let bound = TcpListener::bind(format!("{host}:0")).and_then(|listener| listener.local_addr());
+        if bound.with_context(|| format!("cannot listen on {host}"))?.ip().is_unspecified() {
+            bail!("{host} cannot be dialled; give --listen one of this host's own addresses");
+        }
+        if wishes.secure || self.file.secured.is_some() {
+            self.file.secured = Some(Secured::prepare(&self.root, &host)?);
+        }
+        Ok(host)
+    }
+
     /// Takes in the wishes, and names the nodes that they add.
-    fn new_nodes(&mut self, wishes: &Wishes) -> Result<Vec<Node>> {
+    fn new_nodes(&mut self, wishes: &Wishes, host: &str) -> Result<Vec<Node>> {
         let file = &mut self.file;
         let (catalogs, workers) = (file.with_role(Role::Catalog).count(), file.with_role(Role::Worker).count());
         let wanted =
@@ -98,7 +150,7 @@ impl Background {
         file.memory_bytes = wishes.memory_bytes.or(file.memory_bytes);
         file.threads = wishes.threads.or(file.threads);
 
-        let mut ports = Ports::open(&self.root)?;
+        let mut ports = Ports::open(&self.root, host)?;
         let mut nodes = Vec::new();
         if catalogs == 0 {
             let (scheme, ports_each) = if wishes.etcd.is_some() { ("etcd", 3) } else { ("embedded", 1) };
@@ -126,13 +178,13 @@ impl Background {
         dead
     }
 
-    fn start(&mut self, mut node: Node, settings: &Settings) -> Result<Started> {
+    fn start(&mut self, mut node: Node, settings: &Settings, host: &str) -> Result<Started> {
         if !wait_for(Duration::from_secs(2), || ports::is_free(&node.address)) {
             // Workers tell the catalog where they are, but nobody could tell them of the catalog's move.
             if node.role == Role::Catalog {
                 bail!("another program has taken {}, the address of {}; stop it first", node.address, node.name);
             }
-            node.address = Ports::open(&self.root)?.take(1)?;
+            node.address = Ports::open(&self.root, host)?.take(1)?;
         }
         let mut command = node.command(settings)?;
         // SAFETY: `setsid` is safe between fork and exec. It keeps the terminal's signals from the node.
@@ -166,7 +218,12 @@ impl Background {
     }
 }
 
-async fn wait_until_ready(started: Started, settings: &Settings, transport: &Transport) -> Result<()> {
+async fn wait_until_ready(
+    started: Started,
+    settings: &Settings,
+    transport: &Transport,
+    credentials: Option<&Credentials>,
+) -> Result<()> {
     let Started { node, process } = started;
     let (scheme, _) = settings.catalog.split_once("://").unwrap_or_default();
     let began = Instant::now();
@@ -174,7 +231,7 @@ async fn wait_until_ready(started: Started, settings: &Settings, transport: &Tra
         let outcome = match node.role {
             Role::Worker => transport.ready(&node.address).await.map_err(|error| error.to_string()),
             Role::Catalog => {
-                let member = baton_catalog::connect(&format!("{scheme}://{}", node.address))?;
+                let member = baton_catalog::connect(&format!("{scheme}://{}", node.address), credentials)?;
                 member.get("ready").await.map(drop).map_err(|error| error.to_string())
             }
         };

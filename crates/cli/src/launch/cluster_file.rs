@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use super::{Node, Role, process::Process};
+use super::{Node, Role, process::Process, secured::Secured};
 
 pub const NAME: &str = "cluster.json";
 
@@ -18,10 +18,14 @@ pub struct ClusterFile {
     pub nodes: Vec<Started>,
     /// What `baton worker --catalog` takes to join this cluster.
     pub catalog: String,
+    #[serde(flatten)]
+    pub secured: Option<Secured>,
     /// The options of earlier `up`s, which hold until others are given.
     pub machines: Option<usize>,
     pub memory_bytes: Option<u64>,
     pub threads: Option<usize>,
+    #[serde(default)]
+    pub allow_data: Vec<String>,
 }
 
 /// A node, and the last process that was it.
@@ -63,6 +67,11 @@ impl ClusterFile {
 
     pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Started> {
         self.nodes.iter().filter(move |started| started.node.role == role)
+    }
+
+    /// Where the nodes listen, once there are any.
+    pub fn host(&self) -> Option<&str> {
+        Some(self.nodes.first()?.node.address.rsplit_once(':')?.0)
     }
 
     /// Notes a new node, or a known one's new process.

@@ -7,6 +7,7 @@ mod parent;
 mod ports;
 mod process;
 pub mod resources;
+mod secured;
 
 use std::{
     fs::{self, File},
@@ -47,6 +48,11 @@ pub struct Settings {
     pub catalog: String,
     pub memory_bytes: u64,
     pub threads: usize,
+    /// The nodes' credentials.
+    pub tls: Option<PathBuf>,
+    /// Whether they may listen beyond loopback without any.
+    pub insecure: bool,
+    pub allow_data: Vec<String>,
 }
 
 impl Node {
@@ -66,13 +72,18 @@ impl Node {
         match self.role {
             Role::Worker => command
                 .args(["worker", "--name", &self.name, "--machine", &self.machine, "--catalog", &settings.catalog])
-                .args(["--memory", &settings.memory_bytes.to_string(), "--threads", &settings.threads.to_string()]),
+                .args(["--memory", &settings.memory_bytes.to_string(), "--threads", &settings.threads.to_string()])
+                .args(settings.allow_data.iter().flat_map(|root| ["--allow-data", root])),
             Role::Catalog => {
                 let members = settings.catalog.strip_prefix("etcd://");
                 command.arg("catalog").args(members.into_iter().flat_map(|members| ["--members", members]))
             }
         };
         command.args(["--listen", &self.address, "--dir"]).arg(&self.dir);
+        // The environment may be meant for a fleet that this host also belongs to.
+        command.env_remove("BATON_TLS").env_remove("BATON_TOKEN");
+        command.args(settings.tls.iter().flat_map(|dir| [Path::new("--tls"), dir]));
+        command.args(settings.insecure.then_some("--insecure"));
         let path = self.log();
         let log = fs::create_dir_all(path.parent().expect("a log is in a folder"))
             .and_then(|()| File::options().create(true).append(true).open(&path))

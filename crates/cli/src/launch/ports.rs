@@ -17,6 +17,7 @@ const PORTS: Range<u16> = 10_000..32_768;
 /// Hands out ports to one cluster. No other does so while this lives.
 pub struct Ports {
     cluster: PathBuf,
+    host: String,
     claims: PathBuf,
     candidates: Vec<u16>,
     /// How many have been tried. The second time round, a stopped cluster's port will do.
@@ -25,7 +26,7 @@ pub struct Ports {
 }
 
 impl Ports {
-    pub fn open(cluster: &Path) -> Result<Self> {
+    pub fn open(cluster: &Path, host: &str) -> Result<Self> {
         // SAFETY: `getuid` only reads.
         let claims = std::env::temp_dir().join(format!(".baton-ports-{}", unsafe { libc::getuid() }));
         let lock = fs::create_dir_all(&claims).and_then(|()| File::open(&claims));
@@ -39,7 +40,7 @@ impl Ports {
         // Another user's clusters do not see our claims.
         let first = rand::random_range(0..ports.len());
         ports.rotate_left(first);
-        Ok(Self { cluster: cluster.to_owned(), claims, candidates: ports, tried: 0, _lock })
+        Ok(Self { cluster: cluster.to_owned(), host: host.to_owned(), claims, candidates: ports, tried: 0, _lock })
     }
 
     /// The address of the first of `count` ports in a row.
@@ -48,6 +49,7 @@ impl Ports {
             let first = self.candidates[self.tried % self.candidates.len()];
             let may_take_over = self.tried >= self.candidates.len();
             self.tried += 1;
+            let address = |port| format!("{}:{port}", self.host);
             let is_ours = |link: &Path| fs::read_link(link).is_ok_and(|cluster| cluster == self.cluster);
             let is_open = |link: &Path| !link.exists() || (may_take_over && !is_ours(link));
             let links = (first..first + count).map(|port| (address(port), self.claims.join(port.to_string())));
@@ -66,10 +68,6 @@ impl Ports {
 /// Whether a node could listen there now.
 pub fn is_free(address: &str) -> bool {
     TcpListener::bind(address).is_ok()
-}
-
-fn address(port: u16) -> String {
-    format!("127.0.0.1:{port}")
 }
 
 fn ephemeral_ports() -> Option<Range<u16>> {

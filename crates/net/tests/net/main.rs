@@ -182,7 +182,7 @@ async fn real_sockets_carry_a_large_call_and_shrug_off_random_bytes() {
     for name in ["a", "b"] {
         let listener = baton_host::listen("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let (host, _) = Host::real(&dir.path().join(name), listener, 1).unwrap();
+        let (host, _) = Host::real(&dir.path().join(name), listener, 1, None).unwrap();
         nodes.push((Peers::start(host.clone(), address.clone(), Arc::new(Echo::default())), address, host));
     }
     let ((peers, _, host), (_, address, _)) = (&nodes[0], &nodes[1]);

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_catalog::Unavailable;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{admission, lead, node::Node};
 
@@ -15,10 +15,16 @@ const GLANCE_GAP: Duration = Duration::from_secs(1);
 /// Each member lengthens the pause between patrols by this, so that the catalog's load does not grow with the fleet.
 const PAUSE_PER_MEMBER: Duration = Duration::from_millis(100);
 const RETRY: Duration = Duration::from_millis(200);
+const WARNING_GAP: Duration = Duration::from_secs(12);
 
 pub(super) async fn run(node: Arc<Node>) {
     let mut retry = Duration::from_millis(2);
-    while node.registry.amnesia.join().await.is_err() {
+    let mut warn_at = Instant::now() + WARNING_GAP / 6;
+    while let Err(error) = node.registry.amnesia.join().await {
+        if Instant::now() > warn_at {
+            tracing::warn!("this worker has not joined the cluster yet: {error}");
+            warn_at = Instant::now() + WARNING_GAP;
+        }
         sleep(retry).await;
         retry = RETRY.min(retry * 2);
     }

@@ -1,0 +1,81 @@
+//! `certs`, `token` and `revoke`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use baton_security::{Authority, is_valid_name, now_ms};
+use clap::value_parser;
+use serde_json::json;
+
+use crate::{
+    args::ClusterArgs,
+    show::{self, Format},
+};
+
+/// The longest that browsers accept of a private authority.
+pub const CERTIFICATE_DAYS: u32 = 820;
+
+#[derive(clap::Args)]
+pub struct CertsArgs {
+    /// Each machine's name or address, as others dial it; several of one machine with commas between them
+    #[arg(value_name = "HOST", required = true)]
+    machines: Vec<String>,
+    /// The authority's folder. It is made the first time; keep it safe, and off the fleet
+    #[arg(long)]
+    dir: PathBuf,
+    /// How long the certificates last
+    #[arg(long, value_name = "N", default_value_t = CERTIFICATE_DAYS, value_parser = value_parser!(u32).range(..=7300))]
+    days: u32,
+}
+
+#[derive(clap::Args)]
+pub struct TokenArgs {
+    /// Whose it is: the owner of the runs that are submitted with it
+    name: String,
+    /// The folder that `baton certs` made, or DIR/security of `baton up --secure`
+    #[arg(long)]
+    dir: PathBuf,
+    /// Let them steer anyone's runs, drain workers and revoke tokens
+    #[arg(long)]
+    admin: bool,
+    /// How long it lasts
+    #[arg(long, value_name = "N", default_value_t = 90, value_parser = value_parser!(u32).range(..=7300))]
+    days: u32,
+}
+
+#[derive(clap::Args)]
+pub struct RevokeArgs {
+    /// The name that was given to `baton token`
+    name: String,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+pub fn certs(args: CertsArgs, format: Format) -> Result<()> {
+    let authority = Authority::open_or_found(&args.dir)?;
+    for machine in &args.machines {
+        let folder = authority.certify(&Vec::from_iter(machine.split(',')), args.days)?;
+        format.answer(json!({ "machine": machine, "dir": folder }), folder.display());
+    }
+    show::note(format_args!(
+        "copy each folder to its machine alone, for --tls; clients need BATON_CA={} and a token from `baton token`",
+        authority.ca_file().display()
+    ));
+    Ok(())
+}
+
+pub fn token(args: TokenArgs, format: Format) -> Result<()> {
+    let token = Authority::open(&args.dir)?.token(&args.name, args.admin, args.days)?;
+    format.answer(json!({ "name": args.name, "admin": args.admin, "token": token }), &token);
+    Ok(())
+}
+
+pub async fn revoke(args: RevokeArgs, format: Format) -> Result<()> {
+    let name = args.name;
+    anyhow::ensure!(is_valid_name(&name), "give the name that the token was made for, not the token");
+    // By this machine's clock, which is likely the one that dated the tokens.
+    args.cluster.client()?.revoke(&name, now_ms()).await?;
+    let text = format_args!("every token made for {name} until now is revoked; their runs go on");
+    format.answer(json!({ "name": name, "revoked": true }), text);
+    Ok(())
+}

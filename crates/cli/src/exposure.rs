@@ -1,0 +1,90 @@
+//! Whom a node lets in, and what they can read through it.
+
+use std::{
+    net::ToSocketAddrs,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use baton_connectors::AllowedRoots;
+use baton_security::Credentials;
+use clap::builder::FalseyValueParser;
+
+#[derive(clap::Args)]
+pub struct Exposure {
+    /// This machine's folder from `baton certs`. Nodes must then show certificates, and clients tokens
+    #[arg(long, value_name = "DIR", env = "BATON_TLS")]
+    tls: Option<PathBuf>,
+    #[command(flatten)]
+    insecure: Insecure,
+}
+
+#[derive(clap::Args)]
+pub struct Insecure {
+    /// Listen beyond loopback without authentication: anyone on the network can read and change everything
+    #[arg(long, env = "BATON_INSECURE", value_parser = FalseyValueParser::new())]
+    insecure: bool,
+}
+
+#[derive(clap::Args)]
+pub struct AllowData {
+    /// Workflows may read only below this folder, s3://bucket/prefix or `synthetic:`. Give it once for each; a secured
+    /// worker needs one [default: anywhere]
+    #[arg(long, value_name = "ROOT")]
+    pub allow_data: Vec<String>,
+}
+
+impl AllowData {
+    /// The limit, if there is one. No root may hold one of the folders in `private`.
+    pub fn roots(&self, is_secured: bool, private: &[&Path]) -> Result<Option<AllowedRoots>> {
+        if self.allow_data.is_empty() {
+            ensure!(!is_secured, "a secured worker reads only where it is told that it may; give --allow-data ROOT");
+            return Ok(None);
+        }
+        let roots = AllowedRoots::new(&self.allow_data).context("check --allow-data")?;
+        for folder in private {
+            ensure!(
+                !folder.canonicalize().is_ok_and(|folder| roots.holds(&folder)),
+                "{} is under an --allow-data root, where workflows could read it; keep the two apart",
+                folder.display()
+            );
+        }
+        Ok(Some(roots))
+    }
+}
+
+impl Exposure {
+    /// The folder of the node's key.
+    pub fn folder(&self) -> Option<&Path> {
+        self.tls.as_deref()
+    }
+
+    /// The credentials of a node that listens at `listen` and is dialled as `address`, unless it may do without.
+    pub fn credentials(&self, listen: &str, address: &str) -> Result<Option<Arc<Credentials>>> {
+        let Some(dir) = &self.tls else {
+            if self.insecure.is_exposed(listen, "--tls with a folder from `baton certs`")? {
+                tracing::warn!("anyone who can reach {listen} can read and change all that this node can");
+            }
+            return Ok(None);
+        };
+        let credentials =
+            Credentials::load(dir, address).context("--tls needs this machine's folder from `baton certs`")?;
+        Ok(Some(Arc::new(credentials)))
+    }
+}
+
+impl Insecure {
+    /// Whether other machines can reach a node without authentication at `listen`, which is an error unless allowed.
+    pub fn is_exposed(&self, listen: &str, remedy: &str) -> Result<bool> {
+        let mut addresses = listen.to_socket_addrs().with_context(|| format!("cannot listen on {listen}"))?;
+        let is_exposed = addresses.any(|address| !address.ip().to_canonical().is_loopback());
+        if is_exposed && !self.insecure {
+            bail!(
+                "{listen} is beyond loopback, where anyone could run workflows and read claims; give {remedy}, or on a \
+                 network that you trust wholly, --insecure"
+            );
+        }
+        Ok(is_exposed)
+    }
+}

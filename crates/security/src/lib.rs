@@ -1,0 +1,14 @@
+//! A fleet's authority, its machines' certificates, and analysts' tokens.
+//!
+//! The operator keeps an [`Authority`], which signs both. A machine's [`Credentials`] let it prove that it is of the
+//! fleet, and check others' certificates and tokens, but make neither. No type that holds a secret has a `Debug`.
+
+mod authority;
+mod credentials;
+mod tls;
+mod token;
+
+pub use authority::Authority;
+pub use credentials::{Accepted, Credentials, Files};
+pub use tls::{client_config, explain};
+pub use token::{BadToken, Bearer, is_valid_name, now_ms};

@@ -1,0 +1,89 @@
+//! Tokens. One is `baton_`, a [`Bearer`] as JSON, `.`, and an Ed25519 signature of all before it, both in base64.
+//!
+//! A worker needs only a public key to check one, so it knows who asks even while the catalog has no quorum.
+
+use std::time::UNIX_EPOCH;
+
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
+use ring::signature::{ED25519, Ed25519KeyPair, UnparsedPublicKey};
+use serde::{Deserialize, Serialize};
+
+/// Lets a scanner find a token that has strayed into a repository.
+const PREFIX: &str = "baton_";
+
+/// What a token says of whoever holds it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Bearer {
+    /// The owner of the runs that are submitted with it.
+    pub name: String,
+    /// Whether they may steer anyone's run, drain workers and revoke tokens.
+    pub admin: bool,
+    /// When it was made, in milliseconds since 1970.
+    pub issued_at_ms: u64,
+    /// When it stops working.
+    pub expires_at_ms: u64,
+}
+
+/// Why a token is refused. None of these quotes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadToken {
+    /// Damaged, forged, or for another fleet.
+    #[error("the token is not one of this fleet's; check BATON_TOKEN")]
+    Foreign,
+    /// Too old.
+    #[error("the token has expired; ask the operator for a new one")]
+    Expired,
+}
+
+impl Bearer {
+    pub(crate) fn sign(&self, key: &Ed25519KeyPair) -> String {
+        let signed = format!("{PREFIX}{}", BASE64.encode(serde_json::to_vec(self).expect("a bearer is plain data")));
+        format!("{signed}.{}", BASE64.encode(key.sign(signed.as_bytes())))
+    }
+
+    pub(crate) fn verify(token: &str, public_key: &[u8], now_ms: u64) -> Result<Self, BadToken> {
+        let read = || {
+            let (signed, signature) = token.split_once('.')?;
+            let signature = BASE64.decode(signature).ok()?;
+            UnparsedPublicKey::new(&ED25519, public_key).verify(signed.as_bytes(), &signature).ok()?;
+            serde_json::from_slice::<Self>(&BASE64.decode(signed.strip_prefix(PREFIX)?).ok()?).ok()
+        };
+        let bearer = read().ok_or(BadToken::Foreign)?;
+        if now_ms < bearer.expires_at_ms { Ok(bearer) } else { Err(BadToken::Expired) }
+    }
+}
+
+/// Whether a token can bear this name. No token is itself such a name, so one given by mistake is never repeated.
+pub fn is_valid_name(name: &str) -> bool {
+    (1..=64).contains(&name.len()) && name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.@".contains(c))
+}
+
+/// The time of day, as tokens tell it.
+pub fn now_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use ring::signature::KeyPair;
+
+    use super::*;
+
+    #[test]
+    fn a_token_is_good_only_unchanged_in_time_and_under_its_own_key() {
+        let [key, other] = [1, 2].map(|seed| Ed25519KeyPair::from_seed_unchecked(&[seed; 32]).unwrap());
+        let bearer = Bearer { name: "ann".into(), admin: false, issued_at_ms: 5, expires_at_ms: 10 };
+        let (token, public) = (bearer.sign(&key), key.public_key().as_ref());
+        assert_eq!(Bearer::verify(&token, public, 9), Ok(bearer));
+        assert_eq!(Bearer::verify(&token, public, 10), Err(BadToken::Expired));
+        assert_eq!(Bearer::verify(&token, other.public_key().as_ref(), 9), Err(BadToken::Foreign));
+        assert!(!is_valid_name(&token));
+        for at in 0..token.len() {
+            let changed =
+                format!("{}{}{}", &token[..at], if &token[at..=at] == "A" { 'B' } else { 'A' }, &token[at + 1..]);
+            assert_eq!(Bearer::verify(&changed, public, 9), Err(BadToken::Foreign), "{at}");
+            assert_eq!(Bearer::verify(&token[..at], public, 9), Err(BadToken::Foreign), "{at}");
+        }
+    }
+}
