@@ -150,6 +150,9 @@ class Fleet(Client):
             assert_no_panic(self.folder / "logs")
             if not failure:
                 kill(self.nodes)
+                # etcd reserves 128 MB for each member, and there are a great many fleets.
+                for member in self.members:
+                    shutil.rmtree(member.dir, ignore_errors=True)
         finally:
             self.processes.kill()
             self.network.close()
