@@ -103,6 +103,10 @@ impl Auditor {
             books.files.iter().try_for_each(|file| durable::check_copies(&drives, run, file, Destroyed::Counts))?;
             world.count("commits");
             world.mark(Moment::Committed, writer);
+        } else if old.and_then(|old| old.saved).is_some_and(|old| old.head != saved.head) {
+            // Or it was lost with the catalog and has been made again, to the same bytes, in place of the last one.
+            let named = durable::files_of(&world.drives.lock(), run, saved.head)?;
+            books.files.retain(|file| named.contains(file));
         }
         Ok(())
     }
