@@ -12,6 +12,9 @@
 //! | `GET /v1/runs/{id}/state?from=&wait_ms=` | | `{"status", "versions": [{"version", "tables"}]}` |
 //! | `GET /v1/runs/{id}/page?from=&wait_ms=&sinks=` | | `Page`, in postcard's encoding |
 //! | `GET /v1/runs/{id}/explain` | | [`baton_protocol::explanation::Explanation`] |
+//! | `GET /v1/runs/{id}/tables` | | [`baton_protocol::review::Tables`] |
+//! | `GET /v1/runs/{id}/sinks/{sink}?version=&offset=&limit=` | | [`baton_protocol::review::Released`] |
+//! | `GET /v1/runs/{id}/sinks/{sink}/why?key=&from=` | | [`baton_protocol::review::Why`] |
 //! | `GET /v1/workers` | | a list of `WorkerStatus` |
 //! | `POST /v1/workers/{name}/drain` | | `null` |
 //!
@@ -20,6 +23,7 @@
 
 mod answer;
 mod guard;
+mod review;
 mod revoked;
 mod routes;
 mod state_json;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, AsArray},
+    array::{Array, AsArray, RecordBatch},
     datatypes::{DataType, FieldRef, Float32Type, Float64Type},
     error::ArrowError,
     ipc::reader::StreamReader,
@@ -16,15 +16,18 @@ use serde_json::json;
 pub fn state_json(saved: &SavedVersion) -> Result<String, ArrowError> {
     let mut tables = Vec::new();
     for table in &saved.state {
-        tables.push(format!("{}:{}", json!(table.name), rows_json(&table.arrow)?));
+        tables.push(format!("{}:{}", json!(table.name), rows_json(StreamReader::try_new(&table.arrow[..], None)?)?));
     }
     Ok(format!(r#"{{"version":{},"tables":{{{}}}}}"#, saved.version, tables.join(",")))
 }
 
-fn rows_json(arrow: &[u8]) -> Result<String, ArrowError> {
+/// A list of objects.
+pub(crate) fn rows_json(
+    batches: impl IntoIterator<Item = Result<RecordBatch, ArrowError>>,
+) -> Result<String, ArrowError> {
     let builder = WriterBuilder::new().with_explicit_nulls(true).with_encoder_factory(Arc::new(ExactFloats));
     let mut writer = builder.build::<_, JsonArray>(Vec::new());
-    for batch in StreamReader::try_new(arrow, None)? {
+    for batch in batches {
         writer.write(&batch?)?;
     }
     writer.finish()?;
@@ -68,7 +71,7 @@ impl Encoder for Floats {
 #[cfg(test)]
 mod tests {
     use arrow::{
-        array::{ArrayRef, Float64Array, RecordBatch},
+        array::{ArrayRef, Float64Array},
         ipc::writer::StreamWriter,
     };
     use baton_protocol::view::NamedTable;

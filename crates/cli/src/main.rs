@@ -11,7 +11,7 @@ mod show;
 use anyhow::Result;
 use baton_protocol::view::Control;
 use clap::{Parser, Subcommand};
-use commands::{check, control, demo, explain, generate, results, run, state, status, submit, trust, up};
+use commands::{check, control, demo, explain, generate, results, run, state, status, submit, trust, up, why};
 use show::Format;
 
 #[global_allocator]
@@ -48,6 +48,8 @@ enum Command {
     State(state::Args),
     /// Write what a run has released
     Results(results::Args),
+    /// Show the versions in which a row is in a sink, and the thresholds and rules that were in force
+    Why(why::Args),
     /// Stop a run at a saved version
     Pause(args::RunArgs),
     /// Let a paused run go on
@@ -92,6 +94,7 @@ fn dispatch(command: Command, format: Format) -> Result<()> {
         Command::Status(args) => block_on(status::status(args, format)),
         Command::State(args) => block_on(state::state(args, format)),
         Command::Results(args) => block_on(results::results(args, format)),
+        Command::Why(args) => block_on(why::why(args, format)),
         Command::Pause(args) => block_on(control::control(args, Control::Pause, format)),
         Command::Resume(args) => block_on(control::control(args, Control::Resume, format)),
         Command::Cancel(args) => block_on(control::control(args, Control::Cancel, format)),

@@ -3,7 +3,9 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use baton_protocol::{
+    Version,
     explanation::Explanation,
+    review::Why,
     view::{Control, Page, Read, Refusal, Revoke, RunStatus, Submit, WorkerStatus},
 };
 use parking_lot::Mutex;
@@ -81,6 +83,13 @@ impl Client {
     /// A run's plan, with what each part of it has done.
     pub async fn explain(&self, id: &str) -> Result<Explanation, Error> {
         self.call(Request::new(Method::GET, &["v1", "runs", id, "explain"])).await
+    }
+
+    /// Where a key appears in a sink, in some of the saved versions from `from` on.
+    pub async fn why(&self, id: &str, sink: &str, key: &[String], from: Version) -> Result<Why, Error> {
+        let mut request = Request::new(Method::GET, &["v1", "runs", id, "sinks", sink, "why"]);
+        request.query = key.iter().map(|term| ("key", term.clone())).chain([("from", from.to_string())]).collect();
+        self.call(request).await
     }
 
     /// Every run.

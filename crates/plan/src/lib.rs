@@ -20,6 +20,7 @@ mod fingerprint;
 mod graph;
 mod graph_tools;
 mod layout;
+mod lineage;
 mod rewrite;
 mod stage;
 mod validate;

@@ -23,6 +23,7 @@ pub mod ledger;
 pub mod pace;
 pub mod record;
 pub mod relay;
+pub mod review;
 pub mod view;
 
 pub use digest::Digest;

@@ -14,6 +14,7 @@ mod lead;
 mod message;
 mod meter;
 mod node;
+mod outline;
 mod pages;
 mod requests;
 mod share;

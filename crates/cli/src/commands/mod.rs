@@ -13,6 +13,7 @@ pub mod status;
 pub mod submit;
 pub mod trust;
 pub mod up;
+pub mod why;
 
 use anyhow::{Result, bail};
 use baton_protocol::view::{Phase, RunStatus};

@@ -4,6 +4,7 @@ mod explanation;
 mod mistakes;
 mod progress;
 mod table;
+mod why;
 
 use std::{
     fmt::Display,
@@ -19,6 +20,7 @@ pub use mistakes::mistakes;
 pub use progress::Progress;
 use serde_json::json;
 pub use table::{rows, table};
+pub use why::{key, why};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Format {

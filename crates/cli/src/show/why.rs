@@ -1,0 +1,84 @@
+//! Why a row is in a sink: its history, and then the state that judged it.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use baton_protocol::{
+    Version,
+    review::{Appearance, InForce, Rows, Why},
+};
+use serde_json::value::RawValue;
+
+use super::{count, table};
+
+/// Such as `region = 3, place = 1`.
+pub fn key(key: &[(String, String)]) -> String {
+    key.iter().map(|(column, value)| format!("{column} = {value}")).collect::<Vec<_>>().join(", ")
+}
+
+pub fn why(sink: &str, why: &Why, shown: &Appearance) -> Result<String> {
+    let appearances = &why.appearances;
+    let stretches = appearances.chunk_by(|a, b| a.version + 1 == b.version).map(versions).collect::<Vec<_>>();
+    let mut parts = vec![format!(
+        "{} is in {sink} in {} of {}: {}",
+        key(&why.key),
+        appearances.len(),
+        count(why.next - 1, "saved version"),
+        stretches.join(", ")
+    )];
+
+    let mut history = Vec::new();
+    for same in appearances.chunk_by(|a, b| a.version + 1 == b.version && a.found.rows.get() == b.found.rows.get()) {
+        history.extend(cells(&same[0].found)?.into_iter().map(|row| [vec![versions(same)], row].concat()));
+    }
+    parts.push(with_first_column("versions", &shown.found, history));
+
+    for state in &shown.in_force {
+        parts.push(in_force(state, shown.version)?);
+    }
+    Ok(parts.join("\n\n"))
+}
+
+fn in_force(InForce { name, matched_by, hits, table: state }: &InForce, version: Version) -> Result<String> {
+    let rows = cells(state)?;
+    let mut title = format!("{name}, in force in version {version}");
+    if !matched_by.is_empty() {
+        title += &format!(", for the row's {}", matched_by.join(" and "));
+    }
+    if let Some(hits) = hits {
+        title += &format!("; {hits} of {} hit the row", count(state.total, "rule"));
+    }
+    if rows.len() < state.total {
+        title += &format!(" (the first {} rows of {})", rows.len(), state.total);
+    }
+    let rows = match hits {
+        None => table(&Vec::from_iter(state.columns.iter().map(String::as_str)), rows),
+        Some(hits) => {
+            let marked = |(rule, row)| [vec![if rule < *hits { "yes" } else { "" }.to_owned()], row].concat();
+            with_first_column("hit", state, rows.into_iter().enumerate().map(marked).collect())
+        }
+    };
+    Ok(format!("{title}:\n{rows}"))
+}
+
+fn with_first_column(first: &str, others: &Rows, rows: Vec<Vec<String>>) -> String {
+    table(&Vec::from_iter([first].into_iter().chain(others.columns.iter().map(String::as_str))), rows)
+}
+
+/// Such as `7` or `7-12`.
+fn versions(stretch: &[Appearance]) -> String {
+    match stretch {
+        [first, .., last] => format!("{}-{}", first.version, last.version),
+        _ => stretch[0].version.to_string(),
+    }
+}
+
+fn cells(rows: &Rows) -> Result<Vec<Vec<String>>> {
+    let objects: Vec<BTreeMap<String, &RawValue>> = serde_json::from_str(rows.rows.get())?;
+    let cell = |value: Option<&&RawValue>| match value.map(|value| value.get()) {
+        None | Some("null") => "NULL".to_owned(),
+        // Text comes from the data, and must not be able to steer a terminal.
+        Some(json) => serde_json::from_str::<String>(json).unwrap_or(json.into()).replace(char::is_control, " "),
+    };
+    Ok(objects.iter().map(|object| rows.columns.iter().map(|column| cell(object.get(column))).collect()).collect())
+}

@@ -1,0 +1,43 @@
+//! Follows the results of `rules_hit` through the graph.
+
+use crate::{Expr, ExprKind, Graph, JoinKind, Relation, RuleFunction};
+
+impl Graph {
+    /// By node and column: the rule set whose `rules_hit` it holds in every row, unchanged and of the version at hand.
+    pub fn rules_hit_columns(&self) -> Vec<Vec<Option<usize>>> {
+        let mut nodes: Vec<Vec<Option<usize>>> = Vec::new();
+        for node in &self.nodes {
+            let of_expr = |input: usize, expr: &Expr| match &expr.kind {
+                ExprKind::Column(column) => nodes[input][*column],
+                ExprKind::Rules(call) if call.function == RuleFunction::Hit => Some(call.state),
+                _ => None,
+            };
+            let width = node.schema.fields().len();
+            let mut columns: Vec<_> = match &node.relation {
+                Relation::Project(input, exprs) => exprs.iter().map(|expr| of_expr(*input, expr)).collect(),
+                Relation::Aggregate(input, groups) => groups.keys.iter().map(|key| of_expr(*input, key)).collect(),
+                Relation::Join(left, right, join) if join.kind != JoinKind::Mark => {
+                    [&nodes[*left][..], &nodes[*right]].concat()
+                }
+                Relation::Filter(input, _)
+                | Relation::Top(input, _)
+                | Relation::Single(input)
+                | Relation::Window(input, _)
+                | Relation::Join(input, ..) => nodes[*input].clone(),
+                Relation::Unnest(input, lists) => {
+                    (0..width).map(|column| nodes[*input][column].filter(|_| !lists.contains(&column))).collect()
+                }
+                Relation::Union(inputs) => {
+                    let in_all = |column: usize| {
+                        inputs.iter().map(|input| nodes[*input][column]).reduce(|a, b| a.filter(|_| a == b))?
+                    };
+                    (0..width).map(in_all).collect()
+                }
+                _ => Vec::new(),
+            };
+            columns.resize(width, None);
+            nodes.push(columns);
+        }
+        nodes
+    }
+}

@@ -1,0 +1,96 @@
+//! What a reviewer sees of a run: its tables, a stretch of a sink's rows, and why a row is there. All of it is saved.
+
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+use crate::{Version, view::RunStatus};
+
+/// A run's state tables and sinks, in the workflow's order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Tables {
+    /// The state tables.
+    pub state: Vec<StateTable>,
+    /// The sinks.
+    pub sinks: Vec<Sink>,
+}
+
+/// A table of the loop state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StateTable {
+    /// Its name.
+    pub name: String,
+    /// Its columns' names.
+    pub columns: Vec<String>,
+    /// Whether it has the columns `rule_id`, `predicate` and `weight`.
+    pub is_rule_set: bool,
+}
+
+/// A sink.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sink {
+    /// Its name.
+    pub name: String,
+    /// Its columns' names.
+    pub columns: Vec<String>,
+    /// The column that a key without a name stands for: the first that is `id` or ends in `_id`, or else the first.
+    pub key: String,
+    /// The columns that hold `rules_hit`, each with its rule set.
+    pub rules_hit: Vec<(String, String)>,
+}
+
+/// Some of a table's rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rows {
+    /// The columns' names.
+    pub columns: Vec<String>,
+    /// A list of objects. It stays text, so that no number is rounded on its way.
+    pub rows: Box<RawValue>,
+    /// How many there are, with those that were left out.
+    pub total: usize,
+}
+
+/// A stretch of the rows that one saved version gave a sink.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Released {
+    /// The version.
+    pub version: Version,
+    /// The rows, in the sink's order.
+    pub table: Rows,
+}
+
+/// Where a key appears in a sink, in a stretch of the saved versions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Why {
+    /// The run, as of a moment when all of the stretch was saved.
+    pub status: RunStatus,
+    /// The columns and the values that were looked for.
+    pub key: Vec<(String, String)>,
+    /// The versions that have such a row, ascending.
+    pub appearances: Vec<Appearance>,
+    /// The version to go on from. All before it have been searched.
+    pub next: Version,
+}
+
+/// A version in which a key appears.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Appearance {
+    /// The version.
+    pub version: Version,
+    /// The sink's rows that have the key.
+    pub found: Rows,
+    /// The state that they were judged by.
+    pub in_force: Vec<InForce>,
+}
+
+/// One state table, as far as it bears on some rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InForce {
+    /// Its name.
+    pub name: String,
+    /// Those of its key columns that the sink has too. Only rows that agree with the sink's in these are given.
+    pub matched_by: Vec<String>,
+    /// For a rule set whose `rules_hit` the sink has: how many rules hit. They come first.
+    pub hits: Option<usize>,
+    /// Its rows.
+    pub table: Rows,
+}

@@ -1,0 +1,48 @@
+//! What a run's workflow says of the tables that clients get.
+
+use arrow::datatypes::Schema;
+use baton_host::Turn;
+use baton_plan::Graph;
+use baton_protocol::{
+    review::{Sink, StateTable, Tables},
+    view::Refusal,
+};
+
+use crate::{
+    Worker,
+    requests::{existing, unavailable},
+};
+
+const RULE_COLUMNS: [&str; 3] = ["rule_id", "predicate", "weight"];
+
+impl Worker {
+    /// A run's state tables and sinks, without rows.
+    pub async fn tables(&self, id: &str) -> Result<Tables, Refusal> {
+        let node = &self.0;
+        let entry = node.registry.get(id).await.map_err(unavailable)?;
+        let submission = node.submissions.load(existing(&entry, id)?).await.map_err(Refusal::Unavailable)?;
+        let graph = node.host.compute(Turn { owner: 0, rank: 0 }, move || submission.definition.compile()).await;
+        let graph = graph.map_err(|_| Refusal::Invalid("the run was accepted by another release of Baton".into()))?;
+        Ok(Tables {
+            state: graph.state.iter().map(state_table).collect(),
+            sinks: graph.sinks.iter().map(|table| sink(&graph, table)).collect(),
+        })
+    }
+}
+
+fn state_table(table: &baton_plan::StateTable) -> StateTable {
+    let is_rule_set = RULE_COLUMNS.iter().all(|name| table.schema.index_of(name).is_ok());
+    StateTable { name: table.name.clone(), columns: names(&table.schema), is_rule_set }
+}
+
+fn sink(graph: &Graph, sink: &baton_plan::Sink) -> Sink {
+    let columns = names(&sink.schema);
+    let key = columns.iter().find(|name| *name == "id" || name.ends_with("_id")).or(columns.first());
+    let rule_set = |(name, state): (&String, &Option<usize>)| Some((name.clone(), graph.state[(*state)?].name.clone()));
+    let rules_hit = columns.iter().zip(&graph.rules_hit_columns()[sink.from]).filter_map(rule_set).collect();
+    Sink { name: sink.name.clone(), key: key.cloned().unwrap_or_default(), rules_hit, columns }
+}
+
+fn names(schema: &Schema) -> Vec<String> {
+    schema.fields().iter().map(|field| field.name().clone()).collect()
+}
