@@ -5,8 +5,8 @@ import pytest
 import oracle
 from harness import Cluster, claims_data
 
-# With little credit some channels stay quiet and some go direct, even on this little data.
-GRID = {"BATON_ROUTING": "grid", "BATON_CREDIT_BYTES": "1"}
+# With this limit some channels stay quiet and some go direct, even on this little data.
+GRID = {"BATON_ROUTING": "grid", "BATON_QUIET_BYTES": "200"}
 
 
 def pytest_addoption(parser):

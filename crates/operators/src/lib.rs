@@ -22,6 +22,7 @@ mod rowwise;
 mod send;
 mod shortlist;
 mod sum;
+mod thinning;
 mod top;
 mod unnest;
 mod waiting;
@@ -31,5 +32,6 @@ pub use lane::{Lane, OperatorStats, Output};
 pub use part::Part;
 pub use program::Program;
 pub use send::Destinations;
+pub use thinning::Thinning;
 
 type Result<T, E = baton_plan::EvalError> = std::result::Result<T, E>;

@@ -12,7 +12,7 @@ const MAX_UNSAVED_VERSIONS: u64 = 256;
 const MAX_UNSAVED_BYTES: usize = 128 << 20;
 /// On a crew with relays it also waits while this many more than `in_flight` are open on some worker. Relayed rows take
 /// no credit, so this is what bounds them.
-pub const SPARE_UNFINISHED_VERSIONS: u64 = 4;
+pub const SPARE_UNFINISHED_VERSIONS: u64 = 2;
 
 /// How a run ends.
 #[derive(Clone, Debug, PartialEq, Eq)]

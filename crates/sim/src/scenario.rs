@@ -99,6 +99,7 @@ fn tuning(chance: &Chance) -> Tuning {
             turn: chance.pick(&[Duration::from_secs(1), usual.admission.turn]),
             ..usual.admission
         },
+        quiet_bytes: chance.pick(&[0, 20, 200, usual.quiet_bytes]),
         ..usual
     }
 }

@@ -14,6 +14,9 @@ pub struct Tuning {
     pub strategy: Strategy,
     /// A crew of at least so many sends markers and small frames through the grid, and a smaller one sends all direct.
     pub grid_from_workers: usize,
+    /// In the grid, a channel with more than this in a version sends it direct. A relayed byte crosses the network
+    /// twice, and from about here on that costs more than packets, credit and acknowledgements of its own.
+    pub quiet_bytes: usize,
     /// The windows of all channels that end on one worker add up to this. A sender may pass its window by half, so what
     /// a worker holds for alignment stays under one and a half times this, whatever the skew and the size of the data.
     pub credit_bytes: usize,
@@ -45,6 +48,7 @@ impl Default for Tuning {
         Self {
             strategy: Strategy::default(),
             grid_from_workers: 48,
+            quiet_bytes: 16 << 10,
             credit_bytes: 20 << 20,
             min_window_bytes: 8 << 10,
             rows_per_worker: 100_000,
@@ -68,7 +72,7 @@ impl Tuning {
 
     /// The defaults, but for what tests and benchmarks set: `BATON_STRATEGY` runs small data by the plans that large
     /// data gets, and `BATON_CREDIT_BYTES` shows what happens with more or less flow control.
-    /// `BATON_ROUTING` is `mesh` or `grid`, for crews of any size. With a large `BATON_PACE_MS` no shard leaves a slow
+    /// `BATON_ROUTING` is `mesh` or `grid`, for crews of any size, and `BATON_QUIET_BYTES` moves the line between them. With a large `BATON_PACE_MS` no shard leaves a slow
     /// worker.
     pub fn from_env() -> Self {
         fn setting<T: std::str::FromStr>(name: &str) -> Option<T> {
@@ -82,6 +86,7 @@ impl Tuning {
                 Some("mesh") => usize::MAX,
                 _ => defaults.grid_from_workers,
             },
+            quiet_bytes: setting("BATON_QUIET_BYTES").unwrap_or(defaults.quiet_bytes),
             credit_bytes: setting("BATON_CREDIT_BYTES").unwrap_or(defaults.credit_bytes),
             pace_time: setting("BATON_PACE_MS").map_or(defaults.pace_time, Duration::from_millis),
             ..defaults

@@ -120,7 +120,7 @@ impl Share {
         let topology = Topology::new(plan.clone(), rank, &start);
         let share = Arc::new(Self {
             outlets: (0..plan.edges.len()).map(|edge| Outlet::new(&topology, edge, start.first)).collect(),
-            relayed: (0..plan.edges.len()).map(|edge| Relayed::new(&topology, edge)).collect(),
+            relayed: (0..plan.edges.len()).map(|edge| Relayed::new(&topology, &start.tuning, edge)).collect(),
             hub: Hub::default(),
             inlets: Inlets::new(&topology, start.first),
             meter: node.meters.start(&start, rank, &plan),

@@ -2,32 +2,36 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use baton_columns::Iteration;
+use baton_operators::Thinning;
 use baton_plan::{EdgeId, Route, Scope};
 use baton_protocol::{
     Digest, Rank, Version,
     frame::Data,
     grid::Grid,
     ledger::SPARE_UNFINISHED_VERSIONS,
-    relay::{Closing, Relay},
+    relay::{Closing, Merged, Relay},
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::{Share, inlet::Rows, topology::Topology};
 use crate::{
+    Tuning,
     message::{Body, Fault},
     node::trace,
 };
 
-/// Rows of a quiet channel need no credit. Instead, all its unfinished versions together hold at most so many windows.
-const QUIET_WINDOWS: usize = 4;
-/// A relayed byte crosses the network twice. From about this many on, that costs more than a packet of their own.
-const BREAK_EVEN_BYTES: usize = 8 << 10;
-/// The same where a channel is used once, and so has its connection to pay for too.
-const BREAK_EVEN_ONCE_BYTES: usize = 32 << 10;
-/// In a broadcast or on the way to the lead, a relay always saves the busiest worker some work. But it has to wait for
-/// all of a version's rows, which then no longer flow while they are being made.
-const MAX_QUIET_BYTES: usize = 256 << 10;
+/// Rows of quiet channels need no credit. Instead, all that can be on their way to one worker come to no more than its
+/// memory for tables, divided by this. As much again can wait in it as a relay.
+const MEMORY_DIVISOR: usize = 8;
+/// A channel that is used once has its connection to pay for too, so it stays quiet with so many times as much.
+const ONCE_FACTOR: usize = 2;
+/// In a broadcast or on the way to the lead, a relay always saves the busiest worker some work. There the limit only
+/// keeps large tables flowing while they are being made.
+const FUNNEL_FACTOR: usize = 16;
+/// Less than [`Tuning::quiet_bytes`] divided by this is not worth the way to a compute thread.
+const THINNING_DIVISOR: usize = 4;
 
 /// An edge that goes through the grid.
 pub(super) struct Relayed {
@@ -40,11 +44,12 @@ pub(super) struct Relayed {
     /// Those that this worker's channels go through.
     relays: Vec<Rank>,
     relay: Mutex<Relay<Bytes>>,
+    thinning: Option<Thinning>,
 }
 
 impl Relayed {
     /// None if the crew has no grid, or the edge never leaves a worker.
-    pub fn new(topology: &Topology, edge: EdgeId) -> Option<Self> {
+    pub fn new(topology: &Topology, tuning: &Tuning, edge: EdgeId) -> Option<Self> {
         let (grid, rank, route) = (topology.grid?, topology.rank, &topology.plan.edges[edge].route);
         let (senders, receivers) = topology.ends(edge);
         if senders.len() == 1 && receivers.len() == 1 {
@@ -52,15 +57,12 @@ impl Relayed {
         }
         let ends_on_lead = receivers.len() == 1;
         let is_broadcast = *route == Route::Broadcast && !ends_on_lead;
-        let is_once = topology.scope(edge) == Scope::Once;
-        let versions = if is_once { 1 } else { topology.plan.graph.in_flight + SPARE_UNFINISHED_VERSIONS };
-        let worth_relaying_bytes = match () {
-            () if is_broadcast || ends_on_lead => MAX_QUIET_BYTES,
-            () if is_once => BREAK_EVEN_ONCE_BYTES,
-            () => BREAK_EVEN_BYTES,
+        let factor = match topology.scope(edge) {
+            _ if is_broadcast || ends_on_lead => FUNNEL_FACTOR,
+            Scope::Once => ONCE_FACTOR,
+            _ => 1,
         };
-        let room_bytes = topology.window_bytes(edge).saturating_mul(QUIET_WINDOWS) / versions as usize;
-        let quiet_bytes = room_bytes.min(worth_relaying_bytes);
+        let quiet_bytes = tuning.quiet_bytes.saturating_mul(factor).min(room_bytes(topology, edge) / senders.len());
 
         let via = |from, to| via(&grid, ends_on_lead, from, to);
         let mut relays: Vec<_> = topology.receivers(edge).into_iter().map(|to| via(rank, to)).collect();
@@ -69,7 +71,8 @@ impl Relayed {
         let served: Vec<_> = receivers.into_iter().filter(|&to| via(rank, to) == rank).collect();
         let senders = served.first().map_or(0, |&to| senders.iter().filter(|&&from| via(from, to) == rank).count());
         let relay = Mutex::new(Relay::new(senders, served));
-        Some(Self { grid, rank, ends_on_lead, is_broadcast, quiet_bytes, relays, relay })
+        let thinning = Thinning::of(&topology.plan, edge);
+        Some(Self { grid, rank, ends_on_lead, is_broadcast, quiet_bytes, relays, relay, thinning })
     }
 
     /// What each relay is told when this worker closes a version. `used` has the receivers that got rows in it: with
@@ -99,6 +102,15 @@ impl Relayed {
     }
 }
 
+/// How much the edge's quiet channels may bring one worker in one version.
+fn room_bytes(topology: &Topology, edge: EdgeId) -> usize {
+    let (plan, scope) = (&topology.plan, topology.scope(edge));
+    let is_rival = |&other: &EdgeId| topology.scope(other) == scope && plan.edges[other].route != Route::Local;
+    let rivals = (0..plan.edges.len()).filter(is_rival).count();
+    let versions = if scope == Scope::Once { 1 } else { plan.graph.in_flight + SPARE_UNFINISHED_VERSIONS };
+    plan.sizing.table_bytes as usize / MEMORY_DIVISOR / rivals / versions as usize
+}
+
 fn via(grid: &Grid, ends_on_lead: bool, from: Rank, to: Rank) -> Rank {
     if ends_on_lead { grid.hub(from) } else { grid.relay(from, to) }
 }
@@ -113,13 +125,40 @@ impl Share {
         }
     }
 
-    /// A sender in this worker's row has closed a version. This needs neither that version's task nor a compute thread.
+    /// A sender in this worker's row has closed a version. That version need not be open here.
     pub(super) fn relay(self: &Arc<Self>, edge: EdgeId, closing: Closing<Bytes>) -> Result<(), Fault> {
         let relayed = self.relayed.get(edge).and_then(Option::as_ref);
-        let mut relay = relayed.ok_or_else(|| Fault::garbled("an edge that has no relays was relayed"))?.relay.lock();
-        for (to, merged) in relay.accept(closing).map_err(Fault::garbled)? {
-            self.send(to, Body::Merged(edge, merged));
+        let relayed = relayed.ok_or_else(|| Fault::garbled("an edge that has no relays was relayed"))?;
+        let complete = relayed.relay.lock().accept(closing).map_err(Fault::garbled)?;
+        for (to, merged) in complete {
+            let bytes: usize = merged.rows.iter().map(|data| data.bytes).sum();
+            match relayed.thinning.clone().filter(|_| bytes > self.start.tuning.quiet_bytes / THINNING_DIVISOR) {
+                Some(thinning) => self.spawn(self.clone().send_thinned(edge, to, merged, thinning)),
+                None => self.send(to, Body::Merged(edge, merged)),
+            }
         }
         Ok(())
+    }
+
+    /// A later version may overtake this, which does no harm: each `Merged` is whole, and names its version.
+    async fn send_thinned(self: Arc<Self>, edge: EdgeId, to: Rank, mut merged: Merged<Bytes>, thinning: Thinning) {
+        let (version, rows) = (merged.version, std::mem::take(&mut merged.rows));
+        let stateless = Iteration::new(version, false, Vec::new(), self.rules.clone());
+        let thin = move || {
+            let mut by_part = BTreeMap::<_, Vec<_>>::new();
+            for data in rows {
+                by_part.entry(data.part).or_default().push(Rows::Encoded(data.rows).decode()?);
+            }
+            let mut thinned = Vec::new();
+            for (part, batches) in by_part {
+                let encoded = thinning.apply(batches, &stateless)?.into_iter().map(|batch| batch.encode());
+                thinned.extend(encoded.map(|rows| Data { part, bytes: rows.len(), rows }));
+            }
+            Ok::<_, Fault>(thinned)
+        };
+        match self.compute(version, None, thin).await {
+            Ok(rows) => self.send(to, Body::Merged(edge, Merged { rows, ..merged })),
+            Err(fault) => self.report(version, fault),
+        }
     }
 }
