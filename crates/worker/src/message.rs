@@ -56,7 +56,7 @@ pub(crate) enum Request {
     Canvass(String, usize),
     /// Answers [`Reply::Yes`] once the record of this id is past this sequence number, or [`Reply::No`] after a while.
     Watch(String, u64),
-    /// How busy the epoch has kept the worker. Gets [`Reply::Effort`].
+    /// How busy the epoch has kept the worker. Gets [`Reply::Efforts`].
     Effort(Fence),
     /// Copy this shard from its owner, so as to own it in the next epoch. Gets [`Reply::Yes`] once that is done.
     Adopt(Fence, usize),
@@ -76,9 +76,13 @@ pub(crate) enum Request {
 pub(crate) enum Reply {
     Yes,
     No,
-    Alive { draining: bool, idle: bool },
+    Alive {
+        draining: bool,
+        idle: bool,
+    },
     Started(Joined),
-    Effort(Effort),
+    /// Its own, and if it is a hub, that of each of its row.
+    Efforts(Vec<(Rank, Effort)>),
     Rows(Vec<Bytes>),
     Verdict(Verdict),
     Queue(Vec<Place>),
@@ -148,7 +152,7 @@ pub(crate) struct Message {
 pub(crate) enum Body {
     /// The back edge: from Loop End to every worker.
     Open(Open),
-    /// The same, to a hub: once for its whole row, with each worker's work.
+    /// The same, to a hub: once for its whole row, with each worker's own work.
     OpenRow(Open, Vec<(Rank, Work)>),
     /// The next frames of one channel.
     Frames(EdgeId, Vec<Frame<Bytes>>),
@@ -174,6 +178,17 @@ pub(crate) struct Open {
     /// Each state table, as an Arrow IPC stream.
     pub state: Vec<Bytes>,
     pub work: Work,
+}
+
+impl Open {
+    /// The same for one worker, which has `own` to do besides the work that all have.
+    pub fn with(&self, own: Work) -> Self {
+        let mut open = self.clone();
+        open.work.stages.extend(own.stages);
+        open.work.tables.extend(own.tables);
+        open.work.shards.extend(own.shards);
+        open
+    }
 }
 
 /// What differs between workers in one version.

@@ -172,7 +172,10 @@ impl Node {
             Request::Watch(id, sequence) => {
                 yes_or_no(timeout(WATCH_TIME, self.witness.watch(&id, sequence)).await.is_ok())
             }
-            Request::Effort(fence) => self.share(fence).map_or(Reply::No, |share| Reply::Effort(share.effort())),
+            Request::Effort(fence) => match self.share(fence) {
+                Some(share) => share.efforts_of_row().await.map_or(Reply::No, Reply::Efforts),
+                None => Reply::No,
+            },
             Request::Adopt(fence, shard) => match self.share(fence) {
                 Some(share) => yes_or_no(share.adopt(shard).await.is_some()),
                 None => Reply::No,

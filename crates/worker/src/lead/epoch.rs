@@ -114,10 +114,10 @@ impl Leading<'_> {
             first: head.version + 1,
         };
         let (share, holdings) = self.start_crew(start).await?;
-        let work = preparation::share_out(&share, self.submission, &holdings, &head);
+        let (common, own) = preparation::share_out(&share, self.submission, &holdings, &head);
         // What is computed again stops at the saved version, where it must match what clients may have seen.
         let replay = record.saved.filter(|_| lost.is_some());
-        self.loop_end.begin(&share, &head, work);
+        self.loop_end.begin(&share, &head, common, own);
         tokio::select! {
             biased;
             ended = Saver::new(self.tenure, &self.loop_end, head, replay).run() => ended?,

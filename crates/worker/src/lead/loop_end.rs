@@ -50,7 +50,7 @@ impl LoopEnd {
     }
 
     /// Puts the checkpoint's states back on the back edge, and opens the work before the loop.
-    pub(super) fn begin(&self, share: &Arc<Share>, head: &Head, work: Vec<Work>) {
+    pub(super) fn begin(&self, share: &Arc<Share>, head: &Head, common: Work, own: Vec<Work>) {
         self.ledger.update(|ledger| {
             *ledger = Ledger::new(self.workers, share.plan.graph.in_flight, head.version).with_relays(share.has_grid());
             (head.version + 1..)
@@ -58,7 +58,7 @@ impl LoopEnd {
                 .for_each(|(version, state)| ledger.set_state(version, state.clone()));
         });
         *self.has_begun.lock() = true;
-        send_open(share, BEFORE_LOOP, false, &[], work);
+        share.open_everywhere(&Open { version: BEFORE_LOOP, last: false, state: Vec::new(), work: common }, own);
     }
 
     pub(super) fn has_begun(&self) -> bool {
@@ -123,7 +123,8 @@ impl LoopEnd {
         let last = version == graph.iterations || (may_settle && evaluate_until(share, version, state).await?);
         let batches = self.await_batches(share, submission, version).await?;
         self.ledger.update(|ledger| ledger.open(version, last));
-        send_open(share, version, last, state, share_out_batches(share, version, &batches));
+        let open = Open { version, last, state: state.to_vec(), work: Work::default() };
+        share.open_everywhere(&open, share_out_batches(share, version, &batches));
         Ok(())
     }
 
@@ -160,10 +161,6 @@ impl LoopEnd {
         }
         Ok(batches)
     }
-}
-
-fn send_open(share: &Arc<Share>, version: Version, last: bool, state: &[Bytes], work: Vec<Work>) {
-    share.open_everywhere(&Open { version, last, state: state.to_vec(), work: Work::default() }, work);
 }
 
 /// Each worker's splits of the streams' batches.

@@ -3,14 +3,14 @@
 
 use std::{future::pending, time::Duration};
 
-use baton_protocol::{
-    copies::Member,
-    pace::{Move, Outlook, Pace, moves},
-};
+use baton_protocol::pace::{Move, Outlook, Pace, moves};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
-use super::tenure::{Deposed, Tenure};
+use super::{
+    roll_call,
+    tenure::{Deposed, Tenure},
+};
 use crate::{
     message::{Effort, Reply, Request, Start},
     node::Node,
@@ -73,11 +73,11 @@ impl Effort {
 }
 
 async fn efforts(node: &Node, start: &Start) -> Option<Vec<Effort>> {
-    let ask = async |member: &Member| match node.fleet.call(member, &Request::Effort(start.fence)).await {
-        Ok(Reply::Effort(effort)) => Some(effort),
-        _ => None,
-    };
-    join_all(start.crew.iter().map(ask).collect::<Vec<_>>()).await.into_iter().collect()
+    let mut asked = roll_call::called_by_lead(&start.tuning, start.crew.len(), start.lead);
+    asked.push(start.lead);
+    let mut efforts = roll_call::efforts(node, start, asked).await?;
+    efforts.sort_by_key(|(rank, _)| *rank);
+    Some(efforts.into_iter().map(|(_, effort)| effort).collect())
 }
 
 /// Gives the moves whose rows have arrived.

@@ -20,10 +20,15 @@ use crate::{
 const SPLITS: u64 = 128;
 pub(super) const MAX_SPLIT_BYTES: u64 = 64 << 20;
 
-/// Each worker's work before the loop, which goes on from `head`.
-pub(super) fn share_out(share: &Share, submission: &Submission, holdings: &[Holdings], head: &Head) -> Vec<Work> {
+/// The work before the loop, which goes on from `head`: what is common to all workers, and what each has besides.
+pub(super) fn share_out(
+    share: &Share,
+    submission: &Submission,
+    holdings: &[Holdings],
+    head: &Head,
+) -> (Work, Vec<Work>) {
     let (plan, start) = (&*share.plan, &share.start);
-    let own = vec![Own::default(); holdings.len()];
+    let own = vec![Work::default(); holdings.len()];
     let mut preparation = Preparation { plan, start, submission, holdings, common: Work::default(), own };
     let all_shards = BTreeSet::from_iter(0..plan.sizing.shards);
     let in_loop = plan.stages.iter().filter(|stage| stage.scope != Scope::Once);
@@ -39,7 +44,7 @@ pub(super) fn share_out(share: &Share, submission: &Submission, holdings: &[Hold
     for id in (0..plan.stages.len()).rev().filter(|&id| plan.stages[id].scope == Scope::Once) {
         preparation.run_if_wanted(id, head, &all_shards);
     }
-    preparation.own.into_iter().map(|own| own.added_to(preparation.common.clone())).collect()
+    (preparation.common, preparation.own)
 }
 
 struct Preparation<'a> {
@@ -49,23 +54,8 @@ struct Preparation<'a> {
     holdings: &'a [Holdings],
     /// What is the same for every worker.
     common: Work,
-    /// By rank.
-    own: Vec<Own>,
-}
-
-/// What one worker reads, and what it uses again.
-#[derive(Clone, Default)]
-struct Own {
-    pieces: BTreeMap<StageId, Vec<Piece>>,
-    kept_splits: BTreeMap<TableId, Vec<Digest>>,
-}
-
-impl Own {
-    fn added_to(self, mut work: Work) -> Work {
-        work.stages.extend(self.pieces);
-        work.tables.extend(self.kept_splits.into_iter().map(|(table, splits)| (table, Supply::Splits(splits))));
-        work
-    }
+    /// By rank: what a worker reads, and what it uses again.
+    own: Vec<Work>,
 }
 
 impl Preparation<'_> {
@@ -109,7 +99,7 @@ impl Preparation<'_> {
             Source::Inputs { inputs, .. } if !self.share_out_splits(id, inputs, &wanted) => return,
             Source::Checkpoint(_) => {
                 for (number, &file) in head.carried.iter().enumerate() {
-                    self.own[number % self.holdings.len()].pieces.entry(id).or_default().push(Piece::Saved(file));
+                    self.own[number % self.holdings.len()].stages.entry(id).or_default().push(Piece::Saved(file));
                 }
             }
             _ => {}
@@ -137,7 +127,11 @@ impl Preparation<'_> {
             splits.extend(of_input.into_iter().map(|split| (split_key(self.plan, input, &split), input, split)));
         }
         let kept: Vec<_> = (0..self.own.len()).map(|rank| self.kept_splits(rank, wanted)).collect();
-        let holders = |key| (0..kept.len()).filter(|&rank| kept[rank].contains(key)).collect();
+        let mut holders = BTreeMap::<_, Vec<_>>::new();
+        for (rank, keys) in kept.iter().enumerate() {
+            keys.iter().for_each(|key| holders.entry(key).or_default().push(rank));
+        }
+        let holders = |key| holders.get(key).cloned().unwrap_or_default();
         let jobs: Vec<_> =
             splits.iter().map(|(key, _, split)| Job { weight: split.bytes(), holders: holders(key) }).collect();
 
@@ -146,9 +140,13 @@ impl Preparation<'_> {
             if kept[rank].contains(&key) {
                 let tables =
                     wanted.iter().filter_map(|target| if let Target::Table(id) = target { Some(*id) } else { None });
-                tables.for_each(|table| self.own[rank].kept_splits.entry(table).or_default().push(key));
+                for table in tables {
+                    let supply = self.own[rank].tables.entry(table).or_insert(Supply::Splits(Vec::new()));
+                    let Supply::Splits(kept) = supply else { unreachable!("a worker's own tables are split-wise") };
+                    kept.push(key);
+                }
             } else {
-                self.own[rank].pieces.entry(stage).or_default().push(Piece::Split(input, split));
+                self.own[rank].stages.entry(stage).or_default().push(Piece::Split(input, split));
                 must_run = true;
             }
         }

@@ -1,11 +1,12 @@
-//! The calls that take a worker into an epoch, and that find out whether it is still there. The lead makes them to
+//! The calls that take a worker into an epoch, and that find out whether it is still there and how busy. The lead makes them to
 //! every worker; or, in a grid, to the hubs, which make them to their rows.
 
 use baton_protocol::{Fence, Rank, copies::Member};
+use futures::future::join_all;
 
 use crate::{
     Tuning,
-    message::{Joined, Reply, Request, Setback},
+    message::{Effort, Joined, Reply, Request, Setback, Start},
     node::Node,
 };
 
@@ -25,6 +26,16 @@ pub(crate) async fn start(node: &Node, crew: &[Member], caller: Rank, rank: Rank
         Ok(_) => Err((rank, Setback::Local("it did not join the epoch".into()))),
         Err(error) => Err((caller, Setback::lost(rank, &error))),
     }
+}
+
+/// Of these workers and their rows, if all answer.
+pub(crate) async fn efforts(node: &Node, start: &Start, ranks: Vec<Rank>) -> Option<Vec<(Rank, Effort)>> {
+    let ask = async |rank: Rank| match node.fleet.call(&start.crew[rank], &Request::Effort(start.fence)).await {
+        Ok(Reply::Efforts(efforts)) => Some(efforts),
+        _ => None,
+    };
+    let rows: Option<Vec<_>> = join_all(ranks.into_iter().map(ask).collect::<Vec<_>>()).await.into_iter().collect();
+    Some(rows?.concat())
 }
 
 /// One beat. Until the epoch `has_begun`, the worker may not have joined yet.

@@ -1,5 +1,5 @@
 //! Between the lead and one row of the grid. A hub copies what the lead has for everyone (`Start`, `Open`, beats), and
-//! merges what everyone has for the lead (`Checkpoint`), so that the lead deals with one worker for each row.
+//! merges what everyone has for the lead (`Checkpoint`, efforts), so that the lead deals with one worker for each row.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use super::{Share, version};
 use crate::{
     lead::roll_call,
-    message::{Body, Fault, Joined, Open, Request, Work},
+    message::{Body, Effort, Fault, Joined, Open, Request, Work},
     shared::Shared,
 };
 
@@ -48,10 +48,14 @@ impl Share {
         self.topology.grid.iter().filter(|grid| grid.hub(rank) == rank).flat_map(|grid| grid.row_of(rank)).collect()
     }
 
+    /// Those whom this worker calls in the lead's place.
+    fn called(&self) -> Vec<Rank> {
+        self.row().into_iter().filter(|&other| other != self.topology.rank && other != self.start.lead).collect()
+    }
+
     /// Has the rest of this worker's row join the epoch, if it is their hub. Gives what they and it hold.
     pub async fn start_row(self: &Arc<Self>) -> Joined {
-        let mut others = self.row();
-        others.retain(|&other| other != self.topology.rank && other != self.start.lead);
+        let others = self.called();
         let mut holdings = vec![(self.topology.rank, self.holdings())];
         if !others.is_empty() {
             others.iter().for_each(|&other| self.spawn(self.clone().pass_on_beats(other)));
@@ -60,6 +64,13 @@ impl Share {
             holdings.extend(try_join_all(others.iter().map(start).collect::<Vec<_>>()).await?.into_iter().flatten());
         }
         Ok(holdings)
+    }
+
+    /// What this worker has done so far, and each of its row if it is their hub.
+    pub async fn efforts_of_row(&self) -> Option<Vec<(Rank, Effort)>> {
+        let mut efforts = roll_call::efforts(&self.node, &self.start, self.called()).await?;
+        efforts.push((self.topology.rank, self.timesheet.effort()));
+        Some(efforts)
     }
 
     /// One beat for each of the lead's, so that the row misses a silent lead as soon as its hub does.
@@ -74,7 +85,7 @@ impl Share {
         }
     }
 
-    /// From the lead: opens a version on every worker, each with its own work. `open` itself has none.
+    /// From the lead: opens a version on every worker, each with its own work besides that in `open`.
     pub fn open_everywhere(self: &Arc<Self>, open: &Open, mut work: Vec<Work>) {
         let mut take = |rank: Rank| (rank, std::mem::take(&mut work[rank]));
         let direct = match self.topology.grid {
@@ -87,13 +98,13 @@ impl Share {
                 self.start.lead..self.start.lead + 1
             }
         };
-        direct.map(take).for_each(|(rank, work)| self.send(rank, Body::Open(Open { work, ..open.clone() })));
+        direct.map(take).for_each(|(rank, work)| self.send(rank, Body::Open(open.with(work))));
     }
 
     pub(super) fn open_row(self: &Arc<Self>, open: &Open, row: Vec<(Rank, Work)>) -> Result<(), Fault> {
         *self.hub.has_begun.lock() = true;
         for (rank, work) in row {
-            let open = Open { work, ..open.clone() };
+            let open = open.with(work);
             if rank == self.topology.rank {
                 version::open(self, open)?;
             } else if rank < self.start.crew.len() {

@@ -55,7 +55,7 @@ pub(crate) use self::{
 };
 use crate::{
     lead::{self, LoopEnd},
-    message::{Body, Effort, Fault, Holdings, Message, Setback, Start},
+    message::{Body, Fault, Holdings, Message, Setback, Start},
     meter::Meter,
     node::Node,
     shared::Shared,
@@ -149,10 +149,6 @@ impl Share {
 
     pub fn holdings(&self) -> Holdings {
         self.pinned.lock().holdings()
-    }
-
-    pub fn effort(&self) -> Effort {
-        self.timesheet.effort()
     }
 
     pub fn hear_lead(&self) {

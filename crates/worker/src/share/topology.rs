@@ -17,6 +17,9 @@ const MAX_FRAME_BYTES: usize = 1 << 20;
 /// larger then, or the load would go in packets of a few KiB. It costs memory that the loop's tables do not need yet.
 const WIDE_CREW: usize = 64;
 const LOADING_FACTOR: usize = 12;
+/// In the loop of such a crew, a channel is direct only with more than [`Tuning::quiet_bytes`]. It should not have to stop
+/// for credit at once.
+const LOOP_FACTOR: usize = 4;
 
 /// Rows for one channel of an edge.
 pub(super) struct Parcel {
@@ -178,8 +181,12 @@ impl Topology {
         matches!(self.plan.edges[edge], baton_plan::Edge { route: Route::Local, to: Target::Table(_), .. })
     }
 
-    fn is_wide_load(&self, edge: EdgeId) -> bool {
-        self.scope(edge) == Scope::Once && self.workers > WIDE_CREW
+    fn widening(&self, edge: EdgeId) -> usize {
+        match self.scope(edge) {
+            _ if self.workers <= WIDE_CREW => 1,
+            Scope::Once => LOADING_FACTOR,
+            _ => LOOP_FACTOR,
+        }
     }
 
     /// Each edge of a scope gets an equal part of the credit, and each of its channels an equal part of that. This goes
@@ -189,7 +196,7 @@ impl Topology {
         let window = |edge: EdgeId| {
             let rivals = edges.clone().filter(|&other| self.scope(other) == self.scope(edge) && !self.is_free(other));
             let channels = (0..self.workers).filter(|&from| self.has_channel(edge, from, self.lead));
-            let least = tuning.min_window_bytes * if self.is_wide_load(edge) { LOADING_FACTOR } else { 1 };
+            let least = tuning.min_window_bytes * self.widening(edge);
             (tuning.credit_bytes / rivals.count().max(1) / channels.count().max(1)).max(least)
         };
         edges.clone().map(window).collect()
