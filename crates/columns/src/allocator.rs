@@ -7,7 +7,9 @@
 use std::{
     alloc::{GlobalAlloc, Layout},
     cell::UnsafeCell,
+    ffi::{c_int, c_long},
     ptr::{self, null_mut},
+    sync::Once,
 };
 
 use mimalloc::MiMalloc;
@@ -20,11 +22,27 @@ const LARGE_BITS: u32 = 20;
 const CLASSES: usize = SMALL_CLASSES + 4 * (LARGE_BITS - SMALL_BITS) as usize;
 /// What Arrow asks for. It also keeps a vector from straddling two cache lines.
 const LARGE_ALIGNMENT: usize = 128;
+/// mimalloc's blocks of whole pages start on a page. Asked for any less, it does not notice, and takes the next size.
+const PAGE_BYTES: usize = 4 << 10;
 /// What one thread may hold. Beyond it, it gives everything back.
 const SPARE_BYTES: usize = 4 << 20;
 
 /// mimalloc, behind a stack of free blocks for each thread and size. For `#[global_allocator]`.
 pub struct Allocator;
+
+impl Allocator {
+    /// From now on, freed memory goes back to the system at once, and not after a second. That costs page faults.
+    pub fn be_frugal() {
+        const PURGE_DELAY_OPTION: c_int = 15;
+        const DELAY_MS: c_long = 10;
+        unsafe extern "C" {
+            fn mi_option_set(option: c_int, value: c_long);
+        }
+        static ONCE: Once = Once::new();
+        // SAFETY: mimalloc checks the option's number, and may have an option set at any time.
+        ONCE.call_once(|| unsafe { mi_option_set(PURGE_DELAY_OPTION, DELAY_MS) });
+    }
+}
 
 /// Each free block starts with a pointer to the next.
 struct Spare {
@@ -158,7 +176,10 @@ fn class_of(layout: Layout) -> Option<usize> {
 fn layout_of(class: usize) -> Layout {
     let (size, alignment) = match class.checked_sub(SMALL_CLASSES) {
         None => (16 * (class + 1), 16),
-        Some(large) => ((5 + large % 4) << (large / 4 + SMALL_BITS as usize - 2), LARGE_ALIGNMENT),
+        Some(large) => {
+            let size = (5 + large % 4) << (large / 4 + SMALL_BITS as usize - 2);
+            (size, if size % PAGE_BYTES == 0 { PAGE_BYTES } else { LARGE_ALIGNMENT })
+        }
     };
     // SAFETY: the alignment is a power of two, and the size is small.
     unsafe { Layout::from_size_align_unchecked(size, alignment) }

@@ -1,6 +1,12 @@
 //! Bytes that do not fit in memory. They are in files without a name, so nothing is left of them after a crash.
 
-use std::{fs::File, io, os::unix::fs::FileExt, path::PathBuf, sync::Arc};
+use std::{
+    fs::File,
+    io,
+    os::{fd::AsRawFd, unix::fs::FileExt},
+    path::PathBuf,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -53,8 +59,20 @@ impl SpillFiles {
 
 impl Spilled for Extent {
     fn read(&self) -> io::Result<Bytes> {
-        let mut contents = vec![0; self.bytes];
-        self.file.read_exact_at(&mut contents, self.offset)?;
+        // A spilled table is read in every iteration, so the buffer is not zeroed first.
+        let mut contents = Vec::<u8>::with_capacity(self.bytes);
+        while contents.len() < self.bytes {
+            let done = contents.len();
+            let (spare, offset) = (contents.spare_capacity_mut().as_mut_ptr(), self.offset + done as u64);
+            // SAFETY: the vector has room for that many more bytes.
+            match unsafe { libc::pread(self.file.as_raw_fd(), spare.cast(), self.bytes - done, offset as libc::off_t) }
+            {
+                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                ..0 => return Err(io::Error::last_os_error()),
+                // SAFETY: so many have just been written.
+                read => unsafe { contents.set_len(done + read as usize) },
+            }
+        }
         Ok(contents.into())
     }
 }
@@ -62,7 +80,6 @@ impl Spilled for Extent {
 #[cfg(target_os = "linux")]
 impl Drop for Extent {
     fn drop(&mut self) {
-        use std::os::fd::AsRawFd;
         let mode = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE;
         let bytes = (self.bytes as u64).next_multiple_of(BLOCK_BYTES);
         // SAFETY: the descriptor is open, and no memory is passed. If this fails, the space is freed with the file.

@@ -37,7 +37,9 @@ fn rows_survive_every_change_of_storage() {
         assert_same(&column.materialise(), &array);
         assert_same(&column.compact(), &array);
         assert_same(&column, &array);
-        assert_same(Batch::decode(Batch::new(vec![column], rows).encode()).unwrap().column(0), &array);
+        let batch = Batch::new(vec![column], rows);
+        assert_same(Batch::decode(batch.encode()).unwrap().column(0), &array);
+        assert_same(Batch::decode_spilled(batch.encode_to_spill()).unwrap().column(0), &array);
     });
 }
 

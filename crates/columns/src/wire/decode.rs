@@ -11,7 +11,7 @@ use arrow::{
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{DecodeError, MAX_DEPTH, SIMPLE_TYPES, form};
+use super::{DecodeError, MAX_DEPTH, SIMPLE_TYPES, SPILL_ALIGNMENT, form};
 use crate::{
     Batch, Column, Dictionary, Int, Ints, Values,
     column::{Width, int_scalar, with_width},
@@ -23,11 +23,23 @@ type Result<T> = std::result::Result<T, DecodeError>;
 impl Batch {
     /// The batch that [`Batch::encode`] wrote. It keeps no hold on `bytes`.
     pub fn decode(bytes: Bytes) -> Result<Self> {
+        Self::read(&bytes, None)
+    }
+
+    /// The batch that [`Batch::encode_to_spill`] wrote. Its columns lie in `bytes`. Beyond the checksum, their bounds are
+    /// taken on trust, so this is not for what a peer has sent.
+    pub fn decode_spilled(bytes: Vec<u8>) -> Result<Self> {
+        let is_aligned = bytes.as_ptr().cast::<u64>().is_aligned();
+        let spilled = if is_aligned { Buffer::from_vec(bytes) } else { Buffer::from_slice_ref(bytes) };
+        Self::read(&spilled, Some(&spilled))
+    }
+
+    fn read(bytes: &[u8], spilled: Option<&Buffer>) -> Result<Self> {
         let (body, checksum) = bytes.split_last_chunk().ok_or(DecodeError("it is cut short"))?;
         if xxh3_64(body) != u64::from_le_bytes(*checksum) {
             return Err(DecodeError("its checksum is wrong"));
         }
-        let mut reader = Reader(body);
+        let mut reader = Reader(body, spilled);
         let rows = reader.rows()?;
         let columns = (0..reader.count()?).map(|_| reader.column(rows, 0)).collect::<Result<_>>()?;
         if !reader.0.is_empty() {
@@ -37,7 +49,8 @@ impl Batch {
     }
 }
 
-struct Reader<'a>(&'a [u8]);
+/// What is left to read; and all of the bytes, if they were spilled.
+struct Reader<'a>(&'a [u8], Option<&'a Buffer>);
 
 impl<'a> Reader<'a> {
     fn column(&mut self, rows: usize, depth: usize) -> Result<Column> {
@@ -58,6 +71,7 @@ impl<'a> Reader<'a> {
         let nulls = self.nulls(rows)?;
         let values = match data_type {
             DataType::Boolean => Values::Bool(self.bits(rows)?),
+            DataType::Float64 if let Some(spilled) = self.1 => Values::Float(self.slots(spilled, rows * 8)?.into()),
             DataType::Float64 => Values::Float(simd::map(self.chunks(rows)?, f64::from_le_bytes).into()),
             DataType::Utf8 => self.texts_or_codes(rows)?,
             DataType::Binary => {
@@ -78,9 +92,13 @@ impl<'a> Reader<'a> {
     }
 
     fn ints(&mut self, rows: usize) -> Result<Ints> {
-        let width = self.byte()?;
-        let mut bound = || self.count().map(|zigzag| (zigzag >> 1) as i64 ^ -(zigzag as i64 & 1));
-        let (min, max) = (bound()?, bound()?);
+        if let Some(spilled) = self.1 {
+            let (min, max) = self.bounds()?;
+            let width = Width::holding(min, max);
+            let slots = self.slots(spilled, rows * width as usize)?;
+            return Ok(with_width!(width, |T| Ints::bounded::<T>(slots, min, max)));
+        }
+        let (width, (min, max)) = (self.byte()?, self.bounds()?);
         Ok(with_width!(Width::holding(min, max), |T| {
             let slot = |distance: u64| T::wrap(min.wrapping_add(distance as i64));
             Ints::new(match width {
@@ -92,6 +110,18 @@ impl<'a> Reader<'a> {
                 _ => return Err(DecodeError("integers have no known width")),
             })
         }))
+    }
+
+    fn bounds(&mut self) -> Result<(i64, i64)> {
+        let mut bound = || self.count().map(|zigzag| (zigzag >> 1) as i64 ^ -(zigzag as i64 & 1));
+        Ok((bound()?, bound()?))
+    }
+
+    fn slots(&mut self, spilled: &Buffer, bytes: usize) -> Result<Buffer> {
+        let done = self.0.as_ptr().addr() - spilled.as_ptr().addr();
+        let start = done.next_multiple_of(SPILL_ALIGNMENT);
+        self.bytes(start - done + bytes)?;
+        Ok(spilled.slice_with_length(start, bytes))
     }
 
     fn texts_or_codes(&mut self, rows: usize) -> Result<Values> {

@@ -9,7 +9,7 @@ use arrow::{
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{MAX_DEPTH, SIMPLE_TYPES, form};
+use super::{MAX_DEPTH, SIMPLE_TYPES, SPILL_ALIGNMENT, form};
 use crate::{
     Batch, Column, Int, Ints, Values,
     column::{Width, to_stored_arrow, with_width},
@@ -21,18 +21,29 @@ const _: () = assert!(cfg!(target_endian = "little"), "buffers are written as th
 impl Batch {
     /// The batch as bytes that describe themselves. Equal rows that are stored differently may give different bytes.
     pub fn encode(&self) -> Bytes {
-        let mut out = Writer(Vec::with_capacity(64 + self.rows() * self.columns().len() * 2));
+        let mut bytes = self.write(self.rows() * self.columns().len() * 2, false);
+        bytes.shrink_to_fit();
+        bytes.into()
+    }
+
+    /// Likewise, but for this process alone to read back with [`Batch::decode_spilled`], which copies no numbers.
+    pub fn encode_to_spill(&self) -> Vec<u8> {
+        self.write(self.bytes() + 2 * SPILL_ALIGNMENT * self.columns().len(), true)
+    }
+
+    fn write(&self, likely_bytes: usize, is_spill: bool) -> Vec<u8> {
+        let mut out = Writer(Vec::with_capacity(64 + likely_bytes), is_spill);
         out.count(self.rows());
         out.count(self.columns().len());
         self.columns().iter().for_each(|column| out.column(column, 0));
         let checksum = xxh3_64(&out.0);
         out.0.extend(checksum.to_le_bytes());
-        out.0.shrink_to_fit();
-        out.0.into()
+        out.0
     }
 }
 
-struct Writer(Vec<u8>);
+/// The bytes so far, and whether they are to be spilled.
+struct Writer(Vec<u8>, bool);
 
 impl Writer {
     fn column(&mut self, column: &Column, depth: usize) {
@@ -77,7 +88,7 @@ impl Writer {
     fn simple(&mut self, values: &Values, rows: usize) {
         match values {
             Values::Int(ints) => self.ints(ints),
-            Values::Float(floats) => self.0.extend_from_slice(floats.inner()),
+            Values::Float(floats) => self.slots(floats.inner()),
             Values::Bool(bools) => self.bits(bools),
             Values::Dictionary(codes, dictionary) if dictionary.values().len() < rows => {
                 self.count(dictionary.values().len());
@@ -97,6 +108,11 @@ impl Writer {
     }
 
     fn ints(&mut self, ints: &Ints) {
+        if self.1 {
+            let narrow = ints.narrowed();
+            self.bounds(narrow.min(), narrow.max());
+            return self.slots(narrow.buffer());
+        }
         let (min, max) = ints.exact_bounds();
         let width = match max.abs_diff(min) {
             0 => None,
@@ -106,14 +122,25 @@ impl Writer {
             _ => Some(Width::I64),
         };
         self.0.push(width.map_or(0, |width| width as u8));
-        for bound in [min, max] {
-            self.count((bound << 1 ^ bound >> 63) as usize);
-        }
+        self.bounds(min, max);
         let Some(width) = width else { return };
         with_width!(width, |T| with_ints!(ints, |slots| {
             let distances = simd::map(slots, |slot| T::wrap(slot.wide().wrapping_sub(min)));
             self.0.extend_from_slice(distances.to_byte_slice());
         }))
+    }
+
+    fn bounds(&mut self, min: i64, max: i64) {
+        for bound in [min, max] {
+            self.count((bound << 1 ^ bound >> 63) as usize);
+        }
+    }
+
+    fn slots(&mut self, slots: &[u8]) {
+        if self.1 {
+            self.0.resize(self.0.len().next_multiple_of(SPILL_ALIGNMENT), 0);
+        }
+        self.0.extend_from_slice(slots);
     }
 
     fn bits(&mut self, bits: &BooleanBuffer) {

@@ -36,5 +36,9 @@ mod form {
     pub const IPC: u8 = 0x83;
 }
 
+/// In a spilled batch, slots are written as they lie in memory, from a multiple of this on, and are used where they
+/// are read to.
+const SPILL_ALIGNMENT: usize = 64;
+
 /// How deep lists are nested before IPC takes over. It bounds the decoder's recursion.
 const MAX_DEPTH: usize = 4;

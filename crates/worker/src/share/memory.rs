@@ -9,7 +9,7 @@ use std::sync::{
 };
 
 use arrow::datatypes::SchemaRef;
-use baton_columns::Batch;
+use baton_columns::{Allocator, Batch};
 use baton_host::{Disk, Host, Spilled};
 use baton_operators::Part;
 use baton_plan::{Placement, Plan, Scope, TableId};
@@ -17,9 +17,9 @@ use baton_plan::{Placement, Plan, Scope, TableId};
 use super::Prepared;
 use crate::message::{Fault, Setback};
 
-/// What the process takes before it has any rows, and what each compute thread needs to work with.
-const BASE_BYTES: u64 = 48 << 20;
-const THREAD_BYTES: u64 = 32 << 20;
+/// What the process takes apart from its tables: its code, and the rows in motion. And what each compute thread needs.
+const BASE_BYTES: u64 = 112 << 20;
+const THREAD_BYTES: u64 = 16 << 20;
 /// A join keeps its table's rows once more, in one piece, and an index.
 const LOOKUP_WEIGHT: u64 = 3;
 
@@ -83,7 +83,7 @@ impl Memory {
         let (rows, bytes) = (batch.rows(), batch.bytes());
         while !self.has_room(bytes, keeping) && self.prepared.evict_one() {}
         // With a full disk the rows stay in memory after all: that may cost time, where giving up would cost the run.
-        let spilled = (!self.has_room(bytes, keeping)).then(|| self.disk.spill(&batch.encode()).ok()).flatten();
+        let spilled = (!self.has_room(bytes, keeping)).then(|| self.spill(&batch)).flatten();
         let place = spilled.map_or_else(
             || {
                 let counted_bytes = bytes as u64 * keeping.weight;
@@ -93,6 +93,11 @@ impl Memory {
             Place::Disk,
         );
         Arc::new(Stash { rows, bytes, place })
+    }
+
+    fn spill(&self, batch: &Batch) -> Option<Box<dyn Spilled>> {
+        Allocator::be_frugal();
+        self.disk.spill(&batch.encode_to_spill()).ok()
     }
 
     /// Puts a whole part to rest. If it fits, it stays the very part that it is, with its indexes.
@@ -125,7 +130,7 @@ impl Stash {
         match &self.place {
             Place::Memory { batch, .. } => Ok(batch.clone()),
             Place::Disk(spilled) => {
-                let batch = spilled.read().ok().and_then(|bytes| Batch::decode(bytes).ok());
+                let batch = spilled.read().ok().and_then(|bytes| Batch::decode_spilled(bytes.into()).ok());
                 batch.ok_or(Fault::Setback(Setback::DamagedSpill))
             }
         }
