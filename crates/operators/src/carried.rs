@@ -16,7 +16,7 @@ use crate::{
 /// The table before the first iteration. A NULL key, or one that repeats, is an error.
 pub fn start(table: &CarriedTable, rows: &Part) -> Result<Part> {
     let part = Part::new(table.schema.clone(), vec![rows.whole()]);
-    let checked = check_keys(part.whole().project(&table.key).columns(), || Ok(index(table, &part)?.keys.table.len()));
+    let checked = check_keys(part.whole().project(&table.key).columns(), || Ok(index(table, &part)?.keys.count()));
     checked.map_err(|error| error.within(&format!("start of `{}`", table.name)))?;
     Ok(part)
 }
@@ -51,7 +51,7 @@ fn apply(table: &CarriedTable, old: &Part, update: &Batch) -> Result<Part> {
     let places = if old.rows() == 0 {
         vec![MISSING; update.rows()]
     } else {
-        index.keys.table.find(key.columns(), key.rows(), false)?
+        index.keys.find(key.columns(), key.rows(), false)?
     };
     let mut sources: Vec<u32> = (0..old.rows() as u32).collect();
     let mut replaced = 0;

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use arrow::datatypes::SchemaRef;
 use baton_columns::{Batch, Kernels};
-use baton_plan::Expr;
+use baton_plan::{Expr, ExprKind};
 use parking_lot::Mutex;
 
 use crate::{Result, join::Index};
@@ -63,6 +63,7 @@ impl Part {
 
     /// The index of this name. The first caller builds it, and any others wait for that.
     pub(crate) fn index(&self, name: IndexName, build: impl FnOnce(&Batch) -> Result<Index>) -> Result<Arc<Index>> {
+        let key = if let [Expr { kind: ExprKind::Column(at), .. }] = name.key[..] { Some(at) } else { None };
         let mut indexes = self.indexes.lock();
         let position = indexes.iter().position(|(known, _)| *known == name).unwrap_or_else(|| {
             indexes.push((name, Arc::default()));
@@ -70,7 +71,15 @@ impl Part {
         });
         let index = indexes[position].1.clone();
         drop(indexes);
-        index.get_or_init(|| build(&self.whole()).map(Arc::new)).clone()
+        index.get_or_init(|| build(&self.whole_by(key)).map(Arc::new)).clone()
+    }
+
+    /// All rows in one batch. Files are often sorted by a key, and their batches then only have to be put back in order.
+    fn whole_by(&self, key: Option<usize>) -> Batch {
+        let Some(key) = key.filter(|_| self.batches.len() > 1) else { return self.whole() };
+        let mut batches = self.batches.clone();
+        batches.sort_by_cached_key(|batch| batch.column(key).ints().map(|ints| ints.get(0)));
+        Batch::concat(&batches)
     }
 }
 

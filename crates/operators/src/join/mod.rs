@@ -3,6 +3,7 @@
 //! A result is a selection of each side, and no column is copied until a later operator reads it. Where each left row
 //! has at most one match, which is the usual look-up, the left's columns are passed on as they are.
 
+mod consecutive;
 mod index;
 mod pairs;
 
@@ -216,7 +217,7 @@ impl Operation for Join {
         let JoinSpec { nulls_match, kernels, .. } = *self.spec;
         // A right or full join must know which of the right's rows were found, which only ids tell.
         let found = match self.spec.keeps_right() && index.rows.rows() > 0 {
-            true => Found::Ids(index.keys.table.find(&key, left.rows(), nulls_match)?),
+            true => Found::Ids(index.keys.find(&key, left.rows(), nulls_match)?),
             false => index.find(&key, left.rows(), nulls_match, kernels)?,
         };
         let ids = match found {
