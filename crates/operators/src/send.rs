@@ -76,7 +76,7 @@ impl SenderSpec {
             _ => None,
         };
         let wanted_bytes = MOST_WAITING_BYTES.max(shards * WAITING_BYTES_EACH);
-        let most_waiting_bytes = (plan.sizing.table_bytes as usize / 32).clamp(1 << 20, wanted_bytes);
+        let most_waiting_bytes = (plan.sizing.table_bytes as usize / 32).clamp(FULL_BYTES, wanted_bytes);
         Self { edge, key, most_waiting_bytes, shards, prepared }
     }
 

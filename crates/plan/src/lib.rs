@@ -34,10 +34,15 @@ pub use stage::*;
 
 /// Plans a workflow. The same arguments give the same plan, in any process.
 pub fn plan(graph: Arc<Graph>, sizing: Sizing) -> Plan {
-    let facts = analysis::Facts::of(rewrite::rewrite(&graph, sizing));
+    let facts = analysis::Facts::of(rewrite::rewrite(&graph, sizing.all_rule_columns));
     let layout = layout::lay_out(&facts, sizing);
     let mut plan = cut::cut(graph, sizing, &facts, &layout);
     plan.validate();
     fingerprint::fingerprint_tables(&mut plan);
     plan
+}
+
+/// About the most memory that one of the workflow's operators needs, in all its shards together.
+pub fn footprint_bytes(graph: &Graph) -> u64 {
+    analysis::Facts::of(rewrite::rewrite(graph, false)).footprint_bytes() as u64
 }

@@ -56,6 +56,8 @@ pub(crate) struct Submission {
     /// About how many rows the run works on at a time.
     pub rows: u64,
     pub demand: Demand,
+    /// See [`baton_plan::footprint_bytes`].
+    pub footprint_bytes: u64,
     /// The state tables and the sinks, without rows.
     pub columns: SavedVersion,
     /// Makes the digest of each submission its own.
@@ -117,7 +119,8 @@ impl Submission {
         // A stream's rows are decoded anew in each iteration, which is far more work than a pass over prepared ones.
         let rows = graph.inputs.iter().map(|input| input.rows * if input.is_stream { 8 } else { 1 }).sum();
         let demand = admission::demand(request, &graph, rows, tuning);
-        Ok((Self { definition, inputs, rows, demand, columns, nonce }, graph))
+        let footprint_bytes = baton_plan::footprint_bytes(&graph);
+        Ok((Self { definition, inputs, rows, demand, footprint_bytes, columns, nonce }, graph))
     }
 }
 

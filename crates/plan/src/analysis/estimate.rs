@@ -68,15 +68,24 @@ fn number(expr: &Expr) -> Option<f64> {
     value.map(f64::abs).filter(|value| *value >= 1.0)
 }
 
+/// What is assumed of a condition.
+#[derive(Clone, Copy)]
+pub(super) enum Outlook {
+    /// That it drops most rows.
+    Likely,
+    /// That it drops none.
+    Worst,
+}
+
 /// Estimates each node from those that it reads.
-pub(super) fn estimates(scoped: &Scoped, limits: &[Option<usize>]) -> Vec<Estimate> {
+pub(super) fn estimates(scoped: &Scoped, limits: &[Option<usize>], outlook: Outlook) -> Vec<Estimate> {
     let graph = &scoped.graph;
     let domains = Domains::of(graph);
     let mut all = vec![Estimate::default(); graph.nodes.len()];
     // Each `start` comes first, since it tells the size of its table.
     let (once, later): (Vec<_>, Vec<_>) = (0..all.len()).partition(|node| scoped.scopes[*node] == Scope::Once);
     for id in once.into_iter().chain(later) {
-        let rows = rows(scoped, id, &all, limits[id]).clamp(1.0, MOST_ROWS);
+        let rows = rows(scoped, id, &all, limits[id], outlook).clamp(1.0, MOST_ROWS);
         let distinct = (0..graph.width(id)).map(|column| distinct(graph, &domains, &all, (id, column), rows).min(rows));
         let is_grouped = match &graph.nodes[id].relation {
             Relation::Input(_) => false,
@@ -117,10 +126,13 @@ fn state_rows(graph: &Graph, state: usize, all: &[Estimate]) -> f64 {
     all[graph.state[state].start].rows.clamp(1.0, MOST_STATE_ROWS)
 }
 
-fn rows(scoped: &Scoped, node: NodeId, all: &[Estimate], limit: Option<usize>) -> f64 {
+fn rows(scoped: &Scoped, node: NodeId, all: &[Estimate], limit: Option<usize>, outlook: Outlook) -> f64 {
     let graph = &scoped.graph;
-    let selectivity =
-        |is_grouped: bool| if is_grouped || scoped.scopes[node] == Scope::Once { SELECTIVITY } else { FLAGGED };
+    let selectivity = |is_grouped: bool| match outlook {
+        Outlook::Worst => 1.0,
+        Outlook::Likely if is_grouped || scoped.scopes[node] == Scope::Once => SELECTIVITY,
+        Outlook::Likely => FLAGGED,
+    };
     let limit = limit.map_or(f64::INFINITY, |limit| limit as f64);
     match &graph.nodes[node].relation {
         Relation::Input(input) => graph.inputs[*input].rows as f64,

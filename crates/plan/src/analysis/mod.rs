@@ -2,6 +2,7 @@
 
 mod domains;
 mod estimate;
+mod footprint;
 mod keys;
 mod needs;
 mod shortlist;
@@ -31,7 +32,7 @@ impl Facts {
         let limits = shortlist::limits(&scoped.graph);
         Self {
             needs: Needs::of(&scoped.graph),
-            estimates: estimate::estimates(&scoped, &limits),
+            estimates: estimate::estimates(&scoped, &limits, estimate::Outlook::Likely),
             limits,
             keys: keys::key_columns(&scoped.graph),
             scoped,

@@ -20,12 +20,12 @@ mod unions;
 
 pub(crate) use scopes::Scoped;
 
-use crate::{Graph, Node, NodeId, Sizing};
+use crate::{Graph, Node, NodeId};
 
 /// Applies every rewrite, and decides how often each node runs.
-pub(crate) fn rewrite(graph: &Graph, sizing: Sizing) -> Scoped {
+pub(crate) fn rewrite(graph: &Graph, all_rule_columns: bool) -> Scoped {
     let mut graph = merge::merge_equal_nodes(graph.clone());
-    if !sizing.all_rule_columns {
+    if !all_rule_columns {
         rule_columns::prune_rule_columns(&mut graph);
     }
     names::pass_names_back(&mut graph);

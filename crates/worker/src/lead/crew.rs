@@ -127,7 +127,8 @@ pub(super) fn layout(node: &Node, submission: &Submission, crew: &[Member]) -> L
     let to_spread = HEIRS.min(affordable(tuning.rows_per_spreading_shard)).min(MOST_SHARDS / crew.len());
     let shards_each = affordable(tuning.rows_per_shard).clamp(1, threads).max(to_spread / threads * threads);
     // The shards that are being worked on should take no more than half of the memory for tables.
-    let to_fit = (2 * threads as u64 * overflow(node, submission, crew)).min(MOST_SHARDS_EACH) as usize;
+    let working_bytes = submission.footprint_bytes.saturating_mul(2 * threads as u64) / crew.len() as u64;
+    let to_fit = working_bytes.div_ceil(node.memory.table_bytes().max(1)).min(MOST_SHARDS_EACH) as usize;
     Layout { homes: names(crew), shards: crew.len() * shards_each.max(to_fit), moved: BTreeMap::new() }
 }
 
@@ -149,5 +150,5 @@ fn threads(crew: &[Member]) -> usize {
 
 /// How many times over the run's rows may fill a worker's memory for tables: 0 if they fit.
 pub(super) fn overflow(node: &Node, submission: &Submission, crew: &[Member]) -> u64 {
-    submission.demand.bytes / crew.len() as u64 / node.memory.table_bytes().max(1)
+    submission.demand.bytes.max(submission.footprint_bytes) / crew.len() as u64 / node.memory.table_bytes().max(1)
 }
