@@ -10,7 +10,10 @@ pub struct Malformed(pub String);
 
 /// Writes `value`.
 pub fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value).expect("our types have no form that postcard lacks").into()
+    // A checkpoint's file has megabytes, which a growing buffer would copy twice more.
+    let encode = |bytes| postcard::to_extend(value, Vec::with_capacity(bytes));
+    let encoded = postcard::experimental::serialized_size(value).and_then(encode);
+    encoded.expect("our types have no form that postcard lacks").into()
 }
 
 /// Reads what [`encode`] wrote, and nothing more.

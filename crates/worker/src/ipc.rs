@@ -13,7 +13,8 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::Xxh3;
 
 pub(crate) fn encode(schema: &SchemaRef, batches: &[RecordBatch]) -> Result<Bytes, ArrowError> {
-    let mut writer = StreamWriter::try_new(Vec::new(), schema)?;
+    let likely_bytes = batches.iter().map(RecordBatch::get_array_memory_size).sum();
+    let mut writer = StreamWriter::try_new(Vec::with_capacity(likely_bytes), schema)?;
     batches.iter().try_for_each(|batch| writer.write(batch))?;
     Ok(writer.into_inner()?.into())
 }
