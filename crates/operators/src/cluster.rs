@@ -36,7 +36,10 @@ fn first_key(plan: &Plan, pipes: &[Pipe], origins: &[Option<usize>]) -> Option<V
     };
     pipes.iter().find_map(|pipe| match &pipe.operator {
         Operator::Aggregate(aggregation) => key(aggregation.keys.iter().collect()),
-        Operator::Window(window) => key(window.partition_by.iter().collect()),
+        Operator::Window(window) => key(window.partition_by.iter().collect()).map(|partition| {
+            let ascending = window.order_by.iter().map_while(|key| origin(&key.value).filter(|_| !key.descending));
+            partition.into_iter().chain(ascending).collect()
+        }),
         Operator::Join(table, join) if plan.tables[*table].placement == Placement::Sharded => {
             key(join.keys.iter().map(|(left, _)| left).collect())
         }

@@ -77,9 +77,14 @@ impl Shortlist {
         let (keys, order) = values.split_at(self.spec.key_types.len());
         let mut piece = Piece { groups: self.groups.insert(keys, rows.rows())?, rows, is_materialised: false };
         self.bars.resize(self.groups.len(), i64::MAX);
-        if self.kept_rows > 0
+        if (self.kept_rows > 0 || self.spec.limit == 1)
             && let Some(standings) = order.first().and_then(|first| self.standings(first))
         {
+            // If only the first row of a group matters, its best standing is its bar, and that needs no sort.
+            for (&group, &standing) in piece.groups.iter().zip(&standings).filter(|_| self.spec.limit == 1) {
+                let bar = &mut self.bars[group as usize];
+                *bar = standing.min(*bar);
+            }
             let has_chance = |row: usize| standings[row] <= self.bars[piece.groups[row] as usize];
             piece = piece.filter(&BooleanBuffer::collect_bool(standings.len(), has_chance));
         }
@@ -100,7 +105,7 @@ impl Shortlist {
 
     /// The candidates. It starts afresh.
     pub fn take(&mut self, iteration: &Iteration) -> Result<Vec<Batch>> {
-        if self.rows() > self.kept_rows.max(self.spec.limit) {
+        if self.rows() > self.kept_rows.max(self.spec.limit).max(self.groups.len()) {
             self.prune(iteration)?;
         }
         let old = std::mem::replace(self, Self::new(self.spec.clone()));

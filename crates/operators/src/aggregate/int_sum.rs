@@ -10,7 +10,7 @@ use baton_plan::AggregateCall;
 use super::{fold::Fold, grouping::Grouping};
 use crate::{
     Result,
-    sum::{WideSum, whole_results},
+    sum::{WideSum, has_plain_results, plain_results, whole_results},
 };
 
 /// A group's sum is `low + carries * 2^64`.
@@ -97,8 +97,8 @@ impl Fold for IntSums {
         counts: Option<&[i64]>,
         nulls: Option<NullBuffer>,
     ) -> Result<Column> {
-        if call.data_type == DataType::Int64 && counts.is_none() && self.carries.iter().all(|&carries| carries == 0) {
-            return Ok(int64_column(self.lows, nulls));
+        if has_plain_results(call) && self.carries.iter().all(|&carries| carries == 0) {
+            return plain_results(call, self.lows, counts, nulls);
         }
         self.carries.resize(self.lows.len(), 0);
         let wide = |(&low, &carries): (&i64, &i64)| WideSum {

@@ -3,6 +3,7 @@
 
 mod buckets;
 mod digits;
+mod radix;
 
 use std::ops::Range;
 
@@ -84,7 +85,9 @@ impl Order {
     /// `tied` and `digits` list the rows of all ties, end to end.
     fn sort_ties(&mut self, tied: &[u32], digits: &Digits, place_bits: u32) {
         let (mut words, mut offset) = (Vec::new(), 0);
-        let packing = Packing { place_bits, dropped_bits: (digits.bits + place_bits).saturating_sub(u64::BITS) };
+        let dropped_bits = (digits.bits + place_bits).saturating_sub(u64::BITS);
+        let packing =
+            Packing { value_bits: digits.bits - dropped_bits, place_bits, dropped_bits, kernels: self.kernels };
         for Tie { places, wanted } in std::mem::take(&mut self.ties) {
             let own = offset..offset + places.len();
             offset = own.end;
@@ -108,8 +111,10 @@ impl Order {
 /// A value and its place share one word, because plain integers sort fastest. The value may lose its lowest bits.
 #[derive(Clone, Copy)]
 struct Packing {
+    value_bits: u32,
     place_bits: u32,
     dropped_bits: u32,
+    kernels: Kernels,
 }
 
 impl Packing {
@@ -137,7 +142,11 @@ impl Packing {
                 }
             }
         }
-        words[..sorted].sort_unstable();
+        if sorted == words.len() && self.kernels == Kernels::Fast && radix::pays(sorted, self.value_bits) {
+            radix::sort(words, self.place_bits, self.value_bits);
+        } else {
+            words[..sorted].sort_unstable();
+        }
         if self.dropped_bits > 0 {
             for run in words[..sorted].chunk_by_mut(|a, b| (a ^ b) >> self.place_bits == 0) {
                 run.sort_unstable_by_key(|&word| values[self.place(word)]);

@@ -8,8 +8,8 @@ use arrow::{
     compute::{CastOptions, cast, cast_with_options},
     datatypes::{DataType, Decimal256Type, i256},
 };
-use baton_columns::Column;
-use baton_plan::{AggregateCall, EvalError};
+use baton_columns::{Column, Ints};
+use baton_plan::{AggregateCall, AggregateFunction, EvalError};
 
 use super::WideSum;
 use crate::Result;
@@ -35,6 +35,25 @@ pub(crate) fn float_results(
     match &call.data_type {
         DataType::Float64 => Ok(results),
         other => Ok(Column::from_arrow(&cast(&results.to_arrow()?, other)?)),
+    }
+}
+
+/// Whether [`plain_results`] can serve this `sum` or `avg` of integers.
+pub(crate) fn has_plain_results(call: &AggregateCall) -> bool {
+    use AggregateFunction::{Avg, Sum};
+    matches!((call.function, &call.data_type), (Sum, DataType::Int64) | (Avg, DataType::Float64))
+}
+
+/// As [`whole_results`], from sums that fit in 64 bits.
+pub(crate) fn plain_results(
+    call: &AggregateCall,
+    sums: Vec<i64>,
+    counts: Option<&[i64]>,
+    nulls: Option<NullBuffer>,
+) -> Result<Column> {
+    match counts {
+        Some(_) => float_results(call, sums.into_iter().map(|sum| sum as f64).collect(), counts, nulls),
+        None => Ok(Column::from_ints(DataType::Int64, Ints::new(sums), nulls)),
     }
 }
 

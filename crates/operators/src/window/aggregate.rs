@@ -14,7 +14,7 @@ use crate::{
     Result,
     keys::{Id, KeyTable},
     order::{Digits, Direction},
-    sum::{FloatSum, WideSum, float_results, float_terms, whole_results, wide_terms},
+    sum::{FloatSum, WideSum, float_results, float_terms, has_plain_results, plain_results, whole_results, wide_terms},
 };
 
 /// The result of `call` over each frame. `count(*)` has no values.
@@ -48,10 +48,10 @@ pub(super) fn over(
         return float_results(call, slider.slide(FloatSum::default(), step, FloatSum::round), counts, nulls);
     }
     let cannot_overflow = |ints: &&Ints| ints.min().unsigned_abs().max(ints.max().unsigned_abs()) < 1 << 32;
-    let is_plain_sum = is_stored_as_ints(values.data_type()) && call.data_type == DataType::Int64 && counts.is_none();
+    let is_plain_sum = is_stored_as_ints(values.data_type()) && has_plain_results(call);
     if let Some(ints) = values.ints().filter(cannot_overflow).filter(|_| is_plain_sum && kernels == Kernels::Fast) {
         let terms = ints.to_buffer::<i64>();
-        return Ok(int64(slider.sums(|row| terms[row]), nulls));
+        return plain_results(call, slider.sums(|row| terms[row]), counts, nulls);
     }
     let terms = wide_terms(values)?;
     let step =

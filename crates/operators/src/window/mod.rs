@@ -8,7 +8,7 @@ mod position;
 use std::sync::Arc;
 
 use arrow::compute::SortOptions;
-use baton_columns::{Batch, Column, Evaluator, Iteration, Kernels, Selection};
+use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels, Selection};
 use baton_plan::{Expr, WindowCall, WindowFunction};
 
 use self::{frame::RangeKey, layout::Layout};
@@ -38,11 +38,23 @@ impl WindowSpec {
         Self { window: window.clone(), keys: Evaluator::with_kernels(&keys, kernels), arguments, kernels }
     }
 
-    /// The rows in the window's order, and where its partitions and peers then lie.
-    fn sort(&self, batch: &Batch, keys: &[Column]) -> Result<(Selection, Layout)> {
-        let (partition_by, order_by) = keys.split_at(self.window.partition_by.len());
-        let (table, ids) = KeyTable::of(partition_by, batch.rows(), self.kernels)?;
-        let partitions = Buckets::new(&ids, table.len());
+    /// Whole partitions, with the results beside their rows. `keys` are those of `batch`.
+    fn evaluate(&self, batch: &Batch, keys: &[Column], partitions: Buckets, iteration: &Iteration) -> Result<Batch> {
+        let (order, layout) = self.sort(batch, keys, partitions)?;
+        let arranged = |column: &Column| order.as_ref().map_or_else(|| column.clone(), |order| column.take(order));
+        let first_key = keys.get(self.window.partition_by.len()).map(arranged);
+        let mut columns: Vec<Column> = batch.columns().iter().map(arranged).collect();
+        let sorted = Batch::new(columns.clone(), batch.rows());
+        for (call, arguments) in self.window.calls.iter().zip(&self.arguments) {
+            let arguments = arguments.evaluate(&sorted, iteration)?;
+            columns.push(self.compute(call, &arguments, first_key.as_ref(), &layout)?);
+        }
+        Ok(Batch::new(columns, batch.rows()))
+    }
+
+    /// The rows in the window's order, unless they are in it already; and where its partitions and peers then lie.
+    fn sort(&self, batch: &Batch, keys: &[Column], partitions: Buckets) -> Result<(Option<Selection>, Layout)> {
+        let order_by = &keys[self.window.partition_by.len()..];
         let mut order = Order::new(&partitions, usize::MAX, self.kernels);
         order.refine(order_by.iter().cloned().zip(self.window.order_by.iter().map(Direction::of)))?;
         let firsts = order.is_tied().into_iter().chain([false]).zip(0..).filter(|(is_tied, _)| !is_tied);
@@ -52,7 +64,8 @@ impl WindowSpec {
             order.refine(tie_breakers().map(|column| (column.clone(), Direction::ASCENDING)))?;
             order.split_zeros(keys.iter().chain(tie_breakers()))?;
         }
-        Ok((Selection::new(order.into_rows()), layout))
+        let rows = order.into_rows();
+        Ok(((!rows.is_sorted()).then(|| Selection::new(rows)), layout))
     }
 
     /// `arguments` and `first_key` are in the window's order, and so is the result.
@@ -136,14 +149,26 @@ impl Operation for Window {
         let Some(batch) = self.rows.take() else { return Ok(()) };
         let spec = &self.spec;
         let keys = spec.keys.evaluate(&batch, next.iteration)?;
-        let (order, layout) = spec.sort(&batch, &keys)?;
-        let first_key = keys.get(spec.window.partition_by.len()).map(|key| key.take(&order));
-        let sorted = batch.take(&order);
-        let mut columns = sorted.columns().to_vec();
-        for (call, arguments) in spec.window.calls.iter().zip(&spec.arguments) {
-            let arguments = arguments.evaluate(&sorted, next.iteration)?;
-            columns.push(spec.compute(call, &arguments, first_key.as_ref(), &layout)?);
+        let (table, ids) = KeyTable::of(&keys[..spec.window.partition_by.len()], batch.rows(), spec.kernels)?;
+        let (Buckets { rows, starts }, is_clustered) = (Buckets::new(&ids, table.len()), ids.is_sorted());
+        drop((table, ids));
+        // A few partitions at a time, so that the many passes over their rows stay in the cache.
+        let piece_rows = if spec.kernels == Kernels::Fast { BATCH_ROWS / 2 } else { usize::MAX };
+        let mut rest = &starts[..];
+        while let [first, _, ..] = *rest {
+            let count = rest.partition_point(|&start| (start - first) as usize <= piece_rows).max(2);
+            let places = first as usize..rest[count - 1] as usize;
+            let selection = (!is_clustered).then(|| Selection::new(rows[places.clone()].to_vec()));
+            let piece = |column: &Column| match &selection {
+                Some(selection) => column.take(selection),
+                None => column.slice(places.start, places.len()),
+            };
+            let starts = rest[..count].iter().map(|start| start - first).collect();
+            let partitions = Buckets { starts, ..Buckets::single(places.len()) };
+            let own = Batch::new(batch.columns().iter().map(piece).collect(), places.len());
+            next.emit(spec.evaluate(&own, &Vec::from_iter(keys.iter().map(piece)), partitions, next.iteration)?)?;
+            rest = &rest[count - 1..];
         }
-        next.emit(Batch::new(columns, sorted.rows()))
+        Ok(())
     }
 }

@@ -157,3 +157,19 @@ fn any_function_over_any_frame() {
         }
     });
 }
+
+#[test]
+fn many_rows_are_taken_a_few_partitions_at_a_time() {
+    for partition_of in [|row| row / 7, |row| row % 9000, |row| if row % 3 > 0 { -1 } else { row % 500 }] {
+        let table = Table::of_ints((0..50_000).map(|row: i64| [partition_of(row), row * 7919 % 1000, row]));
+        for_seeds(4, |random| {
+            let window = Window {
+                partition_by: table.columns(0..1),
+                order_by: table.any_order(random, 1..2),
+                tie_breakers: vec![2],
+                calls: vec![any_call(random, table.column(2), Some(&DataType::Int64))],
+            };
+            assert_eq!(Chain::new(vec![Operator::Window(window)]).agreed_rows(random, &table).unwrap().len(), 50_000);
+        });
+    }
+}

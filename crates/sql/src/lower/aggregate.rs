@@ -94,6 +94,13 @@ impl Site<'_, '_> {
             let cause = format!("this `{name}` in a subquery names only columns of the outer query");
             return Err(Problem::new(cause, "compute it in the outer query, or in a step of its own").near(name));
         }
+        // DataFusion averages integers as floats. Their own sum is as exact, and far cheaper.
+        if let (AggregateFunction::Avg, DataType::Float64, baton_plan::ExprKind::Cast(integers)) =
+            (function, &argument.data_type, &argument.kind)
+            && integers.data_type.is_signed_integer()
+        {
+            argument = (**integers).clone();
+        }
         if let Some(filter) = filter {
             argument = only_if(self.condition(filter)?, argument);
         }
