@@ -28,6 +28,8 @@ pub struct Sizing {
     pub workers: usize,
     /// How many shards its keys are hashed into; at least one for each worker.
     pub shards: usize,
+    /// How many compute threads each worker has, or has rows for.
+    pub threads: usize,
     /// Keeps every column that a rule could name, and not only those that one is likely to.
     pub all_rule_columns: bool,
     /// The memory that each worker has for its tables.

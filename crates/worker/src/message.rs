@@ -196,6 +196,8 @@ impl Open {
 pub(crate) struct Work {
     /// What each stage reads. Before the loop, a stage runs only if it is listed, be it with nothing to read.
     pub stages: BTreeMap<StageId, Vec<Piece>>,
+    /// Before the loop: the digest of the lead's plan, which all these numbers refer to.
+    pub plan: Option<Digest>,
     /// Before the loop: the tables that are needed.
     pub tables: BTreeMap<TableId, Supply>,
     /// Before the loop: for each sharded stage or table, the shards that want rows.

@@ -59,6 +59,7 @@ fn explain_file(workflow: WorkflowArgs, workers: usize, threads: usize, format: 
     let sizing = Sizing {
         workers,
         shards: workers * threads,
+        threads,
         all_rule_columns: false,
         table_bytes: 2 << 30,
         strategy: Strategy::default(),

@@ -61,6 +61,7 @@ impl Chain {
             sizing: Sizing {
                 workers: 1,
                 shards: SHARDS,
+                threads: 1,
                 all_rule_columns: false,
                 table_bytes: 1 << 30,
                 strategy: Strategy::default(),

@@ -72,7 +72,7 @@ impl Domains {
             _ if tables.iter().any(|(size, _)| *size > rows) => rows,
             _ if field.name().ends_with("id") || field.name().ends_with("key") => rows / 10.0,
             // The files would have shown a few values.
-            _ if variety.is_some() => rows.powf(2.0 / 3.0),
+            _ if variety.is_some() => libm::pow(rows, 2.0 / 3.0),
             _ => rows.sqrt(),
         };
         guess.min(rows).max(1.0)

@@ -1,4 +1,7 @@
 //! About how long things take, in nanoseconds on the busiest worker. Only the ratios matter.
+//!
+//! Every worker must come to the same plan, so logarithms and powers are `libm`'s: the platform's differ in their last
+//! bits from one processor to another.
 
 use super::spread::{Move, Spread};
 use crate::{Expr, Sizing, analysis::Estimate};
@@ -35,7 +38,6 @@ const HOT_SHARE: f64 = 0.3;
 pub(super) struct Prices {
     /// How many workers there are.
     pub workers: f64,
-    /// There is a shard for each thread.
     threads: f64,
     most_gathered_bytes: f64,
 }
@@ -54,7 +56,13 @@ impl Prices {
     pub fn new(sizing: Sizing) -> Self {
         let workers = sizing.workers.max(1) as f64;
         let most_gathered_bytes = MOST_GATHERED_BYTES.min(sizing.table_bytes as f64 / 4.0);
-        Self { most_gathered_bytes, workers, threads: (sizing.shards as f64 / workers).max(1.0) }
+        Self { most_gathered_bytes, workers, threads: sizing.threads.max(1) as f64 }
+    }
+
+    /// What to multiply the price of a broadcast by, if its size is a guess. It alone does not get cheaper with more
+    /// workers, so the wider the crew, the worse it is to have guessed too low.
+    pub fn broadcast_risk(&self) -> f64 {
+        (self.workers.sqrt() / 2.0).clamp(1.0, 4.0)
     }
 
     /// How many lanes have some of the rows.
@@ -100,7 +108,7 @@ fn share(spread: &Spread, takers: f64) -> f64 {
 
 /// Finding a row's match, or its group, by so many `keys` among so many `entries`.
 pub(super) fn probe(keys: usize, entries: f64) -> f64 {
-    let misses_cache = (entries / CACHED_ENTRIES).log2().clamp(0.0, 4.0);
+    let misses_cache = libm::log2(entries / CACHED_ENTRIES).clamp(0.0, 4.0);
     PROBE * keys.max(1) as f64 * (1.0 + misses_cache)
 }
 

@@ -71,8 +71,10 @@ impl Chooser<'_> {
 
         let [probing, looked_up] = [probe, lookup].map(|side| &self.facts.estimates[inputs[side]]);
         let values = probing.groups(&keys[probe]);
-        let asks =
-            Load { rows: probing.rows.min(values * self.prices.lanes(here)), row_bytes: 4.0 * join.keys.len() as f64 };
+        // A lane's keys are so many draws from the values, and it asks for each only once.
+        let lanes = self.prices.lanes(here);
+        let distinct = -values * libm::expm1(-probing.rows / lanes / values);
+        let asks = Load { rows: distinct * lanes, row_bytes: 4.0 * join.keys.len() as f64 };
         let matches = looked_up.rows / values.max(looked_up.groups(&keys[lookup]));
         let answers =
             Load { rows: asks.rows.min(values * self.prices.workers) * matches, ..self.load(inputs[lookup], lookup) };
@@ -119,6 +121,9 @@ impl Chooser<'_> {
                     Relation::State(_) | Relation::NewestState(_) => indexing,
                     _ => indexing + cost::STAGE,
                 };
+            }
+            if *how == Move::Broadcast && self.facts.scoped.scopes[input] == Scope::EachVersion && !is_prepared {
+                effort *= self.prices.broadcast_risk();
             }
             // A prepared side is moved before the loop, and keeps its index.
             cost += if is_prepared { self.amortised(effort) } else { effort };

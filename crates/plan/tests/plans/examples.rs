@@ -47,9 +47,15 @@ fn calibrate_scans_the_claims_once_and_scores_them_in_one_pass() {
 
 #[test]
 fn calibrate_on_a_fleet_sends_keys_and_broadcasts_nothing_in_the_loop() {
-    let plan = plan(compile(&example("calibrate"), 10_000_000_000), Sizing { shards: 400, ..sizing(400) });
-    let routes = exchanges(&plan);
-    assert!(routes.contains(&&Route::Answer) && !routes.contains(&&Route::Broadcast), "{plan}");
+    let wide = |workers: usize| {
+        let sizing = Sizing { shards: 16 * workers, threads: 1, ..sizing(workers) };
+        plan(compile(&example("calibrate"), 25_000_000 * workers as u64), sizing)
+    };
+    for plan in [64, 400].map(wide) {
+        let routes = exchanges(&plan);
+        assert!(routes.contains(&&Route::Answer) && !routes.contains(&&Route::Broadcast), "{plan}");
+    }
+    let plan = wide(400);
     let has_policies = |table: &&baton_plan::Table| table.schema.index_of("premium_cents").is_ok();
     assert!(plan.tables.iter().filter(has_policies).all(|table| table.placement == Placement::Sharded), "{plan}");
 }

@@ -26,7 +26,14 @@ fn compile(text: &str, claims: u64) -> Arc<Graph> {
 }
 
 fn sizing(workers: usize) -> Sizing {
-    Sizing { workers, shards: workers * 8, all_rule_columns: false, table_bytes: 2 << 30, strategy: Strategy::Cheapest }
+    Sizing {
+        workers,
+        shards: workers * 8,
+        threads: 8,
+        all_rule_columns: false,
+        table_bytes: 2 << 30,
+        strategy: Strategy::Cheapest,
+    }
 }
 
 /// The plan for ten million claims on four workers.

@@ -24,8 +24,14 @@ pub(crate) fn demand(request: &Submit, graph: &Arc<Graph>, rows: u64, tuning: &T
 
 /// Workflows whose loops read the same prepared tables with one size of crew do so with any.
 fn prepared_tables(graph: &Arc<Graph>, tuning: &Tuning) -> Digest {
-    let sizing =
-        Sizing { workers: 2, shards: 2, all_rule_columns: false, table_bytes: u64::MAX, strategy: tuning.strategy };
+    let sizing = Sizing {
+        workers: 2,
+        shards: 2,
+        threads: 1,
+        all_rule_columns: false,
+        table_bytes: u64::MAX,
+        strategy: tuning.strategy,
+    };
     let plan = baton_plan::plan(graph.clone(), sizing);
     let read = plan.stages.iter().filter(|stage| stage.scope != Scope::Once).flat_map(tables_read);
     let prepared =

@@ -144,7 +144,7 @@ pub(super) fn parts_each(node: &Node, submission: &Submission, crew: &[Member]) 
     (affordable / threads(crew)).max(1) * threads(crew)
 }
 
-fn threads(crew: &[Member]) -> usize {
+pub(super) fn threads(crew: &[Member]) -> usize {
     crew.iter().map(|member| member.threads).min().unwrap_or(1).max(1)
 }
 

@@ -102,6 +102,7 @@ impl Leading<'_> {
             sizing: Sizing {
                 workers: record.layout.homes.len(),
                 shards: record.layout.shards,
+                threads: crew::threads(self.crew).min(record.layout.shards / record.layout.homes.len()),
                 all_rule_columns: record.all_rule_columns,
                 table_bytes: node.memory.table_bytes(),
                 strategy: node.config.tuning.strategy,

@@ -29,7 +29,8 @@ pub(super) fn share_out(
 ) -> (Work, Vec<Work>) {
     let (plan, start) = (&*share.plan, &share.start);
     let own = vec![Work::default(); holdings.len()];
-    let mut preparation = Preparation { plan, start, submission, holdings, common: Work::default(), own };
+    let common = Work { plan: Some(share.plan_digest()), ..Work::default() };
+    let mut preparation = Preparation { plan, start, submission, holdings, common, own };
     let all_shards = BTreeSet::from_iter(0..plan.sizing.shards);
     let in_loop = plan.stages.iter().filter(|stage| stage.scope != Scope::Once);
     in_loop.flat_map(tables_read).for_each(|table| preparation.need(table, &all_shards));

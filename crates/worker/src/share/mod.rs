@@ -151,6 +151,10 @@ impl Share {
         self.pinned.lock().holdings()
     }
 
+    pub fn plan_digest(&self) -> Digest {
+        Digest::of(self.plan.to_string().as_bytes())
+    }
+
     pub fn hear_lead(&self) {
         *self.silent_checks.lock() = 0;
         self.hub.hear_lead();

@@ -47,6 +47,9 @@ pub(super) struct Opened {
 
 /// An `Open` has come round the back edge.
 pub(super) fn open(share: &Arc<Share>, Open { version, last, state: encoded_state, work }: Open) -> Result<(), Fault> {
+    if work.plan.is_some_and(|of_lead| of_lead != share.plan_digest()) {
+        return Err(Fault::garbled("this worker has made another plan than the lead: is it of another release?"));
+    }
     let state = decode_state(&encoded_state)?;
     let opened = Arc::new(Opened {
         share: share.clone(),
