@@ -71,6 +71,10 @@ impl Registry {
             let entry = Entry { record, revision: found.map(|found| found.revision) };
             let Some(newer) = seen.filter(|seen| is_behind(entry.record.as_ref(), seen)) else {
                 entry.record.iter().for_each(|record| self.witness.see(record.clone()));
+                // "There is no such run" must not be taken back either.
+                if let Some(tombstone) = entry.record.as_ref().filter(|record| record.deleted) {
+                    self.witness.vouch(tombstone).await;
+                }
                 return Ok(entry);
             };
             if was_consulted {
