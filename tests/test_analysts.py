@@ -41,7 +41,9 @@ class Office:
 
     def check(self, id):
         self.cluster.command("results", id, "--follow", "--out", self.folder / id)
-        oracle.run(oracle.Workflow.parse((self.folder / f"{id}.yaml").read_text()), self.data, self.folder / f"{id}-want")
+        oracle.run(
+            oracle.Workflow.parse((self.folder / f"{id}.yaml").read_text()), self.data, self.folder / f"{id}-want"
+        )
         oracle.compare(self.folder / f"{id}-want", self.folder / id)
 
     def queue(self):

@@ -9,6 +9,7 @@ import socket
 import ssl
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -117,6 +118,20 @@ def test_a_follower_is_cut_off_when_its_token_is_revoked(secured, folder):
         run.finish()
         later, errors = follower.communicate()
     assert (follower.returncode, later) == (1, "") and "revoked" in errors
+
+
+def test_a_waiting_request_is_refused_by_a_worker_that_nobody_else_asks(tmp_path):
+    with SecuredCluster(tmp_path, 3) as cluster, ThreadPoolExecutor() as pool:
+        eve, admin = cluster.token("eve"), cluster.analyst("root", "--admin")
+        admin.addresses = cluster.workers()[0]
+        run = FedRun(admin, cluster.data / "run")
+        run.advance(1)
+        waiting = pool.submit(cluster.request, "GET", f"/v1/runs/{run.id}/state?from=2&wait_ms=60000", eve, worker=2)
+        time.sleep(0.5)
+        admin.command("revoke", "eve")
+        time.sleep(1)
+        run.feed(2)
+        assert waiting.result().status == 401
 
 
 def test_without_a_quorum_an_analyst_is_still_told_why(tmp_path):

@@ -17,7 +17,7 @@ use crate::{answer::Answer, revoked::Revoked};
 
 /// What a secured worker needs to judge tokens.
 pub struct Guard {
-    credentials: Arc<Credentials>,
+    pub(crate) credentials: Arc<Credentials>,
     pub(crate) revoked: Revoked,
 }
 
@@ -82,7 +82,11 @@ pub(crate) async fn admit(
     if only_reads {
         // Side by side, so that a token costs a follower no time. Without a quorum, the list that we have must do:
         // analysts are owed the reason for the pause, and no rows can be read then.
-        let (response, _) = tokio::join!(next.run(request), guard.revoked.refresh_if_stale());
+        let (response, refreshed) = tokio::join!(next.run(request), guard.revoked.refresh_if_stale());
+        if refreshed.is_ok() {
+            // The request may have waited for a minute.
+            let _ = guard.revoked.refresh_if_stale().await;
+        }
         guard.revoked.check(&bearer)?;
         return Ok(response);
     }
@@ -90,6 +94,6 @@ pub(crate) async fn admit(
     guard.revoked.check(&bearer)?;
     let (method, path) = (request.method().clone(), request.uri().path().to_owned());
     let response = next.run(request).await;
-    tracing::info!(target: "baton::audit", by = bearer.name, %method, path, status = response.status().as_u16());
+    tracing::info!(target: "baton::audit", by = bearer.name, %method, path, status = response.status().as_u16(), "a change was asked for");
     Ok(response)
 }

@@ -16,7 +16,7 @@ use axum::{
 use baton_protocol::{
     Version,
     explanation::Explanation,
-    view::{Control, Page, Read, Refusal, Revoke, RunStatus, Submit, WorkerStatus},
+    view::{API_HEADER, API_VERSION, Control, Page, Read, Refusal, Revoke, RunStatus, Submit, WorkerStatus},
 };
 use baton_worker::{Terms, Worker};
 use serde::Deserialize;
@@ -25,6 +25,7 @@ use serde_json::{Value, json};
 use crate::{
     answer::{Answer, Refused},
     guard::{self, Caller, Guard},
+    metrics::{self, Metrics},
     state_json,
 };
 
@@ -36,9 +37,12 @@ const MAX_WAIT_MS: u64 = 60_000;
 
 /// Every route.
 pub fn router(worker: Worker, guard: Option<Arc<Guard>>) -> Router {
+    let metrics = Metrics::new(worker.clone(), guard.clone());
     Router::new()
         .route("/health", get(health))
         .route("/ready", get(ready))
+        .route("/openapi.yaml", get(openapi))
+        .merge(metrics.clone().routes())
         .route("/v1/runs", get(runs).post(submit))
         .route("/v1/runs/{id}", get(status).delete(delete))
         .route("/v1/runs/{id}/state", get(state))
@@ -53,6 +57,8 @@ pub fn router(worker: Worker, guard: Option<Arc<Guard>>) -> Router {
         .fallback(unknown)
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(middleware::from_fn_with_state(guard, guard::admit))
+        .layer(middleware::from_fn_with_state(metrics, metrics::count))
+        .layer(middleware::map_response(async |response: Response| ([(API_HEADER, API_VERSION)], response)))
         .layer(middleware::from_fn(in_own_task))
         .with_state(worker)
 }
@@ -65,6 +71,10 @@ async fn in_own_task(request: Request, next: Next) -> Response {
 
 async fn health() -> Json<Value> {
     Json(json!({ "version": env!("CARGO_PKG_VERSION") }))
+}
+
+async fn openapi() -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, "application/yaml")], include_str!("../../../docs/openapi.yaml"))
 }
 
 async fn ready(State(worker): State<Worker>) -> Answer<Json<Value>> {

@@ -5,13 +5,17 @@ mod commands;
 mod exposure;
 mod interrupt;
 mod launch;
+mod logging;
 mod node;
 mod show;
+mod stamp;
 
 use anyhow::Result;
 use baton_protocol::view::Control;
-use clap::{Parser, Subcommand};
-use commands::{check, control, demo, explain, generate, results, run, state, status, submit, trust, up, why};
+use clap::{CommandFactory, Parser, Subcommand};
+use commands::{
+    check, control, demo, describe, explain, generate, results, run, state, status, submit, trust, up, why,
+};
 use show::Format;
 
 #[global_allocator]
@@ -74,6 +78,10 @@ enum Command {
     Worker(node::WorkerArgs),
     /// Be a fleet's catalog, or one etcd member of it
     Catalog(node::CatalogArgs),
+    /// Print the script with which a shell completes these commands
+    Completions(describe::CompletionsArgs),
+    /// Print the JSON Schema of a workflow file, for an editor
+    Schema,
 }
 
 fn main() {
@@ -107,6 +115,8 @@ fn dispatch(command: Command, format: Format) -> Result<()> {
         Command::Revoke(args) => block_on(trust::revoke(args, format)),
         Command::Worker(args) => node::worker(args),
         Command::Catalog(args) => node::catalog(args),
+        Command::Completions(args) => describe::completions(args, Cli::command()),
+        Command::Schema => describe::schema(format),
     }
 }
 
@@ -121,5 +131,5 @@ fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
 
 #[test]
 fn the_arguments_are_well_formed() {
-    <Cli as clap::CommandFactory>::command().debug_assert();
+    Cli::command().debug_assert();
 }

@@ -1,10 +1,6 @@
 //! The processes that a cluster is made of.
 
-use std::{
-    fs::{self, File},
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use baton_api::Guard;
@@ -12,15 +8,14 @@ use baton_delivery::Connection;
 use baton_host::Host;
 use baton_worker::{Config, Worker};
 use tokio::net::TcpListener;
-use tracing_subscriber::{EnvFilter, Layer, filter::Targets, fmt, layer::SubscriberExt, util::SubscriberInitExt};
 
 use crate::{
     args::{parse_count, parse_size},
     exposure::{AllowData, Exposure},
     launch::{Parent, resources},
+    logging::{Logging, open_trace},
+    stamp,
 };
-
-const TRACE_TARGET: &str = "baton::trace";
 
 #[derive(clap::Args)]
 #[command(after_help = "BATON_POSTGRES_NAME=postgres://... gives sinks a connection called `name`.\n\
@@ -55,6 +50,8 @@ pub struct WorkerArgs {
     #[command(flatten)]
     data: AllowData,
     #[command(flatten)]
+    logging: Logging,
+    #[command(flatten)]
     parent: Parent,
 }
 
@@ -72,21 +69,28 @@ pub struct CatalogArgs {
     #[command(flatten)]
     exposure: Exposure,
     #[command(flatten)]
+    logging: Logging,
+    #[command(flatten)]
     parent: Parent,
 }
 
 pub fn catalog(args: CatalogArgs) -> Result<()> {
-    let CatalogArgs { dir, listen, members, exposure, parent } = args;
+    let CatalogArgs { dir, listen, members, exposure, logging, parent } = args;
     let listener = parent.attach()?;
-    start_logging(None);
+    logging.start(None);
     let credentials = exposure.credentials(&listen, &dialled_as(&listen))?;
+    stamp::check_format(&dir)?;
+    if !members.is_empty() {
+        stamp::check_etcd_scheme(&dir, credentials.is_some())?;
+    }
     baton_catalog::serve(baton_catalog::Options { dir, listen, members, listener, credentials })
 }
 
 pub fn worker(args: WorkerArgs) -> Result<()> {
     let inherited = args.parent.attach()?;
     let trace = std::env::var_os("BATON_TRACE").is_some_and(|value| !value.is_empty() && value != "0");
-    start_logging(trace.then(|| open_trace(&args.dir)).transpose()?);
+    stamp::check_format(&args.dir)?;
+    args.logging.start(trace.then(|| open_trace(&args.dir)).transpose()?);
     let threads = args.threads.unwrap_or_else(|| resources::threads_each(1));
     // These threads only move bytes and markers. Rows are worked on by the host's.
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -112,7 +116,9 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
         if let Some(roots) = args.data.roots(credentials.is_some(), &private)? {
             roots.enforce();
         }
-        tracing::info!(config.name, config.machine, config.address, config.memory_bytes, threads, "worker starts");
+        let Config { name, machine, address, memory_bytes, .. } = &config;
+        let (version, tls) = (env!("CARGO_PKG_VERSION"), credentials.is_some());
+        tracing::info!(name, machine, address, memory_bytes, threads, version, tls, "worker starts");
         let guard = match credentials {
             Some(credentials) => Some(Guard::start(credentials, catalog.clone(), host.disk.clone()).await),
             None => None,
@@ -147,23 +153,4 @@ fn configure(args: &WorkerArgs, bound: std::net::SocketAddr, trace: bool) -> Con
         trace,
         tuning: baton_worker::Tuning::from_env(),
     }
-}
-
-fn open_trace(dir: &Path) -> Result<File> {
-    let path = dir.join("trace.jsonl");
-    let file = fs::create_dir_all(dir).and_then(|()| File::options().create(true).append(true).open(&path));
-    file.with_context(|| format!("cannot write {}", path.display()))
-}
-
-/// Each event of the trace is one unbuffered write, so the file is complete up to a kill.
-fn start_logging(trace: Option<File>) {
-    let level = std::env::var("BATON_LOG").unwrap_or_else(|_| "info".into());
-    let filter = EnvFilter::new(format!("{level},{TRACE_TARGET}=off"));
-    let log = fmt::layer().with_ansi(false).log_internal_errors(false).with_writer(std::io::stderr).with_filter(filter);
-    let trace = trace.map(|file| {
-        let lines = fmt::layer().json().flatten_event(true).with_level(false).with_target(false);
-        let filter = Targets::new().with_target(TRACE_TARGET, tracing::Level::TRACE);
-        lines.log_internal_errors(false).with_writer(Arc::new(file)).with_filter(filter)
-    });
-    tracing_subscriber::registry().with(log).with(trace).init();
 }

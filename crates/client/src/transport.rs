@@ -6,7 +6,7 @@
 
 use std::{error::Error as _, time::Duration};
 
-use baton_protocol::view::Refusal;
+use baton_protocol::view::{API_HEADER, API_VERSION, Refusal};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use reqwest::{
@@ -138,6 +138,13 @@ impl Transport {
             builder = builder.json(json);
         }
         let mut response = builder.send().await.map_err(|error| broken(address, &error))?;
+        if let Some(version) = response.headers().get(API_HEADER).filter(|version| *version != API_VERSION) {
+            return Err(Error::Unreachable(format!(
+                "{address} has version {} of Baton's API, and this command version {API_VERSION}; install the \
+                 release that the cluster runs",
+                version.as_bytes().escape_ascii()
+            )));
+        }
         let mut body = Vec::with_capacity(response.content_length().unwrap_or(0).min(1 << 28) as usize);
         while let Some(chunk) = response.chunk().await.map_err(|error| broken(address, &error))? {
             body.extend_from_slice(&chunk);

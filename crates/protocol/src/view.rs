@@ -5,6 +5,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, Version, delivery::Delivery};
 
+/// Every answer has this header, with [`API_VERSION`].
+pub const API_HEADER: &str = "baton-api";
+
+/// Goes up with any change to a [`Page`], whose encoding has no room for either side to be newer.
+pub const API_VERSION: &str = "1";
+
 /// A request to run a workflow.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Submit {
@@ -40,6 +46,15 @@ pub enum Phase {
 }
 
 impl Phase {
+    /// Every phase.
+    pub const ALL: [Self; 6] =
+        [Self::Queued, Self::Running, Self::Paused, Self::Finished, Self::Failed, Self::Cancelled];
+
+    /// As in JSON.
+    pub fn name(self) -> &'static str {
+        ["queued", "running", "paused", "finished", "failed", "cancelled"][self as usize]
+    }
+
     /// Whether no further version will ever be saved.
     pub fn has_ended(self) -> bool {
         matches!(self, Self::Finished | Self::Failed | Self::Cancelled)
@@ -97,10 +112,27 @@ pub struct WorkerStatus {
     pub address: String,
     /// Whether it answered just now.
     pub up: bool,
+    /// Why it did not.
+    pub reason: Option<String>,
     /// Whether it has been asked to hand over its work and its copies.
     pub draining: bool,
     /// Whether it has done so, and can be stopped.
     pub drained: bool,
+}
+
+impl WorkerStatus {
+    /// All that [`WorkerStatus::state`] gives.
+    pub const STATES: [&str; 4] = ["up", "draining", "drained", "down"];
+
+    /// In a word.
+    pub fn state(&self) -> &'static str {
+        match self {
+            Self { drained: true, .. } => "drained",
+            Self { up: false, .. } => "down",
+            Self { draining: true, .. } => "draining",
+            _ => "up",
+        }
+    }
 }
 
 /// What a user can do to a run.

@@ -19,6 +19,7 @@ use rustls::{
 };
 use tokio::{net::TcpStream, time::timeout};
 use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor, TlsConnector, client, server};
+use x509_cert::{Certificate, der::Decode};
 
 use crate::{BadToken, Bearer, explain, now_ms, tls};
 
@@ -54,6 +55,7 @@ pub struct Credentials {
     from_nodes: Arc<ServerConfig>,
     from_clients: Arc<ServerConfig>,
     token_key: [u8; ED25519_KEY_BYTES],
+    expires_at_s: u64,
 }
 
 /// A connection to a worker's port.
@@ -83,6 +85,9 @@ impl Credentials {
                 anyhow!("nobody would accept a node at {address}: {}", in_words(io::Error::other(error)))
             })?;
 
+        let expires_at_s =
+            Certificate::from_der(&chain[0])?.tbs_certificate.validity.not_after.to_unix_duration().as_secs();
+
         let accepting = |callers: Arc<dyn ClientCertVerifier>, protocol: &[u8]| {
             let mut config = ServerConfig::builder_with_provider(tls::provider())
                 .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -101,7 +106,20 @@ impl Credentials {
         to_catalog.resumption = Resumption::disabled();
         let mut to_peers = to_catalog.clone();
         to_peers.alpn_protocols = vec![PEER_PROTOCOL.to_vec()];
-        Ok(Self { files, to_peers: Arc::new(to_peers).into(), to_catalog, from_nodes, from_clients, token_key })
+        Ok(Self {
+            files,
+            to_peers: Arc::new(to_peers).into(),
+            to_catalog,
+            from_nodes,
+            from_clients,
+            token_key,
+            expires_at_s,
+        })
+    }
+
+    /// When the certificate stops being accepted, in seconds since 1970.
+    pub fn expires_at_s(&self) -> u64 {
+        self.expires_at_s
     }
 
     /// For etcd, which reads them itself.

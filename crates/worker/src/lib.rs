@@ -21,8 +21,10 @@ mod share;
 mod shared;
 mod submission;
 mod tuning;
+mod vitals;
 
 pub use node::{Config, Worker};
 pub use requests::Terms;
 pub use submission::check;
 pub use tuning::Tuning;
+pub use vitals::Vitals;

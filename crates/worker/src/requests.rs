@@ -123,6 +123,7 @@ impl Worker {
             workers.push(WorkerStatus {
                 up: matches!(reply, Ok(Reply::Alive { .. })),
                 drained: matches!(reply, Ok(Reply::Alive { draining: true, idle: true })),
+                reason: reply.err().map(|error| error.to_string()),
                 draining: member.draining,
                 name: member.name,
                 machine: member.machine,

@@ -4,6 +4,7 @@ pub mod check;
 pub mod control;
 mod delivered;
 pub mod demo;
+pub mod describe;
 pub mod explain;
 pub mod generate;
 pub mod results;

@@ -72,20 +72,15 @@ fn list_runs(runs: &[RunStatus]) -> String {
         let saved = format!("{} of {}", run.saved_version, run.iterations);
         let reason = run.reason.as_ref().or(run.deliveries.iter().find_map(|delivery| delivery.reason.as_ref()));
         let reason = reason.and_then(|reason| reason.lines().next()).unwrap_or_default();
-        vec![run.id.clone(), run.name.clone(), run.owner.clone(), show::phase(run.phase), saved, reason.to_owned()]
+        vec![run.id.clone(), run.name.clone(), run.owner.clone(), run.phase.name().into(), saved, reason.to_owned()]
     };
     show::table(&["RUN", "WORKFLOW", "OWNER", "PHASE", "SAVED", "REASON"], runs.iter().map(row).collect())
 }
 
 fn list_workers(workers: &[WorkerStatus]) -> String {
     let row = |worker: &WorkerStatus| {
-        let state = match worker {
-            WorkerStatus { drained: true, .. } => "drained",
-            WorkerStatus { up: false, .. } => "down",
-            WorkerStatus { draining: true, .. } => "draining",
-            _ => "up",
-        };
-        vec![worker.name.clone(), worker.machine.clone(), worker.address.clone(), state.to_owned()]
+        let reason = worker.reason.clone().unwrap_or_default();
+        vec![worker.name.clone(), worker.machine.clone(), worker.address.clone(), worker.state().to_owned(), reason]
     };
-    show::table(&["WORKER", "MACHINE", "ADDRESS", "STATE"], workers.iter().map(row).collect())
+    show::table(&["WORKER", "MACHINE", "ADDRESS", "STATE", "REASON"], workers.iter().map(row).collect())
 }

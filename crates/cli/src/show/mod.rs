@@ -64,15 +64,11 @@ pub fn note(line: impl Display) {
     progress::above_the_bar(|| drop(io::stderr().write_all(format!("{line}\n").as_bytes())));
 }
 
-pub fn phase(phase: Phase) -> String {
-    format!("{phase:?}").to_lowercase()
-}
-
 /// Such as `paused at version 7 of 100: no catalog quorum`.
 pub fn standing(status: &RunStatus) -> String {
     let reason = status.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
     let limit = if status.phase == Phase::Finished { String::new() } else { format!(" of {}", status.iterations) };
-    format!("{} at version {}{limit}{reason}", phase(status.phase), status.saved_version)
+    format!("{} at version {}{limit}{reason}", status.phase.name(), status.saved_version)
 }
 
 /// Such as `queue is in the table reviews on claims_db up to version 7; waiting: the database does not answer`.

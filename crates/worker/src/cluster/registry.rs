@@ -15,6 +15,7 @@ use super::{
     amnesia::Amnesia,
     witness::{is_behind, is_news},
 };
+use crate::vitals::Chronicle;
 
 const PREFIX: &str = "runs/";
 
@@ -33,6 +34,7 @@ impl Entry {
 }
 
 pub(crate) struct Registry {
+    pub chronicle: Chronicle,
     host: Host,
     catalog: Arc<dyn Catalog>,
     fleet: Arc<Fleet>,
@@ -45,6 +47,7 @@ pub(crate) struct Registry {
 impl Registry {
     pub fn new(host: Host, catalog: Arc<dyn Catalog>, fleet: Arc<Fleet>, witness: Arc<Witness>) -> Self {
         Self {
+            chronicle: Chronicle::default(),
             amnesia: Amnesia::new(host.clone(), fleet.clone()),
             host,
             catalog,
@@ -140,6 +143,7 @@ impl Registry {
         let value = serde_json::to_vec(&record).expect("a record is plain data");
         let written = self.catalog.swap(&format!("{PREFIX}{}", record.run.id), entry.revision, value.into()).await;
         let Some(revision) = self.checked(written)? else { return Ok(None) };
+        self.chronicle.note(entry.record.as_ref(), &record);
         self.witness.see(record.clone());
         // So that the witnesses have it by the time that a client asks, or if none does.
         if is_news(entry.record.as_ref(), &record) {

@@ -58,6 +58,7 @@ pub(crate) struct Memory {
     /// The part of the budget that is for rows at rest.
     table_bytes: u64,
     held_bytes: Arc<AtomicU64>,
+    pub spilled_bytes: AtomicU64,
 }
 
 impl Memory {
@@ -65,11 +66,21 @@ impl Memory {
         let working_bytes = BASE_BYTES + THREAD_BYTES * host.runtime.threads() as u64;
         // A quarter of the rest is for operators, and for what the allocator has not given back yet.
         let table_bytes = (budget_bytes.saturating_sub(working_bytes) / 4 * 3).max(budget_bytes / 16);
-        Self { prepared: Prepared::new(table_bytes), disk: host.disk.clone(), table_bytes, held_bytes: Arc::default() }
+        Self {
+            prepared: Prepared::new(table_bytes),
+            disk: host.disk.clone(),
+            table_bytes,
+            held_bytes: Arc::default(),
+            spilled_bytes: 0.into(),
+        }
     }
 
     pub fn table_bytes(&self) -> u64 {
         self.table_bytes
+    }
+
+    pub fn held_bytes(&self) -> u64 {
+        self.held_bytes.load(Relaxed)
     }
 
     /// Whether so many more bytes would stay in memory.
@@ -84,6 +95,7 @@ impl Memory {
         while !self.has_room(bytes, keeping) && self.prepared.evict_one() {}
         // With a full disk the rows stay in memory after all: that may cost time, where giving up would cost the run.
         let spilled = (!self.has_room(bytes, keeping)).then(|| self.spill(&batch)).flatten();
+        self.spilled_bytes.fetch_add(spilled.as_ref().map_or(0, |_| bytes as u64), Relaxed);
         let place = spilled.map_or_else(
             || {
                 let counted_bytes = bytes as u64 * keeping.weight;

@@ -1,0 +1,33 @@
+//! The metrics that any process has, under their usual names. They are left out where there is no `/proc`.
+
+use std::fs;
+
+use super::Page;
+
+/// Linux shows processor time in these units, whatever its own clock does.
+const TICKS_PER_SECOND: f64 = 100.0;
+
+pub(super) fn add_to(page: &mut Page) {
+    if let Some(seconds) = cpu_seconds() {
+        page.single("process_cpu_seconds_total", "Processor time, in the kernel too.", seconds);
+    }
+    if let Some(bytes) = resident_bytes() {
+        page.single("process_resident_memory_bytes", "Resident memory.", bytes);
+    }
+    if let Ok(files) = fs::read_dir("/proc/self/fd") {
+        page.single("process_open_fds", "Open files and connections.", files.count());
+    }
+}
+
+fn cpu_seconds() -> Option<f64> {
+    let stat = fs::read_to_string("/proc/self/stat").ok()?;
+    // The program's name comes before these, in brackets, and may hold anything.
+    let user_and_kernel = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
+    Some(user_and_kernel.map(|ticks| ticks.parse::<f64>().ok()).sum::<Option<f64>>()? / TICKS_PER_SECOND)
+}
+
+fn resident_bytes() -> Option<u64> {
+    let status = fs::read_to_string("/proc/self/status").ok()?;
+    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
+    Some(line.trim_end_matches("kB").trim().parse::<u64>().ok()? << 10)
+}

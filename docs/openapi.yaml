@@ -1,0 +1,450 @@
+openapi: 3.1.0
+info:
+  title: Baton
+  version: "1"
+  description: |
+    Every worker serves all of this, so a client may ask any of them. Only after the status 503 is it worth asking
+    again, there or elsewhere, and every request is safe to repeat. Each answer has the header `Baton-Api`, with this
+    description's version. A cluster that is not secured speaks plain HTTP, and asks for no token.
+
+    In rows, a float that is not a finite number is the text `NaN`, `Infinity` or `-Infinity`.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+servers:
+  - url: "https://{worker}"
+    variables: {worker: {default: "127.0.0.1:7420"}}
+security: [{token: []}]
+
+paths:
+  /health:
+    get:
+      operationId: health
+      summary: "Whether the process is alive. It answers at once, whatever the state of the cluster."
+      security: []
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /ready:
+    get:
+      operationId: ready
+      summary: Whether the worker has joined the cluster. It waits up to 5 s for that.
+      security: []
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /openapi.yaml:
+    get:
+      operationId: openapi
+      summary: This description.
+      security: []
+      responses:
+        "200": {description: Done., content: {application/yaml: {}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /metrics:
+    get:
+      operationId: metrics
+      summary: "This worker's metrics, for Prometheus."
+      responses:
+        "200": {description: Done., content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /metrics/cluster:
+    get:
+      operationId: clusterMetrics
+      summary: Metrics of all runs and workers. Scrape it from one worker only.
+      responses:
+        "200": {description: Done., content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/runs:
+    get:
+      operationId: runs
+      summary: "Every run, by id."
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/RunStatus"}}}}}
+        default: {$ref: "#/components/responses/Refused"}
+    post:
+      operationId: submit
+      summary: "Submits a workflow, and answers once that is durable."
+      description: "If a run has the id already, no second one starts."
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Submit"}}}}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/RunStatus"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/runs/{id}:
+    get:
+      operationId: status
+      summary: One run.
+      parameters:
+        - $ref: "#/components/parameters/id"
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/RunStatus"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+    delete:
+      operationId: delete
+      summary: Removes a run and all that it released. For its owner or an admin.
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/orders"
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {type: "null"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/runs/{id}/{control}:
+    post:
+      operationId: control
+      summary: "Pauses, resumes or cancels a run. For its owner or an admin."
+      description: No version is saved after a pause or a cancel has been answered.
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - {name: control, in: path, required: true, schema: {enum: [pause, resume, cancel]}}
+        - $ref: "#/components/parameters/orders"
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/RunStatus"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/runs/{id}/state:
+    get:
+      operationId: state
+      summary: "Consecutive saved versions of the loop state. There may be more, or none yet."
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/wait_ms"
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/State"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/runs/{id}/page:
+    get:
+      operationId: page
+      summary: "The same, perhaps with the sinks' rows, as Arrow."
+      description: "The body is `Page` of crates/protocol/src/view.rs, in postcard's encoding. It is for Baton's own clients."
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/wait_ms"
+        - {name: sinks, in: query, schema: {type: boolean}, description: Whether to give the sinks' rows.}
+      responses:
+        "200": {description: Done., content: {application/x-postcard: {}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/runs/{id}/explain:
+    get:
+      operationId: explain
+      summary: "The run's plan, with what each part has done in the newest epoch."
+      parameters:
+        - $ref: "#/components/parameters/id"
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/runs/{id}/tables:
+    get:
+      operationId: tables
+      summary: The run's state tables and sinks.
+      parameters:
+        - $ref: "#/components/parameters/id"
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Tables"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/runs/{id}/sinks/{sink}:
+    get:
+      operationId: released
+      summary: A stretch of the rows that one saved version gave a sink.
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/sink"
+        - {name: version, in: query, schema: {type: integer}, description: "Left out, the newest that is saved."}
+        - {name: offset, in: query, schema: {type: integer}, description: How many rows to pass over.}
+        - {name: limit, in: query, schema: {type: integer}, description: At most 1000.}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Released"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/runs/{id}/sinks/{sink}/why:
+    get:
+      operationId: why
+      summary: "The versions in which a key appears in a sink, and the state that was in force."
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/sink"
+        - {name: key, in: query, required: true, schema: {type: array, items: {type: string}}, description: "`VALUE` or `COLUMN=VALUE`."}
+        - {name: from, in: query, schema: {type: integer}, description: "The first version to search. Left out, 1."}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Why"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/workers:
+    get:
+      operationId: workers
+      summary: "Every worker, by name."
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/WorkerStatus"}}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/workers/{name}/drain:
+    post:
+      operationId: drain
+      summary: Asks a worker to hand over its work and its copies. For an admin.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {type: "null"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/whoami:
+    get:
+      operationId: whoami
+      summary: Whose the token is.
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Caller"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/tokens/revoke:
+    post:
+      operationId: revoke
+      summary: Stops honouring someone's tokens. For an admin.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Revoke"}}}}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {type: "null"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: From `baton token`.}
+  parameters:
+    id: {name: id, in: path, required: true, schema: {type: string}}
+    sink: {name: sink, in: path, required: true, schema: {type: string}}
+    from: {name: from, in: query, schema: {type: integer, minimum: 1}, description: "The first version. Left out, the newest that is saved."}
+    wait_ms: {name: wait_ms, in: query, schema: {type: integer}, description: How long to wait for it to be saved. At most a minute counts.}
+    orders: {name: orders, in: query, schema: {type: integer}, description: "The run's `orders`, as last seen. If another has come since, the answer is 503."}
+  responses:
+    Refused:
+      description: Not done; but after 503, a change may or may not have been made.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Refusal"}}}
+  schemas:
+    Refusal:
+      type: object
+      minProperties: 1
+      maxProperties: 1
+      properties:
+        invalid: {type: string, description: "400. The request makes no sense, or does not fit the run's phase."}
+        unauthenticated: {type: string, description: 401. The token is missing or bad.}
+        forbidden: {type: string, description: 403. Only the run's owner or an admin may do that.}
+        not_found: {type: string, description: 404. There is no such thing.}
+        mistakes: {type: array, items: {$ref: "#/components/schemas/Mistake"}, description: 422. The workflow has mistakes.}
+        unavailable: {type: string, description: 503. This worker cannot answer now.}
+    Mistake:
+      type: object
+      required: [line, column, cause, hint]
+      properties:
+        line: {type: integer}
+        column: {type: integer}
+        cause: {type: string}
+        hint: {type: string}
+    Health:
+      type: object
+      required: [version]
+      properties:
+        version: {type: string, description: Baton's release.}
+    Caller:
+      type: object
+      required: [name, admin]
+      properties:
+        name: {type: [string, "null"], description: Null if the cluster is not secured.}
+        admin: {type: boolean}
+    Revoke:
+      type: object
+      required: [name, up_to_ms]
+      properties:
+        name: {type: string}
+        up_to_ms: {type: integer, description: "Tokens made up to this moment, in milliseconds since 1970."}
+    Submit:
+      type: object
+      required: [id, workflow, data]
+      properties:
+        id: {type: string, pattern: "^[A-Za-z0-9_-][A-Za-z0-9_.-]{0,127}$", description: Chosen by the client.}
+        workflow: {type: string, description: The text of the workflow file.}
+        data: {type: string, description: "The data root, as every worker sees it."}
+        owner: {type: string, description: A secured cluster goes by the token instead.}
+        workers: {type: [integer, "null"], description: "How many to use. Left out, the size of the input decides."}
+    RunStatus:
+      type: object
+      required: [id, uid, name, owner, phase, saved_version, reason, place, iterations, epoch, lead, workers, submitted_at_ms, orders, deliveries, unconfirmed]
+      properties:
+        id: {type: string}
+        uid: {type: string, description: Tells it from a deleted run that had the same id.}
+        name: {type: string, description: The workflow's name.}
+        owner: {type: string}
+        phase: {enum: [queued, running, paused, finished, failed, cancelled]}
+        saved_version: {type: integer, description: "The newest, or 0."}
+        reason: {type: [string, "null"], description: "Why it is waiting, paused or failed."}
+        place: {type: [integer, "null"], description: "Its place in the queue, from 1."}
+        iterations: {type: integer, description: The most that may run.}
+        epoch: {type: integer}
+        lead: {type: [string, "null"], description: The worker that holds Loop End.}
+        workers: {type: array, items: {type: string}}
+        submitted_at_ms: {type: integer}
+        orders: {type: integer, description: "How many submissions, pauses, resumes, cancels and deletes this id has had."}
+        deliveries: {type: array, items: {$ref: "#/components/schemas/Delivery"}}
+        unconfirmed: {type: boolean, description: "The catalog had no quorum, so this is only the newest that workers have seen."}
+    Delivery:
+      type: object
+      required: [sink, connection, table, version, reason]
+      properties:
+        sink: {type: string}
+        connection: {type: string}
+        table: {type: string}
+        version: {type: integer, description: "The newest that PostgreSQL was seen to have, or 0."}
+        reason: {type: [string, "null"], description: Why delivery waits.}
+    WorkerStatus:
+      type: object
+      required: [name, machine, host, address, up, reason, draining, drained]
+      properties:
+        name: {type: string}
+        machine: {type: string, description: Its label.}
+        host: {type: string}
+        address: {type: string}
+        up: {type: boolean, description: Whether it answered just now.}
+        reason: {type: [string, "null"], description: Why it did not.}
+        draining: {type: boolean}
+        drained: {type: boolean, description: Whether it can be stopped.}
+    State:
+      type: object
+      required: [status, versions]
+      properties:
+        status: {$ref: "#/components/schemas/RunStatus"}
+        versions: {type: array, items: {$ref: "#/components/schemas/StateVersion"}}
+    StateVersion:
+      type: object
+      required: [version, tables]
+      properties:
+        version: {type: integer}
+        tables: {type: object, additionalProperties: {type: array, items: {type: object}}, description: "Rows, by table."}
+    Tables:
+      type: object
+      required: [state, sinks]
+      properties:
+        state: {type: array, items: {$ref: "#/components/schemas/StateTable"}}
+        sinks: {type: array, items: {$ref: "#/components/schemas/Sink"}}
+    StateTable:
+      type: object
+      required: [name, columns, is_rule_set]
+      properties:
+        name: {type: string}
+        columns: {type: array, items: {type: string}}
+        is_rule_set: {type: boolean}
+    Sink:
+      type: object
+      required: [name, columns, key, rules_hit]
+      properties:
+        name: {type: string}
+        columns: {type: array, items: {type: string}}
+        key: {type: string, description: The column that a key without a name stands for.}
+        rules_hit: {type: array, items: {type: array, prefixItems: [{type: string}, {type: string}], items: false}, description: "Columns, each with its rule set."}
+    Rows:
+      type: object
+      required: [columns, rows, total]
+      properties:
+        columns: {type: array, items: {type: string}}
+        rows: {type: array, items: {type: object}}
+        total: {type: integer, description: With those that were left out.}
+    Released:
+      type: object
+      required: [version, table]
+      properties:
+        version: {type: integer}
+        table: {$ref: "#/components/schemas/Rows"}
+    Why:
+      type: object
+      required: [status, key, appearances, next]
+      properties:
+        status: {$ref: "#/components/schemas/RunStatus"}
+        key: {type: array, items: {type: array, prefixItems: [{type: string}, {type: string}], items: false}, description: Columns and values.}
+        appearances: {type: array, items: {$ref: "#/components/schemas/Appearance"}}
+        next: {type: integer, description: The version to go on from.}
+    Appearance:
+      type: object
+      required: [version, found, in_force]
+      properties:
+        version: {type: integer}
+        found: {$ref: "#/components/schemas/Rows"}
+        in_force: {type: array, items: {$ref: "#/components/schemas/InForce"}}
+    InForce:
+      type: object
+      required: [name, matched_by, hits, table]
+      properties:
+        name: {type: string, description: A state table.}
+        matched_by: {type: array, items: {type: string}, description: Its rows agree with the sink's in these columns.}
+        hits: {type: [integer, "null"], description: How many rules hit. They come first.}
+        table: {$ref: "#/components/schemas/Rows"}
+    Explanation:
+      type: object
+      required: [status, first_version, versions, absent, once, in_loop, stages, edges]
+      properties:
+        status: {$ref: "#/components/schemas/RunStatus"}
+        first_version: {type: integer, description: The epoch's first.}
+        versions: {type: integer, description: How many all workers have finished in it.}
+        absent: {type: array, items: {type: string}, description: Workers whose figures are missing.}
+        once: {$ref: "#/components/schemas/Part"}
+        in_loop: {$ref: "#/components/schemas/Part"}
+        stages: {type: array, items: {$ref: "#/components/schemas/Stage"}}
+        edges: {type: array, items: {$ref: "#/components/schemas/Edge"}}
+    Part:
+      type: object
+      required: [elapsed_s, steps, workers]
+      properties:
+        elapsed_s: {type: number}
+        steps: {type: array, items: {$ref: "#/components/schemas/Step"}, description: The dearest first.}
+        workers: {type: array, items: {$ref: "#/components/schemas/Effort"}, description: The busiest first.}
+    Step:
+      type: object
+      required: [name, rows, bytes, network_bytes, busy_s]
+      properties:
+        name: {type: string}
+        rows: {type: integer}
+        bytes: {type: integer}
+        network_bytes: {type: integer}
+        busy_s: {type: number, description: "Compute threads' time, added up."}
+    Effort:
+      type: object
+      required: [worker, busy_s, network_bytes]
+      properties:
+        worker: {type: string}
+        busy_s: {type: number}
+        network_bytes: {type: integer}
+    Stage:
+      type: object
+      required: [when, title, reads_state, rows, bytes, busy_s, reading_s, done_after_s, slowest, progress, operators]
+      properties:
+        when: {enum: [once, in_loop, until]}
+        title: {type: string}
+        reads_state: {type: boolean}
+        rows: {type: integer}
+        bytes: {type: integer}
+        busy_s: {type: number}
+        reading_s: {type: number}
+        done_after_s: {type: number}
+        slowest: {oneOf: [{type: array, prefixItems: [{type: string}, {type: number}], items: false}, {type: "null"}]}
+        progress: {oneOf: [{$ref: "#/components/schemas/Progress"}, {type: "null"}]}
+        operators: {type: array, items: {$ref: "#/components/schemas/Operator"}}
+    Progress:
+      type: object
+      required: [oldest, newest, behind]
+      properties:
+        oldest: {type: integer, description: The oldest version that some worker has yet to finish.}
+        newest: {type: integer, description: The newest that some worker has begun.}
+        behind: {type: [string, "null"], description: A worker that the others wait for.}
+    Operator:
+      type: object
+      required: [line, step, rows_in, rows_out, busy_s, edge]
+      properties:
+        line: {type: string}
+        step: {type: string}
+        rows_in: {type: integer}
+        rows_out: {type: integer}
+        busy_s: {type: number}
+        edge: {type: [integer, "null"], description: The edge that it sends down.}
+    Edge:
+      type: object
+      required: [from, readers, end, is_feedback, crosses_network, rows, bytes, network_bytes, blocked_s, blocked_lanes, markers]
+      properties:
+        from: {type: integer, description: A stage.}
+        readers: {type: array, items: {type: integer}}
+        end: {type: [string, "null"]}
+        is_feedback: {type: boolean}
+        crosses_network: {type: boolean}
+        rows: {type: integer}
+        bytes: {type: integer}
+        network_bytes: {type: integer}
+        blocked_s: {type: number, description: How long lanes have waited for credit.}
+        blocked_lanes: {type: integer}
+        markers: {type: array, items: {type: array, prefixItems: [{type: integer}, {type: integer}], items: false}, description: "Versions, and how many senders have closed each."}
