@@ -38,7 +38,7 @@ pub struct RunArgs {
 pub struct WorkflowArgs {
     /// The workflow's YAML file
     pub file: PathBuf,
-    /// The folder that the workflow's inputs are in
+    /// Where the workflow's inputs are: a folder, or s3://bucket/prefix
     #[arg(long, value_name = "ROOT")]
     pub data: String,
 }

@@ -37,7 +37,15 @@ pub enum InputError {
         /// The first difference.
         difference: String,
     },
-    /// The operating system refused.
+    /// An object store refused. In mid-run that counts as transient: credentials expire, and are replaced.
+    #[error("cannot read `{path}`: {cause}; check the AWS_* variables of the workers")]
+    Denied {
+        /// The object or folder.
+        path: String,
+        /// The store's answer.
+        cause: String,
+    },
+    /// The operating system refused, or an object store did not answer.
     #[error("cannot read `{path}`: {cause}")]
     Io {
         /// The file or folder.
@@ -52,7 +60,7 @@ pub enum InputError {
 impl InputError {
     /// Whether this is the machine's trouble and not the data's, so that trying again, or elsewhere, may work.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Io { transient: true, .. })
+        matches!(self, Self::Io { transient: true, .. } | Self::Denied { .. })
     }
 
     pub(crate) fn path(path: &str, problem: impl Display) -> Self {
@@ -69,6 +77,10 @@ impl InputError {
 
     pub(crate) fn columns(path: &str, difference: impl Display) -> Self {
         Self::Columns { path: path.into(), difference: difference.to_string() }
+    }
+
+    pub(crate) fn denied(path: &str, cause: impl Display) -> Self {
+        Self::Denied { path: path.into(), cause: cause.to_string() }
     }
 
     pub(crate) fn io(path: &str, error: io::Error) -> Self {

@@ -14,12 +14,28 @@ pub struct File {
     pub path: String,
     /// Its size.
     pub bytes: u64,
-    pub(crate) modified_ns: i64,
+    pub(crate) revision: Revision,
     /// A hash of its end, which in Parquet holds every column chunk's size and range of values. Files of a stream's
     /// batch are pinned unopened, and have none.
     pub(crate) tail_hash: Option<u64>,
     pub(crate) layout: Layout,
     pub(crate) witness: Witness,
+}
+
+impl File {
+    /// Whether it is in a bucket. Then no row group is cut: each piece would ask for the header of every page before it.
+    pub(crate) fn is_object(&self) -> bool {
+        matches!(self.revision, Revision::Object { .. })
+    }
+}
+
+/// What tells one write of a file from another.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) enum Revision {
+    /// In a folder: when it was last written, in nanoseconds since 1970.
+    Modified(i64),
+    /// In a bucket: its ETag, and its version if the bucket keeps them.
+    Object { tag: String, version: Option<String> },
 }
 
 /// A file's format, and where it is best cut.

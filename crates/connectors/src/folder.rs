@@ -21,11 +21,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     File, InputError, confine,
     error::Result,
-    file::{Layout, Witness},
+    file::{Layout, Revision, Witness},
+    names,
 };
-
-/// Enough for the footer of most Parquet files.
-const TAIL_BYTES: u64 = 16 << 10;
 
 /// Tells this machine from others.
 static MACHINE: LazyLock<u64> = LazyLock::new(|| {
@@ -50,49 +48,19 @@ pub(crate) fn list(root: &Path, path: &str) -> Result<Vec<File>> {
     let names = match confine::with(root.join(path), names_in) {
         Ok(names) => names,
         Err(error) if error.kind() == ErrorKind::NotADirectory => {
-            let unknown = || InputError::path(path, "is neither a .parquet file nor a .csv file");
-            return Ok(vec![describe(root, path.into(), layout_of(path)?.ok_or_else(unknown)?, witness)?]);
+            return Ok(vec![describe(root, path.into(), names::layout_of_single(path)?, witness)?]);
         }
         Err(error) if error.kind() == ErrorKind::NotFound => {
             return Err(InputError::path(path, format!("does not exist in {}", root.display())));
         }
         Err(error) => return Err(InputError::io(path, error)),
     };
-    let mut files = Vec::new();
-    for name in &names {
-        let file = if path.is_empty() { name.clone() } else { format!("{path}/{name}") };
-        if let Some(layout) = layout_of(&file)? {
-            files.push(describe(root, file, layout, witness)?);
-        }
-    }
-    if let ([], [other, ..]) = (&files[..], &names[..]) {
-        return Err(InputError::path(path, format!("holds no .parquet or .csv file, only others, such as `{other}`")));
-    }
-    if files.iter().any(|file| file.layout != files[0].layout) {
-        return Err(InputError::path(path, "holds both Parquet and CSV files; keep one kind in a folder"));
-    }
-    Ok(files)
+    let files = names::data_files(path, names)?;
+    files.into_iter().map(|(file, layout)| describe(root, file, layout, witness)).collect()
 }
 
-/// Names that begin with `_` or `.` are, by custom, not data.
 fn names_in(folder: PathBuf) -> io::Result<Vec<String>> {
-    let names = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
-    let mut names = names.collect::<io::Result<Vec<_>>>()?;
-    names.retain(|name| !name.starts_with(['_', '.']));
-    names.sort_unstable();
-    Ok(names)
-}
-
-fn layout_of(path: &str) -> Result<Option<Layout>> {
-    match path.to_ascii_lowercase().rsplit('.').take(2).collect::<Vec<_>>()[..] {
-        ["parquet" | "parq" | "pq", _] => Ok(Some(Layout::Parquet { row_groups: None })),
-        ["csv", _] => Ok(Some(Layout::Csv { cuts: Vec::new() })),
-        // To pass over these, like a stray README, would lose rows without a word.
-        ["gz" | "zst" | "bz2" | "xz" | "zip", "csv" | "parquet"] => {
-            Err(InputError::path(path, "is compressed as a whole, which Baton cannot read; unpack it"))
-        }
-        _ => Ok(None),
-    }
+    fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
 }
 
 fn describe(root: &Path, path: String, layout: Layout, witness: Witness) -> Result<File> {
@@ -100,7 +68,8 @@ fn describe(root: &Path, path: String, layout: Layout, witness: Witness) -> Resu
     if !metadata.is_file() {
         return Err(InputError::path(&path, "is not a file; folders inside an input's folder are not read"));
     }
-    Ok(File { path, bytes: metadata.len(), modified_ns: modified_ns(&metadata), tail_hash: None, layout, witness })
+    let revision = Revision::Modified(modified_ns(&metadata));
+    Ok(File { path, bytes: metadata.len(), revision, tail_hash: None, layout, witness })
 }
 
 fn modified_ns(metadata: &Metadata) -> i64 {
@@ -108,16 +77,14 @@ fn modified_ns(metadata: &Metadata) -> i64 {
 }
 
 /// A pinned file, open for reading.
-pub(crate) struct OpenFile {
-    pub path: String,
-    pub bytes: u64,
-    /// Its last bytes.
-    pub tail: Bytes,
+pub(crate) struct LocalFile {
+    path: String,
+    bytes: u64,
     modified_ns: i64,
     handle: fs::File,
 }
 
-impl OpenFile {
+impl LocalFile {
     /// Opens a file, if it is still as it was pinned.
     pub fn open(root: &Path, file: &File) -> Result<Self> {
         let path = &file.path;
@@ -133,29 +100,13 @@ impl OpenFile {
         // Unlike the modification time, the time of the last change of any kind cannot be set back.
         let touched_ns = metadata.ctime().saturating_mul(1_000_000_000).saturating_add(metadata.ctime_nsec());
         let is_untouched_copy = file.witness.machine != *MACHINE && touched_ns < file.witness.time_ns;
-        if modified_ns != file.modified_ns && !is_untouched_copy {
+        if Revision::Modified(modified_ns) != file.revision && !is_untouched_copy {
             return Err(InputError::changed(path, "it has been written again"));
         }
-        let mut open = Self { path: path.clone(), bytes, tail: Bytes::new(), modified_ns, handle };
-        open.tail = open.read(bytes.saturating_sub(TAIL_BYTES), bytes.min(TAIL_BYTES))?;
-        if file.tail_hash.is_some_and(|hash| hash != open.tail_hash()) {
-            return Err(InputError::changed(path, "its contents differ"));
-        }
-        Ok(open)
+        Ok(Self { path: path.clone(), bytes, modified_ns, handle })
     }
 
-    pub fn tail_hash(&self) -> u64 {
-        xxh3_64(&self.tail)
-    }
-
-    /// Exactly `length` bytes. The range may come from a damaged file, so it is checked before memory is taken.
     pub fn read(&self, offset: u64, length: u64) -> Result<Bytes> {
-        if offset.checked_add(length).is_none_or(|end| end > self.bytes) {
-            return Err(InputError::damaged(&self.path, "it refers to bytes beyond its end"));
-        }
-        if let Some(start) = offset.checked_sub(self.bytes - self.tail.len() as u64) {
-            return Ok(self.tail.slice(start as usize..(start + length) as usize));
-        }
         let mut buffer = vec![0; length as usize];
         self.handle.read_exact_at(&mut buffer, offset).map_err(|error| match error.kind() {
             ErrorKind::UnexpectedEof => InputError::changed(&self.path, "it was cut short while it was being read"),
@@ -177,13 +128,15 @@ impl OpenFile {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::storage::{OpenFile, Storage};
 
     /// A file as another machine pinned its own copy, `later_ns` after this one was made.
     fn pinned_elsewhere(root: &Path, contents: &str, later_ns: i64) -> File {
         fs::write(root.join("a.csv"), "a\n1\n").unwrap();
         let mut file = list(root, "a.csv").unwrap().remove(0);
-        file.witness = Witness { machine: !*MACHINE, time_ns: file.modified_ns + later_ns };
-        file.modified_ns -= 5;
+        let written_ns = modified_ns(&fs::metadata(root.join("a.csv")).unwrap());
+        file.witness = Witness { machine: !*MACHINE, time_ns: written_ns + later_ns };
+        file.revision = Revision::Modified(written_ns - 5);
         file.tail_hash = Some(xxh3_64(contents.as_bytes()));
         file
     }
@@ -191,8 +144,8 @@ mod tests {
     #[test]
     fn another_machines_copy_is_read_only_if_it_is_alike_and_older_than_the_pin() {
         let root = tempfile::tempdir().unwrap();
-        let opens =
-            |contents, later_ns| OpenFile::open(root.path(), &pinned_elsewhere(root.path(), contents, later_ns));
+        let storage = Storage::Folder(root.path().into());
+        let opens = |contents, later_ns| OpenFile::open(&storage, &pinned_elsewhere(root.path(), contents, later_ns));
         assert!(opens("a\n1\n", 1_000_000_000).is_ok());
         assert!(matches!(opens("a\n2\n", 1_000_000_000), Err(InputError::Changed { .. })));
         assert!(matches!(opens("a\n1\n", -1), Err(InputError::Changed { .. })));

@@ -13,6 +13,11 @@ pub(crate) fn map<T: Sync, R: Send>(items: &[T], grain: usize, work: impl Fn(&T)
         return items.iter().map(work).collect();
     }
     let threads = thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS).min(items.len() / grain);
+    map_on(threads, items, work)
+}
+
+/// The same, on so many threads.
+pub(crate) fn map_on<T: Sync, R: Send>(threads: usize, items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
     let next = AtomicUsize::new(0);
     let take_turns = || -> Vec<(usize, R)> {
         let turns = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));

@@ -1,18 +1,17 @@
 //! Reads a split, one piece after another.
 
-use std::{path::PathBuf, sync::Arc, vec};
+use std::{sync::Arc, vec};
 
 use arrow::{array::RecordBatch, datatypes::SchemaRef};
-use baton_datagen::Spec;
 
 use crate::{
     InputError, Split, csv,
     error::Result,
     file::Layout,
-    folder::OpenFile,
     parquet,
     root::{Root, inside},
     split::Piece,
+    storage::OpenFile,
     synthetic,
 };
 
@@ -20,7 +19,7 @@ use crate::{
 ///
 /// A file is checked for changes once more after its last batch, so what was read counts only once the end is reached.
 pub struct Reader {
-    source: Source,
+    root: Root,
     wanted: Wanted,
     pieces: vec::IntoIter<Piece>,
     current: Option<Current>,
@@ -38,11 +37,6 @@ pub(crate) trait Decoder: Send {
     fn next_batch(&mut self) -> Result<Option<RecordBatch>>;
 }
 
-enum Source {
-    Folder(PathBuf),
-    Synthetic(Spec),
-}
-
 struct Current {
     decoder: Box<dyn Decoder>,
     file: Option<Arc<OpenFile>>,
@@ -51,12 +45,8 @@ struct Current {
 /// Reads the `columns` of `schema`, in that order, from a split. Every file must have exactly the columns of `schema`.
 /// Text may come as `Utf8`, `Utf8View` or a dictionary, and differently in each batch.
 pub fn read(root: &str, split: &Split, schema: &SchemaRef, columns: &[usize]) -> Result<Reader, InputError> {
-    let source = match Root::parse(root)? {
-        Root::Folder(folder) => Source::Folder(folder.into()),
-        Root::Synthetic(spec) => Source::Synthetic(spec),
-    };
     let wanted = Wanted { schema: schema.clone(), columns: columns.into() };
-    Ok(Reader { source, wanted, pieces: split.pieces.clone().into_iter(), current: None })
+    Ok(Reader { root: Root::parse(root)?, wanted, pieces: split.pieces.clone().into_iter(), current: None })
 }
 
 impl Iterator for Reader {
@@ -93,13 +83,13 @@ impl Reader {
     fn open(&self, piece: &Piece) -> Result<Current> {
         inside(&piece.file.path)?;
         let wanted = self.wanted.clone();
-        let root = match &self.source {
-            Source::Folder(root) => root,
-            Source::Synthetic(spec) => {
+        let storage = match &self.root {
+            Root::Files(storage) => storage,
+            Root::Synthetic(spec) => {
                 return Ok(Current { decoder: Box::new(synthetic::Rows::new(spec, piece, wanted)?), file: None });
             }
         };
-        let file = Arc::new(OpenFile::open(root, &piece.file)?);
+        let file = Arc::new(OpenFile::open(storage, &piece.file)?);
         let decoder: Box<dyn Decoder> = match piece.file.layout {
             Layout::Csv { .. } => Box::new(csv::Rows::new(file.clone(), piece, wanted)?),
             _ => Box::new(parquet::Rows::new(file.clone(), piece, wanted)?),

@@ -1,38 +1,45 @@
-//! Data roots. Each kind of storage is one variant of [`Root`].
+//! Data roots, as a user writes them.
 
-use std::path::Path;
+use std::time::Duration;
 
 use baton_datagen::Spec;
 
-use crate::{InputError, confine, error::Result, synthetic};
+use crate::{InputError, confine, error::Result, s3, storage::Storage, synthetic};
 
 /// Where a run's inputs are.
-pub(crate) enum Root<'a> {
-    /// A folder that every worker sees at this path.
-    Folder(&'a Path),
+pub(crate) enum Root {
+    /// A folder, or a prefix in a bucket.
+    Files(Storage),
     /// `synthetic:claims=N,seed=S`: the claims tables, made up as they are read.
     Synthetic(Spec),
 }
 
-impl<'a> Root<'a> {
-    pub fn parse(root: &'a str) -> Result<Self> {
+impl Root {
+    pub fn parse(root: &str) -> Result<Self> {
         confine::check_root(root)?;
         if let Some(settings) = root.strip_prefix("synthetic:") {
             return synthetic::parse(settings).map(Root::Synthetic).ok_or_else(|| {
                 InputError::path(root, "is not a synthetic data root; write it like `synthetic:claims=1000000,seed=1`")
             });
         }
-        if root.contains("://") {
-            return Err(InputError::path(root, "is a kind of data root that Baton cannot read yet; use a folder"));
+        if let Some((scheme, location)) = root.split_once("://") {
+            let prefix = s3::Prefix::parse(location).filter(|_| scheme == "s3");
+            let unknown = || InputError::path(root, "is not a data root; give a folder, or s3://bucket/prefix");
+            return prefix.map(|prefix| Root::Files(Storage::S3(prefix))).ok_or_else(unknown);
         }
-        Ok(Root::Folder(Path::new(root)))
+        Ok(Root::Files(Storage::Folder(root.into())))
     }
+}
+
+/// How long to wait before looking again for a stream's batch. In S3 each look is paid for, and holds up a thread.
+pub fn poll_gap(root: &str) -> Duration {
+    Duration::from_millis(if root.starts_with("s3://") { 250 } else { 20 })
 }
 
 /// A data root as workers need it: a folder is made absolute, and other kinds stay as they are. A folder need not
 /// exist on this machine, which may be only a client.
 pub fn resolve_root(root: &str) -> Result<String, InputError> {
-    let Root::Folder(folder) = Root::parse(root)? else { return Ok(root.into()) };
+    let Root::Files(Storage::Folder(folder)) = Root::parse(root)? else { return Ok(root.into()) };
     let absolute = std::path::absolute(folder).map_err(|error| InputError::io(root, error))?;
     let text = absolute.to_str().ok_or_else(|| InputError::path(root, "is in a folder whose name is not UTF-8"))?;
     Ok(if text == "/" { text } else { text.trim_end_matches('/') }.into())

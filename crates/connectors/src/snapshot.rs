@@ -10,7 +10,7 @@ use crate::{
     File, InputError, csv,
     error::Result,
     file::Layout,
-    folder, parquet,
+    parquet,
     root::{Root, inside},
     synthetic,
 };
@@ -44,22 +44,22 @@ pub fn pin(root: &str, path: &str) -> Result<Snapshot, InputError> {
     let mut variety = Vec::new();
     let (files, schema, rows) = match Root::parse(root)? {
         Root::Synthetic(spec) => synthetic::pin(&spec, &inside(path)?)?,
-        Root::Folder(folder) => {
+        Root::Files(storage) => {
             let first = path.replace(ITERATION, "1");
             let mut files = if path.contains(ITERATION) {
                 let missing = "has no _SUCCESS file; a stream's first batch must be there at submission";
                 pin_batch(root, path, 1)?.ok_or_else(|| InputError::path(&first, missing))?
             } else {
-                folder::list(folder, &inside(path)?)?
+                storage.list(&inside(path)?)?
             };
             let (schema, rows) = match files.first().map(|file| &file.layout) {
                 None => {
                     return Err(InputError::path(&first, "holds no .parquet or .csv file to take the columns from"));
                 }
-                Some(Layout::Csv { .. }) => csv::survey(folder, &mut files)?,
+                Some(Layout::Csv { .. }) => csv::survey(&storage, &mut files)?,
                 Some(_) => {
-                    let (schema, rows) = parquet::survey(folder, &mut files)?;
-                    variety = parquet::variety(folder, &files, &schema);
+                    let (schema, rows) = parquet::survey(&storage, &mut files)?;
+                    variety = parquet::variety(&storage, &files, &schema);
                     (schema, rows)
                 }
             };
@@ -80,11 +80,11 @@ pub fn pin(root: &str, path: &str) -> Result<Snapshot, InputError> {
 /// Pins the batch that a stream has for `iteration`, or gives `None` if its `_SUCCESS` file is not there yet. No file
 /// is opened, so a batch with other columns is found out when it is read.
 pub fn pin_batch(root: &str, path: &str, iteration: u64) -> Result<Option<Vec<File>>, InputError> {
-    let Root::Folder(root) = Root::parse(root)? else {
+    let Root::Files(storage) = Root::parse(root)? else {
         return Err(InputError::path(path, "is a stream, and synthetic data has none"));
     };
     let batch = inside(&path.replace(ITERATION, &iteration.to_string()))?;
-    folder::is_complete(root, &batch)?.then(|| folder::list(root, &batch)).transpose()
+    storage.is_complete(&batch)?.then(|| storage.list(&batch)).transpose()
 }
 
 /// A schema in Arrow's own encoding, which holds any type.

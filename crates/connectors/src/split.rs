@@ -52,6 +52,7 @@ fn cut(file: &File, target_bytes: u64) -> Vec<Piece> {
     let wanted = ((file.bytes + target_bytes / 2) / target_bytes).max(1);
     let evenly = |count: u64| (0..count).map(|part| share(file.bytes, part, count)).collect();
     let mut starts: Vec<u64> = match &file.layout {
+        Layout::Parquet { row_groups: Some(groups) } if wanted >= *groups && file.is_object() => evenly(*groups),
         // Each piece of a row group decompresses much of what the others do, so it is cut only if it is far too large.
         Layout::Parquet { row_groups: Some(groups) } if wanted >= *groups => evenly(wanted / groups * groups),
         Layout::Parquet { row_groups: Some(groups) } => evenly(groups.div_ceil(groups.div_ceil(wanted))),
@@ -67,7 +68,7 @@ fn cut(file: &File, target_bytes: u64) -> Vec<Piece> {
         Layout::Csv { .. } => Layout::Csv { cuts: Vec::new() },
         other => other.clone(),
     };
-    let file = File { path: file.path.clone(), layout, ..*file };
+    let file = File { path: file.path.clone(), revision: file.revision.clone(), layout, ..*file };
     let ends = starts.iter().skip(1).chain([&file.bytes]);
     starts
         .iter()

@@ -8,7 +8,7 @@ use baton_datagen::{Spec, Table};
 use crate::{
     BATCH_ROWS, File, InputError,
     error::Result,
-    file::{Layout, Witness},
+    file::{Layout, Revision, Witness},
     reader::{Decoder, Wanted},
     split::{Piece, share},
 };
@@ -35,7 +35,7 @@ pub(crate) fn pin(spec: &Spec, path: &str) -> Result<(Vec<File>, Schema, u64)> {
     let bytes = rows * if table == Table::Claims { 54 } else { 12 };
     let (layout, witness) = (Layout::Synthetic, Witness::default());
     Ok((
-        vec![File { path: path.into(), bytes, modified_ns: 0, tail_hash: None, layout, witness }],
+        vec![File { path: path.into(), bytes, revision: Revision::Modified(0), tail_hash: None, layout, witness }],
         table.schema(),
         rows,
     ))

@@ -49,7 +49,7 @@ impl Worker {
         let (owner, tuning, nonce) = (request.owner.clone(), node.config.tuning, node.host.runtime.random());
         let checked =
             node.host.compute(Turn { owner: nonce, rank: 0 }, move || Submission::new(&request, &tuning, nonce));
-        let (submission, graph) = checked.await.map_err(Refusal::Mistakes)?;
+        let (submission, graph) = checked.await?;
         let destinations = deliveries::destinations(node, &workflow).await?;
         let bytes = codec::encode(&submission);
         let since_1970 = node.host.runtime.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();

@@ -12,7 +12,7 @@ use baton_protocol::{
     admission::Demand,
     codec,
     record::RunRecord,
-    view::{Mistake, NamedTable, SavedVersion, Submit},
+    view::{Mistake, NamedTable, Refusal, SavedVersion, Submit},
 };
 use baton_sql::{InputFacts, InputPath, Workflow};
 use baton_store::Store;
@@ -28,9 +28,9 @@ const CHUNK_BYTES: usize = 512 << 10;
 const MAX_CACHED: usize = 128;
 
 /// Checks a workflow against the inputs under the data root, as a submission would.
-pub fn check(workflow: &str, data: &str) -> Result<Arc<Graph>, Vec<Mistake>> {
+pub fn check(workflow: &str, data: &str) -> Result<Arc<Graph>, Refusal> {
     let (definition, _) = Definition::pin(workflow, data)?;
-    definition.compile()
+    definition.compile().map_err(Refusal::Mistakes)
 }
 
 /// All that it takes to plan a run.
@@ -65,9 +65,14 @@ pub(crate) struct Submission {
 }
 
 impl Definition {
-    fn pin(workflow: &str, data: &str) -> Result<(Self, Vec<PinnedInput>), Vec<Mistake>> {
-        let parsed = Workflow::parse(workflow)?;
-        let pins: Vec<_> = parsed.inputs().iter().map(|input| baton_connectors::pin(data, &input.path)).collect();
+    fn pin(workflow: &str, data: &str) -> Result<(Self, Vec<PinnedInput>), Refusal> {
+        let parsed = Workflow::parse(workflow).map_err(Refusal::Mistakes)?;
+        let pin = |input: &InputPath| match baton_connectors::pin(data, &input.path) {
+            // That is no mistake, and the client should try again.
+            Err(outage @ InputError::Io { transient: true, .. }) => Err(Refusal::Unavailable(outage.to_string())),
+            pin => Ok(pin),
+        };
+        let pins: Vec<_> = parsed.inputs().iter().map(pin).collect::<Result<_, _>>()?;
         let mistake = |(input, pin): (&InputPath, &Result<Snapshot, InputError>)| {
             let cause = format!("input `{}`: {}", input.name, pin.as_ref().err()?);
             let hint = format!("give a Parquet or CSV file, or a folder of them, relative to the data root {data}");
@@ -77,7 +82,7 @@ impl Definition {
         if !mistakes.is_empty() {
             let known: Vec<_> = pins.iter().map(|pin| pin.as_ref().ok().map(facts)).collect();
             mistakes.extend(parsed.mistakes(&Vec::from_iter(known.iter().map(Option::as_ref))));
-            return Err(mistakes);
+            return Err(Refusal::Mistakes(mistakes));
         }
         let mut inputs: Vec<Snapshot> = pins.into_iter().flatten().collect();
         let take_files = |(input, snapshot): (&InputPath, &mut Snapshot)| PinnedInput {
@@ -104,9 +109,9 @@ fn facts(input: &Snapshot) -> InputFacts {
 
 impl Submission {
     /// Pins the inputs and checks the workflow. This reads files.
-    pub fn new(request: &Submit, tuning: &Tuning, nonce: u64) -> Result<(Self, Arc<Graph>), Vec<Mistake>> {
+    pub fn new(request: &Submit, tuning: &Tuning, nonce: u64) -> Result<(Self, Arc<Graph>), Refusal> {
         let (definition, inputs) = Definition::pin(&request.workflow, &request.data)?;
-        let graph = definition.compile()?;
+        let graph = definition.compile().map_err(Refusal::Mistakes)?;
         let empty = |name: &str, schema: &SchemaRef| NamedTable {
             name: name.into(),
             arrow: ipc::encode(schema, &[]).expect("every type of a plan has an IPC form"),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use baton_plan::Graph;
+use baton_protocol::view::Refusal;
 use serde_json::json;
 
 use crate::{
@@ -26,5 +27,8 @@ pub fn check(args: WorkflowArgs, format: Format) -> Result<()> {
 }
 
 pub(super) fn compile(source: &Source, format: Format) -> Result<Arc<Graph>> {
-    baton_worker::check(&source.text, &source.data).map_err(|mistakes| show::mistakes(source, &mistakes, format))
+    baton_worker::check(&source.text, &source.data).map_err(|refusal| match refusal {
+        Refusal::Mistakes(mistakes) => show::mistakes(source, &mistakes, format),
+        other => other.into(),
+    })
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use csv_core::ReadRecordResult;
 
-use crate::{InputError, error::Result, folder::OpenFile};
+use crate::{InputError, error::Result, storage::OpenFile};
 
 const BLOCK_BYTES: u64 = 128 << 10;
 /// Beyond this, a quote was surely left open.

@@ -12,9 +12,9 @@ use super::{records::Records, values::Builder};
 use crate::{
     BATCH_ROWS, InputError, columns,
     error::Result,
-    folder::OpenFile,
     reader::{Decoder, Wanted},
     split::Piece,
+    storage::OpenFile,
 };
 
 /// Ends a batch of long rows early.

@@ -4,14 +4,21 @@
 //! To use every core all the same, each block is parsed on the guess that its first line begins a record. The guess is
 //! right if the block before ended there; if not, the block is parsed again from where that one did end.
 
-use std::{ops::Range, path::Path, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
 use arrow::datatypes::{Field, Schema};
 
 use super::{records::Records, values::Candidates};
-use crate::{File, columns, error::Result, file::Layout, folder::OpenFile, parallel};
+use crate::{
+    File, columns,
+    error::Result,
+    file::Layout,
+    storage::{OpenFile, Storage},
+};
 
 const BLOCK_BYTES: u64 = 1 << 20;
+/// Each block costs three requests besides its own bytes.
+const S3_BLOCK_BYTES: u64 = 16 << 20;
 /// Bounds the size of a snapshot, which every worker is sent.
 const MAX_BLOCKS_PER_FILE: u64 = 1024;
 
@@ -31,12 +38,15 @@ enum Start {
 }
 
 /// Completes the `files`, and gives their common columns and their rows.
-pub(crate) fn survey(root: &Path, files: &mut [File]) -> Result<(Schema, u64)> {
-    let blocks: Vec<(usize, Range<u64>)> =
-        files.iter().enumerate().flat_map(|(index, file)| blocks(file).map(move |block| (index, block))).collect();
-    let guesses = parallel::map(&blocks, 2, |(index, block)| {
+pub(crate) fn survey(storage: &Storage, files: &mut [File]) -> Result<(Schema, u64)> {
+    let blocks: Vec<(usize, Range<u64>)> = files
+        .iter()
+        .enumerate()
+        .flat_map(|(index, file)| blocks(storage, file).map(move |block| (index, block)))
+        .collect();
+    let guesses = storage.map(&blocks, 2, |(index, block)| {
         let start = if block.start == 0 { Start::Known(0) } else { Start::FirstLineFrom(block.start) };
-        scan(root, &files[*index], start, block.end)
+        scan(storage, &files[*index], start, block.end)
     });
     let (mut names, mut types, mut rows, mut reached) = (Vec::new(), Vec::new(), 0, 0);
     for ((index, block), guess) in blocks.into_iter().zip(guesses) {
@@ -44,7 +54,7 @@ pub(crate) fn survey(root: &Path, files: &mut [File]) -> Result<(Schema, u64)> {
         let survey = match guess {
             guess if block.start == 0 => guess?,
             Ok(guess) if guess.bytes.start == reached => guess,
-            _ => scan(root, file, Start::Known(reached), block.end)?,
+            _ => scan(storage, file, Start::Known(reached), block.end)?,
         };
         if names.is_empty() {
             (names, types) = (survey.header.clone(), survey.types.clone());
@@ -64,13 +74,14 @@ pub(crate) fn survey(root: &Path, files: &mut [File]) -> Result<(Schema, u64)> {
     Ok((Schema::new(fields.collect::<Vec<_>>()), rows))
 }
 
-fn blocks(file: &File) -> impl Iterator<Item = Range<u64>> {
-    let size = BLOCK_BYTES.max(file.bytes.div_ceil(MAX_BLOCKS_PER_FILE));
+fn blocks(storage: &Storage, file: &File) -> impl Iterator<Item = Range<u64>> {
+    let least = if matches!(storage, Storage::S3(_)) { S3_BLOCK_BYTES } else { BLOCK_BYTES };
+    let size = least.max(file.bytes.div_ceil(MAX_BLOCKS_PER_FILE));
     (0..file.bytes.div_ceil(size).max(1)).map(move |block| block * size..(block + 1) * size)
 }
 
-fn scan(root: &Path, file: &File, start: Start, end: u64) -> Result<Survey> {
-    let open = Arc::new(OpenFile::open(root, file)?);
+fn scan(storage: &Storage, file: &File, start: Start, end: u64) -> Result<Survey> {
+    let open = Arc::new(OpenFile::open(storage, file)?);
     let (header, mut records) = Records::open(open.clone())?;
     match start {
         Start::Known(offset) => records.skip_to(offset),

@@ -1,4 +1,4 @@
-//! Hands the Parquet library the bytes of a row group, with few system calls.
+//! Hands the Parquet library the bytes of a row group, with few reads.
 
 use std::{
     io::{self, Read},
@@ -12,12 +12,10 @@ use parquet::{
     file::reader::{ChunkReader, Length},
 };
 
-use crate::{InputError, error::Result, folder::OpenFile};
+use crate::{InputError, error::Result, storage::OpenFile};
 
 /// Column chunks that are larger together are read a page at a time.
 const PREFETCH_BYTES: u64 = 16 << 20;
-/// Copying this much costs about as much as another system call.
-const GAP_BYTES: u64 = 4096;
 /// Enough for nearly every page header.
 const HEADER_BYTES: u64 = 4096;
 
@@ -36,15 +34,14 @@ impl Chunks {
     pub fn fetch(file: Arc<OpenFile>, mut ranges: Vec<Range<u64>>) -> Result<Self> {
         ranges.sort_unstable_by_key(|range| range.start);
         ranges.dedup_by(|next, last| {
-            let is_near = next.start <= last.end.saturating_add(GAP_BYTES);
+            let is_near = next.start <= last.end.saturating_add(file.gap_bytes());
             last.end = if is_near { last.end.max(next.end) } else { last.end };
             is_near
         });
         if ranges.iter().fold(0_u64, |sum, range| sum.saturating_add(range.end - range.start)) > PREFETCH_BYTES {
             ranges.clear();
         }
-        let fetch = |range: Range<u64>| Ok((range.start, file.read(range.start, range.end - range.start)?));
-        let fetched = ranges.into_iter().map(fetch).collect::<Result<_>>()?;
+        let fetched = ranges.iter().map(|range| range.start).zip(file.read_all(&ranges)?).collect();
         Ok(Self(Arc::new(Shared { file, fetched, failure: OnceLock::new() })))
     }
 

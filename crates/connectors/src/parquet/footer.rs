@@ -1,6 +1,6 @@
 //! A Parquet file's footer: its columns and row groups.
 
-use std::{path::Path, sync::Arc};
+use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use parquet::{
@@ -14,8 +14,7 @@ use crate::{
     columns::{names, plain, positions},
     error::Result,
     file::Layout,
-    folder::OpenFile,
-    parallel,
+    storage::{OpenFile, Storage},
 };
 
 /// Bounds the schemas that are in memory at once.
@@ -67,12 +66,12 @@ impl Footer {
 }
 
 /// Reads every footer. It completes the `files`, and gives their common columns and their rows.
-pub(crate) fn survey(root: &Path, files: &mut [File]) -> Result<(Schema, u64)> {
+pub(crate) fn survey(storage: &Storage, files: &mut [File]) -> Result<(Schema, u64)> {
     let mut common: Option<Schema> = None;
     let mut rows = 0_u64;
     for files in files.chunks_mut(FILES_AT_ONCE) {
-        let surveys = parallel::map(files, 32, |file| {
-            let open = OpenFile::open(root, file)?;
+        let surveys = storage.map(files, 32, |file| {
+            let open = OpenFile::open(storage, file)?;
             let footer = Footer::read(&open)?;
             Ok((open.tail_hash(), footer.full_row_groups(), footer.rows, footer.schema))
         });

@@ -26,9 +26,9 @@ use super::{
 use crate::{
     BATCH_ROWS, columns,
     error::Result,
-    folder::OpenFile,
     reader::{Decoder, Wanted},
     split::{Piece, share},
+    storage::OpenFile,
 };
 
 /// The rows of one piece.
@@ -138,7 +138,7 @@ fn spans(footer: &Footer, piece: &Piece) -> VecDeque<Span> {
     let (mut spans, mut first) = (VecDeque::new(), 0);
     for (group, metadata) in footer.metadata.row_groups().iter().enumerate() {
         let rows = metadata.num_rows() as u64;
-        let slices = ((rows + piece_rows / 4) / piece_rows).max(1);
+        let slices = if piece.file.is_object() { 1 } else { ((rows + piece_rows / 4) / piece_rows).max(1) };
         let mut slices = (0..slices)
             .map(|slice| share(rows, slice, slices)..share(rows, slice + 1, slices))
             .filter(|slice| !slice.is_empty() && ours.contains(&(first + slice.start.midpoint(slice.end))));

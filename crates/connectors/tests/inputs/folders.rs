@@ -98,5 +98,8 @@ fn roots_are_made_absolute() {
     assert_eq!(PathBuf::from(resolve_root("./data/").unwrap()), std::env::current_dir().unwrap().join("data"));
     assert_eq!(resolve_root("synthetic:claims=5").unwrap(), "synthetic:claims=5");
     assert_fails(resolve_root("synthetic:rows=5"), &["claims=1000000"]);
-    assert_fails(resolve_root("s3://bucket/prefix"), &["cannot read yet"]);
+    assert_eq!(resolve_root("s3://bucket/prefix/").unwrap(), "s3://bucket/prefix/");
+    for root in ["gs://bucket", "s3://", "s3://key:secret@bucket", "s3://bucket/../other"] {
+        assert_fails(resolve_root(root), &["is not a data root"]);
+    }
 }

@@ -3,7 +3,7 @@
 //! This is all the control that an iteration needs. It never waits for the catalog, and waits for saving only at the
 //! ledger's bound on unsaved versions.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc};
 
 use baton_connectors::File;
 use baton_host::Turn;
@@ -27,8 +27,6 @@ use crate::{
     shared::Shared,
     submission::Submission,
 };
-
-const STREAM_POLL: Duration = Duration::from_millis(20);
 
 pub(crate) struct LoopEnd {
     /// A state is an Arrow IPC stream for each table. An output comes with the digest of its rows.
@@ -156,7 +154,7 @@ impl LoopEnd {
             let folder = |&input: &usize| submission.inputs[input].path.replace("{iteration}", &version.to_string());
             *self.awaited.lock() = awaited.first().map(|input| format!("waiting for _SUCCESS in {}", folder(input)));
             if !awaited.is_empty() {
-                sleep(STREAM_POLL).await;
+                sleep(baton_connectors::poll_gap(&submission.definition.data)).await;
             }
         }
         Ok(batches)

@@ -1,0 +1,74 @@
+//! The HTTP client under `object_store`. Its own would bring a second `reqwest`, and a second library for TLS.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use object_store::{
+    ClientConfigKey, ClientOptions,
+    client::{HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService},
+};
+use reqwest::{Certificate, Client, redirect::Policy};
+
+const CONNECT_PATIENCE: Duration = Duration::from_secs(5);
+/// For each byte, and not for the whole answer, so that a slow link is no failure.
+const READ_PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Debug)]
+pub(super) struct Connector;
+
+impl HttpConnector for Connector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let allow_http = options.get_config_value(&ClientConfigKey::AllowHttp).unwrap_or_default();
+        let mut builder = Client::builder()
+            .https_only(!["true", "1", "on", "yes"].contains(&allow_http.to_ascii_lowercase().as_str()))
+            .redirect(Policy::none())
+            .connect_timeout(CONNECT_PATIENCE)
+            .read_timeout(READ_PATIENCE);
+        // One certificate of the system's that makes no sense must not spoil the others.
+        let is_usable = |found: &_| rustls::RootCertStore::empty().add(Clone::clone(found)).is_ok();
+        for found in rustls_native_certs::load_native_certs().certs.into_iter().filter(is_usable) {
+            builder = Certificate::from_der(&found).into_iter().fold(builder, |it, root| it.add_root_certificate(root));
+        }
+        let client =
+            builder.build().map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() });
+        Ok(HttpClient::new(Service(client?)))
+    }
+}
+
+#[derive(Debug)]
+struct Service(Client);
+
+#[async_trait]
+impl HttpService for Service {
+    /// Takes in the whole answer, which is a bounded range or one page of a listing. So one that breaks off is tried
+    /// again like any other failure.
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let (parts, body) = request.into_parts();
+        let request = self.0.request(parts.method, parts.uri.to_string()).headers(parts.headers);
+        let request = request.body(body.as_bytes().cloned().unwrap_or_default());
+        let answer = request.send().await.map_err(failure)?;
+        let (status, headers) = (answer.status(), answer.headers().clone());
+        let body = answer.bytes().await.map_err(failure)?;
+        let mut response = HttpResponse::new(if status.is_success() { body } else { code_of(&body) }.into());
+        (*response.status_mut(), *response.headers_mut()) = (status, headers);
+        Ok(response)
+    }
+}
+
+/// Only the code of an error, such as `AccessDenied`. The rest may quote the request, with its key and session token.
+fn code_of(body: &[u8]) -> Bytes {
+    let text = String::from_utf8_lossy(body);
+    let after = text.split_once("<Code>").map_or("", |(_, after)| after);
+    String::from_iter(after.chars().take_while(char::is_ascii_alphanumeric).take(64)).into()
+}
+
+/// A URL is left out, as one that asks for credentials has a token in it.
+fn failure(error: reqwest::Error) -> HttpError {
+    if error.is_builder() {
+        let cause = "its address is no https:// URL; for plain HTTP set AWS_ALLOW_HTTP=true";
+        return HttpError::new_boxed(HttpErrorKind::InvalidRequest, cause.into());
+    }
+    // Baton only reads, so whatever went wrong, it is safe to ask again.
+    HttpError::new(HttpErrorKind::Request, error.without_url())
+}

@@ -1,0 +1,168 @@
+//! Objects in S3, or in a store that speaks its protocol: listing them, and pinning each to its version.
+//!
+//! The endpoint, region and credentials are the worker's own, from the `AWS_*` variables. A workflow cannot set them.
+
+mod http;
+mod object;
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, LazyLock, mpsc},
+    time::Duration,
+};
+
+use futures::{StreamExt, TryStreamExt};
+use object_store::{
+    BackoffConfig, Error, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
+    aws::{AmazonS3, AmazonS3Builder},
+    path::Path,
+};
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Runtime};
+
+pub(crate) use self::object::Object;
+use crate::{
+    File, InputError,
+    error::Result,
+    file::{Layout, Revision, Witness},
+    names,
+};
+
+/// For one listing, one survey or one row group.
+pub(crate) const REQUESTS_AT_ONCE: usize = 32;
+
+/// A compute thread waits meanwhile. After this the epoch ends, which frees it and shows the cause in the run's status.
+const RETRY: RetryConfig = RetryConfig {
+    backoff: BackoffConfig { init_backoff: Duration::from_millis(20), max_backoff: Duration::from_secs(1), base: 3.0 },
+    max_retries: 6,
+    retry_timeout: Duration::from_secs(15),
+};
+
+/// A workflow chooses the bucket, so the clients that are kept have a bound.
+const MAX_BUCKETS: usize = 64;
+
+/// A data root in a bucket.
+pub(crate) struct Prefix {
+    bucket: String,
+    prefix: String,
+}
+
+impl Prefix {
+    /// From `bucket/prefix`.
+    pub fn parse(location: &str) -> Option<Self> {
+        let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+        let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
+        let is_bucket = bucket.starts_with(char::is_alphanumeric) && bucket.bytes().all(is_plain);
+        let prefix = Path::parse(prefix).ok().filter(|_| is_bucket)?;
+        Some(Self { bucket: bucket.into(), prefix: prefix.into() })
+    }
+
+    pub fn is_complete(&self, batch: &str) -> Result<bool> {
+        Ok(self.head(&names::join(batch, "_SUCCESS"))?.is_some())
+    }
+
+    pub fn list(&self, path: &str) -> Result<Vec<File>> {
+        let (store, folder) = (self.store()?, self.key(path)?);
+        let listing = wait({
+            let folder = folder.clone();
+            async move { store.list_with_delimiter(Some(&folder)).await }
+        });
+        let listing = listing.map_err(|error| match error {
+            Error::NotFound { .. } => {
+                InputError::path(path, format!("does not exist: there is no bucket {}", self.bucket))
+            }
+            error => trouble(path, &error),
+        })?;
+        let keys = Vec::from_iter(listing.objects.into_iter().map(|it| it.location).chain(listing.common_prefixes));
+        if keys.is_empty() {
+            let missing = || InputError::path(path, format!("does not exist in s3://{}/{}", self.bucket, self.prefix));
+            let object = if folder.is_root() { None } else { self.head(path)? }.ok_or_else(missing)?;
+            return Ok(vec![pinned(path.into(), names::layout_of_single(path)?, object)?]);
+        }
+        // Some tools mark a folder with an empty object of the folder's own name.
+        let names = keys.iter().filter(|key| **key != folder).filter_map(Path::filename).map(String::from);
+        self.pin(names::data_files(path, names.collect())?)
+    }
+
+    pub fn open(&self, file: &File) -> Result<Object> {
+        Object::new(self.store()?, self.key(&file.path)?, file)
+    }
+
+    /// A listing has no versions, so each object is asked for its own.
+    fn pin(&self, files: Vec<(String, Layout)>) -> Result<Vec<File>> {
+        let mut requests = Vec::new();
+        for (path, layout) in files {
+            let (store, key) = (self.store()?, self.key(&path)?);
+            requests.push(async move {
+                match store.head(&key).await {
+                    Ok(object) => pinned(path, layout, object),
+                    Err(Error::NotFound { .. }) => {
+                        Err(InputError::path(&path, "is not a file; folders inside an input's folder are not read"))
+                    }
+                    Err(error) => Err(trouble(&path, &error)),
+                }
+            });
+        }
+        wait(futures::stream::iter(requests).buffered(REQUESTS_AT_ONCE).try_collect())
+    }
+
+    fn head(&self, path: &str) -> Result<Option<ObjectMeta>> {
+        let (store, key) = (self.store()?, self.key(path)?);
+        match wait(async move { store.head(&key).await }) {
+            Err(Error::NotFound { .. }) => Ok(None),
+            found => found.map(Some).map_err(|error| trouble(path, &error)),
+        }
+    }
+
+    fn key(&self, path: &str) -> Result<Path> {
+        Path::parse(names::join(&self.prefix, path)).map_err(|_| InputError::path(path, "cannot be an object's name"))
+    }
+
+    /// The bucket's client, which keeps its connections and its credentials from one run to the next.
+    fn store(&self) -> Result<Arc<AmazonS3>> {
+        static STORES: Mutex<BTreeMap<String, Arc<AmazonS3>>> = Mutex::new(BTreeMap::new());
+        let mut stores = STORES.lock();
+        if let Some(store) = stores.get(&self.bucket) {
+            return Ok(store.clone());
+        }
+        let builder = AmazonS3Builder::from_env().with_bucket_name(&self.bucket);
+        let store = builder.with_retry(RETRY).with_http_connector(http::Connector).build();
+        let denied = |error| InputError::denied(&self.bucket, format!("the AWS_* variables are wrong: {error}"));
+        let store = Arc::new(store.map_err(denied)?);
+        if stores.len() == MAX_BUCKETS {
+            stores.clear();
+        }
+        stores.insert(self.bucket.clone(), store.clone());
+        Ok(store)
+    }
+}
+
+fn pinned(path: String, layout: Layout, object: ObjectMeta) -> Result<File> {
+    let tag = object.e_tag.ok_or_else(|| InputError::path(&path, "has no ETag, so a change to it would not show"))?;
+    let revision = Revision::Object { tag, version: object.version };
+    Ok(File { path, bytes: object.size, revision, tail_hash: None, layout, witness: Witness::default() })
+}
+
+/// A failure that says nothing about the data.
+fn trouble(path: &str, error: &Error) -> InputError {
+    let causes = || std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
+    let status = causes().find_map(|error| error.downcast_ref::<object_store::RetryError>()?.status());
+    // The outer errors repeat the inner ones, with a count of milliseconds that would make each status differ.
+    let cause = causes().last().expect("an error is its own first cause");
+    if status.is_some_and(|status| !status.is_server_error() && ![408, 429].contains(&status.as_u16())) {
+        return InputError::denied(path, cause);
+    }
+    InputError::Io { path: path.into(), cause: format!("the object store: {cause}"), transient: true }
+}
+
+/// Blocks this thread while a request runs on threads of their own, which a process without S3 never starts.
+fn wait<T: Send + 'static>(request: impl Future<Output = T> + Send + 'static) -> T {
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+        let threads = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(4).min(4);
+        let runtime = Builder::new_multi_thread().worker_threads(threads).thread_name("baton-s3").enable_all().build();
+        runtime.expect("the system has a thread to spare")
+    });
+    let (answer, answered) = mpsc::sync_channel(1);
+    RUNTIME.spawn(async move { drop(answer.send(request.await)) });
+    answered.recv().expect("a request does not panic")
+}

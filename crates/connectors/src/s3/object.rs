@@ -1,0 +1,101 @@
+//! Reads ranges of an object, each from the version that was pinned.
+//!
+//! Every request names the version, if the bucket keeps versions, and demands the ETag in any case. So an object that
+//! is overwritten gives the pinned bytes or an error, and never some of the old and some of the new.
+
+use std::{collections::VecDeque, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use object_store::{Error, GetOptions, ObjectStore, aws::AmazonS3, path::Path};
+use parking_lot::Mutex;
+
+use super::{REQUESTS_AT_ONCE, trouble, wait};
+use crate::{File, InputError, error::Result, file::Revision};
+
+/// A read that goes on from an earlier one fetches this many times as much as that did.
+const GROWTH: u64 = 8;
+const MAX_WINDOW_BYTES: u64 = 4 << 20;
+/// A large row group is read a page at a time, at one place for each column.
+const MAX_WINDOWS: usize = 16;
+
+pub(crate) struct Object {
+    pin: Arc<Pin>,
+    /// What has been read ahead, with its offset. The one that was used last is first.
+    windows: Mutex<VecDeque<(u64, Bytes)>>,
+}
+
+struct Pin {
+    store: Arc<AmazonS3>,
+    key: Path,
+    path: String,
+    bytes: u64,
+    tag: String,
+    version: Option<String>,
+}
+
+impl Object {
+    pub fn new(store: Arc<AmazonS3>, key: Path, file: &File) -> Result<Self> {
+        let Revision::Object { tag, version } = file.revision.clone() else {
+            return Err(InputError::changed(&file.path, "it was not pinned in a bucket"));
+        };
+        let pin = Pin { store, key, path: file.path.clone(), bytes: file.bytes, tag, version };
+        Ok(Self { pin: Arc::new(pin), windows: Mutex::default() })
+    }
+
+    /// Reads ahead, as a request takes as long as a megabyte or two does.
+    pub fn read(&self, range: Range<u64>) -> Result<Bytes> {
+        let mut windows = self.windows.lock();
+        let reaches = |(start, bytes): &(u64, Bytes)| (*start..=start + bytes.len() as u64).contains(&range.start);
+        let found = windows.iter().position(reaches).and_then(|at| windows.remove(at));
+        let (start, bytes) = match found {
+            Some((start, bytes)) if range.end <= start + bytes.len() as u64 => (start, bytes),
+            _ => {
+                let ahead = found.map_or(0, |(_, bytes)| MAX_WINDOW_BYTES.min(bytes.len() as u64 * GROWTH));
+                let (pin, end) = (self.pin.clone(), range.end.max(range.start + ahead).min(self.pin.bytes));
+                (range.start, wait(pin.get(range.start..end))?)
+            }
+        };
+        windows.truncate(MAX_WINDOWS - 1);
+        windows.push_front((start, bytes.clone()));
+        Ok(bytes.slice((range.start - start) as usize..(range.end - start) as usize))
+    }
+
+    /// Exactly these ranges, side by side.
+    pub fn fetch(&self, ranges: Vec<Range<u64>>) -> Result<Vec<Bytes>> {
+        let requests = Vec::from_iter(ranges.into_iter().map(|range| self.pin.clone().get(range)));
+        wait(futures::stream::iter(requests).buffered(REQUESTS_AT_ONCE).try_collect())
+    }
+}
+
+impl Pin {
+    async fn get(self: Arc<Self>, range: Range<u64>) -> Result<Bytes> {
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let overwritten = || InputError::changed(&self.path, "it has been written again");
+        let explain = |error| match error {
+            Error::NotFound { .. } => InputError::changed(&self.path, "it is no longer in the bucket"),
+            Error::Precondition { .. } => overwritten(),
+            error => trouble(&self.path, &error),
+        };
+        let options = GetOptions {
+            if_match: Some(self.tag.clone()),
+            version: self.version.clone(),
+            range: Some(range.clone().into()),
+            ..GetOptions::default()
+        };
+        let answer = self.store.get_opts(&self.key, options).await.map_err(explain)?;
+        // Not every store heeds `If-Match`.
+        if answer.meta.e_tag.as_ref() != Some(&self.tag) || answer.meta.size != self.bytes {
+            return Err(overwritten());
+        }
+        match answer.bytes().await.map_err(explain)? {
+            bytes if bytes.len() as u64 == range.end - range.start => Ok(bytes),
+            _ => {
+                let cause = "the object store's answer was cut short".into();
+                Err(InputError::Io { path: self.path.clone(), cause, transient: true })
+            }
+        }
+    }
+}

@@ -1,0 +1,128 @@
+"""A real S3 server (moto), and before it a proxy that can delay, fail or break any request."""
+
+import contextlib
+import http.client
+import http.server
+import socket
+import ssl
+import subprocess
+import sys
+import threading
+import time
+import uuid
+from pathlib import Path
+
+import boto3
+
+from .command import wait_for
+from .postgres import free_port
+
+KEY, SECRET, TOKEN = "AKIANEVERSHOWTHIS", "never-show-this-secret", "never-show-this-token"
+
+
+class S3:
+    """Up inside a `with` block."""
+
+    def __enter__(self):
+        self.port = free_port()
+        command = [sys.executable, "-m", "moto.server", "--host", "127.0.0.1", "--port", str(self.port)]
+        self._server = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+
+        def listens():
+            assert self._server.poll() is None, "moto did not start"
+            with socket.socket() as probe:
+                return probe.connect_ex(("127.0.0.1", self.port)) == 0
+
+        wait_for("moto to start", listens)
+        keys = {"aws_access_key_id": KEY, "aws_secret_access_key": SECRET, "region_name": "us-east-1"}
+        self.client = boto3.client("s3", endpoint_url=f"http://127.0.0.1:{self.port}", **keys)
+        return self
+
+    def __exit__(self, *_):
+        self._server.kill()
+        self._server.wait()
+
+    def new_bucket(self, versioned=False):
+        name = f"claims-{uuid.uuid4().hex[:8]}"
+        self.client.create_bucket(Bucket=name)
+        if versioned:
+            self.client.put_bucket_versioning(Bucket=name, VersioningConfiguration={"Status": "Enabled"})
+        return name
+
+    def upload(self, folder, bucket, prefix):
+        """As a writer of streams must, it puts `_SUCCESS` files last."""
+        for file in sorted(Path(folder).rglob("*"), key=lambda file: file.name == "_SUCCESS"):
+            if file.is_file():
+                self.client.put_object(
+                    Bucket=bucket, Key=f"{prefix}/{file.relative_to(folder)}", Body=file.read_bytes()
+                )
+
+
+class Proxy(http.server.ThreadingHTTPServer):
+    """`fault(method, path)` says what happens to each request: None, or one of the faults in `_Relay`."""
+
+    request_queue_size = 256
+
+    def __init__(self, s3, certificate=None):
+        super().__init__(("127.0.0.1", 0), _Relay)
+        self.s3, self.fault, self.latency_s = s3, lambda *_: None, 0
+        self.log = []  # The method, the path, the fault and the bytes of each request.
+        self.environment = {
+            "AWS_ENDPOINT": f"http{'s' if certificate else ''}://localhost:{self.server_port}",
+            "AWS_ALLOW_HTTP": "false" if certificate else "true",
+            "AWS_ACCESS_KEY_ID": KEY,
+            "AWS_SECRET_ACCESS_KEY": SECRET,
+            "AWS_SESSION_TOKEN": TOKEN,
+        }
+        if certificate:
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+            context.load_cert_chain(f"{certificate}.crt", f"{certificate}.key")
+            self.socket = context.wrap_socket(self.socket, server_side=True)
+
+    def __enter__(self):
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+        return self
+
+    def __exit__(self, *_):
+        self.shutdown()
+        self.server_close()
+
+    def handle_error(self, *_):
+        """A worker may hang up at any time."""
+
+
+class _Relay(http.server.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def log_message(self, *_):
+        pass
+
+    def do_GET(self):
+        fault = self.server.fault(self.command, self.path)
+        time.sleep(0.3 if fault == "slow" else self.server.latency_s)
+        if fault in (403, 429, 500, 503):
+            # As S3 does, it quotes the request.
+            body = f"<Error><Code>Refused{fault}</Code><Request>{self.headers}</Request></Error>".encode()
+            status, headers = fault, [("Content-Length", len(body))]
+        else:
+            kept = {k: v for k, v in self.headers.items() if fault != "ignore_conditions" or k.lower() != "if-match"}
+            with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self.server.s3.port)) as server:
+                server.request(self.command, self.path, headers=kept)
+                answer = server.getresponse()
+                status, headers, body = answer.status, answer.getheaders(), answer.read()
+        self.server.log.append((self.command, self.path, fault, len(body)))
+        self.close_connection = fault in ("hang_up", "cut_short", "stall")
+        if fault == "hang_up":
+            return
+        self.send_response_only(status)
+        for name, value in headers:
+            if name.lower() != "connection":
+                self.send_header(name, value)
+        self.end_headers()
+        if self.command == "GET":
+            self.wfile.write(body[: len(body) // 2] if self.close_connection else body)
+        if fault == "stall":
+            self.rfile.read(1)  # Until the worker gives up.
+
+    do_HEAD = do_GET

@@ -1,0 +1,191 @@
+"""Inputs in S3, over HTTP: the answer is that of a folder, whatever the store or the network does."""
+
+import json
+import os
+import random
+import shutil
+import signal
+
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet as pq
+import pytest
+
+import oracle
+from harness import ROOT, Cluster, Processes, baton, load_case, load_cases, wait_for
+from harness.postgres import make_certificate
+from harness.s3 import KEY, S3, SECRET, TOKEN, Proxy
+
+
+@pytest.fixture(scope="module")
+def s3():
+    with S3() as s3:
+        yield s3
+
+
+@pytest.fixture
+def proxy(s3):
+    with Proxy(s3) as proxy:
+        yield proxy
+
+
+@pytest.fixture
+def cluster(proxy, tmp_path):
+    with Cluster(tmp_path / "cluster", 3, BATON_LOG="debug", **proxy.environment) as cluster:
+        yield cluster
+    for file in filter(lambda file: file.is_file(), cluster.folder.rglob("*")):
+        assert not any(secret.encode() in file.read_bytes() for secret in (KEY, SECRET, TOKEN)), file
+
+
+def at_random(share, seed=1):
+    chance = random.Random(seed)
+    faults = ["slow", 429, 500, 503, "hang_up", "cut_short"]
+    return lambda *_: chance.choice(faults) if chance.random() < share else None
+
+
+def test_every_case_about_inputs_gives_its_answer_though_requests_fail(s3, proxy, cluster, tmp_path):
+    bucket, proxy.fault = s3.new_bucket(), at_random(0.15)
+    for case in load_cases("inputs"):
+        folder = tmp_path / case.name
+        workflow, data = case.write(folder)
+        s3.upload(data, bucket, f"odd ü+&=%41/{case.name}")
+        cluster.run(workflow, f"s3://{bucket}/odd ü+&=%41/{case.name}/", folder / "got")
+        case.check(case.answer(data, folder / "want"), folder / "got")
+
+
+def test_calibrate_with_slow_and_failing_requests_and_one_that_never_ends(s3, proxy, cluster, claims, tmp_path):
+    bucket, workflow = s3.new_bucket(versioned=True), ROOT / "examples/calibrate.yaml"
+    for table in ("claims", "policies", "providers"):
+        s3.upload(claims / table, bucket, table)
+    stalls, others = ["stall"], at_random(0.3)
+    proxy.fault = lambda method, path: stalls.pop() if stalls and "versionId" in path else others()
+    cluster.run(workflow, f"s3://{bucket}", tmp_path / "got")
+    cluster.run(workflow, claims, tmp_path / "want")
+    oracle.compare(tmp_path / "want", tmp_path / "got", exact=True)
+    assert not stalls
+
+
+def test_large_row_groups_and_csv_files_take_few_requests(s3, proxy, cluster, tmp_path):
+    chance, rows = random.Random(1), 1_200_000
+    columns = {
+        name: pa.Array.from_buffers(pa.int64(), rows, [None, pa.py_buffer(chance.randbytes(8 * rows))]) for name in "ab"
+    }
+    (tmp_path / "data").mkdir()
+    options = {"row_group_size": rows, "data_page_size": 64 << 10, "use_dictionary": False}
+    pq.write_table(pa.table(columns), tmp_path / "data/big.parquet", **options)
+    pyarrow.csv.write_csv(pa.table(columns).slice(0, 500_000), tmp_path / "data/big.csv")
+    workflow = tmp_path / "workflow.yaml"
+    workflow.write_text("""
+        loop: {iterations: 1}
+        inputs: {p: big.parquet, c: big.csv}
+        steps:
+          sums: SELECT count(*) n, sum(a % 999) a, sum(b % 999) b FROM (SELECT * FROM p UNION ALL SELECT * FROM c)
+        sinks: {sums: {from: sums}}""")
+    bucket = s3.new_bucket()
+    s3.upload(tmp_path / "data", bucket, "data")
+    cluster.run(workflow, f"s3://{bucket}/data", tmp_path / "got")
+    cluster.run(workflow, tmp_path / "data", tmp_path / "want")
+    oracle.compare(tmp_path / "want", tmp_path / "got", exact=True)
+    # A request for each page or block would be over 900.
+    assert len(proxy.log) < 200, len(proxy.log)
+
+
+class StalledRun:
+    """A run whose inputs are pinned, and which has not read them, as the store has failed since the submission."""
+
+    def __init__(self, s3, proxy, cluster, folder, fault, versioned=False):
+        self.cluster, self.folder, self.bucket = cluster, folder, s3.new_bucket(versioned)
+        case = load_case("loop/carry_in_flight")
+        workflow, self.data = case.write(folder)
+        self.want = case.answer(self.data, folder / "want")
+        for path in ("sales", "days/1"):
+            s3.upload(self.data / path, self.bucket, f"data/{path}")
+        # On one machine the run is accepted, and does not start.
+        for worker in cluster.nodes("worker")[1:]:
+            os.kill(worker["pid"], signal.SIGKILL)
+        self.id = cluster.submit(workflow, f"s3://{self.bucket}/data")
+        cluster.wait_for_phase(self.id, "paused")
+        proxy.fault = lambda *_: fault
+        cluster.up()
+        self.status = cluster.wait_for_status(self.id, "a reason", lambda it: f"Refused{fault}" in (it["reason"] or ""))
+        assert self.status["saved_version"] == 0
+
+    def results(self, check=True):
+        return self.cluster.command("results", self.id, "--out", self.folder / "got", "--follow", check=check)
+
+
+def other_sales(data):
+    """A file like the first of `sales`, but for one bit."""
+    original = (data / "sales/part-000.parquet").read_bytes()
+    return original[:30] + bytes([original[30] ^ 1]) + original[31:]
+
+
+@pytest.mark.parametrize("fault", [503, 403])
+def test_an_outage_costs_only_time_and_a_stream_is_waited_for(fault, s3, proxy, cluster, tmp_path):
+    run = StalledRun(s3, proxy, cluster, tmp_path, fault)
+    assert TOKEN not in json.dumps(run.status)
+    proxy.fault = at_random(0.1)
+    cluster.wait_for_status(run.id, "batch 2", lambda it: "days/2" in (it["reason"] or ""))
+    shutil.rmtree(run.data / "days/1")
+    s3.upload(run.data / "days", run.bucket, "data/days")
+    run.results()
+    oracle.compare(run.want, tmp_path / "got")
+
+
+def test_a_bucket_with_versions_gives_what_was_submitted(s3, proxy, cluster, tmp_path):
+    run = StalledRun(s3, proxy, cluster, tmp_path, 403, versioned=True)
+    s3.upload(run.data / "days", run.bucket, "data/days")
+    s3.client.put_object(Bucket=run.bucket, Key="data/sales/part-000.parquet", Body=other_sales(run.data))
+    s3.client.delete_object(Bucket=run.bucket, Key="data/sales/part-001.parquet")
+    s3.client.put_object(Bucket=run.bucket, Key="data/sales/part-999.parquet", Body=b"new")
+    proxy.fault = lambda *_: None
+    run.results()
+    oracle.compare(run.want, tmp_path / "got")
+
+
+@pytest.mark.parametrize("change", ["overwritten", "overwritten_and_unchecked", "deleted"])
+def test_without_versions_a_change_is_an_error(change, s3, proxy, cluster, tmp_path):
+    run = StalledRun(s3, proxy, cluster, tmp_path, 403)
+    place = {"Bucket": run.bucket, "Key": "data/sales/part-000.parquet"}
+    if change == "deleted":
+        s3.client.delete_object(**place)
+    else:
+        s3.client.put_object(**place, Body=other_sales(run.data))
+    proxy.fault = lambda *_: "ignore_conditions" if change.endswith("unchecked") else None
+    how = "it is no longer in the bucket" if change == "deleted" else "it has been written again"
+    assert f"`sales/part-000.parquet` has changed since it became part of the run: {how}" in run.results(False).output
+    assert cluster.status(run.id)["phase"] == "failed"
+
+
+def test_a_submission_outlasts_an_outage_and_says_what_else_is_wrong(s3, proxy, cluster, tmp_path):
+    bucket, (workflow, data) = s3.new_bucket(), load_case("loop/carry_in_flight").write(tmp_path)
+    s3.upload(data, bucket, "data")
+
+    def refusal(root):
+        done = cluster.command("submit", workflow, "--data", root, check=False)
+        assert done.returncode and TOKEN not in done.output
+        return done.output
+
+    assert "there is no bucket" in refusal("s3://no-such-bucket/data")
+    assert f"`sales` does not exist in s3://{bucket}/dat" in refusal(f"s3://{bucket}/dat")
+    proxy.fault = lambda *_: 403
+    assert "Refused403; check the AWS_* variables" in refusal(f"s3://{bucket}/data")
+
+    failures = [503] * 10  # More than one request is tried.
+    proxy.fault = lambda *_: failures and failures.pop()
+    run = cluster.submit(workflow, f"s3://{bucket}/data")
+    wait_for("the run to finish", lambda: cluster.status(run)["phase"] == "finished")
+
+
+def test_tls_is_checked_and_plain_http_must_be_asked_for(s3, proxy, tmp_path):
+    bucket, (workflow, data) = s3.new_bucket(), load_case("loop/carry_in_flight").write(tmp_path)
+    s3.upload(data, bucket, "data")
+    authority = make_certificate(tmp_path, "store")
+
+    def check(**variables):
+        return baton("check", workflow, "--data", f"s3://{bucket}/data", env=Processes(**variables).env, check=False)
+
+    with Proxy(s3, tmp_path / "store") as secure:
+        assert check(**secure.environment, SSL_CERT_FILE=str(authority)).returncode == 0
+        assert "certificate" in check(**secure.environment).output
+    assert "AWS_ALLOW_HTTP" in check(**proxy.environment | {"AWS_ALLOW_HTTP": "false"}).output
