@@ -4,6 +4,7 @@
 //! [`baton_protocol::view`], as JSON. A failure's body is a `Refusal`; only after 503 is it worth asking again.
 
 mod answer;
+mod console;
 mod guard;
 mod metrics;
 mod review;

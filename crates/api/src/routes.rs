@@ -54,6 +54,7 @@ pub fn router(worker: Worker, guard: Option<Arc<Guard>>) -> Router {
         .route("/v1/whoami", get(whoami))
         .route("/v1/tokens/revoke", post(revoke).with_state(guard.clone()))
         .merge(crate::review::routes())
+        .merge(crate::console::routes())
         .fallback(unknown)
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(middleware::from_fn_with_state(guard, guard::admit))

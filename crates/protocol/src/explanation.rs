@@ -84,8 +84,8 @@ pub struct Stage {
     pub when: When,
     /// Where it runs and what it reads, in words.
     pub title: String,
-    /// Whether it reads the loop state, which comes round the back edge.
-    pub reads_state: bool,
+    /// The input that it reads, as its [`Step`] is named.
+    pub input: Option<String>,
     /// The rows of its source.
     pub rows: u64,
     /// Their size in memory, if the source is an input.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use baton_host::Turn;
-use baton_plan::{EdgeId, Operator, Plan, Role, Route, Scope, Source, StageId, TableId, Target};
+use baton_plan::{EdgeId, Operator, Plan, Role, Route, Scope, Source, StageId, Target};
 use baton_protocol::{
     Version,
     explanation::{self, Edge, Effort, Explanation, Part, Progress, Stage, Step, When},
@@ -103,17 +103,12 @@ impl Figures<'_> {
         let mut steps = BTreeMap::<String, Step>::new();
         let stages = self.plan.stages.iter().zip(&self.reading.stages);
         for (stage, figures) in stages.filter(|(stage, figures)| stage.scope == scope && figures.busy_s > 0.0) {
-            let reader = match &stage.source {
-                Source::Inputs { inputs, .. } => {
-                    let more = if inputs.len() > 1 { format!(" and {} more", inputs.len() - 1) } else { String::new() };
-                    let name = format!("input `{}`{more}", self.plan.graph.inputs[inputs[0]].name);
-                    let step = steps.entry(name).or_default();
-                    step.rows += figures.rows;
-                    step.bytes += figures.bytes;
-                    step
-                }
-                _ => steps.entry(stage.pipes[0].origin.to_string()).or_default(),
-            };
+            let input = self.input(&stage.source);
+            let reader = steps.entry(input.clone().unwrap_or_else(|| stage.pipes[0].origin.to_string())).or_default();
+            if input.is_some() {
+                reader.rows += figures.rows;
+                reader.bytes += figures.bytes;
+            }
             reader.busy_s += figures.reading_s;
             for (pipe, operator) in stage.operators().into_iter().zip(&figures.operators) {
                 let step = steps.entry(pipe.origin.to_string()).or_default();
@@ -155,11 +150,10 @@ impl Figures<'_> {
             Scope::EachVersion => (When::InLoop, standing.oldest().unwrap_or(0).saturating_sub(self.reading.first)),
             Scope::Until => (When::Until, 1),
         };
-        let is_state = |table: &TableId| matches!(self.plan.tables[*table].role, Role::State(_));
         Stage {
             when,
             title: self.plan.describe_stage(id),
-            reads_state: tables_read(stage).iter().any(is_state),
+            input: self.input(&stage.source),
             rows: figures.rows,
             bytes: figures.bytes,
             busy_s: figures.busy_s,
@@ -210,6 +204,12 @@ impl Figures<'_> {
         let passed = |version| if edge.route == Route::Local { receivers.finishers(version) } else { 0 };
         let in_flight = |version| (version, senders.finishers(version).saturating_sub(passed(version)));
         (oldest..=senders.newest_begun).map(in_flight).filter(|(_, senders)| *senders > 0).collect()
+    }
+
+    fn input(&self, source: &Source) -> Option<String> {
+        let Source::Inputs { inputs, .. } = source else { return None };
+        let more = if inputs.len() > 1 { format!(" and {} more", inputs.len() - 1) } else { String::new() };
+        Some(format!("input `{}`{more}", self.plan.graph.inputs[inputs[0]].name))
     }
 
     fn name(&self, suspect: Suspect) -> String {

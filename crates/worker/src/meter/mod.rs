@@ -37,6 +37,7 @@ pub(crate) struct Meters(Mutex<VecDeque<Arc<Meter>>>);
 pub(crate) struct Meter {
     run: RunKey,
     epoch: Epoch,
+    first: Version,
     rank: Rank,
     counts: Mutex<Counts>,
 }
@@ -85,7 +86,7 @@ impl Meters {
         };
         let worker = WorkerReading { name: start.crew[rank].name.clone(), ..WorkerReading::default() };
         let counts = Mutex::new(Counts { reading, worker, is_prepared: false, since: Instant::now() });
-        let meter = Arc::new(Meter { run: start.run.clone(), epoch: start.epoch, rank, counts });
+        let meter = Arc::new(Meter { run: start.run.clone(), epoch: start.epoch, first: start.first, rank, counts });
 
         let mut meters = self.0.lock();
         meters.retain(|other| other.run != start.run || other.epoch > start.epoch);
@@ -130,7 +131,7 @@ impl Meter {
         work: impl Future<Output = Result<(), E>>,
     ) -> Result<(), E> {
         let began = Instant::now();
-        self.counts.lock().standing(target).begin(version);
+        self.counts.lock().standing(target).begin(version, self.first);
         work.await?;
         let mut counts = self.counts.lock();
         counts.standing(target).finish(version);

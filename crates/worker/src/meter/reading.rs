@@ -140,11 +140,11 @@ impl Suspect {
 }
 
 impl Standing {
-    /// The one worker that this is of has begun a version.
-    pub fn begin(&mut self, version: Version) {
+    /// The one worker that this is of has begun a version, perhaps ahead of the epoch's `first`.
+    pub fn begin(&mut self, version: Version, first: Version) {
         self.newest_begun = self.newest_begun.max(version);
         if self.unfinished.is_empty() {
-            self.unfinished.insert(version, 1);
+            self.unfinished.insert(version.min(first), 1);
         }
     }
 
@@ -189,7 +189,7 @@ mod tests {
     fn stage(rank: Rank, finished: Version, busy_s: f64) -> StageReading {
         let suspect = Suspect::new(rank, busy_s);
         let mut stage = StageReading { busy_s, slowest: suspect, behind: suspect, ..Default::default() };
-        stage.standing.begin(1);
+        stage.standing.begin(1, 1);
         stage.standing.finish(finished);
         stage
     }

@@ -1,0 +1,64 @@
+// Requests to the worker that served the page. An outage is waited out, and a refusal is thrown.
+
+import { askForToken, token } from "./token.js";
+
+const RETRY_MS = 1000;
+const trouble = document.getElementById("trouble");
+
+/** The cluster's own words. Asking again will not help. */
+export class Refusal extends Error {}
+
+/** `get(["runs", id], {from: 1}, signal)`. What is undefined in the query is left out. */
+export async function get(path, query, signal) {
+  const pairs = Object.entries(query).filter(([, value]) => value !== undefined);
+  const url = `/v1/${path.map(encodeURIComponent).join("/")}?${new URLSearchParams(pairs)}`;
+  for (;;) {
+    const sent = token();
+    const { status, body } = await attempt(url, sent, signal);
+    signal.throwIfAborted();
+    const cause = () => String(Object.values(body ?? {})[0] ?? "This worker does not answer");
+    const isOutage = !body || status >= 500;
+    trouble.textContent = isOutage ? `${cause()}. Trying again…` : "";
+    if (isOutage) await sleep(RETRY_MS, signal);
+    else if (status === 200) return body;
+    else if (status !== 401) throw new Refusal(cause());
+    else if (sent === token()) await askForToken(sent ? cause() : "");
+  }
+}
+
+/** Does `work` again and again, until it gives false or the user leaves. A tab that no one sees asks for nothing. */
+export async function poll(gapMs, signal, work) {
+  while ((await work()) !== false) {
+    do await sleep(gapMs, signal);
+    while (document.hidden);
+  }
+}
+
+/** The state tables of one saved version. */
+export async function savedState(run, version, signal) {
+  const { versions } = await get(["runs", run, "state"], { from: version }, signal);
+  if (!versions.length) throw new Refusal(`run ${run} has not saved version ${version}`);
+  return versions[0].tables;
+}
+
+export const hasEnded = (status) => ["finished", "failed", "cancelled"].includes(status.phase);
+
+async function attempt(url, token, signal) {
+  try {
+    const response = await fetch(url, { signal, headers: token ? { Authorization: `Bearer ${token}` } : {} });
+    return { status: response.status, body: parse(await response.text()) };
+  } catch {
+    return {};
+  }
+}
+
+/** An id above 2^53 would be rounded to its neighbour's, and a click would then ask about the wrong claim. */
+function parse(text) {
+  const exactly = (_, value, { source } = {}) => (/^-?\d{16,}$/.test(source) ? BigInt(source) : value);
+  return JSON.parse(text, /[:,[]-?\d{16,}/.test(text) ? exactly : undefined);
+}
+
+async function sleep(ms, signal) {
+  await new Promise((resolve) => setTimeout(resolve, ms));
+  signal.throwIfAborted();
+}

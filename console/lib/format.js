@@ -1,0 +1,34 @@
+// Figures in words.
+
+const short = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+
+export const whole = (number) => number.toLocaleString("en");
+export const roughly = (number) => short.format(number);
+export const count = (number, noun) => `${whole(number)} ${noun}${number === 1 ? "" : "s"}`;
+export const time = (seconds) => (seconds < 1 ? `${(seconds * 1e3).toFixed(1)} ms` : `${seconds.toFixed(2)} s`);
+export const isNumber = (value) => typeof value === "number" || typeof value === "bigint";
+
+export function bytes(number) {
+  const power = Math.min(4, Math.floor(Math.log2(Math.max(1, number)) / 10));
+  return `${(number / 1024 ** power).toFixed(power ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
+}
+
+/** A value of a table, in full. */
+export function text(value) {
+  if (value === null || value === undefined) return "NULL";
+  if (Array.isArray(value)) return `[${value.map(text).join(", ")}]`;
+  if (typeof value !== "object") return String(value);
+  return `{${Object.entries(value).map(([name, field]) => `${name}: ${text(field)}`).join(", ")}}`;
+}
+
+/** Ascending versions as `[first, last]` of each unbroken stretch. */
+export function stretches(versions) {
+  const found = [];
+  for (const version of versions) {
+    if (found.at(-1)?.[1] === version - 1) found.at(-1)[1] = version;
+    else found.push([version, version]);
+  }
+  return found;
+}
+
+export const span = (first, last) => (first === last ? `${first}` : `${first}–${last}`);

@@ -1,0 +1,55 @@
+// What several views are made of.
+
+import { h } from "./dom.js";
+import { isNumber, text } from "./format.js";
+
+export const card = (title, tools, ...body) =>
+  h("section.card", h("div.card-head", h("h2", title), h("div.tools", tools)), body);
+
+export const empty = (...words) => h("p.empty.quiet", words);
+
+export const phase = (status) => h("span.pill", { class: status.phase }, status.phase);
+
+/** A finished run may have stopped early, by `until`. */
+export function progress({ phase, saved_version, iterations }) {
+  const max = phase === "finished" ? saved_version : iterations;
+  return h("span.progress", h("progress", { value: saved_version, max }), `${saved_version} of ${max}`);
+}
+
+/** `columns` are `[title, cell of a row, class]`. */
+export function table(columns, rows, attributesOf = () => ({})) {
+  const head = h("tr", columns.map(([title, , kind]) => h("th", { class: kind }, title)));
+  const line = (row, position) =>
+    h("tr", attributesOf(row, position), columns.map(([, cell, kind]) => h("td", { class: kind }, cell(row, position))));
+  return h("div.scroll", h("table", h("thead", head), h("tbody", rows.map(line))));
+}
+
+/** Rows of a state table or a sink. An empty last column takes the spare width, and keeps the others together. */
+export function dataTable(names, rows, attributesOf) {
+  const column = (name) => [
+    name,
+    (row) => (row[name] === null ? h("span.quiet", "NULL") : text(row[name])),
+    rows.some((row) => isNumber(row[name])) && "number",
+  ];
+  return table([...names.map(column), ["", () => "", "spare"]], rows, attributesOf);
+}
+
+/** Links, of which one is the current. `choices` are `[title, place, whether it is current]`. */
+export const switcher = (choices) =>
+  h("nav.switcher", choices.map(([title, place, is]) => h("a", { href: place.href, "aria-current": is }, title)));
+
+/** A saved version, by number or by a step. `placeOf` says where each is shown. */
+export function versionPicker(label, version, newest, placeOf) {
+  const go = (wanted) => placeOf(Math.max(1, Math.min(newest, Math.round(wanted) || 1))).go();
+  const step = (by, sign, name) =>
+    h("button", { onclick: () => go(version + by), disabled: version + by < 1 || version + by > newest, title: name }, sign);
+  const onchange = (event) => go(event.target.valueAsNumber);
+  return h(
+    "span.picker",
+    h("span.quiet", label),
+    step(-1, "‹", "The version before"),
+    h("input", { type: "number", min: 1, max: newest, value: version, "aria-label": label, onchange }),
+    step(1, "›", "The version after"),
+    h("button", { onclick: () => go(newest), disabled: version === newest }, "Newest"),
+  );
+}

@@ -1,0 +1,32 @@
+/** Where the user is: `#/runs/ID/TAB?name=value`. */
+export class Place {
+  constructor(run, tab, query = {}) {
+    Object.assign(this, { run, tab, query });
+  }
+
+  static current() {
+    const [path, query] = location.hash.split("?");
+    const [, , run, tab] = path.split("/");
+    return new Place(run, tab ?? "graph", Object.fromEntries(new URLSearchParams(query)));
+  }
+
+  /** The same tab, with some of the query changed. What is undefined is left out. */
+  with(changes) {
+    return new Place(this.run, this.tab, { ...this.query, ...changes });
+  }
+
+  /** A whole number of the query, within bounds. */
+  number(name, fallback, least, most) {
+    const number = Number.parseInt(this.query[name]);
+    return Math.max(least, Math.min(most, Number.isNaN(number) ? fallback : number));
+  }
+
+  get href() {
+    const query = new URLSearchParams(Object.entries(this.query).filter(([, value]) => value !== undefined));
+    return `#/runs/${this.run}/${this.tab}${query.size ? `?${query}` : ""}`;
+  }
+
+  go() {
+    location.hash = this.href;
+  }
+}

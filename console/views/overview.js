@@ -1,0 +1,71 @@
+// All runs, and all workers.
+
+import { get, poll } from "../lib/api.js";
+import { h } from "../lib/dom.js";
+import { count } from "../lib/format.js";
+import { card, empty, phase, progress, table } from "../lib/parts.js";
+import { Place } from "../lib/place.js";
+
+const RUNS_GAP_MS = 1000;
+/** The worker that is asked calls every other one. */
+const WORKERS_GAP_MS = 5000;
+const MAX_RUNS = 200;
+
+export async function overview({ signal, draw, drawHeading }) {
+  document.title = "Baton";
+  drawHeading();
+  let runs, workers;
+  const redraw = () => runs && draw(listRuns(runs), workers && listWorkers(workers, runs));
+  await Promise.all([
+    poll(RUNS_GAP_MS, signal, async () => {
+      runs = await get(["runs"], {}, signal);
+      redraw();
+    }),
+    poll(WORKERS_GAP_MS, signal, async () => {
+      workers = await get(["workers"], {}, signal);
+      redraw();
+    }),
+  ]);
+}
+
+function listRuns(runs) {
+  if (!runs.length) return card("Runs", null, empty("No runs yet. Start one with ", h("code", "baton submit"), "."));
+  const isActive = (run) => ["queued", "running", "paused"].includes(run.phase);
+  const shown = runs.toSorted((a, b) => isActive(b) - isActive(a) || b.submitted_at_ms - a.submitted_at_ms);
+  const columns = [
+    ["Run", (run) => h("a", { href: new Place(run.id, "graph").href }, run.id)],
+    ["Workflow", (run) => run.name],
+    ["Owner", (run) => run.owner],
+    ["Phase", phase],
+    ["Saved versions", progress],
+    ["Workers", (run) => run.workers.length, "number"],
+    ["Submitted", (run) => new Date(run.submitted_at_ms).toLocaleString()],
+    ["Reason", (run) => run.reason?.split("\n")[0], "quiet prose"],
+  ];
+  const more = runs.length > MAX_RUNS ? `; the newest ${MAX_RUNS} are shown` : "";
+  const summary = h("span.quiet", `${runs.filter(isActive).length} active of ${runs.length}${more}`);
+  return card("Runs", summary, table(columns, shown.slice(0, MAX_RUNS)));
+}
+
+function listWorkers(workers, runs) {
+  const state = (worker) => (worker.drained ? "drained" : !worker.up ? "down" : worker.draining ? "draining" : "up");
+  const shares = new Map();
+  for (const name of runs.filter((run) => run.phase === "running").flatMap((run) => run.workers)) {
+    shares.set(name, (shares.get(name) ?? 0) + 1);
+  }
+  // Among a thousand, those that need looking at come first.
+  const byName = new Intl.Collator("en", { numeric: true });
+  const shown = workers.toSorted((a, b) => (state(a) === "up") - (state(b) === "up") || byName.compare(a.name, b.name));
+  const columns = [
+    ["Worker", (worker) => worker.name],
+    ["State", (worker) => h("span.pill", { class: state(worker) }, state(worker))],
+    ["Machine", (worker) => worker.machine],
+    ["Host", (worker) => worker.host],
+    ["Address", (worker) => worker.address],
+    ["Runs", (worker) => shares.get(worker.name) ?? 0, "number"],
+  ];
+  const machines = new Set(workers.map((worker) => worker.machine)).size;
+  const up = workers.filter((worker) => worker.up).length;
+  const summary = h("span.quiet", `${up} up of ${workers.length}, on ${count(machines, "machine")}`);
+  return card("Workers", summary, table(columns, shown));
+}

@@ -1,0 +1,67 @@
+// The tab that shows what changed in the rule sets between two saved versions.
+
+import { savedState } from "../lib/api.js";
+import { h } from "../lib/dom.js";
+import { isNumber, text } from "../lib/format.js";
+import { card, empty, table, versionPicker } from "../lib/parts.js";
+
+const MAX_RULES = 1000;
+
+export async function rules({ place, signal, draw, live, tables }) {
+  const ruleSets = tables.state.filter((outline) => outline.is_rule_set);
+  if (!ruleSets.length) return draw(h("div.card", empty("This workflow has no rule set.")));
+  const newest = live.status.saved_version;
+  const [from, to] = [place.number("from", 1, 1, newest), place.number("to", newest, 1, newest)];
+  const [before, after] = await Promise.all([from, to].map((version) => savedState(place.run, version, signal)));
+  const picker = (label, name, version) =>
+    versionPicker(label, version, live.status.saved_version, (picked) => place.with({ from, to, [name]: picked }));
+  live.onchange = () =>
+    draw(
+      h("div.toolbar", picker("From version", "from", from), picker("To version", "to", to)),
+      ruleSets.map((outline) => ruleSetCard(outline, before[outline.name], after[outline.name])),
+    );
+  live.onchange();
+}
+
+function ruleSetCard({ name, columns }, before, after) {
+  const pairs = new Map(before.map((rule) => [text(rule.rule_id), { before: rule }]));
+  for (const rule of after) pairs.set(text(rule.rule_id), { ...pairs.get(text(rule.rule_id)), after: rule });
+  const differs = ({ before, after }, column) => before && after && text(before[column]) !== text(after[column]);
+  const change = (pair) => {
+    if (!pair.before || !pair.after) return pair.after ? "added" : "removed";
+    return columns.some((column) => differs(pair, column)) ? "changed" : "unchanged";
+  };
+  const all = [...pairs.values()].map((pair) => ({ ...pair, change: change(pair), rule: pair.after ?? pair.before }));
+  const isSame = (pair) => pair.change === "unchanged";
+  all.sort((a, b) => isSame(a) - isSame(b) || Number(a.rule.rule_id) - Number(b.rule.rule_id));
+
+  const others = columns.filter((column) => !["predicate", "weight"].includes(column));
+  const shown = ["predicate", "weight", ...others.filter((column) => all.some((pair) => differs(pair, column)))];
+  const cell = (column) => (pair) =>
+    differs(pair, column) ? difference(pair.before[column], pair.after[column]) : text(pair.rule[column]);
+  const heads = [
+    ["rule_id", (pair) => text(pair.rule.rule_id), "number"],
+    ["", (pair) => h("span.pill", { class: pair.change }, pair.change)],
+    ...shown.map((column) => [column, cell(column), column === "predicate" && "sql"]),
+  ];
+  const tally = (change) => `${all.filter((pair) => pair.change === change).length} ${change}`;
+  const limit = all.length > MAX_RULES ? [`the first ${MAX_RULES} are shown`] : [];
+  const summary = [...["added", "removed", "changed", "unchanged"].map(tally), ...limit].join(" · ");
+  return card(name, h("span.quiet", summary), table(heads, all.slice(0, MAX_RULES), (pair) => ({ class: pair.change })));
+}
+
+/** Of a text, only the words between a common start and a common end are marked. */
+function difference(before, after) {
+  if (isNumber(before) && isNumber(after)) {
+    const by = Number((Number(after) - Number(before)).toPrecision(6));
+    return [h("del", text(before)), " ", h("ins", text(after)), h("span.quiet", ` ${by > 0 ? "+" : ""}${by}`)];
+  }
+  const [old, now] = [before, after].map((value) => text(value).split(/(\s+)/));
+  const shorter = Math.min(old.length, now.length);
+  let [start, end] = [0, 0];
+  while (start < shorter && old[start] === now[start]) start++;
+  while (start + end < shorter && old.at(-1 - end) === now.at(-1 - end)) end++;
+  const [removed, added] = [old, now].map((words) => words.slice(start, words.length - end).join(""));
+  const middle = [removed && h("del", removed), removed && added && " ", added && h("ins", added)];
+  return [now.slice(0, start).join(""), middle, now.slice(now.length - end).join("")];
+}

@@ -1,0 +1,74 @@
+// One run: its heading, and one of its tabs.
+
+import { get, hasEnded, poll, Refusal } from "../lib/api.js";
+import { h } from "../lib/dom.js";
+import { count } from "../lib/format.js";
+import { empty, phase, progress } from "../lib/parts.js";
+import { Place } from "../lib/place.js";
+import { graph } from "./graph.js";
+import { queue } from "./queue.js";
+import { rules } from "./rules.js";
+import { state } from "./state.js";
+
+const STATUS_GAP_MS = 500;
+const TABS = new Map([
+  ["graph", { title: "Graph", view: graph }],
+  ["state", { title: "State", view: state, needsSaved: true }],
+  ["rules", { title: "Rules", view: rules, needsSaved: true }],
+  ["queue", { title: "Review queue", view: queue, needsSaved: true }],
+]);
+
+/** Of the run that was shown last. A worker has to compile the workflow to tell them. */
+let known = {};
+
+export async function run(page) {
+  const { place, signal, draw, drawHeading } = page;
+  const tab = TABS.get(place.tab);
+  if (!tab) throw new Refusal("there is no such page");
+  const ask = () => get(["runs", place.run], {}, signal);
+  // A tab reads the newest status here, and may set `onchange`.
+  const live = { status: await ask() };
+  const { uid } = live.status;
+  document.title = `${place.run} · Baton`;
+
+  const follow = poll(STATUS_GAP_MS, signal, async () => {
+    drawHeading(heading(live.status, place));
+    if (hasEnded(live.status)) return false;
+    live.status = await ask();
+    if (live.status.uid !== uid) throw new Refusal(`run ${place.run} was deleted, and another has its id now`);
+    live.onchange?.();
+  });
+  const showTab = async () => {
+    await poll(STATUS_GAP_MS, signal, () => {
+      if (!tab.needsSaved || live.status.saved_version > 0) return false;
+      draw(h("div.card", empty("No version is saved, and only what is saved is shown.")));
+    });
+    if (known.uid !== uid) known = { uid, tables: await get(["runs", place.run, "tables"], {}, signal) };
+    await tab.view({ ...page, live, tables: known.tables });
+  };
+  await Promise.all([follow, showTab()]);
+}
+
+function heading(status, place) {
+  const fact = (name, value) => h("div", h("dt", name), h("dd", value));
+  const link = ([name, { title }]) =>
+    h("a", { href: new Place(place.run, name).href, "aria-current": name === place.tab }, title);
+  return [
+    h(
+      "div.run-head",
+      h("div", h("div.quiet", h("a", { href: "#/" }, "Runs"), " / ", status.id), h("h1", status.name, phase(status))),
+      h(
+        "dl.facts",
+        fact("Saved versions", progress(status)),
+        fact("Owner", status.owner),
+        fact("Crew", count(status.workers.length, "worker")),
+        status.lead && fact("Loop End", status.lead),
+        fact("Epoch", status.epoch),
+        status.deliveries.map(({ table, version }) => fact(`PostgreSQL: ${table}`, `through version ${version}`)),
+      ),
+    ),
+    status.reason && h("p.notice", { class: status.phase }, status.reason),
+    status.deliveries.map(({ sink, reason }) => reason && h("p.notice", `${sink} is not being delivered: ${reason}`)),
+    h("nav.tabs", [...TABS].map(link)),
+  ];
+}
