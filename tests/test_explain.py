@@ -62,20 +62,29 @@ def test_a_finished_run_keeps_its_figures_when_every_worker_has_gone(claims, tmp
     assert f"The slowest worker was {figures['in_loop']['workers'][0]['worker']}" in text
 
 
-def test_a_running_run_is_explained_and_begins_anew_after_a_failure(tmp_path):
+def test_a_running_run_is_explained_through_a_pause_and_the_death_of_its_lead(tmp_path):
+    def covered():
+        figures = explain(cluster, run.id)
+        return figures["first_version"], figures["versions"], len(figures["in_loop"]["workers"])
+
     with Cluster(tmp_path / "cluster", 3) as cluster:
         run = FedRun(cluster, tmp_path / "run")
-        status = run.advance(3)
-        figures = explain(cluster, run.id)
-        assert (figures["first_version"], figures["versions"], len(figures["in_loop"]["workers"])) == (1, 3, 3)
-        assert {stage["progress"]["oldest"] for stage in figures["stages"] if stage["when"] == "in_loop"} == {4}
+        run.advance(3)
+        stages = explain(cluster, run.id)["stages"]
+        assert {stage["progress"]["oldest"] for stage in stages if stage["when"] == "in_loop"} == {4}
+        cluster.command("pause", run.id)
+        assert covered() == (1, 3, 3)
+        cluster.command("resume", run.id)
+        status = run.advance(5)
+        # Until it heard of the pause, the first epoch may have done versions 4 and 5 too, though it could not save them.
+        assert covered() in [(1, versions, 3) for versions in (5, 6, 7)]
 
+        # With a third of its workers gone, the run is planned anew.
         (lead,) = [node for node in cluster.nodes("worker") if node["name"] == status["lead"]]
         os.kill(lead["pid"], signal.SIGKILL)
-        run.advance(5)
-        figures = explain(cluster, run.id)
-        assert (figures["first_version"], figures["versions"], len(figures["in_loop"]["workers"])) == (4, 2, 2)
-        assert "began at version 4" in cluster.command("explain", run.id).stdout
+        run.advance(7)
+        assert covered() == (6, 2, 2)
+        assert "from version 6 on" in cluster.command("explain", run.id).stdout
 
 
 def test_explain_says_what_it_needs(cluster):

@@ -1,7 +1,7 @@
 //! A run's plan, with what each part of it has done. It is what `baton explain RUN` and the console show.
 //!
-//! The figures are those of the run's newest epoch, summed over its workers. They hold no rows and no state, so they
-//! may speak of versions that are not saved yet. A time that is called busy is compute threads' time, added up.
+//! The figures are summed over the workers of the run's newest epoch, and over the epochs that had its plan. They hold
+//! no rows and no state, so they may speak of versions that are not saved yet. Busy time is compute threads' time.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,9 +12,11 @@ use crate::{Version, view::RunStatus};
 pub struct Explanation {
     /// The run.
     pub status: RunStatus,
-    /// The first version of the epoch that the figures are of.
+    /// The first version that the figures cover.
     pub first_version: Version,
-    /// How many versions all workers have finished in it.
+    /// How many epochs they cover.
+    pub epochs: u64,
+    /// How many iterations they cover. One that was done again after a failure counts again.
     pub versions: u64,
     /// Workers of the epoch whose figures are missing, as they did not answer or have been restarted.
     pub absent: Vec<String>,
@@ -98,7 +100,7 @@ pub struct Stage {
     pub done_after_s: f64,
     /// The worker that it has kept busiest, and for how long. There is none if it has not run.
     pub slowest: Option<(String, f64)>,
-    /// Which versions it is on, if it has run.
+    /// Which versions it is on, if it has run in the newest epoch.
     pub progress: Option<Progress>,
     /// Its operators, each before its readers.
     pub operators: Vec<Operator>,

@@ -6,10 +6,14 @@ use indicatif::{HumanBytes, HumanCount};
 use super::{count, standing};
 
 pub fn explanation(explanation: &Explanation) -> String {
-    let Explanation { status, first_version, versions, absent, .. } = explanation;
+    let Explanation { status, first_version, epochs, versions, absent, .. } = explanation;
     let mut lines = vec![format!("{} ({}): {}", status.id, status.name, standing(status))];
     if status.epoch > 1 {
-        lines.push(format!("These figures are of the newest epoch alone, which began at version {first_version}."));
+        lines.push(format!(
+            "These figures cover {epochs} of its {} epochs, from version {first_version} on. What was done again counts \
+             again, and the work of workers that have left is missing.",
+            status.epoch
+        ));
     }
     if !absent.is_empty() {
         lines.push(format!("They lack those of {}, which did not answer or was restarted.", absent.join(", ")));

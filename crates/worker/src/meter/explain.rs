@@ -70,7 +70,8 @@ impl Figures<'_> {
         Explanation {
             status: record.status(),
             first_version: self.reading.first,
-            versions: workers.values().map(|worker| worker.versions).min().unwrap_or(0),
+            epochs: self.reading.epochs,
+            versions: workers.values().map(|worker| worker.versions).max().unwrap_or(0),
             absent: absent.filter(|_| record.epoch == self.reading.epoch).map(|(_, name)| name.clone()).collect(),
             once: self.part(Scope::Once, |worker| worker.once),
             in_loop: self.part(Scope::EachVersion, |worker| worker.in_loop),
@@ -145,11 +146,12 @@ impl Figures<'_> {
             newest: standing.newest_begun,
             behind: (standing.finishers(oldest) > 0).then(|| self.name(figures.behind)),
         });
-        let (when, finished) = match stage.scope {
-            Scope::Once => (When::Once, 1),
-            Scope::EachVersion => (When::InLoop, standing.oldest().unwrap_or(0).saturating_sub(self.reading.first)),
-            Scope::Until => (When::Until, 1),
+        let when = match stage.scope {
+            Scope::Once => When::Once,
+            Scope::EachVersion => When::InLoop,
+            Scope::Until => When::Until,
         };
+        let has_run = progress.is_some() || figures.slots > 0;
         Stage {
             when,
             title: self.plan.describe_stage(id),
@@ -158,8 +160,8 @@ impl Figures<'_> {
             bytes: figures.bytes,
             busy_s: figures.busy_s,
             reading_s: figures.reading_s,
-            done_after_s: figures.done_after_s / finished.max(1) as f64,
-            slowest: progress.is_some().then(|| (self.name(figures.slowest), figures.slowest.busy_s)),
+            done_after_s: figures.done_after_s,
+            slowest: has_run.then(|| (self.name(figures.slowest), figures.slowest.busy_s)),
             progress,
             operators: operators.collect(),
         }

@@ -1,4 +1,4 @@
-//! Counts what each worker does in an epoch, for `baton explain RUN` and the console.
+//! Counts what each worker does in a run, for `baton explain RUN` and the console.
 //!
 //! A worker counts for itself, once for each step of a lane, and tells no one until it is asked (`gather`). So an
 //! iteration sends nothing on this account. The real clock is read here, but what it says is only ever reported.
@@ -19,21 +19,21 @@ use baton_plan::{EdgeId, Plan, Source, StageId, Target};
 use baton_protocol::{BEFORE_LOOP, Epoch, Rank, Version, checkpoint::RunKey};
 use parking_lot::Mutex;
 
-use self::reading::{OperatorReading, StageReading, Standing, Suspect, Totals, WorkerReading};
+use self::reading::{OperatorReading, Standing, Suspect, Totals, WorkerReading};
 pub(crate) use self::{
     gather::{Survey, archive, forget, gather},
     reading::Reading,
 };
 use crate::message::Start;
 
-/// A worker keeps the meters of so many epochs that it has left.
+/// A worker keeps the meters of so many runs that it has left.
 const MAX_IDLE_METERS: usize = 64;
 
 /// A worker's meters, the oldest first.
 #[derive(Default)]
 pub(crate) struct Meters(Mutex<VecDeque<Arc<Meter>>>);
 
-/// One worker's counts for one epoch.
+/// One worker's counts for one run, as of one epoch.
 pub(crate) struct Meter {
     run: RunKey,
     epoch: Epoch,
@@ -42,11 +42,12 @@ pub(crate) struct Meter {
     counts: Mutex<Counts>,
 }
 
+#[derive(Clone)]
 struct Counts {
     reading: Reading,
     worker: WorkerReading,
     is_prepared: bool,
-    /// When the work before the loop began, and later when it ended.
+    /// The time up to here has been counted as elapsed.
     since: Instant,
 }
 
@@ -70,26 +71,21 @@ struct Sent {
 }
 
 impl Meters {
+    /// The meter of a new epoch. It goes on from that of the run's last one, if the plan is the same.
     pub fn start(&self, start: &Start, rank: Rank, plan: &Plan) -> Arc<Meter> {
-        let stage = |stage: &baton_plan::Stage| StageReading {
-            operators: vec![OperatorReading::default(); stage.operators().len()],
-            ..StageReading::default()
+        let mut meters = self.0.lock();
+        let earlier = meters.iter().position(|other| other.run == start.run && other.epoch <= start.epoch);
+        let earlier = earlier.and_then(|earlier| meters.remove(earlier)).map(|meter| meter.counts.lock().clone());
+        let (reading, worker) = match earlier.filter(|counts| counts.reading.sizing == plan.sizing) {
+            Some(Counts { reading, worker, .. }) => (reading.continued(start.epoch), worker),
+            None => {
+                let worker = WorkerReading { name: start.crew[rank].name.clone(), ..WorkerReading::default() };
+                (Reading::new(plan, start.epoch, start.first), worker)
+            }
         };
-        let reading = Reading {
-            epoch: start.epoch,
-            first: start.first,
-            sizing: plan.sizing,
-            stages: plan.stages.iter().map(stage).collect(),
-            tables: vec![Standing::default(); plan.tables.len()],
-            edges: vec![Default::default(); plan.edges.len()],
-            workers: Default::default(),
-        };
-        let worker = WorkerReading { name: start.crew[rank].name.clone(), ..WorkerReading::default() };
         let counts = Mutex::new(Counts { reading, worker, is_prepared: false, since: Instant::now() });
         let meter = Arc::new(Meter { run: start.run.clone(), epoch: start.epoch, first: start.first, rank, counts });
 
-        let mut meters = self.0.lock();
-        meters.retain(|other| other.run != start.run || other.epoch > start.epoch);
         let idle: Vec<_> = (0..meters.len()).filter(|&other| Arc::strong_count(&meters[other]) == 1).collect();
         if idle.len() >= MAX_IDLE_METERS {
             meters.remove(idle[0]);
@@ -136,7 +132,9 @@ impl Meter {
         let mut counts = self.counts.lock();
         counts.standing(target).finish(version);
         if let Target::Stage(stage) = target {
-            counts.reading.stages[stage].done_after_s += began.elapsed().as_secs_f64();
+            let stage = &mut counts.reading.stages[stage];
+            stage.slots += 1;
+            stage.done_after_s += (began.elapsed().as_secs_f64() - stage.done_after_s) / stage.slots as f64;
         }
         Ok(())
     }
@@ -186,7 +184,7 @@ impl Meter {
         let mut counts = self.counts.lock();
         counts.totals(version);
         if version == BEFORE_LOOP {
-            (counts.is_prepared, counts.since) = (true, Instant::now());
+            counts.is_prepared = true;
         } else {
             counts.worker.versions += 1;
         }
@@ -198,7 +196,8 @@ impl Counts {
     fn totals(&mut self, version: Version) -> &mut Totals {
         let WorkerReading { once, in_loop, .. } = &mut self.worker;
         let current = if self.is_prepared { &mut *in_loop } else { &mut *once };
-        current.elapsed_s = self.since.elapsed().as_secs_f64();
+        let now = Instant::now();
+        current.elapsed_s += (now - std::mem::replace(&mut self.since, now)).as_secs_f64();
         // `until` runs under the number of the work before the loop.
         if version == BEFORE_LOOP && !self.is_prepared { once } else { in_loop }
     }

@@ -5,14 +5,16 @@
 
 use std::collections::BTreeMap;
 
-use baton_plan::{Plan, Sizing};
+use baton_plan::{Plan, Sizing, Stage};
 use baton_protocol::{Epoch, Rank, Version};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Reading {
     pub(super) epoch: Epoch,
+    /// The first version that was counted, and in how many epochs.
     pub(super) first: Version,
+    pub(super) epochs: u64,
     /// With the submission, it gives the plan that the lists below follow.
     pub(super) sizing: Sizing,
     pub(super) stages: Vec<StageReading>,
@@ -27,7 +29,9 @@ pub(super) struct StageReading {
     pub bytes: u64,
     pub busy_s: f64,
     pub reading_s: f64,
-    /// Added up over the versions; of several workers, the most.
+    /// How many versions a worker has finished it in.
+    pub slots: u64,
+    /// The mean over those; of several workers, the most.
     pub done_after_s: f64,
     pub slowest: Suspect,
     /// Of the workers that are on the oldest version, the busiest.
@@ -85,6 +89,31 @@ pub(super) struct Totals {
 }
 
 impl Reading {
+    pub(super) fn new(plan: &Plan, epoch: Epoch, first: Version) -> Self {
+        let stage = |stage: &Stage| StageReading {
+            operators: vec![OperatorReading::default(); stage.operators().len()],
+            ..StageReading::default()
+        };
+        Self {
+            epoch,
+            first,
+            epochs: 1,
+            sizing: plan.sizing,
+            stages: plan.stages.iter().map(stage).collect(),
+            tables: vec![Standing::default(); plan.tables.len()],
+            edges: vec![EdgeReading::default(); plan.edges.len()],
+            workers: BTreeMap::new(),
+        }
+    }
+
+    /// Keeps what has been done, and forgets what was under way.
+    pub(super) fn continued(mut self, epoch: Epoch) -> Self {
+        let standings = self.stages.iter_mut().map(|stage| &mut stage.standing).chain(&mut self.tables);
+        standings.for_each(|standing| *standing = Standing::default());
+        self.edges.iter_mut().for_each(|edge| edge.blocked_lanes = 0);
+        Self { epoch, epochs: self.epochs + 1, ..self }
+    }
+
     /// Whether its lists are as long as the plan's. One that came from another release may not be.
     pub(super) fn fits(&self, plan: &Plan) -> bool {
         let operators = self.stages.iter().map(|stage| stage.operators.len());
@@ -105,20 +134,20 @@ impl Reading {
             edge.blocked_lanes += other.blocked_lanes;
         }
         self.workers.extend(other.workers);
-        self
+        Self { first: self.first.min(other.first), epochs: self.epochs.max(other.epochs), ..self }
     }
 }
 
 impl StageReading {
     fn merge(&mut self, other: Self) {
-        let Some(others_oldest) = other.standing.oldest() else { return };
-        let Some(oldest) = self.standing.oldest() else { return *self = other };
-        if (others_oldest, -other.behind.busy_s) < (oldest, -self.behind.busy_s) {
+        let place = |stage: &Self| (stage.standing.oldest().unwrap_or(Version::MAX), -stage.behind.busy_s);
+        if place(&other) < place(self) {
             self.behind = other.behind;
         }
         if other.slowest.busy_s > self.slowest.busy_s {
             self.slowest = other.slowest;
         }
+        self.slots = self.slots.max(other.slots);
         self.rows += other.rows;
         self.bytes += other.bytes;
         self.busy_s += other.busy_s;
