@@ -79,7 +79,7 @@ function drawStage({ id, stage, steps, x, y, width, height }, { isLive, selected
   const isAtWork = isLive && oldest <= newest;
   const label = stage.when === "once" ? "at work" : `v${span(oldest, newest)}`;
   const onkeydown = (event) => event.key === "Enter" && select(id);
-  const kinds = [id === selected && "selected", slow?.stage === id && "slow", !stage.progress && "unused"];
+  const kinds = [id === selected && "selected", slow?.stage === id && "slow", !stage.slowest && "unused"];
   return s(
     "g.stage",
     { transform: `translate(${x} ${y - height / 2})`, class: kinds, tabindex: 0, onclick: () => select(id), onkeydown },
@@ -97,8 +97,8 @@ function drawStage({ id, stage, steps, x, y, width, height }, { isLive, selected
   );
 }
 
-function atRest({ when, progress }) {
-  if (!progress) return "not run";
+function atRest({ when, progress, slowest }) {
+  if (!progress) return slowest ? "done" : "not run";
   if (when === "once") return progress.oldest > 0 ? "done" : "stopped";
   return progress.oldest > 1 ? `did v${progress.oldest - 1}` : "stopped";
 }

@@ -1,0 +1,202 @@
+"""The web console, in a real browser against a real cluster. Any error in a page fails its test."""
+
+import os
+import re
+import shutil
+
+import pytest
+from playwright.sync_api import expect, sync_playwright
+
+import oracle
+from harness import Cluster, baton
+from harness.command import PATIENCE_S, ROOT
+from harness.feed import FedRun
+from harness.secured import SecuredCluster
+
+expect.set_options(timeout=PATIENCE_S * 1000)
+
+QUIET = "--disable-gpu --disable-quic --no-first-run --disable-background-networking --disable-component-update"
+MARKUP = '<img src=x onerror="document.title=1">'
+BIG = 2**53 + 1
+
+# Rule 1 is dropped, rule 2 is rewritten, rule 3 stays, and rule 4 is added. Every text that can holds markup.
+HOSTILE = f"""
+name: hostile
+loop: {{iterations: 2}}
+state:
+  rules:
+    start: >
+      SELECT * FROM (VALUES (1, 'n > 0', 1), (2, 'n > 1', 2), (3, 'note <> ''{MARKUP}''', 4))
+      AS r(rule_id, predicate, weight)
+    next: SELECT * FROM (VALUES (2, 'n > 0', 3), (3, 'note <> ''{MARKUP}''', 4), (4, 'true', 8)) r(a, b, c)
+  knobs:
+    start: SELECT * FROM (VALUES ('{MARKUP}', 1), ('plain', 2)) k(note, setting)
+    next: SELECT note, setting + 1 FROM knobs
+steps:
+  rows: SELECT * FROM (VALUES ({BIG - 1}, 0, 'plain'), ({BIG}, 1, '{MARKUP}')) r(claim_id, n, note)
+  judged: SELECT claim_id, note, rules_hit(rules) AS "<b>hit" FROM rows
+sinks:
+  queue: {{from: judged, order_by: [claim_id]}}
+"""
+
+# One worker has to number all the rows, and the others wait for it.
+SKEWED = """
+name: skewed
+inputs: {claims: claims/}
+loop: {iterations: 1000000, in_flight: 3}
+state:
+  knob: {start: SELECT 0 AS k, next: SELECT k + n FROM knob CROSS JOIN total}
+steps:
+  keyed: SELECT claim_id, notes, amount_cents + k AS amount, least(claim_id + k, 0) AS hot FROM claims CROSS JOIN knob
+  numbered: SELECT claim_id, row_number() OVER (PARTITION BY hot ORDER BY amount) AS place FROM keyed WHERE hot = 0
+  total: SELECT count(*) AS n FROM numbered WHERE place % 1000 = claim_id % 1000
+"""
+
+
+@pytest.fixture(scope="module")
+def browser():
+    path = os.environ.get("CHROMIUM") or shutil.which("chromium") or shutil.which("chromium-browser")
+    assert path, "run scripts/setup, or set CHROMIUM to a browser's path"
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=path, args=QUIET.split())
+
+
+@pytest.fixture
+def page(browser):
+    context = browser.new_context(viewport={"width": 1440, "height": 900}, ignore_https_errors=True)
+    context.set_default_timeout(PATIENCE_S * 1000)
+    page, problems = context.new_page(), []
+    page.on("pageerror", lambda error: problems.append(error.stack))
+    page.on("console", lambda line: "Content Security Policy" in line.text and problems.append(line.text))
+    page.on("request", lambda request: "//127.0.0.1:" in request.url or problems.append(request.url))
+    yield page
+    context.close()
+    assert not problems
+
+
+def address(cluster, place="", scheme="http"):
+    return f"{scheme}://{cluster.nodes('worker')[0]['address']}/#/{place}"
+
+
+def card(page, title):
+    return page.locator("section.card", has=page.get_by_role("heading", name=title, exact=True))
+
+
+def cells(rows):
+    return [[cell.strip() for cell in row.split("\t") if cell.strip()] for row in rows.all_inner_texts()]
+
+
+def test_from_the_list_of_runs_to_why_a_claim_was_flagged(page, cluster, claims, tmp_path):
+    run = cluster.submit(ROOT / "examples/calibrate.yaml", claims)
+    cluster.command("results", run, "--out", tmp_path, "--follow")
+    output = {name: table.to_pylist() for name, table in oracle.read_output(tmp_path).items()}
+    page.goto(address(cluster))
+    expect(card(page, "Workers").locator(".pill.up")).to_have_count(3)
+    page.get_by_role("link", name=run).click()
+    expect(page.locator(".stage").first).to_contain_text("did v100")
+    expect(card(page, "Where the time goes").locator("tr", has_text="scored")).to_contain_text("10,000,000")
+    page.locator(".stage").last.click()
+    expect(page.locator("td.tree").last).to_contain_text("the sink review_queue")
+
+    page.get_by_role("link", name="State").click()
+    regions = {row["region"] for row in output["state/thresholds"]}
+    expect(card(page, "thresholds")).to_contain_text("versions 1 to 100")
+    expect(card(page, "thresholds").locator("path.line")).to_have_count(len(regions))
+    card(page, "thresholds").locator("svg.plot").hover()
+    region, version, cutoff = map(int, re.findall(r"\d+", page.locator(".readout").text_content()))
+    assert {"_version": version, "region": region, "cutoff": cutoff} in output["state/thresholds"]
+
+    page.get_by_role("link", name="Review queue").click()
+    page.get_by_label("Version", exact=True).fill("40")
+    page.keyboard.press("Enter")
+    page.wait_for_url("**version=40*")
+    queue = [row for row in output["sinks/review_queue"] if row["_version"] == 40]
+    expect(page.locator("tr.clickable").first).to_contain_text(f"{queue[0]['score']}{queue[0]['cutoff']}")
+    page.get_by_role("button", name="Next").click()
+    expect(card(page, "review_queue")).to_contain_text(f"26–50 of {len(queue):,}")
+    assert cells(page.locator("tr.clickable")) == [list(map(str, row.values()))[1:] for row in queue[25:50]]
+
+    page.locator("tr.clickable").nth(3).click()
+    row, why = queue[28], page.locator("aside")
+    versions = [other for other in output["sinks/review_queue"] if other["claim_id"] == row["claim_id"]]
+    expect(why).to_contain_text(f"In {len(versions)} of 100 saved versions:")
+    expect(why).to_contain_text(f"for the row's regionregion{row['region']}cutoff{row['cutoff']}")
+    assert [int(rule[0]) for rule in cells(why.locator("tr.hit"))] == row["reasons"]
+
+
+def test_rule_sets_are_compared_and_data_is_only_ever_text(page, cluster, tmp_path):
+    (tmp_path / "hostile.yaml").write_text(HOSTILE)
+    submit = ["submit", tmp_path / "hostile.yaml", "--data", tmp_path, "--cluster", cluster.file]
+    run = baton(*submit, env=os.environ | {"BATON_OWNER": MARKUP}).stdout.strip()
+    cluster.wait_for_phase(run, "finished")
+
+    def visit(place, *texts):
+        page.goto(address(cluster, place))
+        for text in texts:
+            expect(page.locator("#view")).to_contain_text(text)
+        assert page.locator("main img").count() == 0
+
+    visit("", MARKUP)
+    visit(f"runs/{run}/graph", "<b>hit")
+    visit(f"runs/{run}/state", "a line for each note", MARKUP)
+    visit(f"runs/{run}/rules", "1 added · 1 removed · 1 changed · 1 unchanged", MARKUP)
+    assert page.locator("tr.changed del").all_inner_texts() == ["1", "2"]
+    assert page.locator("tr.changed ins").all_inner_texts() == ["0", "3"]
+    visit(f"runs/{run}/queue?why=<i>=1", "the sink has no column `<i>`", MARKUP)
+
+    # As a JavaScript number, this id would be that of the row above.
+    page.locator("tr.clickable", has_text=MARKUP).click()
+    expect(page.locator("aside")).to_contain_text(f"Why claim_id {BIG}?")
+    expect(page.locator("aside")).to_contain_text("2 of 3 rules hit the row")
+    with pytest.raises(Exception, match="TrustedHTML"):
+        page.evaluate("document.body.innerHTML = 'markup'")
+
+
+def test_a_view_follows_a_run_and_shows_only_what_is_saved(page, cluster, tmp_path):
+    run = FedRun(cluster, tmp_path)
+    run.advance(3)
+    page.goto(address(cluster, f"runs/{run.id}/queue?version=5"))
+    expect(page.get_by_label("Version", exact=True)).to_have_value("3")
+    assert page.request.get(address(cluster).replace("#/", f"v1/runs/{run.id}/sinks/so_far?version=4")).status == 404
+    page.get_by_role("link", name="State").click()
+    expect(card(page, "knob")).to_contain_text("versions 1 to 3")
+    expect(page.locator(".notice")).to_contain_text("waiting for _SUCCESS")
+    run.feed(run.last)
+    expect(card(page, "knob")).to_contain_text(f"versions 1 to {run.last}")
+    expect(page.locator("h1 .pill")).to_have_text("finished")
+    cluster.command("delete", run.id)
+    page.get_by_role("link", name="Graph").click()
+    expect(page.locator("#view")).to_contain_text(f"there is no run {run.id}")
+
+
+def test_the_graph_shows_versions_markers_back_pressure_and_the_slow_channel(page, claims, tmp_path):
+    (tmp_path / "skewed.yaml").write_text(SKEWED)
+    settings = {"BATON_STRATEGY": "shuffle", "BATON_CREDIT_BYTES": "50000", "BATON_PACE_MS": "100000000"}
+    with Cluster(tmp_path / "cluster", 3, **settings) as cluster:
+        run = cluster.submit(tmp_path / "skewed.yaml", claims)
+        page.goto(address(cluster, f"runs/{run}/graph"))
+        expect(page.locator(".stage .chip").first).to_have_text(re.compile(r"v\d+"))
+        expect(page.locator(".marker title").first).to_have_text(re.compile(r"Close\(\d+\) from \d worker"))
+        expect(page.locator(".finding.slow")).to_contain_text("Slow channel: from worker-")
+        expect(page.locator(".finding.pressed")).to_contain_text("Back-pressure: stage")
+        expect(page.locator(".graph .link.pressed, .graph .link.slow").first).to_be_attached()
+        cluster.command("pause", run)
+        expect(page.locator(".finding, .marker, .stage .chip")).to_have_count(0)
+
+
+def test_a_token_is_asked_for_and_an_outage_is_waited_out(page, tmp_path):
+    with SecuredCluster(tmp_path, 2) as cluster:
+        page.goto(address(cluster, scheme="https"))
+        page.get_by_label("Token").fill("not-a-token")
+        page.get_by_role("button", name="Sign in").click()
+        expect(page.locator("#sign-in-cause")).not_to_be_empty()
+        page.get_by_label("Token").fill(cluster.token("maria"))
+        page.get_by_role("button", name="Sign in").click()
+        expect(card(page, "Workers")).to_contain_text("2 up of 2")
+
+        baton("down", "--dir", cluster.folder)
+        expect(page.locator("#trouble")).to_contain_text("Trying again")
+        cluster.up()
+        expect(page.locator("#trouble")).to_be_empty()
+        page.get_by_role("button", name="Sign out").click()
+        expect(page.get_by_label("Token")).to_be_visible()
