@@ -368,11 +368,12 @@ components:
         table: {$ref: "#/components/schemas/Rows"}
     Explanation:
       type: object
-      required: [status, first_version, versions, absent, once, in_loop, stages, edges]
+      required: [status, first_version, epochs, versions, absent, once, in_loop, stages, edges]
       properties:
         status: {$ref: "#/components/schemas/RunStatus"}
-        first_version: {type: integer, description: The epoch's first.}
-        versions: {type: integer, description: How many all workers have finished in it.}
+        first_version: {type: integer, description: The first that the figures cover.}
+        epochs: {type: integer, description: How many they cover.}
+        versions: {type: integer, description: How many iterations they cover. One that was done again counts again.}
         absent: {type: array, items: {type: string}, description: Workers whose figures are missing.}
         once: {$ref: "#/components/schemas/Part"}
         in_loop: {$ref: "#/components/schemas/Part"}
@@ -403,11 +404,11 @@ components:
         network_bytes: {type: integer}
     Stage:
       type: object
-      required: [when, title, reads_state, rows, bytes, busy_s, reading_s, done_after_s, slowest, progress, operators]
+      required: [when, title, input, rows, bytes, busy_s, reading_s, done_after_s, slowest, progress, operators]
       properties:
         when: {enum: [once, in_loop, until]}
         title: {type: string}
-        reads_state: {type: boolean}
+        input: {type: [string, "null"], description: The input that it reads.}
         rows: {type: integer}
         bytes: {type: integer}
         busy_s: {type: number}

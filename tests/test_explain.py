@@ -87,6 +87,23 @@ def test_a_running_run_is_explained_through_a_pause_and_the_death_of_its_lead(tm
         assert "from version 6 on" in cluster.command("explain", run.id).stdout
 
 
+def test_a_wide_crew_is_asked_down_a_tree_and_the_dead_are_named(tmp_path):
+    with Cluster(tmp_path / "cluster", 40) as cluster:
+        run = FedRun(cluster, tmp_path / "run")
+        run.advance(2)
+        cluster.command("pause", run.id)
+        crew = cluster.status(run.id)["workers"]
+        assert len(explain(cluster, run.id)["in_loop"]["workers"]) == len(crew) == 40
+
+        # A branch has two workers, so of three in a row one would have asked another.
+        dead = crew[20:23]
+        for node in cluster.nodes("worker"):
+            if node["name"] in dead:
+                os.kill(node["pid"], signal.SIGKILL)
+        figures = wait_for("the workers to die", lambda: len((it := explain(cluster, run.id))["absent"]) >= 3 and it)
+        assert (figures["absent"], len(figures["in_loop"]["workers"])) == (dead, 37)
+
+
 def test_explain_says_what_it_needs(cluster):
     assert "there is no run nothing" in cluster.command("explain", "nothing", check=False).stderr
     assert "with --data" in baton("explain", "some/file.yaml", check=False).stderr
