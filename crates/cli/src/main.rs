@@ -14,7 +14,7 @@ use anyhow::Result;
 use baton_protocol::view::Control;
 use clap::{CommandFactory, Parser, Subcommand};
 use commands::{
-    check, control, demo, describe, explain, generate, results, run, state, status, submit, trust, up, why,
+    check, control, demo, describe, digest, explain, generate, results, run, state, status, submit, trust, up, why,
 };
 use show::Format;
 
@@ -54,6 +54,8 @@ enum Command {
     Results(results::Args),
     /// Show the versions in which a row is in a sink, and the thresholds and rules that were in force
     Why(why::Args),
+    /// Print a digest of the rows in an output folder, to compare two outputs
+    Digest(digest::Args),
     /// Stop a run at a saved version
     Pause(args::RunArgs),
     /// Let a paused run go on
@@ -103,6 +105,7 @@ fn dispatch(command: Command, format: Format) -> Result<()> {
         Command::State(args) => block_on(state::state(args, format)),
         Command::Results(args) => block_on(results::results(args, format)),
         Command::Why(args) => block_on(why::why(args, format)),
+        Command::Digest(args) => digest::digest(args, format),
         Command::Pause(args) => block_on(control::control(args, Control::Pause, format)),
         Command::Resume(args) => block_on(control::control(args, Control::Resume, format)),
         Command::Cancel(args) => block_on(control::control(args, Control::Cancel, format)),

@@ -5,6 +5,7 @@ pub mod control;
 mod delivered;
 pub mod demo;
 pub mod describe;
+pub mod digest;
 pub mod explain;
 pub mod generate;
 pub mod results;

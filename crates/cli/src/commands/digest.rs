@@ -1,0 +1,59 @@
+//! `digest`.
+
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use arrow::row::{RowConverter, SortField};
+use baton_protocol::Digest;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use serde_json::json;
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::show::Format;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A folder that `--out` has named
+    #[arg(value_name = "DIR")]
+    out: PathBuf,
+}
+
+pub fn digest(args: Args, format: Format) -> Result<()> {
+    let (mut hasher, mut rows) = (Xxh3::new(), 0);
+    let kinds = ["sinks", "state"].map(|kind| args.out.join(kind));
+    ensure!(kinds.iter().any(|kind| kind.is_dir()), "{} holds no run's output", args.out.display());
+    for kind in kinds.iter().filter(|kind| kind.is_dir()) {
+        for table in entries(kind)? {
+            hasher.update(table.strip_prefix(&args.out)?.as_os_str().as_encoded_bytes());
+            for file in entries(&table)? {
+                rows += add_rows(&file, &mut hasher).with_context(|| format!("cannot read {}", file.display()))?;
+            }
+        }
+    }
+    let digest = Digest(hasher.digest128());
+    format.answer(&json!({ "digest": digest, "rows": rows }), digest.to_string());
+    Ok(())
+}
+
+/// Row by row, as where one file ends and the next begins depends on timing.
+fn add_rows(file: &Path, hasher: &mut Xxh3) -> Result<usize> {
+    let reader = ParquetRecordBatchReaderBuilder::try_new(File::open(file)?)?;
+    let fields = reader.schema().fields().iter().map(|field| SortField::new(field.data_type().clone()));
+    let (converter, mut rows) = (RowConverter::new(fields.collect())?, 0);
+    for batch in reader.build()? {
+        let batch = batch?;
+        converter.convert_columns(batch.columns())?.iter().for_each(|row| hasher.update(row.data()));
+        rows += batch.num_rows();
+    }
+    Ok(rows)
+}
+
+fn entries(folder: &Path) -> Result<Vec<PathBuf>> {
+    let paths = fs::read_dir(folder).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    let mut paths: Vec<_> = paths.with_context(|| format!("cannot list {}", folder.display()))?;
+    paths.sort();
+    Ok(paths)
+}
