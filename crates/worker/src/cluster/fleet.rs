@@ -10,7 +10,7 @@ use std::{
 };
 
 use async_trait::async_trait;
-use baton_catalog::{Catalog, Unavailable};
+use baton_catalog::{Catalog, Revision, Unavailable};
 use baton_net::{NetError, Peers, Traffic};
 use baton_protocol::{codec, copies::Member};
 use baton_store::Shelves;
@@ -20,6 +20,9 @@ use tokio::time::timeout;
 use crate::message::{Reply, Request};
 
 const PREFIX: &str = "members/";
+/// An empty entry that is written after each change of a member, so that an unchanged list need not be read again.
+const ROSTER: &str = "roster";
+const SHORT_LIST: usize = 6;
 /// A worker whose last call failed gets only this long to answer, so that recovery does not wait for the dead twice.
 const SUSPECT_PATIENCE: Duration = Duration::from_millis(50);
 /// In a larger fleet, silence is borne for longer in proportion. A shuffle between hundreds of machines holds packets
@@ -32,6 +35,8 @@ pub(crate) struct Fleet {
     catalog: Arc<dyn Catalog>,
     /// By name. No one is ever dropped, so a catalog that has lost its list does not take ours with it.
     members: Mutex<Arc<[Member]>>,
+    /// What [`ROSTER`] was at, before they were read.
+    roster: Mutex<Option<Revision>>,
     suspects: Mutex<BTreeSet<String>>,
     is_listed: AtomicBool,
     /// It stays set: once this worker has said that it may be stopped, an old list must not make it take files again.
@@ -50,6 +55,7 @@ impl Fleet {
             me,
             peers,
             catalog,
+            roster: Mutex::default(),
             suspects: Mutex::default(),
             is_listed: false.into(),
             is_draining: false.into(),
@@ -66,12 +72,28 @@ impl Fleet {
         leniency(self.members.lock().len())
     }
 
+    /// The members as they are now. A short list is simply read, as that takes one call and not two.
     pub async fn refresh(&self) -> Result<Arc<[Member]>, Unavailable> {
+        if self.known().len() <= SHORT_LIST {
+            return self.read_all().await;
+        }
+        let roster = self.catalog.get(ROSTER).await?.map(|entry| entry.revision);
+        if roster.is_some() && roster == *self.roster.lock() {
+            return Ok(self.known());
+        }
+        let members = self.read_all().await?;
+        *self.roster.lock() = roster;
+        Ok(members)
+    }
+
+    pub async fn read_all(&self) -> Result<Arc<[Member]>, Unavailable> {
         // Until this process is listed, a request to drain is one that its predecessor was given.
         let was_listed = self.is_listed.load(Relaxed);
         let entries = self.catalog.list(PREFIX).await?;
         let listed = entries.iter().filter_map(|entry| serde_json::from_slice(&entry.value).ok());
         let members = self.merge(|known| known.iter().cloned().chain(listed).collect());
+        // A slow answer may have undone a newer one.
+        *self.roster.lock() = None;
         if was_listed && members.iter().any(|member| member.draining && member.name == self.me.name) {
             self.is_draining.store(true, Relaxed);
         }
@@ -98,9 +120,12 @@ impl Fleet {
             if entry.as_ref().is_some_and(|entry| entry.value == value)
                 || self.catalog.swap(&key, entry.map(|entry| entry.revision), value.clone().into()).await?.is_some()
             {
-                return Ok(());
+                break;
             }
         }
+        // If this is refused, another has written it since the change, which does as well.
+        let roster = self.catalog.get(ROSTER).await?.map(|entry| entry.revision);
+        self.catalog.swap(ROSTER, roster, Default::default()).await.map(drop)
     }
 
     /// This worker, as the catalog lists it.

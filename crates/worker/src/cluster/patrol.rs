@@ -1,7 +1,7 @@
 //! Looks for runs that no one leads.
 //!
-//! A crew notices at once when its lead dies. This is for the rest: a run whose whole crew died, one that paused for
-//! lack of machines, and every run after a power cut.
+//! A crew notices at once when its lead dies, and the usher soon after a whole crew has. This is for the rest: a run that
+//! paused for lack of machines, one whose lead has lost the catalog, and every run after a power cut.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -14,6 +14,12 @@ use crate::{admission, lead, node::Node};
 const GLANCE_GAP: Duration = Duration::from_secs(1);
 /// Each member lengthens the pause between patrols by this, so that the catalog's load does not grow with the fleet.
 const PAUSE_PER_MEMBER: Duration = Duration::from_millis(100);
+/// Records are read more rarely still: each entry read, times the members, lengthens the pause by this. So all patrols
+/// together read about 2,000 entries a second, however many workers and finished runs there are.
+const PAUSE_PER_ENTRY: Duration = Duration::from_millis(1);
+/// In a fleet of at most so many, every worker reads the records as soon as it starts.
+const EAGER_MEMBERS: usize = 64;
+const GUESSED_ENTRIES: usize = 10_000;
 const RETRY: Duration = Duration::from_millis(200);
 const WARNING_GAP: Duration = Duration::from_secs(12);
 
@@ -29,23 +35,45 @@ pub(super) async fn run(node: Arc<Node>) {
         retry = RETRY.min(retry * 2);
     }
     node.is_registered.update(|is_registered| *is_registered = true);
+    let mut rounds = Rounds { due: None };
     loop {
-        let pause = match patrol(&node).await {
-            Ok(members) => PAUSE_PER_MEMBER * members as u32,
+        let pause = match rounds.make(&node).await {
+            Ok(()) => PAUSE_PER_MEMBER * node.fleet.known().len() as u32,
             Err(_) => RETRY.max(PAUSE_PER_MEMBER * node.fleet.known().len() as u32 / 8),
         };
-        sleep(pause.mul_f64((node.host.runtime.random() % 1000) as f64 / 1000.0)).await;
+        sleep(up_to(&node, pause)).await;
     }
 }
 
-/// Gives the number of members.
+/// When this worker next reads every record.
+struct Rounds {
+    due: Option<Instant>,
+}
+
+impl Rounds {
+    async fn make(&mut self, node: &Arc<Node>) -> Result<(), Unavailable> {
+        node.registry.checked(node.fleet.stay_registered().await)?;
+        let members = node.registry.checked(node.fleet.refresh().await)?;
+        let after = |entries: usize| Instant::now() + up_to(node, PAUSE_PER_ENTRY * (entries * members.len()) as u32);
+        // After a power cut all start at once, and none knows yet how many records there are.
+        let may_begin =
+            members.len() <= EAGER_MEMBERS || members[..3].iter().any(|first| first.name == node.config.name);
+        if Instant::now() >= *self.due.get_or_insert_with(|| after(if may_begin { 0 } else { GUESSED_ENTRIES })) {
+            self.due = Some(after(patrol(node).await?));
+        }
+        sleep(GLANCE_GAP).await;
+        Ok(())
+    }
+}
+
+/// Gives how many entries it has read.
 async fn patrol(node: &Arc<Node>) -> Result<usize, Unavailable> {
-    node.registry.checked(node.fleet.stay_registered().await)?;
-    let members = node.registry.checked(node.fleet.refresh().await)?.len();
-    let mut sequences = BTreeMap::new();
-    for _ in 0..2 {
+    let members = node.registry.checked(node.fleet.read_all().await)?;
+    let (mut entries, mut sequences) = (members.len(), BTreeMap::new());
+    for is_first in [true, false] {
         let mut records = node.registry.list().await?;
-        records.retain(|record| record.wants_lead());
+        entries += records.len();
+        records.retain(|record| record.wants_lead() && !record.is_too_large_for(&members));
         if records.iter().any(|record| record.needs_admission()) {
             // Someone is waiting on behalf of these.
             let queue = admission::places(node, None).await;
@@ -57,7 +85,14 @@ async fn patrol(node: &Arc<Node>) -> Result<usize, Unavailable> {
                 lead::consider(node, &record.run.id);
             }
         }
+        if records.is_empty() || !is_first {
+            break;
+        }
         sleep(GLANCE_GAP).await;
     }
-    Ok(members)
+    Ok(entries)
+}
+
+fn up_to(node: &Node, longest: Duration) -> Duration {
+    longest.mul_f64((node.host.runtime.random() % 1_000_000) as f64 / 1e6)
 }

@@ -15,20 +15,22 @@ use baton_protocol::{
 };
 use baton_store::{Request, Shelves};
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{node::Node, pages::load};
 
 const PAUSE: Duration = Duration::from_secs(1);
 /// A shelf with many runs is gone through more slowly, so that upkeep stays cheap.
 const PAUSE_PER_RUN: Duration = Duration::from_millis(20);
+/// Each member lengthens the time between one worker's questions to the witnesses by this.
+const INQUIRY_GAP_PER_MEMBER: Duration = Duration::from_millis(50);
 /// How much is read back in one round, to find damage before a reader does.
 const SCRUB_BYTES: usize = 4 << 20;
 const SCRUB_FILES: usize = 32;
 
 pub(super) async fn run(node: Arc<Node>) {
     let mut heads = BTreeMap::new();
-    let mut scrubbed = 0;
+    let (mut scrubbed, mut inquired_at) = (0, Instant::now());
     let mut in_catalog = BTreeSet::new();
     loop {
         if let Err(error) = node.shelf.discover().await {
@@ -43,6 +45,10 @@ pub(super) async fn run(node: Arc<Node>) {
         scrub(&node, &inventory, &mut scrubbed).await;
         if !inventory.is_empty() {
             recheck_suspects(&node).await;
+        }
+        if inquired_at.elapsed() > INQUIRY_GAP_PER_MEMBER * node.fleet.known().len() as u32 {
+            inquire(&node, &inventory).await;
+            inquired_at = Instant::now();
         }
         let mut has_quorum = true;
         for (run, files) in inventory {
@@ -67,6 +73,16 @@ async fn scrub(node: &Node, inventory: &[(RunKey, Vec<FileName>)], position: &mu
     }
     if next.len() < SCRUB_FILES {
         *position = 0;
+    }
+}
+
+/// Whoever keeps carried rows is seldom a witness of their run, and in a large cluster seldom on patrol. Yet these files
+/// are soon garbage, so it asks how far their runs have come.
+async fn inquire(node: &Node, inventory: &[(RunKey, Vec<FileName>)]) {
+    for (run, _) in inventory.iter().filter(|(_, files)| files.iter().any(|file| file.group > 0)) {
+        if node.witness.recall(&run.id).await.is_none_or(|record| record.wants_lead()) {
+            node.witness.consult(&run.id).await;
+        }
     }
 }
 
