@@ -2,7 +2,9 @@
 
 import json
 import os
+import re
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
@@ -27,6 +29,28 @@ sinks:
   load: {{from: load, order_by: [region]}}
 """
 ENDLESS = 10**9
+
+BAD = """
+name: bad
+inputs: {{claims: claims/}}
+loop: {{iterations: {iterations}}}
+state:
+  knob:
+    start: SELECT CAST(0 AS BIGINT) AS k
+    next: {next}
+steps:
+  pairs: SELECT a.claim_id AS a, b.claim_id + $iteration AS b FROM claims a JOIN claims b ON a.channel = b.channel
+  out: {out}
+sinks:
+  out: {{from: out, order_by: [a]}}
+"""
+USUAL = {"iterations": 2, "next": "SELECT k + 1 FROM knob", "out": "SELECT k AS a FROM knob"}
+TOO_LARGE = {
+    "sink": {"out": "SELECT a, b FROM pairs"},
+    "groups": {"out": "SELECT count(*) AS a FROM (SELECT a * 1000000 + b FROM pairs GROUP BY 1)"},
+    "window": {"out": "SELECT max(n) AS a FROM (SELECT sum(b) OVER (ORDER BY a + b) AS n FROM pairs)"},
+    "state": {"next": "SELECT a + b FROM pairs"},
+}
 
 
 class Office:
@@ -92,3 +116,47 @@ def test_what_does_not_fit_is_queued_in_turns_and_the_queue_outlives_its_keeper(
         cluster.command("cancel", "hog")
         for id in ["ann-1", "bob-1", "ann-3"]:
             office.check(id)
+
+
+def peak_bytes(node):
+    return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[1]) << 10
+
+
+@pytest.mark.parametrize("what", TOO_LARGE)
+def test_a_run_that_outgrows_its_workers_is_paused_alone(tmp_path, data, what):
+    with Cluster(tmp_path / "cluster", 2, "--memory", "600MiB") as cluster:
+        office = Office(cluster, tmp_path, data)
+        office.submit("bad", "bob", BAD.format(**USUAL | TOO_LARGE[what]), data="synthetic:claims=300000")
+        office.submit("good", "ann", iterations=50)
+        assert "too little room" in cluster.wait_for_phase("bad", "paused")["reason"]
+        office.check("good")
+        assert cluster.status("good")["epoch"] == 1
+        assert max(map(peak_bytes, cluster.nodes("worker"))) < 1200 << 20
+        cluster.command("resume", "bad")
+        cluster.wait_for_status("bad", "a second try", lambda status: status["epoch"] == 2 and status["reason"])
+
+
+def test_a_step_that_would_take_days_holds_up_no_one_and_can_be_cancelled(tmp_path, data):
+    """Each worker has one thread, and one batch of the bad run is 10^13 pairs."""
+    days = "SELECT count(*) AS a FROM pairs p JOIN claims c ON (p.a + p.b) % 3 < c.region"
+    cluster = Cluster(tmp_path / "cluster", 2)
+    cluster.options = ["--workers", 2, "--threads", 1]
+    with cluster:
+        office = Office(cluster, tmp_path, data)
+
+        def ticks():
+            stats = [Path(f"/proc/{node['pid']}/stat").read_text().split() for node in cluster.nodes("worker")]
+            return sum(int(stat[13]) for stat in stats)
+
+        def is_idle():
+            before = ticks()
+            time.sleep(0.5)
+            return ticks() - before < 3
+
+        office.submit("bad", "bob", BAD.format(**USUAL | {"out": days}), data="synthetic:claims=100000")
+        wait_for("the bad run to get going", lambda: ticks() > 200)
+        office.submit("good", "bob", iterations=50)
+        office.check("good")
+        assert cluster.status("bad")["phase"] == "running"
+        cluster.command("cancel", "bad")
+        wait_for("the workers to rest", is_idle)

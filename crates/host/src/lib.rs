@@ -60,9 +60,11 @@ impl Host {
 /// A job's place in the queue for the compute threads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Turn {
-    /// Whose job it is. Owners get equal shares of the threads' time.
-    pub owner: u64,
-    /// Among one owner's jobs, the lowest goes first.
+    /// Whose job it is. Analysts get equal shares of the threads' time.
+    pub analyst: u64,
+    /// An analyst's runs get equal parts of that share.
+    pub run: u64,
+    /// Among one run's jobs, the lowest goes first.
     pub rank: u64,
 }
 
@@ -72,6 +74,8 @@ pub trait Runtime: Send + Sync {
     fn spawn(&self, task: BoxFuture<'static, ()>);
     /// Queues a job for the compute threads. Each caller waits for its job, which bounds the queue.
     fn compute(&self, turn: Turn, job: Box<dyn FnOnce() + Send>);
+    /// Called by a long job now and then, with no lock held. Returns when it is again the job's turn.
+    fn give_way(&self);
     /// How many compute threads there are.
     fn threads(&self) -> usize;
     /// A random number.

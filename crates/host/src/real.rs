@@ -23,7 +23,7 @@ impl Host {
     ) -> io::Result<(Host, mpsc::Receiver<Socket>)> {
         raise_open_file_limit();
         let disk = Folder::open(dir)?;
-        let runtime = Threads { tasks: Handle::current(), pool: Pool::start(threads.max(1))? };
+        let runtime = Threads { tasks: Handle::current(), pool: Pool::start(threads.max(1)) };
         let (network, clients) = Tcp::start(listener, credentials);
         Ok((Host { runtime: Arc::new(runtime), network: Arc::new(network), disk: Arc::new(disk) }, clients))
     }
@@ -43,6 +43,10 @@ impl Runtime for Threads {
 
     fn compute(&self, turn: Turn, job: Box<dyn FnOnce() + Send>) {
         self.pool.push(turn, job);
+    }
+
+    fn give_way(&self) {
+        self.pool.give_way();
     }
 
     fn threads(&self) -> usize {

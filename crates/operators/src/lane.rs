@@ -1,11 +1,20 @@
 //! Runs one stage's tree of operators, for one version, depth first.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use baton_columns::{BATCH_ROWS, Batch, Iteration};
 use baton_plan::EdgeId;
 
 use crate::{Destinations, Result, coalesce::Coalescer};
+
+/// How often a lane calls its [`Supervisor`].
+const SUPERVISION_GAP: Duration = Duration::from_micros(250);
+
+/// Is told, between batches, about how many bytes a lane holds. It may hold the lane up, or stop it with an error.
+pub type Supervisor = Box<dyn FnMut(usize) -> Result<()> + Send>;
 
 /// Rows on their way down an edge.
 #[derive(Clone, Debug)]
@@ -39,6 +48,11 @@ pub(crate) trait Operation: Send {
     /// Takes between one and [`BATCH_ROWS`] rows.
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()>;
 
+    /// About how much memory it will have needed by the time that it finishes, if that has no bound.
+    fn held_bytes(&self) -> usize {
+        0
+    }
+
     /// Gives what it has held back. No more rows will come.
     fn finish(&mut self, _next: &mut Downstream) -> Result<()> {
         Ok(())
@@ -67,6 +81,9 @@ pub struct Lane {
     iteration: Arc<Iteration>,
     stats: Vec<OperatorStats>,
     is_bound: bool,
+    supervisor: Option<Supervisor>,
+    /// By all its operators.
+    held_bytes: usize,
     destinations: Vec<(EdgeId, Destinations)>,
 }
 
@@ -77,6 +94,8 @@ impl Lane {
             iteration,
             stats: vec![OperatorStats::default(); operators],
             is_bound: false,
+            supervisor: None,
+            held_bytes: 0,
             destinations: Vec::new(),
         }
     }
@@ -84,6 +103,11 @@ impl Lane {
     /// Has the rows of a hashed edge split by these destinations, and not shard by shard.
     pub fn direct(&mut self, edge: EdgeId, destinations: Destinations) {
         self.destinations.push((edge, destinations));
+    }
+
+    /// One batch can keep a join busy for hours, so whoever drives the lane needs a say in between.
+    pub fn supervise(&mut self, supervisor: Supervisor) {
+        self.supervisor = Some(supervisor);
     }
 
     /// Takes rows of the stage's source, and appends whatever is ready to be sent.
@@ -107,6 +131,10 @@ impl Lane {
             stats: &mut self.stats,
             destinations: &self.destinations,
             outputs,
+            supervisor: &mut self.supervisor,
+            supervised_at: None,
+            held_bytes: &mut self.held_bytes,
+            sent_bytes: 0,
             since: Instant::now(),
             has_named_error: false,
         };
@@ -131,6 +159,10 @@ struct Ledger<'a> {
     stats: &'a mut [OperatorStats],
     destinations: &'a [(EdgeId, Destinations)],
     outputs: &'a mut Vec<Output>,
+    supervisor: &'a mut Option<Supervisor>,
+    supervised_at: Option<Instant>,
+    held_bytes: &'a mut usize,
+    sent_bytes: usize,
     /// The time up to here has been charged to some operator.
     since: Instant,
     /// An error passes through every operator above its own, and only the first may name it.
@@ -138,6 +170,18 @@ struct Ledger<'a> {
 }
 
 impl Ledger<'_> {
+    fn report(&mut self) -> Result<()> {
+        if let Some(supervisor) = self.supervisor
+            && self.supervised_at.is_none_or(|last| self.since >= last + SUPERVISION_GAP)
+        {
+            supervisor(*self.held_bytes + self.sent_bytes)?;
+            // The time for which it was held up is no operator's.
+            self.since = Instant::now();
+            self.supervised_at = Some(self.since);
+        }
+        Ok(())
+    }
+
     fn charge(&mut self, position: usize) {
         let now = Instant::now();
         self.stats[position].nanoseconds += (now - self.since).as_nanos() as u64;
@@ -189,6 +233,7 @@ impl Downstream<'_, '_> {
         if let Some(position) = self.position {
             self.ledger.stats[position].rows_out += output.batch.rows() as u64;
         }
+        self.ledger.sent_bytes += output.batch.bytes();
         self.ledger.outputs.push(output);
     }
 
@@ -213,11 +258,15 @@ impl Downstream<'_, '_> {
         let Node { operation, position, origin, readers } = &mut self.readers.nodes[reader];
         let mut next =
             Downstream { iteration: self.iteration, position: Some(*position), readers, ledger: self.ledger };
+        let held_before = operation.held_bytes();
         let result = work(operation.as_mut(), &mut next);
+        *self.ledger.held_bytes = (*self.ledger.held_bytes + operation.held_bytes()).saturating_sub(held_before);
         self.ledger.charge(*position);
-        result.map_err(|error| match std::mem::replace(&mut self.ledger.has_named_error, true) {
-            true => error,
-            false => error.within(origin),
+        result.and_then(|()| self.ledger.report()).map_err(|error| {
+            match std::mem::replace(&mut self.ledger.has_named_error, true) {
+                true => error,
+                false => error.within(origin),
+            }
         })
     }
 }

@@ -28,7 +28,7 @@ mod unnest;
 mod waiting;
 mod window;
 
-pub use lane::{Lane, OperatorStats, Output};
+pub use lane::{Lane, OperatorStats, Output, Supervisor};
 pub use part::Part;
 pub use program::Program;
 pub use send::Destinations;

@@ -186,6 +186,11 @@ impl Operation for Shortlist {
         if self.kept_rows >= MOST_KEPT_ROWS { self.finish(next) } else { Ok(()) }
     }
 
+    fn held_bytes(&self) -> usize {
+        let row_bytes = self.pieces.first().map_or(0, |piece| piece.rows.bytes() / piece.rows.rows().max(1));
+        self.rows() * (2 * row_bytes + 24)
+    }
+
     fn finish(&mut self, next: &mut Downstream) -> Result<()> {
         self.take(next.iteration)?.into_iter().try_for_each(|batch| next.emit(batch))
     }

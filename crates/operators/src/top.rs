@@ -60,6 +60,13 @@ impl Operation for Top {
         Ok(())
     }
 
+    fn held_bytes(&self) -> usize {
+        match &self.rows {
+            Rows::All(all) => all.sorting_bytes(),
+            Rows::Best(best) => best.held_bytes(),
+        }
+    }
+
     fn finish(&mut self, next: &mut Downstream) -> Result<()> {
         let batch = match &mut self.rows {
             Rows::All(all) => all.take(),

@@ -18,6 +18,11 @@ impl Waiting {
         self.batches.push(batch);
     }
 
+    /// What it takes to put them in one batch and sort that.
+    pub fn sorting_bytes(&self) -> usize {
+        2 * self.bytes + 24 * self.rows
+    }
+
     /// All the rows, in the order in which they came, unless there are none.
     pub fn take(&mut self) -> Option<Batch> {
         let Self { mut batches, rows, .. } = std::mem::take(self);

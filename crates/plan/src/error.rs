@@ -9,6 +9,9 @@ pub enum EvalError {
     /// A rule names a column that the plan left out. The run is planned again, with [`crate::Sizing::all_rule_columns`].
     #[error("a rule names the column `{0}`, which the plan left out")]
     PrunedRuleColumn(String),
+    /// The worker cannot go on with it. Unlike the others, this depends on the worker.
+    #[error("{0}")]
+    NoRoom(String),
 }
 
 impl EvalError {
@@ -16,6 +19,7 @@ impl EvalError {
     pub fn within(self, origin: &str) -> Self {
         match self {
             Self::Invalid(cause) => Self::Invalid(format!("{origin}: {cause}")),
+            Self::NoRoom(cause) => Self::NoRoom(format!("{origin}: {cause}")),
             pruned => pruned,
         }
     }

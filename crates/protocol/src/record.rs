@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Digest, Epoch, Fence, Version,
     checkpoint::{FileName, RunKey},
+    copies::Member,
     delivery::Destination,
     layout::Layout,
     ledger::Ending,
@@ -40,6 +41,8 @@ pub struct RunRecord {
     pub saved: Option<Saved>,
     /// A user has paused it, so it does not resume by itself.
     pub held: bool,
+    /// It needed more memory than it could get, from workers that had so much in all. It waits for more, or for a user.
+    pub outgrew: Option<u64>,
     /// A saved file that seems to be out of everyone's reach. If it is, the saved versions are computed again.
     pub missing: Option<FileName>,
     /// A rule has named a column that the plan left out.
@@ -101,6 +104,7 @@ impl RunRecord {
             layout: Layout::default(),
             saved: None,
             held: false,
+            outgrew: None,
             missing: None,
             all_rule_columns: false,
             deleted: false,
@@ -129,7 +133,21 @@ impl RunRecord {
 
     /// Whether it must wait for its turn. One that has had a setback has not lost its seat.
     pub fn needs_admission(&self) -> bool {
-        !self.is_stopped() && self.missing.is_none() && (self.phase == Phase::Queued || self.workers.is_empty())
+        let has_no_seat = self.phase == Phase::Queued || self.workers.is_empty() || self.outgrew.is_some();
+        !self.is_stopped() && self.missing.is_none() && has_no_seat
+    }
+
+    /// Whether it would only run out of memory again with these workers.
+    pub fn is_too_large_for(&self, members: &[Member]) -> bool {
+        self.missing.is_none() && self.outgrew.is_some_and(|bytes| bytes >= table_bytes(members))
+    }
+
+    /// Pauses a run that needs more memory than these workers give it.
+    pub fn outgrow(&mut self, members: &[Member], cause: &str) {
+        self.lead = None;
+        self.outgrew = Some(table_bytes(members));
+        let remedy = "It goes on when the cluster has more memory, or after `baton resume`";
+        self.report(Phase::Paused, Some(format!("too little room: {cause}. {remedy}")));
     }
 
     /// Ends the epoch, so that another run can have its memory.
@@ -146,6 +164,7 @@ impl RunRecord {
     /// Begins a new epoch, which fences off every earlier one.
     pub fn claim(&mut self, lead: Lead, workers: Vec<String>) {
         self.epoch += 1;
+        self.outgrew = None;
         self.lead = Some(lead);
         self.workers = workers;
         self.report(Phase::Running, None);
@@ -190,13 +209,13 @@ impl RunRecord {
         let (phase, reason) = match control {
             Control::Cancel if self.phase == Phase::Cancelled => return Ok(()),
             _ if self.phase.has_ended() => return Err(Refusal::Invalid(format!("run {} has ended", self.run.id))),
-            Control::Resume if !self.held => return Ok(()),
+            Control::Resume if !self.held && self.outgrew.is_none() => return Ok(()),
             Control::Resume => (Phase::Queued, Some("resumed, and looking for workers".into())),
             Control::Pause => (Phase::Paused, Some("paused by a user; `baton resume` goes on".into())),
             Control::Cancel => (Phase::Cancelled, None),
         };
         (self.phase, self.reason) = (phase, reason);
-        self.held = control == Control::Pause;
+        (self.held, self.outgrew) = (control == Control::Pause, None);
         // Without its fence, the lead can save nothing from this write on.
         self.lead = None;
         Ok(())
@@ -251,6 +270,10 @@ impl RunRecord {
             unconfirmed: false,
         }
     }
+}
+
+fn table_bytes(members: &[Member]) -> u64 {
+    members.iter().map(|member| member.table_bytes).sum()
 }
 
 #[cfg(test)]

@@ -10,7 +10,7 @@ use baton_connectors::{InputError, Split};
 use baton_plan::{EdgeId, EvalError, Sizing, StageId, TableId, Target};
 use baton_protocol::{
     Digest, Epoch, Fence, Rank, Version,
-    admission::{Application, Place, Verdict},
+    admission::{Application, Demand, Place, Verdict},
     checkpoint::{CarriedRows, FileName, RunKey},
     copies::Member,
     frame::Frame,
@@ -110,6 +110,7 @@ pub(crate) struct Start {
     pub crew: Vec<Member>,
     pub lead: Rank,
     pub definition: Definition,
+    pub demand: Demand,
     pub sizing: Sizing,
     /// The owner of each shard.
     pub owners: Vec<Rank>,
@@ -122,6 +123,12 @@ pub(crate) struct Start {
     pub is_tight: bool,
     /// The first version to run.
     pub first: Version,
+}
+
+impl Start {
+    pub fn turn(&self, rank: u64) -> baton_host::Turn {
+        crate::admission::turn(&self.demand.analyst, &self.run.id, rank)
+    }
 }
 
 /// What a worker holds, and if it is a hub, each of its row. Or else a setback, and who reports it.
@@ -245,6 +252,8 @@ pub(crate) enum Setback {
     PrunedRuleColumn,
     /// Rows that the reporter had spilled could not be read back.
     DamagedSpill,
+    /// The run needs more memory or disk than the reporter has.
+    NoRoom(String),
     /// Other workers should run it.
     Regroup,
     /// Trouble on the worker that reports it.
@@ -268,6 +277,7 @@ impl From<EvalError> for Fault {
     fn from(error: EvalError) -> Self {
         match error {
             EvalError::Invalid(cause) => Self::Invalid(cause),
+            EvalError::NoRoom(cause) => Self::Setback(Setback::NoRoom(cause)),
             EvalError::PrunedRuleColumn(_) => Self::Setback(Setback::PrunedRuleColumn),
         }
     }

@@ -1,7 +1,6 @@
 //! What a run's workflow says of the tables that clients get.
 
 use arrow::datatypes::Schema;
-use baton_host::Turn;
 use baton_plan::Graph;
 use baton_protocol::{
     review::{Sink, StateTable, Tables},
@@ -21,7 +20,12 @@ impl Worker {
         let node = &self.0;
         let entry = node.registry.get(id).await.map_err(unavailable)?;
         let submission = node.submissions.load(existing(&entry, id)?).await.map_err(Refusal::Unavailable)?;
-        let graph = node.host.compute(Turn { owner: 0, rank: 0 }, move || submission.definition.compile()).await;
+        let graph = node
+            .host
+            .compute(crate::admission::turn(&existing(&entry, id)?.facts.owner, id, 0), move || {
+                submission.definition.compile()
+            })
+            .await;
         let graph = graph.map_err(|_| Refusal::Invalid("the run was accepted by another release of Baton".into()))?;
         Ok(Tables {
             state: graph.state.iter().map(state_table).collect(),

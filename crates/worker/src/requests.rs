@@ -3,7 +3,6 @@
 use std::time::UNIX_EPOCH;
 
 use baton_catalog::Unavailable;
-use baton_host::Turn;
 use baton_protocol::{
     Digest,
     checkpoint::is_valid_id,
@@ -48,7 +47,7 @@ impl Worker {
         let workflow = request.workflow.clone();
         let (owner, tuning, nonce) = (request.owner.clone(), node.config.tuning, node.host.runtime.random());
         let checked =
-            node.host.compute(Turn { owner: nonce, rank: 0 }, move || Submission::new(&request, &tuning, nonce));
+            node.host.compute(admission::turn(&owner, &id, 0), move || Submission::new(&request, &tuning, nonce));
         let (submission, graph) = checked.await?;
         let destinations = deliveries::destinations(node, &workflow).await?;
         let bytes = codec::encode(&submission);

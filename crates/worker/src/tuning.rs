@@ -39,6 +39,8 @@ pub struct Tuning {
     pub inline_carried_bytes: usize,
     /// A checkpoint's files are cut to about this size, so that none holds up a socket or a disk for long.
     pub file_bytes: usize,
+    /// However small a worker's budget, its operators may hold this much before a run is paused.
+    pub least_operator_bytes: u64,
     /// How many runs go at once. The usher's counts.
     pub admission: Policy,
 }
@@ -59,6 +61,7 @@ impl Default for Tuning {
             min_split_bytes: 6 << 20,
             inline_carried_bytes: 2 << 20,
             file_bytes: 8 << 20,
+            least_operator_bytes: 512 << 20,
             admission: Policy::default(),
         }
     }

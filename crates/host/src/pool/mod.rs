@@ -1,24 +1,33 @@
 //! The compute threads.
+//!
+//! Only so many jobs run at once. One that gives way keeps its thread, asleep, and another thread takes its place.
 
 mod queue;
 
 use std::{
-    io,
+    cell::RefCell,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
     thread,
     time::Instant,
 };
 
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex};
 
 use self::queue::FairQueue;
 use crate::Turn;
 
 /// Planning and evaluation recurse over expressions. Pages that are never touched cost nothing.
 const STACK_BYTES: usize = 64 << 20;
+/// So many threads are kept beyond those that may run, for when jobs give way.
+const SPARE_THREADS: usize = 4;
 
 type Job = Box<dyn FnOnce() + Send>;
+
+thread_local! {
+    /// The job that this thread is running.
+    static CURRENT: RefCell<Option<(Turn, Arc<Bell>)>> = const { RefCell::new(None) };
+}
 
 /// The threads end when this is dropped.
 pub(crate) struct Pool {
@@ -27,79 +36,141 @@ pub(crate) struct Pool {
 
 struct Shared {
     state: Mutex<State>,
-    /// One for each thread, so that a chosen thread can be woken.
-    alarms: Vec<Condvar>,
+    threads: usize,
     started: Instant,
 }
 
 struct State {
-    queue: FairQueue<Job>,
-    /// The threads that sleep. The last to fall asleep is woken first, as its caches are the warmest.
-    sleepers: Vec<usize>,
+    queue: FairQueue<Waiting>,
+    running: usize,
+    /// The threads that have no job. The last to fall asleep is woken first, as its caches are the warmest.
+    sleepers: Vec<Arc<Bell>>,
     stopped: bool,
 }
 
+enum Waiting {
+    New(Job),
+    GaveWay(Arc<Bell>),
+}
+
+/// Wakes one thread.
+#[derive(Default)]
+struct Bell {
+    order: Mutex<Option<Order>>,
+    rung: Condvar,
+}
+
+enum Order {
+    Run(Turn, Job),
+    /// To a thread that gave way: go on. To one without a job: end.
+    Continue,
+}
+
 impl Pool {
-    pub fn start(threads: usize) -> io::Result<Pool> {
-        let state = Mutex::new(State { queue: FairQueue::new(), sleepers: Vec::new(), stopped: false });
-        let alarms = (0..threads).map(|_| Condvar::new()).collect();
-        let pool = Pool { shared: Arc::new(Shared { state, alarms, started: Instant::now() }) };
-        for index in 0..threads {
-            let shared = pool.shared.clone();
-            thread::Builder::new().name("compute".into()).stack_size(STACK_BYTES).spawn(move || shared.work(index))?;
-        }
-        Ok(pool)
+    pub fn start(threads: usize) -> Pool {
+        let state = Mutex::new(State { queue: FairQueue::new(), running: 0, sleepers: Vec::new(), stopped: false });
+        Pool { shared: Arc::new(Shared { state, threads, started: Instant::now() }) }
     }
 
     pub fn threads(&self) -> usize {
-        self.shared.alarms.len()
+        self.shared.threads
     }
 
     pub fn push(&self, turn: Turn, job: Job) {
+        let state = &mut *self.shared.state.lock();
+        state.queue.push(turn, Waiting::New(job));
+        self.shared.dispatch(state);
+    }
+
+    /// See [`Runtime::give_way`](crate::Runtime::give_way).
+    pub fn give_way(&self) {
+        let Some((turn, bell)) = CURRENT.with_borrow(Clone::clone) else { return };
         let mut state = self.shared.state.lock();
-        state.queue.push(turn, job);
-        let sleeper = state.sleepers.pop();
-        drop(state);
-        if let Some(index) = sleeper {
-            self.shared.alarms[index].notify_one();
+        let now = self.shared.started.elapsed();
+        if state.queue.is_outranked(turn, now) {
+            state.queue.end(turn, now);
+            state.running -= 1;
+            // It goes ahead of its run's other jobs, so that no more of them are half done than there are threads.
+            state.queue.push(Turn { rank: 0, ..turn }, Waiting::GaveWay(bell.clone()));
+            self.shared.dispatch(&mut state);
+            drop(state);
+            bell.wait();
         }
     }
 }
 
 impl Drop for Pool {
     fn drop(&mut self) {
-        self.shared.state.lock().stopped = true;
-        for alarm in &self.shared.alarms {
-            alarm.notify_one();
-        }
+        let state = &mut *self.shared.state.lock();
+        state.stopped = true;
+        state.sleepers.drain(..).for_each(|sleeper| sleeper.ring(Order::Continue));
     }
 }
 
 impl Shared {
-    fn work(&self, index: usize) {
+    fn dispatch(self: &Arc<Self>, state: &mut State) {
+        while state.running < self.threads
+            && let Some((turn, waiting)) = state.queue.begin(self.started.elapsed())
+        {
+            state.running += 1;
+            match waiting {
+                Waiting::GaveWay(bell) => bell.ring(Order::Continue),
+                Waiting::New(job) => state.sleepers.pop().unwrap_or_else(|| self.spawn()).ring(Order::Run(turn, job)),
+            }
+        }
+    }
+
+    fn spawn(self: &Arc<Self>) -> Arc<Bell> {
+        let bell = Arc::new(Bell::default());
+        let (shared, own) = (self.clone(), bell.clone());
+        let thread = thread::Builder::new().name("compute".into()).stack_size(STACK_BYTES);
+        thread.spawn(move || shared.work(&own)).expect("the system has a thread to spare");
+        bell
+    }
+
+    fn work(self: Arc<Self>, bell: &Arc<Bell>) {
         lower_priority();
-        let mut state = self.state.lock();
-        while !state.stopped {
-            let Some((owner, job)) = state.queue.begin(self.started.elapsed()) else {
-                state.sleepers.push(index);
-                self.alarms[index].wait(&mut state);
-                continue;
-            };
+        while let Order::Run(turn, job) = bell.wait() {
+            CURRENT.set(Some((turn, bell.clone())));
             // Whoever waits for a job that has panicked would wait for ever.
-            if MutexGuard::unlocked(&mut state, || catch_unwind(AssertUnwindSafe(job))).is_err() {
+            if catch_unwind(AssertUnwindSafe(job)).is_err() {
                 std::process::abort();
             }
-            state.queue.end(owner, self.started.elapsed());
+            let state = &mut *self.state.lock();
+            state.queue.end(turn, self.started.elapsed());
+            state.running -= 1;
+            if state.stopped || state.sleepers.len() >= self.threads + SPARE_THREADS {
+                bell.ring(Order::Continue);
+            } else {
+                state.sleepers.push(bell.clone());
+            }
+            self.dispatch(state);
         }
+    }
+}
+
+impl Bell {
+    fn ring(&self, order: Order) {
+        *self.order.lock() = Some(order);
+        self.rung.notify_one();
+    }
+
+    fn wait(&self) -> Order {
+        let mut order = self.order.lock();
+        self.rung.wait_while(&mut order, |order| order.is_none());
+        order.take().expect("it has rung")
     }
 }
 
 /// Lets the threads that answer peers go first, so that a busy worker is not taken for dead.
 fn lower_priority() {
-    // Only on Linux does a thread have a niceness of its own.
+    // Only on Linux does a thread have a niceness of its own. It begins with that of the thread that started it.
     if cfg!(target_os = "linux") {
-        // SAFETY: the call takes no pointer, and a failure changes nothing.
-        unsafe { libc::nice(5) };
+        // SAFETY: the calls take no pointer, and a failure changes nothing.
+        unsafe {
+            let main = libc::getpriority(libc::PRIO_PROCESS, libc::getpid() as libc::id_t);
+            libc::setpriority(libc::PRIO_PROCESS, 0, main + 5);
+        }
     }
 }
 
@@ -111,14 +182,29 @@ mod tests {
 
     #[test]
     fn every_thread_takes_a_job() {
-        let pool = Pool::start(4).unwrap();
+        let pool = Pool::start(4);
         let (barrier, (done, finished)) = (Arc::new(Barrier::new(4)), mpsc::channel());
         for _ in 0..200 {
             for rank in 0..4 {
                 let (barrier, done) = (barrier.clone(), done.clone());
-                pool.push(Turn { owner: 1, rank }, Box::new(move || done.send(barrier.wait()).unwrap()));
+                pool.push(Turn { analyst: 1, run: 1, rank }, Box::new(move || done.send(barrier.wait()).unwrap()));
             }
             assert_eq!(finished.iter().take(4).count(), 4);
         }
+    }
+
+    #[test]
+    fn an_endless_job_gives_way_and_then_goes_on() {
+        let pool = Arc::new(Pool::start(1));
+        let ((stop, stopped), (done, finished), inside) = (mpsc::channel(), mpsc::channel(), pool.clone());
+        let endless = move || {
+            while stopped.try_recv().is_err() {
+                inside.give_way();
+            }
+            done.send(()).unwrap();
+        };
+        pool.push(Turn { analyst: 1, run: 1, rank: 0 }, Box::new(endless));
+        pool.push(Turn { analyst: 2, run: 2, rank: 0 }, Box::new(move || stop.send(()).unwrap()));
+        finished.recv().unwrap();
     }
 }

@@ -1,70 +1,101 @@
-//! Which job is next: the lowest rank of the owner that has had the least time.
+//! Which job is next: of the analyst who has lately had the least time, the run that has; and of that run the lowest rank.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use crate::Turn;
 
+/// Time that was used so long ago counts for 1/e. So a short run goes ahead of long ones, and all that stay get equal shares.
+const MEMORY_SECONDS: f64 = 4.0;
+/// A job is interrupted only for one that is behind by this much, so that equals do not take the thread from each other.
+const MARGIN_SECONDS: f64 = 0.01;
+const SWEEP_GAP: Duration = Duration::from_secs(1);
+
+/// An analyst, and one of their runs.
+type RunId = (u64, u64);
+
 pub(super) struct FairQueue<Job> {
-    owners: BTreeMap<u64, Owner<Job>>,
-    /// Where a newcomer's account opens, so that having been away earns no credit.
-    floor: Duration,
+    /// For each run that has any, by rank and then by arrival.
+    waiting: BTreeMap<RunId, BTreeMap<(u64, u64), Job>>,
+    /// Of each analyst, and of each run.
+    accounts: BTreeMap<(u64, Option<u64>), Account>,
     arrivals: u64,
+    swept_at: Duration,
 }
 
-struct Owner<Job> {
-    /// By rank, then by arrival.
-    waiting: BTreeMap<(u64, u64), Job>,
+#[derive(Clone, Copy, Default)]
+struct Account {
     running: u32,
-    /// Thread time, up to the moment `charged_at`.
-    used: Duration,
-    charged_at: Duration,
+    /// Seconds of thread time, up to the moment `at`.
+    used: f64,
+    at: Duration,
 }
 
-impl<Job> Owner<Job> {
-    /// Running jobs count as they run, or an owner with long jobs would get every thread before its first bill.
-    fn charge(&mut self, now: Duration) {
-        self.used += (now - self.charged_at) * self.running;
-        self.charged_at = now;
-    }
-
-    fn is_idle(&self) -> bool {
-        self.running == 0 && self.waiting.is_empty()
+impl Account {
+    /// Running jobs count as they run, or a run with long jobs would get every thread before its first bill.
+    fn used_by(&self, now: Duration) -> f64 {
+        let kept = (-(now - self.at).as_secs_f64() / MEMORY_SECONDS).exp();
+        self.used * kept + f64::from(self.running) * MEMORY_SECONDS * (1.0 - kept)
     }
 }
 
 impl<Job> FairQueue<Job> {
     pub fn new() -> Self {
-        FairQueue { owners: BTreeMap::new(), floor: Duration::ZERO, arrivals: 0 }
+        FairQueue { waiting: BTreeMap::new(), accounts: BTreeMap::new(), arrivals: 0, swept_at: Duration::ZERO }
     }
 
     pub fn push(&mut self, turn: Turn, job: Job) {
-        let newcomer = || Owner { waiting: BTreeMap::new(), running: 0, used: self.floor, charged_at: Duration::ZERO };
-        self.owners.entry(turn.owner).or_insert_with(newcomer).waiting.insert((turn.rank, self.arrivals), job);
+        self.waiting.entry((turn.analyst, turn.run)).or_default().insert((turn.rank, self.arrivals), job);
         self.arrivals += 1;
     }
 
-    /// Takes the next job, whose owner pays until `end`.
-    pub fn begin(&mut self, now: Duration) -> Option<(u64, Job)> {
-        self.owners.values_mut().for_each(|owner| owner.charge(now));
-        let candidates = self.owners.iter_mut().filter(|(_, owner)| !owner.waiting.is_empty());
-        let (&id, owner) = candidates.min_by_key(|(_, owner)| (owner.used, owner.running))?;
-        let (_, job) = owner.waiting.pop_first()?;
-        owner.running += 1;
-        self.floor = self.floor.max(owner.used);
-        // An idle owner is remembered only while it is ahead. One that needs less than its share saves nothing up.
-        self.owners.retain(|_, owner| {
-            owner.used = owner.used.max(self.floor);
-            !owner.is_idle() || owner.used > self.floor
-        });
-        Some((id, job))
+    /// Takes the next job, whose run pays until `end`.
+    pub fn begin(&mut self, now: Duration) -> Option<(Turn, Job)> {
+        let (analyst, run) = self.next(now)?;
+        let jobs = self.waiting.get_mut(&(analyst, run))?;
+        let ((rank, _), job) = jobs.pop_first()?;
+        if jobs.is_empty() {
+            self.waiting.remove(&(analyst, run));
+        }
+        let turn = Turn { analyst, run, rank };
+        self.charge(turn, now, 1);
+        Some((turn, job))
     }
 
-    pub fn end(&mut self, id: u64, now: Duration) {
-        let owner = self.owners.get_mut(&id).expect("an owner with a running job is kept");
-        owner.charge(now);
-        owner.running -= 1;
-        if self.owners.values().all(Owner::is_idle) {
-            self.owners.clear();
+    pub fn end(&mut self, turn: Turn, now: Duration) {
+        self.charge(turn, now, -1);
+        if now > self.swept_at + SWEEP_GAP {
+            self.accounts.retain(|_, account| account.running > 0 || account.used_by(now) > MARGIN_SECONDS / 10.0);
+            self.swept_at = now;
+        }
+    }
+
+    /// Whether a job that is running should let the next one have its thread.
+    pub fn is_outranked(&self, turn: Turn, now: Duration) -> bool {
+        let Some((analyst, run)) = self.next(now) else { return false };
+        let (theirs, ours) = (self.used((analyst, run), now), self.used((turn.analyst, turn.run), now));
+        if analyst == turn.analyst { theirs.1 + MARGIN_SECONDS < ours.1 } else { theirs.0 + MARGIN_SECONDS < ours.0 }
+    }
+
+    fn next(&self, now: Duration) -> Option<RunId> {
+        let runs = self.waiting.keys().copied();
+        if self.waiting.len() == 1 {
+            return runs.last();
+        }
+        let rated = runs.map(|run| (self.used(run, now), run));
+        rated.min_by(|a, b| a.partial_cmp(b).expect("times are numbers")).map(|(_, run)| run)
+    }
+
+    /// By the analyst, and by the run.
+    fn used(&self, (analyst, run): RunId, now: Duration) -> (f64, f64) {
+        let used = |run| self.accounts.get(&(analyst, run)).map_or(0.0, |account| account.used_by(now));
+        (used(None), used(Some(run)))
+    }
+
+    fn charge(&mut self, turn: Turn, now: Duration, more_running: i32) {
+        for run in [None, Some(turn.run)] {
+            let account = self.accounts.entry((turn.analyst, run)).or_default();
+            let running = account.running.checked_add_signed(more_running).expect("only what has begun ends");
+            *account = Account { running, used: account.used_by(now), at: now };
         }
     }
 }
@@ -73,35 +104,51 @@ impl<Job> FairQueue<Job> {
 mod tests {
     use super::*;
 
-    /// Runs one thread for a second, with each job's length in milliseconds as the job. Owners queue a new job for
-    /// each that ends. Gives the milliseconds of each owner.
-    fn run_a_second(queue: &mut FairQueue<u64>, now: &mut Duration) -> BTreeMap<u64, u64> {
-        let (until, mut shares) = (*now + Duration::from_secs(1), BTreeMap::new());
+    /// Runs one thread for so many seconds, with each job's length in milliseconds as the job. Runs queue a new job for
+    /// each that ends. Gives each run's percentage.
+    fn run_for(seconds: u64, queue: &mut FairQueue<u64>, now: &mut Duration) -> Vec<u64> {
+        let (until, mut shares) = (*now + Duration::from_secs(seconds), BTreeMap::<_, u64>::new());
         while *now < until {
-            let (owner, length) = queue.begin(*now).unwrap();
+            let (turn, length) = queue.begin(*now).unwrap();
             *now += Duration::from_millis(length);
-            queue.end(owner, *now);
-            queue.push(Turn { owner, rank: 0 }, length);
-            *shares.entry(owner).or_default() += length;
+            queue.end(turn, *now);
+            queue.push(turn, length);
+            *shares.entry((turn.analyst, turn.run)).or_default() += length;
         }
-        shares
+        shares.into_values().map(|ms| (ms + 5 * seconds) / (10 * seconds)).collect()
+    }
+
+    fn turn(analyst: u64, run: u64) -> Turn {
+        Turn { analyst, run, rank: 0 }
     }
 
     #[test]
-    fn owners_get_equal_time_whatever_their_jobs_and_whenever_they_came() {
+    fn analysts_get_equal_time_whatever_their_jobs_and_however_many_runs() {
         let (mut queue, mut now) = (FairQueue::new(), Duration::ZERO);
-        queue.push(Turn { owner: 1, rank: 0 }, 20);
-        (0..50).for_each(|_| queue.push(Turn { owner: 2, rank: 0 }, 1));
-        assert!(run_a_second(&mut queue, &mut now).values().all(|share| share.abs_diff(500) <= 20));
-        queue.push(Turn { owner: 3, rank: 0 }, 5);
-        assert!(run_a_second(&mut queue, &mut now).values().all(|share| share.abs_diff(333) <= 20));
+        queue.push(turn(1, 1), 20);
+        (0..50).for_each(|_| queue.push(turn(2, 1), 1));
+        queue.push(turn(2, 2), 5);
+        assert_eq!(run_for(20, &mut queue, &mut now), [50, 25, 25]);
     }
 
     #[test]
-    fn one_owners_jobs_go_by_rank_and_then_by_arrival() {
+    fn a_newcomer_goes_first_for_a_while_and_then_shares() {
+        let (mut queue, mut now) = (FairQueue::new(), Duration::ZERO);
+        queue.push(turn(1, 1), 1);
+        run_for(20, &mut queue, &mut now);
+        assert!(!queue.is_outranked(turn(1, 1), now));
+        queue.push(turn(2, 1), 1);
+        assert!(queue.is_outranked(turn(1, 1), now));
+        assert_eq!(run_for(2, &mut queue, &mut now), [100]);
+        run_for(1, &mut queue, &mut now);
+        assert_eq!(run_for(5, &mut queue, &mut now), [50, 50]);
+    }
+
+    #[test]
+    fn one_runs_jobs_go_by_rank_and_then_by_arrival() {
         let mut queue = FairQueue::new();
         for (rank, job) in [(7, 'c'), (3, 'a'), (7, 'd'), (3, 'b')] {
-            queue.push(Turn { owner: 1, rank }, job);
+            queue.push(Turn { rank, ..turn(1, 1) }, job);
         }
         let order: String = std::iter::from_fn(|| queue.begin(Duration::ZERO)).map(|(_, job)| job).collect();
         assert_eq!(order, "abcd");

@@ -68,6 +68,11 @@ impl Call {
         self.fold.as_ref().map_or(0, |fold| fold.width()) + usize::from(self.counts.is_some())
     }
 
+    /// About how much memory it takes.
+    pub fn held_bytes(&self) -> usize {
+        8 * self.width() * self.groups + self.known.as_ref().map_or(0, |known| super::KEY_BYTES * known.len())
+    }
+
     /// Allocates for this many groups.
     pub fn expect(&mut self, groups: usize) {
         self.counts.iter_mut().for_each(|counts| counts.reserve(groups));

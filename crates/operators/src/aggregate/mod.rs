@@ -30,6 +30,9 @@ const MOST_PARTIAL_GROUPS: usize = 32 * BATCH_ROWS;
 /// After a trial that did not pay, this many rows pass unaggregated before the next.
 const PASSING_ROWS: usize = 64 * BATCH_ROWS;
 
+/// A guess at one column of one key, with its slots in a hash table.
+const KEY_BYTES: usize = 32;
+
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Phase {
     /// From rows to results.
@@ -160,6 +163,11 @@ impl Operation for Aggregate {
             self.passing_rows = if pays { 0 } else { PASSING_ROWS };
         }
         Ok(())
+    }
+
+    fn held_bytes(&self) -> usize {
+        let keys = self.groups.len() * self.spec.aggregation.keys.len();
+        KEY_BYTES * keys + self.calls.iter().map(Call::held_bytes).sum::<usize>()
     }
 
     fn finish(&mut self, next: &mut Downstream) -> Result<()> {

@@ -145,6 +145,10 @@ impl Operation for Window {
         Ok(())
     }
 
+    fn held_bytes(&self) -> usize {
+        self.rows.sorting_bytes()
+    }
+
     fn finish(&mut self, next: &mut Downstream) -> Result<()> {
         let Some(batch) = self.rows.take() else { return Ok(()) };
         let spec = &self.spec;

@@ -57,6 +57,9 @@ impl Runtime for Process {
         });
     }
 
+    // A job takes no simulated time.
+    fn give_way(&self) {}
+
     fn threads(&self) -> usize {
         self.threads
     }

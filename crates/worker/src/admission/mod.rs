@@ -9,7 +9,9 @@ mod seat;
 
 use std::{collections::BTreeMap, time::Duration};
 
+use baton_host::Turn;
 use baton_protocol::{
+    Digest,
     admission::Place,
     copies::Member,
     view::{Phase, RunStatus},
@@ -29,6 +31,12 @@ use crate::{
 
 /// A status does not wait longer for its place in the queue.
 const PLACE_PATIENCE: Duration = Duration::from_millis(500);
+
+/// A place in the queue for the compute threads, for a job of this analyst's run.
+pub(crate) fn turn(analyst: &str, id: &str, rank: u64) -> Turn {
+    let number = |name: &str| Digest::of(name.as_bytes()).0 as u64;
+    Turn { analyst: number(analyst), run: number(id), rank }
+}
 
 /// The places of the runs that wait, or of the one with this id; none if the usher does not answer.
 pub(crate) async fn places(node: &Node, id: Option<&str>) -> BTreeMap<String, Place> {

@@ -99,6 +99,7 @@ impl Leading<'_> {
             crew: self.crew.to_vec(),
             lead: self.rank,
             definition: self.submission.definition.clone(),
+            demand: self.submission.demand.clone(),
             sizing: Sizing {
                 workers: record.layout.homes.len(),
                 shards: record.layout.shards,

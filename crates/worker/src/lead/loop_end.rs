@@ -6,7 +6,6 @@
 use std::{convert::Infallible, sync::Arc};
 
 use baton_connectors::File;
-use baton_host::Turn;
 use baton_plan::{Scope, Source};
 use baton_protocol::{
     BEFORE_LOOP, Digest, Rank, Version,
@@ -144,7 +143,7 @@ impl LoopEnd {
             let paths: Vec<_> = awaited.iter().map(|&input| submission.inputs[input].path.clone()).collect();
             let list =
                 move || Vec::from_iter(paths.iter().map(|path| baton_connectors::pin_batch(&root, path, version)));
-            let listed = share.node.host.compute(Turn { owner: share.start.fence, rank: 0 }, list).await;
+            let listed = share.node.host.compute(share.start.turn(0), list).await;
             for (input, files) in std::mem::take(&mut awaited).into_iter().zip(listed) {
                 match files.map_err(|error| Fault::of_input(&inputs[input].name, &error))? {
                     Some(files) => batches[input] = files,

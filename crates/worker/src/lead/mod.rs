@@ -47,7 +47,9 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch) -> Result<(), Unavai
         let Some(record) = entry.record.clone().filter(|record| record.epoch == epoch && record.wants_lead()) else {
             return Ok(());
         };
-        if node.fleet.is_draining() || strikes.should_resign(&node.config.name) {
+        if record.is_too_large_for(&node.fleet.known()) {
+            return Ok(());
+        } else if node.fleet.is_draining() || strikes.should_resign(&node.config.name) {
             return step_down(node, &entry, record, None).await;
         }
         let submission = match node.submissions.load(&record).await {
@@ -96,6 +98,12 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch) -> Result<(), Unavai
             return Ok(());
         };
         tracing::warn!(run = id, epoch, reporter = crew[reporter].name, ?cause, "the epoch ends early");
+        if let Setback::NoRoom(cause) = &cause
+            && !record.is_stopped()
+        {
+            let _ = tenure.write(|record| record.outgrow(&node.fleet.known(), cause)).await;
+            return Ok(());
+        }
         strikes.note(node, &crew, reporter, &cause);
         setback = Some(cause);
         let has_saved = tenure.record().saved_version() > record.saved_version();

@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use baton_host::Turn;
 use baton_plan::{EdgeId, Operator, Plan, Role, Route, Scope, Source, StageId, Target};
 use baton_protocol::{
     Version,
@@ -51,7 +50,7 @@ async fn plan_of(node: &Node, record: &RunRecord, reading: &Reading) -> Result<A
             let submission = node.submissions.load(record).await.map_err(Refusal::Unavailable)?;
             let sizing = reading.sizing;
             let plan = move || Some(Arc::new(baton_plan::plan(submission.definition.compile().ok()?, sizing)));
-            node.host.compute(Turn { owner: 0, rank: 0 }, plan).await
+            node.host.compute(crate::admission::turn(&record.facts.owner, &record.run.id, 0), plan).await
         }
     };
     plan.filter(|plan| reading.fits(plan))

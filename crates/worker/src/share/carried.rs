@@ -58,6 +58,7 @@ async fn for_each_shard(
     let shard = |(part, rows): (usize, Arc<Stored>)| {
         let (share, change) = (opened.share.clone(), change.clone());
         opened.share.compute(opened.version, None, move || {
+            let _claim = share.claim(rows.loading_bytes())?;
             let changed = change(&share.plan.graph.carried[table], part, &*rows.load()?)?;
             Ok(share.node.memory.store(changed, share.tables.keeping(id)))
         })

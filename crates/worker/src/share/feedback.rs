@@ -59,6 +59,7 @@ async fn collect_state(opened: &Opened, role: fn(usize) -> Role) -> Result<Vec<B
         if rows / 8 > graph.max_state_bytes {
             return Err(too_large(graph, &table.name));
         }
+        let _claim = opened.share.claim(encoding_bytes(&parts))?;
         let encoded = ipc::encode(&table.schema, &to_arrow(&parts, &table.schema)?)?;
         bytes += encoded.len() as u64;
         if bytes > graph.max_state_bytes {
@@ -83,6 +84,7 @@ async fn collect_output(opened: &Opened) -> Result<(VersionOutput, Digest), Faul
     let graph = share.plan.graph.clone();
     let sinks = (0..graph.sinks.len()).map(|sink| share.tables.get_role(Role::Sink(sink), version));
     let sinks = join_all(sinks.collect::<Vec<_>>()).await;
+    let _claim = share.claim(sinks.iter().map(encoding_bytes).sum())?;
     let (state, encoded_state) = (opened.state.clone(), opened.encoded_state.clone());
     let encode = move || {
         let mut output = VersionOutput { state: encoded_state, sinks: Vec::new() };
@@ -98,6 +100,11 @@ async fn collect_output(opened: &Opened) -> Result<(VersionOutput, Digest), Faul
         Ok((output, digest))
     };
     share.compute(version, None, encode).await
+}
+
+/// Rows are wider in Arrow than at rest, and are there once more when encoded, and again in a checkpoint's file.
+fn encoding_bytes(parts: &Parts) -> usize {
+    parts.iter().map(|part| 3 * (part.bytes() + 8 * part.rows())).sum()
 }
 
 fn to_arrow(parts: &Parts, schema: &SchemaRef) -> Result<Vec<RecordBatch>, Fault> {

@@ -88,8 +88,11 @@ pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut supply: Supply) -> Re
 
 impl Slot {
     fn lane(&self, part: usize) -> Result<Lane, Fault> {
-        let lookups = self.lookups.iter().map(|parts| parts[part % parts.len()].load()).collect::<Result<_, _>>()?;
+        let lookups = self.lookups.iter().map(|parts| &parts[part % parts.len()]);
+        let supervisor = self.opened.share.supervisor(lookups.clone().map(|part| part.loading_bytes()).sum())?;
+        let lookups = lookups.map(|part| part.load()).collect::<Result<_, _>>()?;
         let mut lane = self.opened.share.program.lane(self.stage, self.opened.iteration.clone(), lookups);
+        lane.supervise(Box::new(supervisor));
         for &edge in &self.edges {
             self.destinations(edge).into_iter().for_each(|destinations| lane.direct(edge, destinations));
         }

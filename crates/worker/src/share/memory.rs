@@ -55,6 +55,7 @@ impl Keeping {
 pub(crate) struct Memory {
     pub(super) prepared: Prepared,
     disk: Arc<dyn Disk>,
+    budget_bytes: u64,
     /// The part of the budget that is for rows at rest.
     table_bytes: u64,
     held_bytes: Arc<AtomicU64>,
@@ -69,6 +70,7 @@ impl Memory {
         Self {
             prepared: Prepared::new(table_bytes),
             disk: host.disk.clone(),
+            budget_bytes,
             table_bytes,
             held_bytes: Arc::default(),
             spilled_bytes: 0.into(),
@@ -79,6 +81,14 @@ impl Memory {
         self.table_bytes
     }
 
+    /// What the budget has for operators, once tables that no run is using have made way for `wanted_bytes`.
+    pub(super) fn make_room_for_operators(&self, wanted_bytes: u64) -> u64 {
+        let room = || self.budget_bytes.saturating_sub(BASE_BYTES + self.held_bytes());
+        while room() < wanted_bytes && self.prepared.evict_one() {}
+        room()
+    }
+
+    /// The rows at rest that are in memory.
     pub fn held_bytes(&self) -> u64 {
         self.held_bytes.load(Relaxed)
     }
@@ -123,7 +133,7 @@ impl Memory {
 /// One batch at rest.
 pub(super) struct Stash {
     pub rows: usize,
-    bytes: usize,
+    pub bytes: usize,
     place: Place,
 }
 
@@ -187,6 +197,11 @@ impl Stored {
     /// Its size, wherever it is.
     pub fn bytes(&self) -> usize {
         self.stashes.iter().map(|stash| stash.bytes).sum()
+    }
+
+    /// What it takes to load it and work on it, beyond what is counted for it at rest.
+    pub fn loading_bytes(&self) -> usize {
+        if self.resident.is_some() { 0 } else { self.bytes() * LOOKUP_WEIGHT as usize }
     }
 
     /// All of it, in memory for as long as the result is held.

@@ -7,6 +7,7 @@
 //! Each `Open` from Loop End starts a task for that version (`version`), which owns the version's state. Nothing here
 //! has a current state or a current version: the only way to an operator is through that task.
 
+mod allowance;
 mod carried;
 mod effort;
 mod feedback;
@@ -28,7 +29,6 @@ use std::{
     time::Duration,
 };
 
-use baton_host::Turn;
 use baton_net::Link;
 use baton_operators::Program;
 use baton_plan::{Plan, StageId};
@@ -38,6 +38,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use self::{
+    allowance::Allowance,
     effort::Timesheet,
     hub::Hub,
     inlet::Inlets,
@@ -97,6 +98,7 @@ pub(crate) struct Share {
     links: Vec<OnceLock<Link>>,
     timesheet: Timesheet,
     silent_checks: Mutex<u32>,
+    allowance: Allowance,
     over: CancellationToken,
 }
 
@@ -111,7 +113,7 @@ impl Share {
         earlier.iter().for_each(|share| share.leave());
 
         let (definition, sizing) = (start.definition.clone(), start.sizing);
-        let planning = node.host.compute(Turn { owner: start.fence, rank: 0 }, move || {
+        let planning = node.host.compute(start.turn(0), move || {
             let plan = Arc::new(baton_plan::plan(definition.compile().ok()?, sizing));
             Some((Program::new(plan.clone()), plan))
         });
@@ -132,6 +134,7 @@ impl Share {
             rules: Arc::new(baton_columns::RuleCache::new(&plan.graph)),
             timesheet: Timesheet::new(node.host.runtime.threads()),
             silent_checks: Mutex::new(0),
+            allowance: Allowance::default(),
             over: CancellationToken::new(),
             node: node.clone(),
             start,
@@ -272,8 +275,7 @@ impl Share {
         let _job = self.timesheet.job();
         let stages = self.plan.stages.len();
         let rank = version * (stages as u64 + 1) + stage.map_or(0, |stage| stages - stage) as u64;
-        let owner = Digest::of(self.start.run.id.as_bytes()).0 as u64;
         let meter = self.meter.clone();
-        self.node.host.compute(Turn { owner, rank }, move || meter.time(version, stage, work)).await
+        self.node.host.compute(self.start.turn(rank), move || meter.time(version, stage, work)).await
     }
 }

@@ -230,7 +230,7 @@ impl Opened {
         queue: usize,
         keeping: Keeping,
     ) -> Result<Vec<(usize, Arc<Stash>)>, Fault> {
-        let mut gathered = Vec::new();
+        let (mut gathered, mut gathered_bytes) = (Vec::new(), 0);
         loop {
             let Taken { rows, is_last } = self.share.take(target, self.version, queue).await;
             let (node, bytes) = (self.share.node.clone(), rows.iter().map(|data| data.bytes).sum());
@@ -240,11 +240,10 @@ impl Opened {
                 rows => Ok((data.part, node.memory.stash(rows.decode()?, keeping))),
             };
             let stash_all = || rows.into_iter().map(stash).collect::<Result<Vec<_>, _>>();
-            gathered.extend(if is_quick {
-                stash_all()
-            } else {
-                self.share.compute(self.version, None, stash_all).await
-            }?);
+            let stashes = if is_quick { stash_all() } else { self.share.compute(self.version, None, stash_all).await }?;
+            gathered_bytes += stashes.iter().map(|(_, stash)| stash.bytes as u64).sum::<u64>();
+            self.share.check_table(gathered_bytes)?;
+            gathered.extend(stashes);
             if is_last {
                 return Ok(gathered);
             }
