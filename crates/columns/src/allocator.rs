@@ -24,7 +24,9 @@ const CLASSES: usize = SMALL_CLASSES + 4 * (LARGE_BITS - SMALL_BITS) as usize;
 const LARGE_ALIGNMENT: usize = 128;
 /// mimalloc's blocks of whole pages start on a page. Asked for any less, it does not notice, and takes the next size.
 const PAGE_BYTES: usize = 4 << 10;
-/// What one thread may hold. Beyond it, it gives everything back.
+/// The most blocks of one size that a thread holds. Any more would have left the cache anyway.
+const DEPTH: usize = 48;
+/// What one thread may hold in all.
 const SPARE_BYTES: usize = 4 << 20;
 
 /// mimalloc, behind a stack of free blocks for each thread and size. For `#[global_allocator]`.
@@ -44,14 +46,19 @@ impl Allocator {
     }
 }
 
-/// Each free block starts with a pointer to the next.
+/// The stacks are arrays, and not lists through the blocks: following a pointer into a cold block stalls the thread.
 struct Spare {
-    tops: [*mut u8; CLASSES],
+    blocks: [[*mut u8; DEPTH]; CLASSES],
+    counts: [u8; CLASSES],
+    /// How many blocks at the bottom of each stack have not been used since [`Spare::give_back_idle`] last ran.
+    idle: [u8; CLASSES],
     bytes: usize,
 }
 
 thread_local! {
-    static SPARE: UnsafeCell<Spare> = const { UnsafeCell::new(Spare { tops: [null_mut(); CLASSES], bytes: 0 }) };
+    static SPARE: UnsafeCell<Spare> = const {
+        UnsafeCell::new(Spare { blocks: [[null_mut(); DEPTH]; CLASSES], counts: [0; CLASSES], idle: [0; CLASSES], bytes: 0 })
+    };
 }
 
 // SAFETY: a block of a class is always allocated and freed with that class's layout, which covers any layout of the
@@ -72,7 +79,7 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: the caller gives the block up, and it has the layout of its class, if it has a class.
         unsafe {
             match class_of(layout) {
-                Some(class) if with_spare(|spare| spare.push(class, block)).is_some() => {}
+                Some(class) if with_spare(|spare| spare.push(class, block)) == Some(true) => {}
                 class => MiMalloc.dealloc(block, class.map_or(layout, layout_of)),
             }
         }
@@ -123,41 +130,52 @@ fn with_spare<R>(f: impl FnOnce(&mut Spare) -> R) -> Option<R> {
 impl Spare {
     #[inline]
     fn pop(&mut self, class: usize) -> Option<*mut u8> {
-        let block = Some(self.tops[class]).filter(|top| !top.is_null())?;
-        // SAFETY: `push` wrote the pointer.
-        self.tops[class] = unsafe { block.cast::<*mut u8>().read() };
+        let count = self.counts[class].checked_sub(1)?;
+        self.counts[class] = count;
+        self.idle[class] = self.idle[class].min(count);
         self.bytes -= layout_of(class).size();
-        Some(block)
+        Some(self.blocks[class][count as usize])
     }
 
+    /// Gives whether there was room.
+    ///
     /// # Safety
     ///
     /// `block` is of this class, and nobody else uses it.
     #[inline]
-    unsafe fn push(&mut self, class: usize, block: *mut u8) {
-        if self.bytes > SPARE_BYTES {
-            self.give_back();
+    unsafe fn push(&mut self, class: usize, block: *mut u8) -> bool {
+        while self.bytes > SPARE_BYTES {
+            self.give_back_idle();
         }
-        // SAFETY: the caller's promise.
-        unsafe { block.cast::<*mut u8>().write(self.tops[class]) };
-        self.tops[class] = block;
+        let Some(place) = self.blocks[class].get_mut(self.counts[class] as usize) else { return false };
+        *place = block;
+        self.counts[class] += 1;
         self.bytes += layout_of(class).size();
+        true
     }
 
+    /// Twice in a row, this gives back everything.
     #[cold]
-    fn give_back(&mut self) {
+    fn give_back_idle(&mut self) {
         for class in 0..CLASSES {
-            while let Some(block) = self.pop(class) {
+            let (idle, count) = (self.idle[class] as usize, self.counts[class] as usize);
+            for &block in &self.blocks[class][..idle] {
                 // SAFETY: it was allocated with this layout.
                 unsafe { MiMalloc.dealloc(block, layout_of(class)) };
             }
+            self.blocks[class].copy_within(idle..count, 0);
+            self.counts[class] -= self.idle[class];
+            self.idle[class] = self.counts[class];
+            self.bytes -= idle * layout_of(class).size();
         }
     }
 }
 
 impl Drop for Spare {
     fn drop(&mut self) {
-        self.give_back();
+        while self.bytes > 0 {
+            self.give_back_idle();
+        }
     }
 }
 
