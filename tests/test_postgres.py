@@ -181,6 +181,18 @@ def test_a_deleted_run_keeps_what_was_delivered_and_its_id_can_be_used_again(dat
     assert check_tables(database, uid, oracle.read_output(first.want)) == 2
 
 
+def test_a_courier_that_cannot_reach_the_database_makes_way_for_one_that_can(database, tmp_path):
+    with Cluster(tmp_path / "cluster", 3, BATON_POSTGRES_CLAIMS="postgres://baton@127.0.0.1:1/claims") as cluster:
+        run = fed_run(cluster, tmp_path)
+        run.finish()
+        wait_for_reason(cluster, run.id, "cannot reach the database")
+        other = next(node for node in cluster.nodes("worker") if node != courier(cluster))
+        os.kill(other["pid"], signal.SIGKILL)
+        cluster.processes.env["BATON_POSTGRES_CLAIMS"] = database.url
+        cluster.up()
+        wait_for_tables(database, cluster, run, run.last)
+
+
 LOAD = """
 loop: {iterations: 60, in_flight: 3}
 inputs: {claims: claims/, today: "days/{iteration}/"}
@@ -244,7 +256,8 @@ steps:
            'a' || chr(9) || chr(10) || chr(13) || '\N "ü' || chr(0) AS "Odd ""name", '' AS empty,
            CAST(NULL AS VARCHAR) AS nothing, DATE '2024-02-29' AS day, TIMESTAMP '2024-02-29 01:02:03.5' AS moment,
            decode('00ff', 'hex') AS bytes, [1, NULL, 3] AS numbers, ['NULL', NULL, '{"\,'] AS words,
-           named_struct('a', 1) AS pair
+           named_struct('a', 1) AS pair,
+           arrow_cast(1709168523000000, 'Timestamp(Microsecond, Some("UTC"))') AS instant
     WHERE $last
   none: SELECT 1 AS id WHERE false
 sinks:
@@ -273,6 +286,7 @@ def test_run_makes_the_tables_and_waits_for_every_kind_of_value_over_tls(databas
         *('a\t\n\r\\N "ü\ufffd', "", None),
         *(datetime.date(2024, 2, 29), datetime.datetime(2024, 2, 29, 1, 2, 3, 500000)),
         *(b"\x00\xff", [1, None, 3], ["NULL", None, '{"\\,'], "{a: 1}"),
+        datetime.datetime.fromtimestamp(1709168523, datetime.UTC),
     ]
 
 

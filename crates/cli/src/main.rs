@@ -14,7 +14,8 @@ use anyhow::Result;
 use baton_protocol::view::Control;
 use clap::{CommandFactory, Parser, Subcommand};
 use commands::{
-    check, control, demo, describe, digest, explain, generate, results, run, state, status, submit, trust, up, why,
+    check, control, demo, describe, digest, explain, generate, results, run, state, status, submit, table, trust, up,
+    why,
 };
 use show::Format;
 
@@ -52,6 +53,8 @@ enum Command {
     State(state::Args),
     /// Write what a run has released
     Results(results::Args),
+    /// Write a sink or a state table to stdout, as an Arrow stream
+    Table(table::Args),
     /// Show the versions in which a row is in a sink, and the thresholds and rules that were in force
     Why(why::Args),
     /// Print a digest of the rows in an output folder, to compare two outputs
@@ -104,6 +107,7 @@ fn dispatch(command: Command, format: Format) -> Result<()> {
         Command::Status(args) => block_on(status::status(args, format)),
         Command::State(args) => block_on(state::state(args, format)),
         Command::Results(args) => block_on(results::results(args, format)),
+        Command::Table(args) => block_on(table::table(args)),
         Command::Why(args) => block_on(why::why(args, format)),
         Command::Digest(args) => digest::digest(args, format),
         Command::Pause(args) => block_on(control::control(args, Control::Pause, format)),

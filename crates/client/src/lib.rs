@@ -11,6 +11,7 @@ mod nodes;
 mod output;
 mod transport;
 mod versions;
+mod watch;
 
 pub use access::Access;
 pub use client::Client;

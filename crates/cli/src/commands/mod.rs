@@ -2,7 +2,6 @@
 
 pub mod check;
 pub mod control;
-mod delivered;
 pub mod demo;
 pub mod describe;
 pub mod digest;
@@ -13,6 +12,7 @@ pub mod run;
 pub mod state;
 pub mod status;
 pub mod submit;
+pub mod table;
 pub mod trust;
 pub mod up;
 pub mod why;

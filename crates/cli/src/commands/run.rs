@@ -9,7 +9,7 @@ use anyhow::{Result, anyhow};
 use baton_client::{Client, Event, Output, Until};
 use baton_protocol::view::{RunStatus, Submit};
 
-use super::{delivered, explain, results::Outcome, status::note_if_on_one_host, submit};
+use super::{explain, results::Outcome, status::note_if_on_one_host, submit};
 use crate::{
     args::{DEFAULT_TIMEOUT_S, Source, WorkflowArgs, parse_count, parse_id, parse_size},
     interrupt::{Interrupt, Interrupted},
@@ -100,7 +100,7 @@ impl Job<'_> {
             };
             let mut download = client.download(&self.submission.id, self.output, Until::End, watch).await?;
             drop(progress);
-            delivered::wait(&client, &mut download.status).await?;
+            download.status = await_delivery(&client, download.status).await?;
             if self.explain {
                 explain::note(&client, &self.submission.id).await;
             }
@@ -123,7 +123,7 @@ impl Job<'_> {
             let mut progress = Progress::new();
             let mut download = client.download(id, self.output, Until::End, |event| progress.show(event)).await?;
             drop(progress);
-            delivered::wait(&client, &mut download.status).await?;
+            download.status = await_delivery(&client, download.status).await?;
             let outcome = Outcome::of(download, began).await;
             if self.explain {
                 explain::note(&client, id).await;
@@ -137,4 +137,12 @@ impl Job<'_> {
             }
         })
     }
+}
+
+/// Returns when the sinks that go to PostgreSQL are there to their end, and says meanwhile why one waits.
+async fn await_delivery(client: &Client, ended: RunStatus) -> Result<RunStatus> {
+    let note = |status: &RunStatus| {
+        status.deliveries.iter().filter(|it| it.reason.is_some()).for_each(|it| show::note(show::delivery(it)));
+    };
+    Ok(client.watch(ended, note).await?)
 }

@@ -3,6 +3,7 @@
 use anyhow::Result;
 use baton_protocol::view::{RunStatus, WorkerStatus};
 
+use super::fail_if_cut_short;
 use crate::{
     args::{ClusterArgs, parse_id},
     launch::ONE_HOST,
@@ -14,6 +15,9 @@ pub struct Args {
     /// The run's id. Left out, all runs, and without --json the workers too
     #[arg(value_name = "RUN", value_parser = parse_id)]
     id: Option<String>,
+    /// Show each change, until the run has ended and its rows are in any tables that it names
+    #[arg(long, requires = "id")]
+    follow: bool,
     /// Show only the workers
     #[arg(long, conflicts_with = "id")]
     workers: bool,
@@ -25,7 +29,11 @@ pub async fn status(args: Args, format: Format) -> Result<()> {
     let client = args.cluster.client()?;
     if let Some(id) = args.id {
         let status = client.status(&id).await?;
-        format.answer(&status, describe(&status));
+        let show = |status: &RunStatus| format.answer(status, describe(status));
+        show(&status);
+        if args.follow {
+            fail_if_cut_short(&client.watch(status, show).await?)?;
+        }
         return Ok(());
     }
     if !args.workers {

@@ -1,0 +1,31 @@
+"""Submit Baton workflows, follow them, and read their state and results as Arrow, pandas or Polars.
+
+    cluster = baton.Cluster("10.0.0.5:7420,10.0.0.6:7420")
+    run = cluster.submit("calibrate.yaml", data="/data/claims")
+    run.wait()
+    queue = run.results("review_queue").to_pandas()
+
+Every call runs the `baton` command that was installed with this package. So it moves between nodes, retries and
+authenticates exactly as that does.
+"""
+
+from ._cluster import Cluster, generate, local
+from ._errors import BatonError, Mistake, RunError, WorkflowError
+from ._rows import Rows
+from ._run import Run
+from ._status import Delivery, Phase, Status
+
+__all__ = [
+    "BatonError",
+    "Cluster",
+    "Delivery",
+    "Mistake",
+    "Phase",
+    "Rows",
+    "Run",
+    "RunError",
+    "Status",
+    "WorkflowError",
+    "generate",
+    "local",
+]

@@ -1,0 +1,97 @@
+"""A cluster, and one on this host to try things on."""
+
+import contextlib
+import json
+import os
+import tempfile
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+from ._command import Caller, answers
+from ._errors import BatonError, Mistake, WorkflowError
+from ._run import Run
+from ._status import Status
+
+Place = str | os.PathLike[str]
+
+
+class Cluster:
+    """It keeps no connection, so it is cheap to make and safe to share between threads.
+
+    `workers` is `host:port` of one or more of them, or the path of a `cluster.json`. A secured cluster needs `ca`, the
+    path of its authority's certificate, and a `token`. Left out, these three are `BATON_CLUSTER`, `BATON_CA` and
+    `BATON_TOKEN`. A call gives up when the cluster has been unavailable for `timeout_s`; following a run never does.
+    """
+
+    def __init__(
+        self,
+        workers: Place | Sequence[str] | None = None,
+        *,
+        token: str | None = None,
+        ca: Place | None = None,
+        timeout_s: int = 15,
+    ) -> None:
+        if workers is not None and not isinstance(workers, str | os.PathLike):
+            workers = ",".join(workers)
+        given = {"BATON_CLUSTER": workers, "BATON_TOKEN": token, "BATON_CA": ca}
+        variables = {name: os.fspath(value) for name, value in given.items() if value is not None}
+        self._caller = Caller([f"--timeout={timeout_s}"], variables)
+
+    def submit(
+        self, workflow: Place | Mapping[str, Any], data: Place, *, id: str | None = None, workers: int | None = None
+    ) -> Run:
+        """Returns once the submission is durable, or raises a `WorkflowError` with every mistake.
+
+        `workflow` is the path of a YAML file, or a dict with the same keys. `data` is a folder that the workers see, or
+        `s3://bucket/prefix`. The same `id` again starts no second run. `workers` is how many to spread the run over.
+        """
+        given = {"data": os.fspath(data), "id": id, "workers": workers}
+        options = [f"--{name}={value}" for name, value in given.items() if value is not None]
+        lines = []
+        with _as_file(workflow) as file:
+            try:
+                for line in self._caller.answers("submit", *options, "--", file):
+                    lines.append(line)
+            except BatonError as error:
+                if mistakes := [Mistake(it["line"], it["column"], it["cause"], it["hint"]) for it in lines]:
+                    raise WorkflowError(str(error), mistakes) from None
+                raise
+        return Run(self._caller, Status.parse(lines[0]))
+
+    def run(self, id: str) -> Run:
+        """A run that was submitted earlier."""
+        return Run(self._caller, Status.parse(self._caller.answer("status", "--", id)))
+
+    def runs(self) -> list[Status]:
+        """Every run, the oldest first."""
+        return [Status.parse(answer) for answer in self._caller.answers("status")]
+
+
+@contextlib.contextmanager
+def local(workers: int = 2) -> Iterator[Cluster]:
+    """A cluster on this host, for the length of a `with` block. Its runs go with it."""
+    with tempfile.TemporaryDirectory(prefix="baton-") as folder:
+        try:
+            (started,) = answers("up", f"--dir={folder}", f"--workers={workers}")
+            yield Cluster(started["cluster"])
+        finally:
+            if Path(folder, "cluster.json").exists():
+                list(answers("down", f"--dir={folder}"))
+
+
+def generate(folder: Place, claims: int, *, seed: int = 1) -> None:
+    """Writes made-up claims, policies and providers, as `baton gen` does."""
+    list(answers("gen", f"--claims={claims}", f"--seed={seed}", "--", os.fspath(folder)))
+
+
+@contextlib.contextmanager
+def _as_file(workflow: Place | Mapping[str, Any]) -> Iterator[str]:
+    if not isinstance(workflow, Mapping):
+        yield os.fspath(workflow)
+        return
+    with tempfile.TemporaryDirectory() as folder:
+        file = Path(folder, "workflow.yaml")
+        # JSON is YAML, but for its way of escaping characters beyond 16 bits.
+        file.write_text(json.dumps(dict(workflow), indent=2, ensure_ascii=False), encoding="utf-8")
+        yield str(file)

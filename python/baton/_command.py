@@ -1,0 +1,72 @@
+"""Runs the `baton` command."""
+
+import contextlib
+import functools
+import importlib.metadata
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+from collections.abc import Generator, Iterator, Mapping
+from typing import IO, Any
+
+from ._errors import BatonError
+
+
+@functools.cache
+def binary() -> str:
+    """The one that came with this package, which need not be on the PATH: a notebook's kernel often has another."""
+    with contextlib.suppress(importlib.metadata.PackageNotFoundError):
+        for file in importlib.metadata.files("baton") or []:
+            if file.name == "baton" and os.path.isfile(file.locate()):
+                return os.path.abspath(file.locate())
+    if found := shutil.which("baton"):
+        return found
+    raise BatonError("there is no `baton` command; run `pip install .` in Baton's folder")
+
+
+@contextlib.contextmanager
+def output(*arguments: object, variables: Mapping[str, str] | None = None) -> Iterator[IO[bytes]]:
+    """A command's stdout, to be read to its end. The command is killed if the reader gives up, as on Ctrl-C."""
+    command, environment = [binary(), *map(str, arguments)], {**os.environ, **(variables or {})}
+    # A file, as a pipe that no one reads would fill up during a long outage.
+    with (
+        tempfile.TemporaryFile() as notes,
+        subprocess.Popen(
+            command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=notes, env=environment
+        ) as it,
+    ):
+        assert it.stdout
+        try:
+            yield it.stdout
+        except BaseException:
+            it.kill()
+            raise
+        if it.wait() != 0:
+            notes.seek(0)
+            message = notes.read().decode(errors="replace").strip().removeprefix("error: ")
+            raise BatonError(message or f"the `baton` command ended with the code {it.returncode}")
+
+
+def answers(*arguments: object, variables: Mapping[str, str] | None = None) -> Generator[dict[str, Any], None, None]:
+    """Each line of a command's JSON, as it comes."""
+    with output("--json", *arguments, variables=variables) as lines:
+        yield from map(json.loads, lines)
+
+
+class Caller:
+    """Runs commands against one cluster. The token goes in their environment, where other users cannot see it."""
+
+    def __init__(self, options: list[str], variables: dict[str, str]) -> None:
+        self._options, self._variables = options, variables
+
+    def answers(self, verb: str, *arguments: object) -> Generator[dict[str, Any], None, None]:
+        return answers(verb, *self._options, *arguments, variables=self._variables)
+
+    def answer(self, verb: str, *arguments: object) -> dict[str, Any]:
+        (only,) = self.answers(verb, *arguments)
+        return only
+
+    def output(self, verb: str, *arguments: object) -> contextlib.AbstractContextManager[IO[bytes]]:
+        return output(verb, *self._options, *arguments, variables=self._variables)

@@ -1,0 +1,105 @@
+"""One run on a cluster."""
+
+import contextlib
+import warnings
+from collections.abc import Iterator
+from typing import Any, Literal
+
+import pyarrow as pa
+
+from ._command import Caller
+from ._errors import BatonError, RunError
+from ._rows import Rows
+from ._status import Status
+
+
+class Run:
+    """From `Cluster.submit` or `Cluster.run`. It goes on whether or not this process does."""
+
+    def __init__(self, caller: Caller, status: Status) -> None:
+        self._caller, self._uid, self.id = caller, status.uid, status.id
+
+    def __repr__(self) -> str:
+        return f"<run {self.id}>"
+
+    def status(self) -> Status:
+        return self._parse(self._caller.answer("status", "--", self.id))
+
+    def follow(self) -> Iterator[Status]:
+        """Each new status, until the run has ended and its rows are in any PostgreSQL tables that it names.
+
+        It waits through an outage of any length. If the run fails or is cancelled, it ends with a `RunError`.
+        """
+        status = None
+        try:
+            with contextlib.closing(self._caller.answers("status", "--follow", "--", self.id)) as answers:
+                for answer in answers:
+                    yield (status := self._parse(answer))
+        except BatonError as error:
+            if status and status.phase in ("failed", "cancelled"):
+                raise RunError(str(error), status) from None
+            raise
+
+    def wait(self, *, progress: bool = True) -> Status:
+        """Follows the run to its end, with a progress bar. An interruption leaves it running."""
+        with warnings.catch_warnings():
+            warnings.filterwarnings("ignore", "IProgress not found")  # Then it draws the bar as text.
+            from tqdm.auto import tqdm
+
+        with tqdm(desc=self.id, unit=" versions", disable=not progress) as bar:
+            for status in self.follow():
+                # With `until`, a run may finish early.
+                bar.total = status.saved_version if status.phase == "finished" else status.iterations
+                reasons = filter(None, [status.reason, *(delivery.reason for delivery in status.deliveries)])
+                bar.update(status.saved_version - bar.n)
+                bar.set_postfix_str(": ".join([status.phase, *reasons]).partition("\n")[0])
+        return status
+
+    def results(self, sink: str, version: int | Literal["newest"] | None = None) -> Rows:
+        """What a sink has released so far: in every version, or in one."""
+        return self._read(f"sinks/{sink}", version)
+
+    def state(self, table: str, version: int | Literal["newest"] = "newest") -> Rows:
+        """A state table in one saved version."""
+        return self._read(f"state/{table}", version)
+
+    def history(self, table: str) -> Rows:
+        """A state table in every version that is saved so far."""
+        return self._read(f"state/{table}", None)
+
+    def pause(self) -> Status:
+        """Stops the run at its saved version."""
+        return self._parse(self._order("pause"))
+
+    def resume(self) -> Status:
+        return self._parse(self._order("resume"))
+
+    def cancel(self) -> Status:
+        """Ends the run at its saved version. What it released stays."""
+        return self._parse(self._order("cancel"))
+
+    def delete(self) -> None:
+        """Removes the run and all that it released."""
+        self._order("delete")
+
+    def _order(self, verb: str) -> dict[str, Any]:
+        self.status()  # The id may be another run's by now.
+        return self._caller.answer(verb, "--", self.id)
+
+    def _read(self, table: str, version: int | Literal["newest"] | None) -> Rows:
+        if version == "newest":
+            version = max(1, self.status().saved_version)
+        bounds = [] if version is None else [f"--from={version}", f"--to={version}"]
+        with self._caller.output("table", *bounds, "--", self.id, table) as output:
+            stream = output.read()
+        rows = pa.ipc.open_stream(stream).read_all()
+        self._check(rows.schema.metadata[b"baton.uid"].decode())
+        return Rows(rows.replace_schema_metadata())
+
+    def _parse(self, answer: dict[str, Any]) -> Status:
+        self._check(answer["uid"])
+        return Status.parse(answer)
+
+    def _check(self, uid: str) -> None:
+        if uid != self._uid:
+            raise BatonError(f"run {self.id} was deleted, and another has its id")

@@ -1,0 +1,48 @@
+"""A run, as `baton status` shows it."""
+
+from dataclasses import dataclass, fields
+from typing import Any, Literal, Self
+
+Phase = Literal["queued", "running", "paused", "finished", "failed", "cancelled"]
+
+
+@dataclass(frozen=True)
+class Delivery:
+    """How far a sink has come in its PostgreSQL table, and why it waits."""
+
+    sink: str
+    connection: str
+    table: str
+    version: int
+    reason: str | None
+
+
+@dataclass(frozen=True)
+class Status:
+    """Where a run stands."""
+
+    id: str
+    uid: str
+    """Tells it from a deleted run that had the same id."""
+    name: str
+    owner: str
+    phase: Phase
+    saved_version: int
+    """The newest saved version, or 0."""
+    iterations: int
+    """The most that may run."""
+    reason: str | None
+    """Why it is waiting, paused or failed."""
+    deliveries: tuple[Delivery, ...]
+    unconfirmed: bool
+    """The catalog is out of reach, so the run may have come further than this."""
+
+    @classmethod
+    def parse(cls, answer: dict[str, Any]) -> Self:
+        values = _known(cls, answer)
+        values["deliveries"] = tuple(Delivery(**_known(Delivery, delivery)) for delivery in answer["deliveries"])
+        return cls(**values)
+
+
+def _known(kind: type, answer: dict[str, Any]) -> dict[str, Any]:
+    return {field.name: answer[field.name] for field in fields(kind)}

@@ -1,0 +1,136 @@
+"""The Python client, `pip install .`, and the example notebook."""
+
+import os
+import signal
+import subprocess
+import sys
+
+import duckdb
+import nbclient
+import nbformat
+import pytest
+import yaml
+
+import baton
+import oracle
+from harness import BATON, ROOT, Cluster, Processes, load_case
+from harness.feed import FedRun
+from harness.secured import SecuredCluster
+
+COUNT = {"loop": {"iterations": 3}, "steps": {"one": "SELECT $iteration AS n"}, "sinks": {"out": {"from": "one"}}}
+
+
+@pytest.fixture(autouse=True)
+def command_on_the_path(monkeypatch):
+    monkeypatch.setenv("PATH", str(BATON.parent), prepend=os.pathsep)
+
+
+@pytest.mark.parametrize("form", ["file", "dict"])
+def test_a_run_gives_the_rows_that_the_command_writes(form, cluster, tmp_path, capsys):
+    workflow, data = load_case("loop/carry_in_flight").write(tmp_path)
+    client = baton.Cluster(cluster.file)
+    run = client.submit(workflow if form == "file" else yaml.safe_load(workflow.read_text()), data, workers=2)
+    status = run.wait()
+    assert (status.phase, status.saved_version) == ("finished", 12) and "12/12" in capsys.readouterr().err
+    assert status in client.runs() and client.run(run.id).status() == status
+
+    cluster.command("results", run.id, "--out", tmp_path / "want")
+    want = oracle.read_output(tmp_path / "want")
+    rows = run.results("so_far")
+    assert rows.to_arrow().equals(want["sinks/so_far"]) and run.history("knob").to_arrow().equals(want["state/knob"])
+    assert rows.to_pandas().to_dict("records") == rows.to_polars().to_dicts() == want["sinks/so_far"].to_pylist()
+    assert duckdb.sql("SELECT count(*) FROM rows").fetchall() == [(len(rows),)]
+    assert run.results("so_far", 5).to_polars().to_dicts() == [
+        r for r in rows.to_polars().to_dicts() if r["_version"] == 5
+    ]
+    assert run.state("knob").to_arrow().to_pylist() == want["state/knob"].to_pylist()[-1:]
+
+
+def test_values_and_columns_survive(cluster, tmp_path):
+    odd = "SELECT * FROM (VALUES (9007199254740993, '🦀: #\"\n', [1, 2]), (NULL, NULL, NULL)) t(id, text, list)"
+    steps = {"odd": odd, "none": "SELECT * FROM odd WHERE false"}
+    workflow = {"loop": {"iterations": 1}, "steps": steps, "sinks": {name: {"from": name} for name in steps}}
+    run = baton.Cluster(cluster.file).submit(workflow, tmp_path)
+    run.wait(progress=False)
+    frame = run.results("odd").to_pandas()
+    assert (frame.id[0], frame.text[0], list(frame["list"][0])) == (9007199254740993, '🦀: #"\n', [1, 2])
+    assert frame.iloc[1, 1:].isna().all()
+    assert run.results("none").to_polars().columns == ["_version", "id", "text", "list"]
+
+
+def test_failures_are_exceptions_that_say_what_to_do(cluster, tmp_path):
+    client = baton.Cluster(cluster.file)
+    with pytest.raises(baton.WorkflowError, match="SELECT nothing") as refused:
+        client.submit(COUNT | {"steps": {"one": "SELECT nothing"}}, tmp_path)
+    assert "nothing" in refused.value.mistakes[0].cause
+
+    run = client.submit(COUNT | {"steps": {"one": "SELECT 1 / (3 - $iteration) AS n"}}, tmp_path, id="-python")
+    with pytest.raises(baton.RunError, match="zero") as failed:
+        run.wait(progress=False)
+    assert failed.value.status.saved_version == 2 and len(run.results("out")) == 2
+    with pytest.raises(baton.BatonError, match="it has sinks/out"):
+        run.results("other")
+    with pytest.raises(baton.BatonError, match="only up to version 2"):
+        run.results("out", 3)
+
+    run.delete()
+    with pytest.raises(baton.BatonError, match="no run"):
+        run.status()
+    client.submit(COUNT, tmp_path, id=run.id).wait(progress=False)
+    for call in (run.status, run.delete, lambda: run.results("out")):
+        with pytest.raises(baton.BatonError, match="another has its id"):
+            call()
+    with pytest.raises(baton.BatonError, match="no worker is running"):
+        baton.Cluster("127.0.0.1:1", timeout_s=0).runs()
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_it_leaves_a_failed_node(fault, tmp_path):
+    with Cluster(tmp_path / "cluster", 3) as cluster:
+        fed, workers = FedRun(cluster, tmp_path), cluster.nodes("worker")
+        run = baton.Cluster([node["address"] for node in workers]).run(fed.id)
+        assert run.pause().phase == "paused" and run.resume().phase != "paused"
+        seen = []
+        for status in run.follow():
+            if not seen:
+                os.kill(workers[0]["pid"], fault)
+                fed.feed(fed.last)
+            seen.append(status.saved_version)
+        assert seen == sorted(seen) and seen[-1] == fed.last
+        want = oracle.read_output(fed.want)["sinks/so_far"]
+        assert run.results("so_far").to_arrow().to_pylist() == want.to_pylist()
+
+
+def test_tokens_and_the_authority(tmp_path, monkeypatch):
+    with SecuredCluster(tmp_path, 2) as cluster:
+        run = baton.Cluster(cluster.workers(), ca=cluster.ca, token=cluster.token("ann")).submit(COUNT, cluster.data)
+        assert run.wait(progress=False).owner == "ann"
+        with pytest.raises(baton.BatonError, match="token"):
+            baton.Cluster(cluster.workers(), ca=cluster.ca).runs()
+
+        monkeypatch.setenv("BATON_CLUSTER", cluster.workers()[0])
+        monkeypatch.setenv("BATON_CA", str(cluster.ca))
+        monkeypatch.setenv("BATON_TOKEN", cluster.token("bob"))
+        anns = baton.Cluster().run(run.id)
+        assert len(anns.results("out")) == 3
+        with pytest.raises(baton.BatonError, match="ann"):
+            anns.delete()
+
+
+def test_pip_installs_the_command_and_the_notebook_runs_on_it(tmp_path):
+    # Cargo finds everything built. The binary is linked to another place, as maturin takes it away for a while.
+    build = {"CARGO_BUILD_BUILD_DIR": str(ROOT / "target"), "CARGO_TARGET_DIR": str(tmp_path / "target")}
+    build["PATH"] = os.pathsep.join([os.path.dirname(sys.executable), os.environ["PATH"]])
+    options = "--no-build-isolation", "--no-deps", "--no-index", "--ignore-installed", "--prefix", tmp_path / "prefix"
+    subprocess.run([sys.executable, "-m", "pip", "install", *options, ROOT], env=os.environ | build, check=True)
+    (package,) = (tmp_path / "prefix").rglob("baton/py.typed")
+    (command,) = (tmp_path / "prefix").rglob("bin/baton")
+
+    notebook = nbformat.read(ROOT / "examples/calibrate.ipynb", as_version=4)
+    checks = f"""
+assert baton._command.binary() == {str(command)!r}
+assert 0.005 < shares.iloc[-1].min() <= shares.iloc[-1].max() < 0.015 and cutoffs.shape == (100, 64)"""
+    notebook.cells.append(nbformat.v4.new_code_cell(checks))
+    with Processes(PYTHONPATH=str(package.parent.parent), IPYTHONDIR=str(tmp_path)) as processes:
+        nbclient.NotebookClient(notebook, resources={"metadata": {"path": tmp_path}}).execute(env=processes.env)
+    assert any("image/png" in output.get("data", {}) for cell in notebook.cells for output in cell.get("outputs", []))
