@@ -1,0 +1,50 @@
+# Delivering to PostgreSQL
+
+Each saved version must arrive in one transaction, exactly once and in order, and the run must not wait for that. Only
+the chosen design was built: the others were rejected by argument, and have no figures.
+
+## Who delivers
+
+| option | why not, or why |
+| --- | --- |
+| a client, as `baton results --follow` does | The queue stops when a laptop is shut, and analysts would hold the password. |
+| the run's lead, after each commit | A finished run has no lead, and that is just when a database that was down needs one. It also puts sockets into the simulated worker. |
+| one worker for each run | 120 runs are 120 sessions, and PostgreSQL allows 100 by default. Finished runs would keep theirs, to notice a restore. |
+| **one worker for each connection** | At most five sessions, one query a round for all runs, and one key in the catalog. All rows pass through one worker, but they end on one server anyway. |
+
+## Who knows what has arrived
+
+A mark in the catalog cannot be written in the rows' transaction, and is wrong after a restore. Upserts on a key would
+make a repeat harmless, but bring back the rows that a reviewer has dealt with and deleted. So the mark is a row in the
+database, moved by `UPDATE ... WHERE version = <what was read>` in the same transaction, and no worker remembers anything.
+A lost answer to `COMMIT`, a rival and a restore are then one case: ask again.
+
+The row is keyed by the run's uid, which a reused id does not share, and which a rebuilt catalog cannot repeat as it can a
+generation. What `status` shows is kept apart from the run's record: a write there would collide with the lead's commits,
+and would look like a sign of life from a dead lead.
+
+A courier that freezes in mid-transaction keeps the row locked. `idle_in_transaction_session_timeout` does not cover a
+`COPY` that waits for its client. So each transaction is named after its run, and a courier that has waited 2 s for the
+lock ends the session of that name.
+
+MUTANT
+
+## What it costs
+
+`bench/connectors postgres --claims 1m`: 4 workers, the median and range of five runs, on a 32-core host that was very
+busy (load average 110 to 120). The server is the tests' own, with `fsync` off, so a real one's commits cost more.
+
+| workflow | rows | no table | with a table | more, until delivered |
+| --- | --- | --- | --- | --- |
+| calibrate, 100 versions | 319,794 | 0.90 s (0.85 to 1.56) | 1.03 s (0.83 to 1.20) | 1.76 s (1.34 to 1.84) |
+| one version of every claim | 1,000,000 | 0.40 s (0.33 to 0.44) | 0.44 s (0.39 to 0.52) | 2.38 s (2.10 to 3.39) |
+
+The ranges overlap, so these runs show neither that a table slows the run nor that it does not; here the database shared
+the workers' cores. A worker with no connection starts nothing. `COPY` is sent as text, so that a table made beforehand
+may have other types; the binary form was not tried.
+
+## What is open
+
+- `baton delete` drops what has not been delivered. To refuse it would leave no way to be rid of a run whose rows a table rejects.
+- The report lists every run of its connection in one catalog entry, which by arithmetic holds about 25,000. Delete old runs.
+- A failover to a replica was not tested; a restore from `pg_basebackup` was.
