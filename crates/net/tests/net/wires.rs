@@ -139,6 +139,8 @@ impl Runtime for Machine {
         job();
     }
 
+    fn give_way(&self) {}
+
     fn threads(&self) -> usize {
         1
     }
