@@ -27,7 +27,9 @@ A courier that freezes in mid-transaction keeps the row locked. `idle_in_transac
 `COPY` that waits for its client. So each transaction is named after its run, and a courier that has waited 2 s for the
 lock ends the session of that name.
 
-MUTANT
+The tests hold a transaction open with a trigger, and strike then. With both the `WHERE` and the ending of sessions taken
+out, three of the four cases that strike a courier failed: two with version 5 in the table twice, and one that was still
+stuck after 240 s.
 
 ## What it costs
 

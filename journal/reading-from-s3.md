@@ -1,6 +1,6 @@
 # Reading from S3
 
-Figures are from `bench/connectors s3 --claims 1m --latency-ms 20`: 4 workers read six columns through a proxy that adds
+Figures are from `bench/connectors s3 --claims 1m --latency-ms 20`: 4 workers read six of the columns through a proxy that adds
 20 ms to each request, from moto. One run each, on a 32-core host that was very busy (load average 110 to 140). moto is
 slow, so the requests and bytes say more than the times. Amazon's S3 was not tried.
 
