@@ -1,6 +1,7 @@
 """A client moves between nodes, and misses and repeats nothing."""
 
 import contextlib
+import glob
 import json
 import os
 import signal
@@ -66,15 +67,20 @@ def test_a_follower_waits_out_a_restart_while_other_commands_give_up(tmp_path):
     assert state.returncode == 0 and versions_of(lines) == list(range(1, run.last + 1))
 
 
+def files_in(folder):
+    """With those that are being written. `Path.glob` would fail if their folder were cleared just then."""
+    return len(glob.glob("*/*/*", root_dir=folder, include_hidden=True))
+
+
 def test_results_carry_on_after_kills(cluster, tmp_path):
     run = FedRun(cluster, tmp_path)
     got = tmp_path / "got"
     for version in range(2, run.last + 1):
-        before = len(list(got.glob("*/*/*")))
+        before = files_in(got)
         with start("results", run.id, "--cluster", cluster.file, "--follow", "--out", got) as results:
             run.feed(version)
             # No pause between the looks, so that the kill comes between one table's file and another's.
-            while results.poll() is None and len(list(got.glob("*/*/*"))) == before:
+            while results.poll() is None and files_in(got) == before:
                 pass
             results.kill()
     oracle.compare(run.want, run.results("--follow"))
