@@ -3,6 +3,7 @@
 import shutil
 import threading
 import uuid
+from urllib.parse import parse_qs, unquote, urlsplit
 
 import pytest
 import yaml
@@ -10,6 +11,7 @@ import yaml
 import oracle
 from harness import baton
 from harness.feed import FedRun
+from harness.s3 import S3, Proxy
 from harness.secured import SecuredCluster
 
 SECRET = "classified"
@@ -131,6 +133,27 @@ def test_sql_reaches_no_file(confined):
     ]:
         cause(submit(confined, confined.data, query=query))
     assert not (confined.private / "written.csv").exists()
+
+
+def test_no_request_to_s3_leaves_the_allowed_prefix(confined, tmp_path):
+    with S3() as s3, Proxy(s3) as proxy:
+        bucket = s3.new_bucket()
+        s3.upload(confined.data / "t", bucket, "open/t")
+        for prefix in ("shut/t", "opened/t"):
+            s3.upload(confined.private / "t", bucket, prefix)
+        root = f"s3://{bucket}/open"
+        with SecuredCluster(tmp_path, 2, more_roots=[root], **proxy.environment) as cluster:
+            cluster.ann = cluster.token("ann")
+            assert submit(cluster, root).status == 200
+            for other in (f"{root}ed", f"s3://{bucket}/shut", f"{root}/../shut", f"{root}/%2E%2E/shut"):
+                cause(submit(cluster, other))
+            for climb in ("../", "%2e%2e/", "..%2F", "..\\", ".\t./", "t/../../", "?prefix=", "x&prefix=", "#/../"):
+                cause(submit(cluster, root, f"{climb}shut/t/"))
+                cause(submit(cluster, root, f"{climb}shut/t/a.csv"))
+    for _, path, *_ in proxy.log:
+        url = urlsplit(path)
+        (key,) = parse_qs(url.query).get("prefix", [unquote(url.path).removeprefix(f"/{bucket}/")])
+        assert key.startswith("open/") and ".." not in key.split("/"), path
 
 
 def test_synthetic_data_can_be_allowed(tmp_path):

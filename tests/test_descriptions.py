@@ -14,6 +14,7 @@ from harness.cases import CASES
 from harness.secured import SecuredCluster
 
 API = yaml.safe_load((ROOT / "docs/openapi.yaml").read_text())
+METHODS = r"\b(get|post|put|patch|delete|any)\("
 OPERATIONS = {
     operation["operationId"]: (method.upper(), path, operation)
     for path, methods in API["paths"].items()
@@ -31,7 +32,7 @@ def test_the_description_is_openapi_and_has_every_route():
     validate(API)
     source = "".join(file.read_text() for file in (ROOT / "crates/api/src").rglob("*.rs"))
     routes = re.findall(r'\.route\(\s*"([^"]+)",\s*((?:\.?\w+\(\w+\))+)', source)
-    served = {(method.upper(), path) for path, rest in routes for method in re.findall(r"(\w+)\(", rest)}
+    served = {(method.upper(), path) for path, rest in routes for method in re.findall(METHODS, rest)}
     assert served == {(method, path) for method, path, _ in OPERATIONS.values()}
 
 

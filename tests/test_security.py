@@ -242,6 +242,21 @@ def test_listening_beyond_loopback_needs_tls_or_a_flag(node, tmp_path):
         assert b"anyone who can reach" in warning and b" INFO " in start
 
 
+def test_an_open_worker_on_loopback_answers_no_other_sites_pages(cluster):
+    address = cluster.nodes("worker")[0]["address"]
+    port = address.split(":")[1]
+    for headers, status in [
+        ({"Host": f"rebound.example:{port}"}, 403),
+        ({"Host": f"localhost.example:{port}", "Origin": f"http://localhost.example:{port}"}, 403),
+        ({"Origin": "http://other.example"}, 403),
+        ({"Origin": "null"}, 403),
+        ({"Origin": f"http://{address}"}, 404),
+        ({"Host": "localhost:8000", "Origin": "http://localhost:8000"}, 404),
+        ({"Host": f"[::1]:{port}"}, 404),
+    ]:
+        assert request(address, "POST", "/v1/runs/none/cancel", headers=headers).status == status, headers
+
+
 def test_up_beyond_loopback(tmp_path):
     with socket.socket(type=socket.SOCK_DGRAM) as probe:
         if probe.connect_ex(("192.0.2.1", 9)):

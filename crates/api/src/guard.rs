@@ -13,7 +13,24 @@ use baton_host::Disk;
 use baton_protocol::view::Refusal;
 use baton_security::{Bearer, Credentials};
 
-use crate::{answer::Answer, revoked::Revoked};
+use crate::{answer::Answer, other_sites, revoked::Revoked};
+
+/// Whom a worker answers.
+#[derive(Clone)]
+pub enum Audience {
+    /// Those who have tokens.
+    Bearers(Arc<Guard>),
+    /// Programs on this host, but not the pages of other sites in a browser. This is the worker's address.
+    ThisHost(Arc<str>),
+    /// Whoever can reach it.
+    Anyone,
+}
+
+impl Audience {
+    pub(crate) fn guard(&self) -> Option<Arc<Guard>> {
+        if let Self::Bearers(guard) = self { Some(guard.clone()) } else { None }
+    }
+}
 
 /// What a secured worker needs to judge tokens.
 pub struct Guard {
@@ -62,14 +79,13 @@ impl Guard {
 }
 
 /// Tells the handlers who the [`Caller`] is, or refuses.
-pub(crate) async fn admit(
-    State(guard): State<Option<Arc<Guard>>>,
-    mut request: Request,
-    next: Next,
-) -> Answer<Response> {
+pub(crate) async fn admit(State(audience): State<Audience>, mut request: Request, next: Next) -> Answer<Response> {
     let only_reads = matches!(*request.method(), Method::GET | Method::HEAD);
     let is_private = ["/v1", "/metrics"].iter().any(|prefix| request.uri().path().starts_with(prefix));
-    let Some(guard) = guard else {
+    if let Audience::ThisHost(address) = &audience {
+        other_sites::refuse(request.headers(), address)?;
+    }
+    let Audience::Bearers(guard) = audience else {
         request.extensions_mut().insert(Caller(None));
         return Ok(next.run(request).await);
     };

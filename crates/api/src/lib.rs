@@ -7,22 +7,23 @@ mod answer;
 mod console;
 mod guard;
 mod metrics;
+mod other_sites;
 mod review;
 mod revoked;
 mod routes;
 mod state_json;
 
-use std::{io, sync::Arc};
+use std::io;
 
 use baton_host::Socket;
 use baton_worker::Worker;
-pub use guard::Guard;
+pub use guard::{Audience, Guard};
 pub use state_json::state_json;
 use tokio::sync::mpsc;
 
-/// Answers requests on `connections`, for ever. Without a `guard`, anyone may ask anything.
-pub async fn serve(worker: Worker, guard: Option<Arc<Guard>>, connections: mpsc::Receiver<Socket>) -> io::Result<()> {
-    axum::serve(Connections(connections), routes::router(worker, guard)).await
+/// Answers requests on `connections`, for ever.
+pub async fn serve(worker: Worker, audience: Audience, connections: mpsc::Receiver<Socket>) -> io::Result<()> {
+    axum::serve(Connections(connections), routes::router(worker, audience)).await
 }
 
 /// The connections to the worker's port that did not come from another worker.

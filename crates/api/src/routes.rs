@@ -24,7 +24,7 @@ use serde_json::{Value, json};
 
 use crate::{
     answer::{Answer, Refused},
-    guard::{self, Caller, Guard},
+    guard::{self, Audience, Caller, Guard},
     metrics::{self, Metrics},
     state_json,
 };
@@ -36,7 +36,8 @@ const MAX_BODY_BYTES: usize = 2 << 20;
 const MAX_WAIT_MS: u64 = 60_000;
 
 /// Every route.
-pub fn router(worker: Worker, guard: Option<Arc<Guard>>) -> Router {
+pub fn router(worker: Worker, audience: Audience) -> Router {
+    let guard = audience.guard();
     let metrics = Metrics::new(worker.clone(), guard.clone());
     Router::new()
         .route("/health", get(health))
@@ -52,12 +53,12 @@ pub fn router(worker: Worker, guard: Option<Arc<Guard>>) -> Router {
         .route("/v1/workers", get(workers))
         .route("/v1/workers/{name}/drain", post(drain))
         .route("/v1/whoami", get(whoami))
-        .route("/v1/tokens/revoke", post(revoke).with_state(guard.clone()))
+        .route("/v1/tokens/revoke", post(revoke).with_state(guard))
         .merge(crate::review::routes())
         .merge(crate::console::routes())
         .fallback(unknown)
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-        .layer(middleware::from_fn_with_state(guard, guard::admit))
+        .layer(middleware::from_fn_with_state(audience, guard::admit))
         .layer(middleware::from_fn_with_state(metrics, metrics::count))
         .layer(middleware::map_response(async |response: Response| ([(API_HEADER, API_VERSION)], response)))
         .layer(middleware::from_fn(in_own_task))

@@ -24,7 +24,7 @@ pub struct Exposure {
 pub struct Insecure {
     /// Listen beyond loopback without authentication: anyone on the network can read and change everything
     #[arg(long, env = "BATON_INSECURE", value_parser = FalseyValueParser::new())]
-    insecure: bool,
+    pub insecure: bool,
 }
 
 #[derive(clap::Args)]
@@ -55,6 +55,10 @@ impl AllowData {
 }
 
 impl Exposure {
+    pub fn is_insecure(&self) -> bool {
+        self.insecure.insecure
+    }
+
     /// The folder of the node's key.
     pub fn folder(&self) -> Option<&Path> {
         self.tls.as_deref()

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use baton_api::Guard;
+use baton_api::{Audience, Guard};
 use baton_delivery::Connection;
 use baton_host::Host;
 use baton_worker::{Config, Worker};
@@ -119,13 +119,14 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
         let Config { name, machine, address, memory_bytes, .. } = &config;
         let (version, tls) = (env!("CARGO_PKG_VERSION"), credentials.is_some());
         tracing::info!(name, machine, address, memory_bytes, threads, version, tls, "worker starts");
-        let guard = match credentials {
-            Some(credentials) => Some(Guard::start(credentials, catalog.clone(), host.disk.clone()).await),
-            None => None,
+        let audience = match credentials {
+            Some(credentials) => Audience::Bearers(Guard::start(credentials, catalog.clone(), host.disk.clone()).await),
+            None if args.exposure.is_insecure() => Audience::Anyone,
+            None => Audience::ThisHost(address.as_str().into()),
         };
         let worker = Worker::start(config, host, catalog.clone());
         baton_delivery::start(&worker, &catalog, connections);
-        Ok(tokio::spawn(baton_api::serve(worker, guard, clients)).await??)
+        Ok(tokio::spawn(baton_api::serve(worker, audience, clients)).await??)
     })
 }
 

@@ -73,7 +73,9 @@ impl Background {
         let mut interrupt = Interrupt::catch()?;
         self.settle_data_roots(&wishes)?;
         let host = self.settle_host(&wishes)?;
-        let insecure = self.file.secured.is_none() && wishes.insecure.is_exposed(&format!("{host}:0"), "--secure")?;
+        if self.file.secured.is_none() {
+            wishes.insecure.is_exposed(&format!("{host}:0"), "--secure")?;
+        }
         let new = self.new_nodes(&wishes, &host)?;
         let workers = self.file.with_role(Role::Worker).count().max(wishes.workers.unwrap_or(0));
         let settings = Settings {
@@ -81,7 +83,7 @@ impl Background {
             memory_bytes: self.file.memory_bytes.unwrap_or_else(|| resources::memory_each(workers)),
             threads: self.file.threads.unwrap_or_else(|| resources::threads_each(workers)),
             tls: self.file.secured.as_ref().map(|secured| secured.tls.clone()),
-            insecure,
+            insecure: wishes.insecure.insecure,
             allow_data: self.file.allow_data.clone(),
         };
         let credentials = settings.tls.as_ref().map(|dir| Credentials::load(dir, &format!("{host}:0"))).transpose()?;
