@@ -60,10 +60,12 @@ impl Host {
 /// A job's place in the queue for the compute threads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Turn {
-    /// Whose job it is. Analysts get equal shares of the threads' time.
+    /// Whose job it is. Analysts get equal shares of the threads' time, but light users go first.
     pub analyst: u64,
     /// An analyst's runs get equal parts of that share.
     pub run: u64,
+    /// On how many workers the run is. It is taken to use as much time on each of them as here.
+    pub workers: u32,
     /// Among one run's jobs, the lowest goes first.
     pub rank: u64,
 }

@@ -127,7 +127,8 @@ pub(crate) struct Start {
 
 impl Start {
     pub fn turn(&self, rank: u64) -> baton_host::Turn {
-        crate::admission::turn(&self.demand.analyst, &self.run.id, rank)
+        let alone = crate::admission::turn(&self.demand.analyst, &self.run.id, rank);
+        baton_host::Turn { workers: self.crew.len() as u32, ..alone }
     }
 }
 

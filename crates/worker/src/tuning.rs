@@ -22,7 +22,7 @@ pub struct Tuning {
     pub credit_bytes: usize,
     /// No window is smaller, or credit would cost more packets than rows do.
     pub min_window_bytes: usize,
-    /// A run gets a worker for so many rows. With fewer, another worker costs more in markers than it saves.
+    /// A run gets at most a worker for so many rows. With fewer, another worker costs more in markers than it saves.
     pub rows_per_worker: u64,
     /// Likewise a shard.
     pub rows_per_shard: u64,

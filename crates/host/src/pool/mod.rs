@@ -187,7 +187,10 @@ mod tests {
         for _ in 0..200 {
             for rank in 0..4 {
                 let (barrier, done) = (barrier.clone(), done.clone());
-                pool.push(Turn { analyst: 1, run: 1, rank }, Box::new(move || done.send(barrier.wait()).unwrap()));
+                pool.push(
+                    Turn { analyst: 1, run: 1, workers: 1, rank },
+                    Box::new(move || done.send(barrier.wait()).unwrap()),
+                );
             }
             assert_eq!(finished.iter().take(4).count(), 4);
         }
@@ -203,8 +206,8 @@ mod tests {
             }
             done.send(()).unwrap();
         };
-        pool.push(Turn { analyst: 1, run: 1, rank: 0 }, Box::new(endless));
-        pool.push(Turn { analyst: 2, run: 2, rank: 0 }, Box::new(move || stop.send(()).unwrap()));
+        pool.push(Turn { analyst: 1, run: 1, workers: 1, rank: 0 }, Box::new(endless));
+        pool.push(Turn { analyst: 2, run: 2, workers: 1, rank: 0 }, Box::new(move || stop.send(()).unwrap()));
         finished.recv().unwrap();
     }
 }

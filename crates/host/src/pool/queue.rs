@@ -1,4 +1,8 @@
 //! Which job is next: of the analyst who has lately had the least time, the run that has; and of that run the lowest rank.
+//!
+//! Light users go first, and are found by their time on all workers: on any one, a run that is spread thinly over the fleet
+//! looks smaller than one that is on two. The others are compared by their time here: by the whole, an endless run on two
+//! workers would take nearly all of those from a wide run, which goes at the pace of its slowest.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -6,6 +10,8 @@ use crate::Turn;
 
 /// Time that was used so long ago counts for 1/e. So a short run goes ahead of long ones, and all that stay get equal shares.
 const MEMORY_SECONDS: f64 = 4.0;
+/// Whoever has lately had less than this, on all workers together, is a light user.
+const LIGHT_SECONDS: f64 = 2.0;
 /// A job is interrupted only for one that is behind by this much, so that equals do not take the thread from each other.
 const MARGIN_SECONDS: f64 = 0.01;
 const SWEEP_GAP: Duration = Duration::from_secs(1);
@@ -15,7 +21,7 @@ type RunId = (u64, u64);
 
 pub(super) struct FairQueue<Job> {
     /// For each run that has any, by rank and then by arrival.
-    waiting: BTreeMap<RunId, BTreeMap<(u64, u64), Job>>,
+    waiting: BTreeMap<RunId, BTreeMap<(u64, u64), (Turn, Job)>>,
     /// Of each analyst, and of each run.
     accounts: BTreeMap<(u64, Option<u64>), Account>,
     arrivals: u64,
@@ -24,17 +30,33 @@ pub(super) struct FairQueue<Job> {
 
 #[derive(Clone, Copy, Default)]
 struct Account {
-    running: u32,
-    /// Seconds of thread time, up to the moment `at`.
-    used: f64,
+    here: Use,
+    everywhere: Use,
     at: Duration,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Use {
+    threads: u32,
+    /// Up to the account's moment.
+    seconds: f64,
 }
 
 impl Account {
     /// Running jobs count as they run, or a run with long jobs would get every thread before its first bill.
-    fn used_by(&self, now: Duration) -> f64 {
+    fn as_of(self, now: Duration) -> Self {
         let kept = (-(now - self.at).as_secs_f64() / MEMORY_SECONDS).exp();
-        self.used * kept + f64::from(self.running) * MEMORY_SECONDS * (1.0 - kept)
+        let later = |Use { threads, seconds }| Use {
+            threads,
+            seconds: seconds * kept + f64::from(threads) * MEMORY_SECONDS * (1.0 - kept),
+        };
+        Self { here: later(self.here), everywhere: later(self.everywhere), at: now }
+    }
+
+    /// The lowest goes first.
+    fn standing(self, now: Duration) -> f64 {
+        let Self { here, everywhere, .. } = self.as_of(now);
+        if everywhere.seconds < LIGHT_SECONDS { everywhere.seconds } else { LIGHT_SECONDS + here.seconds }
     }
 }
 
@@ -44,19 +66,18 @@ impl<Job> FairQueue<Job> {
     }
 
     pub fn push(&mut self, turn: Turn, job: Job) {
-        self.waiting.entry((turn.analyst, turn.run)).or_default().insert((turn.rank, self.arrivals), job);
+        self.waiting.entry((turn.analyst, turn.run)).or_default().insert((turn.rank, self.arrivals), (turn, job));
         self.arrivals += 1;
     }
 
     /// Takes the next job, whose run pays until `end`.
     pub fn begin(&mut self, now: Duration) -> Option<(Turn, Job)> {
-        let (analyst, run) = self.next(now)?;
-        let jobs = self.waiting.get_mut(&(analyst, run))?;
-        let ((rank, _), job) = jobs.pop_first()?;
+        let run = self.next(now)?;
+        let jobs = self.waiting.get_mut(&run)?;
+        let (_, (turn, job)) = jobs.pop_first()?;
         if jobs.is_empty() {
-            self.waiting.remove(&(analyst, run));
+            self.waiting.remove(&run);
         }
-        let turn = Turn { analyst, run, rank };
         self.charge(turn, now, 1);
         Some((turn, job))
     }
@@ -64,7 +85,8 @@ impl<Job> FairQueue<Job> {
     pub fn end(&mut self, turn: Turn, now: Duration) {
         self.charge(turn, now, -1);
         if now > self.swept_at + SWEEP_GAP {
-            self.accounts.retain(|_, account| account.running > 0 || account.used_by(now) > MARGIN_SECONDS / 10.0);
+            self.accounts
+                .retain(|_, account| account.here.threads > 0 || account.standing(now) > MARGIN_SECONDS / 10.0);
             self.swept_at = now;
         }
     }
@@ -72,7 +94,7 @@ impl<Job> FairQueue<Job> {
     /// Whether a job that is running should let the next one have its thread.
     pub fn is_outranked(&self, turn: Turn, now: Duration) -> bool {
         let Some((analyst, run)) = self.next(now) else { return false };
-        let (theirs, ours) = (self.used((analyst, run), now), self.used((turn.analyst, turn.run), now));
+        let (theirs, ours) = (self.standings((analyst, run), now), self.standings((turn.analyst, turn.run), now));
         if analyst == turn.analyst { theirs.1 + MARGIN_SECONDS < ours.1 } else { theirs.0 + MARGIN_SECONDS < ours.0 }
     }
 
@@ -81,21 +103,24 @@ impl<Job> FairQueue<Job> {
         if self.waiting.len() == 1 {
             return runs.last();
         }
-        let rated = runs.map(|run| (self.used(run, now), run));
+        let rated = runs.map(|run| (self.standings(run, now), run));
         rated.min_by(|a, b| a.partial_cmp(b).expect("times are numbers")).map(|(_, run)| run)
     }
 
-    /// By the analyst, and by the run.
-    fn used(&self, (analyst, run): RunId, now: Duration) -> (f64, f64) {
-        let used = |run| self.accounts.get(&(analyst, run)).map_or(0.0, |account| account.used_by(now));
+    /// Of the analyst, and of the run.
+    fn standings(&self, (analyst, run): RunId, now: Duration) -> (f64, f64) {
+        let used = |run| self.accounts.get(&(analyst, run)).map_or(0.0, |account| account.standing(now));
         (used(None), used(Some(run)))
     }
 
     fn charge(&mut self, turn: Turn, now: Duration, more_running: i32) {
         for run in [None, Some(turn.run)] {
             let account = self.accounts.entry((turn.analyst, run)).or_default();
-            let running = account.running.checked_add_signed(more_running).expect("only what has begun ends");
-            *account = Account { running, used: account.used_by(now), at: now };
+            *account = account.as_of(now);
+            for (used, workers) in [(&mut account.here, 1), (&mut account.everywhere, turn.workers as i32)] {
+                used.threads =
+                    used.threads.checked_add_signed(more_running * workers).expect("only what has begun ends");
+            }
         }
     }
 }
@@ -119,7 +144,7 @@ mod tests {
     }
 
     fn turn(analyst: u64, run: u64) -> Turn {
-        Turn { analyst, run, rank: 0 }
+        Turn { analyst, run, workers: 1, rank: 0 }
     }
 
     #[test]
@@ -129,6 +154,16 @@ mod tests {
         (0..50).for_each(|_| queue.push(turn(2, 1), 1));
         queue.push(turn(2, 2), 5);
         assert_eq!(run_for(20, &mut queue, &mut now), [50, 25, 25]);
+    }
+
+    #[test]
+    fn a_narrow_run_goes_ahead_of_a_wide_one_only_while_it_is_light() {
+        let (mut queue, mut now) = (FairQueue::new(), Duration::ZERO);
+        queue.push(Turn { workers: 2, ..turn(1, 1) }, 1);
+        queue.push(Turn { workers: 18, ..turn(2, 1) }, 1);
+        assert_eq!(run_for(1, &mut queue, &mut now), [90, 10]);
+        run_for(5, &mut queue, &mut now);
+        assert_eq!(run_for(10, &mut queue, &mut now), [50, 50]);
     }
 
     #[test]

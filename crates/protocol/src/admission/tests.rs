@@ -58,6 +58,8 @@ impl Hall {
 
     fn wait(&mut self, seconds: u64) {
         (0..seconds).for_each(|_| self.step(RENEWAL_GAP));
+        // A run that has just yielded applies again at once.
+        self.step(Duration::ZERO);
     }
 
     fn step(&mut self, time: Duration) {

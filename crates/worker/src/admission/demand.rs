@@ -18,8 +18,15 @@ pub(crate) fn demand(request: &Submit, graph: &Arc<Graph>, rows: u64, tuning: &T
         data: Digest(largest.map_or(0, |input| input.fingerprint)),
         tables: prepared_tables(graph, tuning),
         bytes: rows.saturating_mul(ROW_BYTES),
-        workers: request.workers.unwrap_or((rows / tuning.rows_per_worker) as usize).max(DURABLE_COPIES),
+        workers: request.workers.unwrap_or(width(rows / tuning.rows_per_worker)).max(DURABLE_COPIES),
     }
+}
+
+/// How many workers a run gets, if so many could each have the fewest rows that are worth a worker. What a worker spends
+/// on markers grows with the crew, so in a wider crew each needs more rows; up to 20 times as many, from where the grid
+/// keeps that cost down.
+fn width(most: u64) -> usize {
+    (4 * most).isqrt().max(most / 20).min(most) as usize
 }
 
 /// Workflows whose loops read the same prepared tables with one size of crew do so with any.

@@ -32,10 +32,10 @@ use crate::{
 /// A status does not wait longer for its place in the queue.
 const PLACE_PATIENCE: Duration = Duration::from_millis(500);
 
-/// A place in the queue for the compute threads, for a job of this analyst's run.
+/// A place in the queue for the compute threads, for a job of this analyst's run that only this worker does.
 pub(crate) fn turn(analyst: &str, id: &str, rank: u64) -> Turn {
     let number = |name: &str| Digest::of(name.as_bytes()).0 as u64;
-    Turn { analyst: number(analyst), run: number(id), rank }
+    Turn { analyst: number(analyst), run: number(id), workers: 1, rank }
 }
 
 /// The places of the runs that wait, or of the one with this id; none if the usher does not answer.
