@@ -85,7 +85,13 @@ class Node:
         self.dir.mkdir()
 
     def files(self):
-        return sorted(file for file in self.dir.rglob("*") if file.is_file())
+        def unless_removed(error):
+            # The node removes a folder with its last file, perhaps while it is being listed.
+            if not isinstance(error, FileNotFoundError):
+                raise error
+
+        found = (Path(folder, name) for folder, _, names in os.walk(self.dir, onerror=unless_removed) for name in names)
+        return sorted(file for file in found if file.is_file())
 
     def damage(self, random):
         damage(self.files(), random)
