@@ -28,12 +28,12 @@ def make_certificate(folder, name):
     return Path(folder, f"{name}-ca.crt")
 
 
-def free_port():
-    """One below the range from which the kernel gives ports out, so that it stays free while the server is down."""
-    for port in range(20000 + os.getpid() * 7 % 10000, 32000):
-        with socket.socket() as probe, contextlib.suppress(OSError):
-            probe.bind(("127.0.0.1", port))
-            return port
+def reserve_port():
+    """A bound socket that does not listen. A server can take its port, and the kernel gives it to no one else."""
+    holder = socket.socket()
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.bind(("127.0.0.1", 0))
+    return holder
 
 
 class Postgres:
@@ -43,7 +43,8 @@ class Postgres:
         # PostgreSQL refuses to run as root, and another user cannot reach pytest's folders.
         self._user = {"user": "nobody", "group": "nogroup", "extra_groups": []} if os.getuid() == 0 else {}
         self.folder = Path(tempfile.mkdtemp(prefix="baton-postgres-"))
-        self.data, self.port, self._server = self.folder / "data", free_port(), None
+        self._reserved = reserve_port()
+        self.data, self.port, self._server = self.folder / "data", self._reserved.getsockname()[1], None
         self.url = f"postgres://baton:{PASSWORD}@localhost:{self.port}/claims"
         self.authority = make_certificate(self.folder, "server")
         for path in [self.folder, *self.folder.iterdir()] if self._user else []:
@@ -59,6 +60,7 @@ class Postgres:
 
     def __exit__(self, *_):
         self.kill()
+        self._reserved.close()
         shutil.rmtree(self.folder)
 
     def _spawn(self, program, *arguments):

@@ -15,7 +15,7 @@ from pathlib import Path
 import boto3
 
 from .command import wait_for
-from .postgres import free_port
+from .postgres import reserve_port
 
 KEY, SECRET, TOKEN = "AKIANEVERSHOWTHIS", "never-show-this-secret", "never-show-this-token"
 
@@ -24,7 +24,8 @@ class S3:
     """Up inside a `with` block."""
 
     def __enter__(self):
-        self.port = free_port()
+        self._reserved = reserve_port()
+        self.port = self._reserved.getsockname()[1]
         command = [sys.executable, "-m", "moto.server", "--host", "127.0.0.1", "--port", str(self.port)]
         self._server = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
@@ -41,6 +42,7 @@ class S3:
     def __exit__(self, *_):
         self._server.kill()
         self._server.wait()
+        self._reserved.close()
 
     def new_bucket(self, versioned=False):
         name = f"claims-{uuid.uuid4().hex[:8]}"
