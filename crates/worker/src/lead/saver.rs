@@ -24,7 +24,7 @@ use crate::node::trace;
 
 /// The least time between checkpoints, but for the last. It keeps a quick run to a few catalog writes a second.
 const CHECKPOINT_GAP: Duration = Duration::from_millis(50);
-/// With many runs at once it is this much for each, so that all together write no more than 200 times a second.
+/// With many runs at once it is this much for each, so that all together save no more than 200 times a second.
 const CHECKPOINT_GAP_PER_RUN: Duration = Duration::from_millis(5);
 const RETRY: Duration = Duration::from_millis(500);
 /// A last segment that fills less than this part of a file is replaced by a longer one, so that a long run has few.
