@@ -71,7 +71,7 @@ pub(super) async fn run(tenure: &Tenure, submission: &Submission, crew: &[Member
     };
     let share = tenure.node.shares.lock().get(&tenure.fence).cloned();
     if let Some(share) = share {
-        (0..crew.len()).filter(|&other| other != rank).for_each(|other| share.send(other, Body::Stop));
+        leading.called().into_iter().for_each(|other| share.send(other, Body::Stop));
         share.leave();
     }
     outcome

@@ -1,5 +1,5 @@
-//! Between the lead and one row of the grid. A hub copies what the lead has for everyone (`Start`, `Open`, beats), and
-//! merges what everyone has for the lead (`Checkpoint`, efforts), so that the lead deals with one worker for each row.
+//! Between the lead and one row of the grid. A hub copies what the lead has for everyone (`Start`, `Open`, beats,
+//! `Stop`), and merges what everyone has for the lead (`Checkpoint`, efforts). So the lead deals with one worker a row.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -64,6 +64,12 @@ impl Share {
             holdings.extend(try_join_all(others.iter().map(start).collect::<Vec<_>>()).await?.into_iter().flatten());
         }
         Ok(holdings)
+    }
+
+    /// The epoch is over. A row whose hub is lost learns that from the next epoch, or from the lack of beats.
+    pub(super) fn stop_row(self: &Arc<Self>) {
+        self.called().into_iter().for_each(|other| self.send(other, Body::Stop));
+        self.leave();
     }
 
     /// What this worker has done so far, and each of its row if it is their hub.

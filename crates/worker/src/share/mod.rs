@@ -70,6 +70,8 @@ const SILENT_CHECKS_TO_DOUBT: u32 = 4;
 const SILENT_CHECKS_TO_LEAVE: u32 = 20;
 /// Each worker that stands ahead in line to replace a lost lead gets this long to do so.
 const SUCCESSION_GAP: Duration = Duration::from_millis(100);
+/// In a grid, only so many at the head of that line keep a link to the lead for no other purpose than to see it break.
+const WATCHING_SUCCESSORS: usize = 4;
 
 pub(crate) struct Share {
     pub node: Arc<Node>,
@@ -192,7 +194,7 @@ impl Share {
                 loop_end.fault(from, version, fault);
                 Ok(())
             }
-            (Body::Stop, _) => return self.leave(),
+            (Body::Stop, _) => return self.stop_row(),
             (Body::Fault(..), None) => Err(Fault::garbled("a message for the lead went astray")),
         };
         outcome.unwrap_or_else(|fault| self.report(BEFORE_LOOP, fault));
@@ -229,7 +231,9 @@ impl Share {
 
     async fn watch_lead(self: Arc<Self>) {
         // The link breaks at once if the lead's process dies.
-        self.link(self.start.lead);
+        if !self.has_grid() || self.ahead_in_line() < WATCHING_SUCCESSORS {
+            self.link(self.start.lead);
+        }
         loop {
             sleep(BEAT_CHECK.mul_f64(self.node.fleet.leniency())).await;
             let mut silent_checks = self.silent_checks.lock();
@@ -242,9 +246,14 @@ impl Share {
         }
     }
 
-    fn seek_new_lead(&self) {
+    /// How many workers are to replace a lost lead rather than this one.
+    fn ahead_in_line(&self) -> usize {
         let workers = self.start.crew.len();
-        let ahead = (self.topology.rank + 2 * workers - self.start.lead - 1) % workers;
+        (self.topology.rank + 2 * workers - self.start.lead - 1) % workers
+    }
+
+    fn seek_new_lead(&self) {
+        let ahead = self.ahead_in_line();
         let (node, id) = (self.node.clone(), self.start.run.id.clone());
         self.node.host.spawn(async move {
             sleep(SUCCESSION_GAP * ahead as u32).await;
