@@ -90,6 +90,10 @@ impl Worker {
                 let mut status = self.show(existing(&entry, id)?).await;
                 deliveries::describe(&self.0, std::slice::from_mut(&mut status)).await;
                 admission::add_places(&self.0, std::slice::from_mut(&mut status)).await;
+                // This may last, if workers cannot reach each other. A follower is spared it, as it seldom does.
+                if status.phase == Phase::Queued {
+                    status.reason.get_or_insert_with(|| "looking for workers".into());
+                }
                 Ok(status)
             }
             Err(no_quorum) => {
@@ -196,8 +200,9 @@ impl Worker {
             }
             record.take_order(orders)?;
             change(&mut record)?;
-            if self.0.registry.swap(&entry, record.clone()).await.map_err(unavailable)?.is_some() {
-                return Ok(record);
+            // As it was written: with the old sequence number it would be no news, and no witness would be waited for.
+            if let Some(written) = self.0.registry.swap(&entry, record).await.map_err(unavailable)? {
+                return Ok(written.record.expect("a record was written"));
             }
         }
     }
