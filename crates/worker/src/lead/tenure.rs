@@ -4,11 +4,13 @@ use std::{sync::Arc, time::Duration};
 
 use baton_protocol::{Epoch, Fence, checkpoint::RunKey, record::RunRecord};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{admission::Seat, cluster::Entry, node::Node};
 
 const RETRY: Duration = Duration::from_millis(100);
+/// How often the witnesses are asked while the catalog does not answer.
+const ASKING_GAP: Duration = Duration::from_secs(2);
 
 /// The epoch is no longer the run's own: a user has stopped the run, or another worker has taken it over.
 pub(super) struct Deposed;
@@ -50,6 +52,7 @@ impl Tenure {
     pub async fn write(&self, change: impl Fn(&mut RunRecord)) -> Result<(), Deposed> {
         let registry = &self.node.registry;
         let mut entry = self.entry.lock().await;
+        let mut asked_at = Instant::now();
         loop {
             let mut record = entry.record.clone().filter(|record| record.is_led_under(self.fence)).ok_or(Deposed)?;
             change(&mut record);
@@ -60,8 +63,19 @@ impl Tenure {
             }
             match registry.get(&self.run.id).await {
                 Ok(current) => *entry = current,
-                Err(_) => sleep(RETRY).await,
+                Err(_) if asked_at.elapsed() < ASKING_GAP => sleep(RETRY).await,
+                Err(_) => {
+                    self.ask_witnesses().await?;
+                    asked_at = Instant::now();
+                }
             }
         }
+    }
+
+    /// A lead that alone has lost the catalog would otherwise keep its seat and its crew's memory for as long as that lasts.
+    async fn ask_witnesses(&self) -> Result<(), Deposed> {
+        let seen = self.node.witness.consult(&self.run.id).await;
+        let is_over = |seen: RunRecord| seen.sequence > self.record().sequence && !seen.is_led_under(self.fence);
+        if seen.is_some_and(is_over) { Err(Deposed) } else { Ok(()) }
     }
 }
