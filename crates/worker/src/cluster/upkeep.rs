@@ -140,6 +140,10 @@ async fn remove_garbage(
     }
     let (kept, garbage): (Vec<_>, Vec<_>) =
         files.into_iter().partition(|file| !is_deleted && (named.contains(file) || may_be_needed(&record, file)));
+    // A catalog that has gone back may use an epoch's number again. A read brings it forward, and so ends such an epoch.
+    if !garbage.is_empty() && !node.registry.is_consulted(&run.id) && node.registry.get(&run.id).await.is_err() {
+        return kept;
+    }
     for file in &garbage {
         node.shelf.remove(run, file).await;
     }
