@@ -1,5 +1,5 @@
 //! Computes a function once for each value that its argument can have: once in all for constants, and once for each
-//! entry of a dictionary. Each thread remembers the results, since the next batch likely has the same dictionary.
+//! entry of a dictionary, or each combination of a few dictionaries and small integers that makes a text. Each thread remembers the results, since the next batch likely has the same dictionary.
 
 use std::cell::RefCell;
 
@@ -8,7 +8,7 @@ use datafusion_common::ScalarValue;
 use hashbrown::HashMap;
 
 use super::{by_rows, choose};
-use crate::{Column, Dictionary, Ints, Selection, Values, eval::Function, plain::Call};
+use crate::{Column, Ints, Selection, Values, eval::Function, plain::Call};
 
 /// What one thread may remember. Beyond it, it forgets everything.
 const MEMORY_BYTES: usize = 2 << 20;
@@ -27,30 +27,74 @@ struct Question {
     function: Function,
     is_literal: Vec<bool>,
     data_type: DataType,
-    /// `None` in the place of the dictionary.
-    arguments: Vec<Option<ScalarValue>>,
-    /// Its id, and whether a NULL follows its entries.
-    dictionary: Option<(u128, bool)>,
+    arguments: Vec<Argument>,
+}
+
+#[derive(PartialEq, Eq, Hash)]
+enum Argument {
+    Constant(ScalarValue),
+    /// A dictionary's id, and whether a NULL follows its entries.
+    Entries(u128, bool),
+    /// So many integers of a type, from zero up.
+    Integers(DataType, usize),
 }
 
 pub(super) fn apply(call: &Call, arguments: &[Column], rows: usize) -> Option<Column> {
-    let mut varying = arguments.iter().filter(|argument| argument.as_constant().is_none());
-    let column = match (varying.next(), varying.next()) {
-        (None, _) => return Some(results(call, arguments, None)?.repeat(0, rows)),
-        (Some(column), None) if column.data_type() == &DataType::Utf8 && *call.function != Function::IsNull => column,
+    let varying: Vec<&Column> = arguments.iter().filter(|argument| argument.as_constant().is_none()).collect();
+    let most_values = match varying[..] {
+        [] => return Some(results(call, arguments, 1)?.repeat(0, rows)),
+        [column] if column.data_type() == &DataType::Utf8 && *call.function != Function::IsNull => rows.max(256) + 1,
+        // A length that no row has could make a text of any size.
+        _ if matches!(call.function, Function::Scalar(function) if ["repeat", "lpad", "rpad"].contains(&function.name())) => {
+            return None;
+        }
+        // Making a text is slow enough to repay the look-up.
+        _ if call.data_type == &DataType::Utf8 => (rows / 2).max(64),
         _ => return None,
     };
-    let Values::Dictionary(codes, dictionary) = column.values() else { return None };
-    let entries = dictionary.values().len();
-    if entries > rows.max(256) {
-        return None;
+    let combine = |count: usize, column: &&Column| Some(count * value_count(column)?).filter(|&all| all <= most_values);
+    let results = results(call, arguments, varying.iter().try_fold(1, combine)?)?;
+    let mut positions = codes(varying[0])?;
+    for column in &varying[1..] {
+        let (count, low) = (value_count(column)? as i32, codes(column)?.to_buffer::<i32>());
+        positions = Ints::new(Vec::from_iter(
+            positions.to_buffer::<i32>().iter().zip(&low).map(|(high, low)| high * count + low),
+        ));
     }
-    let results = results(call, arguments, Some((dictionary, column.nulls().is_some())))?;
-    let positions = match column.nulls() {
-        None => codes.clone(),
-        Some(valid) => with_null_code(codes, valid.inner(), entries)?,
-    };
     Some(results.take(&Selection::from_ints(positions, None)))
+}
+
+/// How many values a column may have, if they can be listed.
+fn value_count(column: &Column) -> Option<usize> {
+    match column.values() {
+        Values::Dictionary(_, dictionary) => Some(dictionary.values().len() + usize::from(column.nulls().is_some())),
+        // The next batch's bounds are likely to round to the same.
+        Values::Int(ints) if column.data_type().is_integer() && column.nulls().is_none() && ints.min() >= 0 => {
+            Some((usize::from(u16::try_from(ints.max()).ok()?) + 1).next_power_of_two())
+        }
+        _ => None,
+    }
+}
+
+/// Each row's place among those values.
+fn codes(column: &Column) -> Option<Ints> {
+    match (column.values(), column.nulls()) {
+        (Values::Dictionary(codes, dictionary), Some(valid)) => {
+            with_null_code(codes, valid.inner(), dictionary.values().len())
+        }
+        (Values::Dictionary(codes, _) | Values::Int(codes), None) => Some(codes.clone()),
+        _ => None,
+    }
+}
+
+/// Those values.
+fn domain(column: &Column) -> Option<Column> {
+    let Values::Dictionary(_, dictionary) = column.values() else {
+        let integers = Ints::new(Vec::from_iter(0..value_count(column)? as i32));
+        return Some(Column::from_ints(column.data_type().clone(), integers, None));
+    };
+    let entries = Column::new(DataType::Utf8, Values::Text(dictionary.values().clone()), None);
+    Some(if column.nulls().is_some() { Column::concat(&[entries, Column::null(&DataType::Utf8, 1)]) } else { entries })
 }
 
 fn with_null_code(codes: &Ints, valid: &BooleanBuffer, null_code: usize) -> Option<Ints> {
@@ -59,28 +103,37 @@ fn with_null_code(codes: &Ints, valid: &BooleanBuffer, null_code: usize) -> Opti
     choose(&[(codes, valid.clone()), (null_code, !valid)], &DataType::Int64)?.ints().cloned()
 }
 
-/// The function of each entry, and then of NULL if that is asked for; or of the constants alone.
-fn results(call: &Call, arguments: &[Column], dictionary: Option<(&Dictionary, bool)>) -> Option<Column> {
+/// The function of each of the `size` combinations of its arguments' values, in which the last changes fastest.
+fn results(call: &Call, arguments: &[Column], size: usize) -> Option<Column> {
+    let describe = |column: &Column| match column.as_constant() {
+        Some(value) => Some(Argument::Constant(value.clone())),
+        None if let Values::Dictionary(_, texts) = column.values() => {
+            Some(Argument::Entries(texts.id(), column.nulls().is_some()))
+        }
+        None => Some(Argument::Integers(column.data_type().clone(), value_count(column)?)),
+    };
     let question = Question {
         function: call.function.clone(),
         is_literal: call.is_literal.to_vec(),
         data_type: call.data_type.clone(),
-        arguments: arguments.iter().map(|argument| argument.as_constant().cloned()).collect(),
-        dictionary: dictionary.map(|(dictionary, has_null)| (dictionary.id(), has_null)),
+        arguments: arguments.iter().map(describe).collect::<Option<_>>()?,
     };
     if let Some(known) = MEMORY.with_borrow(|memory| memory.results.get(&question).cloned()) {
         return known;
     }
-    let domain = dictionary.map(|(dictionary, has_null)| {
-        let entries = Column::new(DataType::Utf8, Values::Text(dictionary.values().clone()), None);
-        if has_null { Column::concat(&[entries, Column::null(&DataType::Utf8, 1)]) } else { entries }
-    });
-    let size = domain.as_ref().map_or(1, Column::rows);
-    let argument =
-        |value: &Option<ScalarValue>| value.clone().map(|value| Column::constant(value, size)).or(domain.clone());
-    let arguments: Vec<Column> = question.arguments.iter().map(argument).collect::<Option<_>>()?;
+    let constants: usize = arguments.iter().filter_map(Column::as_constant).map(ScalarValue::size).sum();
+    let mut stride = size;
+    let spread = |column: &Column| match column.as_constant() {
+        Some(value) => Some(Column::constant(value.clone(), size)),
+        None => {
+            let values = domain(column)?;
+            stride /= values.rows();
+            let order = (0..size).map(|row| (row / stride % values.rows()) as u32);
+            Some(if values.rows() == size { values } else { values.take(&Selection::new(order.collect())) })
+        }
+    };
+    let arguments: Vec<Column> = arguments.iter().map(spread).collect::<Option<_>>()?;
     let results = by_rows(call, &arguments).or_else(|| call.apply(&arguments, size).ok()).map(|all| all.compact());
-    let constants: usize = question.arguments.iter().flatten().map(ScalarValue::size).sum();
     MEMORY.with_borrow_mut(|memory| {
         if memory.bytes > MEMORY_BYTES {
             *memory = Memory::default();

@@ -12,6 +12,7 @@ mod floats;
 pub(crate) mod linear;
 mod operand;
 pub(crate) mod score;
+mod text;
 
 use std::ops::Not;
 
@@ -41,12 +42,14 @@ fn by_rows(call: &Call, arguments: &[Column]) -> Option<Column> {
         (Function::Binary(IsNotDistinctFrom), [x, y]) => compare::distinct(false, x, y),
         (Function::Binary(LikeMatch), [x, pattern]) => compare::like(true, x, pattern),
         (Function::Binary(NotLikeMatch), [x, pattern]) => compare::like(false, x, pattern),
+        (Function::Binary(StringConcat), [x, y]) => text::concat(x, y).filter(|_| data_type == &DataType::Utf8),
         (Function::Binary(operator), [x, y]) if is_float => floats::binary(*operator, x, y),
         (Function::Binary(operator @ (Divide | Modulo)), [x, y]) => divide::apply(*operator, x, y, data_type),
         (Function::Binary(operator), [x, y]) => arithmetic::binary(*operator, x, y, data_type),
         (Function::Negate, [x]) if is_float => floats::negate(x),
         (Function::Negate, [x]) => arithmetic::negate(x),
         (Function::Cast | Function::TryCast, [x]) if x.data_type() == data_type => Some(x.clone()),
+        (Function::Cast | Function::TryCast, [x]) if data_type == &DataType::Utf8 => text::from_ints(x),
         (Function::Cast | Function::TryCast, [x]) if is_float => floats::from_ints(x),
         (Function::Cast | Function::TryCast, [x]) => arithmetic::cast(x, data_type),
         (Function::Scalar(function), [x, y]) if function.name() == "nullif" => compare::null_if(x, y, data_type),
