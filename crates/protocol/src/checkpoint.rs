@@ -92,13 +92,15 @@ pub struct Segment {
     pub files: Vec<FileName>,
 }
 
-/// What clients get of one version. Each table is an Arrow IPC stream.
+/// What clients get of one version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VersionOutput {
-    /// The state that it used.
+    /// The state that it used. Each table is an Arrow IPC stream.
     pub state: Vec<Bytes>,
-    /// Its sinks' rows.
-    pub sinks: Vec<Bytes>,
+    /// Each sink's batches, in their wire form. That is a fraction of the size of Arrow, and each byte is written thrice.
+    pub sinks: Vec<Vec<Bytes>>,
+    /// About the size of those rows in Arrow.
+    pub sink_bytes: usize,
 }
 
 /// Rows of a carried table, as an iteration left them.
@@ -132,9 +134,9 @@ impl CarriedRows {
 }
 
 impl VersionOutput {
-    /// Its size.
+    /// About how many bytes a client gets.
     pub fn bytes(&self) -> usize {
-        self.state.iter().chain(&self.sinks).map(Bytes::len).sum()
+        self.state.iter().map(Bytes::len).sum::<usize>() + self.sink_bytes
     }
 }
 

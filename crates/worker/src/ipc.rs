@@ -1,4 +1,6 @@
-//! State tables and sinks' rows as Arrow IPC streams, the form in which they are saved and given to clients.
+//! State tables and sinks' rows as Arrow IPC streams, the form in which they are given to clients.
+
+use std::error::Error;
 
 use arrow::{
     array::RecordBatch,
@@ -8,6 +10,7 @@ use arrow::{
     ipc::{reader::StreamReader, writer::StreamWriter},
     row::{RowConverter, SortField},
 };
+use baton_columns::Batch;
 use baton_protocol::Digest;
 use bytes::Bytes;
 use xxhash_rust::xxh3::Xxh3;
@@ -25,14 +28,34 @@ pub(crate) fn decode(bytes: &[u8]) -> Result<RecordBatch, ArrowError> {
     concat_batches(&schema, &reader.collect::<Result<Vec<_>, _>>()?)
 }
 
-/// A digest of the rows themselves. The stream's bytes also depend on how the rows were cut into batches, and on what
-/// happens to lie under a NULL.
-pub(crate) fn digest_rows(schema: &SchemaRef, batches: &[RecordBatch]) -> Result<Digest, ArrowError> {
-    let fields = schema.fields().iter().map(|field| SortField::new(field.data_type().clone()));
-    let converter = RowConverter::new(fields.collect())?;
-    let mut hasher = Xxh3::new();
+/// The stream of a sink's rows, given its stream without rows and its batches as they were saved.
+pub(crate) fn from_saved(columns: &[u8], batches: Vec<Bytes>) -> Result<Bytes, Box<dyn Error + Send + Sync>> {
+    let schema = StreamReader::try_new(columns, None)?.schema();
+    let mut rows = Vec::new();
     for batch in batches {
-        converter.convert_columns(batch.columns())?.iter().for_each(|row| hasher.update(row.data()));
+        rows.push(Batch::decode(batch)?.to_arrow(&schema)?);
     }
-    Ok(Digest(hasher.digest128()))
+    Ok(encode(&schema, &rows)?)
+}
+
+/// A digest of the rows themselves. Their encoded bytes also depend on how they were cut into batches, and on what
+/// happens to lie under a NULL.
+pub(crate) struct RowDigest(RowConverter, Xxh3);
+
+impl RowDigest {
+    pub fn new(schema: &SchemaRef) -> Result<Self, ArrowError> {
+        let fields = schema.fields().iter().map(|field| SortField::new(field.data_type().clone()));
+        Ok(Self(RowConverter::new(fields.collect())?, Xxh3::new()))
+    }
+
+    /// Gives about how many bytes the rows have.
+    pub fn add(&mut self, batch: &RecordBatch) -> Result<usize, ArrowError> {
+        let rows = self.0.convert_columns(batch.columns())?.try_into_binary()?;
+        self.1.update(rows.value_data());
+        Ok(rows.value_data().len())
+    }
+
+    pub fn finish(self) -> Digest {
+        Digest(self.1.digest128())
+    }
 }

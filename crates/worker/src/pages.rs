@@ -1,7 +1,7 @@
 //! Gives saved versions to clients. This is the only way out for state and rows, and it starts from a linearizable read
 //! of the run's record: so whichever worker is asked, a client sees only what is saved, and never less than before.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use baton_protocol::{
     Version,
@@ -17,13 +17,16 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
-    Worker, admission, lead,
+    Worker, admission, ipc, lead,
     message::{Reply, Request},
     requests::{existing, unavailable},
+    submission::Submission,
 };
 
 /// A page takes no further segment once it is this large.
 const PAGE_BYTES: usize = 8 << 20;
+/// Fewer rows than this are put into Arrow on the spot.
+const QUICK_BYTES: usize = 64 << 10;
 const MAX_WAIT: Duration = Duration::from_secs(30);
 /// How often the catalog is read for a client that waits, if the lead cannot say when something has changed.
 const POLL: Duration = Duration::from_millis(100);
@@ -48,8 +51,8 @@ impl Worker {
             match outputs {
                 Ok(outputs) => {
                     let columns = submission.columns.clone();
-                    let named = |(version, output)| name_tables(&columns, version, output, read.sinks);
-                    let versions = (from..).zip(outputs).map(named).collect();
+                    let expand = |(version, output)| self.expand(record, &submission, version, output, read.sinks);
+                    let versions = try_join_all((from..).zip(outputs).map(expand).collect::<Vec<_>>()).await?;
                     let mut status = record.status();
                     admission::add_places(node, std::slice::from_mut(&mut status)).await;
                     return Ok(Page { status, columns, versions });
@@ -67,6 +70,22 @@ impl Worker {
                 }
             }
         }
+    }
+
+    /// A version as clients get it.
+    async fn expand(
+        &self,
+        record: &RunRecord,
+        submission: &Arc<Submission>,
+        version: Version,
+        mut output: VersionOutput,
+        with_sinks: bool,
+    ) -> Result<SavedVersion, Refusal> {
+        output.sinks.retain(|_| with_sinks);
+        let (is_quick, submission) = (!with_sinks || output.sink_bytes < QUICK_BYTES, submission.clone());
+        let expand = move || name_tables(&submission.columns, version, output);
+        let turn = admission::turn(&record.facts.owner, &record.run.id, 0);
+        if is_quick { expand() } else { self.0.host.compute(turn, expand).await }
     }
 
     /// Returns when the record may have changed.
@@ -110,10 +129,16 @@ async fn versions_from(store: &Store, record: &RunRecord, from: Version) -> Resu
     Ok(outputs)
 }
 
-fn name_tables(columns: &SavedVersion, version: Version, output: VersionOutput, with_sinks: bool) -> SavedVersion {
-    let name = |tables: &[NamedTable], rows: Vec<Bytes>| {
-        tables.iter().zip(rows).map(|(table, arrow)| NamedTable { name: table.name.clone(), arrow }).collect()
+fn name_tables(columns: &SavedVersion, version: Version, output: VersionOutput) -> Result<SavedVersion, Refusal> {
+    let named = |table: &NamedTable, arrow| NamedTable { name: table.name.clone(), arrow };
+    let state = columns.state.iter().zip(output.state).map(|(table, arrow)| named(table, arrow)).collect();
+    let sink = |(sink, batches): (&NamedTable, _)| match ipc::from_saved(&sink.arrow, batches) {
+        Ok(arrow) => Ok(named(sink, arrow)),
+        Err(error) => Err(Refusal::Invalid(format!("the saved rows of `{}` cannot be read: {error}", sink.name))),
     };
-    let sinks = if with_sinks { name(&columns.sinks, output.sinks) } else { Vec::new() };
-    SavedVersion { version, state: name(&columns.state, output.state), sinks }
+    Ok(SavedVersion {
+        version,
+        state,
+        sinks: columns.sinks.iter().zip(output.sinks).map(sink).collect::<Result<_, _>>()?,
+    })
 }

@@ -87,15 +87,22 @@ async fn collect_output(opened: &Opened) -> Result<(VersionOutput, Digest), Faul
     let _claim = share.claim(sinks.iter().map(encoding_bytes).sum())?;
     let (state, encoded_state) = (opened.state.clone(), opened.encoded_state.clone());
     let encode = move || {
-        let mut output = VersionOutput { state: encoded_state, sinks: Vec::new() };
+        let mut output = VersionOutput { state: encoded_state, sinks: Vec::new(), sink_bytes: 0 };
         let mut digest = Digest::default();
-        for table in state.chunks(1) {
-            digest = digest.then(ipc::digest_rows(&table[0].schema(), table)?);
+        for table in &state {
+            let mut rows = ipc::RowDigest::new(&table.schema())?;
+            rows.add(table)?;
+            digest = digest.then(rows.finish());
         }
         for (sink, parts) in graph.sinks.iter().zip(sinks) {
-            let batches = to_arrow(&parts, &sink.schema)?;
-            digest = digest.then(ipc::digest_rows(&sink.schema, &batches)?);
-            output.sinks.push(ipc::encode(&sink.schema, &batches)?);
+            let (mut rows, mut encoded) = (ipc::RowDigest::new(&sink.schema)?, Vec::new());
+            for stash in parts.iter().flat_map(|part| &part.stashes) {
+                let batch = stash.load()?;
+                output.sink_bytes += rows.add(&batch.to_arrow(&sink.schema)?)?;
+                encoded.push(batch.encode());
+            }
+            digest = digest.then(rows.finish());
+            output.sinks.push(encoded);
         }
         Ok((output, digest))
     };
