@@ -96,6 +96,9 @@ class Queries:
                 "row_number()",
                 "rank()",
                 "dense_rank()",
+                "ntile(7)",
+                "floor(percent_rank() {} * 1024)",
+                "floor(cume_dist() {} * 1024)",
                 f"lag({value})",
                 f"lead({value}, 2)",
                 f"sum({value})",
@@ -109,11 +112,14 @@ class Queries:
         keep = self.random.choice(["", "", " WHERE w <= 3"])
 
         def sql(order):
-            inner = f"SELECT *, {function} OVER ({partition}ORDER BY {order}{frame}) AS w FROM {table.name}"
+            call = (function if "{}" in function else function + " {}").format(
+                f"OVER ({partition}ORDER BY {order}{frame})"
+            )
+            inner = f"SELECT *, {call} AS w FROM {table.name}"
             return f"SELECT {_named([*table.columns, 'CAST(w AS BIGINT) % 10007'])} FROM ({inner}) t{keep}"
 
         order, in_full = self._order(table)
-        sees_ties = frame or function.startswith(("row_number", "lag", "lead"))
+        sees_ties = frame or function.startswith(("row_number", "ntile", "lag", "lead"))
         return Query(sql(order), [*table.columns.values(), "int"], table.rows, sql(in_full) if sees_ties else None)
 
     def top(self, table):

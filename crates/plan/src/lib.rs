@@ -35,6 +35,7 @@ pub use stage::*;
 /// Plans a workflow. The same arguments give the same plan, in any process.
 pub fn plan(graph: Arc<Graph>, sizing: Sizing) -> Plan {
     let facts = analysis::Facts::of(rewrite::rewrite(&graph, sizing.all_rule_columns));
+    let facts = rewrite::rank_in_bands(facts, sizing.strategy);
     let layout = layout::lay_out(&facts, sizing);
     let mut plan = cut::cut(graph, sizing, &facts, &layout);
     plan.validate();

@@ -30,6 +30,8 @@ pub struct Sizing {
     pub shards: usize,
     /// How many compute threads each worker has, or has rows for.
     pub threads: usize,
+    /// Whether they reach each other over loopback, where a byte costs little more than a copy.
+    pub is_loopback: bool,
     /// Keeps every column that a rule could name, and not only those that one is likely to.
     pub all_rule_columns: bool,
     /// The memory that each worker has for its tables.

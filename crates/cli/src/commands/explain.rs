@@ -60,6 +60,7 @@ fn explain_file(workflow: WorkflowArgs, workers: usize, threads: usize, format: 
         workers,
         shards: workers * threads,
         threads,
+        is_loopback: workers <= resources::cores(),
         all_rule_columns: false,
         table_bytes: 2 << 30,
         strategy: Strategy::default(),

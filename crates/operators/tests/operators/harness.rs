@@ -62,6 +62,7 @@ impl Chain {
                 workers: 1,
                 shards: SHARDS,
                 threads: 1,
+                is_loopback: false,
                 all_rule_columns: false,
                 table_bytes: 1 << 30,
                 strategy: Strategy::default(),

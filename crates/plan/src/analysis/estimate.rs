@@ -14,6 +14,8 @@ use crate::{
 const SELECTIVITY: f64 = 0.3;
 /// The same inside the loop and ahead of any grouping, where a condition is there to pick out the few.
 const FLAGGED: f64 = 0.05;
+/// The same for rows that have been through such a condition already. To take each for as strict would leave none.
+const FLAGGED_AGAIN: f64 = 0.5;
 /// The least share of a join's larger side that finds a match.
 const LEAST_MATCHED: f64 = 0.01;
 /// The items of a list.
@@ -34,6 +36,8 @@ pub(crate) struct Estimate {
     pub batches: f64,
     /// Whether its rows stand for groups, and not for rows of an input.
     is_grouped: bool,
+    /// Whether they have been through a condition inside the loop.
+    is_flagged: bool,
 }
 
 impl Estimate {
@@ -46,6 +50,7 @@ impl Estimate {
         let combinations = || expr.children().into_iter().map(|child| self.values(child)).product::<f64>();
         let values = match &expr.kind {
             _ if expr.data_type == DataType::Boolean => 2.0,
+            _ if let Some(bands) = expr.bands() => combinations().min(bands),
             ExprKind::Rules(_) => SCORES,
             ExprKind::Column(column) => self.distinct[*column],
             ExprKind::Case(arms, otherwise) => {
@@ -97,9 +102,25 @@ pub(super) fn estimates(scoped: &Scoped, limits: &[Option<usize>], outlook: Outl
             Relation::Aggregate(..) => 1.0,
             relation => relation.inputs().into_iter().map(|input| all[input].batches).fold(1.0, f64::max),
         };
-        all[id] = Estimate { rows, distinct: distinct.collect(), batches, is_grouped };
+        let is_flagged = has_condition(scoped, id) || is_input_flagged(graph, id, &all);
+        all[id] = Estimate { rows, distinct: distinct.collect(), batches, is_grouped, is_flagged };
     }
     all
+}
+
+fn has_condition(scoped: &Scoped, node: NodeId) -> bool {
+    let condition = match &scoped.graph.nodes[node].relation {
+        Relation::Filter(_, condition) => Some(condition),
+        Relation::Join(_, _, join) => join.condition.as_ref(),
+        _ => None,
+    };
+    scoped.scopes[node] != Scope::Once && !columns_of(condition).is_empty()
+}
+
+/// Goes by the node's largest input.
+fn is_input_flagged(graph: &Graph, node: NodeId, all: &[Estimate]) -> bool {
+    let inputs = graph.nodes[node].relation.inputs().into_iter().map(|input| &all[input]);
+    inputs.max_by(|a, b| a.rows.total_cmp(&b.rows)).is_some_and(|largest| largest.is_flagged)
 }
 
 fn distinct(graph: &Graph, domains: &Domains, all: &[Estimate], (node, column): (NodeId, usize), rows: f64) -> f64 {
@@ -131,6 +152,7 @@ fn rows(scoped: &Scoped, node: NodeId, all: &[Estimate], limit: Option<usize>, o
     let selectivity = |is_grouped: bool| match outlook {
         Outlook::Worst => 1.0,
         Outlook::Likely if is_grouped || scoped.scopes[node] == Scope::Once => SELECTIVITY,
+        Outlook::Likely if is_input_flagged(graph, node, all) => FLAGGED_AGAIN,
         Outlook::Likely => FLAGGED,
     };
     let limit = limit.map_or(f64::INFINITY, |limit| limit as f64);

@@ -133,9 +133,11 @@ impl Chooser<'_> {
             let probe = cost::probe(aggregation.keys.len(), groups / self.prices.lanes(spread));
             self.prices.work(spread, rows * probe + groups * cost::INSERT)
         };
-        let mut choices = Vec::new();
+        let (mut choices, has_few_repeats) = (Vec::new(), load.rows < groups * 2.0);
         for how in self.gatherings(input, &aggregation.keys) {
-            let method = Method::moving(vec![how.clone()]);
+            let (method, to) = (Method::moving(vec![how.clone()]), self.after(input, &how));
+            let cost = self.prices.moving(load, from, &how, &to) + aggregating(&to, load.rows, groups);
+            let whole = Choice { method: method.clone(), spread: to.projected(&aggregation.keys), cost };
             if how != Move::Stay {
                 let row_bytes = 4.0 * aggregation.keys.len() as f64 + 8.0 * aggregation.calls.len() as f64;
                 let partials = Load { rows: load.rows.min(groups * self.prices.lanes(from)), row_bytes };
@@ -155,13 +157,13 @@ impl Chooser<'_> {
                     + self.prices.moving(partials, from, &how, &to)
                     + aggregating(&to, partials.rows, groups);
                 let method = Method { is_partial: true, ..method.clone() };
+                // Where it does not help, it soon lets the rows pass as they are.
+                let cost = if has_few_repeats { cost.min(whole.cost * cost::PASSING) } else { cost };
                 choices.push(Choice { method, spread: to.projected(&aggregation.keys), cost });
             }
-            // Only partial aggregation is safe from a hot key, and it costs little where it does not help.
-            if how == Move::Stay || load.rows < groups * 2.0 {
-                let to = self.after(input, &how);
-                let cost = self.prices.moving(load, from, &how, &to) + aggregating(&to, load.rows, groups);
-                choices.push(Choice { method, spread: to.projected(&aggregation.keys), cost });
+            // Only partial aggregation is safe from a hot key, and from far fewer groups than were guessed.
+            if how == Move::Stay || (has_few_repeats && load.rows < cost::FEW_ROWS) {
+                choices.push(whole);
             }
         }
         choices
@@ -179,6 +181,14 @@ impl Chooser<'_> {
                 self.prices.moving(load, from, &how, &spread) + self.prices.work(&spread, load.rows * cost::SORT);
             Choice { method: Method::moving(vec![how]), spread, cost }
         };
+        // Bands are there to part the rows of a hot key, which sharding by less than all of the key would undo.
+        let is_band = |key: &Expr| {
+            key.as_column()
+                .is_some_and(|at| self.facts.graph().makers(input, at).iter().any(|(_, made)| made.bands().is_some()))
+        };
+        if partition_by.iter().any(is_band) && !from.is_one_lane() {
+            return vec![choice(Move::Hash(partition_by.to_vec()))];
+        }
         self.gatherings(input, partition_by).into_iter().map(choice).collect()
     }
 

@@ -8,6 +8,9 @@ use crate::{Expr, Sizing, analysis::Estimate};
 
 /// A byte sent or received, for a worker of one thread: 50 MB/s. The network is taken to grow with the machine.
 const BYTE: f64 = 20.0;
+/// The same over loopback, for a crew that is not so large that its workers take turns on the host's cores.
+const LOOPBACK_BYTE: f64 = 2.0;
+const MOST_LOOPBACK_WORKERS: usize = 32;
 /// Likewise a marker or a small frame.
 const MESSAGE: f64 = 100_000.0;
 /// Picking, encoding and decoding a row that is sent.
@@ -24,6 +27,10 @@ const CACHED_ENTRIES: f64 = 16_000.0;
 pub(super) const PAIR: f64 = 12.0;
 /// A row that is put in a join's index, or that starts a group.
 pub(super) const INSERT: f64 = 20.0;
+/// An aggregation whose partial half lets the rows pass, against one without that half.
+pub(super) const PASSING: f64 = 1.2;
+/// A wrong guess about so few rows cannot cost much.
+pub(super) const FEW_ROWS: f64 = 100_000.0;
 /// A row that is sorted.
 pub(super) const SORT: f64 = 80.0;
 
@@ -39,6 +46,7 @@ pub(super) struct Prices {
     /// How many workers there are.
     pub workers: f64,
     threads: f64,
+    byte: f64,
     most_gathered_bytes: f64,
 }
 
@@ -56,7 +64,8 @@ impl Prices {
     pub fn new(sizing: Sizing) -> Self {
         let workers = sizing.workers.max(1) as f64;
         let most_gathered_bytes = MOST_GATHERED_BYTES.min(sizing.table_bytes as f64 / 4.0);
-        Self { most_gathered_bytes, workers, threads: sizing.threads.max(1) as f64 }
+        let byte = if sizing.is_loopback && sizing.workers <= MOST_LOOPBACK_WORKERS { LOOPBACK_BYTE } else { BYTE };
+        Self { most_gathered_bytes, byte, workers, threads: sizing.threads.max(1) as f64 }
     }
 
     /// What to multiply the price of a broadcast by, if its size is a guess. It alone does not get cheaper with more
@@ -92,7 +101,8 @@ impl Prices {
             Move::Stay | Move::Lead => bytes,
         };
         let messages = (frames / self.threads).max(self.workers);
-        let time = STAGE + (messages * MESSAGE + traffic * BYTE) / self.threads + self.work(from, load.rows * SENT_ROW);
+        let time =
+            STAGE + (messages * MESSAGE + traffic * self.byte) / self.threads + self.work(from, load.rows * SENT_ROW);
         if to.is_one_lane() && bytes > self.most_gathered_bytes { time * 1e6 } else { time }
     }
 }

@@ -3,6 +3,7 @@
 //! None may add an error: an expression that can fail never sees a row that it would not have seen. None looks at the
 //! number of workers, so whether a run fails does not depend on it.
 
+mod band;
 mod constant_keys;
 mod descent;
 mod distinct;
@@ -14,10 +15,12 @@ mod merge;
 mod names;
 mod partition_totals;
 mod pushdown;
+mod ranks;
 mod rule_columns;
 mod scopes;
 mod unions;
 
+pub(crate) use ranks::rank_in_bands;
 pub(crate) use scopes::Scoped;
 
 use crate::{Graph, Node, NodeId};

@@ -30,6 +30,7 @@ fn sizing(workers: usize) -> Sizing {
         workers,
         shards: workers * 8,
         threads: 8,
+        is_loopback: false,
         all_rule_columns: false,
         table_bytes: 2 << 30,
         strategy: Strategy::Cheapest,

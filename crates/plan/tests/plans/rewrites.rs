@@ -82,6 +82,15 @@ fn a_total_over_a_partition_moves_no_rows() {
 }
 
 #[test]
+fn a_large_partition_is_ranked_in_bands() {
+    let has_bands = |partition: &str| {
+        let rank = format!("percent_rank() OVER ({partition} ORDER BY amount_cents + $iteration)");
+        with_steps(&[&format!("out: SELECT {rank} AS x FROM claims")]).to_string().contains("band(")
+    };
+    assert_eq!(["", "PARTITION BY confirmed_fraud", "PARTITION BY policy_id"].map(has_bands), [true, true, false]);
+}
+
+#[test]
 fn only_the_columns_that_rules_mention_are_read_until_a_rule_proves_that_wrong() {
     let graph = compile(
         "name: test\ninputs: {claims: claims/}\nloop: {iterations: 5}\nstate:\n  rules:\n    \

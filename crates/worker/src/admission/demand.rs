@@ -35,6 +35,7 @@ fn prepared_tables(graph: &Arc<Graph>, tuning: &Tuning) -> Digest {
         workers: 2,
         shards: 2,
         threads: 1,
+        is_loopback: false,
         all_rule_columns: false,
         table_bytes: u64::MAX,
         strategy: tuning.strategy,

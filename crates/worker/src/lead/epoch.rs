@@ -104,6 +104,7 @@ impl Leading<'_> {
                 workers: record.layout.homes.len(),
                 shards: record.layout.shards,
                 threads: crew::threads(self.crew).min(record.layout.shards / record.layout.homes.len()),
+                is_loopback: self.crew.iter().all(|member| member.address.starts_with("127.")),
                 all_rule_columns: record.all_rule_columns,
                 table_bytes: node.memory.table_bytes(),
                 strategy: node.config.tuning.strategy,
