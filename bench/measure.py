@@ -28,7 +28,7 @@ def parser(description, measures=()):
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
     if measures:
         parser.add_argument("measure", choices=measures)
-    parser.add_argument("workflow", help="the name of an example, or a workflow file")
+    parser.add_argument("workflow", help="a name in examples/ or bench/workflows/, or a file")
     parser.add_argument("--claims", type=count, default=1_000_000, help="such as 250000, 10k or 10m")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--workers", type=int, default=4)
@@ -49,8 +49,8 @@ class Bench:
 
     def __init__(self, options):
         self.options = options
-        named = ROOT / "examples" / f"{options.workflow}.yaml"
-        self.workflow = named if named.exists() else Path(options.workflow)
+        named = (ROOT / folder / f"{options.workflow}.yaml" for folder in ("examples", "bench/workflows"))
+        self.workflow = next((file for file in named if file.exists()), Path(options.workflow))
         text = self.workflow.read_text()
         workflow = oracle.Workflow.parse(text)
         self.cores = sorted(os.sched_getaffinity(0))[: options.cores]
