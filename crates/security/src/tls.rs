@@ -15,7 +15,7 @@ pub fn client_config(path: &Path) -> Result<ClientConfig> {
     Ok(dialling(roots(path)?)?.with_no_client_auth())
 }
 
-/// TLS 1.2 is there for etcd 3.4, which has nothing newer. Baton's own servers take only 1.3.
+/// TLS 1.2 is there in case a build of etcd has nothing newer. Baton's own servers take only 1.3.
 pub(crate) fn dialling(roots: Arc<RootCertStore>) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>> {
     let builder = ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
     Ok(builder.with_root_certificates(roots))
@@ -23,7 +23,9 @@ pub(crate) fn dialling(roots: Arc<RootCertStore>) -> Result<ConfigBuilder<Client
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, which docs/security.md says")]
 pub(crate) fn provider() -> Arc<CryptoProvider> {
-    Arc::new(ring::default_provider())
+    // Left to itself it begins with P-384, whose handshakes cost a wide run more than its rows (journal/security.md).
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    Arc::new(CryptoProvider { kx_groups, ..ring::default_provider() })
 }
 
 pub(crate) fn roots(path: &Path) -> Result<Arc<RootCertStore>> {
