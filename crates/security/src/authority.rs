@@ -18,7 +18,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, SignatureAlgorithm,
 };
 use ring::signature::Ed25519KeyPair;
 use rustls::pki_types::DnsName;
@@ -27,6 +27,8 @@ use crate::{Bearer, Files, is_valid_name, now_ms};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const AUTHORITY_DAYS: u32 = 20 * 365;
+/// Browsers take no Ed25519, and P-384 is far slower in each handshake (journal/security.md).
+const CURVE: &SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
 const CA_KEY: &str = "ca.key";
 const TOKEN_KEY: &str = "tokens.key";
 const PUBLIC: u32 = 0o644;
@@ -50,7 +52,7 @@ impl Authority {
         // The certificate comes last, so an authority that anyone may have come to trust is never written over.
         let certificate = Files::in_folder(dir).authority;
         if !certificate.exists() {
-            let (key, token_key) = (KeyPair::generate()?, KeyPair::generate_for(&rcgen::PKCS_ED25519)?);
+            let (key, token_key) = (KeyPair::generate_for(CURVE)?, KeyPair::generate_for(&rcgen::PKCS_ED25519)?);
             write(&dir.join(TOKEN_KEY), &token_key.serialize_pem(), SECRET)?;
             write(&dir.join(CA_KEY), &key.serialize_pem(), SECRET)?;
             write(&certificate, &authority_params(&key).self_signed(&key)?.pem(), PUBLIC)?;
@@ -82,7 +84,7 @@ impl Authority {
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         params.use_authority_key_identifier_extension = true;
 
-        let (key, authority_key) = (KeyPair::generate()?, self.key(CA_KEY)?);
+        let (key, authority_key) = (KeyPair::generate_for(CURVE)?, self.key(CA_KEY)?);
         let certificate = params.signed_by(&key, &Issuer::new(authority_params(&authority_key), authority_key))?;
         let folder = self.folder_of(first);
         let files = Files::in_folder(&folder);
