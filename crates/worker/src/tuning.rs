@@ -77,6 +77,7 @@ impl Tuning {
     /// data gets, and `BATON_CREDIT_BYTES` shows what happens with more or less flow control.
     /// `BATON_ROUTING` is `mesh` or `grid`, for crews of any size, and `BATON_QUIET_BYTES` moves the line between them. With a large `BATON_PACE_MS` no shard leaves a slow
     /// worker.
+    /// `BATON_LARGE_RUNS` is how many large runs a worker takes at once.
     pub fn from_env() -> Self {
         fn setting<T: std::str::FromStr>(name: &str) -> Option<T> {
             std::env::var(name).ok()?.parse().ok()
@@ -92,6 +93,12 @@ impl Tuning {
             quiet_bytes: setting("BATON_QUIET_BYTES").unwrap_or(defaults.quiet_bytes),
             credit_bytes: setting("BATON_CREDIT_BYTES").unwrap_or(defaults.credit_bytes),
             pace_time: setting("BATON_PACE_MS").map_or(defaults.pace_time, Duration::from_millis),
+            admission: Policy {
+                large_slots: setting("BATON_LARGE_RUNS")
+                    .filter(|&runs| runs > 0)
+                    .unwrap_or(defaults.admission.large_slots),
+                ..defaults.admission
+            },
             ..defaults
         }
     }

@@ -8,8 +8,10 @@ use std::collections::BTreeSet;
 use super::Demand;
 use crate::{Digest, copies::Member};
 
-/// Beside the tables that it shares, a run is taken to need this part of their size for itself.
+/// Beside the tables that it shares, a run is taken to need this part of their size for itself; and so much at least, so
+/// that the number of runs on a worker has a bound.
 const WORKING_DIVISOR: u64 = 8;
+const LEAST_WORKING_BYTES: u64 = 1 << 20;
 
 /// A worker's position in the order of the data with this digest.
 pub fn affinity(data: Digest, name: &str) -> u64 {
@@ -44,6 +46,8 @@ pub(super) struct Floor<'a> {
     /// By name.
     workers: Vec<Worker<'a>>,
     slots: usize,
+    /// The analysts who have a slot.
+    served: BTreeSet<String>,
     /// The tables that are counted already.
     counted: BTreeSet<Digest>,
 }
@@ -70,12 +74,13 @@ impl<'a> Floor<'a> {
             taken_slots: 0,
             runs: 0,
         };
-        Self { workers: members.iter().map(worker).collect(), slots, counted: BTreeSet::new() }
+        Self { workers: members.iter().map(worker).collect(), slots, served: BTreeSet::new(), counted: BTreeSet::new() }
     }
 
     /// Counts a run against its crew.
     pub fn seat(&mut self, demand: &Demand, crew: &[String], takes_a_slot: bool) {
         let is_shared = !self.counted.insert(tables_on(demand, crew));
+        self.served.extend(takes_a_slot.then(|| demand.analyst.clone()));
         for name in crew {
             if let Ok(position) = self.workers.binary_search_by(|worker| worker.member.name.cmp(name)) {
                 let worker = &mut self.workers[position];
@@ -86,13 +91,19 @@ impl<'a> Floor<'a> {
         }
     }
 
+    /// Such an analyst must leave a third of each worker's slots to those who have none.
+    pub fn has_a_slot(&self, analyst: &str) -> bool {
+        self.served.contains(analyst)
+    }
+
     /// The least busy team that has room. One that has the run's tables, or is making them, may be busier by one run.
     pub fn choose(&self, demand: &Demand, prepared: impl Fn(Digest) -> bool) -> Choice {
+        let slots = self.slots - if self.has_a_slot(&demand.analyst) { self.slots / 3 } else { 0 };
         let rate = |team: Vec<&Worker>| {
             let crew: Vec<_> = team.iter().map(|worker| worker.member.name.clone()).collect();
             let tables = tables_on(demand, &crew);
             let bytes = bytes_each(demand, team.len(), self.counted.contains(&tables));
-            let lack = team.iter().map(|worker| worker.lack(bytes, self.slots)).max().flatten();
+            let lack = team.iter().map(|worker| worker.lack(bytes, slots)).max().flatten();
             let is_cold = !self.counted.contains(&tables) && !prepared(tables);
             let runs: usize = team.iter().map(|worker| worker.runs + usize::from(is_cold)).sum();
             ((lack, runs, is_cold), Choice { crew, lack })
@@ -139,5 +150,5 @@ impl Worker<'_> {
 
 pub(super) fn bytes_each(demand: &Demand, workers: usize, is_shared: bool) -> u64 {
     let tables = demand.bytes / workers.max(1) as u64;
-    tables / WORKING_DIVISOR + if is_shared { 0 } else { tables }
+    LEAST_WORKING_BYTES.max(tables / WORKING_DIVISOR) + if is_shared { 0 } else { tables }
 }

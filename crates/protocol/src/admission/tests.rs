@@ -125,7 +125,7 @@ fn a_death_changes_only_the_team_that_it_hits() {
     let crews = |absent: &[&str]| {
         let mut hall = Hall::new(20);
         hall.absent = absent.iter().map(|name| name.to_string()).collect();
-        (0..12).for_each(|number| hall.submit(&format!("a{number}"), 1, 100, 5));
+        ('a'..='l').for_each(|analyst| hall.submit(&analyst.to_string(), 1, 100, 5));
         hall.wait(1);
         BTreeSet::from_iter(hall.runs.keys().filter_map(|id| hall.crew(id)))
     };
@@ -142,6 +142,15 @@ fn analysts_take_turns() {
     hall.end("a1");
     hall.wait(1);
     assert_eq!((&*hall.running(), &*hall.queue()), ("a2", "b1 c1 a3 b2 a4"));
+}
+
+#[test]
+fn one_analyst_cannot_take_every_slot() {
+    let mut hall = Hall::new(2);
+    for (id, data) in ["a1", "a2", "a3", "a4", "b1"].into_iter().zip(1..) {
+        hall.submit(id, data, 40, 2);
+    }
+    assert_eq!(hall.running(), "a1 a2 b1");
 }
 
 #[test]

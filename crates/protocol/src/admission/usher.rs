@@ -192,7 +192,8 @@ impl Usher {
                 None => self.preparer(now, tables_on(&demand, &crew)).map(Obstacle::Preparing),
             };
             // One that only waits for the tables keeps its room, or all that want them would choose this one team.
-            if lack.is_none() || !std::mem::replace(&mut has_reserved, true) {
+            let may_reserve = lack == Some(Lack::Memory) || !floor.has_a_slot(&demand.analyst);
+            if lack.is_none() || (may_reserve && !std::mem::replace(&mut has_reserved, true)) {
                 floor.seat(&demand, &crew, true);
                 if lack == Some(Lack::Memory) && now >= arrived + turn {
                     self.ask_to_yield(now, &crew, is_of_size);
