@@ -14,6 +14,8 @@ import sys
 from collections import Counter
 from pathlib import Path
 
+import yaml
+
 import oracle
 from harness import baton
 from harness.data import made_once
@@ -27,16 +29,26 @@ def answer_without_failures(workflow, data, cache):
     """The folder with Baton's own output when nothing fails, which must first agree with the oracle's."""
 
     def make(folder):
+        folder.mkdir()
+        (plain := folder / workflow.name).write_text(_without_deliveries(workflow.read_text()))
         ends_well = False
         with contextlib.suppress(oracle.IterationFailed):
-            oracle.run(oracle.Workflow.parse(workflow.read_text()), data, folder / "oracle", threads=4)
+            oracle.run(oracle.Workflow.parse(plain.read_text()), data, folder / "oracle", threads=4)
             ends_well = True
         options = ["--data", data, "--out", folder / "baton", "--workers", 2]
-        baton("run", workflow, *options, timeout=None, check=ends_well)
+        baton("run", plain, *options, timeout=None, check=ends_well)
         oracle.compare(folder / "oracle", folder / "baton")
 
     key = hashlib.sha256(f"{workflow.read_text()}{data}".encode()).hexdigest()[:12]
     return made_once(Path(cache, f"answer-{workflow.stem}-{key}"), make) / "baton"
+
+
+def _without_deliveries(text):
+    """The answer does not depend on them, and so needs no database."""
+    workflow = yaml.safe_load(text)
+    for sink in workflow.get("sinks", {}).values():
+        sink.pop("postgres", None)
+    return yaml.safe_dump(workflow, sort_keys=False)
 
 
 def broken_promises(history, data, cache):
@@ -49,13 +61,13 @@ def broken_promises(history, data, cache):
     for run, promise in itertools.product(history.runs, PROMISES):
         if breaches := list(promise(run, answers[run.workflow])):
             what, event = breaches[0]
-            event = {key: value for key, value in event.items() if key != "files"}
+            event = {key: value for key, value in event.items() if key not in ("files", "rows")}
             lines.append(f"{promise.__name__} ({len(breaches)} times): {what}\n    {str(event)[:900]}")
     return lines
 
 
 def summary(history):
-    events = [event for run in history.runs for event in run.events]
+    events = [event for run in history.runs for event in run.events + run.queue]
     phases = Counter(run.final_status().get("phase") for run in history.runs)
     lines = [f"runs: {dict(phases)}; events: {dict(Counter(event['op'] for event in events))}"]
     return "\n".join(lines + recovery.table(history))

@@ -35,14 +35,18 @@ class History:
         events = defaultdict(list)
         for event in sorted(read_lines(self.folder / "events.jsonl"), key=lambda event: event["end"]):
             events[event["run"]].append(event)
-        self.runs = [Run(self, run, events[run]) for run in events]
+        queues = defaultdict(list)
+        for look in read_lines(self.folder / "queue.jsonl"):
+            queues[look["run"]].append(look)
+        self.runs = [Run(self, run, events[run], queues[run]) for run in events]
 
 
 class Run:
-    """`events` are in the order in which they ended."""
+    """`events` are in the order in which they ended. `queue` is what record_queue.py saw of the run."""
 
-    def __init__(self, history, run, events):
+    def __init__(self, history, run, events, queue):
         self.history, self.id, self.events, self.workflow = history, run, events, events[0]["workflow"]
+        self.queue = queue
 
     def sent(self, *ops):
         return [event for event in self.events if event["op"] in ops]
@@ -65,6 +69,7 @@ class Run:
         seen = [(event, event["value"]["saved_version"]) for event in self.answered("status")]
         seen += [(event, (event["value"] or {}).get("version")) for event in self.answered("state", "state-line")]
         seen += [(event, rows["_version"][-1].as_py()) for event, _, rows in self.new_files() if len(rows)]
+        seen += [(look, look["version"]) for look in self.queue]
         sightings = [Sighting(version or 0, event["start"], event["end"], event) for event, version in seen]
         return sorted(sightings, key=lambda sighting: sighting.end)
 

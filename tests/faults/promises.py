@@ -197,6 +197,21 @@ def an_end_is_final_and_a_pause_holds(run, answer):
                     yield f"the run was paused at version {paused['value']['saved_version']}", event
 
 
+def the_queue_gets_each_version_whole_and_once(run, answer):
+    """A sink's table in PostgreSQL. It always holds versions 1 to some v, and in the end all that were saved."""
+    for look in run.queue:
+        rows = answer[look["table"]]
+        due = rows.filter(pc.less_equal(rows["_version"], look["version"]))
+        if look["count"] != len(due) or ("rows" in look and look["rows"] != due.to_pylist()):
+            yield f"the table does not hold exactly versions 1 to {look['version']}", look
+    status = run.final_status()
+    held = max((look["version"] for look in run.queue if "rows" in look), default=0)
+    for delivery in status.get("deliveries") or []:
+        versions = answer[f"sinks/{delivery['sink']}"]["_version"].to_pylist()
+        if held != max((version for version in versions if version <= (status["saved_version"] or 0)), default=0):
+            yield f"the table ends at version {held} of {status}", run.events[-1]
+
+
 def commands_fail_with_a_message(run, answer):
     """No command hangs, panics or fails in silence."""
     for event in run.events:
@@ -219,5 +234,6 @@ PROMISES = [
     an_answered_order_is_kept,
     a_submitted_run_is_never_forgotten,
     an_end_is_final_and_a_pause_holds,
+    the_queue_gets_each_version_whole_and_once,
     commands_fail_with_a_message,
 ]

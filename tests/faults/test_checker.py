@@ -80,6 +80,10 @@ def go_on_after_the_end(run):
     last(run, "status")["value"]["phase"] = "running"
 
 
+def deliver_half_a_version(run):
+    run.queue.append({"table": "sinks/stamps", "version": 4, "count": 10})
+
+
 def crash(run):
     last(run, "state").update(exit=-11)
 
@@ -98,6 +102,7 @@ FORGERIES = [
     (forget_a_cancel, promises.an_answered_order_is_kept),
     (forget_the_run, promises.a_submitted_run_is_never_forgotten),
     (go_on_after_the_end, promises.an_end_is_final_and_a_pause_holds),
+    (deliver_half_a_version, promises.the_queue_gets_each_version_whole_and_once),
     (crash, promises.commands_fail_with_a_message),
 ]
 
