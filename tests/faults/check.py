@@ -12,8 +12,10 @@ import hashlib
 import itertools
 import sys
 from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+import pyarrow as pa
 import yaml
 
 import oracle
@@ -73,15 +75,27 @@ def summary(history):
     return "\n".join(lines + recovery.table(history))
 
 
+def _judge_share(options, share):
+    # Threads cost more than they gain on such small tables.
+    pa.set_cpu_count(1)
+    history = History(options.history, share)
+    return broken_promises(history, options.data, options.answers) if history.runs else []
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("history", type=Path)
     parser.add_argument("--data", required=True, type=Path)
     parser.add_argument("--answers", type=Path, help="where to keep the right answers [default: HISTORY/answers]")
+    parser.add_argument("--jobs", type=int, default=4, help="the runs are shared among this many processes")
     options = parser.parse_args()
-    history = History(options.history)
-    broken = broken_promises(history, options.data, options.answers or options.history / "answers")
-    print(summary(history), *broken, f"{len(broken)} broken promises", sep="\n")
+    options.answers = options.answers or options.history / "answers"
+    with ProcessPoolExecutor(options.jobs) as pool:
+        shares = [pool.submit(_judge_share, options, slice(job, None, options.jobs)) for job in range(options.jobs)]
+        history = History(options.history)
+        print(summary(history), flush=True)
+        broken = [line for share in shares for line in share.result()] if history.runs else ["the history is empty"]
+    print(*broken, f"{len(broken)} broken promises", sep="\n")
     sys.exit(bool(broken))
 
 

@@ -28,17 +28,19 @@ class History:
     or no catalog quorum.
     """
 
-    def __init__(self, folder):
+    def __init__(self, folder, share=slice(None)):
         self.folder = Path(folder)
         self.faults = read_lines(self.folder / "faults.jsonl")
-        self.read_file = lru_cache(1000)(lambda name: pq.ParquetFile(self.folder / "files" / name).read())
+        self.read_file = lru_cache(2000)(
+            lambda name: pq.ParquetFile(self.folder / "files" / name).read(use_threads=False)
+        )
         events = defaultdict(list)
         for event in sorted(read_lines(self.folder / "events.jsonl"), key=lambda event: event["end"]):
             events[event["run"]].append(event)
         queues = defaultdict(list)
         for look in read_lines(self.folder / "queue.jsonl"):
             queues[look["run"]].append(look)
-        self.runs = [Run(self, run, events[run], queues[run]) for run in events]
+        self.runs = [Run(self, run, events[run], queues[run]) for run in list(events)[share]]
 
 
 class Run:
