@@ -1,0 +1,146 @@
+# An independent check of the promises, on real machines
+
+The list and the checker were made from the README, `docs/` and the requirements, without reading the engine's code.
+[tests/README.md](../tests/README.md#on-a-fleet) has the commands. Partitions, power losses, slow disks and replacements
+were made by the fleet's own controls, and need the like on yours.
+
+## Rounds
+
+| commit | where | faults | runs | broken promises | next saved version: median, worst |
+| --- | --- | --- | --- | --- | --- |
+| a39f181 | 7 workers and 3 members on one busy host | 55 | 357 | 0 | 0.19 s, 6.4 s |
+| 8627e5e | 16 machines | 103 | 462 | 0 | 0.61 s, 5.0 s |
+| 8627e5e | the same, five faults of 20 to 25 s | 5 | 47 | 0 | see the findings |
+
+The 16 were virtual machines: 12 workers and 3 etcd members of one core each, and one of four cores for the clients and
+PostgreSQL. Four analysts kept up to four runs going on 100,000 claims, for 12 minutes. Of the 462 runs, 364 finished,
+39 were cancelled, and 59 failed as they should, being `overflowing.yaml`. The record has 51,126 `status` commands,
+16,097 `state`, 7,619 `results`, 156,879 versions given to followers and 1,333 changes of the queue.
+Every output was compared, bit for bit, with a run without failures, which was itself compared with DuckDB's.
+
+## What is promised, and what checks it
+
+Names are functions of `tests/faults/promises.py`. None was broken in any round. `test_checker.py` shows that each
+catches a forged history.
+
+| promise | checked by |
+| --- | --- |
+| Every operator applied its row's one version | `each_row_met_one_version` |
+| The output is that of a run without failures; a carried update is applied once | `output_is_that_of_a_run_without_failures` |
+| `results` carries on in the same folder, also after it was killed; a file appears whole and never changes | the same, and `an_output_file_never_changes` |
+| What was saved or released outlives a power loss and a lost disk | `what_was_saved_stays_saved`, and reading every run again at the end |
+| Any node shows only saved versions, in increasing order, also after the catalog has gone back in time | `what_was_saved_stays_saved`, `state_is_that_of_its_version` |
+| Followers miss and repeat nothing, and wait through an outage | `followers_miss_and_repeat_nothing` |
+| Without two machines or a quorum, nothing is saved and the reason is given | `an_outage_saves_nothing_and_says_why`, in three outages of 14 s |
+| A run goes on with no operator; a full or slow disk costs time only | `a_run_goes_on_by_itself`, `a_submitted_run_ends_well` |
+| An error in iteration `i` releases exactly the versions before it, and names the step | `a_submitted_run_ends_well`, on `overflowing.yaml` |
+| A submission is durable, and the same id starts no second run | `a_submitted_run_is_never_forgotten`; `status` listed 462 runs, each once |
+| `pause` and `cancel` act at a saved version, and are not forgotten | `an_end_is_final_and_a_pause_holds`, `an_answered_order_is_kept` |
+| PostgreSQL gets each saved version whole, once and in order | `the_queue_gets_each_version_whole_and_once` |
+| A command that fails says why, and none hangs | `commands_fail_with_a_message` |
+| A damaged disk crashes no node; workers can be drained, and join | no node's log has a panic or an exit of its own; both drains succeeded |
+
+What this record cannot show:
+
+- **That a saved version was on two disks, and that lost copies are made again.** Baton computes again what it has lost,
+  so a client would see the same rows either way. `test_saving.py` removes the inputs first, and the simulator looks at the disks.
+- **Not tried here:** large data, spilling, too little room, inputs that change or come late, `delete`, five members,
+  48 or more workers, TLS, S3, and clocks that jump.
+- The logs of the three machines that were replaced were lost with them.
+
+## Faults by kind, on 16 machines
+
+A fault lasts 3 or 4 s, three outages 14 s, and a replacement about a minute. The next comes 1.5 to 2 s later, or 7 to 8 s
+after an outage. The time is the longest that any run's clients waited for a newer version, of the waits that the fault
+began. After an outage it counts from the outage's end. The last column counts faults in which such a wait outlasted the
+fault: there the time does not show that Baton could have gone on with the fault in place. Runs that a user paused are
+left out. A fault on one worker need not hit every run's lead.
+
+| fault | count | next saved version: median | worst | not before the fault was over |
+| --- | --- | --- | --- | --- |
+| crash: PostgreSQL | 1 | 0.24 s | 0.24 s | 0 |
+| damaged disk: 1 catalog member | 2 | 1.53 s | 1.69 s | 0 |
+| damaged disk: 1 worker | 3 | 0.19 s | 0.20 s | 0 |
+| drain: 1 worker | 2 | 0.81 s | 1.43 s | 1 |
+| empty disk: 1 catalog member | 2 | 0.19 s | 0.21 s | 0 |
+| empty disk: 1 worker | 4 | 0.19 s | 0.22 s | 0 |
+| empty disk: 3 catalog members (outage) | 1 | 4.96 s | 4.96 s | 0 |
+| full disk: 1 catalog member | 2 | 0.19 s | 0.20 s | 0 |
+| full disk: 1 worker | 3 | 0.13 s | 0.28 s | 0 |
+| kill, one after another: 3 workers | 3 | 0.18 s | 0.74 s | 0 |
+| kill: 1 catalog member | 3 | 0.14 s | 1.88 s | 0 |
+| kill: 1 worker | 6 | 0.23 s | 1.16 s | 0 |
+| kill: 2 catalog members (outage) | 1 | 0.87 s | 0.87 s | 0 |
+| kill: 3 workers | 2 | 0.37 s | 0.61 s | 0 |
+| lossy network: 1 catalog member | 1 | 0.13 s | 0.13 s | 0 |
+| lossy network: 1 worker | 1 | 1.92 s | 1.92 s | 0 |
+| machine destroyed and replaced: 1 catalog member | 1 | 0.12 s | 0.12 s | 0 |
+| machine destroyed and replaced: 1 worker | 2 | 2.35 s | 2.96 s | 0 |
+| old disk: 1 catalog member | 2 | 0.96 s | 1.72 s | 0 |
+| old disk: 1 worker | 4 | 0.26 s | 1.26 s | 0 |
+| old disk: 3 catalog members (outage) | 1 | 1.59 s | 1.59 s | 0 |
+| partition, one way: 2 workers from each other | 1 | 1.90 s | 1.90 s | 0 |
+| partition, one way: a catalog member from the others | 1 | 0.16 s | 0.16 s | 0 |
+| partition, one way: a worker from all | 2 | 1.50 s | 1.50 s | 0 |
+| partition, one way: a worker from the catalog | 1 | 0.16 s | 0.16 s | 0 |
+| partition, one way: all from a catalog member | 1 | 1.33 s | 1.33 s | 0 |
+| partition, one way: all from a worker | 2 | 2.27 s | 2.84 s | 0 |
+| partition, one way: half the workers from the rest | 1 | 3.56 s | 3.56 s | 1 |
+| partition, one way: the catalog from the workers (outage) | 1 | 0.34 s | 0.34 s | 0 |
+| partition: 2 workers from each other | 1 | 3.27 s | 3.27 s | 0 |
+| partition: 5 workers and a member from the rest | 2 | 2.28 s | 2.56 s | 0 |
+| partition: a catalog member from all | 2 | 0.89 s | 1.67 s | 0 |
+| partition: a catalog member from the others | 1 | 0.18 s | 0.18 s | 0 |
+| partition: a worker from all | 3 | 1.46 s | 1.61 s | 0 |
+| partition: a worker from the catalog | 1 | 0.13 s | 0.13 s | 0 |
+| partition: every catalog member from the others (outage) | 1 | 0.39 s | 0.39 s | 0 |
+| partition: every worker from the others (outage) | 1 | 0.34 s | 0.34 s | 0 |
+| partition: half the workers from the rest | 1 | 3.18 s | 3.18 s | 1 |
+| pause and back up: 10 workers and 3 catalog members (outage) | 1 | 0.35 s | 0.35 s | 0 |
+| pause: 1 catalog member | 3 | 0.26 s | 1.49 s | 0 |
+| pause: 1 worker | 6 | 2.13 s | 2.76 s | 0 |
+| pause: 2 catalog members (outage) | 1 | 1.49 s | 1.49 s | 0 |
+| power loss: 1 catalog member | 3 | 1.15 s | 1.27 s | 0 |
+| power loss: 1 worker | 7 | 0.71 s | 1.01 s | 0 |
+| power loss: every machine (outage) | 2 | 2.44 s | 2.68 s | 0 |
+| power loss: every machine, and 2 come back empty (outage) | 1 | 1.88 s | 1.88 s | 0 |
+| power loss: every worker (outage) | 1 | 0.44 s | 0.44 s | 0 |
+| power loss: the catalog (outage) | 1 | 1.63 s | 1.63 s | 0 |
+| restart at once: 1 worker | 3 | 0.23 s | 0.33 s | 0 |
+| slow disk: 1 catalog member | 1 | 0.20 s | 0.20 s | 0 |
+| slow disk: 1 worker | 2 | 0.91 s | 1.67 s | 0 |
+| slow disk: every worker | 1 | 0.62 s | 0.62 s | 0 |
+| all | 103 | 0.61 s | 4.96 s | 3 |
+
+## Findings
+
+Faults of 4 s can end before they show anything, so five were repeated for 20 to 25 s each. No promise was broken, but:
+
+1. **A follower can stall for as long as a partition lasts.** Half the workers were cut from the other half, and the client
+   could reach all. A follower that had begun on the side without copies got nothing for 26 s, while the run saved its
+   2,000 versions and finished. Workers on that side answered that the versions "are being computed again". The follower
+   did not get them from a node that had them.
+2. **A partial partition is found a worker or two at a time.** With two workers cut from two others only, a run took four
+   or five epochs and 7 s to find a crew that worked, and each new run did the same.
+3. When every disk was full, a pause's reason at times named only a worker that was down.
+4. `drain` says that it "needs two other machines to be up" even when eleven are.
+
+## What went wrong with the check itself
+
+- The first rehearsal gave each node 700 MB. As no run is deleted, the disks filled within two minutes, and the runs paused
+  for good, as they should. The recorder was killed before it had read the runs again, so that round has no verdict.
+  It gave finding 3.
+- Most runs ended within a second or two, and so met one fault at most. The load got `witness.yaml` with 2,000 iterations too.
+- Judging 737 MB of history took 240 s. In four processes, without Arrow's threads, it takes 39 s.
+
+## As a new user
+
+At a39f181, calibrate, daily, offices and rings on 1 million claims agreed with a separate implementation on DuckDB, on 2, 7
+and 16 workers: 12 of 12.
+
+Two workflows written from `docs/workflows.md` alone, k-means and a z-score for each provider on a stream, ran at the first
+try; their answers were not compared with an oracle. Of 14 mistakes made on purpose, 12 were refused at submission with the
+right line, and one, a repeated key, failed its iteration with the key. One passed in silence: two columns of an `update` in the
+wrong order, under their right names. So does a state column that starts as `2` and is then given `z + 0.1`. Both follow
+the rule of casting by position, which the document now warns of. It also lacked how to put the highest score first, how
+to emit only the last iteration, the name of `generate_series`' column, and that a run waits for ever for a missing batch.
