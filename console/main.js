@@ -13,7 +13,10 @@ let leaving = new AbortController();
 async function show() {
   leaving.abort();
   const { signal } = (leaving = new AbortController());
-  const drawInto = (parent) => (...children) => signal.aborted || render(parent, ...children);
+  const drawInto =
+    (parent) =>
+    (...children) =>
+      signal.aborted || render(parent, ...children);
   const page = { signal, draw: drawInto(view), drawHeading: drawInto(heading) };
   try {
     const place = Place.current();

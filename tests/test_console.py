@@ -8,7 +8,7 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 import oracle
-from harness import Cluster, baton
+from harness import Cluster, baton, load_cases
 from harness.command import PATIENCE_S, ROOT
 from harness.feed import FedRun
 from harness.secured import SecuredCluster
@@ -200,3 +200,23 @@ def test_a_token_is_asked_for_and_an_outage_is_waited_out(page, tmp_path):
         expect(page.locator("#trouble")).to_be_empty()
         page.get_by_role("button", name="Sign out").click()
         expect(page.get_by_label("Token")).to_be_visible()
+
+
+def test_every_tab_copes_with_workflows_of_other_shapes(page, cluster, tmp_path):
+    for case in load_cases("loop", "failing")[::4]:
+        look_at_every_tab(page, cluster, case, tmp_path / case.name)
+
+
+def look_at_every_tab(page, cluster, case, folder):
+    run = cluster.submit(*case.write(folder))
+    cluster.command("results", run, "--out", folder / "out", "--follow", check=False)
+    for place in ("graph", "graph?part=once", "state", "rules", "queue"):
+        page.goto("about:blank")
+        page.goto(address(cluster, f"runs/{run}/{place}"))
+        expect(page.locator("#view .card").first).to_be_visible()
+        assert page.locator("#view .bad").all_inner_texts() == [], (case.name, place)
+        assert not re.search(r'="[^"]*(NaN|Infinity|undefined)', page.inner_html("#view")), (case.name, place)
+    if page.locator("tr.clickable").count():
+        page.locator("tr.clickable").last.click()
+        expect(page.locator("aside")).to_contain_text(re.compile("saved version|cannot|no value"))
+        assert page.locator("aside .history").count() == 1, (case.name, page.inner_text("aside"))

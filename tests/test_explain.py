@@ -76,7 +76,7 @@ def test_a_running_run_is_explained_through_a_pause_and_the_death_of_its_lead(tm
         assert covered() == (1, 3, 3)
         cluster.command("resume", run.id)
         status = run.advance(5)
-        # Until it heard of the pause, the first epoch may have done versions 4 and 5 too, though it could not save them.
+        # Until it heard of the pause, the first epoch may have done versions 4 and 5 too, without saving them.
         assert covered() in [(1, versions, 3) for versions in (5, 6, 7)]
 
         # With a third of its workers gone, the run is planned anew.

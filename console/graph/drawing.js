@@ -31,8 +31,14 @@ export function drawing(view) {
     "svg.graph",
     { viewBox: `${-MARGIN} ${-top} ${width} ${height}`, width: shownWidth, class: view.isLive && "live" },
     s("g", hasBackEdge && backEdge(loopEnd, sources, 22 - top)),
-    s("g", links.map((link) => drawLink(link, view, slow))),
-    s("g", nodes.map((node) => (node.stage ? drawStage(node, view, busiest, slow) : drawEnd(node)))),
+    s(
+      "g",
+      links.map((link) => drawLink(link, view, slow)),
+    ),
+    s(
+      "g",
+      nodes.map((node) => (node.stage ? drawStage(node, view, busiest, slow) : drawEnd(node))),
+    ),
     s("g", view.isLive && links.map(drawMarkers)),
   );
 }

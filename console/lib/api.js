@@ -26,10 +26,13 @@ export async function get(path, query, signal) {
   }
 }
 
-/** Does `work` again and again, until it gives false or the user leaves. A tab that no one sees asks for nothing. */
+/**
+ * Does `work` again and again, until it gives false or the user leaves. The gap is a number, or a function that gives
+ * one. A tab that no one sees asks for nothing.
+ */
 export async function poll(gapMs, signal, work) {
   while ((await work()) !== false) {
-    do await sleep(gapMs, signal);
+    do await sleep(typeof gapMs === "function" ? gapMs() : gapMs, signal);
     while (document.hidden);
   }
 }

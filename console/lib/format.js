@@ -18,7 +18,9 @@ export function text(value) {
   if (value === null || value === undefined) return "NULL";
   if (Array.isArray(value)) return `[${value.map(text).join(", ")}]`;
   if (typeof value !== "object") return String(value);
-  return `{${Object.entries(value).map(([name, field]) => `${name}: ${text(field)}`).join(", ")}}`;
+  return `{${Object.entries(value)
+    .map(([name, field]) => `${name}: ${text(field)}`)
+    .join(", ")}}`;
 }
 
 /** Ascending versions as `[first, last]` of each unbroken stretch. */

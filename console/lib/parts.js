@@ -18,9 +18,16 @@ export function progress({ phase, saved_version, iterations }) {
 
 /** `columns` are `[title, cell of a row, class]`. */
 export function table(columns, rows, attributesOf = () => ({})) {
-  const head = h("tr", columns.map(([title, , kind]) => h("th", { class: kind }, title)));
+  const head = h(
+    "tr",
+    columns.map(([title, , kind]) => h("th", { class: kind }, title)),
+  );
   const line = (row, position) =>
-    h("tr", attributesOf(row, position), columns.map(([, cell, kind]) => h("td", { class: kind }, cell(row, position))));
+    h(
+      "tr",
+      attributesOf(row, position),
+      columns.map(([, cell, kind]) => h("td", { class: kind }, cell(row, position))),
+    );
   return h("div.scroll", h("table", h("thead", head), h("tbody", rows.map(line))));
 }
 
@@ -36,13 +43,20 @@ export function dataTable(names, rows, attributesOf) {
 
 /** Links, of which one is the current. `choices` are `[title, place, whether it is current]`. */
 export const switcher = (choices) =>
-  h("nav.switcher", choices.map(([title, place, is]) => h("a", { href: place.href, "aria-current": is }, title)));
+  h(
+    "nav.switcher",
+    choices.map(([title, place, is]) => h("a", { href: place.href, "aria-current": is }, title)),
+  );
 
 /** A saved version, by number or by a step. `placeOf` says where each is shown. */
 export function versionPicker(label, version, newest, placeOf) {
   const go = (wanted) => placeOf(Math.max(1, Math.min(newest, Math.round(wanted) || 1))).go();
   const step = (by, sign, name) =>
-    h("button", { onclick: () => go(version + by), disabled: version + by < 1 || version + by > newest, title: name }, sign);
+    h(
+      "button",
+      { onclick: () => go(version + by), disabled: version + by < 1 || version + by > newest, title: name },
+      sign,
+    );
   const onchange = (event) => go(event.target.valueAsNumber);
   return h(
     "span.picker",

@@ -44,12 +44,19 @@ export function plot(lines, pointed, point) {
     "svg.plot",
     { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, onpointermove, onpointerleave: () => point(undefined) },
     s("g", ticks(low, high).map(gridLine)),
-    s("g", versionTicks.map((tick) => s("text.small.middle", { x: x(tick), y: BOTTOM + 18 }, `v${tick}`))),
+    s(
+      "g",
+      versionTicks.map((tick) => s("text.small.middle", { x: x(tick), y: BOTTOM + 18 }, `v${tick}`)),
+    ),
     s("g", lines.map(path)),
     value === undefined && lines.length <= HUES && s("text.small.right", { x: RIGHT, y: 14 }, lines.map(legend)),
     value !== undefined && [
       s("circle.spot", { cx: x(pointed.version), cy: y(value), r: 4 }),
-      s("text.readout.right", { x: RIGHT, y: 14 }, `${lines[pointed.line].name} in version ${pointed.version}: ${value}`),
+      s(
+        "text.readout.right",
+        { x: RIGHT, y: 14 },
+        `${lines[pointed.line].name} in version ${pointed.version}: ${value}`,
+      ),
     ],
   );
 }

@@ -10,7 +10,7 @@ import { card, empty, switcher } from "../lib/parts.js";
 
 const MAX_CHIPS = 6;
 /** Each look calls every worker of the run, so a wide run is looked at less often. */
-const gapMs = (status) => Math.max(400, 3 * status.workers.length);
+const gapMs = ({ phase, workers }) => Math.max(phase === "running" ? 400 : 1500, 3 * workers.length);
 
 export async function graph({ place, signal, draw, live }) {
   const trends = new Trends();
@@ -42,18 +42,22 @@ export async function graph({ place, signal, draw, live }) {
     );
   };
 
-  await poll(gapMs(live.status), signal, async () => {
-    try {
-      explanation = await get(["runs", place.run, "explain"], {}, signal);
-    } catch (error) {
-      if (!(error instanceof Refusal)) throw error;
-      draw(h("div.card", empty(error.message)));
-      return !hasEnded(live.status);
-    }
-    trends.add(explanation, performance.now() / 1e3);
-    redraw();
-    return !hasEnded(explanation.status);
-  });
+  await poll(
+    () => gapMs(live.status),
+    signal,
+    async () => {
+      try {
+        explanation = await get(["runs", place.run, "explain"], {}, signal);
+      } catch (error) {
+        if (!(error instanceof Refusal)) throw error;
+        draw(h("div.card", empty(error.message)));
+        return !hasEnded(live.status);
+      }
+      trends.add(explanation, performance.now() / 1e3);
+      redraw();
+      return !hasEnded(explanation.status);
+    },
+  );
 }
 
 function summary(explanation, when) {

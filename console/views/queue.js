@@ -22,22 +22,35 @@ export async function queue({ place, signal, draw, live, tables }) {
   const clickable = (row) => {
     const onclick = () => here.with({ why: keyOf(row) }).go();
     const onkeydown = (event) => event.key === "Enter" && onclick();
-    return keyOf(row) ? { class: ["clickable", keyOf(row) === place.query.why && "selected"], tabindex: 0, onclick, onkeydown } : {};
+    return keyOf(row)
+      ? { class: ["clickable", keyOf(row) === place.query.why && "selected"], tabindex: 0, onclick, onkeydown }
+      : {};
   };
-  const sinks = tables.sinks.map(({ name }) => [name, new Place(place.run, "queue", { sink: name, version }), name === sink.name]);
+  const sinks = tables.sinks.map(({ name }) => [
+    name,
+    new Place(place.run, "queue", { sink: name, version }),
+    name === sink.name,
+  ]);
   const rows = () =>
     page.rows.length
       ? dataTable(page.columns, page.rows, clickable)
       : empty(`Version ${version} gave this sink no ${page.total ? "more " : ""}rows.`);
   const why = place.query.why ? { key: place.query.why, appearances: [] } : undefined;
   const redraw = () => {
-    const picker = versionPicker("Version", version, live.status.saved_version, (picked) => here.with({ version: picked }));
+    const picker = versionPicker("Version", version, live.status.saved_version, (picked) =>
+      here.with({ version: picked }),
+    );
     draw(
       h("div.toolbar", sinks.length > 1 && switcher(sinks), picker, finder(sink, here)),
       h(
         "div.review",
         { class: why && "with-why" },
-        card(sink.name, pager(here, offset, page), rows(), h("p.card-foot.quiet", "Click a row to see why it is here.")),
+        card(
+          sink.name,
+          pager(here, offset, page),
+          rows(),
+          h("p.card-foot.quiet", "Click a row to see why it is here."),
+        ),
         why && whyCard(why, here, version),
       ),
     );

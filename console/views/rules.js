@@ -47,7 +47,11 @@ function ruleSetCard({ name, columns }, before, after) {
   const tally = (change) => `${all.filter((pair) => pair.change === change).length} ${change}`;
   const limit = all.length > MAX_RULES ? [`the first ${MAX_RULES} are shown`] : [];
   const summary = [...["added", "removed", "changed", "unchanged"].map(tally), ...limit].join(" · ");
-  return card(name, h("span.quiet", summary), table(heads, all.slice(0, MAX_RULES), (pair) => ({ class: pair.change })));
+  return card(
+    name,
+    h("span.quiet", summary),
+    table(heads, all.slice(0, MAX_RULES), (pair) => ({ class: pair.change })),
+  );
 }
 
 /** Of a text, only the words between a common start and a common end are marked. */

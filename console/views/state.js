@@ -21,22 +21,28 @@ export async function state({ place, signal, draw, live, tables }) {
   let from = Math.max(1, live.status.saved_version - MAX_VERSIONS + 1);
   let cards = () => [];
   const redraw = () => draw(cards({ pointed, redraw }));
-  await poll(GAP_MS, signal, async () => {
-    const { status, versions } = await get(["runs", place.run, "state"], { from }, signal);
-    if (versions.length) {
-      const room = Math.min(MAX_VERSIONS, Math.ceil(MAX_HISTORY_ROWS / rowsIn(versions.at(-1))));
-      history = [...history, ...versions].slice(-room);
-      from = versions.at(-1).version + 1;
-      // What would only be dropped again is not fetched.
-      if (from <= status.saved_version - room) [history, from] = [[], status.saved_version - room + 1];
-      if (history.length) {
-        const prepared = tables.state.map((outline) => tableCard(outline, history));
-        cards = (pointer) => prepared.map((make) => make(pointer));
-        redraw();
+  let isBehind = false;
+  await poll(
+    () => (isBehind ? 0 : GAP_MS),
+    signal,
+    async () => {
+      const { status, versions } = await get(["runs", place.run, "state"], { from }, signal);
+      if (versions.length) {
+        const room = Math.min(MAX_VERSIONS, Math.ceil(MAX_HISTORY_ROWS / rowsIn(versions.at(-1))));
+        history = [...history, ...versions].slice(-room);
+        from = versions.at(-1).version + 1;
+        // What would only be dropped again is not fetched.
+        if (from <= status.saved_version - room) [history, from] = [[], status.saved_version - room + 1];
+        if (history.length) {
+          const prepared = tables.state.map((outline) => tableCard(outline, history));
+          cards = (pointer) => prepared.map((make) => make(pointer));
+          redraw();
+        }
       }
-    }
-    return !hasEnded(status) || from <= status.saved_version;
-  });
+      isBehind = from <= status.saved_version;
+      return isBehind || !hasEnded(status);
+    },
+  );
 }
 
 /** Works out the lines once, and gives what draws them: that is done again whenever the pointer moves. */

@@ -12,11 +12,15 @@ const RULE_COLUMNS = ["rule_id", "weight", "predicate"];
 /** Fills `why` in, a stretch of versions at a time, through those that were saved when it began. */
 export async function search(why, sinkPath, signal, redraw) {
   try {
-    for (let from = 1; !why.isDone; ) {
+    for (let from = 1; !why.isDone;) {
       const { status, key, appearances, next } = await get([...sinkPath, "why"], { key: why.key, from }, signal);
       why.goal ??= status.saved_version;
       why.title = key.map((term) => term.join(" ")).join(", ");
-      Object.assign(why, { appearances: why.appearances.concat(appearances), searched: next - 1, isDone: next > why.goal });
+      Object.assign(why, {
+        appearances: why.appearances.concat(appearances),
+        searched: next - 1,
+        isDone: next > why.goal,
+      });
       from = next;
       redraw();
     }
@@ -79,7 +83,14 @@ function inForce({ name, matched_by, hits, table: { columns, rows, total } }) {
   ];
   const mark = (_, position) => ({ class: hits !== null && (position < hits ? "hit" : "unchanged") });
   return [
-    h("h3", `${name} in force`, h("span.quiet", notes.filter(Boolean).map((note) => ` · ${note}`))),
+    h(
+      "h3",
+      `${name} in force`,
+      h(
+        "span.quiet",
+        notes.filter(Boolean).map((note) => ` · ${note}`),
+      ),
+    ),
     isRuleSet ? dataTable(RULE_COLUMNS, rows, mark) : fieldsOrTable({ columns, rows }),
   ];
 }
@@ -87,5 +98,8 @@ function inForce({ name, matched_by, hits, table: { columns, rows, total } }) {
 /** A single row would be too wide for the panel. */
 function fieldsOrTable({ columns, rows }) {
   if (rows.length !== 1) return dataTable(columns, rows);
-  return h("dl.facts", columns.map((name) => h("div", h("dt", name), h("dd", text(rows[0][name])))));
+  return h(
+    "dl.facts",
+    columns.map((name) => h("div", h("dt", name), h("dd", text(rows[0][name])))),
+  );
 }

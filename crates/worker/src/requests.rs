@@ -142,6 +142,9 @@ impl Worker {
         let record = self.change(id, terms, |record| record.control(control)).await?;
         if record.wants_lead() {
             lead::consider(&self.0, id);
+        } else if record.phase.has_ended() {
+            // A run that was paused has no lead to do it.
+            crate::meter::archive(&self.0, id);
         }
         Ok(self.show(&record).await)
     }

@@ -64,6 +64,10 @@ pub async fn up(args: UpArgs, format: Format) -> Result<()> {
     if labels.iter().all(|&label| label == labels[0]) {
         show::note("there is only one machine label, so runs will pause until a worker with another joins");
     }
+    if let Some(worker) = cluster.file.with_role(Role::Worker).next() {
+        let scheme = if cluster.file.secured.is_some() { "https" } else { "http" };
+        show::note(format_args!("the console is at {scheme}://{}/", worker.node.address));
+    }
     let (path, workers) = (cluster.path(), labels.len());
     let text = format!(
         "ready, with {} ({} started); use --cluster {}",

@@ -7,7 +7,7 @@ use baton_protocol::{
     Version,
     explanation::{self, Edge, Effort, Explanation, Part, Progress, Stage, Step, When},
     record::RunRecord,
-    view::Refusal,
+    view::{Phase, Refusal},
 };
 
 use super::{
@@ -31,7 +31,7 @@ impl Worker {
         let Some(reading) = reading_of(node, record).await.map_err(unavailable)? else {
             return Err(match record.epoch {
                 0 => Refusal::NotFound(format!("run {id} has not begun, so it has no figures yet")),
-                _ if record.wants_lead() => Refusal::Unavailable(format!("run {id} is between two epochs")),
+                _ if record.phase == Phase::Running => Refusal::Unavailable(format!("run {id} is between two epochs")),
                 _ => Refusal::NotFound(format!("run {id} has no figures: its workers were restarted or are away")),
             });
         };
