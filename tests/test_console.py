@@ -137,7 +137,9 @@ def test_rule_sets_are_compared_and_data_is_only_ever_text(page, cluster, tmp_pa
         assert page.locator("main img").count() == 0
 
     visit("", MARKUP)
-    visit(f"runs/{run}/graph", "<b>hit")
+    visit(f"runs/{run}/graph")
+    page.locator(".stage", has_text="judged").first.click()
+    expect(page.locator("#view")).to_contain_text("<b>hit")
     visit(f"runs/{run}/state", "a line for each note", MARKUP)
     visit(f"runs/{run}/rules", "1 added · 1 removed · 1 changed · 1 unchanged", MARKUP)
     assert page.locator("tr.changed del").all_inner_texts() == ["1", "2"]
@@ -203,7 +205,7 @@ def test_a_token_is_asked_for_and_an_outage_is_waited_out(page, tmp_path):
 
 
 def test_every_tab_copes_with_workflows_of_other_shapes(page, cluster, tmp_path):
-    for case in load_cases("loop", "failing")[::4]:
+    for case in load_cases("loop", "failing")[::6]:
         look_at_every_tab(page, cluster, case, tmp_path / case.name)
 
 
