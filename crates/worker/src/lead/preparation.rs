@@ -122,9 +122,8 @@ impl Preparation<'_> {
         let mut splits = Vec::new();
         for &input in inputs {
             let files = &self.submission.inputs[input].files;
-            let split_bytes = files.iter().map(|file| file.bytes).sum::<u64>() / SPLITS;
-            let of_input =
-                baton_connectors::split(files, split_bytes.clamp(self.start.tuning.min_split_bytes, MAX_SPLIT_BYTES));
+            let split_bytes = self.split_bytes(stage, files.iter().map(|file| file.bytes).sum(), wanted);
+            let of_input = baton_connectors::split(files, split_bytes);
             splits.extend(of_input.into_iter().map(|split| (split_key(self.plan, input, &split), input, split)));
         }
         let kept: Vec<_> = (0..self.own.len()).map(|rank| self.kept_splits(rank, wanted)).collect();
@@ -152,6 +151,16 @@ impl Preparation<'_> {
             }
         }
         must_run
+    }
+
+    /// Whoever reads a split that goes to every worker sends it as many times. So all workers get a piece of such an
+    /// input, unless its splits are kept: twenty senders would each have gigabytes for a crew of hundreds.
+    fn split_bytes(&self, stage: StageId, input_bytes: u64, wanted: &[Target]) -> u64 {
+        let least = self.start.tuning.min_split_bytes;
+        let usual = (input_bytes / SPLITS).clamp(least, MAX_SPLIT_BYTES);
+        let is_broadcast = self.plan.edges.iter().any(|edge| edge.from == stage && edge.route == Route::Broadcast);
+        let is_kept = wanted.iter().any(|to| matches!(*to, Target::Table(table) if is_split_wise(self.plan, table)));
+        if is_broadcast && !is_kept { usual.min(input_bytes.max(least).div_ceil(self.own.len() as u64)) } else { usual }
     }
 
     /// The splits that a worker need not read, as it has their rows for everything that is wanted.
