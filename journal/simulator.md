@@ -1,0 +1,60 @@
+# The simulator, and what it found
+
+**Problem.** Real processes cannot be killed between two chosen instructions, do not lose unsynced writes, and do not fail
+the same way twice. `crates/sim` runs the real worker on one thread, with a paused clock, and draws the order of all
+tasks, every delay and every fault from a seed. Its checkers see what clients get, what the catalog is told and what is
+on the disks. A seed has 2 to 8 machines, a few runs and up to 14 overlapping faults, and takes about 0.2 s of a core.
+
+It does not run etcd, its launcher, HTTP or the real client. Those are left to `tests/faults`.
+
+## The long run
+
+`cargo run --release --example simulate -- 0 --count 20000 --threads 6`, run as slices of a thousand. The code was that of
+b4f1cc6 without the five commits from 8a8bd90 to b2dc52c, which landed while it ran.
+
+Seeds 0 to 5,999 have been run, and none failed.
+
+## What it found
+
+These came from the sweeps before that one, over 34,000 seeds on several commits. None gave a wrong row. Any change to the
+code changes what a seed does, so a fix is not shown by its seed passing, but only by later sweeps.
+
+| what happened | mended by |
+| --- | --- |
+| A run was submitted with no keeper in reach, or with the only disk full. Then the catalog was lost, and the submission with it, so even a finished run could never be read | A submission is accepted only once a worker has fsynced it, and whoever holds a run's head also takes a copy |
+| One worker paused a run and another resumed it. To the second, the record looked as it had last seen it, so no witness was told. After the catalog went back, the run was paused for good | Every order is news |
+| A cancel was accepted by a catalog that had gone back. Then a witness returned with one more version, and the run was running again | Bringing the catalog forward keeps later orders, and just after a restart an order waits for all witnesses |
+| A client was told that a run was gone before any witness had the tombstone, and the run came back | That answer waits for the witnesses too |
+| A resume was acknowledged with the record's old sequence number, so it was no news, and no witness was waited for | It answers with the record as written |
+| After the catalog went back, an epoch's number was used again, and a worker that remembered the first use removed the second's files | A worker reads the catalog, and so brings it forward, before it removes anything |
+| A lead that was cut off from the catalog was replaced and never heard of it. It kept its seat, and the queue stood still | It asks the witnesses |
+| With one machine left, a resumed run was `queued` for some seconds with no reason | It gives one |
+
+All but the last two need a catalog that goes back in time; see [a-catalog-that-forgets.md](a-catalog-that-forgets.md), which also
+has a bug that the simulator missed and a fault test found. Runs that were stuck while one machine's fault lasted had been
+reported before there was a queue. That did not come up again in these sweeps, and we do not know which change mended it.
+
+Twice the checker was wrong. It wanted a cancelled run's carried rows to be computed again when every copy was lost, though
+nothing will ever read them; it still wants two copies while there is one. And when a lost checkpoint was made again to the
+same bytes, it went on guarding the files of the one before.
+
+## The checks can fail
+
+`crates/sim/planted/run` applies each patch in turn, and runs seeds 0 to 299, which are those of every test run. The first
+four rows were run at 85f1098, and the others at 59ba882.
+
+| planted bug | seeds that fail, and the check | fault test |
+| --- | --- | --- |
+| both copies on one machine | 67: promise 3 | caught by `test_nothing_is_saved_or_released_before_a_second_machine_has_synced` |
+| a carried update replayed twice | 25: promise 2 | caught by `test_a_worker_is_killed` |
+| a neighbour's version applied | 300: promise 1 | caught by `test_a_worker_is_killed`, already in its run without faults |
+| files removed too early | 50: promise 3 | |
+| release before the second fsync | 300: promise 3 | caught by the same test as the first |
+| no epoch fence on the record | 4: each version is saved once, by the epoch's lead | **not caught** by `test_a_frozen_worker_wakes_just_as_it_is_replaced` |
+| no fence on messages | 4: an assertion of the worker's | |
+| lost copies are not made again | 50: that very check, or promise 3 | |
+| a pause without a reason | 10: promise 5 | |
+| a read from the worker's memory | 89: mostly promise 4 | |
+
+No fault test was tried where the cell is empty. The fences are the thin spot: each fails only 4 seeds of 300. An old lead
+usually learns from its crew that its epoch is over, before it gets as far as writing.
