@@ -16,7 +16,8 @@ dead costs a whole recovery.
 The end that accepted acknowledges the bytes that it has read, at most every 250 ms, and keeps doing so while it works on
 a request. The end that dialled gives up after 1.5 s without progress. A burst of 500 messages and then an idle hour cost
 two packets (`a_burst_takes_one_packet_and_one_acknowledgement_and_idling_takes_none`). The price is that a peer which
-falls silent is not noticed by anybody who is not sending to it.
+falls silent is not noticed by anybody who is not sending to it. In a large fleet the 1.5 s grows: see
+[mesh-or-grid.md](mesh-or-grid.md).
 
 Silence is counted in ticks, and a tick that comes late starts the count again. So a node that was itself paused does not
 wake up and blame everybody. The test for that found a plain timeout left in the wait for the hello, which did just that.

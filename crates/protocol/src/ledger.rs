@@ -180,6 +180,19 @@ impl<S: Clone, O> Ledger<S, O> {
 mod tests {
     use super::*;
 
+    #[test]
+    fn with_relays_the_loop_waits_for_a_worker_that_is_far_behind() {
+        let mut ledger = Ledger::<_, ()>::new(2, 1, 0).with_relays(true);
+        (1..=9).for_each(|version| ledger.set_state(version, version));
+        while let Some((version, _)) = ledger.openable() {
+            ledger.open(version, false);
+            ledger.set_output(version, (), 0);
+        }
+        assert_eq!(ledger.opened, 1 + SPARE_UNFINISHED_VERSIONS);
+        ledger.checkpoint(1, 2, vec![]);
+        assert!(ledger.openable().is_some());
+    }
+
     /// Two workers, and three versions open. A state is its own number.
     fn three_in_flight() -> Ledger<Version, ()> {
         let mut ledger = Ledger::new(2, 3, 36);

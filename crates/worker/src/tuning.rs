@@ -75,7 +75,7 @@ impl Tuning {
 
     /// The defaults, but for what tests and benchmarks set: `BATON_STRATEGY` runs small data by the plans that large
     /// data gets, and `BATON_CREDIT_BYTES` shows what happens with more or less flow control.
-    /// `BATON_ROUTING` is `mesh` or `grid`, for crews of any size, and `BATON_QUIET_BYTES` moves the line between them. With a large `BATON_PACE_MS` no shard leaves a slow
+    /// `BATON_ROUTING` is `mesh` or `grid`, for crews of any size, and `BATON_QUIET_BYTES` sets `quiet_bytes`. With a large `BATON_PACE_MS` no shard leaves a slow
     /// worker.
     /// `BATON_LARGE_RUNS` is how many large runs a worker takes at once.
     pub fn from_env() -> Self {
