@@ -39,13 +39,14 @@ state:
     start: SELECT CAST(0 AS BIGINT) AS k
     next: {next}
 steps:
-  pairs: SELECT a.claim_id AS a, b.claim_id + $iteration AS b FROM claims a JOIN claims b ON a.channel = b.channel
+  pairs: SELECT a.claim_id AS a, b.claim_id + $iteration AS b FROM claims a JOIN claims b ON a.{key} = b.{key}
   out: {out}
 sinks:
   out: {{from: out, order_by: [a]}}
 """
-USUAL = {"iterations": 2, "next": "SELECT k + 1 FROM knob", "out": "SELECT k AS a FROM knob"}
+USUAL = {"iterations": 2, "key": "claim_id / 100", "next": "SELECT k + 1 FROM knob", "out": "SELECT k AS a FROM knob"}
 TOO_LARGE = {
+    "one batch": {"key": "channel", "out": "SELECT a, b FROM pairs"},
     "sink": {"out": "SELECT a, b FROM pairs"},
     "groups": {"out": "SELECT count(*) AS a FROM (SELECT a * 1000000 + b FROM pairs GROUP BY 1)"},
     "window": {"out": "SELECT max(n) AS a FROM (SELECT sum(b) OVER (ORDER BY a + b) AS n FROM pairs)"},
@@ -126,12 +127,12 @@ def peak_bytes(node):
 def test_a_run_that_outgrows_its_workers_is_paused_alone(tmp_path, data, what):
     with Cluster(tmp_path / "cluster", 2, "--memory", "600MiB") as cluster:
         office = Office(cluster, tmp_path, data)
-        office.submit("bad", "bob", BAD.format(**USUAL | TOO_LARGE[what]), data="synthetic:claims=300000")
+        office.submit("bad", "bob", BAD.format(**USUAL | TOO_LARGE[what]), data="synthetic:claims=2000000")
         office.submit("good", "ann", iterations=50)
         assert "too little room" in cluster.wait_for_phase("bad", "paused")["reason"]
         office.check("good")
         assert cluster.status("good")["epoch"] == 1
-        assert max(map(peak_bytes, cluster.nodes("worker"))) < 1200 << 20
+        assert max(map(peak_bytes, cluster.nodes("worker"))) < 800 << 20
         cluster.command("resume", "bad")
         cluster.wait_for_status("bad", "a second try", lambda status: status["epoch"] == 2 and status["reason"])
 
@@ -153,7 +154,7 @@ def test_a_step_that_would_take_days_holds_up_no_one_and_can_be_cancelled(tmp_pa
             time.sleep(0.5)
             return ticks() - before < 3
 
-        office.submit("bad", "bob", BAD.format(**USUAL | {"out": days}), data="synthetic:claims=100000")
+        office.submit("bad", "bob", BAD.format(**USUAL | {"key": "channel", "out": days}), data="synthetic:claims=100000")
         wait_for("the bad run to get going", lambda: ticks() > 200)
         office.submit("good", "bob", iterations=50)
         office.check("good")

@@ -233,7 +233,8 @@ impl Downstream<'_, '_> {
         if let Some(position) = self.position {
             self.ledger.stats[position].rows_out += output.batch.rows() as u64;
         }
-        self.ledger.sent_bytes += output.batch.bytes();
+        // They will be there twice while they are encoded.
+        self.ledger.sent_bytes += 2 * output.batch.bytes();
         self.ledger.outputs.push(output);
     }
 
