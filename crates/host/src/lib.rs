@@ -17,7 +17,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-pub use crate::{disk::claim_folder, tcp::listen};
+pub use crate::{disk::claim_folder, real::resident_bytes, tcp::listen};
 
 /// The first byte on a connection between two nodes. No HTTP request or TLS handshake begins with it.
 pub const PEER_BYTE: u8 = 0xB7;
@@ -80,6 +80,8 @@ pub trait Runtime: Send + Sync {
     fn give_way(&self);
     /// How many compute threads there are.
     fn threads(&self) -> usize;
+    /// How much memory the process really has, if the system tells.
+    fn resident_bytes(&self) -> Option<u64>;
     /// A random number.
     fn random(&self) -> u64;
     /// The time of day. It is shown to people, and decides nothing.

@@ -53,6 +53,10 @@ impl Runtime for Threads {
         self.pool.threads()
     }
 
+    fn resident_bytes(&self) -> Option<u64> {
+        resident_bytes()
+    }
+
     fn random(&self) -> u64 {
         rand::random()
     }
@@ -60,6 +64,13 @@ impl Runtime for Threads {
     fn wall_clock(&self) -> SystemTime {
         SystemTime::now()
     }
+}
+
+/// This process's resident memory, on Linux.
+pub fn resident_bytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
+    Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
 }
 
 /// A shell's usual allowance of 1,024 files is less than the connections of a large cluster.

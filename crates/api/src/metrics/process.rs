@@ -11,7 +11,7 @@ pub(super) fn add_to(page: &mut Page) {
     if let Some(seconds) = cpu_seconds() {
         page.single("process_cpu_seconds_total", "Processor time, in the kernel too.", seconds);
     }
-    if let Some(bytes) = resident_bytes() {
+    if let Some(bytes) = baton_host::resident_bytes() {
         page.single("process_resident_memory_bytes", "Resident memory.", bytes);
     }
     if let Ok(files) = fs::read_dir("/proc/self/fd") {
@@ -24,10 +24,4 @@ fn cpu_seconds() -> Option<f64> {
     // The program's name comes before these, in brackets, and may hold anything.
     let user_and_kernel = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
     Some(user_and_kernel.map(|ticks| ticks.parse::<f64>().ok()).sum::<Option<f64>>()? / TICKS_PER_SECOND)
-}
-
-fn resident_bytes() -> Option<u64> {
-    let status = fs::read_to_string("/proc/self/status").ok()?;
-    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
-    Some(line.trim_end_matches("kB").trim().parse::<u64>().ok()? << 10)
 }

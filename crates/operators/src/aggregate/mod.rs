@@ -30,8 +30,8 @@ const MOST_PARTIAL_GROUPS: usize = 32 * BATCH_ROWS;
 /// After a trial that did not pay, this many rows pass unaggregated before the next.
 const PASSING_ROWS: usize = 64 * BATCH_ROWS;
 
-/// A guess at one column of one key, with its slots in a hash table.
-const KEY_BYTES: usize = 32;
+/// A guess at one column of one key, with its slots in a hash table that is being doubled.
+const KEY_BYTES: usize = 64;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Phase {

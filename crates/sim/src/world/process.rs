@@ -64,6 +64,10 @@ impl Runtime for Process {
         self.threads
     }
 
+    fn resident_bytes(&self) -> Option<u64> {
+        None
+    }
+
     fn random(&self) -> u64 {
         self.world.chance.bits()
     }

@@ -28,24 +28,25 @@ pub(super) struct Claim {
 impl Claim {
     /// Fails if the worker has no room for so much, and this run is why.
     pub fn resize(&mut self, bytes: usize) -> Result<(), EvalError> {
-        let (own, has_grown) = (self.set(bytes as u64), bytes as u64 > self.bytes);
+        let (own, growth) = (self.set(bytes as u64), (bytes as u64).saturating_sub(self.bytes));
         self.bytes = bytes as u64;
         let node = &self.share.node;
         let least_bytes = self.share.start.tuning.least_operator_bytes;
-        if !has_grown || own <= least_bytes / 8 {
+        if growth == 0 || own <= least_bytes / 8 {
             return Ok(());
         }
         let all: Vec<_> = node.shares.lock().values().map(|share| share.allowance.0.load(Relaxed)).collect();
-        let (total, room) = (all.iter().sum(), |wanted| node.memory.make_room_for_operators(wanted).max(least_bytes));
-        if total <= room(total) || all.iter().any(|&other| other > own) {
+        // Claims are guesses, and may be out by a factor of two either way. Near the limit, the process's size decides.
+        let most: u64 = 2 * all.iter().sum::<u64>();
+        if most <= node.memory.make_room_for_operators(most).max(least_bytes) || all.iter().any(|&other| other > own) {
             return Ok(());
         }
-        Err(EvalError::NoRoom(format!(
-            "it holds {} MiB at once, and {} has {} MiB for all its runs' operators",
-            own >> 20,
-            node.config.name,
-            room(0) >> 20
-        )))
+        let (resident, budget) = (node.host.runtime.resident_bytes(), node.config.memory_bytes.max(least_bytes));
+        if resident.is_some_and(|resident| resident + growth.max(own / 2) <= budget) {
+            return Ok(());
+        }
+        let (own, name, budget) = (own >> 20, &node.config.name, node.config.memory_bytes >> 20);
+        Err(EvalError::NoRoom(format!("it has come to about {own} MiB at once, and {name} has {budget} MiB in all")))
     }
 
     /// Gives what the whole run holds.
