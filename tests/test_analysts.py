@@ -154,7 +154,9 @@ def test_a_step_that_would_take_days_holds_up_no_one_and_can_be_cancelled(tmp_pa
             time.sleep(0.5)
             return ticks() - before < 3
 
-        office.submit("bad", "bob", BAD.format(**USUAL | {"key": "channel", "out": days}), data="synthetic:claims=100000")
+        office.submit(
+            "bad", "bob", BAD.format(**USUAL | {"key": "channel", "out": days}), data="synthetic:claims=100000"
+        )
         wait_for("the bad run to get going", lambda: ticks() > 200)
         office.submit("good", "bob", iterations=50)
         office.check("good")

@@ -1,0 +1,71 @@
+# Who runs now, and where
+
+**Problem.** Every run began at once, on the worker that got its submission and others chosen by its id. So runs over the
+same claims seldom met each other's prepared tables, nothing held memory back, and no one could say who was waiting.
+There is no coordinator to ask, by choice ([who-leads-a-run.md](who-leads-a-run.md)).
+
+## Where the queue is kept
+
+Weighed, not built, but for the last.
+
+1. **On each worker**, as reservations. Runs with overlapping crews must take them in one order or deadlock, a wide run
+   needs a round with every worker, and no one knows a place in the queue.
+2. **In one key of the catalog.** Each admission and each end is a swap of that key, contended by every waiting run. A dead
+   lead's seat stays until someone takes it out.
+3. **In the runs' records.** A seat ends with its run, in the same write. But whoever decides must list the records, which
+   was already the catalog's heaviest load, and one admission changes the place of all who wait.
+4. **In the memory of one worker**, the usher: the first by name that answers. Applicants and leads repeat themselves each
+   second, and are forgotten after six.
+
+**Chosen: 4.** Admission affects only time, so it can do without agreement. Two ushers admit too much, and runs spill. A
+worker that reaches no usher is its own. Nothing is durable, so nothing can leak. Recovery does not ask. The price: a new
+usher admits no one for 1.2 s, until it has heard from every lead.
+
+## Teams
+
+Each set of data orders the workers by a hash, and that order is cut into teams of the run's width. A run gets the least
+busy team that has room, and one that has its tables may be busier by one run. Only one run prepares; others wait for its
+first version. The usher also names the lead, or all would stay where they were submitted.
+
+24 variants of calibrate, submitted together: 10 iterations, 4 million claims, 4 workers each, on 16 workers of a busy host.
+
+| | workers' processor time | their peak memory, added up |
+| --- | --- | --- |
+| crews by the run's id | 46.1 and 41.4 s | 7,194 and 7,264 MiB |
+| teams by the data | 17.9 and 18.6 s | 2,799 and 2,786 MiB |
+
+The first row is a binary of an hour earlier, so some of the difference may be other work's.
+
+We first meant the usher to remember warm crews and to form new ones from idle workers. On paper, a busy fleet then forms a
+new, cold crew whenever any 14 workers have a free slot. With a cap on their number they become a partition of the fleet,
+which a hash gives without state.
+
+## Turns
+
+- Small and large runs have separate queues, slots and memory. In one queue, the room that is kept for a large run at its
+  head would hold up every small one.
+- Analysts go round by round. Ordering by "runs that this analyst has seated" was dropped on paper: one endless run would put
+  its owner behind everyone, for ever.
+- The first run without room is counted as seated, so those behind it cannot starve it.
+- A slot counts for 30 s only. Memory cannot be waived so, and its holder goes back to the queue. That is cheap here, as it
+  is only a new epoch from the last saved version.
+
+FLEET
+
+## The catalog
+
+Every worker read every record twice in each patrol, and the list of members for each run that it first heard of. Now the
+pause between patrols grows with what the last one read, and a small entry says whether the members have changed. An index
+of live runs was the other way; it is a second key that must agree with the record through every crash. We can do without,
+as the usher notices a silent run within 3 s.
+
+`bench/catalog-load --workers 100 --finished 2000 --seconds 20`, with 120 live runs, one etcd member, a busy host, once each:
+
+| | etcd sends | its processors | writes a second |
+| --- | --- | --- | --- |
+| before | 35.5 MB/s | 2.30 | 294 |
+| after | 2.0 MB/s | 0.59 | 297 |
+
+The writes are the leads' signs of life. Checkpoints add at most 200 a second, as each lead saves less often when the usher
+says that many runs are going. The price: with 1,000 workers and 5,000 records, a patrol comes only every 3 to 6 s (by
+arithmetic), and a worker that is no witness of a deleted run may keep its files for an hour.
