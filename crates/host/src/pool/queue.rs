@@ -18,10 +18,12 @@ const SWEEP_GAP: Duration = Duration::from_secs(1);
 
 /// An analyst, and one of their runs.
 type RunId = (u64, u64);
+/// A rank, and then the order of arrival.
+type Place = (u64, u64);
 
 pub(super) struct FairQueue<Job> {
-    /// For each run that has any, by rank and then by arrival.
-    waiting: BTreeMap<RunId, BTreeMap<(u64, u64), (Turn, Job)>>,
+    /// For each run that has any.
+    waiting: BTreeMap<RunId, BTreeMap<Place, (Turn, Job)>>,
     /// Of each analyst, and of each run.
     accounts: BTreeMap<(u64, Option<u64>), Account>,
     arrivals: u64,

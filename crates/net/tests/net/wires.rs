@@ -145,6 +145,10 @@ impl Runtime for Machine {
         1
     }
 
+    fn resident_bytes(&self) -> Option<u64> {
+        None
+    }
+
     fn random(&self) -> u64 {
         0
     }
