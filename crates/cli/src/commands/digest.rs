@@ -34,7 +34,7 @@ pub fn digest(args: Args, format: Format) -> Result<()> {
         }
     }
     let digest = Digest(hasher.digest128());
-    format.answer(&json!({ "digest": digest, "rows": rows }), digest.to_string());
+    format.answer(json!({ "digest": digest, "rows": rows }), digest.to_string());
     Ok(())
 }
 
