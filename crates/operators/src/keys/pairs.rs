@@ -30,7 +30,8 @@ impl PairIds {
             // Repacking reads every pair, so once they are too sparse to index an array it is done for the last time.
             let bits = second_count.next_power_of_two().ilog2();
             let first_count = firsts.iter().chain(&known_firsts).max().map_or(0, |&last| u64::from(last) + 1);
-            let is_dense = is_dense(first_count << bits, self.expected.max(self.len() + firsts.len()));
+            // The array is made anew each time, so it must be fuller than one of plain integers.
+            let is_dense = is_dense(first_count << bits, self.expected.max(self.len() + firsts.len()) / 4);
             (self.packed, self.second_bits) = (IntIds::default(), if is_dense { bits } else { 31 });
             self.packed.expect(self.expected);
             self.insert(&mut known_firsts, &known_seconds, second_count);
