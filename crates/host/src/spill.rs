@@ -15,14 +15,16 @@ use crate::Spilled;
 
 /// A file takes no more after this, and is closed when the last of its bytes are dropped.
 const FILE_BYTES: u64 = 256 << 20;
+/// A file takes one write at a time, so threads take turns at several.
+const OPEN_FILES: usize = 4;
 /// Only whole blocks can be given back to the file system.
 const BLOCK_BYTES: u64 = 4 << 10;
 
 pub(crate) struct SpillFiles {
     /// The name that a file has while it is being created.
     path: PathBuf,
-    /// The file being filled, and its length.
-    open: Mutex<Option<(Arc<File>, u64)>>,
+    /// The files being filled, and their lengths. The one whose turn it is comes first.
+    open: Mutex<[Option<(Arc<File>, u64)>; OPEN_FILES]>,
 }
 
 struct Extent {
@@ -44,7 +46,7 @@ impl SpillFiles {
 
     fn allocate(&self, bytes: usize) -> io::Result<Extent> {
         let mut open = self.open.lock();
-        let (file, offset) = match open.take().filter(|(_, length)| *length < FILE_BYTES) {
+        let (file, offset) = match open[0].take().filter(|(_, length)| *length < FILE_BYTES) {
             Some(filling) => filling,
             None => {
                 let file = File::options().read(true).write(true).create(true).truncate(true).open(&self.path)?;
@@ -52,7 +54,8 @@ impl SpillFiles {
                 (Arc::new(file), 0)
             }
         };
-        *open = Some((file.clone(), offset + (bytes as u64).next_multiple_of(BLOCK_BYTES)));
+        open[0] = Some((file.clone(), offset + (bytes as u64).next_multiple_of(BLOCK_BYTES)));
+        open.rotate_left(1);
         Ok(Extent { file, offset, bytes })
     }
 }
@@ -94,8 +97,9 @@ mod tests {
     #[test]
     fn dropping_one_leaves_its_neighbours_whole() {
         let files = SpillFiles::new(std::env::temp_dir().join(format!("baton-spill-{}", std::process::id())));
-        let [first, second, third] = [1, 2, 3].map(|byte| files.write(&[byte; 5000]).unwrap());
-        drop(second);
-        assert_eq!([first.read().unwrap(), third.read().unwrap()], [vec![1; 5000], vec![3; 5000]]);
+        let mut spilled: Vec<_> = (0..=2 * OPEN_FILES as u8).map(|byte| files.write(&[byte; 5000]).unwrap()).collect();
+        drop(spilled.remove(OPEN_FILES));
+        let ends = [&spilled[0], &spilled[spilled.len() - 1]].map(|spilled| spilled.read().unwrap());
+        assert_eq!(ends, [vec![0; 5000], vec![2 * OPEN_FILES as u8; 5000]]);
     }
 }

@@ -18,6 +18,8 @@ const HEIRS: usize = 16;
 /// A very wide crew makes do with fewer, as each sender keeps rows waiting for every shard.
 const MOST_SHARDS: usize = 8000;
 const MOST_SHARDS_EACH: u64 = 64;
+/// A thread's own memory holds a shard of this size. Smaller ones would only multiply the pieces of each exchange.
+const SMALL_SHARD_BYTES: u64 = 12 << 20;
 /// A worker that is alive, and yet has had a part in this many setbacks, is left out for a while.
 const STRIKES_TO_SHUN: u32 = 2;
 /// A lead cannot leave itself out. After this many it lets another lead.
@@ -127,8 +129,9 @@ pub(super) fn layout(node: &Node, submission: &Submission, crew: &[Member]) -> L
     let to_spread = HEIRS.min(affordable(tuning.rows_per_spreading_shard)).min(MOST_SHARDS / crew.len());
     let shards_each = affordable(tuning.rows_per_shard).clamp(1, threads).max(to_spread / threads * threads);
     // The shards that are being worked on should take no more than half of the memory for tables.
-    let working_bytes = submission.footprint_bytes.saturating_mul(2 * threads as u64) / crew.len() as u64;
-    let to_fit = working_bytes.div_ceil(node.memory.table_bytes().max(1)).min(MOST_SHARDS_EACH) as usize;
+    let table_bytes = node.memory.table_bytes().max(1);
+    let shard_bytes = (table_bytes / 2 / threads as u64).max(SMALL_SHARD_BYTES.min(table_bytes));
+    let to_fit = (submission.footprint_bytes / crew.len() as u64).div_ceil(shard_bytes).min(MOST_SHARDS_EACH) as usize;
     Layout { homes: names(crew), shards: crew.len() * shards_each.max(to_fit), moved: BTreeMap::new() }
 }
 

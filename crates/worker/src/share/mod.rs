@@ -8,6 +8,7 @@
 //! has a current state or a current version: the only way to an operator is through that task.
 
 mod allowance;
+mod arrange;
 mod carried;
 mod effort;
 mod feedback;

@@ -13,7 +13,7 @@ use baton_protocol::{BEFORE_LOOP, Digest, Version, frame::Data};
 use bytes::Bytes;
 use futures::{
     FutureExt, TryStreamExt,
-    future::{join_all, try_join4},
+    future::{try_join_all, try_join4},
     stream::FuturesUnordered,
 };
 
@@ -195,32 +195,13 @@ impl Opened {
         for (part, stash) in self.gather(Target::Table(table), 0, share.tables.keeping(table)).await? {
             arrived[part % count].push(stash);
         }
-        let arrived = join_all(arrived.into_iter().map(|stashes| self.arranged(table, stashes))).await;
+        let arrived =
+            try_join_all(arrived.into_iter().map(|stashes| self.arranged(table, stashes)).collect::<Vec<_>>()).await?;
         let schema = &share.plan.tables[table].schema;
         let built = arrived.into_iter().map(|stashes| Stored::new(schema.clone(), stashes)).collect();
         self.keep(table, splits, &built);
         share.tables.set(table, version, self.with_kept_parts(table, built)?);
         Ok(())
-    }
-
-    /// One part's rows, in the order in which the loop reads them fastest, if there is room to sort them.
-    async fn arranged(&self, table: TableId, stashes: Vec<Arc<Stash>>) -> Vec<Arc<Stash>> {
-        let (share, keeping) = (self.share.clone(), self.share.tables.keeping(table));
-        if !share.program.arranges(table) {
-            return stashes;
-        }
-        let arrange = move || {
-            let batches: Option<Vec<_>> = stashes.iter().map(|stash| stash.in_memory().cloned()).collect();
-            let fits = |batches: &Vec<Batch>| {
-                let working_bytes: usize = batches.iter().map(|batch| 2 * batch.bytes() + 32 * batch.rows()).sum();
-                share.node.memory.has_room(working_bytes * share.node.host.runtime.threads(), keeping)
-            };
-            let Some(batches) = batches.filter(fits) else { return stashes };
-            drop(stashes);
-            let arranged = share.program.arrange(table, batches).into_iter();
-            arranged.map(|batch| share.node.memory.stash(batch, keeping)).collect()
-        };
-        self.share.compute(self.version, None, arrange).await
     }
 
     /// Puts all rows of one queue of an inlet to rest. Gives each batch with its part.
@@ -305,7 +286,7 @@ impl Opened {
         self.share.plan.edges.iter().filter(move |edge| edge.to == target).map(|edge| edge.from)
     }
 
-    fn is_read_by_the_loop(&self, table: TableId) -> bool {
+    pub fn is_read_by_the_loop(&self, table: TableId) -> bool {
         let mut stages = self.share.plan.stages.iter().filter(|stage| stage.scope != Scope::Once);
         stages.any(|stage| stage::tables_read(stage).contains(&table))
     }
