@@ -22,6 +22,11 @@ pub fn mark_select(select: &mut ast::Select) -> Result<(), Problem> {
                 let cause = format!("`{table}.*` is not supported for this side of an outer join with USING");
                 return Err(Problem::new(cause, "list the columns, or join with ON").at(table.span()));
             }
+            // DataFusion puts a shared column where the table that is first by the alphabet has it.
+            SelectItem::Wildcard(options) if joins.is_natural && !joins.tables.is_sorted_by_key(|table| &table.0) => {
+                let cause = "`*` is not supported for this NATURAL join";
+                return Err(Problem::new(cause, "list the columns, or join with USING").at(options.span()));
+            }
             SelectItem::Wildcard(options) if options == Default::default() && !joins.is_opaque => {
                 items.extend(joins.wildcards())
             }
