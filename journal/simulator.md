@@ -12,7 +12,9 @@ It does not run etcd, its launcher, HTTP or the real client. Those are left to `
 `cargo run --release --example simulate -- 0 --count 20000 --threads 6`, run as slices of a thousand. The code was that of
 b4f1cc6 without the five commits from 8a8bd90 to b2dc52c, which landed while it ran.
 
-Seeds 0 to 5,999 have been run, and none failed.
+None of the 20,000 failed. They had 86,793 runs, 171,579 faults and 506,097 commits, in 162 simulated hours and 16 real
+minutes. In 62 runs the catalog and every witness in reach had forgotten the run, which the checker allows only when
+the catalog went back amid other faults. The sweep before, at 59ba882, failed 4 of 12,000 seeds, by three bugs.
 
 ## What it found
 
