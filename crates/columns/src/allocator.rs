@@ -196,7 +196,7 @@ fn layout_of(class: usize) -> Layout {
         None => (16 * (class + 1), 16),
         Some(large) => {
             let size = (5 + large % 4) << (large / 4 + SMALL_BITS as usize - 2);
-            (size, if size % PAGE_BYTES == 0 { PAGE_BYTES } else { LARGE_ALIGNMENT })
+            (size, if size.is_multiple_of(PAGE_BYTES) { PAGE_BYTES } else { LARGE_ALIGNMENT })
         }
     };
     // SAFETY: the alignment is a power of two, and the size is small.

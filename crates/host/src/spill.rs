@@ -23,9 +23,12 @@ const BLOCK_BYTES: u64 = 4 << 10;
 pub(crate) struct SpillFiles {
     /// The name that a file has while it is being created.
     path: PathBuf,
-    /// The files being filled, and their lengths. The one whose turn it is comes first.
-    open: Mutex<[Option<(Arc<File>, u64)>; OPEN_FILES]>,
+    /// The one whose turn it is comes first.
+    open: Mutex<[Option<OpenFile>; OPEN_FILES]>,
 }
+
+/// A file that is being filled, and its length.
+type OpenFile = (Arc<File>, u64);
 
 struct Extent {
     file: Arc<File>,

@@ -26,6 +26,7 @@ pub(super) fn from_ints(column: &Column) -> Option<Column> {
     Some(Column::from_floats(floats, column.nulls().cloned()))
 }
 
+#[expect(clippy::redundant_closure, reason = "only a closure can be marked to be inlined into the vectorised loop")]
 pub(super) fn function(name: &str, arguments: &[Column]) -> Option<Column> {
     match (name, arguments) {
         ("abs", [x]) => map(x, f64::abs),
@@ -65,6 +66,7 @@ pub(super) fn function(name: &str, arguments: &[Column]) -> Option<Column> {
     }
 }
 
+#[expect(clippy::redundant_closure, reason = "only a closure can be marked to be inlined into the vectorised loop")]
 fn power(bases: &Column, exponents: &Column) -> Option<Column> {
     let (x, y, rows) = (Operand::float(bases)?, Operand::float(exponents)?, bases.rows());
     let mut powers = simd::zip(

@@ -22,8 +22,10 @@ pub struct RuleCache {
     parser: Arc<dyn PredicateParser>,
     state_names: Vec<String>,
     /// One for each scope in the workflow.
-    scopes: Mutex<HashMap<Arc<[ScopeColumn]>, Arc<Mutex<Parsed>>>>,
+    scopes: Mutex<HashMap<Columns, Arc<Mutex<Parsed>>>>,
 }
+
+type Columns = Arc<[ScopeColumn]>;
 
 /// Predicates by their text. When the newer generation is full the older is dropped, so that one in use stays.
 #[derive(Debug, Default)]

@@ -78,7 +78,7 @@ pub(crate) fn whole_results(
     if factor != i256::ONE {
         sums = sums.iter().map(|sum| sum.checked_mul(factor)).collect::<Option<_>>().ok_or_else(overflow)?;
     }
-    sums.iter_mut().zip(counts.into_iter().flatten()).for_each(|(sum, &count)| *sum = *sum / i256::from(count.max(1)));
+    sums.iter_mut().zip(counts.into_iter().flatten()).for_each(|(sum, &count)| *sum /= i256::from(count.max(1)));
     let exact = Decimal256Array::new(sums.into(), nulls).with_data_type(DataType::Decimal256(76, result_scale));
     exact
         .validate_decimal_precision(<Decimal256Type as arrow::datatypes::DecimalType>::MAX_PRECISION)
