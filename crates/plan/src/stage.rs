@@ -295,4 +295,20 @@ impl Stage {
         let table = |pipe: &Pipe| if let Operator::Join(table, _) = pipe.operator { Some(table) } else { None };
         self.operators().into_iter().filter_map(table).collect()
     }
+
+    /// The same, and its source if that is a table.
+    pub fn tables_read(&self) -> Vec<TableId> {
+        let mut tables = self.lookups();
+        if let Source::Table(table) = self.source {
+            tables.push(table);
+        }
+        tables
+    }
+}
+
+impl Plan {
+    /// The tables that the loop and `until` read. One may come more than once.
+    pub fn tables_read_in_loop(&self) -> impl Iterator<Item = TableId> {
+        self.stages.iter().filter(|stage| stage.scope != Scope::Once).flat_map(Stage::tables_read)
+    }
 }

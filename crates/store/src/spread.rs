@@ -7,10 +7,16 @@ use baton_host::Host;
 use baton_protocol::{
     Digest,
     checkpoint::{FileName, RunKey},
+    codec,
     copies::{Copies, DURABLE_COPIES, Member, WANTED_COPIES, keepers},
 };
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, future::select_ok, stream::FuturesUnordered};
+use futures::{
+    FutureExt, StreamExt,
+    future::{select_ok, try_join_all},
+    stream::FuturesUnordered,
+};
+use serde::de::DeserializeOwned;
 use tokio::{
     sync::oneshot,
     time::{sleep, timeout},
@@ -99,6 +105,14 @@ impl Store {
                 _ => {}
             }
         }
+    }
+
+    /// Reads something that was saved in these files, or names one that no member in reach can supply.
+    pub async fn load<T: DeserializeOwned>(&self, run: &RunKey, files: &[FileName]) -> Result<T, FileName> {
+        let parts: Vec<Bytes> =
+            try_join_all(files.iter().map(async |&file| self.get(run, file).await.ok_or(file))).await?;
+        let decoded = if let [only] = &parts[..] { codec::decode(only) } else { codec::decode(&parts.concat()) };
+        decoded.map_err(|_| files[0])
     }
 
     /// Sees to it that the first machines in reach have these files of one group, which this worker has. Gives on how

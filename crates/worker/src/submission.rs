@@ -1,31 +1,18 @@
-//! A submitted workflow with its pinned inputs. It cannot be made again, so it is kept in the catalog, with a spare
-//! copy beside the run's checkpoint.
+//! A submitted workflow with its pinned inputs.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use baton_catalog::{Catalog, Unavailable};
 use baton_connectors::{File, InputError, Snapshot};
 use baton_plan::Graph;
 use baton_protocol::{
-    Digest,
     admission::Demand,
-    codec,
-    record::RunRecord,
     view::{Mistake, NamedTable, Refusal, SavedVersion, Submit},
 };
 use baton_sql::{InputFacts, InputPath, Workflow};
-use baton_store::Store;
-use bytes::Bytes;
-use futures::future::{join, try_join_all};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{Tuning, admission, cluster::WITNESS_PATIENCE, ipc};
-
-/// A value in the catalog is at most 1 MiB, and the list of a large input's files is more.
-const CHUNK_BYTES: usize = 512 << 10;
-const MAX_CACHED: usize = 128;
+use crate::{Tuning, admission, ipc};
 
 /// Checks a workflow against the inputs under the data root, as a submission would.
 pub fn check(workflow: &str, data: &str) -> Result<Arc<Graph>, Refusal> {
@@ -127,93 +114,4 @@ impl Submission {
         let footprint_bytes = baton_plan::footprint_bytes(&graph);
         Ok((Self { definition, inputs, rows, demand, footprint_bytes, columns, nonce }, graph))
     }
-}
-
-/// The submissions in the catalog, and those that this worker has used lately.
-pub(crate) struct Submissions {
-    catalog: Arc<dyn Catalog>,
-    store: Store,
-    cache: Mutex<VecDeque<(Digest, Arc<Submission>)>>,
-}
-
-impl Submissions {
-    pub fn new(catalog: Arc<dyn Catalog>, store: Store) -> Self {
-        Self { catalog, store, cache: Mutex::default() }
-    }
-
-    /// Writes a submission, which is given with its encoded form, for the record that is about to name it. The spare
-    /// copy comes before the record, as the record's witnesses may bring it back to a catalog that has lost the rest.
-    pub async fn save(&self, record: &RunRecord, submission: Submission, bytes: &Bytes) -> Result<(), String> {
-        let digest = record.facts.submission;
-        let spare = self.store.put_somewhere(&record.run, record.submission_file(), bytes.clone(), WITNESS_PATIENCE);
-        let (written, spare) = join(self.write(digest, bytes), spare).await;
-        written.map_err(|error| error.to_string())?;
-        if spare.is_err() {
-            let _ = self.remove(digest).await;
-            return Err("no worker in reach can write the submission to its disk".into());
-        }
-        self.remember(digest, submission);
-        Ok(())
-    }
-
-    pub async fn load(&self, record: &RunRecord) -> Result<Arc<Submission>, String> {
-        let digest = record.facts.submission;
-        if let Some((_, submission)) = self.cache.lock().iter().find(|(cached, _)| *cached == digest) {
-            return Ok(submission.clone());
-        }
-        let bytes = match self.read(digest).await.map_err(|error| error.to_string())? {
-            Some(bytes) => Some(bytes),
-            None => self.store.get(&record.run, record.submission_file()).await,
-        };
-        let bytes = bytes.ok_or("the catalog has lost the submission, and no worker in reach has a copy")?;
-        let submission = codec::decode(&bytes).map_err(|_| "it was submitted to another release of Baton")?;
-        Ok(self.remember(digest, submission))
-    }
-
-    /// Its encoded form, if the catalog has all of it.
-    pub async fn read(&self, digest: Digest) -> Result<Option<Bytes>, Unavailable> {
-        let chunks = self.catalog.list(&prefix(digest)).await?;
-        let bytes = Bytes::from(Vec::from_iter(chunks.iter().map(|chunk| &chunk.value[..])).concat());
-        Ok(Some(bytes).filter(|bytes| Digest::of(bytes) == digest))
-    }
-
-    /// Puts the spare copy into the catalog, if that has lost the submission.
-    pub async fn restore(&self, record: &RunRecord) -> Result<(), Unavailable> {
-        let digest = record.facts.submission;
-        if self.catalog.get(&chunk_key(digest, 0)).await?.is_none()
-            && let Some(spare) = self.store.get(&record.run, record.submission_file()).await
-        {
-            self.write(digest, &spare).await?;
-        }
-        Ok(())
-    }
-
-    pub async fn remove(&self, digest: Digest) -> Result<(), Unavailable> {
-        for chunk in self.catalog.list(&prefix(digest)).await? {
-            self.catalog.remove(&chunk.key).await?;
-        }
-        Ok(())
-    }
-
-    async fn write(&self, digest: Digest, bytes: &Bytes) -> Result<(), Unavailable> {
-        let write =
-            async |(number, chunk)| self.catalog.swap(&chunk_key(digest, number), None, bytes.slice_ref(chunk)).await;
-        try_join_all(bytes.chunks(CHUNK_BYTES).enumerate().map(write).collect::<Vec<_>>()).await.map(drop)
-    }
-
-    fn remember(&self, digest: Digest, submission: Submission) -> Arc<Submission> {
-        let submission = Arc::new(submission);
-        let mut cache = self.cache.lock();
-        cache.truncate(MAX_CACHED - 1);
-        cache.push_front((digest, submission.clone()));
-        submission
-    }
-}
-
-fn chunk_key(digest: Digest, number: usize) -> String {
-    format!("{}{number:06}", prefix(digest))
-}
-
-fn prefix(digest: Digest) -> String {
-    format!("submissions/{digest}/")
 }

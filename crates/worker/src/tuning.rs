@@ -73,11 +73,12 @@ impl Tuning {
         (workers >= self.grid_from_workers).then(|| Grid::new(workers, lead))
     }
 
-    /// The defaults, but for what tests and benchmarks set: `BATON_STRATEGY` runs small data by the plans that large
-    /// data gets, and `BATON_CREDIT_BYTES` shows what happens with more or less flow control.
-    /// `BATON_ROUTING` is `mesh` or `grid`, for crews of any size, and `BATON_QUIET_BYTES` sets `quiet_bytes`. With a large `BATON_PACE_MS` no shard leaves a slow
-    /// worker.
-    /// `BATON_LARGE_RUNS` is how many large runs a worker takes at once.
+    /// The defaults, but for what tests and benchmarks set:
+    ///
+    /// - `BATON_STRATEGY` runs small data by the plans that large data gets.
+    /// - `BATON_ROUTING` is `mesh` or `grid`, for crews of any size.
+    /// - `BATON_QUIET_BYTES`, `BATON_CREDIT_BYTES` and `BATON_PACE_MS` set the fields that they are named after.
+    /// - `BATON_LARGE_RUNS` is how many large runs a worker takes at once.
     pub fn from_env() -> Self {
         fn setting<T: std::str::FromStr>(name: &str) -> Option<T> {
             std::env::var(name).ok()?.parse().ok()

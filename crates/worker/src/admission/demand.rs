@@ -5,7 +5,7 @@ use std::sync::Arc;
 use baton_plan::{Graph, Role, Scope, Sizing};
 use baton_protocol::{Digest, admission::Demand, copies::DURABLE_COPIES, view::Submit};
 
-use crate::{Tuning, share::tables_read};
+use crate::Tuning;
 
 /// A guess at the size of a prepared row.
 const ROW_BYTES: u64 = 48;
@@ -41,7 +41,7 @@ fn prepared_tables(graph: &Arc<Graph>, tuning: &Tuning) -> Digest {
         strategy: tuning.strategy,
     };
     let plan = baton_plan::plan(graph.clone(), sizing);
-    let read = plan.stages.iter().filter(|stage| stage.scope != Scope::Once).flat_map(tables_read);
+    let read = plan.tables_read_in_loop();
     let prepared =
         read.map(|id| &plan.tables[id]).filter(|table| table.scope == Scope::Once && table.role == Role::Rows);
     let mut fingerprints: Vec<_> = prepared.map(|table| table.fingerprint.to_le_bytes()).collect();

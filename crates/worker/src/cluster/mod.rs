@@ -1,9 +1,11 @@
 //! A worker as a member of the cluster: whom and which runs it knows, and its chores in the background.
 
 mod amnesia;
+mod chronicle;
 mod fleet;
 mod patrol;
 mod registry;
+mod submissions;
 mod upkeep;
 mod witness;
 
@@ -11,7 +13,8 @@ use std::sync::Arc;
 
 pub(crate) use fleet::{Fleet, machines};
 pub(crate) use registry::{Entry, Registry};
-pub(crate) use witness::{WITNESS_PATIENCE, Witness};
+pub(crate) use submissions::Submissions;
+pub(crate) use witness::Witness;
 
 use crate::node::Node;
 

@@ -13,9 +13,9 @@ use parking_lot::Mutex;
 use super::{
     Fleet, Witness,
     amnesia::Amnesia,
+    chronicle::Chronicle,
     witness::{is_behind, is_news},
 };
-use crate::vitals::Chronicle;
 
 const PREFIX: &str = "runs/";
 

@@ -17,7 +17,7 @@ use baton_store::{Request, Shelves};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
-use crate::{node::Node, pages::load};
+use crate::node::Node;
 
 const PAUSE: Duration = Duration::from_secs(1);
 /// A shelf with many runs is gone through more slowly, so that upkeep stays cheap.
@@ -133,7 +133,7 @@ async fn remove_garbage(
     let mut named = &BTreeSet::new();
     if let Some(saved) = record.saved.filter(|_| !is_deleted) {
         if heads.get(run).is_none_or(|(head, _)| *head != saved.head) {
-            let Ok(head) = load::<Head>(&node.store, run, &[saved.head]).await else { return files };
+            let Ok(head) = node.store.load::<Head>(run, &[saved.head]).await else { return files };
             heads.insert(run.clone(), (saved.head, head.files()));
         }
         named = &heads[run].1;

@@ -34,7 +34,7 @@ use crate::{
 };
 
 const FOLDER: &str = "records-1";
-pub(crate) const WITNESS_PATIENCE: Duration = Duration::from_millis(500);
+pub(super) const WITNESS_PATIENCE: Duration = Duration::from_millis(500);
 /// A larger fleet is not called in full for one client.
 const MAX_CANVASSED: usize = 64;
 

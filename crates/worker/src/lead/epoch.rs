@@ -23,7 +23,6 @@ use super::{
 use crate::{
     message::{Body, Holdings, Request, Setback, Start},
     node::Node,
-    pages::load,
     share::Share,
     submission::Submission,
 };
@@ -221,7 +220,7 @@ impl Leading<'_> {
 /// The head of the run's checkpoint; or a file of it that no one in reach has, of those that have been missed so far.
 async fn checkpoint_of(node: &Node, record: &RunRecord) -> Result<Head, FileName> {
     let Some(saved) = record.saved else { return Ok(Head::default()) };
-    let head: Head = load(&node.store, &record.run, &[saved.head]).await?;
+    let head: Head = node.store.load(&record.run, &[saved.head]).await?;
     match record.missing.filter(|file| head.files().contains(file)) {
         Some(file) if node.store.get(&record.run, file).await.is_none() => Err(file),
         _ => Ok(head),

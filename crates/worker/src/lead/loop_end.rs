@@ -5,11 +5,8 @@
 
 use std::{convert::Infallible, sync::Arc};
 
-use baton_connectors::File;
-use baton_plan::{Scope, Source};
 use baton_protocol::{
     BEFORE_LOOP, Digest, Rank, Version,
-    balance::{Job, balance},
     checkpoint::{Head, VersionOutput},
     ledger::Ledger,
     record::RunRecord,
@@ -17,11 +14,10 @@ use baton_protocol::{
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::time::sleep;
 
-use super::preparation::MAX_SPLIT_BYTES;
+use super::streams::{await_batches, share_out_batches};
 use crate::{
-    message::{Fault, Open, Piece, Setback, Work},
+    message::{Fault, Open, Setback, Work},
     share::{Share, evaluate_until},
     shared::Shared,
     submission::Submission,
@@ -118,70 +114,10 @@ impl LoopEnd {
         let graph = &share.plan.graph;
         let may_settle = graph.until.is_some() && version > graph.in_flight;
         let last = version == graph.iterations || (may_settle && evaluate_until(share, version, state).await?);
-        let batches = self.await_batches(share, submission, version).await?;
+        let batches = await_batches(share, submission, version, &self.awaited).await?;
         self.ledger.update(|ledger| ledger.open(version, last));
         let open = Open { version, last, state: state.to_vec(), work: Work::default() };
         share.open_everywhere(&open, share_out_batches(share, version, &batches));
         Ok(())
     }
-
-    /// For each input, the files that this version reads. Only the lead lists them, so all workers agree.
-    async fn await_batches(
-        &self,
-        share: &Share,
-        submission: &Submission,
-        version: Version,
-    ) -> Result<Vec<Vec<File>>, Fault> {
-        let inputs = &share.plan.graph.inputs;
-        let mut batches = vec![Vec::new(); inputs.len()];
-        let mut awaited: Vec<usize> = (0..inputs.len()).filter(|&input| inputs[input].is_stream).collect();
-        if version == 1 {
-            awaited.drain(..).for_each(|input| batches[input] = submission.inputs[input].files.clone());
-        }
-        while !awaited.is_empty() {
-            let root = submission.definition.data.clone();
-            let paths: Vec<_> = awaited.iter().map(|&input| submission.inputs[input].path.clone()).collect();
-            let list =
-                move || Vec::from_iter(paths.iter().map(|path| baton_connectors::pin_batch(&root, path, version)));
-            let listed = share.node.host.compute(share.start.turn(0), list).await;
-            for (input, files) in std::mem::take(&mut awaited).into_iter().zip(listed) {
-                match files.map_err(|error| Fault::of_input(&inputs[input].name, &error))? {
-                    Some(files) => batches[input] = files,
-                    None => awaited.push(input),
-                }
-            }
-            let folder = |&input: &usize| submission.inputs[input].path.replace("{iteration}", &version.to_string());
-            *self.awaited.lock() = awaited.first().map(|input| format!("waiting for _SUCCESS in {}", folder(input)));
-            if !awaited.is_empty() {
-                sleep(baton_connectors::poll_gap(&submission.definition.data)).await;
-            }
-        }
-        Ok(batches)
-    }
-}
-
-/// Each worker's splits of the streams' batches.
-fn share_out_batches(share: &Share, version: Version, batches: &[Vec<File>]) -> Vec<Work> {
-    let crew = &share.start.crew;
-    let threads: usize = crew.iter().map(|member| member.threads).sum();
-    let mut capacities = share.start.capacities.clone();
-    capacities.rotate_left(version as usize % crew.len());
-    let mut work = vec![Work::default(); crew.len()];
-    for (id, stage) in share.plan.stages.iter().enumerate().filter(|(_, stage)| stage.scope == Scope::EachVersion) {
-        let Source::Inputs { inputs, .. } = &stage.source else { continue };
-        assert!(inputs.iter().all(|&input| share.plan.graph.inputs[input].is_stream), "fixed inputs are read once");
-        let bytes: u64 = inputs.iter().flat_map(|&input| &batches[input]).map(|file| file.bytes).sum();
-        let split_bytes = (bytes / threads as u64).clamp(share.start.tuning.min_split_bytes / 4, MAX_SPLIT_BYTES);
-        let splits_of = |&input: &usize| {
-            baton_connectors::split(&batches[input], split_bytes).into_iter().map(move |split| (input, split))
-        };
-        let splits: Vec<_> = inputs.iter().flat_map(splits_of).collect();
-        let jobs: Vec<_> = splits.iter().map(|(_, split)| Job { weight: split.bytes(), holders: Vec::new() }).collect();
-        for ((input, split), rank) in splits.into_iter().zip(balance(&jobs, &capacities)) {
-            // The largest split goes to another worker in each version, so versions that overlap even each other out.
-            let rank = (rank + version as usize) % crew.len();
-            work[rank].stages.entry(id).or_default().push(Piece::Split(input, split));
-        }
-    }
-    work
 }

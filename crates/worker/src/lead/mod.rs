@@ -5,12 +5,13 @@
 
 mod crew;
 mod epoch;
-mod handover;
 mod loop_end;
+mod offer;
 mod pace;
 mod preparation;
 pub(crate) mod roll_call;
 mod saver;
+mod streams;
 mod takeover;
 mod tenure;
 
@@ -26,8 +27,8 @@ use tokio::time::sleep;
 
 use self::{crew::Strikes, epoch::Outcome, tenure::Tenure};
 pub(crate) use self::{
-    handover::Offer,
     loop_end::LoopEnd,
+    offer::Offer,
     takeover::{Duties, accept, consider},
 };
 use crate::{admission::Seat, cluster::Entry, message::Setback, node::Node};
@@ -58,11 +59,8 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch) -> Result<(), Unavai
         };
         if seat.is_none() && record.needs_admission() {
             let offered = node.duties.take_offer(id, epoch);
-            team = if offered.is_some() {
-                offered
-            } else {
-                handover::await_turn(node, &record, &submission.demand).await?
-            };
+            team =
+                if offered.is_some() { offered } else { offer::await_turn(node, &record, &submission.demand).await? };
             let Some(team) = &team else { return Ok(()) };
             seat = Some(Arc::new(Seat::keep(node, &record, &submission.demand, team.clone())));
         }

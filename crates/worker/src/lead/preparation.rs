@@ -10,8 +10,9 @@ use baton_protocol::{
 };
 
 use crate::{
+    memory::{is_split_wise, split_key},
     message::{Holding, Holdings, Piece, Start, Supply, Work},
-    share::{Share, is_split_wise, split_key, tables_read},
+    share::Share,
     submission::Submission,
 };
 
@@ -32,8 +33,7 @@ pub(super) fn share_out(
     let common = Work { plan: Some(share.plan_digest()), ..Work::default() };
     let mut preparation = Preparation { plan, start, submission, holdings, common, own };
     let all_shards = BTreeSet::from_iter(0..plan.sizing.shards);
-    let in_loop = plan.stages.iter().filter(|stage| stage.scope != Scope::Once);
-    in_loop.flat_map(tables_read).for_each(|table| preparation.need(table, &all_shards));
+    plan.tables_read_in_loop().for_each(|table| preparation.need(table, &all_shards));
     for (id, table) in plan.tables.iter().enumerate() {
         match table.role {
             Role::StartState(_) | Role::StartCarried(_) if head.version == 0 => preparation.need(id, &all_shards),
@@ -114,7 +114,7 @@ impl Preparation<'_> {
             shards = edges.iter().flat_map(|edge| source_shards(edge).unwrap_or(all_shards)).copied().collect();
             self.common.shards.insert(Target::Stage(id), shards.clone());
         }
-        tables_read(stage).into_iter().for_each(|table| self.need(table, &shards));
+        stage.tables_read().into_iter().for_each(|table| self.need(table, &shards));
     }
 
     /// Gives whether the stage has to run, which it does not if the crew has kept all that is wanted of it.

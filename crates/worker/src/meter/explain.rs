@@ -16,10 +16,9 @@ use super::{
     reading::{Suspect, Totals, WorkerReading},
 };
 use crate::{
-    Worker,
+    Worker, admission,
+    clients::{existing, unavailable},
     node::Node,
-    requests::{existing, unavailable},
-    share::tables_read,
 };
 
 impl Worker {
@@ -50,7 +49,7 @@ async fn plan_of(node: &Node, record: &RunRecord, reading: &Reading) -> Result<A
             let submission = node.submissions.load(record).await.map_err(Refusal::Unavailable)?;
             let sizing = reading.sizing;
             let plan = move || Some(Arc::new(baton_plan::plan(submission.definition.compile().ok()?, sizing)));
-            node.host.compute(crate::admission::turn(&record.facts.owner, &record.run.id, 0), plan).await
+            node.host.compute(admission::turn(&record.facts.owner, &record.run.id), plan).await
         }
     };
     plan.filter(|plan| reading.fits(plan))
@@ -172,7 +171,7 @@ impl Figures<'_> {
         let (readers, role) = match edge.to {
             Target::Stage(stage) => (vec![stage], Role::Rows),
             Target::Table(table) => {
-                let readers = stages.filter(|&stage| tables_read(&self.plan.stages[stage]).contains(&table));
+                let readers = stages.filter(|&stage| self.plan.stages[stage].tables_read().contains(&table));
                 (readers.collect(), self.plan.tables[table].role)
             }
         };

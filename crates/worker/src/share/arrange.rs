@@ -7,8 +7,8 @@ use std::sync::Arc;
 use baton_columns::{BATCH_ROWS, Batch};
 use baton_plan::{Placement, Scope, TableId};
 
-use super::{Share, memory::Stash, version::Opened};
-use crate::message::Fault;
+use super::{Share, version::Opened};
+use crate::{memory::Stash, message::Fault};
 
 /// However little memory there is, a thread may use this much.
 const LEAST_WORKING_BYTES: usize = 8 << 20;

@@ -13,10 +13,10 @@ use baton_protocol::{
 use datafusion_common::ScalarValue;
 use futures::future::{join_all, try_join_all};
 
-use super::{Share, lane::Feed, memory::Stored, tables::Parts, topology::slices, version::Opened};
+use super::{Share, lane::Feed, topology::slices, version::Opened};
 use crate::{
+    memory::{Parts, Stored},
     message::{Fault, Setback},
-    pages::load,
 };
 
 /// Sets the carried tables of the next version. Gives, for each, the rows that belong in this version's checkpoint.
@@ -106,7 +106,7 @@ pub(super) async fn save(opened: &Opened, tables: Vec<Parts>) -> Result<Vec<Carr
 
 /// One table's rows in a file of the checkpoint, each with the version that wrote it.
 pub(super) async fn read_saved(share: &Share, table: usize, file: FileName) -> Result<Feed, Fault> {
-    let loaded = load::<Vec<CarriedBatch>>(&share.node.store, &share.start.run, &[file]).await;
+    let loaded = share.node.store.load::<Vec<CarriedBatch>>(&share.start.run, &[file]).await;
     let batches = loaded.map_err(|file| Fault::Setback(Setback::Missing(file)))?;
     let with_version = |saved: CarriedBatch| {
         let batch = Batch::decode(saved.rows).map_err(Fault::garbled)?;

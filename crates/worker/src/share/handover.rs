@@ -3,12 +3,15 @@
 use std::sync::Arc;
 
 use baton_columns::Batch;
-use baton_plan::{Placement, Scope, TableId};
+use baton_plan::{Placement, TableId};
 use baton_protocol::{BEFORE_LOOP, Version};
 use bytes::Bytes;
 
-use super::{Share, memory::Stored, prepared::is_kept, stage::tables_read};
-use crate::message::{Reply, Request};
+use super::Share;
+use crate::{
+    memory::{Stored, is_kept},
+    message::{Reply, Request},
+};
 
 /// About this much is asked for at a time.
 const CHUNK_BYTES: usize = 2 << 20;
@@ -63,9 +66,8 @@ impl Share {
 
     /// The sharded prepared tables that the loop reads. A new epoch makes or restores all others.
     fn movable_tables(&self) -> Vec<TableId> {
-        let in_loop = self.plan.stages.iter().filter(|stage| stage.scope != Scope::Once);
         let is_movable =
             |&table: &TableId| is_kept(&self.plan, table) && self.plan.tables[table].placement == Placement::Sharded;
-        in_loop.flat_map(tables_read).filter(is_movable).collect()
+        self.plan.tables_read_in_loop().filter(is_movable).collect()
     }
 }

@@ -22,8 +22,9 @@ use baton_protocol::{
 };
 use bytes::Bytes;
 
-use super::{Share, memory::Stash, topology::Topology};
+use super::{Share, topology::Topology};
 use crate::{
+    memory::Stash,
     message::{Body, Fault},
     node::trace,
     shared::Shared,

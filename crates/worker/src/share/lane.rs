@@ -9,8 +9,8 @@ use baton_operators::{Destinations, Lane, OperatorStats, Output};
 use baton_plan::{EdgeId, Placement, Route, StageId, Target};
 use baton_protocol::{BEFORE_LOOP, checkpoint::FileName};
 
-use super::{carried, inlet::Rows, tables::Parts, topology::Parcel, version::Opened};
-use crate::{message::Fault, meter::Tally, node::trace};
+use super::{carried, inlet::Rows, topology::Parcel, version::Opened};
+use crate::{memory::Parts, message::Fault, meter::Tally, node::trace};
 
 /// A step ends after this many rows, so that an older version or another run can have the thread.
 const STEP_ROWS: usize = 256 << 10;
@@ -21,7 +21,7 @@ const STEP_BYTES: usize = 1 << 20;
 pub(super) type Feed = Box<dyn Iterator<Item = Result<Batch, Fault>> + Send>;
 
 /// Where a lane gets its rows.
-pub(super) enum Supply {
+pub(super) enum Intake {
     Feed(Feed),
     /// This queue of the stage's inlet.
     Inlet(usize),
@@ -54,12 +54,12 @@ enum Step {
     Finished(Vec<OperatorStats>),
 }
 
-pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut supply: Supply) -> Result<(), Fault> {
+pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut intake: Intake) -> Result<(), Fault> {
     let (opened, share) = (&slot.opened, &slot.opened.share);
     if slot.shard(part).is_some_and(|shard| !opened.wants(Target::Stage(slot.stage), shard)) {
         return Ok(());
     }
-    let (feed, is_last_feed) = supply.next(slot).await?;
+    let (feed, is_last_feed) = intake.next(slot).await?;
     let is_spare = share.plan.stages[slot.stage].placement == Placement::Scattered && part > 0;
     if is_spare && is_last_feed && feed.size_hint().1 == Some(0) {
         return Ok(());
@@ -74,7 +74,7 @@ pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut supply: Supply) -> Re
         running = match step {
             Step::Paused(running) => running,
             Step::Hungry(running) => {
-                let (feed, is_last_feed) = supply.next(slot).await?;
+                let (feed, is_last_feed) = intake.next(slot).await?;
                 Running { feed, is_last_feed, ..running }
             }
             Step::Finished(stats) => {
@@ -137,7 +137,7 @@ impl Slot {
     }
 }
 
-impl Supply {
+impl Intake {
     /// The next rows, and whether they are the last.
     async fn next(&mut self, slot: &Slot) -> Result<(Feed, bool), Fault> {
         let (share, version) = (&slot.opened.share, slot.opened.version);

@@ -6,73 +6,54 @@
 //!
 //! Each `Open` from Loop End starts a task for that version (`version`), which owns the version's state. Nothing here
 //! has a current state or a current version: the only way to an operator is through that task.
+//!
+//! - The way of a row: `stage`, `lane`, `topology`, `outlet`, `inlet`; and into `tables` by `fill` and `arrange`.
+//! - From one version to the next: `carried`; and on the lead, `feedback` and `until`.
+//! - In a grid: `relay` and `hub`.
+//! - Beside the loop: `succession` watches the lead, `allowance` keeps the run within its means, and `effort` and
+//!   `handover` let shards leave a slow worker.
 
 mod allowance;
 mod arrange;
 mod carried;
 mod effort;
 mod feedback;
+mod fill;
 mod handover;
 mod hub;
 mod inlet;
 mod lane;
-mod memory;
 mod outlet;
-mod prepared;
 mod relay;
 mod stage;
+mod succession;
 mod tables;
 mod topology;
+mod until;
 mod version;
 
-use std::{
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::sync::{Arc, OnceLock};
 
 use baton_net::Link;
 use baton_operators::Program;
 use baton_plan::{Plan, StageId};
 use baton_protocol::{BEFORE_LOOP, Digest, Rank, Version, codec};
 use parking_lot::Mutex;
-use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+pub(crate) use self::until::evaluate_until;
 use self::{
-    allowance::Allowance,
-    effort::Timesheet,
-    hub::Hub,
-    inlet::Inlets,
-    outlet::Outlet,
-    prepared::{Pinned, Prepared},
-    relay::Relayed,
-    tables::Tables,
+    allowance::Allowance, effort::Timesheet, hub::Hub, inlet::Inlets, outlet::Outlet, relay::Relayed, tables::Tables,
     topology::Topology,
 };
-pub(crate) use self::{
-    feedback::evaluate_until,
-    memory::Memory,
-    prepared::{is_split_wise, split_key},
-    stage::tables_read,
-};
 use crate::{
-    lead::{self, LoopEnd},
+    lead::LoopEnd,
+    memory::Pinned,
     message::{Body, Fault, Holdings, Message, Setback, Start},
     meter::Meter,
     node::Node,
     shared::Shared,
 };
-
-/// The lead's beats are counted this often. Counting, and not timing, keeps a worker that was paused from blaming it.
-const BEAT_CHECK: Duration = Duration::from_millis(250);
-/// After so many counts without a beat, the worker asks whether the run needs another lead.
-const SILENT_CHECKS_TO_DOUBT: u32 = 4;
-/// After so many it leaves the epoch.
-const SILENT_CHECKS_TO_LEAVE: u32 = 20;
-/// Each worker that stands ahead in line to replace a lost lead gets this long to do so.
-const SUCCESSION_GAP: Duration = Duration::from_millis(100);
-/// In a grid, only so many at the head of that line keep a link to the lead for no other purpose than to see it break.
-const WATCHING_SUCCESSORS: usize = 4;
 
 pub(crate) struct Share {
     pub node: Arc<Node>,
@@ -132,7 +113,7 @@ impl Share {
             tables: Tables::new(&topology),
             finished: plan.stages.iter().map(|_| Shared::new(start.first - 1)).collect(),
             is_prepared: Shared::default(),
-            pinned: Mutex::new(node.memory.prepared.pin(&topology, &start.crew)),
+            pinned: Mutex::new(node.memory.prepared.pin(&plan, &start.crew)),
             links: start.crew.iter().map(|_| OnceLock::new()).collect(),
             rules: Arc::new(baton_columns::RuleCache::new(&plan.graph)),
             timesheet: Timesheet::new(node.host.runtime.threads()),
@@ -159,11 +140,6 @@ impl Share {
 
     pub fn plan_digest(&self) -> Digest {
         Digest::of(self.plan.to_string().as_bytes())
-    }
-
-    pub fn hear_lead(&self) {
-        *self.silent_checks.lock() = 0;
-        self.hub.hear_lead();
     }
 
     pub fn has_grid(&self) -> bool {
@@ -228,38 +204,6 @@ impl Share {
             });
             link
         })
-    }
-
-    async fn watch_lead(self: Arc<Self>) {
-        // The link breaks at once if the lead's process dies.
-        if !self.has_grid() || self.ahead_in_line() < WATCHING_SUCCESSORS {
-            self.link(self.start.lead);
-        }
-        loop {
-            sleep(BEAT_CHECK.mul_f64(self.node.fleet.leniency())).await;
-            let mut silent_checks = self.silent_checks.lock();
-            *silent_checks += 1;
-            match *silent_checks {
-                SILENT_CHECKS_TO_DOUBT => self.seek_new_lead(),
-                SILENT_CHECKS_TO_LEAVE => return self.leave(),
-                _ => {}
-            }
-        }
-    }
-
-    /// How many workers are to replace a lost lead rather than this one.
-    fn ahead_in_line(&self) -> usize {
-        let workers = self.start.crew.len();
-        (self.topology.rank + 2 * workers - self.start.lead - 1) % workers
-    }
-
-    fn seek_new_lead(&self) {
-        let ahead = self.ahead_in_line();
-        let (node, id) = (self.node.clone(), self.start.run.id.clone());
-        self.node.host.spawn(async move {
-            sleep(SUCCESSION_GAP * ahead as u32).await;
-            lead::consider(&node, &id);
-        });
     }
 
     /// Starts a task that ends with the epoch.

@@ -8,23 +8,24 @@ use arrow::{
     datatypes::SchemaRef,
 };
 use baton_columns::Batch;
-use baton_plan::{EvalError, Placement, Source, Stage, StageId, TableId, Target};
+use baton_plan::{EvalError, Placement, Source, StageId, Target};
 use baton_protocol::BEFORE_LOOP;
 use datafusion_common::ScalarValue;
 use futures::{
     StreamExt, TryStreamExt,
     future::{join_all, try_join_all},
-    stream::{self},
+    stream,
 };
 use parking_lot::Mutex;
 
 use super::{
-    lane::{self, Feed, Slot, Supply},
-    memory::{Keeping, Stash, Stored},
-    tables::Parts,
+    lane::{self, Feed, Intake, Slot},
     version::Opened,
 };
-use crate::message::{Fault, Piece};
+use crate::{
+    memory::{Keeping, Parts, Stash, Stored},
+    message::{Fault, Piece},
+};
 
 /// A stage works on at most this many versions at once, which bounds the memory in its slots.
 const MAX_SLOTS: u64 = 8;
@@ -33,15 +34,6 @@ const MORSEL_ROWS: usize = 64 << 10;
 /// Fewer rows are not worth a lane of their own.
 const MIN_LANE_ROWS: usize = 16 << 10;
 
-/// The tables that must be complete before a stage starts.
-pub(crate) fn tables_read(stage: &Stage) -> Vec<TableId> {
-    let mut tables = stage.lookups();
-    if let Source::Table(table) = stage.source {
-        tables.push(table);
-    }
-    tables
-}
-
 pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> {
     let (share, version) = (&opened.share, opened.version);
     let stage = &share.plan.stages[id];
@@ -49,11 +41,11 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
 
     let lookups = join_all(stage.lookups().into_iter().map(|table| share.tables.get(table, version))).await;
     let slot = Arc::new(Slot { opened: opened.clone(), stage: id, lookups, edges: opened.live_edges(id) });
-    let supplies = supplies(&slot).await?;
+    let intakes = intakes(&slot).await?;
     // Lanes that share an inlet must all be running: the rows for one that is not would use up the others' credit.
-    let share_an_inlet = matches!(supplies.first(), Some(Supply::Inlet(_)));
+    let share_an_inlet = matches!(intakes.first(), Some(Intake::Inlet(_)));
     let at_once = if share_an_inlet { usize::MAX } else { share.node.host.runtime.threads() };
-    let lanes: Vec<_> = supplies.into_iter().enumerate().map(|(part, supply)| lane::run(&slot, part, supply)).collect();
+    let lanes: Vec<_> = intakes.into_iter().enumerate().map(|(part, intake)| lane::run(&slot, part, intake)).collect();
     stream::iter(lanes).buffer_unordered(at_once).try_collect::<()>().await?;
 
     for &edge in &slot.edges {
@@ -66,34 +58,34 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
 }
 
 /// Where each lane gets its rows.
-async fn supplies(slot: &Slot) -> Result<Vec<Supply>, Fault> {
+async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
     let (opened, share) = (&slot.opened, &slot.opened.share);
     let stage = &share.plan.stages[slot.stage];
     let threads = share.node.host.runtime.threads();
     let parts = share.topology.parts(Target::Stage(slot.stage));
     let pieces = opened.work.stages.get(&slot.stage).map_or(&[][..], Vec::as_slice);
     Ok(match (&stage.source, stage.placement) {
-        (Source::Edges, Placement::Scattered) => (0..threads).map(|_| Supply::Inlet(0)).collect(),
+        (Source::Edges, Placement::Scattered) => (0..threads).map(|_| Intake::Inlet(0)).collect(),
         (Source::Edges, Placement::Sharded) if share.start.is_tight => {
             let gather = |queue| opened.gather(Target::Stage(slot.stage), queue, Keeping::PASSING);
             let shards = try_join_all((0..parts).map(gather).collect::<Vec<_>>()).await?;
             let feed =
                 |shard: Vec<(usize, Arc<Stash>)>| Box::new(shard.into_iter().map(|(_, stash)| stash.load())) as Feed;
-            shards.into_iter().map(feed).map(Supply::Feed).collect()
+            shards.into_iter().map(feed).map(Intake::Feed).collect()
         }
-        (Source::Edges, _) => (0..parts).map(Supply::Inlet).collect(),
+        (Source::Edges, _) => (0..parts).map(Intake::Inlet).collect(),
         (Source::Table(table), placement) => {
             let parts = share.tables.get(*table, opened.version).await;
             let rows: usize = parts.iter().map(|part| part.rows()).sum();
             match placement {
                 Placement::Sharded => {
-                    parts.chunks(1).map(|part| Supply::Feed(Box::new(morsels(part).flat_map(load)))).collect()
+                    parts.chunks(1).map(|part| Intake::Feed(Box::new(morsels(part).flat_map(load)))).collect()
                 }
                 Placement::Scattered => shared_by((rows / MIN_LANE_ROWS).clamp(1, threads), morsels(&parts), load),
-                Placement::Replicated | Placement::Lead => vec![Supply::Feed(Box::new(morsels(&parts).flat_map(load)))],
+                Placement::Replicated | Placement::Lead => vec![Intake::Feed(Box::new(morsels(&parts).flat_map(load)))],
             }
         }
-        (Source::Values(schema, rows), _) => vec![Supply::Feed(Box::new(values(schema, rows)?.into_iter().map(Ok)))],
+        (Source::Values(schema, rows), _) => vec![Intake::Feed(Box::new(values(schema, rows)?.into_iter().map(Ok)))],
         (Source::Inputs { columns, .. }, _) => {
             let (opened, columns) = (opened.clone(), columns.clone());
             let read = move |piece| read_split(&opened, piece, &columns);
@@ -102,7 +94,7 @@ async fn supplies(slot: &Slot) -> Result<Vec<Supply>, Fault> {
                 Target::Stage(_) => false,
             };
             if slot.edges.iter().any(keeps_splits_apart) {
-                let lane = |piece: &Piece| Supply::Feed(Box::new([piece.clone()].into_iter().flat_map(read.clone())));
+                let lane = |piece: &Piece| Intake::Feed(Box::new([piece.clone()].into_iter().flat_map(read.clone())));
                 pieces.iter().map(lane).collect()
             } else {
                 shared_by(pieces.len().clamp(1, threads), Vec::from(pieces).into_iter(), read)
@@ -110,7 +102,7 @@ async fn supplies(slot: &Slot) -> Result<Vec<Supply>, Fault> {
         }
         (Source::Checkpoint(table), _) => {
             let file = |piece: &Piece| if let Piece::Saved(file) = piece { Some(*file) } else { None };
-            vec![Supply::Checkpoint(*table, pieces.iter().filter_map(file).collect())]
+            vec![Intake::Checkpoint(*table, pieces.iter().filter_map(file).collect())]
         }
     })
 }
@@ -120,14 +112,14 @@ fn shared_by<T, Batches>(
     lanes: usize,
     items: impl Iterator<Item = T> + Send + 'static,
     open: impl Fn(T) -> Batches + Clone + Send + 'static,
-) -> Vec<Supply>
+) -> Vec<Intake>
 where
     Batches: IntoIterator<Item = Result<Batch, Fault>, IntoIter: Send> + 'static,
 {
     let items = Arc::new(Mutex::new(items));
     let lane = |_| {
         let items = items.clone();
-        Supply::Feed(Box::new(std::iter::from_fn(move || items.lock().next()).flat_map(open.clone())))
+        Intake::Feed(Box::new(std::iter::from_fn(move || items.lock().next()).flat_map(open.clone())))
     };
     (0..lanes).map(lane).collect()
 }

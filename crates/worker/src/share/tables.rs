@@ -1,19 +1,15 @@
 //! The complete tables on one worker, by version.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use baton_plan::{Placement, Role, Scope, TableId};
 use baton_protocol::{BEFORE_LOOP, Version};
 
-use super::{
-    memory::{Keeping, Stored},
-    topology::Topology,
+use super::topology::Topology;
+use crate::{
+    memory::{Keeping, Parts, Stored},
+    shared::Shared,
 };
-use crate::shared::Shared;
-
-/// What a worker has of a table: a part for each of its shards or splits, or else one. In the loop, one part may be
-/// several shards.
-pub(super) type Parts = Vec<Arc<Stored>>;
 
 /// Stands for every version of the loop, which all see a prepared table alike.
 const IN_LOOP: Version = Version::MAX;

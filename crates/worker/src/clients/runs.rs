@@ -1,25 +1,17 @@
-//! What clients ask of a worker, but for saved versions, which are in `pages`. Any worker can answer any of it.
+//! Submitting a run, asking how it stands, and steering it.
 
 use std::time::UNIX_EPOCH;
 
-use baton_catalog::Unavailable;
 use baton_protocol::{
     Digest,
     checkpoint::is_valid_id,
     codec,
-    copies::DURABLE_COPIES,
     record::{Facts, RunRecord},
-    view::{Control, Phase, Refusal, RunStatus, Submit, WorkerStatus},
+    view::{Control, Phase, Refusal, RunStatus, Submit},
 };
-use futures::future::join_all;
 
-use crate::{
-    Worker, admission,
-    cluster::{Entry, machines},
-    deliveries, lead,
-    message::{Reply, Request},
-    submission::Submission,
-};
+use super::{deliveries, existing, unavailable};
+use crate::{Worker, admission, lead, meter, submission::Submission};
 
 /// What must be true of a run for a pause, resume, cancel or delete to be carried out.
 #[derive(Clone, Debug, Default)]
@@ -47,7 +39,7 @@ impl Worker {
         let workflow = request.workflow.clone();
         let (owner, tuning, nonce) = (request.owner.clone(), node.config.tuning, node.host.runtime.random());
         let checked =
-            node.host.compute(admission::turn(&owner, &id, 0), move || Submission::new(&request, &tuning, nonce));
+            node.host.compute(admission::turn(&owner, &id), move || Submission::new(&request, &tuning, nonce));
         let (submission, graph) = checked.await?;
         let destinations = deliveries::destinations(node, &workflow).await?;
         let bytes = codec::encode(&submission);
@@ -116,27 +108,6 @@ impl Worker {
         Ok(runs)
     }
 
-    /// Every worker, by name.
-    pub async fn workers(&self) -> Result<Vec<WorkerStatus>, Refusal> {
-        let fleet = &self.0.fleet;
-        let members = fleet.refresh().await.map_err(unavailable)?;
-        let replies = join_all(members.iter().map(|member| fleet.call(member, &Request::Ping))).await;
-        let mut workers = Vec::new();
-        for (member, reply) in members.iter().cloned().zip(replies) {
-            workers.push(WorkerStatus {
-                up: matches!(reply, Ok(Reply::Alive { .. })),
-                drained: matches!(reply, Ok(Reply::Alive { draining: true, idle: true })),
-                reason: reply.err().map(|error| error.to_string()),
-                draining: member.draining,
-                name: member.name,
-                machine: member.machine,
-                host: member.host,
-                address: member.address,
-            });
-        }
-        Ok(workers)
-    }
-
     /// Pauses, resumes or cancels a run. No version is saved after a pause or a cancel has returned.
     pub async fn control(&self, id: &str, control: Control, terms: Terms) -> Result<RunStatus, Refusal> {
         let record = self.change(id, terms, |record| record.control(control)).await?;
@@ -144,7 +115,7 @@ impl Worker {
             lead::consider(&self.0, id);
         } else if record.phase.has_ended() {
             // A run that was paused has no lead to do it.
-            crate::meter::archive(&self.0, id);
+            meter::archive(&self.0, id);
         }
         Ok(self.show(&record).await)
     }
@@ -160,25 +131,9 @@ impl Worker {
         if let Err(error) = self.0.submissions.remove(record.facts.submission).await {
             tracing::warn!(run = id, %error, "the run is deleted, but its submission stays in the catalog");
         }
-        if let Err(error) = crate::meter::forget(&self.0, &record).await {
+        if let Err(error) = meter::forget(&self.0, &record).await {
             tracing::warn!(run = id, %error, "the run is deleted, but its figures stay in the catalog");
         }
-        Ok(())
-    }
-
-    /// Asks a worker to hand over its work and its copies. [`WorkerStatus::drained`] says when it has.
-    pub async fn drain(&self, name: &str) -> Result<(), Refusal> {
-        let fleet = &self.0.fleet;
-        let members = fleet.refresh().await.map_err(unavailable)?;
-        let member = members.iter().find(|member| member.name == name);
-        let member = member.ok_or_else(|| Refusal::NotFound(format!("there is no worker {name}")))?;
-        if machines(members.iter().filter(|other| !other.draining && other.name != name)) < DURABLE_COPIES {
-            return Err(Refusal::Invalid(format!(
-                "without {name} there would be fewer than two machines; add one first"
-            )));
-        }
-        fleet.drain(member).await.map_err(unavailable)?;
-        let _ = fleet.call(member, &Request::Refresh).await;
         Ok(())
     }
 
@@ -209,12 +164,4 @@ impl Worker {
             }
         }
     }
-}
-
-pub(crate) fn existing<'a>(entry: &'a Entry, id: &str) -> Result<&'a RunRecord, Refusal> {
-    entry.live().ok_or_else(|| Refusal::NotFound(format!("there is no run {id}")))
-}
-
-pub(crate) fn unavailable(error: Unavailable) -> Refusal {
-    Refusal::Unavailable(error.to_string())
 }

@@ -7,10 +7,8 @@ use baton_protocol::{
     view::Refusal,
 };
 
-use crate::{
-    Worker,
-    requests::{existing, unavailable},
-};
+use super::{existing, unavailable};
+use crate::{Worker, admission};
 
 const RULE_COLUMNS: [&str; 3] = ["rule_id", "predicate", "weight"];
 
@@ -19,13 +17,10 @@ impl Worker {
     pub async fn tables(&self, id: &str) -> Result<Tables, Refusal> {
         let node = &self.0;
         let entry = node.registry.get(id).await.map_err(unavailable)?;
-        let submission = node.submissions.load(existing(&entry, id)?).await.map_err(Refusal::Unavailable)?;
-        let graph = node
-            .host
-            .compute(crate::admission::turn(&existing(&entry, id)?.facts.owner, id, 0), move || {
-                submission.definition.compile()
-            })
-            .await;
+        let record = existing(&entry, id)?;
+        let submission = node.submissions.load(record).await.map_err(Refusal::Unavailable)?;
+        let turn = admission::turn(&record.facts.owner, id);
+        let graph = node.host.compute(turn, move || submission.definition.compile()).await;
         let graph = graph.map_err(|_| Refusal::Invalid("the run was accepted by another release of Baton".into()))?;
         Ok(Tables {
             state: graph.state.iter().map(state_table).collect(),

@@ -5,21 +5,18 @@ use std::{sync::Arc, time::Duration};
 
 use baton_protocol::{
     Version,
-    checkpoint::{FileName, Head, RunKey, VersionOutput},
-    codec,
+    checkpoint::{FileName, Head, VersionOutput},
     record::RunRecord,
     view::{NamedTable, Page, Read, Refusal, SavedVersion},
 };
 use baton_store::Store;
-use bytes::Bytes;
 use futures::future::{join, try_join_all};
-use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::{existing, unavailable};
 use crate::{
     Worker, admission, ipc, lead,
     message::{Reply, Request},
-    requests::{existing, unavailable},
     submission::Submission,
 };
 
@@ -84,7 +81,7 @@ impl Worker {
         output.sinks.retain(|_| with_sinks);
         let (is_quick, submission) = (!with_sinks || output.sink_bytes < QUICK_BYTES, submission.clone());
         let expand = move || name_tables(&submission.columns, version, output);
-        let turn = admission::turn(&record.facts.owner, &record.run.id, 0);
+        let turn = admission::turn(&record.facts.owner, &record.run.id);
         if is_quick { expand() } else { self.0.host.compute(turn, expand).await }
     }
 
@@ -106,20 +103,12 @@ impl Worker {
     }
 }
 
-/// Reads something that was saved in these files, or names one that no worker in reach can supply.
-pub(crate) async fn load<T: DeserializeOwned>(store: &Store, run: &RunKey, files: &[FileName]) -> Result<T, FileName> {
-    let parts: Vec<Bytes> =
-        try_join_all(files.iter().map(async |&file| store.get(run, file).await.ok_or(file))).await?;
-    let decoded = if let [only] = &parts[..] { codec::decode(only) } else { codec::decode(&parts.concat()) };
-    decoded.map_err(|_| files[0])
-}
-
 async fn versions_from(store: &Store, record: &RunRecord, from: Version) -> Result<Vec<VersionOutput>, FileName> {
     let mut outputs = Vec::new();
     let Some(saved) = record.saved.filter(|saved| from <= saved.head.version) else { return Ok(outputs) };
-    let head: Head = load(store, &record.run, &[saved.head]).await?;
+    let head: Head = store.load(&record.run, &[saved.head]).await?;
     for segment in head.segments.iter().filter(|segment| segment.last >= from) {
-        let versions: Vec<VersionOutput> = load(store, &record.run, &segment.files).await?;
+        let versions: Vec<VersionOutput> = store.load(&record.run, &segment.files).await?;
         assert_eq!(versions.len() as u64, segment.last + 1 - segment.first, "a segment has each of its versions");
         outputs.extend(versions.into_iter().skip(from.saturating_sub(segment.first) as usize));
         if outputs.iter().map(VersionOutput::bytes).sum::<usize>() >= PAGE_BYTES {

@@ -12,29 +12,16 @@ use baton_protocol::{
 use baton_sql::Workflow;
 use tokio::time::timeout;
 
+use super::unavailable;
 use crate::{
-    Worker,
     message::{Reply, Request},
     node::Node,
-    requests::unavailable,
 };
 
 const COURIER_PATIENCE: Duration = Duration::from_millis(500);
 
-impl Worker {
-    /// Its name in the cluster.
-    pub fn name(&self) -> &str {
-        &self.0.config.name
-    }
-
-    /// How many workers this one has heard of. It asks no one.
-    pub fn members(&self) -> usize {
-        self.0.fleet.known().len()
-    }
-}
-
 /// Where a workflow's sinks go. A connection that no worker has ever had is a mistake.
-pub(crate) async fn destinations(node: &Node, workflow: &str) -> Result<Vec<Destination>, Refusal> {
+pub(super) async fn destinations(node: &Node, workflow: &str) -> Result<Vec<Destination>, Refusal> {
     let named = Workflow::parse(workflow).map_err(Refusal::Mistakes)?.destinations();
     let mut mistakes = Vec::new();
     for (Destination { connection, .. }, line, column) in &named {
@@ -51,7 +38,7 @@ pub(crate) async fn destinations(node: &Node, workflow: &str) -> Result<Vec<Dest
 }
 
 /// Says how far the sinks of these runs have been delivered. It costs nothing if none goes to a database.
-pub(crate) async fn describe(node: &Node, runs: &mut [RunStatus]) {
+pub(super) async fn describe(node: &Node, runs: &mut [RunStatus]) {
     let mut connections = Vec::from_iter(runs.iter().flat_map(|run| &run.deliveries).map(|it| it.connection.clone()));
     connections.sort();
     connections.dedup();

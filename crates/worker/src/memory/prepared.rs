@@ -10,7 +10,7 @@ use baton_protocol::{Digest, Fence, copies::Member};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{memory::Stored, tables::Parts, topology::Topology};
+use super::{Parts, Stored};
 use crate::message::{Holding, Holdings};
 
 /// What an entry is counted as beyond its rows, so that many empty ones are bounded too.
@@ -37,7 +37,7 @@ pub(crate) fn split_key(plan: &Plan, input: usize, split: &Split) -> Digest {
     Digest(hasher.digest128())
 }
 
-pub(super) fn is_kept(plan: &Plan, table: TableId) -> bool {
+pub(crate) fn is_kept(plan: &Plan, table: TableId) -> bool {
     plan.tables[table].scope == Scope::Once && plan.tables[table].role == Role::Rows
 }
 
@@ -75,7 +75,7 @@ impl Entry {
 }
 
 /// A worker's prepared tables.
-pub(super) struct Prepared {
+pub(crate) struct Prepared {
     /// What no run is using may take this much, in memory or on disk. It also makes way for any run that needs room.
     budget_bytes: u64,
     cache: Mutex<Cache>,
@@ -89,15 +89,15 @@ struct Cache {
 
 /// The entries that fit one plan.
 #[derive(Default)]
-pub(super) struct Pinned(BTreeMap<(TableId, Extent), Entry>);
+pub(crate) struct Pinned(BTreeMap<(TableId, Extent), Entry>);
 
 impl Prepared {
     pub fn new(budget_bytes: u64) -> Self {
         Self { budget_bytes, cache: Mutex::default() }
     }
 
-    pub fn pin(&self, topology: &Topology, crew: &[Member]) -> Pinned {
-        let (plan, shards) = (&topology.plan, topology.plan.sizing.shards);
+    pub fn pin(&self, plan: &Plan, crew: &[Member]) -> Pinned {
+        let shards = plan.sizing.shards;
         let cache = &mut *self.cache.lock();
         cache.uses += 1;
         let mut pinned = Pinned::default();

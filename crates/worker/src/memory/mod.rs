@@ -3,6 +3,8 @@
 //! Rows in motion are bounded by credit and by the size of a lane's step. What an operator accumulates is bounded by
 //! the size of a shard: a run that would not fit gets many, and works on a few at a time.
 
+mod prepared;
+
 use std::sync::{
     Arc,
     atomic::{AtomicU64, Ordering::Relaxed},
@@ -14,7 +16,8 @@ use baton_host::{Disk, Host, Spilled};
 use baton_operators::Part;
 use baton_plan::{Placement, Plan, Scope, TableId};
 
-use super::Prepared;
+use self::prepared::Prepared;
+pub(crate) use self::prepared::{Pinned, is_kept, is_split_wise, split_key};
 use crate::message::{Fault, Setback};
 
 /// What the process takes apart from its tables: its code, and the rows in motion. And what each compute thread needs.
@@ -25,7 +28,7 @@ const LOOKUP_WEIGHT: u64 = 3;
 
 /// How the rows of a table are kept.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Keeping {
+pub(crate) struct Keeping {
     /// They stay in memory while the tables' budget is no fuller than this.
     up_to_percent: u64,
     /// Each of their bytes counts so many times.
@@ -53,7 +56,7 @@ impl Keeping {
 }
 
 pub(crate) struct Memory {
-    pub(super) prepared: Prepared,
+    pub prepared: Prepared,
     disk: Arc<dyn Disk>,
     budget_bytes: u64,
     /// The part of the budget that is for rows at rest.
@@ -82,7 +85,7 @@ impl Memory {
     }
 
     /// What the budget has for operators, once tables that no run is using have made way for `wanted_bytes`.
-    pub(super) fn make_room_for_operators(&self, wanted_bytes: u64) -> u64 {
+    pub fn make_room_for_operators(&self, wanted_bytes: u64) -> u64 {
         let room = || self.budget_bytes.saturating_sub(BASE_BYTES + self.held_bytes());
         while room() < wanted_bytes && self.prepared.evict_one() {}
         room()
@@ -94,13 +97,13 @@ impl Memory {
     }
 
     /// Whether so many more bytes would stay in memory.
-    pub(super) fn has_room(&self, bytes: usize, keeping: Keeping) -> bool {
+    pub fn has_room(&self, bytes: usize, keeping: Keeping) -> bool {
         let limit = (self.table_bytes / 100).max(1).saturating_mul(keeping.up_to_percent);
         self.held_bytes.load(Relaxed) + bytes as u64 * keeping.weight <= limit
     }
 
     /// Puts a batch to rest. This may write to disk, so it belongs on a compute thread unless there is room.
-    pub(super) fn stash(&self, batch: Batch, keeping: Keeping) -> Arc<Stash> {
+    pub fn stash(&self, batch: Batch, keeping: Keeping) -> Arc<Stash> {
         let (rows, bytes) = (batch.rows(), batch.bytes());
         while !self.has_room(bytes, keeping) && self.prepared.evict_one() {}
         // With a full disk the rows stay in memory after all: that may cost time, where giving up would cost the run.
@@ -123,7 +126,7 @@ impl Memory {
     }
 
     /// Puts a whole part to rest. If it fits, it stays the very part that it is, with its indexes.
-    pub(super) fn store(&self, part: Part, keeping: Keeping) -> Arc<Stored> {
+    pub fn store(&self, part: Part, keeping: Keeping) -> Arc<Stored> {
         let stashes: Vec<_> = part.batches().iter().map(|batch| self.stash(batch.clone(), keeping)).collect();
         let (schema, fits) = (part.schema().clone(), stashes.iter().all(|stash| stash.in_memory().is_some()));
         Arc::new(Stored { schema, stashes, resident: fits.then(|| Arc::new(part)) })
@@ -131,7 +134,7 @@ impl Memory {
 }
 
 /// One batch at rest.
-pub(super) struct Stash {
+pub(crate) struct Stash {
     pub rows: usize,
     pub bytes: usize,
     place: Place,
@@ -167,8 +170,12 @@ impl Drop for Stash {
     }
 }
 
+/// What a worker has of a table: a part for each of its shards or splits, or else one. In the loop, one part may be
+/// several shards.
+pub(crate) type Parts = Vec<Arc<Stored>>;
+
 /// One part of a table, at rest.
-pub(super) struct Stored {
+pub(crate) struct Stored {
     schema: SchemaRef,
     pub stashes: Vec<Arc<Stash>>,
     /// Set if nothing of it is on disk.

@@ -1,0 +1,63 @@
+//! What clients ask about the workers.
+
+use baton_protocol::{
+    copies::DURABLE_COPIES,
+    view::{Refusal, WorkerStatus},
+};
+use futures::future::join_all;
+
+use super::unavailable;
+use crate::{
+    Worker,
+    cluster::machines,
+    message::{Reply, Request},
+};
+
+impl Worker {
+    /// Its name in the cluster.
+    pub fn name(&self) -> &str {
+        &self.0.config.name
+    }
+
+    /// How many workers this one has heard of. It asks no one.
+    pub fn members(&self) -> usize {
+        self.0.fleet.known().len()
+    }
+
+    /// Every worker, by name.
+    pub async fn workers(&self) -> Result<Vec<WorkerStatus>, Refusal> {
+        let fleet = &self.0.fleet;
+        let members = fleet.refresh().await.map_err(unavailable)?;
+        let replies = join_all(members.iter().map(|member| fleet.call(member, &Request::Ping))).await;
+        let mut workers = Vec::new();
+        for (member, reply) in members.iter().cloned().zip(replies) {
+            workers.push(WorkerStatus {
+                up: matches!(reply, Ok(Reply::Alive { .. })),
+                drained: matches!(reply, Ok(Reply::Alive { draining: true, idle: true })),
+                reason: reply.err().map(|error| error.to_string()),
+                draining: member.draining,
+                name: member.name,
+                machine: member.machine,
+                host: member.host,
+                address: member.address,
+            });
+        }
+        Ok(workers)
+    }
+
+    /// Asks a worker to hand over its work and its copies. [`WorkerStatus::drained`] says when it has.
+    pub async fn drain(&self, name: &str) -> Result<(), Refusal> {
+        let fleet = &self.0.fleet;
+        let members = fleet.refresh().await.map_err(unavailable)?;
+        let member = members.iter().find(|member| member.name == name);
+        let member = member.ok_or_else(|| Refusal::NotFound(format!("there is no worker {name}")))?;
+        if machines(members.iter().filter(|other| !other.draining && other.name != name)) < DURABLE_COPIES {
+            return Err(Refusal::Invalid(format!(
+                "without {name} there would be fewer than two machines; add one first"
+            )));
+        }
+        fleet.drain(member).await.map_err(unavailable)?;
+        let _ = fleet.call(member, &Request::Refresh).await;
+        Ok(())
+    }
+}

@@ -1,0 +1,144 @@
+//! What one worker asks of another, and what it gets back.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use baton_host::Turn;
+use baton_plan::{Sizing, TableId};
+use baton_protocol::{
+    Digest, Epoch, Fence, Rank, Version,
+    admission::{Application, Demand, Place, Verdict},
+    checkpoint::RunKey,
+    copies::Member,
+    record::RunRecord,
+};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::Setback;
+use crate::{
+    Tuning, admission,
+    lead::Offer,
+    meter::{Reading, Survey},
+    submission::Definition,
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Gets [`Reply::Alive`].
+    Ping,
+    /// Has the worker read the list of members again. Gets [`Reply::Yes`].
+    Refresh,
+    /// Join an epoch. Gets [`Reply::Started`].
+    Start(Box<Start>),
+    /// The lead is alive. Gets [`Reply::Alive`] from a worker that is still in the epoch, and else [`Reply::No`].
+    Beat(Fence),
+    /// To the usher, from a worker that knows of so many members. Gets [`Reply::Verdict`], perhaps after a while.
+    Apply(Box<Application>, usize),
+    /// To the usher: this epoch needs no seat. Gets [`Reply::Yes`].
+    Leave(RunKey, Epoch),
+    /// To the usher: where the run with this id stands, or all that wait. Gets [`Reply::Queue`].
+    Queue(Option<String>),
+    /// Lead the run with this id, if no one does. Gets [`Reply::Yes`] if the worker will try.
+    Lead(String, Option<Offer>),
+    /// Whether the worker is leading the run with this id.
+    Leads(String),
+    /// Keep this record, in case the catalog goes back in time. Gets [`Reply::Yes`] once it is fsynced.
+    Witness(Box<RunRecord>),
+    /// The newest record of this id that the worker has seen. Gets [`Reply::Record`].
+    Recall(String),
+    /// The same, but gets [`Reply::No`] from a worker that has not read the catalog since it started, or that knows of
+    /// more members than this.
+    Canvass(String, usize),
+    /// Answers [`Reply::Yes`] once the record of this id is past this sequence number, or [`Reply::No`] after a while.
+    Watch(String, u64),
+    /// How busy the epoch has kept the worker. Gets [`Reply::Efforts`].
+    Effort(Fence),
+    /// Copy this shard from its owner, so as to own it in the next epoch. Gets [`Reply::Yes`] once that is done.
+    Adopt(Fence, usize),
+    /// Gets [`Reply::Rows`]: the next batches of one shard of a prepared table.
+    Rows {
+        fence: Fence,
+        table: TableId,
+        shard: usize,
+        from_batch: usize,
+    },
+    Shelf(baton_store::Request),
+    /// What these workers have done in an epoch. Gets [`Reply::Reading`].
+    Survey(Survey),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Yes,
+    No,
+    Alive {
+        draining: bool,
+        idle: bool,
+    },
+    Started(Joined),
+    /// Its own, and if it is a hub, that of each of its row.
+    Efforts(Vec<(Rank, Effort)>),
+    Rows(Vec<Bytes>),
+    Verdict(Verdict),
+    Queue(Vec<Place>),
+    Record(Option<Box<RunRecord>>),
+    Shelf(baton_store::Reply),
+    Reading(Option<Box<Reading>>),
+    Failed(String),
+}
+
+/// What one worker has done in an epoch so far.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Effort {
+    pub versions: u64,
+    /// For how long they took all of its compute threads.
+    pub busy: Duration,
+}
+
+/// What a worker needs to join an epoch. It makes the plan itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Start {
+    pub run: RunKey,
+    pub epoch: Epoch,
+    pub fence: Fence,
+    /// By rank.
+    pub crew: Vec<Member>,
+    pub lead: Rank,
+    pub definition: Definition,
+    pub demand: Demand,
+    pub sizing: Sizing,
+    /// The owner of each shard.
+    pub owners: Vec<Rank>,
+    /// By rank, each worker's due share of the work that is not sharded.
+    pub capacities: Vec<u64>,
+    /// In the loop, a worker joins its shards into at most so many parts.
+    pub parts_each: usize,
+    pub tuning: Tuning,
+    /// The data may not fit in memory, so a sharded stage works on only a few of its shards at a time.
+    pub is_tight: bool,
+    /// The first version to run.
+    pub first: Version,
+}
+
+impl Start {
+    /// A place in the queue for the compute threads. Of this run's jobs, the one with the least `rank` goes first.
+    pub fn turn(&self, rank: u64) -> Turn {
+        Turn { workers: self.crew.len() as u32, rank, ..admission::turn(&self.demand.analyst, &self.run.id) }
+    }
+}
+
+/// What a worker holds, and if it is a hub, each of its row. Or else a setback, and who reports it.
+pub(crate) type Joined = Result<Vec<(Rank, Holdings)>, (Rank, Setback)>;
+
+/// The prepared tables that a worker has from earlier epochs and runs.
+pub(crate) type Holdings = BTreeMap<TableId, Holding>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Holding {
+    /// Its whole share, as the epoch with this fence built it.
+    Whole(Fence),
+    /// The rows that come from these splits.
+    Splits(Vec<Digest>),
+    /// These of its shards.
+    Shards(Vec<usize>),
+}
