@@ -16,6 +16,10 @@ None of the 20,000 failed. They had 86,793 runs, 171,579 faults and 506,097 comm
 minutes. In 62 runs the catalog and every witness in reach had forgotten the run, which the checker allows only when
 the catalog went back amid other faults. The sweep before, at 59ba882, failed 4 of 12,000 seeds, by three bugs.
 
+Seeds 20,000 to 24,999 were then run at c968156, and one failed, 23051. A catalog lost a submission in a very short outage
+and was never given it again; later every spare copy was destroyed. By our reading of the code, upkeep had missed the
+outage, so it now goes by the catalog's era. Only seeds 0 to 499 were run after that. So more bugs this rare are likely.
+
 ## What it found
 
 These came from the sweeps before that one, over 34,000 seeds on several commits. None gave a wrong row. Any change to the

@@ -158,6 +158,11 @@ impl Registry {
         self.consulted.lock().get(id) == Some(&self.catalog.era())
     }
 
+    /// See [`Catalog::era`].
+    pub fn era(&self) -> u64 {
+        self.catalog.era()
+    }
+
     /// Notes the outcome of a call to the catalog. One that was away may have come back older.
     pub fn checked<T>(&self, outcome: Result<T, Unavailable>) -> Result<T, Unavailable> {
         outcome.inspect_err(|_| self.consulted.lock().clear())

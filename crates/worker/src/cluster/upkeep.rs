@@ -31,7 +31,7 @@ const SCRUB_FILES: usize = 32;
 pub(super) async fn run(node: Arc<Node>) {
     let mut heads = BTreeMap::new();
     let (mut scrubbed, mut inquired_at) = (0, Instant::now());
-    let mut in_catalog = BTreeSet::new();
+    let (mut in_catalog, mut era) = (BTreeSet::new(), node.registry.era());
     loop {
         if let Err(error) = node.shelf.discover().await {
             tracing::warn!(%error, "cannot list the checkpoint files");
@@ -39,6 +39,10 @@ pub(super) async fn run(node: Arc<Node>) {
         sleep(PAUSE).await;
         let inventory = node.shelf.inventory();
         heads.retain(|run, _| inventory.iter().any(|(held, _)| held == run));
+        // After a short outage, another task may have asked the witnesses again before this one looks.
+        if std::mem::replace(&mut era, node.registry.era()) != era {
+            in_catalog.clear();
+        }
         in_catalog.retain(|run: &RunKey| {
             node.registry.is_consulted(&run.id) && inventory.iter().any(|(held, _)| held == run)
         });
