@@ -56,13 +56,15 @@ pub enum ExprKind {
     Rules(RuleCall),
 }
 
-/// A rule set applied to the current row. The rules are those of the version at hand.
+/// A rule set applied to the current row.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct RuleCall {
     /// Which function was called.
     pub function: RuleFunction,
     /// The position of the rule set in [`crate::Graph::state`].
     pub state: usize,
+    /// Whether the rules are those of [`crate::Relation::NewestState`], and not those of the version at hand.
+    pub is_newest: bool,
     /// The columns that a predicate may name: those of the query's `FROM`.
     pub scope: Arc<[ScopeColumn]>,
     /// The value of each column of `scope`, or `None` where the plan expects that no predicate names it.

@@ -21,6 +21,7 @@ mod graph;
 mod graph_tools;
 mod layout;
 mod lineage;
+mod newest_rules;
 mod rewrite;
 mod stage;
 mod validate;

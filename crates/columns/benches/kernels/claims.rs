@@ -91,7 +91,13 @@ pub fn expression(text: &str) -> Expr {
 fn rules(function: RuleFunction) -> ExprKind {
     let column = |(name, data_type): (&str, DataType)| ScopeColumn { table: None, name: name.into(), data_type };
     let arguments = scope().into_iter().map(|(name, _)| Some(expression(name))).collect();
-    ExprKind::Rules(RuleCall { function, state: 0, scope: scope().into_iter().map(column).collect(), arguments })
+    ExprKind::Rules(RuleCall {
+        function,
+        state: 0,
+        is_newest: false,
+        scope: scope().into_iter().map(column).collect(),
+        arguments,
+    })
 }
 
 /// Calibrate's twelve rules, of which six move their bounds in each version.

@@ -15,6 +15,7 @@ pub struct Iteration {
     state: Vec<RecordBatch>,
     cache: Arc<RuleCache>,
     bindings: Mutex<Vec<Arc<Binding>>>,
+    newest: OnceLock<Box<Self>>,
 }
 
 /// A rule set as the queries with one scope see it. The first lane to ask binds it, and the others wait.
@@ -27,7 +28,16 @@ struct Binding {
 impl Iteration {
     /// `state` has one table for each of [`baton_plan::Graph::state`].
     pub fn new(version: u64, last: bool, state: Vec<RecordBatch>, rules: Arc<RuleCache>) -> Self {
-        Self { version, last, state, cache: rules, bindings: Mutex::default() }
+        Self { version, last, state, cache: rules, bindings: Mutex::default(), newest: OnceLock::new() }
+    }
+
+    /// Gives the state that `next` reads, before any lane that applies its rules starts.
+    pub fn set_newest(&self, state: Vec<RecordBatch>) {
+        self.newest.get_or_init(|| Self::new(self.version, self.last, state, self.cache.clone()).into());
+    }
+
+    pub(crate) fn newest(&self) -> &Self {
+        self.newest.get().expect("a stage that applies the newest rules waits for them")
     }
 
     /// `$iteration`.

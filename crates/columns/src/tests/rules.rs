@@ -25,6 +25,7 @@ fn table(ids: Vec<Option<i64>>, predicates: Vec<String>, weights: ArrayRef) -> V
 fn rules(function: RuleFunction, scope: &[DataType], kept: usize, data_type: &DataType) -> Expr {
     let columns = || scope.iter().cloned().enumerate();
     let call = RuleCall {
+        is_newest: false,
         function,
         state: 0,
         scope: columns()

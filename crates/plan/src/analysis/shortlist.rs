@@ -14,6 +14,8 @@ pub(super) fn limits(graph: &Graph) -> Vec<Option<usize>> {
         node.relation.inputs().into_iter().filter(|input| counts[*input] == 1).for_each(|x| only_reader[x] = Some(id));
     }
     let limit = |(id, node): (NodeId, &Node)| match &node.relation {
+        // The senders do not have the rules.
+        _ if node.needs_newest_rules() => None,
         Relation::Top(_, top) => top.limit.and_then(|limit| limit.checked_add(top.skip)),
         Relation::Window(input, window) => window_limit(graph, &only_reader, id, graph.width(*input), window),
         _ => None,

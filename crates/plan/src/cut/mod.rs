@@ -86,12 +86,12 @@ impl Cutter<'_> {
                 let tap = self.draft.add_stage(self.scope(node), self.placement(node, home), source, schema);
                 Flow::whole(tap, graph.width(node))
             }
-            Relation::Project(input, exprs) => {
-                let input = self.flow(*input, home);
+            Relation::Project(_, exprs) => {
+                let input = self.arrive(node, 0, home);
                 self.project(node, &input, exprs)
             }
-            Relation::Filter(input, condition) => {
-                let input = self.flow(*input, home);
+            Relation::Filter(_, condition) => {
+                let input = self.arrive(node, 0, home);
                 self.pass(&input, Operator::Filter(input.bind(condition)), &owner)
             }
             Relation::Unnest(input, lists) => {

@@ -26,6 +26,11 @@ impl Chooser<'_> {
         if let Some(prepared) = self.facts.scoped.handed_over(self.node) {
             return self.handover(prepared);
         }
+        if graph.nodes[self.node].needs_newest_rules() {
+            let how = |input| if self.spread(input).is_one_lane() { Move::Stay } else { Move::Lead };
+            let moves = graph.nodes[self.node].relation.inputs().into_iter().map(how).collect();
+            return vec![Choice { method: Method::moving(moves), spread: Spread::Lead, cost: 0.0 }];
+        }
         let leaf = |spread| vec![Choice { method: Method::moving(vec![]), spread, cost: 0.0 }];
         match &graph.nodes[self.node].relation {
             Relation::Input(_) => leaf(Spread::Scattered),

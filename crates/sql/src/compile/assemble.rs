@@ -92,7 +92,14 @@ impl Compiler<'_> {
         let (lowered, schema) = (self.lower(query, role, sql, &origin)?, schema?);
         let values =
             tables::conform(lowered.values, schema).map_err(|problem| self.report(sql, &origin, [problem])).ok()?;
-        Some(Some(Emitter::new(&mut self.nodes, &origin, true).project(&lowered.rel, &values, schema.clone())))
+        let first = self.nodes.len();
+        let result = Emitter::new(&mut self.nodes, &origin, true).project(&lowered.rel, &values, schema.clone());
+        if role == Role::Next && self.sections.in_flight > 1 {
+            let state = self.sections.tables.iter().filter(|table| table.kind == Kind::State);
+            let changes: Vec<_> = state.map(|table| table.feedback.is_some()).collect();
+            self.nodes[first..].iter_mut().for_each(|node| node.apply_newest_rules(|state| changes[state]));
+        }
+        Some(Some(result))
     }
 
     fn until(&mut self, sql: &Text) -> Option<NodeId> {

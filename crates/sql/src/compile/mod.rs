@@ -263,11 +263,6 @@ impl<'a> Compiler<'a> {
             let cause = format!("a rule set is a state table, and `{name}` is not");
             return Err(Problem::new(cause, "define it under `state`, with its query as `start`"));
         }
-        // Rules are applied in the version at hand, and `next` sees a newer one.
-        if role == Role::Next && self.sections.in_flight > 1 && definition.feedback.is_some() {
-            let cause = format!("with `in_flight` above 1 it cannot apply the changing rule set `{name}`");
-            return Err(Problem::new(cause, "apply the rules in a step, and read that step here"));
-        }
         let Some(table) = self.read(mention, role)? else { return Ok(None) };
         Ok(Some((self.ordinal(position), tables::check_rule_set(name, &table.schema)?)))
     }

@@ -201,7 +201,7 @@ impl Site<'_, '_> {
         let from = from.unwrap_or_default();
         let scope = from.iter().map(|(name, _)| name.clone()).collect();
         let arguments = from.iter().map(|(_, column)| Some(column.expr())).collect();
-        let call = RuleCall { function: call.function, state: call.state, scope, arguments };
+        let call = RuleCall { function: call.function, state: call.state, is_newest: false, scope, arguments };
         Ok(Expr { kind: ExprKind::Rules(call), data_type: data_type.clone() })
     }
 

@@ -27,8 +27,9 @@ pub(super) async fn run(opened: &Opened) -> Result<(), Fault> {
 /// Gives `next` the newest state, and puts its result on the back edge.
 async fn make_next_state(opened: &Opened, loop_end: &LoopEnd) -> Result<(), Fault> {
     let (share, version) = (&opened.share, opened.version);
-    let newest = loop_end.ledger.wait(|ledger| ledger.newest_state(version)).await;
-    opened.provide_state(Role::NewestState, &decode_state(&newest)?);
+    let newest = decode_state(&loop_end.ledger.wait(|ledger| ledger.newest_state(version)).await)?;
+    opened.iteration.set_newest(newest.clone());
+    opened.provide_state(Role::NewestState, &newest);
     if !opened.last {
         let state = collect_state(opened, Role::NextState).await?;
         loop_end.ledger.update(|ledger| ledger.set_state(version + share.plan.graph.in_flight, state));

@@ -8,7 +8,7 @@ use arrow::{
     datatypes::SchemaRef,
 };
 use baton_columns::Batch;
-use baton_plan::{EvalError, Placement, Source, StageId, Target};
+use baton_plan::{EvalError, Placement, Role, Source, StageId, Target};
 use baton_protocol::BEFORE_LOOP;
 use datafusion_common::ScalarValue;
 use futures::{
@@ -38,6 +38,10 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
     let (share, version) = (&opened.share, opened.version);
     let stage = &share.plan.stages[id];
     share.finished[id].until(|finished| version <= finished + MAX_SLOTS).await;
+    if stage.needs_newest_rules() {
+        // All tables of the newest state come at once.
+        share.tables.get_role(Role::NewestState(0), version).await;
+    }
 
     let lookups = join_all(stage.lookups().into_iter().map(|table| share.tables.get(table, version))).await;
     let slot = Arc::new(Slot { opened: opened.clone(), stage: id, lookups, edges: opened.live_edges(id) });

@@ -1,0 +1,54 @@
+//! Rule sets that a `next` applies while several versions are in flight.
+//!
+//! Those are the rules of the newest state, which only the lead has, and only once the iteration before has made it. So
+//! such an operator runs at the lead, in a stage that waits for that state.
+
+use crate::{Expr, ExprKind, Node, Operator, Stage};
+
+impl Node {
+    /// Makes its calls of the rule sets that `changes` apply the newest rules.
+    pub fn apply_newest_rules(&mut self, changes: impl Fn(usize) -> bool) {
+        for expr in self.relation.exprs_mut() {
+            expr.visit_mut(&mut |part| {
+                if let ExprKind::Rules(call) = &mut part.kind {
+                    call.is_newest = changes(call.state);
+                }
+            });
+        }
+    }
+
+    pub(crate) fn needs_newest_rules(&self) -> bool {
+        self.relation.exprs().into_iter().any(needs_newest_rules)
+    }
+}
+
+impl Stage {
+    /// Whether it must wait for the newest state before it starts.
+    pub fn needs_newest_rules(&self) -> bool {
+        let is_needed = |operator| exprs(operator).into_iter().any(needs_newest_rules);
+        self.operators().into_iter().any(|pipe| is_needed(&pipe.operator))
+    }
+}
+
+fn needs_newest_rules(expr: &Expr) -> bool {
+    expr.any(&|part| matches!(&part.kind, ExprKind::Rules(call) if call.is_newest))
+}
+
+fn exprs(operator: &Operator) -> Vec<&Expr> {
+    use Operator::*;
+    match operator {
+        Project(exprs) => exprs.iter().collect(),
+        Filter(condition) => vec![condition],
+        Join(_, join) => join.keys.iter().flat_map(|(left, right)| [left, right]).chain(&join.condition).collect(),
+        Aggregate(it) | PartialAggregate(it) | MergeAggregate(it) => {
+            it.keys.iter().chain(it.calls.iter().flat_map(|call| &call.argument)).collect()
+        }
+        Window(window) => {
+            let keys = window.partition_by.iter().chain(window.order_by.iter().map(|key| &key.value));
+            keys.chain(window.calls.iter().flat_map(|call| call.function.arguments())).collect()
+        }
+        Shortlist { keys, order_by, .. } => keys.iter().chain(order_by.iter().map(|key| &key.value)).collect(),
+        Top(top) => top.order_by.iter().map(|key| &key.value).collect(),
+        Unnest(_) | Single | UnlessLast | Send(_) => vec![],
+    }
+}
