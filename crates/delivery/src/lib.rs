@@ -5,20 +5,20 @@
 //!                                      └──────► a report in the catalog, for `baton status`
 //! ```
 //!
-//! An operator gives the workers named connections (`connection`). For each, one worker takes the `seat` and is the
+//! An operator gives the workers named connections (`connection`). For each, one worker takes the `post` and is the
 //! `courier`. It keeps comparing what is saved with what the database says it has, and sends the difference
 //! (`database`, `rows`), for as long as a run exists.
 //!
-//! The seat only spares the database a crowd. That nothing arrives twice rests on the progress row alone, which moves
+//! The post only spares the database a crowd. That nothing arrives twice rests on the progress row alone, which moves
 //! from the version that was read to the next in the rows' own transaction. So two couriers at once are harmless, and a
 //! database that comes back from a backup says by itself where to go on.
 
 mod connection;
 mod courier;
 mod database;
+mod post;
 mod rows;
-mod seat;
 mod session;
 
 pub use connection::{BadConnection, Connection};
-pub use seat::start;
+pub use post::start;

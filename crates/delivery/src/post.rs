@@ -1,4 +1,4 @@
-//! Chooses a connection's courier. Whoever wrote its report last has the seat, and keeps it by writing again.
+//! Chooses a connection's courier. Whoever wrote its report last has the post, and keeps it by writing again.
 
 use std::{sync::Arc, time::Duration};
 
@@ -31,15 +31,15 @@ pub fn start(worker: &Worker, catalog: &Arc<dyn Catalog>, connections: Vec<Conne
 
 async fn serve(worker: Worker, catalog: Arc<dyn Catalog>, connection: Connection) {
     let (name, key) = (worker.name().to_owned(), format!("{REPORTS}{}", connection.name));
-    let seat = Seat { worker, name, catalog, key, connection: Arc::new(connection) };
-    seat.worker.ready().await;
+    let post = Post { worker, name, catalog, key, connection: Arc::new(connection) };
+    post.worker.ready().await;
     loop {
-        let _ = seat.stand().await;
-        sleep(REPORT_GAP + (PAUSE_PER_MEMBER * seat.worker.members() as u32).mul_f64(rand::random())).await;
+        let _ = post.stand().await;
+        sleep(REPORT_GAP + (PAUSE_PER_MEMBER * post.worker.members() as u32).mul_f64(rand::random())).await;
     }
 }
 
-struct Seat {
+struct Post {
     worker: Worker,
     name: String,
     catalog: Arc<dyn Catalog>,
@@ -47,8 +47,8 @@ struct Seat {
     connection: Arc<Connection>,
 }
 
-impl Seat {
-    /// Takes the seat if it is free, and then returns only on losing it.
+impl Post {
+    /// Takes the post if it is free, and then returns only on losing it.
     async fn stand(&self) -> Result<(), Unavailable> {
         let mut entry = self.catalog.get(&self.key).await?;
         let mut is_taken = false;
@@ -75,7 +75,7 @@ impl Seat {
         Ok(())
     }
 
-    /// Writes the courier's reports until another worker has the seat.
+    /// Writes the courier's reports until another worker has the post.
     async fn hold(&self, courier: &Courier, revision: Revision) {
         let (mut reports, mut expected) = (courier.report.subscribe(), Some(revision));
         loop {
