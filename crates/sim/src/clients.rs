@@ -1,29 +1,17 @@
-//! Analysts and operators. Each request goes to any node, and each answer is checked as it arrives.
+//! How analysts and operators ask the cluster: each request goes to any node.
 
 use std::{sync::Arc, time::Duration};
 
-use baton_protocol::{
-    Version,
-    view::{Control, Page, Phase, Read, Refusal, RunStatus, SavedVersion, Submit},
-};
-use baton_worker::{Terms, Worker};
+use baton_protocol::view::Refusal;
+use baton_worker::Worker;
 use futures::FutureExt;
-use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
-use tokio_util::sync::CancellationToken;
 
 use crate::{
-    checks::{Verdict, durable, in_order, one_version, pauses, queue, require, same_output},
     cluster::{Cluster, Role, name},
-    workflows::Workflow,
     world::{NodeId, Owner},
 };
 
-const RULE: &str = "an accepted run stays, once, until it is deleted";
-const NEWEST: Read = Read { from: None, sinks: false, wait_ms: 0 };
-const LOST_SUBMISSION: &str = "lost the submission";
-/// How long a client waits for its first attempt at an order. It is short, so that frozen nodes are left with copies.
-const ORDER_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a client waits for one node.
 const PATIENCE: Duration = Duration::from_secs(20);
 
@@ -37,7 +25,7 @@ pub async fn ask<T: Send + 'static, F: Future<Output = Result<T, Refusal>> + Sen
 }
 
 /// Asks nodes until one gives an answer that is final.
-async fn insist<T: Send + 'static, F: Future<Output = Result<T, Refusal>> + Send + 'static>(
+pub async fn insist<T: Send + 'static, F: Future<Output = Result<T, Refusal>> + Send + 'static>(
     cluster: &Cluster,
     request: impl Fn(Worker) -> F,
 ) -> Result<T, Refusal> {
@@ -72,261 +60,4 @@ pub fn drain(cluster: &Arc<Cluster>, node: NodeId) {
         cluster.world.drives.lock()[node].retire();
         cluster.world.report(cluster.world.auditor.lock().check_saved(&cluster.world));
     });
-}
-
-/// One run, and everything that its clients have been told.
-pub struct Run {
-    cluster: Arc<Cluster>,
-    pub workflow: &'static Workflow,
-    pub submit: Submit,
-    told: Mutex<Told>,
-    gone: CancellationToken,
-}
-
-#[derive(Default)]
-struct Told {
-    last: Option<RunStatus>,
-    newest: Version,
-    has_asked_to_cancel: bool,
-    has_asked_to_delete: bool,
-}
-
-impl Run {
-    pub fn new(
-        cluster: &Arc<Cluster>,
-        id: String,
-        workflow: &'static Workflow,
-        data: String,
-        workers: Option<usize>,
-    ) -> Arc<Self> {
-        let owner = cluster.world.chance.pick(&["ann", "bob", "cy"]).into();
-        let submit = Submit { id, workflow: workflow.text.into(), data, owner, workers };
-        Arc::new(Self {
-            cluster: cluster.clone(),
-            workflow,
-            submit,
-            told: Mutex::default(),
-            gone: CancellationToken::new(),
-        })
-    }
-
-    /// The last status that a client got.
-    pub fn last_status(&self) -> Option<RunStatus> {
-        self.told.lock().last.clone()
-    }
-
-    pub fn may_be_deleted(&self) -> bool {
-        self.told.lock().has_asked_to_delete
-    }
-
-    /// Does `work`, unless the run is deleted, or turns out to have been lost with the catalog.
-    pub async fn unless_gone(&self, work: impl Future) {
-        self.gone.run_until_cancelled(work).await;
-    }
-
-    /// Submits it, perhaps for the second time.
-    pub async fn submit(&self) {
-        let seen = self.told.lock().newest;
-        let answer = insist(&self.cluster, |worker| {
-            let submit = self.submit.clone();
-            async move { worker.submit(submit).await }
-        });
-        self.accept(answer.await, |status| self.check_status(status, seen)).await;
-    }
-
-    /// Reads every version from the first, as `baton results --follow` does.
-    pub async fn follow(&self) -> Vec<SavedVersion> {
-        let mut versions = Vec::new();
-        loop {
-            let from = Some(versions.len() as u64 + 1);
-            let page = self.read(Read { from, sinks: true, wait_ms: 5000 }).await;
-            versions.extend(page.versions);
-            if page.status.phase.has_ended() && versions.len() as u64 >= page.status.saved_version {
-                return versions;
-            }
-            self.cluster.world.dawdle(5).await;
-        }
-    }
-
-    /// The same, for a run that was seen to end.
-    pub async fn follow_again(&self) {
-        // If a resume or a cancel has been forgotten, the pause before it has come back.
-        let resume = async {
-            while self.may_be_forgotten() {
-                sleep(Duration::from_secs(5)).await;
-                self.control(Control::Resume).await;
-            }
-            std::future::pending().await
-        };
-        tokio::select! {
-            biased;
-            _ = self.follow() => {}
-            () = resume => {}
-        }
-    }
-
-    /// Looks at the newest state, or the status, again and again until the run has ended.
-    pub async fn watch(&self) {
-        let chance = &self.cluster.world.chance;
-        loop {
-            let status = match chance.one_in(2) {
-                true => self.read(NEWEST).await.status,
-                false => self.status().await,
-            };
-            if status.phase.has_ended() {
-                return;
-            }
-            sleep(Duration::from_millis(1 + chance.any_scale(1500))).await;
-        }
-    }
-
-    /// Pauses it, and later resumes or cancels it. This never returns.
-    pub async fn meddle(&self) {
-        let world = &self.cluster.world;
-        world.dawdle(world.chance.any_scale(3000)).await;
-        self.control(Control::Pause).await;
-        world.dawdle(world.chance.any_scale(3000)).await;
-        let then = if world.chance.one_in(4) { Control::Cancel } else { Control::Resume };
-        self.control(then).await;
-        // Once is enough, though a node that was frozen may yet wake with a copy of the pause.
-        loop {
-            sleep(Duration::from_secs(5)).await;
-            if self.may_be_forgotten() {
-                self.control(then).await;
-            }
-        }
-    }
-
-    /// Deletes it while it goes on. A retry of its submission may then start it anew, with no one to follow it.
-    pub async fn abandon(&self) {
-        let world = &self.cluster.world;
-        world.dawdle(world.chance.any_scale(3000)).await;
-        world.count("requests to Delete");
-        self.told.lock().has_asked_to_delete = true;
-        let _ = self.order(|worker, id, terms| async move { worker.delete(&id, terms).await }).await;
-        self.gone.cancel();
-    }
-
-    /// Deletes it. The caller sees to it that no earlier request is still under way.
-    pub async fn delete(&self) {
-        let id = &self.submit.id;
-        let _ = self.order(|worker, id, terms| async move { worker.delete(&id, terms).await }).await;
-        let after = insist(&self.cluster, |worker| self.with_id(|id| async move { worker.status(&id).await })).await;
-        if !matches!(after, Err(Refusal::NotFound(_))) {
-            self.cluster.world.violate(RULE, format!("{id} was deleted, and its status is {after:?}"));
-        }
-    }
-
-    pub async fn status(&self) -> RunStatus {
-        let seen = self.told.lock().newest;
-        let answer = insist(&self.cluster, |worker| self.with_id(|id| async move { worker.status(&id).await })).await;
-        self.accept(answer, |status| self.check_status(status, seen)).await
-    }
-
-    async fn read(&self, read: Read) -> Page {
-        let seen = self.told.lock().newest;
-        let answer =
-            insist(&self.cluster, |worker| self.with_id(|id| async move { worker.read(&id, read).await })).await;
-        self.accept(answer, |page| self.check_page(read, page, seen)).await
-    }
-
-    async fn control(&self, control: Control) {
-        self.cluster.world.count(format!("requests to {control:?}"));
-        self.told.lock().has_asked_to_cancel |= control == Control::Cancel;
-        let seen = self.told.lock().newest;
-        match self.order(|worker, id, terms| async move { worker.control(&id, control, terms).await }).await {
-            Err(Refusal::Invalid(_)) if self.read(NEWEST).await.status.phase.has_ended() => {}
-            answer => drop(self.accept(answer, |status| self.check_status(status, seen)).await),
-        }
-    }
-
-    /// Insists on an order, and quotes [`RunStatus::orders`] anew in each attempt, as the real client does.
-    async fn order<T: Send + 'static, F: Future<Output = Result<T, Refusal>> + Send + 'static>(
-        &self,
-        request: impl Fn(Worker, String, Terms) -> F,
-    ) -> Result<T, Refusal> {
-        let (cluster, chance) = (&self.cluster, &self.cluster.world.chance);
-        let mut patience = ORDER_PATIENCE;
-        loop {
-            let status = insist(cluster, |worker| self.with_id(|id| async move { worker.status(&id).await })).await?;
-            let attempt =
-                |worker| self.with_id(|id| request(worker, id, Terms { orders: Some(status.orders), owner: None }));
-            match timeout(patience, ask(cluster, chance.pick(&cluster.nodes()), attempt)).await.ok().flatten() {
-                Some(Err(Refusal::Unavailable(_))) | None => sleep(chance.millis(1..=300)).await,
-                Some(answer) => return answer,
-            }
-            patience += ORDER_PATIENCE;
-        }
-    }
-
-    fn with_id<F>(&self, request: impl FnOnce(String) -> F) -> F {
-        request(self.submit.id.clone())
-    }
-
-    /// A refusal ends the simulation, or at least the run's part in it.
-    async fn accept<T>(&self, answer: Result<T, Refusal>, check: impl FnOnce(&T) -> Verdict) -> T {
-        match answer {
-            Ok(answer) => {
-                self.cluster.world.report(check(&answer));
-                return answer;
-            }
-            Err(Refusal::NotFound(_)) if self.told.lock().has_asked_to_delete => self.gone.cancel(),
-            Err(_) if self.may_be_forgotten() => self.forget(),
-            Err(refusal) => self.cluster.world.violate(RULE, format!("{} was refused: {refusal:?}", self.submit.id)),
-        }
-        std::future::pending().await
-    }
-
-    fn may_be_forgotten(&self) -> bool {
-        self.cluster.world.auditor.lock().may_have_forgotten
-    }
-
-    fn forget(&self) {
-        self.cluster.world.count("runs forgotten by the catalog and all witnesses in reach");
-        self.gone.cancel();
-    }
-
-    fn floor(&self, seen: Version) -> Version {
-        if self.may_be_forgotten() { 0 } else { seen }
-    }
-
-    fn check_status(&self, status: &RunStatus, seen: Version) -> Verdict {
-        tracing::debug!(?status.phase, status.saved_version, status.reason, status.unconfirmed, "told of {}", status.id);
-        let mut told = self.told.lock();
-        let uid = told.last.as_ref().map_or(&status.uid, |last| &last.uid);
-        if told.has_asked_to_delete && *uid != status.uid {
-            self.gone.cancel();
-            return Ok(());
-        }
-        let has_lost_submission = status.reason.as_ref().is_some_and(|reason| reason.contains(LOST_SUBMISSION));
-        if self.may_be_forgotten() && (*uid != status.uid || has_lost_submission) {
-            self.forget();
-            return Ok(());
-        }
-        require!(RULE, *uid == status.uid, "{} has become another run", status.id);
-        let saved = self.cluster.world.auditor.lock().saved_version(uid);
-        durable::check_released(&status.id, status.saved_version, saved)?;
-        in_order::check_status(status, self.floor(seen))?;
-        pauses::check_reason(status)?;
-        queue::check_place(status)?;
-        if status.place.is_some() && told.last.as_ref().is_none_or(|last| last.place.is_none()) {
-            self.cluster.world.count("places in the queue that a client saw");
-        }
-        same_output::check_ending(self.workflow, status, told.has_asked_to_cancel)?;
-        if status.phase == Phase::Paused && told.last.as_ref().is_some_and(|last| last.phase != Phase::Paused) {
-            self.cluster.world.count("pauses that a client saw");
-        }
-        (told.newest, told.last) = (told.newest.max(status.saved_version), Some(status.clone()));
-        Ok(())
-    }
-
-    fn check_page(&self, read: Read, page: &Page, seen: Version) -> Verdict {
-        self.check_status(&page.status, seen)?;
-        in_order::check_page(read, page, if self.gone.is_cancelled() { 0 } else { self.floor(seen) })?;
-        for version in &page.versions {
-            one_version::check(self.workflow, version)?;
-            same_output::check_version(self.workflow, version, read.sinks)?;
-        }
-        Ok(())
-    }
 }

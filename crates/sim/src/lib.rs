@@ -1,9 +1,9 @@
 //! Runs real workers on simulated machines, with faults drawn from a seed, and checks the five promises.
 //!
 //! ```text
-//! scenario ──► faults ──► cluster ──► world: tasks, wires, disks, catalog
-//!     └──────► clients ─────┘           │
-//!                 └──────► checks ◄─────┘
+//! scenario ──► faults ───────────────────► cluster ──► world: tasks, wires, disks, catalog
+//!     └──────► office ──► run ──► clients ───┘           │
+//!                          └───────────────► checks ◄────┘
 //! ```
 //!
 //! A seed decides everything: the cluster, the workflows, each fault, every delay and the order of all tasks. So a seed
@@ -17,8 +17,11 @@ mod cluster;
 mod data;
 mod faults;
 mod log;
+mod office;
+mod run;
 mod scenario;
 mod sweep;
+mod tuning;
 mod workflows;
 mod world;
 

@@ -2,22 +2,21 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use baton_protocol::admission::Policy;
 use baton_worker::Tuning;
-use futures::future::{join, join_all};
+use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::{
-    sync::Semaphore,
-    time::{sleep, timeout},
-};
+use tokio::time::{sleep, timeout};
 
 use crate::{
     Violation,
     checks::{Auditor, RUNS_END, pauses, queue, require},
-    clients::{self, Run},
+    clients,
     cluster::{Cluster, Role},
-    data::{self, Arriving},
+    data,
     faults::{Fault, SLOWEST_START, Saboteur},
+    office::Office,
+    run::Run,
+    tuning::{tuning, with_many_shards},
     workflows::{Answer, WORKFLOWS, Workflow},
     world::{Chance, Owner, Pace, World},
 };
@@ -76,37 +75,6 @@ fn learn_answer(workflow: &'static Workflow) -> Option<Outcome> {
     let quietly = || enact(Chance::new(0), pace, Tuning::default(), story);
     let outcome = tracing::subscriber::with_default(tracing::subscriber::NoSubscriber::new(), quietly);
     outcome.violation.is_some().then_some(outcome)
-}
-
-/// Small sizes, so that these tiny workflows take the paths of large ones.
-#[allow(clippy::needless_update, reason = "a new size keeps its default until it is given one here")]
-fn tuning(chance: &Chance) -> Tuning {
-    let usual = Tuning::default();
-    let strategy = chance.pick(&["cheapest".into(), "shuffle".into(), chance.bits().to_string()]);
-    Tuning {
-        strategy: strategy.parse().expect("each is a strategy"),
-        credit_bytes: chance.pick(&[0, usual.credit_bytes]),
-        min_window_bytes: chance.pick(&[64, 1024]),
-        rows_per_worker: chance.pick(&[40, usual.rows_per_worker]),
-        rows_per_shard: chance.pick(&[10, usual.rows_per_shard]),
-        min_split_bytes: chance.pick(&[16, 16, 1200, usual.min_split_bytes]),
-        inline_carried_bytes: chance.pick(&[0, 1500, usual.inline_carried_bytes]),
-        file_bytes: chance.pick(&[1500, 200_000, usual.file_bytes]),
-        grid_from_workers: chance.pick(&[0, usual.grid_from_workers]),
-        admission: Policy {
-            small_bytes: chance.pick(&[0, usual.admission.small_bytes]),
-            large_slots: chance.pick(&[1, usual.admission.large_slots]),
-            turn: chance.pick(&[Duration::from_secs(1), usual.admission.turn]),
-            ..usual.admission
-        },
-        quiet_bytes: chance.pick(&[0, 20, 200, usual.quiet_bytes]),
-        ..usual
-    }
-}
-
-fn with_many_shards(chance: &Chance, tuning: Tuning) -> Tuning {
-    let (rows_per_spreading_shard, pace_time) = (chance.pick(&[1, 4]), Duration::from_millis(20));
-    Tuning { rows_per_spreading_shard, rows_per_piece: chance.pick(&[1, 1000]), pace_time, ..tuning }
 }
 
 fn enact<F>(chance: Chance, pace: Pace, tuning: Tuning, story: impl FnOnce(Arc<Cluster>) -> F) -> Outcome
@@ -270,74 +238,6 @@ async fn in_time<T>(cluster: &Cluster, what: &str, work: impl Future<Output = T>
         Err(_) => {
             cluster.world.violate(RUNS_END, format!("still waiting for {what} after {DEADLINE:?}"));
             std::future::pending().await
-        }
-    }
-}
-
-/// Where analysts submit one run after another, for as long as the storm lasts.
-struct Office {
-    cluster: Arc<Cluster>,
-    data: String,
-    runs: Mutex<Vec<Arc<Run>>>,
-    /// A permit lets an analyst begin a run. Runs are short, so without this most would be over before their fault.
-    demand: Semaphore,
-    arriving: Option<Arc<Arriving>>,
-}
-
-impl Office {
-    fn open(cluster: &Arc<Cluster>, seed: u64) -> Arc<Self> {
-        let world = cluster.world.clone();
-        let arriving = world.chance.one_in(4).then(|| Arc::new(Arriving::new(seed).expect("/tmp can be written")));
-        if let Some(arriving) = arriving.clone() {
-            cluster.world.spawn(Owner::Outside, async move {
-                for day in 2..=data::DAYS {
-                    world.dawdle(world.chance.any_scale(3000)).await;
-                    arriving.deliver(day).expect("/tmp can be written");
-                }
-            });
-        }
-        let data = arriving.as_ref().map_or_else(data::complete, |arriving| arriving.root());
-        let (runs, demand) = (Mutex::default(), Semaphore::new(0));
-        Arc::new(Self { cluster: cluster.clone(), data, runs, demand, arriving })
-    }
-
-    fn want_a_run(&self) {
-        self.demand.add_permits(1_usize.saturating_sub(self.demand.available_permits()));
-    }
-
-    fn prepare(&self, id: String) -> Arc<Run> {
-        let chance = &self.cluster.world.chance;
-        // The last takes as long as all the others together.
-        let workflow = &WORKFLOWS[chance.below(WORKFLOWS.len() - usize::from(!chance.one_in(4)))];
-        let workers = chance.pick(&[None, Some(2), Some(3), Some(100), Some(100)]);
-        tracing::info!(?workers, "{id} will be {}", workflow.name);
-        self.cluster.world.count("runs");
-        Run::new(&self.cluster, id, workflow, self.data.clone(), workers)
-    }
-
-    async fn work(self: Arc<Self>) {
-        let world = &self.cluster.world;
-        while self.demand.acquire().await.map(|permit| permit.forget()).is_ok() {
-            let id = format!("run-{}", self.runs.lock().len());
-            let run = self.prepare(id);
-            self.runs.lock().push(run.clone());
-            let extras = async {
-                match world.chance.below(12) {
-                    0 | 1 => run.meddle().await,
-                    2 | 3 => run.submit().await,
-                    4 => run.abandon().await,
-                    _ => {}
-                }
-            };
-            run.unless_gone(async {
-                run.submit().await;
-                tokio::select! {
-                    biased;
-                    _ = join(run.follow(), run.watch()) => {}
-                    _ = join(extras, std::future::pending::<()>()) => {}
-                }
-            })
-            .await;
         }
     }
 }
