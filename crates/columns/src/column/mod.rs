@@ -1,4 +1,4 @@
-//! One column of a batch, and the ways in which it can be stored.
+//! One column of a batch.
 
 mod answers;
 mod compact;
@@ -8,6 +8,7 @@ mod dictionary;
 pub(crate) mod gather;
 mod ints;
 mod selection;
+mod values;
 
 use std::{
     fmt,
@@ -17,7 +18,7 @@ use std::{
 use answers::Answers;
 pub(crate) use answers::{Question, Recall};
 use arrow::{
-    array::{Array, ArrayRef, StringViewArray},
+    array::StringViewArray,
     buffer::{BooleanBuffer, NullBuffer, ScalarBuffer},
     datatypes::DataType,
 };
@@ -29,6 +30,7 @@ pub use ints::{Int, IntSlice, Ints};
 pub(crate) use ints::{Width, with_width};
 use parking_lot::Mutex;
 pub use selection::Selection;
+pub use values::Values;
 
 /// Values of one of the plan's types. Cheap to clone.
 ///
@@ -60,23 +62,6 @@ struct Stored {
     values: Values,
     /// `None` if no row is NULL.
     nulls: Option<NullBuffer>,
-}
-
-/// How a column's values are stored. Only [`Column::nulls`] says which rows are NULL; their slots hold anything.
-#[derive(Clone, Debug)]
-pub enum Values {
-    /// Every type of which [`is_stored_as_ints`] is true; and `UInt64`, if all its values are below 2^63.
-    Int(Ints),
-    /// `Float64`. A NaN may have any bits: see [`crate::canonical_bits`].
-    Float(ScalarBuffer<f64>),
-    /// `Boolean`.
-    Bool(BooleanBuffer),
-    /// `Utf8`, as positions in a dictionary. The slot under a NULL is a position too.
-    Dictionary(Ints, Arc<Dictionary>),
-    /// `Utf8`, row by row. The array has no NULLs of its own.
-    Text(StringViewArray),
-    /// Any other type, as an array of exactly that type, with the column's NULLs.
-    Arrow(ArrayRef),
 }
 
 impl Column {
@@ -282,45 +267,4 @@ impl Stored {
     fn new(values: Values, nulls: Option<NullBuffer>) -> Self {
         Self { values, nulls: nulls.filter(|nulls| nulls.null_count() > 0) }
     }
-}
-
-impl Values {
-    fn len(&self) -> usize {
-        match self {
-            Self::Int(ints) | Self::Dictionary(ints, _) => ints.len(),
-            Self::Float(floats) => floats.len(),
-            Self::Bool(bools) => bools.len(),
-            Self::Text(text) => text.len(),
-            Self::Arrow(array) => array.len(),
-        }
-    }
-
-    fn slice(&self, offset: usize, rows: usize) -> Self {
-        match self {
-            Self::Int(ints) => Self::Int(ints.slice(offset, rows)),
-            Self::Float(floats) => Self::Float(floats.slice(offset, rows)),
-            Self::Bool(bools) => Self::Bool(bools.slice(offset, rows)),
-            Self::Dictionary(codes, dictionary) => Self::Dictionary(codes.slice(offset, rows), dictionary.clone()),
-            Self::Text(text) => Self::Text(text.slice(offset, rows)),
-            Self::Arrow(array) => Self::Arrow(array.slice(offset, rows)),
-        }
-    }
-
-    fn bytes(&self) -> usize {
-        match self {
-            Self::Int(ints) => ints.bytes(),
-            Self::Float(floats) => floats.inner().len(),
-            Self::Bool(bools) => bools.len().div_ceil(8),
-            Self::Dictionary(codes, dictionary) => codes.bytes() + text_bytes(dictionary.values()),
-            Self::Text(text) => text_bytes(text),
-            Self::Arrow(array) => {
-                array.to_data().get_slice_memory_size().unwrap_or_else(|_| array.get_buffer_memory_size())
-            }
-        }
-    }
-}
-
-fn text_bytes(text: &StringViewArray) -> usize {
-    let long = if text.data_buffers().is_empty() { 0 } else { text.total_buffer_bytes_used() };
-    text.views().inner().len() + long
 }

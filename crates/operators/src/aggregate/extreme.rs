@@ -43,10 +43,6 @@ impl OrdinalExtremes {
 }
 
 impl Fold for OrdinalExtremes {
-    fn width(&self) -> usize {
-        1
-    }
-
     fn reserve(&mut self, groups: usize) {
         self.best.reserve(groups);
     }
@@ -65,16 +61,8 @@ impl Fold for OrdinalExtremes {
         Ok(())
     }
 
-    fn merge(&mut self, grouping: &Grouping, state: &[Column]) -> Result<()> {
-        self.update(grouping, &state[0])
-    }
-
     fn into_state(self: Box<Self>, nulls: Option<NullBuffer>) -> Result<Vec<Column>> {
         Ok(vec![self.column(nulls)])
-    }
-
-    fn state_of_rows(&self, values: &Column) -> Result<Vec<Column>> {
-        Ok(vec![values.clone()])
     }
 
     fn into_results(
@@ -122,10 +110,6 @@ impl EncodedExtremes {
 }
 
 impl Fold for EncodedExtremes {
-    fn width(&self) -> usize {
-        1
-    }
-
     fn reserve(&mut self, groups: usize) {
         self.best.reserve(groups);
     }
@@ -144,16 +128,8 @@ impl Fold for EncodedExtremes {
         Ok(())
     }
 
-    fn merge(&mut self, grouping: &Grouping, state: &[Column]) -> Result<()> {
-        self.update(grouping, &state[0])
-    }
-
     fn into_state(self: Box<Self>, _: Option<NullBuffer>) -> Result<Vec<Column>> {
         Ok(vec![self.column()?])
-    }
-
-    fn state_of_rows(&self, values: &Column) -> Result<Vec<Column>> {
-        Ok(vec![values.clone()])
     }
 
     fn into_results(self: Box<Self>, _: &AggregateCall, _: Option<&[i64]>, _: Option<NullBuffer>) -> Result<Column> {

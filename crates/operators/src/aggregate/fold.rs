@@ -9,10 +9,13 @@ use crate::Result;
 
 /// One running value for each group. A fold is never given a NULL: [`super::call::Call`] deals with those.
 ///
-/// Its **state** is a fixed number of plain columns, which is how a partial result crosses the network.
+/// Its **state** is a fixed number of plain columns, which is how a partial result crosses the network. The
+/// defaults are for a fold such as `max`, whose state is just one of its values.
 pub(super) trait Fold: Send {
     /// How many columns its state has.
-    fn width(&self) -> usize;
+    fn width(&self) -> usize {
+        1
+    }
 
     /// Allocates for this many more groups.
     fn reserve(&mut self, groups: usize);
@@ -22,13 +25,17 @@ pub(super) trait Fold: Send {
 
     fn update(&mut self, grouping: &Grouping, values: &Column) -> Result<()>;
 
-    fn merge(&mut self, grouping: &Grouping, state: &[Column]) -> Result<()>;
+    fn merge(&mut self, grouping: &Grouping, state: &[Column]) -> Result<()> {
+        self.update(grouping, &state[0])
+    }
 
     /// The state of each group. Its first column has `nulls`, which mark the groups that have seen nothing.
     fn into_state(self: Box<Self>, nulls: Option<NullBuffer>) -> Result<Vec<Column>>;
 
     /// The state that each row would have as a group of its own. Its first column has the NULLs of `values`.
-    fn state_of_rows(&self, values: &Column) -> Result<Vec<Column>>;
+    fn state_of_rows(&self, values: &Column) -> Result<Vec<Column>> {
+        Ok(vec![values.clone()])
+    }
 
     /// The result for each group. `counts` are those of an `avg`, and `nulls` marks the groups that have seen nothing.
     fn into_results(

@@ -53,10 +53,6 @@ fn append(texts: &mut String, text: &str) -> Range<usize> {
 }
 
 impl Fold for TextExtremes {
-    fn width(&self) -> usize {
-        1
-    }
-
     fn reserve(&mut self, groups: usize) {
         self.best.reserve(groups);
     }
@@ -82,16 +78,8 @@ impl Fold for TextExtremes {
         Ok(())
     }
 
-    fn merge(&mut self, grouping: &Grouping, state: &[Column]) -> Result<()> {
-        self.update(grouping, &state[0])
-    }
-
     fn into_state(self: Box<Self>, nulls: Option<NullBuffer>) -> Result<Vec<Column>> {
         Ok(vec![self.column(nulls)])
-    }
-
-    fn state_of_rows(&self, values: &Column) -> Result<Vec<Column>> {
-        Ok(vec![values.clone()])
     }
 
     fn into_results(
