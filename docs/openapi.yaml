@@ -204,7 +204,7 @@ components:
     id: {name: id, in: path, required: true, schema: {type: string}}
     sink: {name: sink, in: path, required: true, schema: {type: string}}
     from: {name: from, in: query, schema: {type: integer, minimum: 1}, description: "The first version. Left out, the newest that is saved."}
-    wait_ms: {name: wait_ms, in: query, schema: {type: integer}, description: How long to wait for it to be saved. At most a minute counts.}
+    wait_ms: {name: wait_ms, in: query, schema: {type: integer}, description: How long to wait for it to be saved. At most 30 s count.}
     orders: {name: orders, in: query, schema: {type: integer}, description: "The run's `orders`, as last seen. If another has come since, the answer is 503."}
   responses:
     Refused:

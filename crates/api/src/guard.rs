@@ -100,7 +100,7 @@ pub(crate) async fn admit(State(audience): State<Audience>, mut request: Request
         // analysts are owed the reason for the pause, and no rows can be read then.
         let (response, refreshed) = tokio::join!(next.run(request), guard.revoked.refresh_if_stale());
         if refreshed.is_ok() {
-            // The request may have waited for a minute.
+            // The request may have waited long.
             let _ = guard.revoked.refresh_if_stale().await;
         }
         guard.revoked.check(&bearer)?;

@@ -8,11 +8,10 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use baton_catalog::{Catalog, Unavailable};
 use baton_host::Disk;
 use baton_protocol::{
-    Digest, codec,
+    codec::{seal, unseal},
     view::{Refusal, Revoke},
 };
 use baton_security::{Bearer, is_valid_name, now_ms};
-use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -26,6 +25,7 @@ const STALE_AFTER: Duration = Duration::from_secs(1);
 const IDLE_GAP: Duration = Duration::from_secs(60);
 const MAX_CLOCK_LEAD_MS: u64 = 10 * 60 * 1000;
 
+/// It is kept sealed, as a flipped bit must not come to lock someone out of the whole fleet.
 type List = BTreeMap<String, u64>;
 
 pub(crate) struct Revoked {
@@ -39,7 +39,7 @@ pub(crate) struct Revoked {
 
 impl Revoked {
     pub async fn load(catalog: Arc<dyn Catalog>, disk: Arc<dyn Disk>) -> Self {
-        let list = disk.read(NAME).await.ok().and_then(|bytes| decode(&bytes)).unwrap_or_default();
+        let list: List = disk.read(NAME).await.ok().and_then(|bytes| unseal(&bytes)).unwrap_or_default();
         Self { catalog, disk, on_disk: list.clone().into(), list: list.into(), fresh_at: Mutex::default() }
     }
 
@@ -89,10 +89,10 @@ impl Revoked {
     async fn exchange(&self) -> Result<(), Unavailable> {
         loop {
             let entry = self.catalog.get(NAME).await?;
-            let theirs = entry.as_ref().and_then(|entry| decode(&entry.value)).unwrap_or_default();
+            let theirs: List = entry.as_ref().and_then(|entry| unseal(&entry.value)).unwrap_or_default();
             let merged = self.merge(theirs.clone());
             let revision = entry.map(|entry| entry.revision);
-            if merged == theirs || self.catalog.swap(NAME, revision, encode(&merged)).await?.is_some() {
+            if merged == theirs || self.catalog.swap(NAME, revision, seal(&merged)).await?.is_some() {
                 return Ok(());
             }
         }
@@ -111,20 +111,8 @@ impl Revoked {
     async fn save(&self) {
         let Ok(mut on_disk) = self.on_disk.try_lock() else { return };
         let list = self.list.lock().clone();
-        if list != *on_disk && self.disk.write(NAME, encode(&list)).await.is_ok() && self.disk.sync(NAME).await.is_ok()
-        {
+        if list != *on_disk && self.disk.write(NAME, seal(&list)).await.is_ok() && self.disk.sync(NAME).await.is_ok() {
             *on_disk = list;
         }
     }
-}
-
-/// With its digest, as a flipped bit must not come to lock someone out of the whole fleet.
-fn encode(list: &List) -> Bytes {
-    let body = codec::encode(list);
-    codec::encode(&(Digest::of(&body), body))
-}
-
-fn decode(bytes: &[u8]) -> Option<List> {
-    let (digest, body): (Digest, Bytes) = codec::decode(bytes).ok()?;
-    (Digest::of(&body) == digest).then(|| codec::decode(&body).ok())?
 }

@@ -14,7 +14,7 @@ use axum::{
     routing::{get, post},
 };
 use baton_protocol::{
-    Version,
+    Version, codec,
     explanation::Explanation,
     view::{API_HEADER, API_VERSION, Control, Page, Read, Refusal, Revoke, RunStatus, Submit, WorkerStatus},
 };
@@ -31,9 +31,6 @@ use crate::{
 
 /// The largest body is a submission, whose workflow must fit in one entry of the catalog.
 const MAX_BODY_BYTES: usize = 2 << 20;
-
-/// A client that wants to wait for longer asks again, which shows that it is still there.
-const MAX_WAIT_MS: u64 = 60_000;
 
 /// Every route.
 pub fn router(worker: Worker, audience: Audience) -> Router {
@@ -180,18 +177,18 @@ async fn unknown(uri: Uri) -> Refused {
 /// A [`Read`], in which everything may be left out.
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-struct ReadQuery {
-    from: Option<Version>,
-    sinks: bool,
-    wait_ms: u64,
+pub(crate) struct ReadQuery {
+    pub from: Option<Version>,
+    pub sinks: bool,
+    pub wait_ms: u64,
 }
 
 impl ReadQuery {
-    async fn read(self, worker: &Worker, id: &str) -> Result<Page, Refusal> {
+    pub async fn read(self, worker: &Worker, id: &str) -> Result<Page, Refusal> {
         if self.from == Some(0) {
             return Err(Refusal::Invalid("versions count from 1".into()));
         }
-        worker.read(id, Read { from: self.from, sinks: self.sinks, wait_ms: self.wait_ms.min(MAX_WAIT_MS) }).await
+        worker.read(id, Read { from: self.from, sinks: self.sinks, wait_ms: self.wait_ms }).await
     }
 }
 
@@ -201,9 +198,7 @@ async fn page(
     query: Result<Query<ReadQuery>, QueryRejection>,
 ) -> Answer<Response> {
     let page = query?.0.read(&worker, &id).await?;
-    let size = postcard::experimental::serialized_size(&page).expect("a page is plain data");
-    let body = postcard::to_extend(&page, Vec::with_capacity(size)).expect("a page is plain data");
-    Ok(([(header::CONTENT_TYPE, "application/x-postcard")], body).into_response())
+    Ok(([(header::CONTENT_TYPE, "application/x-postcard")], codec::encode(&page)).into_response())
 }
 
 async fn state(

@@ -4,7 +4,10 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use baton_client::Client;
-use baton_protocol::{checkpoint::is_valid_id, view::Submit};
+use baton_protocol::{
+    checkpoint::{ID_RULE, is_valid_id},
+    view::Submit,
+};
 
 /// How long a command that does not follow a run tries to get an answer.
 pub const DEFAULT_TIMEOUT_S: u64 = 15;
@@ -79,8 +82,7 @@ impl Source {
 
 /// A run's id. It is checked here too, since it goes into URLs.
 pub fn parse_id(text: &str) -> Result<String, String> {
-    let rule = "an id is 1 to 128 letters, digits, `-`, `_` or `.`, and does not begin with `.`";
-    if is_valid_id(text) { Ok(text.to_owned()) } else { Err(rule.into()) }
+    if is_valid_id(text) { Ok(text.to_owned()) } else { Err(ID_RULE.into()) }
 }
 
 /// A number of workers, machines or threads.

@@ -48,6 +48,9 @@ pub struct RunKey {
     pub generation: u64,
 }
 
+/// What [`is_valid_id`] asks for, in words.
+pub const ID_RULE: &str = "a run's id is 1 to 128 letters, digits, `-`, `_` or `.`, and does not begin with `.`";
+
 /// Whether `id` can be a run's id. It becomes part of a path.
 pub fn is_valid_id(id: &str) -> bool {
     (1..=128).contains(&id.len())

@@ -1,7 +1,9 @@
-//! The binary form of messages and checkpoint files. Their checksums are added by whoever carries them.
+//! The binary form of messages and checkpoint files. Whoever carries them adds a checksum, or has them [`seal`]ed.
 
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
+
+use crate::Digest;
 
 /// Bytes that are not what they should be.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,4 +25,16 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
         Ok((_, rest)) => Err(Malformed(format!("{} bytes too many", rest.len()))),
         Err(error) => Err(Malformed(error.to_string())),
     }
+}
+
+/// Writes `value` with its digest, for a file whose name has none.
+pub fn seal(value: &impl Serialize) -> Bytes {
+    let body = encode(value);
+    encode(&(Digest::of(&body), body))
+}
+
+/// Reads what [`seal`] wrote, unless it is damaged.
+pub fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    let (digest, body): (Digest, Bytes) = decode(bytes).ok()?;
+    (Digest::of(&body) == digest).then(|| decode(&body).ok())?
 }

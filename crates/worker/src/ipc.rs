@@ -22,7 +22,8 @@ pub(crate) fn encode(schema: &SchemaRef, batches: &[RecordBatch]) -> Result<Byte
     Ok(writer.into_inner()?.into())
 }
 
-pub(crate) fn decode(bytes: &[u8]) -> Result<RecordBatch, ArrowError> {
+/// All the rows of a state table or a sink, as clients get it.
+pub fn decode(bytes: &[u8]) -> Result<RecordBatch, ArrowError> {
     let reader = StreamReader::try_new(bytes, None)?;
     let schema = reader.schema();
     concat_batches(&schema, &reader.collect::<Result<Vec<_>, _>>()?)

@@ -22,6 +22,7 @@ mod submission;
 mod tuning;
 
 pub use clients::{Terms, Vitals};
+pub use ipc::decode as decode_table;
 pub use node::{Config, Worker};
 pub use submission::check;
 pub use tuning::Tuning;

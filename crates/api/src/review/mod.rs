@@ -15,13 +15,13 @@ use axum::{
 use baton_protocol::{
     Version,
     review::{Appearance, Released, Tables, Why},
-    view::{NamedTable, Page, Read, Refusal, SavedVersion},
+    view::{NamedTable, Page, Refusal, SavedVersion},
 };
-use baton_worker::Worker;
+use baton_worker::{Worker, decode_table};
 use serde::Deserialize;
 
 use self::{in_force::in_force, key::Key};
-use crate::answer::Answer;
+use crate::{answer::Answer, routes::ReadQuery};
 
 /// No table in an answer has more rows.
 const MAX_ROWS: usize = 1000;
@@ -59,7 +59,7 @@ async fn released(
         return Err(Refusal::NotFound(format!("run {id} has not saved version {}", version.unwrap_or(1))).into());
     };
     let table = aside(move || {
-        let all = rows::decode(&saved.sinks[sink].arrow)?;
+        let all = decode_table(&saved.sinks[sink].arrow)?;
         let table = rows::stretch(&all, offset, limit.unwrap_or(MAX_ROWS).min(MAX_ROWS))?;
         Ok(Released { version: saved.version, table })
     });
@@ -82,7 +82,7 @@ async fn why(
     }
     let (page, sink) = read(&worker, &id, &sink, Some(from)).await?;
     let tables = worker.tables(&id).await?;
-    let columns = rows::decode(&page.columns.sinks[sink].arrow).map_err(unreadable)?.schema();
+    let columns = decode_table(&page.columns.sinks[sink].arrow).map_err(unreadable)?.schema();
     let outline = tables.sinks.get(sink).filter(|outline| outline.name == page.columns.sinks[sink].name);
     let outline = outline.ok_or_else(|| Refusal::Unavailable(format!("run {id} has just been replaced")))?;
     let key = Key::parse(&terms, &columns, &outline.key).map_err(Refusal::Invalid)?;
@@ -110,17 +110,14 @@ fn appearance(tables: &Tables, sink: usize, key: &Key, saved: &SavedVersion) -> 
         return Ok(None);
     }
     let of_table =
-        |(table, state): (_, &NamedTable)| in_force(table, &rows::decode(&state.arrow)?, &tables.sinks[sink], &found);
+        |(table, state): (_, &NamedTable)| in_force(table, &decode_table(&state.arrow)?, &tables.sinks[sink], &found);
     let in_force = tables.state.iter().zip(&saved.state).map(of_table).collect::<Result<_, _>>()?;
     Ok(Some(Appearance { version: saved.version, found: rows::stretch(&found, 0, MAX_ROWS)?, in_force }))
 }
 
 /// Saved versions, and the position of the sink in each.
 async fn read(worker: &Worker, id: &str, sink: &str, from: Option<Version>) -> Result<(Page, usize), Refusal> {
-    if from == Some(0) {
-        return Err(Refusal::Invalid("versions count from 1".into()));
-    }
-    let page = worker.read(id, Read { from, sinks: true, wait_ms: 0 }).await?;
+    let page = ReadQuery { from, sinks: true, wait_ms: 0 }.read(worker, id).await?;
     let names: Vec<_> = page.columns.sinks.iter().map(|table| table.name.as_str()).collect();
     let unknown = || Refusal::NotFound(format!("run {id} has no sink `{sink}`; it has: {}", names.join(", ")));
     let position = names.iter().position(|name| *name == sink).ok_or_else(unknown)?;

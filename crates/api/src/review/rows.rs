@@ -1,15 +1,10 @@
 //! From saved rows to those of an answer.
 
-use arrow::{array::RecordBatch, compute::concat_batches, error::ArrowError, ipc::reader::StreamReader};
+use arrow::{array::RecordBatch, error::ArrowError};
 use baton_protocol::review::Rows;
 use serde_json::value::RawValue;
 
 use crate::state_json::rows_json;
-
-pub fn decode(arrow: &[u8]) -> Result<RecordBatch, ArrowError> {
-    let reader = StreamReader::try_new(arrow, None)?;
-    concat_batches(&reader.schema(), &reader.collect::<Result<Vec<_>, _>>()?)
-}
 
 /// At most `limit` rows, from `offset` on.
 pub fn stretch(all: &RecordBatch, offset: usize, limit: usize) -> Result<Rows, ArrowError> {

@@ -1,7 +1,6 @@
 //! `state`.
 
 use anyhow::{Result, bail};
-use arrow::{compute::concat_batches, ipc::reader::StreamReader};
 use baton_client::{Event, Until};
 use baton_protocol::view::SavedVersion;
 
@@ -50,8 +49,7 @@ fn print(saved: &SavedVersion, format: Format) -> Result<()> {
     }
     let mut text = format!("version {}", saved.version);
     for table in &saved.state {
-        let reader = StreamReader::try_new(&table.arrow[..], None)?;
-        let rows = concat_batches(&reader.schema(), &reader.collect::<Result<Vec<_>, _>>()?)?;
+        let rows = baton_worker::decode_table(&table.arrow)?;
         text += &format!("\n\n{} ({})\n{}", table.name, show::count(rows.num_rows(), "row"), show::rows(&rows)?);
     }
     show::print(text + "\n");

@@ -24,6 +24,7 @@ use crate::{
 const PAGE_BYTES: usize = 8 << 20;
 /// Fewer rows than this are put into Arrow on the spot.
 const QUICK_BYTES: usize = 64 << 10;
+/// A client that wants to wait for longer asks again, which shows that it is still there.
 const MAX_WAIT: Duration = Duration::from_secs(30);
 /// How often the catalog is read for a client that waits, if the lead cannot say when something has changed.
 const POLL: Duration = Duration::from_millis(100);

@@ -4,7 +4,7 @@ use std::time::UNIX_EPOCH;
 
 use baton_protocol::{
     Digest,
-    checkpoint::is_valid_id,
+    checkpoint::{ID_RULE, is_valid_id},
     codec,
     record::{Facts, RunRecord},
     view::{Control, Phase, Refusal, RunStatus, Submit},
@@ -27,8 +27,7 @@ impl Worker {
     pub async fn submit(&self, request: Submit) -> Result<RunStatus, Refusal> {
         let node = &self.0;
         if !is_valid_id(&request.id) {
-            let rule = "a run's id is 1 to 128 letters, digits, `-`, `_` or `.`, and does not begin with `.`";
-            return Err(Refusal::Invalid(rule.into()));
+            return Err(Refusal::Invalid(ID_RULE.into()));
         }
         let id = request.id.clone();
         let mut entry = node.registry.get(&id).await.map_err(unavailable)?;

@@ -15,14 +15,12 @@ use std::{
 
 use baton_host::Host;
 use baton_protocol::{
-    Digest,
     checkpoint::{RunKey, is_valid_id},
     codec,
     copies::{Copies, DURABLE_COPIES, Member, WANTED_COPIES, keepers},
     record::RunRecord,
 };
 use baton_store::Shelves;
-use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -181,10 +179,10 @@ impl Witness {
         }
         let newest = self.recall(&id).await.unwrap_or(record);
         let is_in_both = !is_news(kept.record.as_ref(), &newest);
-        let (bytes, disk) = (codec::encode(&newest), &self.host.disk);
+        let disk = &self.host.disk;
         let path = format!("{FOLDER}/{id}@{}", u8::from(!kept.is_in_second_file));
         let written = async {
-            disk.write(&path, codec::encode(&(Digest::of(&bytes), &bytes))).await?;
+            disk.write(&path, codec::seal(&newest)).await?;
             disk.sync(&path).await
         };
         if let Err(error) = written.await {
@@ -199,8 +197,7 @@ impl Witness {
     pub async fn read_disk(&self) {
         let disk = &self.host.disk;
         let read = async |path: String| {
-            let (digest, bytes) = codec::decode::<(Digest, Bytes)>(&disk.read(&path).await.ok()?).ok()?;
-            let record: RunRecord = codec::decode(&bytes).ok().filter(|_| Digest::of(&bytes) == digest)?;
+            let record: RunRecord = codec::unseal(&disk.read(&path).await.ok()?)?;
             // The earlier process may have died before its fsync, and the other file is written over next.
             Some((record, path.ends_with("@1"), disk.sync(&path).await.is_ok()))
         };
