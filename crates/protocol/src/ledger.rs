@@ -58,6 +58,7 @@ pub struct Ledger<S, O> {
     workers: usize,
     in_flight: u64,
     has_relays: bool,
+    is_winding_down: bool,
     states: BTreeMap<Version, S>,
     underway: BTreeMap<Version, Underway<O>>,
     unsaved_bytes: BTreeMap<Version, usize>,
@@ -73,7 +74,20 @@ impl<S: Clone, O> Ledger<S, O> {
     pub fn new(workers: usize, in_flight: u64, saved: Version) -> Self {
         let (states, underway, unsaved_bytes) = Default::default();
         let (opened, cut, has_relays, last, failure) = (saved, saved, false, None, None);
-        Self { workers, in_flight, has_relays, states, underway, unsaved_bytes, opened, cut, saved, last, failure }
+        Self {
+            workers,
+            in_flight,
+            has_relays,
+            is_winding_down: false,
+            states,
+            underway,
+            unsaved_bytes,
+            opened,
+            cut,
+            saved,
+            last,
+            failure,
+        }
     }
 
     /// Says whether [`SPARE_UNFINISHED_VERSIONS`] applies.
@@ -99,7 +113,14 @@ impl<S: Clone, O> Ledger<S, O> {
             && self.unsaved_bytes.values().sum::<usize>() < MAX_UNSAVED_BYTES
             && (!self.has_relays || version - self.complete_through() <= self.in_flight + SPARE_UNFINISHED_VERSIONS);
         let state = self.states.get(&version)?;
-        (has_room && self.last.is_none() && self.failure.is_none()).then(|| (version, state.clone()))
+        (has_room && !self.is_winding_down && self.last.is_none() && self.failure.is_none())
+            .then(|| (version, state.clone()))
+    }
+
+    /// No further version is to open in this epoch. Gives the newest that has.
+    pub fn wind_down(&mut self) -> Version {
+        self.is_winding_down = true;
+        self.opened
     }
 
     /// The version that [`Ledger::openable`] gave is on its way.

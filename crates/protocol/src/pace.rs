@@ -11,7 +11,7 @@ const NEAR_ENOUGH: f64 = 1.06;
 const LEAST_GAIN: f64 = 0.1;
 /// Copying a shard takes its owner about as long as so many iterations over it.
 const COPY_ITERATIONS: f64 = 10.0;
-/// The new epoch drops the versions that are under way, and has to fill the pipeline again.
+/// The pipeline runs empty before the new epoch, and has to fill again.
 const REGROUP_ITERATIONS: f64 = 4.0;
 
 /// How one worker is doing.

@@ -125,7 +125,7 @@ impl Leading<'_> {
             ended = Saver::new(self.tenure, &self.loop_end, head, replay).run() => ended?,
             never = self.loop_end.run(&share, self.submission, replay.map(|saved| saved.head.version)) => match never {},
             reviewed = self.review(strikes, lost) => reviewed?,
-            moved = pace::even_out(self.tenure, &share.start), if lost.is_none() => moved?,
+            moved = pace::even_out(self.tenure, &self.loop_end, &share.start), if lost.is_none() => moved?,
         }
         let is_still_led = self.tenure.record().is_led_under(self.tenure.fence);
         Err(if is_still_led { Outcome::Setback(self.rank, Setback::Regroup) } else { Outcome::Done })

@@ -3,12 +3,15 @@
 
 use std::{future::pending, time::Duration};
 
-use baton_protocol::pace::{Move, Outlook, Pace, moves};
+use baton_protocol::{
+    ledger::Ledger,
+    pace::{Move, Outlook, Pace, moves},
+};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use super::{
-    roll_call,
+    LoopEnd, roll_call,
     tenure::{Deposed, Tenure},
 };
 use crate::{
@@ -20,16 +23,20 @@ use crate::{
 const LEAST_SHARDS_EACH: usize = 4;
 /// Pace is measured over at least so many versions. Each later stretch is longer, as asking a wide crew is not free.
 const FIRST_STRETCH_VERSIONS: u64 = 4;
+/// Once shards have moved, what is left of the unevenness is mostly passing, and only a longer look can tell.
+const LATER_STRETCH_VERSIONS: u64 = 12;
+const SAVED_POLL: Duration = Duration::from_millis(10);
 
 /// Returns once shards have moved.
-pub(super) async fn even_out(tenure: &Tenure, start: &Start) -> Result<(), Deposed> {
+pub(super) async fn even_out(tenure: &Tenure, loop_end: &LoopEnd, start: &Start) -> Result<(), Deposed> {
     let (node, record) = (&tenure.node, tenure.record());
     let shards_each = record.layout.shards / record.layout.homes.len();
     if shards_each < LEAST_SHARDS_EACH || start.is_tight {
         return pending().await;
     }
     let mut readings: Vec<(Instant, Vec<Effort>)> = Vec::new();
-    let (mut due, mut stretch) = (start.first, FIRST_STRETCH_VERSIONS);
+    let mut stretch = if record.layout.moved.is_empty() { FIRST_STRETCH_VERSIONS } else { LATER_STRETCH_VERSIONS };
+    let mut due = start.first;
     loop {
         sleep(start.tuning.pace_time).await;
         let saved = tenure.record().saved_version();
@@ -59,6 +66,11 @@ pub(super) async fn even_out(tenure: &Tenure, start: &Start) -> Result<(), Depos
         if !copied.is_empty() {
             tracing::info!(run = start.run.id, shards = copied.len(), "shards move away from slow workers");
             tenure.write(|record| record.layout.apply(&copied, &record.workers)).await?;
+            // The versions that are under way are finished and saved, so that the new epoch has none to do again.
+            let newest = loop_end.ledger.update(Ledger::wind_down);
+            while tenure.record().saved_version() < newest {
+                sleep(SAVED_POLL).await;
+            }
             return Ok(());
         }
         readings.drain(..readings.len() - 2);
