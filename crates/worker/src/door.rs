@@ -92,6 +92,10 @@ impl Node {
                 Some(share) => share.efforts_of_row().await.map_or(Reply::No, Reply::Efforts),
                 None => Reply::No,
             },
+            Request::Leftover(fence, stage) => match self.share(fence).and_then(|share| share.loop_end.clone()) {
+                Some(loop_end) => Reply::Leftover(loop_end.leftovers.take(stage)),
+                None => Reply::No,
+            },
             Request::Adopt(fence, shard) => match self.share(fence) {
                 Some(share) => yes_or_no(share.adopt(shard).await.is_some()),
                 None => Reply::No,

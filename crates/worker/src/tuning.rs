@@ -32,6 +32,8 @@ pub struct Tuning {
     pub rows_per_piece: u64,
     /// The workers' pace is measured over no less time, and shards move only to gain more.
     pub pace_time: Duration,
+    /// Before a shuffle, a worker is given this many hundredths of its due splits, and asks for more as it goes.
+    pub given_percent: usize,
     /// No split of an input is made smaller.
     pub min_split_bytes: u64,
     /// Loop End saves up to this much of a version's carried rows, from all workers together, which spares each of them
@@ -58,6 +60,7 @@ impl Default for Tuning {
             rows_per_spreading_shard: 800_000,
             rows_per_piece: 50_000,
             pace_time: Duration::from_secs(1),
+            given_percent: 25,
             min_split_bytes: 6 << 20,
             inline_carried_bytes: 2 << 20,
             file_bytes: 8 << 20,
@@ -77,7 +80,8 @@ impl Tuning {
     ///
     /// - `BATON_STRATEGY` runs small data by the plans that large data gets.
     /// - `BATON_ROUTING` is `mesh` or `grid`, for crews of any size.
-    /// - `BATON_QUIET_BYTES`, `BATON_CREDIT_BYTES` and `BATON_PACE_MS` set the fields that they are named after.
+    /// - `BATON_QUIET_BYTES`, `BATON_CREDIT_BYTES`, `BATON_GIVEN_PERCENT` and `BATON_PACE_MS` set the fields that they
+    ///   are named after.
     /// - `BATON_LARGE_RUNS` is how many large runs a worker takes at once.
     pub fn from_env() -> Self {
         fn setting<T: std::str::FromStr>(name: &str) -> Option<T> {
@@ -93,6 +97,7 @@ impl Tuning {
             },
             quiet_bytes: setting("BATON_QUIET_BYTES").unwrap_or(defaults.quiet_bytes),
             credit_bytes: setting("BATON_CREDIT_BYTES").unwrap_or(defaults.credit_bytes),
+            given_percent: setting("BATON_GIVEN_PERCENT").unwrap_or(defaults.given_percent),
             pace_time: setting("BATON_PACE_MS").map_or(defaults.pace_time, Duration::from_millis),
             admission: Policy {
                 large_slots: setting("BATON_LARGE_RUNS")

@@ -15,6 +15,7 @@ use baton_protocol::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+use super::leftovers::Leftovers;
 use super::streams::{await_batches, share_out_batches};
 use crate::{
     message::{Fault, Open, Setback, Work},
@@ -26,6 +27,7 @@ use crate::{
 pub(crate) struct LoopEnd {
     /// A state is an Arrow IPC stream for each table. An output comes with the digest of its rows.
     pub ledger: Shared<Ledger<Vec<Bytes>, (VersionOutput, Digest)>>,
+    pub leftovers: Leftovers,
     workers: usize,
     has_begun: Mutex<bool>,
     /// The first that was reported.
@@ -38,12 +40,21 @@ pub(crate) struct LoopEnd {
 
 impl LoopEnd {
     pub(super) fn new(workers: usize) -> Self {
-        let (has_begun, setback, obstacle, awaited) = Default::default();
-        Self { ledger: Shared::new(Ledger::new(workers, 1, 0)), workers, has_begun, setback, obstacle, awaited }
+        let (leftovers, has_begun, setback, obstacle, awaited) = Default::default();
+        Self {
+            ledger: Shared::new(Ledger::new(workers, 1, 0)),
+            leftovers,
+            workers,
+            has_begun,
+            setback,
+            obstacle,
+            awaited,
+        }
     }
 
     /// Puts the checkpoint's states back on the back edge, and opens the work before the loop.
-    pub(super) fn begin(&self, share: &Arc<Share>, head: &Head, common: Work, own: Vec<Work>) {
+    pub(super) fn begin(&self, share: &Arc<Share>, head: &Head, mut common: Work, mut own: Vec<Work>) {
+        common.with_leftovers = self.leftovers.hold_back(share, &mut own);
         self.ledger.update(|ledger| {
             *ledger = Ledger::new(self.workers, share.plan.graph.in_flight, head.version).with_relays(share.has_grid());
             (head.version + 1..)

@@ -5,6 +5,7 @@
 
 mod crew;
 mod epoch;
+mod leftovers;
 mod loop_end;
 mod offer;
 mod pace;

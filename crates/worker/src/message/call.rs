@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use baton_host::Turn;
-use baton_plan::{Sizing, TableId};
+use baton_plan::{Sizing, StageId, TableId};
 use baton_protocol::{
     Digest, Epoch, Fence, Rank, Version,
     admission::{Application, Demand, Place, Verdict},
@@ -14,7 +14,7 @@ use baton_protocol::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Setback;
+use super::{Piece, Setback};
 use crate::{
     Tuning, admission,
     lead::Offer,
@@ -53,6 +53,8 @@ pub(crate) enum Request {
     Watch(String, u64),
     /// How busy the epoch has kept the worker. Gets [`Reply::Efforts`].
     Effort(Fence),
+    /// To the lead: one more split for this stage to read before the loop. Gets [`Reply::Leftover`].
+    Leftover(Fence, StageId),
     /// Copy this shard from its owner, so as to own it in the next epoch. Gets [`Reply::Yes`] once that is done.
     Adopt(Fence, usize),
     /// Gets [`Reply::Rows`]: the next batches of one shard of a prepared table.
@@ -79,6 +81,7 @@ pub(crate) enum Reply {
     /// Its own, and if it is a hub, that of each of its row.
     Efforts(Vec<(Rank, Effort)>),
     Rows(Vec<Bytes>),
+    Leftover(Option<Piece>),
     Verdict(Verdict),
     Queue(Vec<Place>),
     Record(Option<Box<RunRecord>>),

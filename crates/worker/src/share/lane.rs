@@ -9,8 +9,13 @@ use baton_operators::{Destinations, Lane, OperatorStats, Output};
 use baton_plan::{EdgeId, Placement, Route, StageId, Target};
 use baton_protocol::{BEFORE_LOOP, checkpoint::FileName};
 
-use super::{carried, inlet::Rows, topology::Parcel, version::Opened};
-use crate::{memory::Parts, message::Fault, meter::Tally, node::trace};
+use super::{carried, inlet::Rows, stage::read_split, topology::Parcel, version::Opened};
+use crate::{
+    memory::Parts,
+    message::{Fault, Piece, Reply, Request, Setback},
+    meter::Tally,
+    node::trace,
+};
 
 /// A step ends after this many rows, so that an older version or another run can have the thread.
 const STEP_ROWS: usize = 256 << 10;
@@ -23,6 +28,8 @@ pub(super) type Feed = Box<dyn Iterator<Item = Result<Batch, Fault>> + Send>;
 /// Where a lane gets its rows.
 pub(super) enum Intake {
     Feed(Feed),
+    /// These rows, and then these columns of the splits that the lead has left over.
+    Leftovers(Option<Feed>, Vec<usize>),
     /// This queue of the stage's inlet.
     Inlet(usize),
     /// The rows of one carried table in these files.
@@ -99,6 +106,16 @@ impl Slot {
         Ok(lane)
     }
 
+    /// If the answer is lost, so is its split: the epoch must end.
+    async fn leftover(&self) -> Result<Option<Piece>, Fault> {
+        let (fleet, start) = (&self.opened.share.node.fleet, &self.opened.share.start);
+        match fleet.call(&start.crew[start.lead], &Request::Leftover(start.fence, self.stage)).await {
+            Ok(Reply::Leftover(piece)) => Ok(piece),
+            Ok(_) => Err(Fault::Setback(Setback::Regroup)),
+            Err(error) => Err(Fault::Setback(Setback::lost(start.lead, &error))),
+        }
+    }
+
     /// Where a hashed edge's rows go, unless that is simply to every shard.
     fn destinations(&self, edge: EdgeId) -> Option<Destinations> {
         let Opened { share, version, work, .. } = &*self.opened;
@@ -143,6 +160,13 @@ impl Intake {
         let (share, version) = (&slot.opened.share, slot.opened.version);
         Ok(match self {
             Self::Feed(feed) => (std::mem::replace(feed, Box::new(std::iter::empty())), true),
+            Self::Leftovers(own, columns) => match own.take() {
+                Some(feed) => (feed, false),
+                None => match slot.leftover().await? {
+                    Some(piece) => (read_split(&slot.opened, piece, columns), false),
+                    None => (Box::new(std::iter::empty()), true),
+                },
+            },
             Self::Inlet(queue) => {
                 let taken = share.take(Target::Stage(slot.stage), version, *queue).await;
                 (Box::new(taken.rows.into_iter().map(|data| data.rows.decode())), taken.is_last)

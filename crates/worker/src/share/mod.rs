@@ -64,7 +64,7 @@ pub(crate) struct Share {
     meter: Arc<Meter>,
     topology: Topology,
     /// Set on the lead.
-    loop_end: Option<Arc<LoopEnd>>,
+    pub loop_end: Option<Arc<LoopEnd>>,
     /// By edge.
     outlets: Vec<Outlet>,
     /// By edge.

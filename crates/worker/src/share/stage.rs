@@ -91,8 +91,14 @@ async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
         }
         (Source::Values(schema, rows), _) => vec![Intake::Feed(Box::new(values(schema, rows)?.into_iter().map(Ok)))],
         (Source::Inputs { columns, .. }, _) => {
-            let (opened, columns) = (opened.clone(), columns.clone());
-            let read = move |piece| read_split(&opened, piece, &columns);
+            let (reader, read_columns) = (opened.clone(), columns.clone());
+            let read = move |piece| read_split(&reader, piece, &read_columns);
+            let then_leftovers = |intake| match intake {
+                Intake::Feed(own) if opened.work.with_leftovers.contains(&slot.stage) => {
+                    Intake::Leftovers(Some(own), columns.clone())
+                }
+                other => other,
+            };
             let keeps_splits_apart = |&edge: &usize| match share.plan.edges[edge].to {
                 Target::Table(table) => slot.opened.splits_read_into(table).is_some(),
                 Target::Stage(_) => false,
@@ -101,7 +107,8 @@ async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
                 let lane = |piece: &Piece| Intake::Feed(Box::new([piece.clone()].into_iter().flat_map(read.clone())));
                 pieces.iter().map(lane).collect()
             } else {
-                shared_by(pieces.len().clamp(1, threads), Vec::from(pieces).into_iter(), read)
+                let lanes = shared_by(pieces.len().clamp(1, threads), Vec::from(pieces).into_iter(), read);
+                lanes.into_iter().map(then_leftovers).collect()
             }
         }
         (Source::Checkpoint(table), _) => {
@@ -141,7 +148,7 @@ fn load((stash, rows): (Arc<Stash>, Range<usize>)) -> Option<Result<Batch, Fault
     Some(stash.load().map(|batch| if rows.len() == stash.rows { batch } else { batch.slice(rows.start, rows.len()) }))
 }
 
-fn read_split(opened: &Opened, piece: Piece, columns: &[usize]) -> Feed {
+pub(super) fn read_split(opened: &Opened, piece: Piece, columns: &[usize]) -> Feed {
     let Piece::Split(input, split) = piece else { return Box::new(std::iter::empty()) };
     let input = &opened.share.plan.graph.inputs[input];
     let name = input.name.clone();
