@@ -261,11 +261,13 @@ pub enum WindowFunction {
         value: Expr,
         offset: i64,
         default: Expr,
+        ignores_nulls: bool,
     },
     /// `first_value` is position 1, and `last_value` is -1.
     NthValue {
         value: Expr,
         position: i64,
+        ignores_nulls: bool,
     },
     Aggregate(AggregateCall),
 }

@@ -18,6 +18,9 @@ pub(crate) fn fields_of(schema: &Schema) -> Vec<(String, DataType)> {
 }
 
 impl Graph {
+    /// The most that [`Self::iterations`] may be.
+    pub const MAX_ITERATIONS: u64 = 1_000_000_000;
+
     /// How many columns a node has.
     pub(crate) fn width(&self, node: NodeId) -> usize {
         self.nodes[node].schema.fields().len()

@@ -18,7 +18,19 @@ steps:
   grouped: SELECT k, count(*) AS n, count(b.k) AS m FROM a FULL JOIN b USING (k) FULL JOIN c USING (k) GROUP BY k
   by_one_side: SELECT b.k, count(*) AS n FROM a LEFT JOIN b USING (k) GROUP BY b.k ORDER BY b.k LIMIT 30
   commas: SELECT id, bid, z FROM a, c, b WHERE a.k = b.k AND b.y = c.z
+  own_star: SELECT a.id, b.* FROM a LEFT JOIN b USING (k)
+  other_columns: SELECT a.*, b.* EXCLUDE (k) FROM a LEFT JOIN b USING (k)
+  star_of_five: |
+    SELECT * FROM c LEFT JOIN b USING (k) FULL JOIN (SELECT k + 1 AS k, id FROM a) u USING (k)
+    LEFT JOIN (SELECT k, x FROM a) v USING (k) JOIN (SELECT k + 2 AS k, z AS z2 FROM c) w USING (k)
+  sides_of_four: |
+    SELECT k, b.k AS bk, u.k AS uk, id, bid FROM a LEFT JOIN b USING (k) LEFT JOIN c USING (k)
+    LEFT JOIN (SELECT k + 1 AS k FROM c) u USING (k)
 sinks:
+  own_star: {from: own_star}
+  other_columns: {from: other_columns}
+  star_of_five: {from: star_of_five}
+  sides_of_four: {from: sides_of_four}
   both_sides: {from: both_sides}
   unmatched: {from: unmatched}
   star: {from: star}

@@ -91,8 +91,12 @@ impl WindowSpec {
             WindowFunction::PercentRank => position::percent_rank(layout),
             WindowFunction::CumeDist => position::cume_dist(layout),
             WindowFunction::Ntile(tiles) => position::ntile(layout, *tiles),
-            WindowFunction::Shift { offset, .. } => position::shift(layout, *offset, &arguments[0], &arguments[1]),
-            WindowFunction::NthValue { position, .. } => position::nth_value(&frames()?, *position, &arguments[0]),
+            WindowFunction::Shift { offset, ignores_nulls, .. } => {
+                position::shift(layout, *offset, *ignores_nulls, &arguments[0], &arguments[1])
+            }
+            WindowFunction::NthValue { position, ignores_nulls, .. } => {
+                position::nth_value(&frames()?, *position, *ignores_nulls, &arguments[0])
+            }
             WindowFunction::Aggregate(call) => aggregate::over(&frames()?, call, arguments.first(), self.kernels)?,
         };
         Ok(match results.ints() {

@@ -45,10 +45,9 @@ pub(super) fn ntile(layout: &Layout, tiles: u64) -> Column {
 }
 
 /// The value `offset` rows on, or the row's own default if that is outside its partition.
-pub(super) fn shift(layout: &Layout, offset: i64, values: &Column, defaults: &Column) -> Column {
-    let source = |place: &Place| {
-        u32::try_from(offset.saturating_add(place.row.into())).ok().filter(|row| place.partition.contains(row))
-    };
+pub(super) fn shift(layout: &Layout, offset: i64, ignores_nulls: bool, values: &Column, defaults: &Column) -> Column {
+    let steps = Steps::over(values, ignores_nulls);
+    let source = |place: &Place| steps.take(place.row.into(), offset).filter(|row| place.partition.contains(row));
     if defaults.as_constant().is_some_and(|default| default.is_null()) {
         return pick(values, &layout.map(source));
     }
@@ -57,12 +56,33 @@ pub(super) fn shift(layout: &Layout, offset: i64, values: &Column, defaults: &Co
 }
 
 /// The value at `position` of each frame, counted from 1, or from -1 at its end.
-pub(super) fn nth_value(frames: &[Range<u32>], position: i64, values: &Column) -> Column {
+pub(super) fn nth_value(frames: &[Range<u32>], position: i64, ignores_nulls: bool, values: &Column) -> Column {
+    let steps = Steps::over(values, ignores_nulls);
     let source = |frame: &Range<u32>| {
         let from = if position > 0 { i64::from(frame.start) - 1 } else { frame.end.into() };
-        u32::try_from(from.saturating_add(position)).ok().filter(|row| frame.contains(row))
+        steps.take(from, position).filter(|row| frame.contains(row))
     };
     pick(values, &frames.iter().map(source).collect::<Vec<_>>())
+}
+
+/// The rows that count as a step, if not all do.
+struct Steps(Option<Vec<u32>>);
+
+impl Steps {
+    fn over(values: &Column, ignores_nulls: bool) -> Self {
+        let valid = values.nulls().filter(|_| ignores_nulls);
+        Self(valid.map(|valid| valid.valid_indices().map(|row| row as u32).collect()))
+    }
+
+    /// The row that is `count` steps after `from`, or before it.
+    fn take(&self, from: i64, count: i64) -> Option<u32> {
+        let Some(rows) = self.0.as_ref().filter(|_| count != 0) else {
+            return u32::try_from(from.saturating_add(count)).ok();
+        };
+        let before = |end: i64| rows.partition_point(|&row| i64::from(row) < end) as i64;
+        let at = if count > 0 { before(from + 1) - 1 } else { before(from) };
+        rows.get(usize::try_from(at.saturating_add(count)).ok()?).copied()
+    }
 }
 
 /// The values of these rows, and NULL where there is none.

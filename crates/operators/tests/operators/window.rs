@@ -39,9 +39,9 @@ fn any_call(random: &mut StdRng, value: Expr, first_key: Option<&DataType>) -> W
         1 => ([PercentRank, CumeDist].choose(random).unwrap().clone(), DataType::Float64),
         2 => {
             let default = if random.random() { value.clone() } else { Expr::literal(null(&own_type)) };
-            (Shift { value, offset: random.random_range(-3..3), default }, own_type)
+            (Shift { value, offset: random.random_range(-3..3), default, ignores_nulls: false }, own_type)
         }
-        3 => (NthValue { value, position: *[1, 2, -1, -3].choose(random).unwrap() }, own_type),
+        3 => (NthValue { value, position: *[1, 2, -1, -3].choose(random).unwrap(), ignores_nulls: false }, own_type),
         _ => {
             let call = model::any_call(random, value, true);
             (Aggregate(call.clone()), call.data_type)
@@ -117,10 +117,10 @@ impl<'a> Partition<'a> {
                 dealt.sort();
                 dealt[row].into()
             }
-            WindowFunction::Shift { value, offset, default } => pick(&self.rows, row as i64 + offset, value)
+            WindowFunction::Shift { value, offset, default, .. } => pick(&self.rows, row as i64 + offset, value)
                 .or_else(|| pick(&self.rows, row as i64, value).filter(|_| default == value))
                 .unwrap_or(null(&call.data_type)),
-            WindowFunction::NthValue { value, position } => {
+            WindowFunction::NthValue { value, position, .. } => {
                 let at = if *position > 0 { position - 1 } else { frame().len() as i64 + position };
                 pick(&frame(), at, value).unwrap_or(null(&call.data_type))
             }

@@ -4,10 +4,14 @@ use arrow::datatypes::DataType;
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
-use crate::{AggregateFunction, Expr, ExprKind, Node, Relation};
+use crate::{AggregateFunction, Expr, ExprKind, Graph, Node, Relation};
 
 /// Functions that have a result for any arguments.
-const TOTAL: [&str; 13] = [
+const TOTAL: [&str; 17] = [
+    "strpos",
+    "left",
+    "right",
+    "reverse",
     "least",
     "greatest",
     "nullif",
@@ -27,8 +31,9 @@ const TOTAL_ON_FLOATS: [&str; 11] =
     ["abs", "floor", "ceil", "exp", "ln", "log2", "log10", "sin", "cos", "atan", "tanh"];
 
 impl Expr {
-    /// Whether there may be a row for which it is an error.
-    pub(super) fn can_fail(&self) -> bool {
+    /// Whether there may be a row for which it is an error. Such an expression must not be moved to where it meets
+    /// more rows.
+    pub fn can_fail(&self) -> bool {
         self.any(&|part| !is_total(part))
     }
 }
@@ -55,6 +60,10 @@ fn is_total(expr: &Expr) -> bool {
         Column(_) | Literal(_) | Iteration | Last | Not(_) | IsNull(_) | TryCast(_) | Case(..) | InList(..) => true,
         Negate(_) => expr.data_type.is_floating(),
         Cast(value) => always_fits(&value.data_type, &expr.data_type),
+        Binary(Operator::Plus | Operator::Minus | Operator::Multiply, ..) if expr.data_type == DataType::Int64 => {
+            magnitude(expr).is_some()
+        }
+        Function(function, arguments) if function.name() == "substr" => arguments[1..].iter().all(is_positive),
         Binary(operator, _, right) => is_total_operator(*operator, right, &expr.data_type),
         Function(function, _) => {
             TOTAL.contains(&function.name())
@@ -70,9 +79,7 @@ fn is_total_operator(operator: Operator, right: &Expr, result: &DataType) -> boo
     match operator {
         Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom | And | Or | StringConcat => true,
         Plus | Minus | Multiply | Divide | Modulo if result.is_floating() => true,
-        Divide | Modulo if result.is_integer() => {
-            matches!(constant.map(|value| value.cast_to(&DataType::Int64)), Some(Ok(ScalarValue::Int64(Some(1..)))))
-        }
+        Divide | Modulo if result.is_integer() => is_positive(right),
         LikeMatch | ILikeMatch | NotLikeMatch | NotILikeMatch => {
             matches!(constant, Some(ScalarValue::Utf8(Some(pattern))) if !pattern.contains('\\'))
         }
@@ -80,9 +87,29 @@ fn is_total_operator(operator: Operator, right: &Expr, result: &DataType) -> boo
     }
 }
 
+fn is_positive(expr: &Expr) -> bool {
+    let ExprKind::Literal(value) = &expr.kind else { return false };
+    matches!(value.cast_to(&DataType::Int64), Ok(ScalarValue::Int64(Some(1..))))
+}
+
+/// How far from zero an integer can be, if that is known to fit a `BIGINT`.
+fn magnitude(expr: &Expr) -> Option<i64> {
+    use ExprKind::*;
+    match (&expr.kind, &expr.data_type) {
+        (_, DataType::Int8 | DataType::Int16 | DataType::Int32) => Some(1 << 31),
+        (Literal(ScalarValue::Int64(Some(value))), _) => value.checked_abs(),
+        (Iteration, _) => Some(Graph::MAX_ITERATIONS as i64),
+        (Cast(value), DataType::Int64) => magnitude(value),
+        (Binary(Operator::Plus | Operator::Minus, a, b), DataType::Int64) => magnitude(a)?.checked_add(magnitude(b)?),
+        (Binary(Operator::Multiply, a, b), DataType::Int64) => magnitude(a)?.checked_mul(magnitude(b)?),
+        _ => None,
+    }
+}
+
 fn always_fits(from: &DataType, to: &DataType) -> bool {
     let is_plain = from.is_integer() || from.is_floating() || *from == DataType::Boolean;
     match to {
+        DataType::Float32 | DataType::Float64 if from.is_numeric() => true,
         DataType::Float64 | DataType::Utf8 => is_plain,
         _ if to.is_signed_integer() && from.is_integer() => from.primitive_width() < to.primitive_width(),
         _ => to.is_integer() && *from == DataType::Boolean,

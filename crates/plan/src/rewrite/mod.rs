@@ -4,6 +4,7 @@
 //! number of workers, so whether a run fails does not depend on it.
 
 mod band;
+mod cheap_tests;
 mod constant_keys;
 mod descent;
 mod distinct;
@@ -37,7 +38,8 @@ pub(crate) fn rewrite(graph: &Graph, all_rule_columns: bool) -> Scoped {
     let graph = unions::flatten_unions(graph);
     let graph = gates::close_gates_early(graph);
     let graph = pushdown::push_down(graph);
-    let graph = hoist::hoist_fixed_parts(graph);
+    let mut graph = hoist::hoist_fixed_parts(graph);
+    cheap_tests::test_cheap_parts_first(&mut graph);
     let graph = join_keys::compute_varying_keys(graph);
     let graph = distinct::split_distinct_aggregates(graph);
     scopes::assign_scopes(merge::merge_equal_nodes(graph))

@@ -7,7 +7,7 @@ use baton_plan::{Aggregation, Expr, ExprKind, Join, JoinKind, Node, NodeId, Rela
 
 use super::{
     Column, Op, Rel,
-    expr::{Substitution, all, can_fail, only_if, substituted},
+    expr::{Substitution, all, only_if, substituted},
     joins::Key,
     rel::Operator,
 };
@@ -138,7 +138,7 @@ impl<'a> Emitter<'a> {
 /// A key is computed for every row of its side, so it takes along the guards that were written before it.
 fn guarded_key(key: &Expr, side: &Rel, earlier: &[Expr]) -> Expr {
     let guards: Vec<_> = earlier.iter().filter(|guard| side.covers(guard)).cloned().collect();
-    let key = if guards.is_empty() || !can_fail(key) { key.clone() } else { only_if(all(guards), key.clone()) };
+    let key = if guards.is_empty() || !key.can_fail() { key.clone() } else { only_if(all(guards), key.clone()) };
     placed(&key, &side.columns)
 }
 

@@ -171,24 +171,6 @@ pub fn varies(expr: &Expr) -> bool {
     contains(expr, |part| matches!(part.kind, ExprKind::Iteration | ExprKind::Last | ExprKind::Rules(_)))
 }
 
-/// Whether some row could make it fail. Such an expression must not be moved to where it meets more rows.
-pub fn can_fail(expr: &Expr) -> bool {
-    use Operator::*;
-    contains(expr, |part| match &part.kind {
-        ExprKind::Binary(Plus | Minus | Multiply | Divide | Modulo, ..) | ExprKind::Negate(_) => {
-            !part.data_type.is_floating()
-        }
-        ExprKind::Binary(RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch, ..) => true,
-        ExprKind::Cast(value) => {
-            let (from, to) = (&value.data_type, &part.data_type);
-            let widens = from.is_integer() && to.is_signed_integer() && from.primitive_width() < to.primitive_width();
-            !(widens || from.is_numeric() && to.is_floating())
-        }
-        ExprKind::Function(..) | ExprKind::Rules(_) => true,
-        _ => false,
-    })
-}
-
 pub fn constant_of(expr: &Expr) -> Option<&ScalarValue> {
     match &expr.kind {
         ExprKind::Literal(value) => Some(value),

@@ -7,7 +7,7 @@ use datafusion_expr::Operator;
 
 use super::{
     Column, Op, Rel,
-    expr::{can_fail, columns_of, varies},
+    expr::{columns_of, varies},
 };
 
 /// An equality between the two sides of a join.
@@ -75,7 +75,7 @@ impl Rel {
     /// Applies those conjuncts that need only this table. One that varies stays above the join, so that the join
     /// may still be done once for all iterations.
     fn absorb(self, conjuncts: &mut Vec<Expr>) -> Rel {
-        let own = conjuncts.extract_if(.., |it| self.covers(it) && !can_fail(it) && !varies(it)).collect();
+        let own = conjuncts.extract_if(.., |it| self.covers(it) && !it.can_fail() && !varies(it)).collect();
         self.filter(own)
     }
 
@@ -114,7 +114,7 @@ fn take_in_order(
 ) -> Vec<Expr> {
     let mut some_stay = false;
     let take = |conjunct: &mut Expr| {
-        let goes = is_ready(conjunct) && (!some_stay || !can_fail(conjunct) || is_urgent(conjunct));
+        let goes = is_ready(conjunct) && (!some_stay || !conjunct.can_fail() || is_urgent(conjunct));
         some_stay |= !goes;
         goes
     };

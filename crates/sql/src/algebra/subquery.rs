@@ -11,8 +11,7 @@ use super::{
     Column, Op, Rel,
     domain::{Domain, attach_aggregates, only_row},
     expr::{
-        Substitution, aggregate, all, boolean, can_fail, case, chain, integer, is_null, null, only_if, size,
-        substituted, test,
+        Substitution, aggregate, all, boolean, case, chain, integer, is_null, null, only_if, size, substituted, test,
     },
     joins::Key,
 };
@@ -102,7 +101,7 @@ impl Rel {
             // This way also computes groups that no outer row asks for, so nothing in them may fail.
             let is_harmless = arguments.all(|argument| {
                 *argument = substituted(argument, &lifted.values);
-                !self.feeds(argument) && !can_fail(argument)
+                !self.feeds(argument) && !argument.can_fail()
             });
             let keys: Option<Vec<_>> = lifted.conjuncts.iter().map(|it| Key::of(it, &self, &lifted.rel)).collect();
             if let Some(keys) = keys.filter(|_| is_harmless) {
@@ -181,14 +180,14 @@ fn lift(rel: &Rel, outer: &Rel) -> Option<Lifted> {
         Op::Filter(_, conjuncts) => {
             let mut staying = vec![];
             for conjunct in conjuncts.iter().map(|conjunct| substituted(conjunct, &lifted.values)) {
-                let rises = outer.feeds(&conjunct) || !lifted.conjuncts.is_empty() && can_fail(&conjunct);
+                let rises = outer.feeds(&conjunct) || !lifted.conjuncts.is_empty() && conjunct.can_fail();
                 if rises { &mut lifted.conjuncts } else { &mut staying }.push(conjunct);
             }
             lifted.rel = lifted.rel.filter(staying);
         }
         Op::Join { right, kind, on, mark, .. } => {
             let on: Vec<_> = on.iter().map(|conjunct| substituted(conjunct, &lifted.values)).collect();
-            let is_stuck = on.iter().any(|conjunct| outer.feeds(conjunct) || can_fail(conjunct));
+            let is_stuck = on.iter().any(|conjunct| outer.feeds(conjunct) || conjunct.can_fail());
             if is_stuck || right.depends_on(outer) || matches!(kind, JoinKind::Right | JoinKind::Full) {
                 return None;
             }

@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use baton_plan::Graph;
 use baton_protocol::view::Mistake;
 
 use super::{
@@ -13,7 +14,6 @@ use crate::problem::suggest;
 
 const MAX_FILE_BYTES: usize = 4 << 20;
 const MAX_TABLES: usize = 2000;
-const MAX_ITERATIONS: u64 = 1_000_000_000;
 const MAX_IN_FLIGHT: u64 = 1024;
 const DEFAULT_STATE_BYTES: u64 = 16 << 20;
 const MAX_STATE_BYTES: u64 = 1 << 30;
@@ -115,7 +115,7 @@ impl Sections {
                 place.mistake("`loop.iterations` is missing", "add `loop: {iterations: 10}`, or however many may run"),
             );
         }
-        self.iterations = self.number(iterations, "iterations", 1..=MAX_ITERATIONS).unwrap_or(1);
+        self.iterations = self.number(iterations, "iterations", 1..=Graph::MAX_ITERATIONS).unwrap_or(1);
         self.in_flight = self.number(in_flight, "in_flight", 1..=MAX_IN_FLIGHT).unwrap_or(1);
         self.max_state_bytes =
             self.number(state_bytes, "max_state_bytes", 1..=MAX_STATE_BYTES).unwrap_or(DEFAULT_STATE_BYTES);

@@ -21,7 +21,7 @@ impl Site<'_, '_> {
         let (mut first, mut later) = (vec![], vec![]);
         for written in conditions.iter().flat_map(|condition| split_conjunction(condition)) {
             match if has_subquery(written) { None } else { Some(self.condition(written)?) } {
-                Some(plain) if later.is_empty() || !can_fail(&plain) => first.extend(conjuncts(plain)),
+                Some(plain) if later.is_empty() || !plain.can_fail() => first.extend(conjuncts(plain)),
                 _ => later.push(written),
             }
         }
@@ -104,7 +104,7 @@ impl Site<'_, '_> {
     /// A value that is compared with a subquery. The join computes it for every row, so it takes its guards along.
     fn operand(&mut self, written: &df::Expr) -> Result<Expr> {
         let value = stored(self.expr(written)?);
-        Ok(if self.guards.is_empty() || !can_fail(&value) { value } else { only_if(all(self.guards.clone()), value) })
+        Ok(if self.guards.is_empty() || !value.can_fail() { value } else { only_if(all(self.guards.clone()), value) })
     }
 
     /// An expression that is reached only where `guard` is true.

@@ -56,9 +56,7 @@ impl Lowering<'_> {
 impl Site<'_, '_> {
     fn window_call(&mut self, written: &df::expr::WindowFunction, data_type: &DataType) -> Result<WindowCall> {
         let (name, params) = (written.fun.name(), &written.params);
-        if params.null_treatment == Some(NullTreatment::IgnoreNulls) {
-            return Err(Problem::unsupported("IGNORE NULLS").near("ignore"));
-        }
+        let ignores_nulls = params.null_treatment == Some(NullTreatment::IgnoreNulls);
         let mut data_type = storable(&normalise(data_type));
         let function = if let WindowFunctionDefinition::AggregateUDF(_) = written.fun {
             let filter = params.filter.as_deref();
@@ -66,7 +64,8 @@ impl Site<'_, '_> {
         } else if params.filter.is_some() || params.distinct {
             return Err(Problem::unsupported(&format!("`{name}` with FILTER or DISTINCT")).near(name));
         } else {
-            window_function(name, &self.exprs(&params.args)?, &data_type).map_err(|problem| problem.near(name))?
+            window_function(name, &self.exprs(&params.args)?, ignores_nulls, &data_type)
+                .map_err(|problem| problem.near(name))?
         };
         if let WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank | WindowFunction::Ntile(_) =
             function
@@ -77,7 +76,12 @@ impl Site<'_, '_> {
     }
 }
 
-fn window_function(name: &str, arguments: &[Expr], data_type: &DataType) -> Result<WindowFunction> {
+fn window_function(
+    name: &str,
+    arguments: &[Expr],
+    ignores_nulls: bool,
+    data_type: &DataType,
+) -> Result<WindowFunction> {
     let typed = |value: &Expr| cast(value.clone(), data_type);
     let whole = |value: &Expr, least: i64| match constant_of(&cast(value.clone(), &DataType::Int64)) {
         Some(&ScalarValue::Int64(Some(number))) if number >= least && value.data_type.is_integer() => Ok(number),
@@ -96,14 +100,15 @@ fn window_function(name: &str, arguments: &[Expr], data_type: &DataType) -> Resu
         ("lead" | "lag", [value, rest @ ..]) => {
             let rows = rest.first().map_or(Ok(1), |rows| whole(rows, -i64::MAX))?;
             let default = rest.get(1).map_or_else(|| null(data_type), typed);
-            WindowFunction::Shift { value: typed(value), offset: if name == "lag" { -rows } else { rows }, default }
+            let offset = if name == "lag" { -rows } else { rows };
+            WindowFunction::Shift { value: typed(value), offset, default, ignores_nulls }
         }
-        ("first_value", [value]) => WindowFunction::NthValue { value: typed(value), position: 1 },
-        ("last_value", [value]) => WindowFunction::NthValue { value: typed(value), position: -1 },
+        ("first_value", [value]) => WindowFunction::NthValue { value: typed(value), position: 1, ignores_nulls },
+        ("last_value", [value]) => WindowFunction::NthValue { value: typed(value), position: -1, ignores_nulls },
         ("nth_value", [value, nth]) => {
             let position =
                 whole(nth, -i64::MAX).and_then(|position| if position == 0 { whole(nth, 1) } else { Ok(position) })?;
-            WindowFunction::NthValue { value: typed(value), position }
+            WindowFunction::NthValue { value: typed(value), position, ignores_nulls }
         }
         _ => return Err(Problem::unsupported(&format!("`{name}` with {} argument(s)", arguments.len()))),
     })

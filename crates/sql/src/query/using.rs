@@ -6,8 +6,8 @@
 use std::ops::ControlFlow;
 
 use datafusion_sql::sqlparser::ast::{
-    self, Ident, JoinConstraint, JoinOperator, SelectItem, SelectItemQualifiedWildcardKind::ObjectName, Spanned,
-    VisitMut, VisitorMut,
+    self, BinaryOperator, Ident, JoinConstraint, JoinOperator, SelectItem, SelectItemQualifiedWildcardKind::ObjectName,
+    Spanned, VisitMut, VisitorMut,
 };
 
 use super::{SIDE, argument, call, folded, folded_path, take};
@@ -18,9 +18,15 @@ pub fn mark_select(select: &mut ast::Select) -> Result<(), Problem> {
     let mut items = vec![];
     for item in std::mem::take(&mut select.projection) {
         match item {
-            SelectItem::QualifiedWildcard(ObjectName(table), _) if joins.optional.contains(&folded_path(&table)) => {
-                let cause = format!("`{table}.*` is not supported for this side of an outer join with USING");
-                return Err(Problem::new(cause, "list the columns, or join with ON").at(table.span()));
+            SelectItem::QualifiedWildcard(ObjectName(table), mut options)
+                if joins.optional.contains(&folded_path(&table)) =>
+            {
+                if joins.is_opaque || joins.keeps_right_rows || options.opt_replace.is_some() {
+                    let cause = format!("`{table}.*` is not supported for this side of an outer join with USING");
+                    return Err(Problem::new(cause, "list the columns, or join with ON").at(table.span()));
+                }
+                options.opt_replace = Some(joins.own_columns(&folded_path(&table)));
+                items.push(SelectItem::QualifiedWildcard(ObjectName(table), options));
             }
             // DataFusion puts a shared column where the table that is first by the alphabet has it.
             SelectItem::Wildcard(options) if joins.is_natural && !joins.tables.is_sorted_by_key(|table| &table.0) => {
@@ -39,6 +45,9 @@ pub fn mark_select(select: &mut ast::Select) -> Result<(), Problem> {
     }
     select.projection = items;
     _ = select.visit(&mut joins);
+    if !joins.is_opaque && !select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(_))) {
+        joins.spell_out_repeats(&mut select.from);
+    }
     Ok(())
 }
 
@@ -58,6 +67,8 @@ struct Joins {
     /// The tables that may have no row.
     optional: Vec<String>,
     is_natural: bool,
+    /// Whether one of them is a right or full join.
+    keeps_right_rows: bool,
     /// Whether `tables` fails to tell the columns of `*`.
     is_opaque: bool,
     /// Of the subqueries around the expression that is being visited.
@@ -93,6 +104,7 @@ impl Joins {
                 JoinConstraint::Natural => (self.is_natural, self.is_opaque) = (true, true),
                 JoinConstraint::On(_) | JoinConstraint::None => continue,
             }
+            self.keeps_right_rows |= optional.contains(&first);
             self.optional.extend(self.tables[optional].iter().map(|(name, _)| name.clone()));
         }
     }
@@ -124,6 +136,42 @@ impl Joins {
             let options = ast::WildcardAdditionalOptions { opt_exclude, ..Default::default() };
             SelectItem::QualifiedWildcard(ObjectName(vec![quoted(table)].into()), options)
         })
+    }
+
+    /// What `table.*` must give in place of its `USING` columns.
+    fn own_columns(&self, table: &str) -> ast::ReplaceSelectItem {
+        let merged = self.tables.iter().filter(|(name, _)| name == table).flat_map(|(_, merged)| merged);
+        let own = |column: &String| {
+            Box::new(ast::ReplaceSelectElement {
+                expr: path(table, column),
+                column_name: quoted(column),
+                as_keyword: true,
+            })
+        };
+        ast::ReplaceSelectItem { items: merged.map(own).collect() }
+    }
+
+    /// DataFusion refuses a third `USING` of one column. In an inner or left join, `ON` does as well.
+    fn spell_out_repeats(&self, from: &mut [ast::TableWithJoins]) {
+        use JoinOperator::*;
+        let mut position = 0;
+        for from in from {
+            let first = position;
+            position += 1 + from.joins.len();
+            for (join, at) in from.joins.iter_mut().zip(first + 1..) {
+                let (Join(on) | Inner(on) | Left(on) | LeftOuter(on)) = &mut join.join_operator else { continue };
+                let (table, columns) = &self.tables[at];
+                let equality = |column: &String| {
+                    let mut earlier = self.tables[first..at].iter().filter(|(_, merged)| merged.contains(column));
+                    let (merged, _) = earlier.next().filter(|_| earlier.next().is_some())?;
+                    Some(binary(path(merged, column), BinaryOperator::Eq, path(table, column)))
+                };
+                let equalities: Vec<_> = columns.iter().map(equality).collect::<Option<_>>().unwrap_or_default();
+                if let Some(all) = equalities.into_iter().reduce(|a, b| binary(a, BinaryOperator::And, b)) {
+                    *on = JoinConstraint::On(all);
+                }
+            }
+        }
     }
 
     /// The tables whose `USING` has this column.
@@ -166,6 +214,14 @@ impl VisitorMut for Joins {
         }
         ControlFlow::Continue(())
     }
+}
+
+fn binary(left: ast::Expr, op: BinaryOperator, right: ast::Expr) -> ast::Expr {
+    ast::Expr::BinaryOp { left: left.into(), op, right: right.into() }
+}
+
+fn path(table: &str, column: &str) -> ast::Expr {
+    ast::Expr::CompoundIdentifier(vec![quoted(table), quoted(column)])
 }
 
 fn quoted(name: &str) -> Ident {

@@ -1,0 +1,18 @@
+//! Tests the cheap parts of a condition first, so that few rows reach a search of their text.
+
+use super::pushdown::both;
+use crate::{Expr, Graph, Join, Relation};
+
+/// In each condition, the parts that are cheap and cannot fail go ahead of the others. So no part sees more rows than
+/// before, unless it is harmless.
+pub(super) fn test_cheap_parts_first(graph: &mut Graph) {
+    for node in &mut graph.nodes {
+        if let Relation::Filter(_, condition) | Relation::Join(_, _, Join { condition: Some(condition), .. }) =
+            &mut node.relation
+        {
+            let mut parts = condition.conjuncts();
+            parts.sort_by_key(|part| part.can_fail() || part.effort() >= Expr::CALL_EFFORT);
+            *condition = parts.into_iter().cloned().reduce(both).expect("a condition has a part");
+        }
+    }
+}
