@@ -17,7 +17,7 @@ machine, all equal and all with different modification times.
 | if the time differs, a hash of the footer | Not sound: a value changed within its chunk's range can leave the footer as it was. |
 | if the time differs, require another machine, a copy whose `ctime` is before the pin, and the same size and last 16 KiB | Chosen. |
 
-The contract is about changes *since submission*, and `ctime` witnesses exactly those: no program can set it back. It is
+The promise is about changes *since submission*, and `ctime` witnesses exactly those: no program can set it back. It is
 consulted only when the modification time differs, because `chmod` or a new hard link moves it too.
 
 What remains open: copies that differed from the start, only in the middle and not in size; a writer that restores size,
