@@ -5,6 +5,7 @@
 
 mod aggregate;
 mod join;
+mod operation;
 mod pattern;
 mod relation;
 mod scalar;

@@ -1,28 +1,26 @@
 //! Scalar expressions.
 
-use arrow::{
-    compute::{can_cast_types, kernels::numeric},
-    datatypes::DataType,
-};
+use arrow::datatypes::DataType;
 use baton_plan::{Expr, ExprKind, RuleCall, SortKey};
-use datafusion_common::{DFSchema, ScalarValue};
+use datafusion_common::DFSchema;
 use datafusion_expr::{
     self as df, ExprSchemable, Operator, Volatility,
-    binary::BinaryTypeCoercer,
     expr::ScalarFunction,
     simplify::{ExprSimplifyResult, SimplifyContext},
 };
 
-use super::{Result, Scope, Site, aggregate::unaliased, trial::try_call};
+use super::{
+    Result, Scope, Site,
+    aggregate::unaliased,
+    operation::{binary, check_cast, in_list, negative, repeatable, try_cast},
+    trial::try_call,
+};
 use crate::{
     algebra::{Column, Rel, expr::*},
     problem::Problem,
     query::{FIRST, RuleSetFunction, SIDE},
-    types::{normalise, type_name},
+    types::normalise,
 };
-
-/// `BETWEEN`, `coalesce` and the like repeat their operand, so nesting them doubles an expression at each level.
-const MAX_REPEATED_SIZE: usize = 50_000;
 
 /// The functions that DataFusion cannot call, and expects to be rewritten as `CASE` or `CAST`.
 const SHORTHANDS: [&str; 5] = ["nvl2", "arrow_cast", "arrow_try_cast", "cast_to_type", "try_cast_to_type"];
@@ -230,81 +228,4 @@ fn misplaced(function: &str) -> Problem {
 fn out_of_reach(column: &datafusion_common::Column) -> Problem {
     let hint = "after a GROUP BY, only its keys and aggregates can be named";
     Problem::new(format!("the column `{column}` cannot be named here"), hint).near(&column.name)
-}
-
-fn repeatable(value: Expr, times: usize) -> Result<Expr> {
-    if size(&value) * times > MAX_REPEATED_SIZE { Err(Problem::too_large()) } else { Ok(value) }
-}
-
-fn check_cast(from: &DataType, to: &DataType) -> Result<()> {
-    if to.is_null() || can_cast_types(from, to) {
-        return Ok(());
-    }
-    let cause = format!("{} cannot be cast to {}", type_name(from), type_name(to));
-    Err(Problem::new(cause, "check the types of the values, or convert with a function").near("cast"))
-}
-
-fn try_cast(value: Expr, data_type: DataType) -> Result<Expr> {
-    check_cast(&value.data_type, &data_type)?;
-    Ok(match value.data_type.is_null() || value.data_type == data_type {
-        true => cast(value, &data_type),
-        false => Expr { kind: ExprKind::TryCast(Box::new(value)), data_type },
-    })
-}
-
-fn negative(value: Expr) -> Expr {
-    let folded = constant_of(&value).and_then(|known| numeric::neg(&known.to_array().ok()?).ok());
-    match folded.and_then(|negated| ScalarValue::try_from_array(&negated, 0).ok()) {
-        Some(known) => Expr::literal(known),
-        None if value.data_type.is_null() => value,
-        None => Expr { data_type: value.data_type.clone(), kind: ExprKind::Negate(Box::new(value)) },
-    }
-}
-
-fn binary(left: Expr, operator: Operator, right: Expr) -> Result<Expr> {
-    use Operator::*;
-    let data_type = normalise(&BinaryTypeCoercer::new(&left.data_type, &operator, &right.data_type).get_result_type()?);
-    match operator {
-        Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom => {
-            return Ok(test(left, operator, right));
-        }
-        And | Or => return Ok(test(cast(left, &data_type), operator, cast(right, &data_type))),
-        Plus | Minus | Multiply | Divide | Modulo | StringConcat => {}
-        RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch => {}
-        LikeMatch | ILikeMatch | NotLikeMatch | NotILikeMatch => {}
-        BitwiseAnd | BitwiseOr | BitwiseXor | BitwiseShiftLeft | BitwiseShiftRight => {}
-        other => return Err(Problem::unsupported(&format!("the operator `{other}`")).near(&other.to_string())),
-    }
-    if left.data_type.is_null() || right.data_type.is_null() {
-        return Ok(null(&data_type));
-    }
-    let folded = fold(&left, operator, &right).map(Expr::literal);
-    Ok(folded.unwrap_or_else(|| Expr { kind: ExprKind::Binary(operator, Box::new(left), Box::new(right)), data_type }))
-}
-
-/// Arithmetic on two constants, unless it fails: then the error belongs to the first row that reaches it.
-fn fold(left: &Expr, operator: Operator, right: &Expr) -> Option<ScalarValue> {
-    use ScalarValue::{Float64, Int64, Utf8};
-    Some(match (constant_of(left)?, operator, constant_of(right)?) {
-        (&Int64(Some(a)), Operator::Plus, &Int64(Some(b))) => a.checked_add(b)?.into(),
-        (&Int64(Some(a)), Operator::Minus, &Int64(Some(b))) => a.checked_sub(b)?.into(),
-        (&Int64(Some(a)), Operator::Multiply, &Int64(Some(b))) => a.checked_mul(b)?.into(),
-        (&Int64(Some(a)), Operator::Divide, &Int64(Some(b))) => a.checked_div(b)?.into(),
-        (&Float64(Some(a)), Operator::Plus, &Float64(Some(b))) => (a + b).into(),
-        (&Float64(Some(a)), Operator::Minus, &Float64(Some(b))) => (a - b).into(),
-        (&Float64(Some(a)), Operator::Multiply, &Float64(Some(b))) => (a * b).into(),
-        (&Float64(Some(a)), Operator::Divide, &Float64(Some(b))) if b != 0.0 => (a / b).into(),
-        (Utf8(Some(a)), Operator::StringConcat, Utf8(Some(b))) => Utf8(Some(format!("{a}{b}"))),
-        _ => return None,
-    })
-}
-
-fn in_list(value: Expr, list: Vec<Expr>) -> Result<Expr> {
-    let value = stored(value);
-    let list: Vec<_> = list.into_iter().map(|item| cast(item, &value.data_type)).collect();
-    if let Some(constants) = list.iter().map(|item| constant_of(item).cloned()).collect() {
-        return Ok(Expr { kind: ExprKind::InList(Box::new(value), constants), data_type: DataType::Boolean });
-    }
-    let value = repeatable(value, list.len())?;
-    Ok(chain(Operator::Or, list.into_iter().map(|item| test(value.clone(), Operator::Eq, item)).collect()))
 }
