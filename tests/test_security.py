@@ -140,9 +140,6 @@ def test_without_a_quorum_an_analyst_is_still_told_why(tmp_path):
         ann = cluster.analyst("ann")
         run = FedRun(ann, cluster.data / "run")
         run.advance(2)
-        # Workers so new that they have not read the catalog's lists give the reason as an error, and no status.
-        for worker, path in itertools.product((0, 1), ("/v1/workers", "/v1/runs")):
-            cluster.request("GET", path, ann.token, worker=worker)
         os.kill(cluster.nodes("catalog")[0]["pid"], signal.SIGKILL)
         assert "quorum" in ann.wait_for_phase(run.id, "paused")["reason"]
         cluster.up()

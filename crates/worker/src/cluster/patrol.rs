@@ -58,7 +58,9 @@ impl Rounds {
         // After a power cut all start at once, and none knows yet how many records there are.
         let may_begin =
             members.len() <= EAGER_MEMBERS || members[..3].iter().any(|first| first.name == node.config.name);
-        if Instant::now() >= *self.due.get_or_insert_with(|| after(if may_begin { 0 } else { GUESSED_ENTRIES })) {
+        // Until it has read the records, a worker cannot answer for a run without the catalog. So not a round later.
+        let due = *self.due.get_or_insert_with(|| after(if may_begin { 0 } else { GUESSED_ENTRIES }));
+        if Instant::now() >= due {
             self.due = Some(after(patrol(node).await?));
         }
         sleep(GLANCE_GAP).await;
