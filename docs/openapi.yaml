@@ -80,9 +80,11 @@ paths:
     delete:
       operationId: delete
       summary: Removes a run and all that it released. For its owner or an admin.
+      description: The answer is 400 while a sink's table in PostgreSQL lacks a saved version.
       parameters:
         - $ref: "#/components/parameters/id"
         - $ref: "#/components/parameters/orders"
+        - {name: force, in: query, schema: {type: boolean}, description: Drop such versions for good.}
       responses:
         "200": {description: Done., content: {application/json: {schema: {type: "null"}}}}
         default: {$ref: "#/components/responses/Refused"}

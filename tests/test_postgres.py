@@ -170,7 +170,10 @@ def test_a_deleted_run_keeps_what_was_delivered_and_its_id_can_be_used_again(dat
     first.advance(5)
     assert wait_for_reason(cluster, "monday", 'violates check constraint "early"')["version"] == 2
     uid = cluster.status("monday")["uid"]
-    cluster.command("delete", "monday")
+    refused = cluster.command("delete", "monday", check=False)
+    assert refused.returncode != 0 and all(it in refused.stderr for it in ("2 of its 5 versions", "early", "--force"))
+    assert cluster.status("monday")["uid"] == uid
+    cluster.command("delete", "monday", "--force")
 
     second = fed_run(cluster, tmp_path / "second", "--id", "monday")
     second.advance(2)
@@ -178,6 +181,7 @@ def test_a_deleted_run_keeps_what_was_delivered_and_its_id_can_be_used_again(dat
     database.query("ALTER TABLE queue DROP CONSTRAINT early")
     second.finish()
     wait_for_tables(database, cluster, second, second.last)
+    cluster.command("delete", "monday")
     assert check_tables(database, uid, oracle.read_output(first.want)) == 2
 
 

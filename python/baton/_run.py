@@ -78,13 +78,13 @@ class Run:
         """Ends the run at its saved version. What it released stays."""
         return self._parse(self._order("cancel"))
 
-    def delete(self) -> None:
-        """Removes the run and all that it released."""
-        self._order("delete")
+    def delete(self, *, force: bool = False) -> None:
+        """Removes the run and all that it released. Only by `force` do versions go that PostgreSQL still lacks."""
+        self._order("delete", *(["--force"] if force else []))
 
-    def _order(self, verb: str) -> dict[str, Any]:
+    def _order(self, verb: str, *options: str) -> dict[str, Any]:
         self.status()  # The id may be another run's by now.
-        return self._caller.answer(verb, "--", self.id)
+        return self._caller.answer(verb, *options, "--", self.id)
 
     def _read(self, table: str, version: int | Literal["newest"] | None) -> Rows:
         if version == "newest":

@@ -133,13 +133,22 @@ async fn control(
     Ok(Json(worker.control(&id, control, query?.terms(&caller)).await?))
 }
 
+/// An [`OrderQuery`], and whether versions may go that have not reached PostgreSQL.
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct DeleteQuery {
+    orders: Option<u64>,
+    force: bool,
+}
+
 async fn delete(
     State(worker): State<Worker>,
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
-    query: Result<Query<OrderQuery>, QueryRejection>,
+    query: Result<Query<DeleteQuery>, QueryRejection>,
 ) -> Answer<Json<()>> {
-    Ok(Json(worker.delete(&id, query?.terms(&caller)).await?))
+    let DeleteQuery { orders, force } = query?.0;
+    Ok(Json(worker.delete(&id, OrderQuery { orders }.terms(&caller), force).await?))
 }
 
 async fn workers(State(worker): State<Worker>) -> Answer<Json<Vec<WorkerStatus>>> {

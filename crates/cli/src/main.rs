@@ -66,7 +66,7 @@ enum Command {
     /// End a run at a saved version; what it released stays
     Cancel(args::RunArgs),
     /// Remove a run and all that it released
-    Delete(args::RunArgs),
+    Delete(control::DeleteArgs),
     /// Start a cluster on this host, or restart those of its nodes that are down
     Up(up::UpArgs),
     /// Stop a cluster that `up` started

@@ -113,10 +113,12 @@ impl Client {
         self.persist(|failures| self.attempt_order(id, Request::new(Method::POST, path), failures)).await
     }
 
-    /// Removes a run and all that it released.
-    pub async fn delete(&self, id: &str) -> Result<(), Error> {
+    /// Removes a run and all that it released; with `force`, also versions that have not reached PostgreSQL.
+    pub async fn delete(&self, id: &str, force: bool) -> Result<(), Error> {
         self.persist(|failures| async move {
-            match self.attempt_order(id, Request::new(Method::DELETE, &["v1", "runs", id]), failures).await {
+            let mut request = Request::new(Method::DELETE, &["v1", "runs", id]);
+            request.query.push(("force", force.to_string()));
+            match self.attempt_order(id, request, failures).await {
                 // An earlier attempt may have worked, and only its answer been lost.
                 Err(Error::Refused(Refusal::NotFound(_))) if failures > 0 => Ok(()),
                 outcome => outcome,
@@ -201,9 +203,10 @@ impl Client {
     }
 
     /// Quotes [`RunStatus::orders`], so that an attempt which is given up on is void once another has succeeded.
-    async fn attempt_order<T: DeserializeOwned>(&self, id: &str, order: Request, failures: u32) -> Result<T, Error> {
+    async fn attempt_order<T: DeserializeOwned>(&self, id: &str, mut order: Request, failures: u32) -> Result<T, Error> {
         let status: RunStatus = self.attempt_json(&Request::new(Method::GET, &["v1", "runs", id]), failures).await?;
-        self.attempt_json(&Request { query: vec![("orders", status.orders.to_string())], ..order }, failures).await
+        order.query.push(("orders", status.orders.to_string()));
+        self.attempt_json(&order, failures).await
     }
 
     async fn attempt_json<T: DeserializeOwned>(&self, request: &Request, failures: u32) -> Result<T, Error> {

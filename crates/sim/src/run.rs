@@ -153,14 +153,14 @@ impl Run {
         world.dawdle(world.chance.any_scale(3000)).await;
         world.count("requests to Delete");
         self.told.lock().has_asked_to_delete = true;
-        let _ = self.order(|worker, id, terms| async move { worker.delete(&id, terms).await }).await;
+        let _ = self.order(|worker, id, terms| async move { worker.delete(&id, terms, false).await }).await;
         self.gone.cancel();
     }
 
     /// Deletes it. The caller sees to it that no earlier request is still under way.
     pub async fn delete(&self) {
         let id = &self.submit.id;
-        let _ = self.order(|worker, id, terms| async move { worker.delete(&id, terms).await }).await;
+        let _ = self.order(|worker, id, terms| async move { worker.delete(&id, terms, false).await }).await;
         let after = insist(&self.cluster, |worker| self.with_id(|id| async move { worker.status(&id).await })).await;
         if !matches!(after, Err(Refusal::NotFound(_))) {
             self.cluster.world.violate(RULE, format!("{id} was deleted, and its status is {after:?}"));

@@ -12,6 +12,15 @@ use crate::{
 };
 
 #[derive(clap::Args)]
+pub struct DeleteArgs {
+    #[command(flatten)]
+    run: RunArgs,
+    /// Also if it has released versions that have not reached PostgreSQL, which then never will
+    #[arg(long)]
+    force: bool,
+}
+
+#[derive(clap::Args)]
 pub struct DrainArgs {
     /// The worker's name, as `baton status` shows it
     worker: String,
@@ -28,9 +37,9 @@ pub async fn control(args: RunArgs, control: Control, format: Format) -> Result<
     Ok(())
 }
 
-pub async fn delete(args: RunArgs, format: Format) -> Result<()> {
-    args.cluster.client()?.delete(&args.id).await?;
-    format.answer(json!({ "id": args.id, "deleted": true }), format_args!("{}: deleted", args.id));
+pub async fn delete(DeleteArgs { run, force }: DeleteArgs, format: Format) -> Result<()> {
+    run.cluster.client()?.delete(&run.id, force).await?;
+    format.answer(json!({ "id": run.id, "deleted": true }), format_args!("{}: deleted", run.id));
     Ok(())
 }
 

@@ -1,12 +1,13 @@
 //! What every worker knows of sinks that go to PostgreSQL: which connections exist, and what their couriers report.
 //! The couriers themselves are in `baton-delivery`, and read a run as any client does.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use baton_catalog::Unavailable;
 use baton_protocol::{
     codec,
     delivery::{Destination, REPORTS, Report, variable},
+    record::RunRecord,
     view::{Mistake, Refusal, RunStatus},
 };
 use baton_sql::Workflow;
@@ -46,6 +47,27 @@ pub(super) async fn describe(node: &Node, runs: &mut [RunStatus]) {
         let report = current_report(node, &connection).await;
         runs.iter_mut().for_each(|run| report.describe(&connection, run));
     }
+}
+
+/// The reports on the connections that a run's sinks go to.
+pub(crate) async fn reports(node: &Node, record: &RunRecord) -> Result<BTreeMap<String, Report>, Unavailable> {
+    let mut reports = BTreeMap::new();
+    for Destination { connection, .. } in &record.facts.destinations {
+        reports.extend(report(node, connection).await?.map(|report| (connection.clone(), report)));
+    }
+    Ok(reports)
+}
+
+/// Refuses to give up a run that has released rows which its tables are not known to have.
+pub(crate) fn require_delivered(record: &RunRecord, reports: &BTreeMap<String, Report>) -> Result<(), Refusal> {
+    let mut run = record.status();
+    reports.iter().for_each(|(connection, report)| report.describe(connection, &mut run));
+    let Some(arrears) = run.deliveries.iter().find_map(|it| it.arrears(run.saved_version)) else { return Ok(()) };
+    Err(Refusal::Invalid(format!(
+        "run {} has released rows that PostgreSQL would never get: {arrears}. `baton status --follow` waits for them, \
+         and `baton delete --force` drops them",
+        run.id
+    )))
 }
 
 /// A dead courier cannot say that it is, so it is called.

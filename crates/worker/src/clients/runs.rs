@@ -119,9 +119,15 @@ impl Worker {
         Ok(self.show(&record).await)
     }
 
-    /// Ends a run if it is going, and has its output removed.
-    pub async fn delete(&self, id: &str, terms: Terms) -> Result<(), Refusal> {
+    /// Ends a run if it is going, and has its output removed. Only by `force` do versions go that PostgreSQL lacks.
+    pub async fn delete(&self, id: &str, terms: Terms, force: bool) -> Result<(), Refusal> {
+        let entry = self.0.registry.get(id).await.map_err(unavailable)?;
+        let reports = deliveries::reports(&self.0, existing(&entry, id)?).await.map_err(unavailable)?;
         let delete = |record: &mut RunRecord| {
+            // Judged on the very record that is swapped, as a version may be saved at any moment.
+            if !force {
+                deliveries::require_delivered(record, &reports)?;
+            }
             record.delete();
             Ok(())
         };
