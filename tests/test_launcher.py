@@ -91,7 +91,8 @@ def test_a_cluster_grows_and_a_worker_drains(tmp_path):
         cluster.up()
         assert [worker["up"] for worker in workers_of(cluster)] == [True] * 4
         for name in ("worker-0", "worker-1"):
-            assert json.loads(cluster.command("drain", name, "--json").stdout)["drained"]
+            drained = cluster.command("drain", name, "--json")
+            assert json.loads(drained.stdout)["drained"] and "needs two" not in drained.stderr
             os.kill(by_name(cluster)[name]["pid"], signal.SIGKILL)
         run.finish()
 

@@ -30,6 +30,8 @@ const PATIENCE: Duration = Duration::from_millis(400);
 const SPARE_COPY_TIME: Duration = Duration::from_secs(5);
 /// Repair passes over a shelf that takes longer than this to answer.
 const REPAIR_PATIENCE: Duration = Duration::from_secs(20);
+/// A pause's reason names so many of the members that failed.
+const NAMED_FAILURES: usize = 3;
 
 /// The way to the fleet's shelves, this worker's own among them.
 #[async_trait]
@@ -161,7 +163,7 @@ impl Store {
         let members = self.shelves.members();
         let mut copies = Copies::new(self.likely_keepers(&members, &run, name.group));
         let mut asked = FuturesUnordered::new();
-        let mut detail = String::new();
+        let mut failures = Vec::new();
         while !copies.is_durable() && !report.is_closed() {
             while let Some(member) = copies.poll() {
                 let reply = self.shelves.ask(member, Request::Put(run.clone(), name, contents.clone()));
@@ -172,14 +174,14 @@ impl Store {
                 Ok(Some((member, reply))) => {
                     copies.answered(member, None);
                     if let Reply::Failed(cause) = reply {
-                        detail = format!(" ({}: {cause})", member.name);
+                        failures.push((self.shelves.is_suspect(member), member.name.as_str(), cause));
                     }
                 }
                 Ok(None) => break,
                 Err(_) => copies.lose_patience(),
             }
         }
-        let shortfall = NotDurable { machines: copies.machines(), detail };
+        let shortfall = NotDurable { machines: copies.machines(), detail: describe(failures) };
         let _ = report.send(if copies.is_durable() { Ok(()) } else { Err(shortfall) });
         let _ = timeout(SPARE_COPY_TIME, asked.count()).await;
     }
@@ -190,4 +192,14 @@ impl Store {
         order.sort_by_cached_key(|member| self.shelves.is_suspect(member));
         order
     }
+}
+
+/// Each failure is whether the member is out of reach, its name, and the cause. Those that answered come first: a
+/// fleet goes on without its dead, so a disk's own error says more.
+fn describe(mut failures: Vec<(bool, &str, String)>) -> String {
+    failures.sort();
+    let named = failures.iter().take(NAMED_FAILURES).map(|(_, name, cause)| format!("{name}: {cause}"));
+    let unnamed = (failures.len() > NAMED_FAILURES).then(|| format!("and {} more", failures.len() - NAMED_FAILURES));
+    let parts = Vec::from_iter(named.chain(unnamed));
+    if parts.is_empty() { String::new() } else { format!(" ({})", parts.join("; ")) }
 }

@@ -1,9 +1,12 @@
 //! `pause`, `resume`, `cancel`, `delete` and `drain`.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, Result};
-use baton_protocol::view::Control;
+use baton_protocol::{
+    copies::DURABLE_COPIES,
+    view::{Control, WorkerStatus},
+};
 use serde_json::json;
 
 use crate::{
@@ -46,17 +49,32 @@ pub async fn delete(DeleteArgs { run, force }: DeleteArgs, format: Format) -> Re
 pub async fn drain(args: DrainArgs, format: Format) -> Result<()> {
     let (client, name) = (args.cluster.client()?, &args.worker);
     client.drain(name).await?;
-    if !args.no_wait {
-        show::note(format_args!("waiting for {name} to hand over, which needs two other machines to be up"));
-    }
+    let mut said = None;
     loop {
-        let mut workers = client.workers().await?.into_iter();
-        let worker = workers.find(|worker| worker.name == *name).with_context(|| format!("{name} has left"))?;
+        let workers = client.workers().await?;
+        let worker = workers.iter().find(|worker| worker.name == *name).with_context(|| format!("{name} has left"))?;
         if worker.drained || args.no_wait {
             let text = if worker.drained { "is drained, and can be stopped" } else { "is draining" };
-            format.answer(&worker, format_args!("{name} {text}"));
+            format.answer(worker, format_args!("{name} {text}"));
             return Ok(());
         }
+        let obstacle = obstacle(worker, &workers);
+        if said.replace(obstacle) != Some(obstacle) {
+            show::note(format_args!("waiting for {name} to hand over{obstacle}"));
+        }
         tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
+
+/// What keeps `leaver` from handing over, if anything, as the end of a sentence.
+fn obstacle(leaver: &WorkerStatus, workers: &[WorkerStatus]) -> &'static str {
+    let heirs = workers.iter().filter(|worker| worker.up && !worker.draining);
+    let machines = BTreeSet::from_iter(heirs.map(|worker| &worker.machine));
+    if !leaver.up {
+        ", but it does not answer"
+    } else if machines.len() < DURABLE_COPIES {
+        ", which needs two other machines to be up"
+    } else {
+        ""
     }
 }
