@@ -99,13 +99,17 @@ impl Store {
         let members = self.shelves.members();
         let mut untried = self.likely_keepers(&members, run, name.group).into_iter();
         let mut asked = FuturesUnordered::new();
+        let mut at_once = 1;
         loop {
-            asked.extend(untried.next().map(|member| self.shelves.ask(member, Request::Get(run.clone(), name))));
-            match timeout(PATIENCE, asked.next()).await {
+            let ask = |member| self.shelves.ask(member, Request::Get(run.clone(), name));
+            asked.extend(untried.by_ref().take(at_once).map(ask));
+            at_once = match timeout(PATIENCE, asked.next()).await {
                 Ok(Some(Reply::Contents(contents))) if Digest::of(&contents) == name.digest => return Some(contents),
                 Ok(None) => return None,
-                _ => {}
-            }
+                Ok(Some(_)) => 1,
+                // Twice as many each time, as half of a large fleet may be out of reach.
+                Err(_) => asked.len(),
+            };
         }
     }
 

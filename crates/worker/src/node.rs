@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use crate::{
     Tuning,
     admission::Desk,
+    clients::Misses,
     cluster::{self, Fleet, Registry, Submissions, Witness},
     door::Door,
     lead::Duties,
@@ -57,6 +58,7 @@ pub(crate) struct Node {
     pub submissions: Submissions,
     pub shelf: Arc<Shelf>,
     pub store: Store,
+    pub misses: Misses,
     pub memory: Memory,
     pub desk: Desk,
     pub duties: Duties,
@@ -103,6 +105,7 @@ impl Worker {
                 memory,
                 desk: Desk::new(config.tuning.admission),
                 duties: Duties::default(),
+                misses: Misses::default(),
                 shares: Mutex::default(),
                 is_registered: Shared::default(),
                 config,

@@ -10,6 +10,7 @@ mod workers;
 use baton_catalog::Unavailable;
 use baton_protocol::{record::RunRecord, view::Refusal};
 
+pub(crate) use pages::Misses;
 pub use self::{runs::Terms, vitals::Vitals};
 use crate::cluster::Entry;
 

@@ -1,16 +1,17 @@
 //! Gives saved versions to clients. This is the only way out for state and rows, and it starts from a linearizable read
 //! of the run's record: so whichever worker is asked, a client sees only what is saved, and never less than before.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use baton_protocol::{
     Version,
-    checkpoint::{FileName, Head, VersionOutput},
+    checkpoint::{FileName, Head, RunKey, VersionOutput},
     record::RunRecord,
     view::{NamedTable, Page, Read, Refusal, SavedVersion},
 };
 use baton_store::Store;
 use futures::future::{join, try_join_all};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{existing, unavailable};
@@ -28,13 +29,33 @@ const QUICK_BYTES: usize = 64 << 10;
 const MAX_WAIT: Duration = Duration::from_secs(30);
 /// How often the catalog is read for a client that waits, if the lead cannot say when something has changed.
 const POLL: Duration = Duration::from_millis(100);
+/// A search that has failed for so long is not made again. Workers are silent, and the client had better ask another.
+const SEARCH_TIME: Duration = Duration::from_secs(1);
+const REMEMBERED_MISSES: usize = 256;
+
+/// The files that this worker has lately failed to find. One failure does not show that a file is lost.
+#[derive(Default)]
+pub(crate) struct Misses(Mutex<VecDeque<FileName>>);
+
+impl Misses {
+    /// Notes a miss, and tells whether it is not the file's first.
+    fn is_repeated(&self, file: FileName) -> bool {
+        let mut files = self.0.lock();
+        let is_repeated = files.contains(&file);
+        if !is_repeated {
+            files.truncate(REMEMBERED_MISSES - 1);
+            files.push_front(file);
+        }
+        is_repeated
+    }
+}
 
 impl Worker {
     /// Saved versions of a run.
     pub async fn read(&self, id: &str, read: Read) -> Result<Page, Refusal> {
         let node = &self.0;
         let deadline = Instant::now() + Duration::from_millis(read.wait_ms).min(MAX_WAIT);
-        let mut missed = None;
+        let mut search_began = None;
         loop {
             let entry = node.registry.get(id).await.map_err(unavailable)?;
             let record = existing(&entry, id)?;
@@ -45,6 +66,7 @@ impl Worker {
             }
 
             let submission = node.submissions.load(record).await.map_err(Refusal::Unavailable)?;
+            let search_began = *search_began.get_or_insert_with(Instant::now);
             let (outputs, ()) = join(versions_from(&node.store, record, from), node.witness.vouch(record)).await;
             match outputs {
                 Ok(outputs) => {
@@ -55,19 +77,33 @@ impl Worker {
                     admission::add_places(node, std::slice::from_mut(&mut status)).await;
                     return Ok(Page { status, columns, versions });
                 }
-                // A newer checkpoint may have replaced the file, or a new member may have it. If not, it is lost.
-                Err(file) if missed.replace(file) != Some(file) => drop(node.fleet.refresh().await),
                 Err(file) => {
-                    if record.missing.is_none() {
-                        let noted = RunRecord { missing: Some(file), ..record.clone() };
-                        node.registry.swap(&entry, noted).await.map_err(unavailable)?;
-                        lead::consider(node, id);
+                    // A newer checkpoint may have replaced the file, or a new member may have it.
+                    let _ = node.fleet.refresh().await;
+                    if node.misses.is_repeated(file) {
+                        self.report_missing(&record.run, file).await?;
+                    } else if search_began.elapsed() < SEARCH_TIME {
+                        continue;
                     }
-                    let cause = "no worker in reach has a copy of these versions; they are being computed again";
-                    return Err(Refusal::Unavailable(cause.into()));
+                    let name = &node.config.name;
+                    return Err(Refusal::Unavailable(format!(
+                        "{name} reaches no copy of these versions; if no other worker does, they are computed again"
+                    )));
                 }
             }
         }
+    }
+
+    /// Has the run's lead look for the file, and compute the saved versions again if it finds none either.
+    async fn report_missing(&self, run: &RunKey, file: FileName) -> Result<(), Refusal> {
+        // The search may have taken seconds, and a lead writes more often than that.
+        let entry = self.0.registry.get(&run.id).await.map_err(unavailable)?;
+        if let Some(record) = entry.live().filter(|record| record.run == *run && record.missing.is_none()) {
+            let noted = RunRecord { missing: Some(file), ..record.clone() };
+            self.0.registry.swap(&entry, noted).await.map_err(unavailable)?;
+            lead::consider(&self.0, &run.id);
+        }
+        Ok(())
     }
 
     /// A version as clients get it.

@@ -30,6 +30,8 @@ pub(crate) struct LoopEnd {
     pub leftovers: Leftovers,
     workers: usize,
     has_begun: Mutex<bool>,
+    /// Whether the epoch computes saved versions again. A reader's word that a file is missing does not make it so.
+    is_replaying: Mutex<bool>,
     /// The first that was reported.
     setback: Shared<Option<(Rank, Setback)>>,
     /// Why nothing can be saved, if that is so.
@@ -40,12 +42,13 @@ pub(crate) struct LoopEnd {
 
 impl LoopEnd {
     pub(super) fn new(workers: usize) -> Self {
-        let (leftovers, has_begun, setback, obstacle, awaited) = Default::default();
+        let (leftovers, has_begun, is_replaying, setback, obstacle, awaited) = Default::default();
         Self {
             ledger: Shared::new(Ledger::new(workers, 1, 0)),
             leftovers,
             workers,
             has_begun,
+            is_replaying,
             setback,
             obstacle,
             awaited,
@@ -76,6 +79,7 @@ impl LoopEnd {
         submission: &Submission,
         stop_after: Option<Version>,
     ) -> Infallible {
+        *self.is_replaying.lock() = stop_after.is_some();
         loop {
             let openable = |ledger: &mut Ledger<_, _>| {
                 ledger.openable().filter(|(version, _)| stop_after.is_none_or(|last| *version <= last))
@@ -108,7 +112,7 @@ impl LoopEnd {
     /// Tells the user what the run is waiting for.
     pub(super) fn report(&self, record: &mut RunRecord) {
         let recomputing =
-            record.missing.map(|_| "saved versions are out of reach, and are being computed again".into());
+            self.is_replaying.lock().then(|| "saved versions are out of reach, and are being computed again".into());
         match self.obstacle.lock().clone() {
             Some(obstacle) => record.report(Phase::Paused, Some(obstacle)),
             None => record.report(Phase::Running, self.awaited.lock().clone().or(recomputing)),
