@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 import oracle
-from harness import BATON, Cluster, Processes, baton, load_cases, wait_for
+from harness import BATON, Cluster, Processes, baton, load_case, load_cases, wait_for
 from harness.feed import FedRun
 
 CASES = {case.name: case for case in load_cases("loop", "inputs")}
@@ -175,3 +175,15 @@ def test_the_demo_kills_workers_and_gets_the_same_output(tmp_path):
         shown = baton("demo", "--chaos", env=processes.env)
     assert all(word in shown.output for word in ("thresholds", "review queue", "killing", "identical"))
     assert not list(tmp_path.iterdir())
+
+
+def test_a_catalog_that_dies_just_after_up_leaves_a_run_paused_with_the_reason(tmp_path):
+    workflow, data = load_case("loop/carry_in_flight").write(tmp_path)
+    (data / "days" / "2").rename(tmp_path / "held-back")
+    with Cluster(tmp_path / "cluster", 3) as cluster:
+        run = cluster.submit(workflow, data)
+        cluster.wait_for_version(run, 1)
+        os.kill(cluster.nodes("catalog")[0]["pid"], signal.SIGKILL)
+        for worker in cluster.nodes("worker"):
+            status = json.loads(baton("status", run, "--json", "--timeout", 5, "--cluster", worker["address"]).stdout)
+            assert (status["phase"], status["saved_version"]) == ("paused", 1) and "quorum" in status["reason"]

@@ -1,7 +1,6 @@
 """Each thing that docs/security.md says is refused, is. The data roots are in test_data_roots.py."""
 
 import base64
-import itertools
 import json
 import os
 import shutil

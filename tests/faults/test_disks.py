@@ -5,6 +5,8 @@ import time
 
 import pytest
 
+from harness.feed import FedRun
+
 from .fleet import Fleet, kill, stallable_disks, start
 
 SPOILS = ["old", "empty", "damaged"]
@@ -141,6 +143,24 @@ def test_the_disks_of_workers_fill_up(load, cuttable_fleet):
                 stack.enter_context(full(disk))
             with trial.fault("every worker's disk is full"):
                 time.sleep(6)
+
+
+def test_a_pause_names_full_disks_and_not_only_a_worker_that_is_down(cuttable_fleet, tmp_path):
+    fleet = cuttable_fleet
+    disks = [fleet.network.mount_small_disk(worker.dir, 16) for worker in fleet.workers]
+    with fleet:
+        run = FedRun(fleet, tmp_path / "run")
+        lead = run.advance(2)["lead"]
+        # It is silent, so its failure is the last to be heard of.
+        frozen = next(worker for worker in fleet.workers if worker.name != lead)
+        frozen.pause()
+        fleet.wait_for_status(run.id, "a smaller crew", lambda status: frozen.name not in status["workers"])
+        with contextlib.ExitStack() as stack:
+            for disk in disks:
+                stack.enter_context(full(disk))
+            run.feed(3)
+            assert "No space left" in fleet.wait_for_phase(run.id, "paused")["reason"]
+        run.finish()
 
 
 def test_the_disk_of_a_catalog_member_fills_up(load, cuttable_fleet):
