@@ -203,7 +203,12 @@ impl Client {
     }
 
     /// Quotes [`RunStatus::orders`], so that an attempt which is given up on is void once another has succeeded.
-    async fn attempt_order<T: DeserializeOwned>(&self, id: &str, mut order: Request, failures: u32) -> Result<T, Error> {
+    async fn attempt_order<T: DeserializeOwned>(
+        &self,
+        id: &str,
+        mut order: Request,
+        failures: u32,
+    ) -> Result<T, Error> {
         let status: RunStatus = self.attempt_json(&Request::new(Method::GET, &["v1", "runs", id]), failures).await?;
         order.query.push(("orders", status.orders.to_string()));
         self.attempt_json(&order, failures).await

@@ -24,6 +24,7 @@ pub mod pace;
 pub mod record;
 pub mod relay;
 pub mod review;
+pub mod rifts;
 pub mod view;
 
 pub use digest::Digest;

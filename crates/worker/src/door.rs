@@ -12,6 +12,7 @@ use bytes::Bytes;
 use tokio::time::timeout;
 
 use crate::{
+    cluster::rifts,
     lead,
     message::{Message, Reply, Request},
     meter,
@@ -53,6 +54,10 @@ impl Node {
         let yes_or_no = |yes| if yes { Reply::Yes } else { Reply::No };
         match request {
             Request::Ping => self.alive(),
+            Request::Sound(crew) => {
+                rifts::sound(&self, crew).await;
+                self.alive()
+            }
             Request::Refresh => yes_or_no(self.fleet.refresh().await.is_ok()),
             Request::Start(start) => match Share::join(&self, *start, None).await {
                 Ok(share) => Reply::Started(share.start_row().await),
@@ -114,7 +119,7 @@ impl Node {
     fn alive(&self) -> Reply {
         let draining = self.fleet.is_draining();
         let idle = draining && self.shares.lock().is_empty() && self.shelf.is_empty();
-        Reply::Alive { draining, idle }
+        Reply::Alive { draining, idle, rifts: self.rifts.names() }
     }
 
     fn share(&self, fence: Fence) -> Option<Arc<Share>> {

@@ -10,9 +10,9 @@ mod workers;
 use baton_catalog::Unavailable;
 use baton_protocol::{record::RunRecord, view::Refusal};
 
-pub(crate) use pages::Misses;
 pub use self::{runs::Terms, vitals::Vitals};
 use crate::cluster::Entry;
+pub(crate) use pages::Misses;
 
 pub(crate) fn existing<'a>(entry: &'a Entry, id: &str) -> Result<&'a RunRecord, Refusal> {
     entry.live().ok_or_else(|| Refusal::NotFound(format!("there is no run {id}")))

@@ -33,7 +33,7 @@ impl Worker {
         for (member, reply) in members.iter().cloned().zip(replies) {
             workers.push(WorkerStatus {
                 up: matches!(reply, Ok(Reply::Alive { .. })),
-                drained: matches!(reply, Ok(Reply::Alive { draining: true, idle: true })),
+                drained: matches!(reply, Ok(Reply::Alive { draining: true, idle: true, .. })),
                 reason: reply.err().map(|error| error.to_string()),
                 draining: member.draining,
                 name: member.name,

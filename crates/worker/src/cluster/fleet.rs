@@ -176,10 +176,13 @@ impl Fleet {
         matches!(self.call(member, &Request::Ping).await, Ok(Reply::Alive { draining: false, .. }))
     }
 
-    /// The same, with little patience for a suspect.
-    pub async fn is_promptly_available(&self, member: &Member) -> bool {
+    /// The same, with little patience for a suspect. If so, gives the workers that it cannot reach.
+    pub async fn enlist(&self, member: &Member) -> Option<Vec<String>> {
         let patience = if self.is_suspect(member) { SUSPECT_PATIENCE } else { Duration::MAX };
-        timeout(patience, self.is_available(member)).await.unwrap_or(false)
+        match timeout(patience, self.call(member, &Request::Ping)).await {
+            Ok(Ok(Reply::Alive { draining: false, rifts, .. })) => Some(rifts),
+            _ => None,
+        }
     }
 
     /// Replaces the list. Of two members with one name, the later counts.

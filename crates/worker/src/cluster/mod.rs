@@ -5,6 +5,7 @@ mod chronicle;
 mod fleet;
 mod patrol;
 mod registry;
+pub(crate) mod rifts;
 mod submissions;
 mod upkeep;
 mod witness;

@@ -7,11 +7,17 @@ use baton_protocol::{
     admission::affinity,
     copies::{DURABLE_COPIES, Member},
     layout::Layout,
+    rifts::outcasts,
 };
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::Instant;
 
-use crate::{cluster::machines, message::Setback, node::Node, submission::Submission};
+use crate::{
+    cluster::{machines, rifts},
+    message::Setback,
+    node::Node,
+    submission::Submission,
+};
 
 /// A lost or slow worker's shards go to this many others, which each get a sixteenth more to do.
 const HEIRS: usize = 16;
@@ -26,7 +32,7 @@ const STRIKES_TO_SHUN: u32 = 2;
 const STRIKES_TO_RESIGN: u32 = 4;
 const STRIKE_TIME: Duration = Duration::from_secs(30);
 
-/// Blame for setbacks that no death explains, such as two workers that cannot reach each other while the lead reaches both.
+/// Blame for setbacks that no death explains, nor any rift: a link that only loses packets, or a machine's own trouble.
 #[derive(Default)]
 pub(super) struct Strikes(BTreeMap<String, (u32, Instant)>);
 
@@ -58,12 +64,22 @@ impl Strikes {
     }
 }
 
+/// If two workers have lost each other while the lead reaches both, has the crew find out how far the cut goes.
+pub(super) async fn look_for_rifts(node: &Node, crew: &[Member], reporter: Rank, setback: &Setback) {
+    let Setback::Lost { worker, is_dead: false, .. } = setback else { return };
+    let Some(lost) = crew.get(*worker) else { return };
+    let pair = [&crew[reporter], lost];
+    if pair.iter().all(|member| member.name != node.config.name) && node.fleet.enlist(lost).await.is_some() {
+        rifts::chart(node, crew, pair).await;
+    }
+}
+
 pub(super) fn names(crew: &[Member]) -> Vec<String> {
     crew.iter().map(|member| member.name.clone()).collect()
 }
 
-/// This worker and others that answer, in the order of their names; or why there are too few. Those of `team`, which is
-/// in order, come first: the usher has chosen them, or they have the last epoch's prepared tables.
+/// This worker and others that answer and have no rift, in the order of their names; or why there are too few. Those of
+/// `team`, which is in order, come first: the usher has chosen them, or they have the last epoch's prepared tables.
 pub(super) async fn gather(
     node: &Node,
     team: &[String],
@@ -83,13 +99,18 @@ pub(super) async fn gather(
 
     let mut crew = vec![fleet.me.clone()];
     let wanted = submission.demand.workers;
-    let mut untried = others.clone();
+    let (mut untried, mut reports) = (others.clone(), BTreeMap::new());
     untried.retain(|member| strikes.against(&member.name) < STRIKES_TO_SHUN);
     while crew.len() < wanted && !untried.is_empty() {
         let asked: Vec<_> = untried.drain(..untried.len().min(wanted - crew.len())).collect();
-        let answers =
-            join_all(asked.iter().map(|member| fleet.is_promptly_available(member)).collect::<Vec<_>>()).await;
-        crew.extend(asked.into_iter().zip(answers).filter(|(_, is_there)| *is_there).map(|(member, _)| member.clone()));
+        let answers = join_all(asked.iter().map(|member| fleet.enlist(member)).collect::<Vec<_>>()).await;
+        for (member, rifts) in asked.into_iter().zip(answers).filter_map(|(member, rifts)| Some((member, rifts?))) {
+            reports.insert(member.name.clone(), rifts);
+            crew.push(member.clone());
+        }
+        let outcasts = outcasts(&reports);
+        reports.retain(|name, _| !outcasts.contains(name));
+        crew.retain(|member| !outcasts.contains(&member.name));
     }
 
     // With a second machine in the crew, its loss is noticed at once, and so is the lead's.

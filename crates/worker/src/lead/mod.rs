@@ -104,6 +104,7 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch) -> Result<(), Unavai
             return Ok(());
         }
         strikes.note(node, &crew, reporter, &cause);
+        crew::look_for_rifts(node, &crew, reporter, &cause).await;
         setback = Some(cause);
         let has_saved = tenure.record().saved_version() > record.saved_version();
         steps = if has_saved { 0 } else { steps };

@@ -26,6 +26,8 @@ use crate::{
 pub(crate) enum Request {
     /// Gets [`Reply::Alive`].
     Ping,
+    /// Find out which of these workers are out of reach. Gets [`Reply::Alive`].
+    Sound(Vec<Member>),
     /// Has the worker read the list of members again. Gets [`Reply::Yes`].
     Refresh,
     /// Join an epoch. Gets [`Reply::Started`].
@@ -76,6 +78,8 @@ pub(crate) enum Reply {
     Alive {
         draining: bool,
         idle: bool,
+        /// The workers that it is known not to reach.
+        rifts: Vec<String>,
     },
     Started(Joined),
     /// Its own, and if it is a hub, that of each of its row.
