@@ -73,9 +73,9 @@ the 16 KiB, which comes from arithmetic (50 MB/s, and 50 to 100 µs a packet) an
   arrived; with full lists a receiver gets 50 rows from each relay. Partial aggregates are passed on as they are.
 - **Work that is common is sent once a row** (89e0f81). Each worker's first `Open` had its own copy of the lists of all
   shards, which grows with the square of the crew.
-- **Patience grows with the fleet.** Above 125 members the 1.5 s that a peer may be silent grows in proportion: 4.8 s at
+- **Patience grows with the crew.** Above 125 workers the 1.5 s that a peer may be silent grows in proportion: 4.8 s at
   400. One late packet on any of n² links would otherwise end the epoch. The price is that a machine which vanishes
-  without closing its sockets is missed that much later.
+  without closing its sockets is missed that much later. At first it grew with the fleet, and so small runs paid too.
 
 **What we had missed.** The lead still had 1,200 connections at 400 workers after `Stop` went through the hubs (b2dc52c).
 Looking for them showed one worker sending a small table to all 400, 38 MB, because that table was one split. At 10

@@ -17,6 +17,7 @@ use baton_store::Shelves;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
+use super::leniency::Leniency;
 use crate::message::{Reply, Request};
 
 const PREFIX: &str = "members/";
@@ -25,13 +26,11 @@ const ROSTER: &str = "roster";
 const SHORT_LIST: usize = 6;
 /// A worker whose last call failed gets only this long to answer, so that recovery does not wait for the dead twice.
 const SUSPECT_PATIENCE: Duration = Duration::from_millis(50);
-/// In a larger fleet, silence is borne for longer in proportion. A shuffle between hundreds of machines holds packets
-/// up for seconds, and there a false alarm, from any of n * n links, costs far more than a late one.
-const PROMPT_MEMBERS: usize = 125;
 
 pub(crate) struct Fleet {
     pub me: Member,
     pub peers: Peers,
+    pub leniency: Arc<Leniency>,
     catalog: Arc<dyn Catalog>,
     /// By name. No one is ever dropped, so a catalog that has lost its list does not take ours with it.
     members: Mutex<Arc<[Member]>>,
@@ -53,6 +52,7 @@ impl Fleet {
         Self {
             members: Mutex::new(Arc::new([me.clone()])),
             me,
+            leniency: Leniency::new(peers.clone()),
             peers,
             catalog,
             roster: Mutex::default(),
@@ -65,11 +65,6 @@ impl Fleet {
     /// The members, as last read.
     pub fn known(&self) -> Arc<[Member]> {
         self.members.lock().clone()
-    }
-
-    /// How many times as long as usual a member may be silent.
-    pub fn leniency(&self) -> f64 {
-        leniency(self.members.lock().len())
     }
 
     /// The members as they are now. A short list is simply read, as that takes one call and not two.
@@ -190,13 +185,8 @@ impl Fleet {
         let mut members = self.members.lock();
         let by_name: BTreeMap<_, _> = list(&members).into_iter().map(|member| (member.name.clone(), member)).collect();
         *members = by_name.into_values().collect();
-        self.peers.set_leniency(leniency(members.len()));
         members.clone()
     }
-}
-
-fn leniency(members: usize) -> f64 {
-    (members as f64 / PROMPT_MEMBERS as f64).max(1.0)
 }
 
 #[async_trait]

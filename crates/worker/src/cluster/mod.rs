@@ -3,6 +3,7 @@
 mod amnesia;
 mod chronicle;
 mod fleet;
+mod leniency;
 mod patrol;
 mod registry;
 pub(crate) mod rifts;
@@ -13,6 +14,7 @@ mod witness;
 use std::sync::Arc;
 
 pub(crate) use fleet::{Fleet, machines};
+pub(crate) use leniency::Forbearance;
 pub(crate) use registry::{Entry, Registry};
 pub(crate) use submissions::Submissions;
 pub(crate) use witness::Witness;

@@ -45,7 +45,7 @@ pub(crate) async fn chart(node: &Node, crew: &[Member], pair: [&Member; 2]) {
 
 /// Calls each of `crew`, and notes those that do not answer.
 pub(crate) async fn sound(node: &Arc<Node>, crew: Vec<Member>) {
-    let patience = PATIENCE.mul_f64(node.fleet.leniency());
+    let patience = PATIENCE.mul_f64(node.fleet.leniency.factor());
     let probe = async |member: Member| {
         let is_cut_off = timeout(patience, is_cut_off(node, &member)).await.unwrap_or(true);
         if is_cut_off && node.rifts.0.lock().insert(member.name.clone()) {

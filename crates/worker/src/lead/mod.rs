@@ -65,6 +65,7 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch) -> Result<(), Unavai
             let Some(team) = &team else { return Ok(()) };
             seat = Some(Arc::new(Seat::keep(node, &record, &submission.demand, team.clone())));
         }
+        let _forbearance = node.fleet.leniency.bear_with(submission.demand.workers.min(node.fleet.known().len()));
         let crew = match crew::gather(node, team.as_ref().unwrap_or(&record.workers), &submission, &strikes).await {
             Ok(crew) => crew,
             Err(reason) => return step_down(node, &entry, record, Some(reason)).await,

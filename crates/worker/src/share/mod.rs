@@ -47,6 +47,7 @@ use self::{
     topology::Topology,
 };
 use crate::{
+    cluster::Forbearance,
     lead::LoopEnd,
     memory::Pinned,
     message::{Body, Fault, Holdings, Message, Setback, Start},
@@ -83,6 +84,7 @@ pub(crate) struct Share {
     timesheet: Timesheet,
     silent_checks: Mutex<u32>,
     allowance: Allowance,
+    _forbearance: Forbearance,
     over: CancellationToken,
 }
 
@@ -119,6 +121,7 @@ impl Share {
             timesheet: Timesheet::new(node.host.runtime.threads()),
             silent_checks: Mutex::new(0),
             allowance: Allowance::default(),
+            _forbearance: node.fleet.leniency.bear_with(start.crew.len()),
             over: CancellationToken::new(),
             node: node.clone(),
             start,

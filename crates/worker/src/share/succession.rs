@@ -30,7 +30,7 @@ impl Share {
             self.link(self.start.lead);
         }
         loop {
-            sleep(BEAT_CHECK.mul_f64(self.node.fleet.leniency())).await;
+            sleep(BEAT_CHECK.mul_f64(self.node.fleet.leniency.factor())).await;
             let mut silent_checks = self.silent_checks.lock();
             *silent_checks += 1;
             match *silent_checks {

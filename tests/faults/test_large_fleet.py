@@ -1,0 +1,51 @@
+"""A few real workers in a fleet that lists thousands."""
+
+import base64
+import itertools
+import json
+import urllib.request
+
+from harness import wait_for
+from harness.feed import FedRun
+
+from .fleet import Fleet
+
+
+def crc32c(data):
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
+    return (crc ^ 0xFFFFFFFF).to_bytes(4, "little")
+
+
+def list_drained_workers(fleet, count):
+    """Writes entries as crates/catalog/src/etcd/record.rs describes them. No one changes these, so one key will do."""
+
+    def put(key, value):
+        key, value = f"baton/value/{key}".encode(), bytes(8) + value.encode()
+        key, value = (base64.b64encode(data).decode() for data in (key, value + crc32c(key + value)))
+        return {"request_put": {"key": key, "value": value}}
+
+    def listing(name):
+        place = {"name": name, "machine": name, "host": name, "address": "127.0.0.1:1"}
+        return put(f"members/{name}", json.dumps(place | {"threads": 1, "table_bytes": 0, "draining": True}))
+
+    puts = (listing(f"x{number}") for number in range(count))
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    while batch := list(itertools.islice(puts, 100)):
+        opener.open(f"http://{fleet.members[0].address}/v3/kv/txn", json.dumps({"success": batch}).encode()).close()
+
+
+def test_a_small_run_does_not_bear_silence_for_as_long_as_the_whole_fleet_would(tmp_path):
+    """A crew of 5,000 would bear it for forty times as long."""
+    with Fleet(tmp_path, 3, members=1) as fleet:
+        list_drained_workers(fleet, 5000)
+        assert fleet.command("status", "--workers", "--json").stdout.count('"draining"') == 5000 + 3
+        run = FedRun(fleet, tmp_path / "run")
+        lead = run.advance(2)["lead"]
+        frozen = next(worker for worker in fleet.workers if worker.name != lead)
+        frozen.pause()
+        wait_for("a smaller crew", lambda: frozen.name not in fleet.status(run.id)["workers"], timeout=25)
+        run.finish()
