@@ -125,6 +125,37 @@ Faults of 4 s can end before they show anything, so five were repeated for 20 to
 3. When every disk was full, a pause's reason at times named only a worker that was down.
 4. `drain` says that it "needs two other machines to be up" even when eleven are.
 
+### What was mended
+
+Each has a test that failed before. The figures are from one busy 32-core host, and from one run unless a count is given.
+
+1. The client did move on after a refusal, but seldom got one. A worker looked again for as long as the missing file was
+   a *new* one, and a run that is going has a new head each time. Now a search that has failed for a second is refused,
+   with the words "NAME reaches no copy", and a search asks twice as many workers after each wait. In `test_rifts.py`
+   a follower that starts at the three wrong workers of six got nothing in 60 s; the whole test now takes 15 s.
+   - Such a worker never made a run that is going compute anything again: it only marks the file, and the lead looks for itself.
+     But the status said "computed again" on the mark alone. It now says so only in an epoch that does it.
+   - A run that has *ended* has no lead, and one was computed again by the side without copies. That remains, since a silent
+     machine may be a lost one, and it cannot change a row. It takes two misses of one file on one worker, as before; but
+     across a partition those are now two requests.
+2. The two that lose each other now call the whole crew, and so do those whom they miss. Each worker keeps its **rifts** until
+   they mend, and tells any lead that enlists it; the lead leaves out the smaller side. Seven workers, two cut from two
+   (`test_rifts.py`): before, 4 lost epochs, 6.8 s, and 3 workers left; now 1 epoch, 2.6 s, and 5 workers. Three later runs lost none.
+   Rifts in the catalog were weighed and not built: someone would have to own them and notice the mending.
+3. The reason had only the last failure, and a dead worker is asked last. It now has three, first those of workers that answered.
+4. `drain` names an obstacle only if there is one.
+
+Found beside the check:
+
+5. If the catalog died in the first second or so after `up`, `status` gave an error and no paused run. A worker vouches for
+   a record only once it has read them all, and it put that off by a round: it read the clock *before* it set the time
+   at which reading was due. The simulator's clock stands still between the two, so it never saw this.
+   `test_launcher.py -k just_after` failed 8 of 8 times, and now 0 of 8.
+6. `delete` dropped versions that PostgreSQL had not got. It is now refused, unless it is given `--force`.
+7. Patience with a silent worker grew with the fleet, and now grows with the widest crew that a worker is in. With 5,000
+   members listed and 3 real (`test_large_fleet.py`), a frozen worker was missed after 35 s, and now after 1.5 s. A small run that
+   shares only some of its workers with a very wide one may now lose an epoch to a false alarm; that was not measured.
+
 ## What went wrong with the check itself
 
 - The first rehearsal gave each node 700 MB. As no run is deleted, the disks filled within two minutes, and the runs paused

@@ -20,8 +20,9 @@ or be cut off too. etcd's shortest lease is 2 s, which is the whole of our budge
   each other in turn.
 - A worker claims only if it can reach a second machine. Otherwise it writes the reason for the pause, and leaves the run
   without a lead for anyone to try.
-- Two workers that cannot reach each other, while the lead reaches both, would end every epoch. Each gets a strike, and
-  with two strikes is left out for 30 s.
+- Two workers that cannot reach each other, while the lead reaches both, would end every epoch. The crew looks for
+  such rifts, and one side is left out until they mend ([why](independent-check.md#what-was-mended)). For a link that only
+  fails now and then, each end gets a strike, and with two strikes is left out for 30 s.
 - A pause or a cancel just takes the fence out of the record. From that write on nothing can be saved, without asking
   the lead.
 
