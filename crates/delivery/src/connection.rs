@@ -47,7 +47,8 @@ impl Connection {
         }
         let malformed = || "write postgres://USER:PASSWORD@HOST:PORT/DATABASE, with odd characters as %XX".to_owned();
         let (base, query) = url.split_once('?').unwrap_or((url, ""));
-        if !["postgres://", "postgresql://"].iter().any(|scheme| base.starts_with(scheme)) {
+        // The driver would take a bare `?` as part of the password, and so we would miss an `sslmode` behind it.
+        if query.contains('@') || !["postgres://", "postgresql://"].iter().any(|scheme| base.starts_with(scheme)) {
             return Err(malformed());
         }
         // The driver knows neither `verify-full` nor `sslrootcert`.
