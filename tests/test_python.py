@@ -14,6 +14,7 @@ import yaml
 import baton
 import oracle
 from harness import BATON, ROOT, Cluster, Processes, load_case
+from harness.command import TARGET
 from harness.feed import FedRun
 from harness.secured import SecuredCluster
 
@@ -119,7 +120,7 @@ def test_tokens_and_the_authority(tmp_path, monkeypatch):
 
 def test_pip_installs_the_command_and_the_notebook_runs_on_it(tmp_path):
     # Cargo finds everything built. The binary is linked to another place, as maturin takes it away for a while.
-    build = {"CARGO_BUILD_BUILD_DIR": str(ROOT / "target"), "CARGO_TARGET_DIR": str(tmp_path / "target")}
+    build = {"CARGO_BUILD_BUILD_DIR": str(TARGET), "CARGO_TARGET_DIR": str(tmp_path / "target")}
     build["PATH"] = os.pathsep.join([os.path.dirname(sys.executable), os.environ["PATH"]])
     options = "--no-build-isolation", "--no-deps", "--no-index", "--ignore-installed", "--prefix", tmp_path / "prefix"
     subprocess.run([sys.executable, "-m", "pip", "install", *options, ROOT], env=os.environ | build, check=True)

@@ -9,7 +9,8 @@ import uuid
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-BATON = Path(os.environ.get("BATON", ROOT / "target/release/baton")).resolve()
+TARGET = ROOT / os.environ.get("CARGO_TARGET_DIR", "target")
+BATON = Path(os.environ.get("BATON", TARGET / "release/baton")).resolve()
 
 # Tells a hang from a slow machine. No test asserts a speed.
 PATIENCE_S = 240
