@@ -46,7 +46,6 @@ sinks:
 """
 USUAL = {"iterations": 2, "key": "claim_id / 100", "next": "SELECT k + 1 FROM knob", "out": "SELECT k AS a FROM knob"}
 TOO_LARGE = {
-    "one batch": {"key": "channel", "out": "SELECT a, b FROM pairs"},
     "sink": {"out": "SELECT a, b FROM pairs"},
     "groups": {"out": "SELECT count(*) AS a FROM (SELECT a * 1000000 + b FROM pairs GROUP BY 1)"},
     "window": {"out": "SELECT max(n) AS a FROM (SELECT sum(b) OVER (ORDER BY a + b) AS n FROM pairs)"},
@@ -123,11 +122,13 @@ def peak_bytes(node):
     return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[1]) << 10
 
 
+@pytest.mark.parametrize("key", ["claim_id / 100", "channel"], ids=["bit by bit", "in one batch"])
 @pytest.mark.parametrize("what", TOO_LARGE)
-def test_a_run_that_outgrows_its_workers_is_paused_alone(tmp_path, data, what):
+def test_a_run_that_outgrows_its_workers_is_paused_alone(tmp_path, data, what, key):
+    bad = BAD.format(**USUAL | TOO_LARGE[what] | {"key": key})
     with Cluster(tmp_path / "cluster", 2, "--memory", "600MiB") as cluster:
         office = Office(cluster, tmp_path, data)
-        office.submit("bad", "bob", BAD.format(**USUAL | TOO_LARGE[what]), data="synthetic:claims=2000000")
+        office.submit("bad", "bob", bad, data="synthetic:claims=2000000")
         office.submit("good", "ann", iterations=50)
         assert "too little room" in cluster.wait_for_phase("bad", "paused")["reason"]
         office.check("good")
