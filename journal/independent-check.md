@@ -164,6 +164,23 @@ Found beside the check:
 - Most runs ended within a second or two, and so met one fault at most. The load got `witness.yaml` with 2,000 iterations too.
 - Judging 737 MB of history took 240 s. In four processes, without Arrow's threads, it takes 39 s.
 
+## Fault tests that were changed
+
+Someone who wrote none of these changes read every change to an existing fault test or checker from 81e920f to 96333a1.
+
+| commit | change | verdict |
+| --- | --- | --- |
+| 3614285 | A test of a lost quorum first had the workers read the catalog | **The test was right**, and the change hid finding 5. f74ae94 mended the worker and put the test back |
+| 47613fe | Runs that outgrow a worker grew bit by bit; the limit went from 1,200 to 800 MiB | **Three cases were lost:** groups, a window and a state that outgrow it in one batch. The old test still passes. They are back, under the new limit |
+| 0802611 | The next minority of the catalog fails only once the last has caught up | The old test was wrong: a member that is catching up has no vote, so at times it took a majority and still demanded progress. That overlap is now a test of its own, which demands that the quorum comes back |
+| a98e1e5 | A cancelled run's carried rows need no copies, if none is left | The old check was wrong: nothing reads them. A worker that removes one, or leaves only one, is still caught |
+| 85f1098 | A head that is made again frees the files of the one before | The old check was wrong. Files that the new head names stay guarded. As before, its *new* files are checked only at the end |
+| 1edcd04, ed7c996 | Listing a folder survives its removal | Races in the tests. The same files are counted |
+| 3e116a2, f2797ac | Ports are held; etcd's disks are freed after a pass | No check is touched |
+| 276b9e5 | A run may end as `failed` | Only `overflowing.yaml`, which must, at the right version and naming its step |
+| cd8ed39 | `delete` needs `--force` while PostgreSQL is behind | Stricter: the refusal is checked too |
+| 9de1faf, 9800c9e, 67128a0, 0abee00, b57e22e | The simulator draws more kinds of fault and client, so a seed means something else | Stricter. One allowance is new: a client resumes a run again if the catalog went back amid other faults, which `docs/guarantees.md` assumes |
+
 ## As a new user
 
 At a39f181, calibrate, daily, offices and rings on 1 million claims agreed with a separate implementation on DuckDB, on 2, 7
