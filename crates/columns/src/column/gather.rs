@@ -22,6 +22,9 @@ pub(super) fn take(from: &Column, selection: &Selection) -> Stored {
         return take(base, &selection.after(earlier));
     }
     selection.assert_within(from.rows());
+    if let Some(lists) = from.as_unread_hits().and_then(|hits| hits.take(selection, from.rows())) {
+        return lists;
+    }
     let positions = selection.positions();
     let values = match from.values() {
         Values::Int(values) => Values::Int(ints(values, positions)),

@@ -6,6 +6,7 @@ mod concat;
 mod convert;
 mod dictionary;
 pub(crate) mod gather;
+mod hits;
 mod ints;
 mod selection;
 mod values;
@@ -26,6 +27,7 @@ pub use convert::is_stored_as_ints;
 pub(crate) use convert::{constant_int, int_scalar, to_stored_arrow};
 use datafusion_common::ScalarValue;
 pub use dictionary::Dictionary;
+pub(crate) use hits::Hits;
 pub use ints::{Int, IntSlice, Ints};
 pub(crate) use ints::{Width, with_width};
 use parking_lot::Mutex;
@@ -34,8 +36,8 @@ pub use values::Values;
 
 /// Values of one of the plan's types. Cheap to clone.
 ///
-/// A constant, or the result of [`Column::take`], is written out only when [`Column::values`] or [`Column::nulls`] is
-/// first called, and then once for all its clones.
+/// A constant, or the result of [`Column::take`] or `rules_hit`, is written out only when [`Column::values`] or
+/// [`Column::nulls`] is first called, and then once for all its clones.
 #[derive(Clone)]
 pub struct Column(Arc<Inner>);
 
@@ -55,6 +57,7 @@ enum Form {
 enum Recipe {
     Constant(ScalarValue),
     Taken(Column, Selection),
+    Hits(Hits),
 }
 
 #[derive(Clone, Debug)]
@@ -101,6 +104,10 @@ impl Column {
         }
     }
 
+    pub(crate) fn from_hits(hits: Hits, rows: usize) -> Self {
+        Self::deferred(DataType::new_list(DataType::Int64, true), rows, Recipe::Hits(hits))
+    }
+
     fn deferred(data_type: DataType, rows: usize, recipe: Recipe) -> Self {
         Self::of_form(data_type, rows, Form::Deferred(recipe, OnceLock::new()))
     }
@@ -142,6 +149,13 @@ impl Column {
     pub fn as_unread_take(&self) -> Option<(&Column, &Selection)> {
         match &self.0.form {
             Form::Deferred(Recipe::Taken(from, selection), stored) if stored.get().is_none() => Some((from, selection)),
+            _ => None,
+        }
+    }
+
+    fn as_unread_hits(&self) -> Option<&Hits> {
+        match &self.0.form {
+            Form::Deferred(Recipe::Hits(hits), stored) if stored.get().is_none() => Some(hits),
             _ => None,
         }
     }
@@ -231,6 +245,7 @@ impl Column {
         match (self.as_constant(), self.as_unread_take()) {
             (Some(value), _) => value.size(),
             (_, Some((from, _))) => from.bytes() * self.rows() / from.rows().max(1),
+            _ if let Some(hits) = self.as_unread_hits() => hits.list_bytes(self.rows()),
             _ => self.values().bytes() + self.nulls().map_or(0, |nulls| nulls.len().div_ceil(8)),
         }
     }
@@ -248,6 +263,7 @@ impl Column {
                 Box::new(match recipe {
                     Recipe::Constant(value) => convert::expand(value, self.rows()),
                     Recipe::Taken(from, selection) => gather::take(from, selection),
+                    Recipe::Hits(hits) => hits.lists(self.rows()),
                 })
             }),
         }

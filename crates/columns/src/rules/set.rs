@@ -2,15 +2,12 @@
 
 use std::sync::Arc;
 
-use arrow::{
-    array::{ArrayRef, Int64Array, ListArray},
-    buffer::{BooleanBuffer, OffsetBuffer},
-    datatypes::{DataType, Field},
-};
+use arrow::{buffer::BooleanBuffer, datatypes::DataType};
 use baton_plan::{EvalError, Expr, RuleFunction};
 
 use crate::{
     Batch, Column, Ints, Iteration, Kernels,
+    column::Hits,
     eval::{Dag, DagBuilder, Frame, NodeId},
     fast,
 };
@@ -61,7 +58,7 @@ impl RuleSet {
         let hits = hits.collect::<Result<Vec<_>, _>>()?;
         let (rows, is_fast) = (batch.rows(), kernels == Kernels::Fast);
         match (function, &self.weights) {
-            (RuleFunction::Hit, _) => self.lists(&hits, rows),
+            (RuleFunction::Hit, _) => self.lists(hits, rows),
             (_, Weights::Int(weights)) if is_fast && let Some(scores) = fast::score::ints(&hits, weights, rows) => {
                 Ok(scores)
             }
@@ -82,28 +79,9 @@ impl RuleSet {
         Ok(Column::from_ints(DataType::Int64, Ints::new(scores), None))
     }
 
-    fn lists(&self, hits: &[BooleanBuffer], rows: usize) -> Result<Column, EvalError> {
-        let total: usize = hits.iter().map(BooleanBuffer::count_set_bits).sum();
-        if total > i32::MAX as usize {
-            return Err(EvalError::Invalid(format!("{}: too many rules are hit to list them", self.name)));
-        }
-        // `ends[row + 1]` is first the row's count, then its start, and is then moved to its end.
-        let mut ends = vec![0i32; rows + 1];
-        hits.iter().for_each(|hit| hit.set_indices().for_each(|row| ends[row + 1] += 1));
-        let mut start = 0;
-        for end in &mut ends {
-            start += std::mem::replace(end, start);
-        }
-        let mut ids = vec![0; total];
-        for (hit, &id) in hits.iter().zip(&self.ids) {
-            for row in hit.set_indices() {
-                ids[ends[row + 1] as usize] = id;
-                ends[row + 1] += 1;
-            }
-        }
-        let item = Arc::new(Field::new_list_field(DataType::Int64, true));
-        let lists = ListArray::new(item, OffsetBuffer::new(ends.into()), Arc::new(Int64Array::from(ids)), None);
-        Ok(Column::from_arrow(&(Arc::new(lists) as ArrayRef)))
+    fn lists(&self, hits: Vec<BooleanBuffer>, rows: usize) -> Result<Column, EvalError> {
+        let too_many = || EvalError::Invalid(format!("{}: too many rules are hit to list them", self.name));
+        Ok(Column::from_hits(Hits::new(self.ids.iter().copied().zip(hits).collect()).ok_or_else(too_many)?, rows))
     }
 }
 

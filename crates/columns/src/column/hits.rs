@@ -1,0 +1,61 @@
+//! What `rules_hit` gives, before its lists are written out.
+//!
+//! A workflow often names the reasons beside the score, for every row, and then keeps one row in a hundred. Writing the
+//! lists costs more than testing the rules, so it waits until the rows are known.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{Int64Array, ListArray},
+    buffer::{BooleanBuffer, OffsetBuffer},
+    datatypes::{DataType, Field},
+};
+
+use super::{Selection, Stored, Values, gather};
+
+/// For each rule, its id and the rows of which it is true.
+pub(crate) struct Hits(Vec<(i64, BooleanBuffer)>);
+
+impl Hits {
+    /// `None` if there are more than a column of lists can hold.
+    pub fn new(rules: Vec<(i64, BooleanBuffer)>) -> Option<Self> {
+        Some(Self(rules)).filter(|hits| hits.count() <= i32::MAX as usize)
+    }
+
+    /// About how much memory the lists of all rows take.
+    pub(super) fn list_bytes(&self, rows: usize) -> usize {
+        4 * rows + 8 * self.count()
+    }
+
+    /// The lists of some rows, if that is less work than writing them all.
+    pub(super) fn take(&self, selection: &Selection, all_rows: usize) -> Option<Stored> {
+        let is_sparse = selection.nulls().is_none() && selection.rows() * self.0.len() <= all_rows + 4 * self.count();
+        let taken = |(id, rows): &(i64, BooleanBuffer)| (*id, gather::bits(rows, selection.positions()));
+        let hits = is_sparse.then(|| Self::new(self.0.iter().map(taken).collect()))??;
+        Some(hits.lists(selection.rows()))
+    }
+
+    pub(super) fn lists(&self, rows: usize) -> Stored {
+        // `ends[row + 1]` is first the row's count, then its start, and is then moved to its end.
+        let mut ends = vec![0i32; rows + 1];
+        self.0.iter().for_each(|(_, hit)| hit.set_indices().for_each(|row| ends[row + 1] += 1));
+        let mut start = 0;
+        for end in &mut ends {
+            start += std::mem::replace(end, start);
+        }
+        let mut ids = vec![0; start as usize];
+        for (id, hit) in &self.0 {
+            for row in hit.set_indices() {
+                ids[ends[row + 1] as usize] = *id;
+                ends[row + 1] += 1;
+            }
+        }
+        let item = Arc::new(Field::new_list_field(DataType::Int64, true));
+        let lists = ListArray::new(item, OffsetBuffer::new(ends.into()), Arc::new(Int64Array::from(ids)), None);
+        Stored::new(Values::Arrow(Arc::new(lists)), None)
+    }
+
+    fn count(&self) -> usize {
+        self.0.iter().map(|(_, rows)| rows.count_set_bits()).sum()
+    }
+}
