@@ -95,6 +95,20 @@ fn a_subquery_correlated_by_equality_is_one_keyed_join() {
 }
 
 #[test]
+fn one_query_always_gives_one_graph() {
+    for sql in [
+        "SELECT 1 AS one FROM claims a, claims b ORDER BY a.id + a.amount * b.amount - b.id LIMIT 3",
+        "SELECT (SELECT 1 FROM claims b WHERE b.id > a.id ORDER BY b.amount - b.id LIMIT 1) AS one FROM claims a",
+        "SELECT region FROM claims GROUP BY region ORDER BY sum(amount) / count(*) + max(id) LIMIT 3",
+        "SELECT unnest([1, 2]) AS item, sum(amount) AS total, max(id) AS id, min(region) AS region FROM claims GROUP BY 1",
+    ] {
+        let relations = || Vec::from_iter(step(sql).unwrap().nodes.iter().map(|node| node.relation.clone()));
+        let first = relations();
+        assert!((0..30).all(|_| relations() == first), "{sql}");
+    }
+}
+
+#[test]
 fn a_chain_of_unions_is_one_node() {
     let graph = step(&["SELECT * FROM claims"; 64].join(" UNION ALL ")).unwrap();
     assert!(matches!(&graph.nodes[1..], [only] if matches!(&only.relation, Relation::Union(all) if all.len() == 64)));

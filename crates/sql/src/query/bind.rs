@@ -23,7 +23,7 @@ use datafusion_sql::{
     sqlparser::ast,
 };
 
-use super::{Query, functions::REGISTRY};
+use super::{Query, functions::REGISTRY, steady::steady};
 use crate::problem::{Place, Problem};
 
 /// The tables and rule sets that one query reads.
@@ -35,7 +35,7 @@ pub struct Binder {
 
 impl Binder {
     pub fn query(&self, query: Query) -> Result<LogicalPlan, Vec<Problem>> {
-        let plan = SqlToRel::new(self).sql_statement_to_plan(ast::Statement::Query(query.syntax));
+        let plan = SqlToRel::new(self).sql_statement_to_plan(ast::Statement::Query(query.syntax)).and_then(steady);
         let plan = plan.map_err(|errors| errors.iter().map(Problem::from).collect::<Vec<_>>())?;
         TypeCoercion::new().analyze(plan.clone(), &REGISTRY.options).map_err(|error| {
             let problem = Problem::from(error);

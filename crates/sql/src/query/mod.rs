@@ -5,6 +5,7 @@ mod functions;
 mod names;
 mod parse;
 mod rewrite;
+mod steady;
 mod survey;
 mod using;
 
