@@ -22,6 +22,16 @@ impl Hits {
         Some(Self(rules)).filter(|hits| hits.count() <= i32::MAX as usize)
     }
 
+    /// The rows of which this rule is true, if there is such a rule.
+    pub fn of_rule(&self, id: i64) -> Option<&BooleanBuffer> {
+        self.0.iter().find(|rule| rule.0 == id).map(|rule| &rule.1)
+    }
+
+    /// The rows of each rule.
+    pub fn masks(&self) -> Vec<BooleanBuffer> {
+        self.0.iter().map(|rule| rule.1.clone()).collect()
+    }
+
     /// About how much memory the lists of all rows take.
     pub(super) fn list_bytes(&self, rows: usize) -> usize {
         4 * rows + 8 * self.count()

@@ -153,7 +153,7 @@ impl Column {
         }
     }
 
-    fn as_unread_hits(&self) -> Option<&Hits> {
+    pub(crate) fn as_unread_hits(&self) -> Option<&Hits> {
         match &self.0.form {
             Form::Deferred(Recipe::Hits(hits), stored) if stored.get().is_none() => Some(hits),
             _ => None,

@@ -1,11 +1,12 @@
 //! Adds up the weights of the rules that are true, 64 rows at a time, in the narrowest width that holds any sum.
 
 use arrow::{buffer::BooleanBuffer, datatypes::DataType};
+use datafusion_common::ScalarValue;
 
 use super::operand::{int_column, within};
 use crate::{
     Column, Int,
-    column::{Width, with_width},
+    column::{Hits, Width, with_width},
     simd::{self, Words},
 };
 
@@ -24,6 +25,22 @@ pub(crate) fn ints(hits: &[BooleanBuffer], weights: &[i64], rows: usize) -> Opti
 
 pub(crate) fn floats(hits: &[BooleanBuffer], weights: &[f64], rows: usize) -> Column {
     Column::from_floats(sums(hits, weights, rows, |a, b| a + b), None)
+}
+
+/// The functions of `rules_hit` that need no lists. `rest` are their other arguments.
+pub(super) fn of_hits(function: &str, hits: &Hits, rest: &[Column], rows: usize) -> Option<Column> {
+    match (function, rest) {
+        ("array_length", []) => {
+            let masks = hits.masks();
+            let counts = ints(&masks, &vec![1; masks.len()], rows)?;
+            Some(Column::from_ints(DataType::UInt64, counts.ints()?.clone(), None))
+        }
+        ("array_has", [id]) if let ScalarValue::Int64(Some(id)) = id.as_constant()? => {
+            let mask = hits.of_rule(*id).cloned().unwrap_or_else(|| BooleanBuffer::new_unset(rows));
+            Some(Column::from_bools(mask, None))
+        }
+        _ => None,
+    }
 }
 
 fn sums<T: Copy + Default>(

@@ -92,6 +92,10 @@ impl Pusher {
         if !self.may_pass(graph, filter, node) || (condition.depends_on_version() && !self.varies[node]) {
             return None;
         }
+        if let Relation::Unnest(input, lists) = &graph.nodes[node].relation {
+            let reads_no_item = !columns_of([condition]).iter().any(|column| lists.contains(column));
+            return reads_no_item.then(|| Descent { side: 0, input: *input, exprs: vec![condition.clone()] });
+        }
         let Relation::Aggregate(input, aggregation) = &graph.nodes[node].relation else {
             return descend(graph, node, std::slice::from_ref(condition), |_| false);
         };
