@@ -1,9 +1,9 @@
 //! Tests the cheap parts of a condition first, so that few rows reach a search of their text.
 
 use super::pushdown::both;
-use crate::{Expr, Graph, Join, Relation};
+use crate::{Graph, Join, Relation, expr_tools::holds_text};
 
-/// In each condition, the parts that are cheap and cannot fail go ahead of the others. So no part sees more rows than
+/// In each condition, the parts that read no text and cannot fail go ahead of the others. So no part sees more rows than
 /// before, unless it is harmless.
 pub(super) fn test_cheap_parts_first(graph: &mut Graph) {
     for node in &mut graph.nodes {
@@ -11,7 +11,7 @@ pub(super) fn test_cheap_parts_first(graph: &mut Graph) {
             &mut node.relation
         {
             let mut parts = condition.conjuncts();
-            parts.sort_by_key(|part| part.can_fail() || part.effort() >= Expr::CALL_EFFORT);
+            parts.sort_by_key(|part| part.can_fail() || part.any(&|value| holds_text(&value.data_type)));
             *condition = parts.into_iter().cloned().reduce(both).expect("a condition has a part");
         }
     }
