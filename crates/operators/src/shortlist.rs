@@ -2,9 +2,14 @@
 
 use std::sync::Arc;
 
-use arrow::{array::BooleanBufferBuilder, buffer::BooleanBuffer, datatypes::DataType};
+use arrow::{
+    array::{AsArray, BooleanBufferBuilder},
+    buffer::BooleanBuffer,
+    compute,
+    datatypes::{DataType, Int64Type},
+};
 use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Int, Iteration, Kernels, with_ints};
-use baton_plan::{Expr, SortKey};
+use baton_plan::{Expr, Limit, SortKey};
 
 use crate::{
     Result,
@@ -25,12 +30,12 @@ pub(crate) struct ShortlistSpec {
     pub values: Evaluator,
     key_types: Vec<DataType>,
     pub directions: Vec<Direction>,
-    limit: usize,
+    limit: Limit,
     pub kernels: Kernels,
 }
 
 impl ShortlistSpec {
-    pub fn new(keys: &[Expr], order_by: &[SortKey], limit: usize, kernels: Kernels) -> Self {
+    pub fn new(keys: &[Expr], order_by: &[SortKey], limit: Limit, kernels: Kernels) -> Self {
         let values: Vec<Expr> = keys.iter().chain(order_by.iter().map(|key| &key.value)).cloned().collect();
         Self {
             values: Evaluator::with_kernels(&values, kernels),
@@ -38,6 +43,17 @@ impl ShortlistSpec {
             directions: order_by.iter().map(Direction::of).collect(),
             limit,
             kernels,
+        }
+    }
+
+    fn limit(&self, iteration: &Iteration) -> usize {
+        match self.limit {
+            Limit::Rows(rows) => rows,
+            Limit::State { table, column } => {
+                let quotas = compute::cast(iteration.state()[table].column(column), &DataType::Int64);
+                let quotas = quotas.expect("the planner takes only signed integers");
+                compute::max(quotas.as_primitive::<Int64Type>()).map_or(1, |most| most.max(1) as usize)
+            }
         }
     }
 }
@@ -73,15 +89,16 @@ impl Shortlist {
     }
 
     pub fn add(&mut self, rows: Batch, iteration: &Iteration) -> Result<()> {
+        let limit = self.spec.limit(iteration);
         let values = self.spec.values.evaluate(&rows, iteration)?;
         let (keys, order) = values.split_at(self.spec.key_types.len());
         let mut piece = Piece { groups: self.groups.insert(keys, rows.rows())?, rows, is_materialised: false };
         self.bars.resize(self.groups.len(), i64::MAX);
-        if (self.kept_rows > 0 || self.spec.limit == 1)
+        if (self.kept_rows > 0 || limit == 1)
             && let Some(standings) = order.first().and_then(|first| self.standings(first))
         {
             // If only the first row of a group matters, its best standing is its bar, and that needs no sort.
-            for (&group, &standing) in piece.groups.iter().zip(&standings).filter(|_| self.spec.limit == 1) {
+            for (&group, &standing) in piece.groups.iter().zip(&standings).filter(|_| limit == 1) {
                 let bar = &mut self.bars[group as usize];
                 *bar = standing.min(*bar);
             }
@@ -89,7 +106,7 @@ impl Shortlist {
             piece = piece.filter(&BooleanBuffer::collect_bool(standings.len(), has_chance));
         }
         self.pieces.extend((piece.rows.rows() > 0).then_some(piece));
-        let room = self.kept_rows.max(self.spec.limit.saturating_mul(self.groups.len()).min(MOST_KEPT_ROWS / 2));
+        let room = self.kept_rows.max(limit.saturating_mul(self.groups.len()).min(MOST_KEPT_ROWS / 2));
         if self.rows() >= FEW_ROWS + 2 * room {
             self.prune(iteration)?;
         }
@@ -105,7 +122,7 @@ impl Shortlist {
 
     /// The candidates. It starts afresh.
     pub fn take(&mut self, iteration: &Iteration) -> Result<Vec<Batch>> {
-        if self.rows() > self.kept_rows.max(self.spec.limit).max(self.groups.len()) {
+        if self.rows() > self.kept_rows.max(self.spec.limit(iteration)).max(self.groups.len()) {
             self.prune(iteration)?;
         }
         let old = std::mem::replace(self, Self::new(self.spec.clone()));
@@ -118,7 +135,8 @@ impl Shortlist {
 
     /// Keeps the first rows of each group, and those that tie with them. Tightens the bars.
     fn prune(&mut self, iteration: &Iteration) -> Result<()> {
-        let ShortlistSpec { values, key_types, directions, limit, kernels } = &*self.spec;
+        let ShortlistSpec { values, key_types, directions, kernels, .. } = &*self.spec;
+        let limit = self.spec.limit(iteration);
         let values =
             self.pieces.iter().map(|piece| values.evaluate(&piece.rows, iteration)).collect::<Result<Vec<_>>>()?;
         let column = |at: usize| match &values[..] {
@@ -127,7 +145,7 @@ impl Shortlist {
         };
         let groups: Vec<Id> = self.pieces.iter().flat_map(|piece| &piece.groups).copied().collect();
         let (buckets, first) = (Buckets::new(&groups, self.groups.len()), (!directions.is_empty()).then(|| column(0)));
-        let mut order = Order::new(&buckets, *limit, *kernels);
+        let mut order = Order::new(&buckets, limit, *kernels);
         order.refine(
             first.clone().into_iter().chain((1..directions.len()).map(column)).zip(directions.iter().copied()),
         )?;
@@ -137,10 +155,10 @@ impl Shortlist {
         is_kept.append_n(rows.len(), false);
         for (ends, bar) in buckets.starts.windows(2).zip(&mut self.bars) {
             let (start, end) = (ends[0] as usize, ends[1] as usize);
-            let count = (end - start).min(*limit);
+            let count = (end - start).min(limit);
             let tied = is_tied[start + count..end].iter().take_while(|&&is_tied| is_tied).count();
             rows[start..start + count + tied].iter().for_each(|&row| is_kept.set_bit(row as usize, true));
-            if let Some(standings) = standings.as_ref().filter(|_| count == *limit && count > 0) {
+            if let Some(standings) = standings.as_ref().filter(|_| count == limit && count > 0) {
                 *bar = standings[rows[start + count - 1] as usize].min(*bar);
             }
         }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use baton_columns::{BATCH_ROWS, Batch, Iteration, Kernels};
-use baton_plan::{EdgeId, ExprKind, Operator, Pipe, Plan};
+use baton_plan::{EdgeId, ExprKind, Limit, Operator, Pipe, Plan};
 
 use crate::{
     Result,
@@ -26,7 +26,7 @@ impl Thinning {
             return None;
         };
         let mut values = keys.iter().chain(order_by.iter().map(|key| &key.value));
-        let is_plain = values.all(|value| matches!(value.kind, ExprKind::Column(_)));
+        let is_plain = matches!(limit, Limit::Rows(_)) && values.all(|value| matches!(value.kind, ExprKind::Column(_)));
         is_plain.then(|| Self(Arc::new(ShortlistSpec::new(keys, order_by, *limit, Kernels::configured()))))
     }
 

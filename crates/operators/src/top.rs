@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use baton_columns::{Batch, Iteration, Kernels, Selection};
+use baton_plan::Limit;
 
 use crate::{
     Result,
@@ -22,7 +23,7 @@ pub(crate) struct TopSpec {
 impl TopSpec {
     pub fn new(top: &baton_plan::Top, kernels: Kernels) -> Self {
         let end = top.limit.map(|limit| limit.saturating_add(top.skip));
-        let order = ShortlistSpec::new(&[], &top.order_by, end.unwrap_or(usize::MAX), kernels);
+        let order = ShortlistSpec::new(&[], &top.order_by, Limit::Rows(end.unwrap_or(usize::MAX)), kernels);
         Self { order: Arc::new(order), skip: top.skip, end }
     }
 }

@@ -181,7 +181,7 @@ pub enum Operator {
         /// The order within a group.
         order_by: Vec<SortKey>,
         /// How many of each group matter.
-        limit: usize,
+        limit: Limit,
     },
     /// The list columns at these positions are replaced by their items.
     Unnest(Vec<usize>),
@@ -193,6 +193,20 @@ pub enum Operator {
     UnlessLast,
     /// Sends the rows down an edge. It has no readers, and each edge has one.
     Send(EdgeId),
+}
+
+/// How many rows of a group matter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Limit {
+    /// So many.
+    Rows(usize),
+    /// The greatest value in a column of integers in the state, such as each region's quota.
+    State {
+        /// A position in [`Graph::state`].
+        table: usize,
+        /// A position in its schema.
+        column: usize,
+    },
 }
 
 /// A way from one stage's lanes to others.

@@ -45,8 +45,11 @@ fn a_shortlist_keeps_the_first_rows_and_their_ties() {
             };
             model::groups(rows, keys).into_iter().flat_map(first).collect::<Vec<_>>()
         };
-        let chain =
-            Chain::new(vec![Operator::Shortlist { keys: table.columns(0..keys), order_by: order_by.clone(), limit }]);
+        let chain = Chain::new(vec![Operator::Shortlist {
+            keys: table.columns(0..keys),
+            order_by: order_by.clone(),
+            limit: baton_plan::Limit::Rows(limit),
+        }]);
         for kernels in KERNELS {
             assert_same_rows(first_rows(&chain.rows(kernels, table.batches(random)).unwrap()), first_rows(&table.rows));
         }

@@ -6,7 +6,7 @@ use datafusion_expr::Operator;
 
 use super::domains::{Domains, MOST_STATE_ROWS};
 use crate::{
-    Expr, ExprKind, Graph, Join, JoinKind, NodeId, Relation, RuleFunction, Scope, expr_tools::columns_of,
+    Expr, ExprKind, Graph, Join, JoinKind, Limit, NodeId, Relation, RuleFunction, Scope, expr_tools::columns_of,
     rewrite::Scoped,
 };
 
@@ -18,6 +18,8 @@ const FLAGGED: f64 = 0.05;
 const FLAGGED_AGAIN: f64 = 0.5;
 /// The least share of a join's larger side that finds a match.
 const LEAST_MATCHED: f64 = 0.01;
+/// A limit that is in the state.
+const QUOTA: f64 = 500.0;
 /// The items of a list.
 const LIST_ITEMS: f64 = 3.0;
 /// The different scores that a rule set gives.
@@ -44,6 +46,11 @@ impl Estimate {
     /// How many different values `keys` have together.
     pub fn groups<'a>(&self, keys: impl IntoIterator<Item = &'a Expr>) -> f64 {
         keys.into_iter().map(|key| self.values(key)).product::<f64>().min(self.rows)
+    }
+
+    /// Whether they are an input's rows that have passed a condition in the loop. Nearly all may have.
+    pub fn is_wild_guess(&self) -> bool {
+        self.is_flagged && !self.is_grouped
     }
 
     fn values(&self, expr: &Expr) -> f64 {
@@ -83,7 +90,7 @@ pub(super) enum Outlook {
 }
 
 /// Estimates each node from those that it reads.
-pub(super) fn estimates(scoped: &Scoped, limits: &[Option<usize>], outlook: Outlook) -> Vec<Estimate> {
+pub(super) fn estimates(scoped: &Scoped, limits: &[Option<Limit>], outlook: Outlook) -> Vec<Estimate> {
     let graph = &scoped.graph;
     let domains = Domains::of(graph);
     let mut all = vec![Estimate::default(); graph.nodes.len()];
@@ -147,7 +154,7 @@ fn state_rows(graph: &Graph, state: usize, all: &[Estimate]) -> f64 {
     all[graph.state[state].start].rows.clamp(1.0, MOST_STATE_ROWS)
 }
 
-fn rows(scoped: &Scoped, node: NodeId, all: &[Estimate], limit: Option<usize>, outlook: Outlook) -> f64 {
+fn rows(scoped: &Scoped, node: NodeId, all: &[Estimate], limit: Option<Limit>, outlook: Outlook) -> f64 {
     let graph = &scoped.graph;
     let selectivity = |is_grouped: bool| match outlook {
         Outlook::Worst => 1.0,
@@ -155,7 +162,11 @@ fn rows(scoped: &Scoped, node: NodeId, all: &[Estimate], limit: Option<usize>, o
         Outlook::Likely if is_input_flagged(graph, node, all) => FLAGGED_AGAIN,
         Outlook::Likely => FLAGGED,
     };
-    let limit = limit.map_or(f64::INFINITY, |limit| limit as f64);
+    let limit = match (limit, outlook) {
+        (Some(Limit::Rows(rows)), _) => rows as f64,
+        (Some(Limit::State { .. }), Outlook::Likely) => QUOTA,
+        _ => f64::INFINITY,
+    };
     match &graph.nodes[node].relation {
         Relation::Input(input) => graph.inputs[*input].rows as f64,
         Relation::State(state) | Relation::NewestState(state) => state_rows(graph, *state, all),

@@ -10,7 +10,7 @@ mod shortlist;
 pub(crate) use estimate::{Estimate, is_free_text};
 pub(crate) use needs::Needs;
 
-use crate::{Graph, NodeId, expr_tools::Columns, rewrite::Scoped};
+use crate::{Graph, Limit, NodeId, expr_tools::Columns, rewrite::Scoped};
 
 /// A rewritten graph, and what is known or guessed of its nodes.
 pub(crate) struct Facts {
@@ -21,7 +21,7 @@ pub(crate) struct Facts {
     /// The size of each node.
     pub estimates: Vec<Estimate>,
     /// For a window or a top: how many rows of each partition, from its start, can reach any reader.
-    pub limits: Vec<Option<usize>>,
+    pub limits: Vec<Option<Limit>>,
     /// For each node, the columns that a later node joins, groups or partitions by.
     pub keys: Vec<Columns>,
 }
@@ -29,7 +29,7 @@ pub(crate) struct Facts {
 impl Facts {
     /// Runs each analysis.
     pub fn of(scoped: Scoped) -> Self {
-        let limits = shortlist::limits(&scoped.graph);
+        let limits = shortlist::limits(&scoped);
         Self {
             needs: Needs::of(&scoped.graph),
             estimates: estimate::estimates(&scoped, &limits, estimate::Outlook::Likely),

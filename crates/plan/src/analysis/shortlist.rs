@@ -4,10 +4,13 @@ use arrow::datatypes::DataType;
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
-use crate::{Expr, ExprKind, Graph, Node, NodeId, Relation, Window, WindowFunction};
+use crate::{
+    Expr, ExprKind, Graph, JoinKind, Limit, Node, NodeId, Relation, Scope, Window, WindowFunction, rewrite::Scoped,
+};
 
 /// For each window and top, how many rows from the start of each partition matter, if not all do.
-pub(super) fn limits(graph: &Graph) -> Vec<Option<usize>> {
+pub(super) fn limits(scoped: &Scoped) -> Vec<Option<Limit>> {
+    let graph = &scoped.graph;
     let counts = graph.reader_counts();
     let mut only_reader = vec![None; graph.nodes.len()];
     for (id, node) in graph.nodes.iter().enumerate() {
@@ -16,21 +19,24 @@ pub(super) fn limits(graph: &Graph) -> Vec<Option<usize>> {
     let limit = |(id, node): (NodeId, &Node)| match &node.relation {
         // The senders do not have the rules.
         _ if node.needs_newest_rules() => None,
-        Relation::Top(_, top) => top.limit.and_then(|limit| limit.checked_add(top.skip)),
-        Relation::Window(input, window) => window_limit(graph, &only_reader, id, graph.width(*input), window),
+        Relation::Top(_, top) => {
+            top.limit.and_then(|limit| limit.checked_add(top.skip)).map(|rows| Limit::Rows(rows.max(1)))
+        }
+        Relation::Window(input, window) => window_limit(scoped, &only_reader, id, graph.width(*input), window),
         _ => None,
     };
     graph.nodes.iter().enumerate().map(limit).collect()
 }
 
 fn window_limit(
-    graph: &Graph,
+    scoped: &Scoped,
     only_reader: &[Option<NodeId>],
     mut node: NodeId,
     first_call: usize,
     window: &Window,
-) -> Option<usize> {
+) -> Option<Limit> {
     use WindowFunction::*;
+    let graph = &scoped.graph;
     // These look only at the rows ahead of their own, so dropping later rows changes none of them.
     if !window.calls.iter().all(|call| matches!(call.function, RowNumber | Rank | DenseRank)) {
         return None;
@@ -38,19 +44,29 @@ fn window_limit(
     let places = window.calls.iter().enumerate().filter(|(_, call)| call.function != DenseRank);
     let mut places: Vec<usize> = places.map(|(call, _)| first_call + call).collect();
     // A row past the limit may get a wrong place, but still one past the limit.
+    let has_state = scoped.scopes[node] == Scope::EachVersion;
     loop {
+        let ranked = node;
         node = only_reader[node]?;
-        match &graph.nodes[node].relation {
+        let condition = match &graph.nodes[node].relation {
             Relation::Project(_, exprs) => {
                 places = (0..exprs.len()).filter(|column| is_place(&exprs[*column], &places)).collect();
+                None
             }
-            Relation::Filter(_, condition) => {
-                let bounds = condition.conjuncts().into_iter().filter_map(|conjunct| bound(conjunct, &places));
-                if let Some(limit) = bounds.min() {
-                    return Some(limit);
-                }
+            Relation::Filter(_, condition) => Some(condition),
+            Relation::Join(left, _, join) if join.kind == JoinKind::Inner => {
+                let ahead = if *left == ranked { 0 } else { graph.width(*left) };
+                places.iter_mut().for_each(|place| *place += ahead);
+                join.condition.as_ref()
             }
             _ => return None,
+        };
+        let conjuncts = condition.map(Expr::conjuncts).unwrap_or_default();
+        let bounds = || conjuncts.iter().filter_map(|conjunct| bound(conjunct, &places));
+        let constant = bounds().filter_map(|(most, is_strict)| constant(most, is_strict)).min().map(Limit::Rows);
+        let of_state = || bounds().filter(|_| has_state).find_map(|(most, _)| state_column(graph, node, most));
+        if let Some(limit) = constant.or_else(of_state) {
+            return Some(limit);
         }
     }
 }
@@ -66,19 +82,43 @@ fn is_place(expr: &Expr, places: &[usize]) -> bool {
     }
 }
 
-/// The greatest place of which `condition` can be true.
-fn bound(condition: &Expr, places: &[usize]) -> Option<usize> {
+/// The value that `condition` lets no place exceed, and whether it may not reach it either.
+fn bound<'a>(condition: &'a Expr, places: &[usize]) -> Option<(&'a Expr, bool)> {
     let ExprKind::Binary(operator, left, right) = &condition.kind else { return None };
-    let (operator, constant) = match (&left.kind, &right.kind) {
-        (_, ExprKind::Literal(constant)) if is_place(left, places) => (*operator, constant),
-        (ExprKind::Literal(constant), _) if is_place(right, places) => (operator.swap()?, constant),
-        _ => return None,
+    let (operator, most) = match () {
+        () if is_place(left, places) => (*operator, right),
+        () if is_place(right, places) => (operator.swap()?, left),
+        () => return None,
     };
-    let ScalarValue::UInt64(Some(constant)) = constant.cast_to(&DataType::UInt64).ok()? else { return None };
-    let greatest = match operator {
-        Operator::LtEq | Operator::Eq => constant,
-        Operator::Lt => constant.saturating_sub(1),
-        _ => return None,
-    };
-    usize::try_from(greatest.max(1)).ok()
+    matches!(operator, Operator::LtEq | Operator::Eq | Operator::Lt).then_some((most, operator == Operator::Lt))
+}
+
+fn constant(most: &Expr, is_strict: bool) -> Option<usize> {
+    let ExprKind::Literal(most) = &most.kind else { return None };
+    let ScalarValue::UInt64(Some(most)) = most.cast_to(&DataType::UInt64).ok()? else { return None };
+    usize::try_from(most.saturating_sub(is_strict.into()).max(1)).ok()
+}
+
+/// The column of the state that each value of `value`, over the columns of `node`, comes from.
+fn state_column(graph: &Graph, mut node: NodeId, value: &Expr) -> Option<Limit> {
+    fn picked(value: &Expr) -> Option<usize> {
+        match &value.kind {
+            _ if !value.data_type.is_signed_integer() => None,
+            ExprKind::Cast(value) => picked(value),
+            _ => value.as_column(),
+        }
+    }
+    let mut column = picked(value)?;
+    loop {
+        (node, column) = match &graph.nodes[node].relation {
+            Relation::State(table) => return Some(Limit::State { table: *table, column }),
+            Relation::Project(input, exprs) => (*input, picked(&exprs[column])?),
+            Relation::Filter(input, _) | Relation::Single(input) => (*input, column),
+            Relation::Join(left, _, _) if column < graph.width(*left) => (*left, column),
+            Relation::Join(left, right, join) if join.kind.gives_right_columns() => {
+                (*right, column - graph.width(*left))
+            }
+            _ => return None,
+        };
+    }
 }

@@ -77,7 +77,7 @@ impl Cutter<'_> {
         if let Some(limit) = self.facts.limits[node].filter(|_| helps) {
             flow = self.draft.narrow(&flow, kept, &owner);
             let (keys, order_by) = (keys.iter().map(|key| flow.bind(key)).collect(), bind_order(&flow, order_by));
-            flow = self.pass(&flow, Operator::Shortlist { keys, order_by, limit: limit.max(1) }, &owner);
+            flow = self.pass(&flow, Operator::Shortlist { keys, order_by, limit }, &owner);
         }
         let flow = self.moved(node, 0, &flow);
         self.draft.narrow(&flow, kept, &owner)

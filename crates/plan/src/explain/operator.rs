@@ -4,8 +4,8 @@ use arrow::datatypes::Schema;
 
 use super::{expr::sql, list};
 use crate::{
-    AggregateCall, Aggregation, EdgeId, Expr, Join, JoinKind, Operator, Pipe, Plan, Route, SortKey, TableId, Target,
-    Top, Window,
+    AggregateCall, Aggregation, EdgeId, Expr, Join, JoinKind, Limit, Operator, Pipe, Plan, Route, SortKey, TableId,
+    Target, Top, Window,
 };
 
 /// An expression is cut off after so many characters.
@@ -26,6 +26,12 @@ impl Plan {
             Operator::MergeAggregate(_) => "combine the groups".into(),
             Operator::Window(window) => words.window(window, &pipe.schema),
             Operator::Shortlist { keys, order_by, limit } => {
+                let limit = match limit {
+                    Limit::Rows(rows) => rows.to_string(),
+                    Limit::State { table, column } => {
+                        format!("max({})", self.graph.state[*table].schema.field(*column).name())
+                    }
+                };
                 format!("keep its own first {limit} rows{} by {}", words.for_each(keys), words.order(order_by))
             }
             Operator::Unnest(lists) => format!("unnest {}", list(lists.iter().map(|list| input.field(*list).name()))),

@@ -29,6 +29,17 @@ impl Chooser<'_> {
                 self.meetings(inputs, join).into_iter().map(|moves| self.priced(inputs, join, moves, is_flipped)),
             );
         }
+        // To look rows up where they are costs little. To gather them gains as little, and is ruin if they are many.
+        let is_at_hand =
+            |input| *self.spread(input) == Spread::Everywhere || self.facts.scoped.prepared(input).is_some();
+        let is_risky = |choice: &Choice| {
+            let is_guessed = |side: usize| self.facts.estimates[inputs[side]].is_wild_guess();
+            (0..2)
+                .any(|side| choice.method.moves[side] == Move::Lead && is_guessed(side) && is_at_hand(inputs[1 - side]))
+        };
+        if !choices.iter().all(is_risky) {
+            choices.retain(|choice| !is_risky(choice));
+        }
         choices
     }
 

@@ -54,7 +54,10 @@ fn a_ranking_is_cut_short_only_if_nothing_else_reads_it() {
         "ranked: SELECT claim_id, rank() OVER (PARTITION BY region ORDER BY day + $iteration) AS place FROM claims";
     let shortlists = |out: &str| {
         let plan = with_steps(&[ranked, out]);
-        operators(&plan, Scope::EachVersion, |operator| matches!(operator, Operator::Shortlist { limit: 3, .. })).len()
+        operators(&plan, Scope::EachVersion, |operator| {
+            matches!(operator, Operator::Shortlist { limit: baton_plan::Limit::Rows(3), .. })
+        })
+        .len()
     };
     assert_eq!(shortlists("out: SELECT * FROM ranked WHERE place < 4"), 1);
     assert_eq!(shortlists("out: SELECT * FROM ranked WHERE $last AND claim_id > 9 AND place < 4"), 1);
