@@ -3,6 +3,7 @@
 //! A result is a selection of each side, and no column is copied until a later operator reads it. Where each left row
 //! has at most one match, which is the usual look-up, the left's columns are passed on as they are.
 
+mod bands;
 mod consecutive;
 mod index;
 mod pairs;
@@ -213,6 +214,9 @@ impl Operation for Join {
 
     fn push(&mut self, left: Batch, next: &mut Downstream) -> Result<()> {
         let index = self.index(next.iteration)?;
+        if self.suits_bands(&left, &index.rows) {
+            return self.push_bands(left, &index.rows, next);
+        }
         let key = self.spec.left_key.evaluate(&left, next.iteration)?;
         let JoinSpec { nulls_match, kernels, .. } = *self.spec;
         // A right or full join must know which of the right's rows were found, which only ids tell.
