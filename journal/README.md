@@ -1,0 +1,54 @@
+# Journal
+
+One file for each decision: the problem, the options with their numbers, what was chosen, and the wrong guesses. Each
+tells of the code as it was then; [docs/architecture.md](../docs/architecture.md) tells of it as it is.
+
+## Markers and iterations
+
+- [versions-in-markers](versions-in-markers.md): A task for each version owns its state, so there is no current state to mix up.
+- [skewed-join](skewed-join.md): Credit bounds what a fan-in holds, and a later version gets its own slot.
+- [three-iterations-at-once](three-iterations-at-once.md): Overlap is forced and read from the trace, and every operator is audited.
+- [kill-with-markers-in-flight](kill-with-markers-in-flight.md): Markers in flight are neither logged nor replayed: the epoch ends.
+
+## Saving and recovery
+
+- [what-a-checkpoint-is](what-a-checkpoint-is.md): One checkpoint at a time, in files named by their digests, committed by one swap.
+- [who-leads-a-run](who-leads-a-run.md): No coordinator: any worker may claim a run, and its fence decides.
+- [lost-shards](lost-shards.md): A lost shard is scanned again. A spare copy was quicker, and not worth its memory.
+- [peer-connections](peer-connections.md): No heartbeats between pairs: a sign of life is owed only while something is outstanding.
+- [following-a-run](following-a-run.md): The client keeps the position, and its files' names are the record.
+
+## The catalog
+
+- [catalog](catalog.md): Revisions are random numbers, and a slow member is not given up on.
+- [returning-catalog-members](returning-catalog-members.md): An etcd member never trusts its disk, and comes back as a learner.
+- [a-catalog-that-forgets](a-catalog-that-forgets.md): Witnesses bring an old catalog forward; orders are counted; tombstones stay.
+
+## SQL and inputs
+
+- [lowering-sql](lowering-sql.md): DataFusion parses and types a query. Its optimizer is not run.
+- [reading-inputs](reading-inputs.md): How a changed file is noticed, where files are cut, and how CSV is typed.
+- [reading-from-s3](reading-from-s3.md): Versions are pinned, the decoders are the same, and no row group is cut.
+
+## Speed on one machine
+
+- [local-cluster](local-cluster.md): A cluster on one host starts without polling, and leaves no process behind.
+
+## Many machines, many analysts
+
+- [mesh-or-grid](mesh-or-grid.md): From 48 workers on, markers and quiet channels go through a grid.
+- [admission](admission.md): One worker keeps the queue, in memory, and runs over the same data share a team.
+- [bad-neighbours](bad-neighbours.md): A long job gives way, and a run that outgrows a worker is paused.
+
+## Around the engine
+
+- [delivering-to-postgresql](delivering-to-postgresql.md): One courier for each connection; the database itself says what has arrived.
+- [security](security.md): TLS below the seam, signed tokens, and links judged after opening.
+- [python-client](python-client.md): The Python client runs the command.
+- [explaining-a-run](explaining-a-run.md): Workers count for themselves, and send nothing until asked.
+- [console-and-why](console-and-why.md): `why` searches the saved versions; the console is plain modules.
+
+## Checking it
+
+- [simulator](simulator.md): The real worker on simulated machines: what that found, and the planted bugs.
+- [independent-check](independent-check.md): Every promise, checked from the documents alone, on real machines.
