@@ -141,6 +141,8 @@ Each has a test that failed before. The figures are from one busy 32-core host, 
 2. The two that lose each other now call the whole crew, and so do those whom they miss. Each worker keeps its **rifts** until
    they mend, and tells any lead that enlists it; the lead leaves out the smaller side. Seven workers, two cut from two
    (`test_rifts.py`): before, 4 lost epochs, 6.8 s, and 3 workers left; now 1 epoch, 2.6 s, and 5 workers. Three later runs lost none.
+   The first version failed its own test once: a run that began just after the cut had mended got 6 of the 7, and kept
+   to them, as a crew grew only by a quarter or more. One that a rift has made smaller now grows by any number.
    Rifts in the catalog were weighed and not built: someone would have to own them and notice the mending.
 3. The reason had only the last failure, and a dead worker is asked last. It now has three, first those of workers that answered.
 4. `drain` names an obstacle only if there is one.

@@ -68,3 +68,14 @@ def test_two_workers_cut_from_two_others_cost_one_epoch_in_all(endless, claims, 
         fleet.network.heal()
         run = fleet.submit(endless, claims)
         fleet.wait_for_status(run, "the whole crew", lambda status: len(status["workers"]) == 7)
+
+
+def test_a_worker_that_a_rift_kept_out_comes_back_when_it_mends(endless, claims, namespaces, tmp_path):
+    with Fleet(tmp_path, 7, network=namespaces) as fleet:
+        run = fleet.submit(endless, claims)
+        lead = fleet.wait_for_version(run, 1)["lead"]
+        others = [worker for worker in fleet.workers if worker.name != lead]
+        fleet.cut(others[:1], others[1:3])
+        fleet.wait_for_status(run, "a smaller crew", lambda status: len(status["workers"]) == 6)
+        fleet.network.heal()
+        wait_for("the whole crew", lambda: len(fleet.status(run)["workers"]) == 7, timeout=60)

@@ -78,6 +78,13 @@ pub(super) fn names(crew: &[Member]) -> Vec<String> {
     crew.iter().map(|member| member.name.clone()).collect()
 }
 
+/// The workers for an epoch.
+pub(super) struct Gathered {
+    pub crew: Vec<Member>,
+    /// The least crew that is worth ending the epoch for.
+    pub worth_growing_to: usize,
+}
+
 /// This worker and others that answer and have no rift, in the order of their names; or why there are too few. Those of
 /// `team`, which is in order, come first: the usher has chosen them, or they have the last epoch's prepared tables.
 pub(super) async fn gather(
@@ -85,7 +92,7 @@ pub(super) async fn gather(
     team: &[String],
     submission: &Submission,
     strikes: &Strikes,
-) -> Result<Vec<Member>, String> {
+) -> Result<Gathered, String> {
     let fleet = &node.fleet;
     let members = fleet.refresh().await.unwrap_or_else(|_| fleet.known());
     let mut others = Vec::from_iter(members.iter());
@@ -100,6 +107,7 @@ pub(super) async fn gather(
     let mut crew = vec![fleet.me.clone()];
     let wanted = submission.demand.workers;
     let (mut untried, mut reports) = (others.clone(), BTreeMap::new());
+    let mut has_rift = !node.rifts.names().is_empty();
     untried.retain(|member| strikes.against(&member.name) < STRIKES_TO_SHUN);
     while crew.len() < wanted && !untried.is_empty() {
         let asked: Vec<_> = untried.drain(..untried.len().min(wanted - crew.len())).collect();
@@ -109,6 +117,7 @@ pub(super) async fn gather(
             crew.push(member.clone());
         }
         let outcasts = outcasts(&reports);
+        has_rift |= !outcasts.is_empty();
         reports.retain(|name, _| !outcasts.contains(name));
         crew.retain(|member| !outcasts.contains(&member.name));
     }
@@ -125,7 +134,9 @@ pub(super) async fn gather(
         crew.push(second.ok_or("too few workers: a run needs two machines to be saved, and only one is in reach")?);
     }
     crew.sort_by(|a, b| a.name.cmp(&b.name));
-    Ok(crew)
+    // Word of a rift outlasts it by a second or so, and that must not cost a run a worker for good.
+    let least_gain = if has_rift { 1 } else { crew.len().div_ceil(4) };
+    Ok(Gathered { worth_growing_to: crew.len() + least_gain, crew })
 }
 
 async fn first_available(node: &Node, members: Vec<&Member>) -> Option<Member> {

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     LoopEnd,
-    crew::{self, Strikes},
+    crew::{self, Gathered, Strikes},
     pace, preparation, roll_call,
     saver::Saver,
     tenure::{Deposed, Tenure},
@@ -52,13 +52,16 @@ struct Leading<'a> {
     tenure: &'a Tenure,
     submission: &'a Submission,
     crew: &'a [Member],
+    worth_growing_to: usize,
     rank: Rank,
     loop_end: Arc<LoopEnd>,
 }
 
-pub(super) async fn run(tenure: &Tenure, submission: &Submission, crew: &[Member], strikes: &Strikes) -> Outcome {
+pub(super) async fn run(tenure: &Tenure, submission: &Submission, gathered: &Gathered, strikes: &Strikes) -> Outcome {
+    let Gathered { ref crew, worth_growing_to } = *gathered;
     let rank = crew.iter().position(|member| member.name == tenure.node.config.name).expect("the lead is in its crew");
-    let leading = Leading { tenure, submission, crew, rank, loop_end: Arc::new(LoopEnd::new(crew.len())) };
+    let leading =
+        Leading { tenure, submission, crew, worth_growing_to, rank, loop_end: Arc::new(LoopEnd::new(crew.len())) };
     let beats = try_join_all(leading.called().into_iter().map(|other| leading.beat(other)).collect::<Vec<_>>());
     let outcome = tokio::select! {
         biased;
@@ -205,11 +208,10 @@ impl Leading<'_> {
                     return Ok(());
                 }
             }
-            let worth_growing_to = self.crew.len() + self.crew.len().div_ceil(4);
-            let may_grow = self.submission.demand.workers.min(node.fleet.known().len()) >= worth_growing_to;
+            let may_grow = self.submission.demand.workers.min(node.fleet.known().len()) >= self.worth_growing_to;
             if may_grow && lost.is_none() && began.elapsed() > MIN_AGE_TO_GROW {
-                let crew = crew::gather(node, &record.workers, self.submission, strikes).await;
-                if crew.is_ok_and(|crew| crew.len() >= worth_growing_to) {
+                let gathered = crew::gather(node, &record.workers, self.submission, strikes).await;
+                if gathered.is_ok_and(|gathered| gathered.crew.len() >= self.worth_growing_to) {
                     return Ok(());
                 }
             }

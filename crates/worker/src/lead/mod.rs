@@ -66,16 +66,17 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch) -> Result<(), Unavai
             seat = Some(Arc::new(Seat::keep(node, &record, &submission.demand, team.clone())));
         }
         let _forbearance = node.fleet.leniency.bear_with(submission.demand.workers.min(node.fleet.known().len()));
-        let crew = match crew::gather(node, team.as_ref().unwrap_or(&record.workers), &submission, &strikes).await {
-            Ok(crew) => crew,
+        let gathered = match crew::gather(node, team.as_ref().unwrap_or(&record.workers), &submission, &strikes).await {
+            Ok(gathered) => gathered,
             Err(reason) => return step_down(node, &entry, record, Some(reason)).await,
         };
+        let crew = &gathered.crew;
 
         let (name, address) = (node.config.name.clone(), node.config.address.clone());
         let mut claimed = record.clone();
-        claimed.claim(Lead { name, address, fence: node.host.runtime.random() }, crew::names(&crew));
+        claimed.claim(Lead { name, address, fence: node.host.runtime.random() }, crew::names(crew));
         if !claimed.layout.suits(&claimed.workers) {
-            claimed.layout = crew::layout(node, &submission, &crew);
+            claimed.layout = crew::layout(node, &submission, crew);
         }
         match setback {
             Some(Setback::PrunedRuleColumn) => claimed.all_rule_columns = true,
@@ -87,13 +88,13 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch) -> Result<(), Unavai
         }
         let Some(entry) = node.registry.swap(&entry, claimed).await? else { continue };
         let seat =
-            seat.get_or_insert_with(|| Arc::new(Seat::keep(node, &record, &submission.demand, crew::names(&crew))));
+            seat.get_or_insert_with(|| Arc::new(Seat::keep(node, &record, &submission.demand, crew::names(crew))));
         let tenure = Tenure::new(node.clone(), entry, seat.clone());
         (epoch, team) = (tenure.epoch, None);
-        seat.begin(epoch, crew::names(&crew));
+        seat.begin(epoch, crew::names(crew));
         tracing::info!(run = id, epoch, workers = crew.len(), saved = record.saved_version(), "an epoch begins");
 
-        let Outcome::Setback(reporter, cause) = epoch::run(&tenure, &submission, &crew, &strikes).await else {
+        let Outcome::Setback(reporter, cause) = epoch::run(&tenure, &submission, &gathered, &strikes).await else {
             crate::meter::archive(node, id);
             return Ok(());
         };
@@ -104,8 +105,8 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch) -> Result<(), Unavai
             let _ = tenure.write(|record| record.outgrow(&node.fleet.known(), cause)).await;
             return Ok(());
         }
-        strikes.note(node, &crew, reporter, &cause);
-        crew::look_for_rifts(node, &crew, reporter, &cause).await;
+        strikes.note(node, crew, reporter, &cause);
+        crew::look_for_rifts(node, crew, reporter, &cause).await;
         setback = Some(cause);
         let has_saved = tenure.record().saved_version() > record.saved_version();
         steps = if has_saved { 0 } else { steps };
