@@ -27,6 +27,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 ## SQL and inputs
 
 - [lowering-sql](lowering-sql.md): DataFusion parses and types a query. Its optimizer is not run.
+- [other-peoples-workflows](other-peoples-workflows.md): 38 workflows by another hand found a plan that differed between workers, and seven slow wordings.
 - [reading-inputs](reading-inputs.md): How a changed file is noticed, where files are cut, and how CSV is typed.
 - [reading-from-s3](reading-from-s3.md): Versions are pinned, the decoders are the same, and no row group is cut.
 

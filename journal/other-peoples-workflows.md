@@ -7,8 +7,8 @@ million claims with 2 to 16 workers, other strategies, the grid and 48 MiB a wor
 
 ## One query, several plans
 
-No workflow gave a wrong row. But one of them took 19 s for 2 s of processor time, which was put down to a busy host.
-That guess was wrong. Two runs of `baton explain` on it, compared for another reason, differed in 3 tries of 12.
+No workflow gave a wrong row. But one of them took 19 s for 3 s of processor time, which was put down to a busy host.
+Then `baton explain`, run on it for another reason, gave another plan in 3 tries of 12. Its epochs were not counted.
 
 Its query was `SELECT predicate ... ORDER BY frauds * 1000 / (n + 5) LIMIT 1`. DataFusion adds the unselected columns
 `frauds` and `n` in the order of a hash set, which differs between processes. Each worker plans for itself, and an epoch
