@@ -6,7 +6,6 @@ use baton_protocol::{
     Rank,
     admission::affinity,
     copies::{DURABLE_COPIES, Member},
-    layout::Layout,
     rifts::outcasts,
 };
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
@@ -19,13 +18,6 @@ use crate::{
     submission::Submission,
 };
 
-/// A lost or slow worker's shards go to this many others, which each get a sixteenth more to do.
-const HEIRS: usize = 16;
-/// A very wide crew makes do with fewer, as each sender keeps rows waiting for every shard.
-const MOST_SHARDS: usize = 8000;
-const MOST_SHARDS_EACH: u64 = 64;
-/// A thread's own memory holds a shard of this size. Smaller ones would only multiply the pieces of each exchange.
-const SMALL_SHARD_BYTES: u64 = 12 << 20;
 /// A worker that is alive, and yet has had a part in this many setbacks, is left out for a while.
 const STRIKES_TO_SHUN: u32 = 2;
 /// A lead cannot leave itself out. After this many it lets another lead.
@@ -150,40 +142,4 @@ async fn first_available(node: &Node, members: Vec<&Member>) -> Option<Member> {
         }
     }
     None
-}
-
-/// Each worker gets a shard for each of its threads, if there are rows enough; and more if there are so many that a lost
-/// worker's share had better be spread.
-pub(super) fn layout(node: &Node, submission: &Submission, crew: &[Member]) -> Layout {
-    let tuning = &node.config.tuning;
-    let threads = threads(crew);
-    let affordable = |rows_each: u64| (submission.rows / rows_each) as usize / crew.len();
-    let to_spread = HEIRS.min(affordable(tuning.rows_per_spreading_shard)).min(MOST_SHARDS / crew.len());
-    let shards_each = affordable(tuning.rows_per_shard).clamp(1, threads).max(to_spread / threads * threads);
-    // The shards that are being worked on should take no more than half of the memory for tables.
-    let table_bytes = node.memory.table_bytes().max(1);
-    let shard_bytes = (table_bytes / 2 / threads as u64).max(SMALL_SHARD_BYTES.min(table_bytes));
-    let to_fit = (submission.footprint_bytes / crew.len() as u64).div_ceil(shard_bytes).min(MOST_SHARDS_EACH) as usize;
-    Layout { homes: names(crew), shards: crew.len() * shards_each.max(to_fit), moved: BTreeMap::new() }
-}
-
-/// Every lane of an exchange has a piece for every part, so a worker's pieces grow with the square of its parts. Many
-/// small parts are still best where that is affordable, as their hash tables fit the cache.
-pub(super) fn parts_each(node: &Node, submission: &Submission, crew: &[Member]) -> usize {
-    if overflow(node, submission, crew) > 0 {
-        return usize::MAX;
-    }
-    let affordable_pieces = (submission.rows / node.config.tuning.rows_per_piece) as usize / crew.len();
-    let affordable = (affordable_pieces / crew.len()).isqrt();
-    // A worker that has inherited a shard is still busy on all threads, as versions overlap.
-    (affordable / threads(crew)).max(1) * threads(crew)
-}
-
-pub(super) fn threads(crew: &[Member]) -> usize {
-    crew.iter().map(|member| member.threads).min().unwrap_or(1).max(1)
-}
-
-/// How many times over the run's rows may fill a worker's memory for tables: 0 if they fit.
-pub(super) fn overflow(node: &Node, submission: &Submission, crew: &[Member]) -> u64 {
-    submission.demand.bytes.max(submission.footprint_bytes) / crew.len() as u64 / node.memory.table_bytes().max(1)
 }

@@ -18,6 +18,7 @@ use super::{
     crew::{self, Gathered, Strikes},
     pace, preparation, roll_call,
     saver::Saver,
+    sharding,
     tenure::{Deposed, Tenure},
 };
 use crate::{
@@ -105,15 +106,15 @@ impl Leading<'_> {
             sizing: Sizing {
                 workers: record.layout.homes.len(),
                 shards: record.layout.shards,
-                threads: crew::threads(self.crew).min(record.layout.shards / record.layout.homes.len()),
+                threads: sharding::threads(self.crew).min(record.layout.shards / record.layout.homes.len()),
                 is_loopback: self.crew.iter().all(|member| member.address.starts_with("127.")),
                 all_rule_columns: record.all_rule_columns,
                 table_bytes: node.memory.table_bytes(),
                 strategy: node.config.tuning.strategy,
             },
-            is_tight: crew::overflow(node, self.submission, self.crew) > 0,
+            is_tight: sharding::overflow(node, self.submission, self.crew) > 0,
             capacities: record.layout.capacities(&record.workers),
-            parts_each: crew::parts_each(node, self.submission, self.crew),
+            parts_each: sharding::parts_each(node, self.submission, self.crew),
             owners: record.layout.owners(&record.workers),
             tuning: node.config.tuning,
             first: head.version + 1,

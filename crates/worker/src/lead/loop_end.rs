@@ -15,8 +15,10 @@ use baton_protocol::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::leftovers::Leftovers;
-use super::streams::{await_batches, share_out_batches};
+use super::{
+    leftovers::Leftovers,
+    streams::{await_batches, share_out_batches},
+};
 use crate::{
     message::{Fault, Open, Setback, Work},
     share::{Share, evaluate_until},

@@ -12,6 +12,7 @@ mod pace;
 mod preparation;
 pub(crate) mod roll_call;
 mod saver;
+mod sharding;
 mod streams;
 mod takeover;
 mod tenure;
@@ -76,7 +77,7 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch) -> Result<(), Unavai
         let mut claimed = record.clone();
         claimed.claim(Lead { name, address, fence: node.host.runtime.random() }, crew::names(crew));
         if !claimed.layout.suits(&claimed.workers) {
-            claimed.layout = crew::layout(node, &submission, crew);
+            claimed.layout = sharding::layout(node, &submission, crew);
         }
         match setback {
             Some(Setback::PrunedRuleColumn) => claimed.all_rule_columns = true,

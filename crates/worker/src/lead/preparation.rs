@@ -68,7 +68,10 @@ impl Preparation<'_> {
             _ if self.plan.tables[table].scope != Scope::Once => return,
             _ if is_split_wise(self.plan, table) => Supply::Splits(Vec::new()),
             Placement::Sharded => {
-                let is_lost = |shard: &&usize| !matches!(holding(self.start.owners[**shard]), Some(Holding::Shards(kept)) if kept.contains(shard));
+                let is_lost = |shard: &&usize| match holding(self.start.owners[**shard]) {
+                    Some(Holding::Shards(kept)) => !kept.contains(shard),
+                    _ => true,
+                };
                 self.common.shards.entry(Target::Table(table)).or_default().extend(shards.iter().filter(is_lost));
                 match self.common.tables.get(&table) {
                     Some(Supply::Shards(needed)) => Supply::Shards(needed | shards),
