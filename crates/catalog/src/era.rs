@@ -24,7 +24,8 @@ impl Era {
         self.0.lock().1
     }
 
-    /// `before` is what was newest when the request was sent. Answers overtake each other, so no later one is a measure.
+    /// `before` is what was newest when the request was sent. Answers overtake each other, so no later one is a
+    /// measure.
     pub fn note(&self, before: Option<Sign>, sign: Sign) {
         let (number, newest) = &mut *self.0.lock();
         let has_fallen = before.is_some_and(|before| sign.writes < before.writes);

@@ -47,7 +47,8 @@ impl Client {
 
     /// Returns once the submission is durable.
     pub async fn submit(&self, submit: &Submit) -> Result<RunStatus, Error> {
-        // The worker that takes a submission checks it and serves its output, so not all may go to the first on the list.
+        // The worker that takes a submission checks it and serves its output, so not all may go to the first on the
+        // list.
         self.nodes.lock().shuffle();
         let json = Some(serde_json::json!(submit));
         // It may have to look at a great many input files.

@@ -23,7 +23,8 @@ pub struct File {
 }
 
 impl File {
-    /// Whether it is in a bucket. Then no row group is cut: each piece would ask for the header of every page before it.
+    /// Whether it is in a bucket. Then no row group is cut: each piece would ask for the header of every page before
+    /// it.
     pub(crate) fn is_object(&self) -> bool {
         matches!(self.revision, Revision::Object { .. })
     }

@@ -100,7 +100,8 @@ fn part_name(part: u64) -> String {
     format!("part-{part:05}.parquet")
 }
 
-/// A file being written, under a hidden name. It holds no descriptor between writes, as thousands are under way at once.
+/// A file being written, under a hidden name. It holds no descriptor between writes, as thousands are under way at
+/// once.
 struct TableFile {
     path: PathBuf,
     hidden: PathBuf,

@@ -74,7 +74,8 @@ impl Part {
         index.get_or_init(|| build(&self.whole_by(key)).map(Arc::new)).clone()
     }
 
-    /// All rows in one batch. Files are often sorted by a key, and their batches then only have to be put back in order.
+    /// All rows in one batch. Files are often sorted by a key, and their batches then only have to be put back in
+    /// order.
     fn whole_by(&self, key: Option<usize>) -> Batch {
         let Some(key) = key.filter(|_| self.batches.len() > 1) else { return self.whole() };
         let mut batches = self.batches.clone();

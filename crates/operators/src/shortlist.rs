@@ -179,7 +179,8 @@ impl Shortlist {
         self.kept_rows = self.rows();
     }
 
-    /// From the order's first column, a number for each row that never falls along the order, and means the same in every batch.
+    /// From the order's first column, a number for each row that never falls along the order, and means the same in
+    /// every batch.
     fn standings(&self, column: &Column) -> Option<Vec<i64>> {
         let direction = self.spec.directions.first()?;
         let ordinals = fixed_ordinals(column, *direction).filter(|_| self.spec.kernels == Kernels::Fast)?;

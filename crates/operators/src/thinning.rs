@@ -1,7 +1,7 @@
 //! Drops rows on their way down an edge, where those of several workers meet.
 //!
-//! Each of 1,000 workers sends its own first 50 rows of a group, and one worker wants the first 50 of them all. The same
-//! shortlist, applied again at each relay, spares that worker all but one in thirty.
+//! Each of 1,000 workers sends its own first 50 rows of a group, and one worker wants the first 50 of them all. The
+//! same shortlist, applied again at each relay, spares that worker all but one in thirty.
 
 use std::sync::Arc;
 

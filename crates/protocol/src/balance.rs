@@ -14,7 +14,8 @@ pub struct Job {
 }
 
 /// The worker for each job, so that their shares are in proportion to their `capacities`. A job stays with a holder as
-/// long as that is about so; so when a worker dies, the others keep what they have, and its share spreads over all of them.
+/// long as that is about so; so when a worker dies, the others keep what they have, and its share spreads over all of
+/// them.
 pub fn balance(jobs: &[Job], capacities: &[u64]) -> Vec<Rank> {
     // A load is weight for each unit of capacity, scaled so that dividing loses nothing of note.
     let burden = |job: &Job, capacity: u64| u128::from(job.weight.max(1)) * (1 << 32) / u128::from(capacity);

@@ -100,7 +100,8 @@ pub struct Segment {
 pub struct VersionOutput {
     /// The state that it used. Each table is an Arrow IPC stream.
     pub state: Vec<Bytes>,
-    /// Each sink's batches, in their wire form. That is a fraction of the size of Arrow, and each byte is written thrice.
+    /// Each sink's batches, in their wire form. That is a fraction of the size of Arrow, and each byte is written
+    /// thrice.
     pub sinks: Vec<Vec<Bytes>>,
     /// About the size of those rows in Arrow.
     pub sink_bytes: usize,

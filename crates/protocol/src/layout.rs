@@ -1,7 +1,8 @@
 //! Which worker owns which shard.
 //!
 //! Shards are laid out once, for a run's first crew. When a worker is lost, only its shards move, each to another
-//! heir; so the survivors keep what they have prepared, and share the extra work. Shards also move away from a worker that is slow.
+//! heir; so the survivors keep what they have prepared, and share the extra work. Shards also move away from a worker
+//! that is slow.
 
 use std::collections::BTreeMap;
 

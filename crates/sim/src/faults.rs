@@ -64,7 +64,8 @@ impl Fault {
         ConnectionsReset, SlowProcessor, CatalogOutOfReach, CatalogDown, CatalogFlaky, CatalogSlow, FullDisk, SlowDisk,
         FlakyDisk,
     ];
-    /// Those that destroy what workers fsynced. The catalog must then keep what it has: with both gone, nothing is left.
+    /// Those that destroy what workers fsynced. The catalog must then keep what it has: with both gone, nothing is
+    /// left.
     pub const LOSING_FILES: [Fault; 5] = [Loss, EmptyDisk, OldDisk, DamagedDisk, RottingDisk];
     /// Those of one machine, which a cluster must work around for as long as they last.
     pub const LASTING: [Fault; 9] =

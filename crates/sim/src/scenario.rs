@@ -1,4 +1,5 @@
-//! The story of one seed: a cluster, some analysts, a storm of faults, and then calm, in which everything must end well.
+//! The story of one seed: a cluster, some analysts, a storm of faults, and then calm, in which everything must end
+//! well.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 

@@ -73,7 +73,8 @@ impl Store {
         outcome.await.unwrap_or(Err(NotDurable { machines: 0, detail: String::new() }))
     }
 
-    /// The same, but if that takes longer than `patience`, this worker's own disk will do. Repair makes the other copies.
+    /// The same, but if that takes longer than `patience`, this worker's own disk will do. Repair makes the other
+    /// copies.
     pub async fn put_somewhere(
         &self,
         run: &RunKey,

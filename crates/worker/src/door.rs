@@ -1,4 +1,5 @@
-//! The door through which a worker's peers reach it: each call and each message goes from here to the part that it is for.
+//! The door through which a worker's peers reach it: each call and each message goes from here to the part that it is
+//! for.
 
 use std::{
     sync::{Arc, Weak},

@@ -1,7 +1,8 @@
 //! The part of a state table that bears on some rows of a sink.
 //!
 //! A state table declares no key. We take as its key the fewest leading columns that tell its rows apart, and match
-//! only on those: a `cutoff` in the sink may be another number than the `cutoff` in the state, but a `region` is a region.
+//! only on those: a `cutoff` in the sink may be another number than the `cutoff` in the state, but a `region` is a
+//! region.
 
 use std::collections::BTreeSet;
 

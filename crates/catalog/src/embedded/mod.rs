@@ -16,7 +16,8 @@ use crate::{
 
 const PATH: &str = "/catalog/v1";
 
-/// Answered with a number that the server drew when it started, and what the method of `Catalog` of the same name gives.
+/// Answered with a number that the server drew when it started, and what the method of `Catalog` of the same name
+/// gives.
 #[derive(Serialize, Deserialize)]
 enum Request {
     Get { key: String },

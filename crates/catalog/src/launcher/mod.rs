@@ -1,7 +1,8 @@
 //! Keeps one etcd member running, and brings it back safely after whatever happened to it or its disk.
 //!
 //! Each launcher reports its stage and the end of its log to the others. `decide` turns the reports into a step, and
-//! this file carries the step out. Whenever etcd stops, for whatever reason, it all begins again with a look at the disk.
+//! this file carries the step out. Whenever etcd stops, for whatever reason, it all begins again with a look at the
+//! disk.
 
 mod decide;
 mod disk;

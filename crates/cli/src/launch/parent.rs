@@ -43,7 +43,8 @@ impl Parent {
     /// The node's side: from now on it ends with its parent, if it has one. Gives the inherited socket.
     pub fn attach(&self) -> io::Result<Option<TcpListener>> {
         let (Some(fd), Some(scratch)) = (self.listen_fd, self.scratch.clone()) else { return Ok(None) };
-        // The kernel ends only a node that is already frozen when its parent dies. This wakes one that is just freezing.
+        // The kernel ends only a node that is already frozen when its parent dies. This wakes one that is just
+        // freezing.
         // SAFETY: no memory is involved.
         #[cfg(target_os = "linux")]
         unsafe {

@@ -9,7 +9,8 @@ use arrow::{
 
 use super::{Dictionary, Ints};
 
-/// How a column's values are stored. Only [`Column::nulls`](super::Column::nulls) says which rows are NULL; their slots hold anything.
+/// How a column's values are stored. Only [`Column::nulls`](super::Column::nulls) says which rows are NULL; their slots
+/// hold anything.
 #[derive(Clone, Debug)]
 pub enum Values {
     /// Every type of which [`super::is_stored_as_ints`] is true; and `UInt64`, if all its values are below 2^63.

@@ -1,5 +1,5 @@
-//! Integer arithmetic and casts. The bounds of the arguments give those of the result. If its type holds them no row can
-//! overflow, and the work is done in the narrowest width that holds them too.
+//! Integer arithmetic and casts. The bounds of the arguments give those of the result. If its type holds them no row
+//! can overflow, and the work is done in the narrowest width that holds them too.
 
 use arrow::{array::ArrowNativeTypeOp, datatypes::DataType};
 use datafusion_expr::Operator;

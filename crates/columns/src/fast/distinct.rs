@@ -1,5 +1,6 @@
 //! Computes a function once for each value that its argument can have: once in all for constants, and once for each
-//! entry of a dictionary, or each combination of a few dictionaries and small integers that makes a text. Each thread remembers the results, since the next batch likely has the same dictionary.
+//! entry of a dictionary, or each combination of a few dictionaries and small integers that makes a text. Each thread
+//! remembers the results, since the next batch likely has the same dictionary.
 
 use std::cell::RefCell;
 

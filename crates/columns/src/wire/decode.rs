@@ -26,8 +26,8 @@ impl Batch {
         Self::read(&bytes, None)
     }
 
-    /// The batch that [`Batch::encode_to_spill`] wrote. Its columns lie in `bytes`. Beyond the checksum, their bounds are
-    /// taken on trust, so this is not for what a peer has sent.
+    /// The batch that [`Batch::encode_to_spill`] wrote. Its columns lie in `bytes`. Beyond the checksum, their bounds
+    /// are taken on trust, so this is not for what a peer has sent.
     pub fn decode_spilled(bytes: Vec<u8>) -> Result<Self> {
         let is_aligned = bytes.as_ptr().cast::<u64>().is_aligned();
         let spilled = if is_aligned { Buffer::from_vec(bytes) } else { Buffer::from_slice_ref(bytes) };

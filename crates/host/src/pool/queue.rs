@@ -1,18 +1,21 @@
-//! Which job is next: of the analyst who has lately had the least time, the run that has; and of that run the lowest rank.
+//! Which job is next: of the analyst who has lately had the least time, the run that has; and of that run the lowest
+//! rank.
 //!
-//! Light users go first, and are found by their time on all workers: on any one, a run that is spread thinly over the fleet
-//! looks smaller than one that is on two. The others are compared by their time here: by the whole, an endless run on two
-//! workers would take nearly all of those from a wide run, which goes at the pace of its slowest.
+//! Light users go first, and are found by their time on all workers: on any one, a run that is spread thinly over the
+//! fleet looks smaller than one that is on two. The others are compared by their time here: by the whole, an endless
+//! run on two workers would take nearly all of those from a wide run, which goes at the pace of its slowest.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use crate::Turn;
 
-/// Time that was used so long ago counts for 1/e. So a short run goes ahead of long ones, and all that stay get equal shares.
+/// Time that was used so long ago counts for 1/e. So a short run goes ahead of long ones, and all that stay get equal
+/// shares.
 const MEMORY_SECONDS: f64 = 4.0;
 /// Whoever has lately had less than this, on all workers together, is a light user.
 const LIGHT_SECONDS: f64 = 2.0;
-/// A job is interrupted only for one that is behind by this much, so that equals do not take the thread from each other.
+/// A job is interrupted only for one that is behind by this much, so that equals do not take the thread from each
+/// other.
 const MARGIN_SECONDS: f64 = 0.01;
 const SWEEP_GAP: Duration = Duration::from_secs(1);
 

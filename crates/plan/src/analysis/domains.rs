@@ -55,8 +55,8 @@ impl Domains {
         domains
     }
 
-    /// About how many values a column has, of a stored table with so many `rows`. `variety` is what its files show, if they
-    /// show anything.
+    /// About how many values a column has, of a stored table with so many `rows`. `variety` is what its files show, if
+    /// they show anything.
     pub fn distinct(&self, column: Column, field: &Field, rows: f64, variety: Option<Option<u64>>) -> f64 {
         let tables = self.tables.get(&self.find(column)).map_or(&[][..], Vec::as_slice);
         // The largest, since a short list of suspects says nothing of how many providers there are.

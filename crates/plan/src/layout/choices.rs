@@ -89,8 +89,8 @@ impl Chooser<'_> {
         vec![Choice { method: Method::moving(vec![Move::Stay]), spread, cost }]
     }
 
-    /// A prepared table stays where it was made, or is sharded by a column that the loop joins or groups by. It is never left
-    /// at the lead, where no later epoch could use it.
+    /// A prepared table stays where it was made, or is sharded by a column that the loop joins or groups by. It is
+    /// never left at the lead, where no later epoch could use it.
     fn handover(&self, prepared: NodeId) -> Vec<Choice> {
         let from = self.spread(prepared);
         let choice = |how: Move, spread: Spread| {

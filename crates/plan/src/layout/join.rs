@@ -9,8 +9,8 @@ use super::{
 use crate::{Expr, Join, JoinKind, NodeId, Relation, Scope};
 
 impl Chooser<'_> {
-    /// For each side that can be looked up: all of it to the other's lanes, just the matches to them, both to the lead, or
-    /// both hashed.
+    /// For each side that can be looked up: all of it to the other's lanes, just the matches to them, both to the lead,
+    /// or both hashed.
     pub(super) fn join(&self, inputs: [NodeId; 2], join: &Join) -> Vec<Choice> {
         let mut choices = Vec::new();
         for (is_flipped, kind) in [(false, Some(join.kind)), (true, join.kind.flipped())] {

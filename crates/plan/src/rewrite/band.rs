@@ -1,7 +1,7 @@
 //! The function `band(x, bits)`: the sign, the exponent and the first so many bits of a float, as an integer.
 //!
-//! It never falls as `x` rises, and is the same for values that SQL holds equal. It needs no sample of the data, and cuts
-//! each doubling into equal parts, which suits amounts, scores and counts alike.
+//! It never falls as `x` rises, and is the same for values that SQL holds equal. It needs no sample of the data, and
+//! cuts each doubling into equal parts, which suits amounts, scores and counts alike.
 
 use std::sync::{Arc, LazyLock};
 

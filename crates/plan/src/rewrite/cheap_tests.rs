@@ -3,8 +3,8 @@
 use super::pushdown::both;
 use crate::{Graph, Join, Relation, expr_tools::holds_text};
 
-/// In each condition, the parts that read no text and cannot fail go ahead of the others. So no part sees more rows than
-/// before, unless it is harmless.
+/// In each condition, the parts that read no text and cannot fail go ahead of the others. So no part sees more rows
+/// than before, unless it is harmless.
 pub(super) fn test_cheap_parts_first(graph: &mut Graph) {
     for node in &mut graph.nodes {
         if let Relation::Filter(_, condition) | Relation::Join(_, _, Join { condition: Some(condition), .. }) =

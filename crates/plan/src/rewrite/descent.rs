@@ -64,8 +64,8 @@ pub(super) fn inline(expr: &Expr, made: &[Expr]) -> Expr {
 }
 
 /// A copy of a filter, projection or join that reads `wide` instead of its inputs. Each of those has the columns of
-/// the input that it replaces, and then perhaps more. The copy has the node's columns, and then those added to each input
-/// whose columns it gives.
+/// the input that it replaces, and then perhaps more. The copy has the node's columns, and then those added to each
+/// input whose columns it gives.
 pub(super) fn widen(graph: &mut Graph, node: &Node, wide: &[NodeId]) -> NodeId {
     let narrow = node.relation.inputs();
     let mut copy = node.clone();

@@ -93,8 +93,8 @@ impl Hoister {
         has_changed
     }
 
-    /// Has `node` give the value of `expr` as an extra, if it can be computed once. Gives its position among the extras.
-    /// `is_certain` says that it is now evaluated for each of the node's rows.
+    /// Has `node` give the value of `expr` as an extra, if it can be computed once. Gives its position among the
+    /// extras. `is_certain` says that it is now evaluated for each of the node's rows.
     fn request(&mut self, graph: &Graph, reader: NodeId, node: NodeId, expr: Expr, is_certain: bool) -> Option<usize> {
         let extra = if !self.is_prepared[node] {
             // Few rows may pass a filter, and a column for all of them would cost more than it saves.

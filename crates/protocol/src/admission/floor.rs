@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use super::Demand;
 use crate::{Digest, copies::Member};
 
-/// Beside the tables that it shares, a run is taken to need this part of their size for itself; and so much at least, so
-/// that the number of runs on a worker has a bound.
+/// Beside the tables that it shares, a run is taken to need this part of their size for itself; and so much at least,
+/// so that the number of runs on a worker has a bound.
 const WORKING_DIVISOR: u64 = 8;
 const LEAST_WORKING_BYTES: u64 = 1 << 20;
 

@@ -3,7 +3,8 @@
 //! One worker at a time is the **usher**. Whoever would lead a new run applies to it, and gets a **seat** on a **team**
 //! of workers, or a place in the queue. The usher keeps nothing on disk and nothing in the catalog: every applicant and
 //! every lead repeats itself each second, and is forgotten when it stops. So no crash can leak a seat, and a new usher
-//! knows all that the old one did within a second. Two ushers at once admit too much, which costs time and nothing else.
+//! knows all that the old one did within a second. Two ushers at once admit too much, which costs time and nothing
+//! else.
 
 mod floor;
 mod queue;

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, time::Duration};
 /// Puts runs, each given with its analyst and its arrival, in the order of their turns.
 ///
 /// Analysts take turns: everyone's first run comes before anyone's second. An analyst has stood in line since their
-/// first waiting run arrived or, if that is later, since they were last served. So a hundred runs of one analyst hold up
-/// another's by one, and no run is passed for ever.
+/// first waiting run arrived or, if that is later, since they were last served. So a hundred runs of one analyst hold
+/// up another's by one, and no run is passed for ever.
 pub(super) fn in_turn<'a, T: Ord>(
     runs: impl Iterator<Item = (T, &'a str, Duration)>,
     served: impl Fn(&str) -> Option<Duration>,

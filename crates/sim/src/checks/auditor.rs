@@ -139,7 +139,8 @@ impl Auditor {
             named.insert(path_of(&record.run, &record.submission_file()));
             let Some(saved) = record.saved else { continue };
             for file in durable::files_of(&drives, &record.run, saved.head)? {
-                // Nothing will read a cancelled run's carried rows, so with every copy gone they are not computed again.
+                // Nothing will read a cancelled run's carried rows, so with every copy gone they are not computed
+                // again.
                 let is_moot = record.phase == Phase::Cancelled
                     && durable::is_carried_and_extinct(&drives, &record.run, saved.head, &file);
                 if !is_moot {

@@ -22,9 +22,9 @@ pub(crate) fn demand(request: &Submit, graph: &Arc<Graph>, rows: u64, tuning: &T
     }
 }
 
-/// How many workers a run gets, if so many could each have the fewest rows that are worth a worker. What a worker spends
-/// on markers grows with the crew, so in a wider crew each needs more rows; up to 20 times as many, from where the grid
-/// keeps that cost down.
+/// How many workers a run gets, if so many could each have the fewest rows that are worth a worker. What a worker
+/// spends on markers grows with the crew, so in a wider crew each needs more rows; up to 20 times as many, from where
+/// the grid keeps that cost down.
 fn width(most: u64) -> usize {
     (4 * most).isqrt().max(most / 20).min(most) as usize
 }

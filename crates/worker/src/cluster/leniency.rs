@@ -1,7 +1,7 @@
 //! How long this worker bears another's silence.
 //!
-//! A shuffle between hundreds of machines holds packets up for seconds, and there a false alarm, from any of n * n links,
-//! costs far more than a late one. So the limit follows the widest crew that this worker is in, or is gathering.
+//! A shuffle between hundreds of machines holds packets up for seconds, and there a false alarm, from any of n * n
+//! links, costs far more than a late one. So the limit follows the widest crew that this worker is in, or is gathering.
 
 use std::sync::Arc;
 

@@ -1,7 +1,7 @@
 //! Looks for runs that no one leads.
 //!
-//! A crew notices at once when its lead dies, and the usher soon after a whole crew has. This is for the rest: a run that
-//! paused for lack of machines, one whose lead has lost the catalog, and every run after a power cut.
+//! A crew notices at once when its lead dies, and the usher soon after a whole crew has. This is for the rest: a run
+//! that paused for lack of machines, one whose lead has lost the catalog, and every run after a power cut.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 

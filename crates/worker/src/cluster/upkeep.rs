@@ -80,8 +80,8 @@ async fn scrub(node: &Node, inventory: &[(RunKey, Vec<FileName>)], position: &mu
     }
 }
 
-/// Whoever keeps carried rows is seldom a witness of their run, and in a large cluster seldom on patrol. Yet these files
-/// are soon garbage, so it asks how far their runs have come.
+/// Whoever keeps carried rows is seldom a witness of their run, and in a large cluster seldom on patrol. Yet these
+/// files are soon garbage, so it asks how far their runs have come.
 async fn inquire(node: &Node, inventory: &[(RunKey, Vec<FileName>)]) {
     for (run, _) in inventory.iter().filter(|(_, files)| files.iter().any(|file| file.group > 0)) {
         if node.witness.recall(&run.id).await.is_none_or(|record| record.wants_lead()) {
@@ -144,7 +144,8 @@ async fn remove_garbage(
     }
     let (kept, garbage): (Vec<_>, Vec<_>) =
         files.into_iter().partition(|file| !is_deleted && (named.contains(file) || may_be_needed(&record, file)));
-    // A catalog that has gone back may use an epoch's number again. A read brings it forward, and so ends such an epoch.
+    // A catalog that has gone back may use an epoch's number again. A read brings it forward, and so ends such an
+    // epoch.
     if !garbage.is_empty() && !node.registry.is_consulted(&run.id) && node.registry.get(&run.id).await.is_err() {
         return kept;
     }

@@ -29,7 +29,8 @@ use crate::{
 };
 
 const BEAT_GAP: Duration = Duration::from_millis(250);
-/// The record is written this often even if nothing is saved. That shows the lead alive, and shows it a pause or a cancel.
+/// The record is written this often even if nothing is saved. That shows the lead alive, and shows it a pause or a
+/// cancel.
 const RENEWAL_GAP: Duration = Duration::from_millis(400);
 /// How often a crew that is smaller than wanted looks for more workers, and a lost file is looked for again.
 const REVIEW_GAP: Duration = Duration::from_secs(1);

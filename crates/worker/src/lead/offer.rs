@@ -1,4 +1,5 @@
-//! From the queue to a lead. Whoever is given a run waits for its turn; the usher then names a team, and one of it to lead.
+//! From the queue to a lead. Whoever is given a run waits for its turn; the usher then names a team, and one of it to
+//! lead.
 
 use std::{sync::Arc, time::Duration};
 

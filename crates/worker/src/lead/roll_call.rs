@@ -1,5 +1,5 @@
-//! The calls that take a worker into an epoch, and that find out whether it is still there and how busy. The lead makes them to
-//! every worker; or, in a grid, to the hubs, which make them to their rows.
+//! The calls that take a worker into an epoch, and that find out whether it is still there and how busy. The lead makes
+//! them to every worker; or, in a grid, to the hubs, which make them to their rows.
 
 use baton_protocol::{Fence, Rank, copies::Member};
 use futures::future::join_all;

@@ -15,8 +15,8 @@ const MOST_SHARDS_EACH: u64 = 64;
 /// A thread's own memory holds a shard of this size. Smaller ones would only multiply the pieces of each exchange.
 const SMALL_SHARD_BYTES: u64 = 12 << 20;
 
-/// Each worker gets a shard for each of its threads, if there are rows enough; and more if there are so many that a lost
-/// worker's share had better be spread.
+/// Each worker gets a shard for each of its threads, if there are rows enough; and more if there are so many that a
+/// lost worker's share had better be spread.
 pub(super) fn layout(node: &Node, submission: &Submission, crew: &[Member]) -> Layout {
     let tuning = &node.config.tuning;
     let threads = threads(crew);

@@ -1,4 +1,5 @@
-//! The lead's hold on the run's record, for one epoch. Every write of the epoch goes through here, and through the fence.
+//! The lead's hold on the run's record, for one epoch. Every write of the epoch goes through here, and through the
+//! fence.
 
 use std::{sync::Arc, time::Duration};
 
@@ -72,7 +73,8 @@ impl Tenure {
         }
     }
 
-    /// A lead that alone has lost the catalog would otherwise keep its seat and its crew's memory for as long as that lasts.
+    /// A lead that alone has lost the catalog would otherwise keep its seat and its crew's memory for as long as that
+    /// lasts.
     async fn ask_witnesses(&self) -> Result<(), Deposed> {
         let seen = self.node.witness.consult(&self.run.id).await;
         let is_over = |seen: RunRecord| seen.sequence > self.record().sequence && !seen.is_led_under(self.fence);

@@ -13,7 +13,8 @@ pub(super) struct Timesheet {
 }
 
 struct State {
-    /// Jobs that are on a compute thread or wait for one. Waiting counts, as a worker that others keep busy is slow too.
+    /// Jobs that are on a compute thread or wait for one. Waiting counts, as a worker that others keep busy is slow
+    /// too.
     jobs: u32,
     since: Instant,
     busy: Duration,

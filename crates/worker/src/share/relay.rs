@@ -1,4 +1,5 @@
-//! This worker's place in the grid, for the edges: whom it hands its quiet channels to, and what it passes on for others.
+//! This worker's place in the grid, for the edges: whom it hands its quiet channels to, and what it passes on for
+//! others.
 
 use std::{collections::BTreeMap, sync::Arc};
 

@@ -13,12 +13,13 @@ use crate::{Tuning, message::Start};
 /// A longer frame would keep the markers of other channels waiting.
 const MAX_FRAME_BYTES: usize = 1 << 20;
 
-/// Before the loop, whole inputs cross the network. In a crew of more than so many, the smallest window is so many times
-/// larger then, or the load would go in packets of a few KiB. It costs memory that the loop's tables do not need yet.
+/// Before the loop, whole inputs cross the network. In a crew of more than so many, the smallest window is so many
+/// times larger then, or the load would go in packets of a few KiB. It costs memory that the loop's tables do not need
+/// yet.
 const WIDE_CREW: usize = 64;
 const LOADING_FACTOR: usize = 12;
-/// In the loop of such a crew, a channel is direct only with more than [`Tuning::quiet_bytes`]. It should not have to stop
-/// for credit at once.
+/// In the loop of such a crew, a channel is direct only with more than [`Tuning::quiet_bytes`]. It should not have to
+/// stop for credit at once.
 const LOOP_FACTOR: usize = 4;
 
 /// Rows for one channel of an edge.
