@@ -93,6 +93,10 @@ impl Connection {
         }
     }
 
+    pub fn is_idle(&self) -> bool {
+        !self.owed.lock().is_anything()
+    }
+
     pub fn hear(&self) {
         self.owed.lock().heard = true;
     }

@@ -91,6 +91,13 @@ impl Peers {
         Link(self.connection(LINKS, address))
     }
 
+    /// The process at `address` has been replaced. After a power cut, the connections to it would look sound until they are
+    /// used. Those that wait for an answer will find out for themselves.
+    pub fn hang_up(&self, address: &str) {
+        let connections = self.0.connections.iter().filter_map(|table| table.lock().get(address).cloned());
+        connections.filter(|connection| connection.is_idle()).for_each(|connection| connection.fail(Cause::Gone));
+    }
+
     fn connection(&self, table: usize, address: &str) -> Arc<Connection> {
         let mut connections = self.0.connections[table].lock();
         if let Some(connection) = connections.get(address).filter(|connection| connection.error().is_none()) {

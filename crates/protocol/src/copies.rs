@@ -22,6 +22,8 @@ pub struct Member {
     pub host: String,
     /// Where it listens.
     pub address: String,
+    /// A random number that tells this process from earlier ones with its name.
+    pub life: u64,
     /// Its compute threads.
     pub threads: usize,
     /// Its memory for tables.
@@ -100,6 +102,7 @@ mod tests {
             machine: machine.into(),
             host: String::new(),
             address: String::new(),
+            life: 0,
             threads: 1,
             table_bytes: 0,
             draining: false,

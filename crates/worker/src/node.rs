@@ -88,6 +88,7 @@ impl Worker {
                 machine: config.machine.clone(),
                 host: config.host_name.clone(),
                 address: config.address.clone(),
+                life: host.runtime.random(),
                 threads: host.runtime.threads(),
                 table_bytes: memory.table_bytes(),
                 draining: false,

@@ -27,6 +27,7 @@ impl Hall {
             machine: format!("m{number}"),
             host: String::new(),
             address: String::new(),
+            life: 0,
             threads: 1,
             table_bytes: TABLE_BYTES,
             draining: false,

@@ -36,6 +36,8 @@ pub(crate) struct Fleet {
     members: Mutex<Arc<[Member]>>,
     /// What [`ROSTER`] was at, before they were read.
     roster: Mutex<Option<Revision>>,
+    /// The [`Member::life`] of each worker when it was last in a crew with this one.
+    lives: Mutex<BTreeMap<String, u64>>,
     suspects: Mutex<BTreeSet<String>>,
     is_listed: AtomicBool,
     /// It stays set: once this worker has said that it may be stopped, an old list must not make it take files again.
@@ -56,6 +58,7 @@ impl Fleet {
             peers,
             catalog,
             roster: Mutex::default(),
+            lives: Mutex::default(),
             suspects: Mutex::default(),
             is_listed: false.into(),
             is_draining: false.into(),
@@ -95,8 +98,14 @@ impl Fleet {
         Ok(members)
     }
 
-    /// Adds members that someone else has heard of.
+    /// Adds the members of a crew, and drops what is left of the connections to those that have restarted. Each of these
+    /// would end an epoch, and every worker has its own.
     pub fn learn(&self, members: &[Member]) {
+        for member in members {
+            if self.lives.lock().insert(member.name.clone(), member.life).is_some_and(|life| life != member.life) {
+                self.peers.hang_up(&member.address);
+            }
+        }
         self.merge(|known| [members, known].concat());
     }
 
