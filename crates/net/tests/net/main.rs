@@ -197,3 +197,16 @@ async fn real_sockets_carry_a_large_call_and_shrug_off_random_bytes() {
     let request = pattern(200 << 20);
     assert!(peers.call(address, Traffic::Bulk, request.clone()).await.unwrap() == request);
 }
+
+#[tokio::test(start_paused = true)]
+async fn hanging_up_ends_an_idle_link_and_spares_a_call_under_way() {
+    let (_wires, a, _b) = pair();
+    let link = a.peers.link("b");
+    let hang_up = async {
+        sleep(Duration::from_secs(1)).await;
+        a.peers.hang_up("b");
+    };
+    let (answer, ()) = tokio::join!(a.peers.call("b", Traffic::Control, Bytes::from(vec![5])), hang_up);
+    assert!(answer.is_ok() && link.broken().await.is_gone());
+    assert!(timeout(MINUTE, a.peers.link("b").broken()).await.is_err());
+}
