@@ -34,7 +34,7 @@ first version. The usher also names the lead, or all would stay where they were 
 | crews by the run's id | 46.1 and 41.4 s | 7,194 and 7,264 MiB |
 | teams by the data | 17.9 and 18.6 s | 2,799 and 2,786 MiB |
 
-The first row is a binary of an hour earlier, so some of the difference may be other work's.
+The first row is an earlier binary, so some of the difference may come from other changes.
 
 We first meant the usher to remember warm crews and to form new ones from idle workers. On paper, a busy fleet then forms a
 new, cold crew whenever any 14 workers have a free slot. With a cap on their number they become a partition of the fleet,
@@ -50,7 +50,32 @@ which a hash gives without state.
 - A slot counts for 30 s only. Memory cannot be waived so, and its holder goes back to the queue. That is cheap here, as it
   is only a new epoch from the last saved version.
 
-FLEET
+## Width
+
+A run had a worker for every 100,000 rows, so 5 million claims took a whole fleet of 55. Now the crew grows with the root of
+the rows. calibrate on 5 million claims, alone on one-core machines, three runs of which the first is cold:
+
+| workers | 7 | 14 (its width now) | 28 | 56 (through the grid) |
+| --- | --- | --- | --- | --- |
+| seconds | 2.5, 2.5, 2.2 | 3.4, 2.8, 2.5 | 5.3, 3.9, 4.1 | 3.2, 3.4, 2.3 |
+
+So it could be narrower still. That was not tried under load, and neither was any number of slots but 3.
+
+## What 58 machines showed
+
+The figures are in [docs/performance.md](../docs/performance.md#120-analysts). Rehearsals on one busy host gave right
+answers and no usable times: small runs took 2 to 8 times their time alone at the median, with the host's load.
+
+- **Shards kept moving.** Other runs made workers look slow, and leads moved shards 92 times in the first loop: 5 to 9 epochs
+  for each run over all the data. Now a lead moves none while its worker has another run. In the second loop there were no
+  moves, and we expected the small runs' tail to shrink. It did not (5.3 times, then 5.7), nor did throughput rise; but that
+  loop was cold, on fewer machines, with more deaths. The price: a slow machine is not evened out in a busy cluster.
+- **A machine that came back from a power cut cost one run up to 22 epochs.** Every other worker still had an idle link to the
+  old process, and each epoch ended at the first of these that was used. A member now has a number for its life, and a
+  worker that sees a new one in a crew hangs up. This came after the fleet was given back: it is not measured.
+- **The slow small runs** were neither queued nor hit by a death. Our guess is the threads that move the large runs' bytes,
+  which no share governs: on one worker they had used 48 of the process's 177 processor seconds, and the tunnel is on the
+  same core. It was not profiled.
 
 ## The catalog
 
@@ -66,6 +91,6 @@ as the usher notices a silent run within 3 s.
 | before | 35.5 MB/s | 2.30 | 294 |
 | after | 2.0 MB/s | 0.59 | 297 |
 
-The writes are the leads' signs of life. Checkpoints add at most 200 a second, as each lead saves less often when the usher
+With 1,000 workers and 3,000 finished runs it was 0.9 MB/s, 0.63 and 297. The writes are the leads' signs of life. Checkpoints add at most 200 a second, as each lead saves less often when the usher
 says that many runs are going. The price: with 1,000 workers and 5,000 records, a patrol comes only every 3 to 6 s (by
 arithmetic), and a worker that is no witness of a deleted run may keep its files for an hour.
