@@ -18,6 +18,7 @@ struct Hall {
     /// With the moment when each began to wait.
     runs: BTreeMap<String, (Application, Duration)>,
     prepares_at_once: bool,
+    yields: usize,
 }
 
 impl Hall {
@@ -39,6 +40,7 @@ impl Hall {
             now: Duration::from_secs(1000),
             runs: BTreeMap::new(),
             prepares_at_once: true,
+            yields: 0,
         }
     }
 
@@ -59,8 +61,14 @@ impl Hall {
 
     fn wait(&mut self, seconds: u64) {
         (0..seconds).for_each(|_| self.step(RENEWAL_GAP));
-        // A run that has just yielded applies again at once.
-        self.step(Duration::ZERO);
+        // A run that has just yielded applies again at once, and then another may be asked to.
+        loop {
+            let yields = self.yields;
+            self.step(Duration::ZERO);
+            if self.yields == yields {
+                break;
+            }
+        }
     }
 
     fn step(&mut self, time: Duration) {
@@ -80,6 +88,7 @@ impl Hall {
                 Verdict::Stay { must_yield: true, .. } => {
                     (application.standing, *since) = (Standing::Waiting(Duration::ZERO), self.now);
                     application.epoch += 1;
+                    self.yields += 1;
                 }
                 Verdict::Stay { .. } | Verdict::Wait => {}
             }
