@@ -194,3 +194,14 @@ right line, and one, a repeated key, failed its iteration with the key. One pass
 wrong order, under their right names. So does a state column that starts as `2` and is then given `z + 0.1`. Both follow
 the rule of casting by position, which the document now warns of. It also lacked how to put the highest score first, how
 to emit only the last iteration, the name of `generate_series`' column, and that a run waits for ever for a missing batch.
+
+At f203408, in a fresh clone with only the dependencies' build copied in, the README's two commands and its workflow ran as
+written, but nothing said where `baton` then was. Repeating all the tests found two things:
+
+- A PostgreSQL URL with a bare `?` in its password was accepted, and an `sslmode` behind it was missed. It is now refused.
+- `memory_is_never_overbooked_and_no_run_starves` draws new cases each time, and one failed. Its stand-ins let only
+  the first of several runs that yield apply again, so it could look when no run had a seat. They now all do; the assertions
+  are the same, the case is kept, and 100,000 more passed.
+
+`bash .ci/run` then took 9 and 10 minutes on a busy 32-core host, without building the dependencies. Under `taskset -c 0,1`,
+102 of the tests that depend most on timing passed in 12 minutes; the rest were not tried on two cores.
