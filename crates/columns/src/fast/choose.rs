@@ -1,13 +1,14 @@
 //! Puts together the sides of `AND` and `OR`, and the branches of `CASE`.
 
 use arrow::{
+    array::Array,
     buffer::{BooleanBuffer, NullBuffer},
     datatypes::DataType,
 };
 
 use super::operand::{IntOperand, Operand};
 use crate::{
-    Column, Ints, Selection,
+    Column, Dictionary, Ints, Selection, Values,
     column::{Width, with_width},
     simd,
 };
@@ -40,6 +41,7 @@ pub(crate) fn choose(branches: &[(Column, BooleanBuffer)], data_type: &DataType)
             let values = branches.iter().map(|(value, _)| IntOperand::new(value)).collect::<Option<Vec<_>>>()?;
             Some(Column::from_ints(data_type.clone(), ints(&values, branches)?, nulls(branches)))
         }
+        DataType::Utf8 => labels(branches).or_else(|| texts(branches)),
         _ => labels(branches),
     }
 }
@@ -50,6 +52,27 @@ fn labels(branches: &[(Column, BooleanBuffer)]) -> Option<Column> {
     let values = Column::concat(&values.collect::<Option<Vec<_>>>()?);
     let numbers: Vec<IntOperand> = (0..branches.len() as i64).map(IntOperand::constant).collect();
     Some(values.take(&Selection::from_ints(ints(&numbers, branches)?, None)))
+}
+
+/// Constants and codes: their dictionaries are put end to end, and the codes are chosen like any integers.
+fn texts(branches: &[(Column, BooleanBuffer)]) -> Option<Column> {
+    let (mut entries, mut codes, mut count) = (Vec::new(), Vec::new(), 0);
+    for (value, _) in branches {
+        let (own, shifted) = match value.as_constant() {
+            Some(_) => (value.slice(0, 1).text()?, Column::constant(i64::from(count).into(), value.rows())),
+            None => {
+                let Values::Dictionary(own, dictionary) = value.values() else { return None };
+                let shifted = Ints::new(simd::map(&own.to_buffer::<i32>(), move |code| code + count));
+                (dictionary.values().clone(), Column::from_ints(DataType::Int64, shifted, None))
+            }
+        };
+        count = Some(count as usize + own.len()).filter(|&count| count <= value.rows().max(256))? as i32;
+        entries.push(Column::new(DataType::Utf8, Values::Text(own), None));
+        codes.push(shifted);
+    }
+    let codes = ints(&codes.iter().map(IntOperand::new).collect::<Option<Vec<_>>>()?, branches)?;
+    let values = Values::Dictionary(codes, Dictionary::new(Column::concat(&entries).text()?));
+    Some(Column::new(DataType::Utf8, values, nulls(branches)))
 }
 
 fn ints(values: &[IntOperand], branches: &[(Column, BooleanBuffer)]) -> Option<Ints> {

@@ -138,6 +138,21 @@ impl Join {
         }
     }
 
+    /// Without a key, tries each of a few right rows as constants, so that nothing is gathered for the pairs that fail.
+    fn push_row_by_row(&self, left: Batch, right: &Batch, condition: &Evaluator, next: &mut Downstream) -> Result<()> {
+        let mut left_matched = BooleanBuffer::new_unset(left.rows());
+        for row in 0..right.rows() {
+            let constants = right.columns().iter().map(|column| column.repeat(row, left.rows()));
+            let pairs = beside(&left, &Batch::new(constants.collect(), left.rows()));
+            let matched = condition.evaluate(&pairs, next.iteration)?[0].true_rows();
+            if self.spec.gives_pairs() && matched.has_true() {
+                next.emit(pairs.filter(&matched))?;
+            }
+            left_matched = &left_matched | &matched;
+        }
+        self.emit_left(left, left_matched, next)
+    }
+
     /// Lists every pair of rows with one key, a batch at a time.
     fn push_repeated(&mut self, left: Batch, index: &Index, ids: &[Id], next: &mut Downstream) -> Result<()> {
         let mut left_matched = vec![false; left.rows()];
@@ -219,6 +234,12 @@ impl Operation for Join {
         }
         let key = self.spec.left_key.evaluate(&left, next.iteration)?;
         let JoinSpec { nulls_match, kernels, .. } = *self.spec;
+        if let Some(condition) = self.spec.condition.as_ref().filter(|_| key.is_empty() && kernels == Kernels::Fast)
+            && (2..=left.rows()).contains(&index.rows.rows())
+            && !self.spec.keeps_right()
+        {
+            return self.push_row_by_row(left, &index.rows, condition, next);
+        }
         // A right or full join must know which of the right's rows were found, which only ids tell.
         let found = match self.spec.keeps_right() && index.rows.rows() > 0 {
             true => Found::Ids(index.keys.find(&key, left.rows(), nulls_match)?),
