@@ -6,9 +6,10 @@ pub enum EvalError {
     /// An overflow, a division by zero, a bad cast, a bad predicate, a repeated key.
     #[error("{0}")]
     Invalid(String),
-    /// A rule names a column that the plan left out. The run is planned again, with [`crate::Sizing::all_rule_columns`].
-    #[error("a rule names the column `{0}`, which the plan left out")]
-    PrunedRuleColumn(String),
+    /// A rule, or a tie in a window, needs a column that the plan left out.
+    /// The run is planned again, with [`crate::Sizing::all_rule_columns`].
+    #[error("the plan left out the column `{0}`, which is needed after all")]
+    PrunedColumn(String),
     /// The worker cannot go on with it. Unlike the others, this depends on the worker.
     #[error("{0}")]
     NoRoom(String),

@@ -162,7 +162,13 @@ impl Print {
 
     fn window(&self, window: &Window) -> Print {
         let ties = each(&window.tie_breakers, |column| self.columns[*column]);
-        let shape = hash((self.rows, self.exprs(&window.partition_by), self.order(&window.order_by), ties));
+        let shape = hash((
+            self.rows,
+            self.exprs(&window.partition_by),
+            self.order(&window.order_by),
+            ties,
+            window.pruned.is_some(),
+        ));
         let calls = each(&window.calls, |call| {
             let mut function = call.function.clone();
             let arguments = self.exprs(function.arguments());

@@ -231,6 +231,8 @@ pub struct Window {
     pub order_by: Vec<SortKey>,
     /// The columns that order peers, ascending with NULLs last. Empty if no call can tell peers apart.
     pub tie_breakers: Vec<usize>,
+    /// The name of the first of those that were left out. A tie that remains is then [`crate::EvalError::PrunedColumn`].
+    pub pruned: Option<String>,
     /// What is computed for each row.
     pub calls: Vec<WindowCall>,
 }

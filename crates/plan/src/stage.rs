@@ -32,7 +32,7 @@ pub struct Sizing {
     pub threads: usize,
     /// Whether they reach each other over loopback, where a byte costs little more than a copy.
     pub is_loopback: bool,
-    /// Keeps every column that a rule could name, and not only those that one is likely to.
+    /// Keeps every column that a rule could name or that could break a tie, and not only those that are likely to.
     pub all_rule_columns: bool,
     /// The memory that each worker has for its tables.
     pub table_bytes: u64,

@@ -45,7 +45,7 @@ pub struct RunRecord {
     pub outgrew: Option<u64>,
     /// A saved file that seems to be out of everyone's reach. If it is, the saved versions are computed again.
     pub missing: Option<FileName>,
-    /// A rule has named a column that the plan left out.
+    /// A rule, or a tie in a window, has needed a column that the plan left out.
     pub all_rule_columns: bool,
     /// The record stays after a delete, to tell workers that were away that the files may go.
     pub deleted: bool,

@@ -40,7 +40,7 @@ impl RuleSite {
         let iteration = if self.is_newest { iteration.newest() } else { iteration };
         let rules = iteration.rules(self.state, &self.scope)?;
         match rules.columns().iter().find(|&&column| self.arguments[column].is_none()) {
-            Some(&pruned) => Err(EvalError::PrunedRuleColumn(self.scope[pruned].name.clone())),
+            Some(&pruned) => Err(EvalError::PrunedColumn(self.scope[pruned].name.clone())),
             None => Ok(rules),
         }
     }

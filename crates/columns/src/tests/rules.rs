@@ -69,7 +69,7 @@ fn a_bad_rule_set_fails_without_a_row() {
     assert_eq!(bind(&[(Some(4), "0", 1), (Some(4), "1", 1)]), invalid("two rules have the rule_id 4"));
     assert_eq!(bind(&[(None, "0", 1)]), invalid("a rule's rule_id is NULL"));
     assert_eq!(bind(&[(Some(4), "nonsense", 1)]), invalid("rule 4: cannot read nonsense"));
-    assert_eq!(bind(&[(Some(4), "2", 1)]), EvalError::PrunedRuleColumn("c1".into()));
+    assert_eq!(bind(&[(Some(4), "2", 1)]), EvalError::PrunedColumn("c1".into()));
 }
 
 #[test]

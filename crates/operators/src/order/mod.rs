@@ -39,6 +39,10 @@ impl Order {
         self.rows
     }
 
+    pub fn has_ties(&self) -> bool {
+        !self.ties.is_empty()
+    }
+
     /// For each place, whether its row ties with the one before.
     pub fn is_tied(&self) -> Vec<bool> {
         let mut is_tied = vec![false; self.rows.len()];

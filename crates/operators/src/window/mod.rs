@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use arrow::compute::SortOptions;
 use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels, Selection};
-use baton_plan::{Expr, WindowCall, WindowFunction};
+use baton_plan::{EvalError, Expr, WindowCall, WindowFunction};
 
 use self::{frame::RangeKey, layout::Layout};
 use crate::{
@@ -62,6 +62,9 @@ impl WindowSpec {
         if !self.window.tie_breakers.is_empty() || self.window.calls.iter().any(tells_peers_apart) {
             let tie_breakers = || self.window.tie_breakers.iter().map(|&position| batch.column(position));
             order.refine(tie_breakers().map(|column| (column.clone(), Direction::ASCENDING)))?;
+            if let Some(column) = self.window.pruned.as_ref().filter(|_| order.has_ties()) {
+                return Err(EvalError::PrunedColumn(column.clone()));
+            }
             order.split_zeros(keys.iter().chain(tie_breakers()))?;
         }
         let rows = order.into_rows();

@@ -142,6 +142,7 @@ fn any_function_over_any_frame() {
         let window = Window {
             partition_by: table.columns(0..keys),
             order_by: table.any_order(random, keys..keys + ordered),
+            pruned: None,
             tie_breakers: (keys + ordered..5).collect(),
             calls: vec![call.clone()],
         };
@@ -166,6 +167,7 @@ fn many_rows_are_taken_a_few_partitions_at_a_time() {
             let window = Window {
                 partition_by: table.columns(0..1),
                 order_by: table.any_order(random, 1..2),
+                pruned: None,
                 tie_breakers: vec![2],
                 calls: vec![any_call(random, table.column(2), Some(&DataType::Int64))],
             };

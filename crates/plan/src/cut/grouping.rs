@@ -53,6 +53,7 @@ impl Cutter<'_> {
             partition_by: window.partition_by.iter().map(|key| flow.bind(key)).collect(),
             order_by: bind_order(&flow, &window.order_by),
             tie_breakers: window.tie_breakers.iter().map(|column| flow.position(*column)).collect(),
+            pruned: window.pruned.clone(),
             calls: called.iter().map(bind_call).collect(),
         };
         let columns = self.facts.needs.inputs[node][0].iter().copied().chain(called).collect();

@@ -19,6 +19,7 @@ mod pushdown;
 mod ranks;
 mod rule_columns;
 mod scopes;
+mod tie_breakers;
 mod unions;
 
 pub(crate) use ranks::rank_in_bands;
@@ -31,6 +32,7 @@ pub(crate) fn rewrite(graph: &Graph, all_rule_columns: bool) -> Scoped {
     let mut graph = merge::merge_equal_nodes(graph.clone());
     if !all_rule_columns {
         rule_columns::prune_rule_columns(&mut graph);
+        tie_breakers::prune_tie_breakers(&mut graph);
     }
     names::pass_names_back(&mut graph);
     let graph = partition_totals::join_partition_totals(graph);

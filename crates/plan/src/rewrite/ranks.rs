@@ -121,7 +121,13 @@ fn running_sums(mut columns: Vec<Expr>, order: &SortKey) -> Window {
         data_type: Int64,
     };
     let calls = vec![sum(Bound::CurrentRow), sum(Bound::Following(ScalarValue::UInt64(None)))];
-    Window { partition_by: columns, order_by: vec![SortKey { value: band, ..*order }], tie_breakers: Vec::new(), calls }
+    Window {
+        partition_by: columns,
+        order_by: vec![SortKey { value: band, ..*order }],
+        tie_breakers: Vec::new(),
+        pruned: None,
+        calls,
+    }
 }
 
 /// The call that gives the place from which `call` is worked out.

@@ -2,7 +2,7 @@
 //!
 //! A predicate may name any column of its query's `FROM`, but to keep them all would double the prepared table. So we
 //! follow the `predicate` column back to the text that it is made of, and keep the columns that this text mentions. A
-//! wrong guess costs time only: see [`crate::EvalError::PrunedRuleColumn`].
+//! wrong guess costs time only: see [`crate::EvalError::PrunedColumn`].
 
 use std::collections::HashSet;
 

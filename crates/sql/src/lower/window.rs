@@ -34,7 +34,7 @@ impl Lowering<'_> {
                 }
                 None => {
                     windows.push((
-                        Window { partition_by, order_by, tie_breakers: vec![], calls: vec![call] },
+                        Window { partition_by, order_by, tie_breakers: vec![], pruned: None, calls: vec![call] },
                         vec![column],
                     ));
                 }

@@ -40,7 +40,7 @@ impl Strikes {
                 }
             }
             Setback::Local(_) | Setback::DamagedSpill => blamed.push(&crew[reporter]),
-            Setback::Missing(_) | Setback::NoRoom(_) | Setback::PrunedRuleColumn | Setback::Regroup => {}
+            Setback::Missing(_) | Setback::NoRoom(_) | Setback::PrunedColumn | Setback::Regroup => {}
         }
         for member in blamed {
             self.0.insert(member.name.clone(), (self.against(&member.name) + 1, Instant::now()));

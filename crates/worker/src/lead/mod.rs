@@ -80,7 +80,7 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch) -> Result<(), Unavai
             claimed.layout = sharding::layout(node, &submission, crew);
         }
         match setback {
-            Some(Setback::PrunedRuleColumn) => claimed.all_rule_columns = true,
+            Some(Setback::PrunedColumn) => claimed.all_rule_columns = true,
             Some(Setback::Missing(file)) => claimed.missing = Some(file),
             Some(Setback::Local(ref cause)) if steps > 1 => {
                 claimed.report(Phase::Running, Some(format!("retrying: {cause}")))

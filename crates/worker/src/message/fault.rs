@@ -23,7 +23,7 @@ pub(crate) enum Setback {
     /// No one in reach has this file of the checkpoint.
     Missing(FileName),
     /// A rule names a column that the plan left out.
-    PrunedRuleColumn,
+    PrunedColumn,
     /// Rows that the reporter had spilled could not be read back.
     DamagedSpill,
     /// The run needs more memory or disk than the reporter has.
@@ -52,7 +52,7 @@ impl From<EvalError> for Fault {
         match error {
             EvalError::Invalid(cause) => Self::Invalid(cause),
             EvalError::NoRoom(cause) => Self::Setback(Setback::NoRoom(cause)),
-            EvalError::PrunedRuleColumn(_) => Self::Setback(Setback::PrunedRuleColumn),
+            EvalError::PrunedColumn(_) => Self::Setback(Setback::PrunedColumn),
         }
     }
 }
