@@ -1,0 +1,22 @@
+# The allocator
+
+Every kernel allocates its result, and most results live for a microsecond. Baton uses mimalloc, with three changes.
+
+**No huge pages** (aa9c20d, `.cargo/config.toml`). mimalloc asks for them, and each is zeroed whole when first touched.
+Turning them off cut resident memory by 100 to 220 MB a worker, and halved the time in the kernel.
+
+**The block that was freed last comes first** (014b252, `crates/columns/src/allocator.rs`). mimalloc hands out all blocks
+of a page before it reuses one, so temporaries wandered through more memory than the cache holds. Each thread now keeps a
+stack of free blocks for each size. No figure was kept for that step. The stacks were at first lists through the blocks
+themselves, and 89% of the samples in `alloc` were the wait for a cold block's pointer. Arrays, and giving back only
+idle blocks, took the allocator from 7.5–8.5% of all samples to 6.3–6.8% (`calibrate`, 20 million claims, three runs
+each, a busy host).
+
+**Blocks of whole pages are aligned to a page.** At 100 million claims a worker held 1,830 MiB, where its columns come to
+about 860. Part of that was our own doing: we asked for Arrow's alignment of 128 bytes. mimalloc's large blocks start on a
+page anyway, but it does not notice unless asked for exactly that, so it added 127 bytes. A column of 32 KiB then took the
+next size, 40. This, and a join on a consecutive key that no longer keeps a hash table and a second copy of its rows, took
+the peak to 1,380 MiB: from 77 bytes a claim to 58. The two were not measured apart.
+
+Giving freed memory back at once (`MIMALLOC_PURGE_DELAY=0`) lowers a worker's peak by 30 to 40 MiB at 10 million claims, and
+took 15.3 CPU seconds against 12.3 (one run each, a busy host). So only a worker that [spills](spilling.md) does that.
