@@ -29,6 +29,9 @@ The first version was right and slow. `calibrate`, 4 workers of 4 threads, CPU s
 
 What did not help: less credit for rows in motion (a peak of 122 MiB against 128, so it was taken out again).
 
+At 100 million claims and 330 MiB the peak was 322 MiB, before the shards were joined and sorted. The last measurement gave
+409 MiB against a budget of 348. Much else had changed by then, and the cause has not been found.
+
 A worker with 4 threads does not get below about 185 MiB, whatever its budget. 60 MiB of that is the program's code, which
 the workers of a host share, and the peak comes while four threads decode Parquet. A carried table that is spilled loses its
 index, and builds it again in every iteration: `ledger` at 200 MiB took 4.9 s against 2.3, and peaked near 300 MiB.
