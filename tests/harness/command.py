@@ -53,7 +53,7 @@ class Processes:
 
     def alive(self):
         pids = []
-        for environment in Path("/proc").glob("[0-9]*/environ"):
+        for environment in (process / "environ" for process in Path("/proc").glob("[0-9]*")):
             with contextlib.suppress(OSError):
                 if self._mark in environment.read_bytes():
                     pids.append(int(environment.parent.name))
