@@ -27,12 +27,19 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 ## SQL and inputs
 
 - [lowering-sql](lowering-sql.md): DataFusion parses and types a query. Its optimizer is not run.
-- [other-peoples-workflows](other-peoples-workflows.md): 38 workflows by another hand found a plan that differed between workers, and seven slow wordings.
+- [planner](planner.md): Our own planner prices the whole run, and takes out of the loop what it can.
+- [exact-sums](exact-sums.md): A float sum is exact, and rounded once.
 - [reading-inputs](reading-inputs.md): How a changed file is noticed, where files are cut, and how CSV is typed.
 - [reading-from-s3](reading-from-s3.md): Versions are pinned, the decoders are the same, and no row group is cut.
 
 ## Speed on one machine
 
+- [baseline](baseline.md): The first version's commit, and its time.
+- [bottlenecks](bottlenecks.md): Each bottleneck since, in turn.
+- [rule-evaluation](rule-evaluation.md): Vectorised kernels, against compiled code and remembered results.
+- [hot-keys](hot-keys.md): Hot keys are not detected: each operator has a way in which they do not matter.
+- [spilling](spilling.md): Rows at rest spill, and operators do not.
+- [allocator](allocator.md): mimalloc, without huge pages, and with the last block freed used first.
 - [local-cluster](local-cluster.md): A cluster on one host starts without polling, and leaves no process behind.
 
 ## Many machines, many analysts
@@ -53,3 +60,4 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 
 - [simulator](simulator.md): The real worker on simulated machines: what that found, and the planted bugs.
 - [independent-check](independent-check.md): Every promise, checked from the documents alone, on real machines.
+- [other-peoples-workflows](other-peoples-workflows.md): 38 workflows by another hand found a plan that differed between workers, and seven slow wordings.
