@@ -30,7 +30,7 @@ def list_drained_workers(fleet, count):
 
     def listing(name):
         place = {"name": name, "machine": name, "host": name, "address": "127.0.0.1:1"}
-        return put(f"members/{name}", json.dumps(place | {"threads": 1, "table_bytes": 0, "draining": True}))
+        return put(f"members/{name}", json.dumps(place | {"life": 0, "threads": 1, "table_bytes": 0, "draining": True}))
 
     puts = (listing(f"x{number}") for number in range(count))
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
