@@ -196,12 +196,15 @@ the rule of casting by position, which the document now warns of. It also lacked
 to emit only the last iteration, the name of `generate_series`' column, and that a run waits for ever for a missing batch.
 
 At f203408, in a fresh clone with only the dependencies' build copied in, the README's two commands and its workflow ran as
-written, but nothing said where `baton` then was. Repeating all the tests found two things:
+written, but nothing said where `baton` then was. Repeating all the tests found these:
 
 - A PostgreSQL URL with a bare `?` in its password was accepted, and an `sslmode` behind it was missed. It is now refused.
 - `memory_is_never_overbooked_and_no_run_starves` draws new cases each time, and one failed. Its stand-ins let only
   the first of several runs that yield apply again, so it could look when no run had a seat. They now all do; the assertions
   are the same, the case is kept, and 100,000 more passed.
+- `test_b_iterations_37_38_and_39_...` looked at the moment when 39 first got through with rows, and so assumed that 37
+  had by then. In one trace 39 was 0.08 ms sooner, and all three went on for 50 ms more. It now looks when all three
+  have, which is never earlier; each must still work on rows after that, and no fourth may.
 
 `bash .ci/run` then took 9 and 10 minutes on a busy 32-core host, without building the dependencies. Under `taskset -c 0,1`,
 102 of the tests that depend most on timing passed in 12 minutes; the rest were not tried on two cores.

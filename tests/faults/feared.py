@@ -102,11 +102,10 @@ def three_iterations_at_once(folder, *, workers=4, **variables):
         laggard.wake()
         run.finish()
 
-        # The moment is the first at which an operator was through with rows of version 39.
-        moment = min(
-            (lane for lane in lanes() if lane["version"] == 39 and lane["rows_in"]), key=lambda lane: lane["time"]
-        )
-        worked = [lane for lane in lanes() if lane["rows_in"]]
+        # The moment is the first at which each of the three has had an operator through with rows. Any may be the last.
+        worked = sorted((lane for lane in lanes() if lane["rows_in"]), key=lambda lane: lane["time"])
+        firsts = [next(lane for lane in worked if lane["version"] == version) for version in (37, 38, 39)]
+        moment = max(firsts, key=lambda lane: lane["time"])
         before = {lane["version"] for lane in worked if lane["time"] <= moment["time"]}
         after = {
             lane["version"] for lane in worked if lane["time"] > moment["time"] and lane["epoch"] == moment["epoch"]
