@@ -136,7 +136,7 @@ class HeldRun:
         self.processes = Processes(TMPDIR=str(self.scratch))
         command = [BATON, "run", workflow, "--data", self.data, "--out", self.got, "--workers", str(workers)]
         self.parent = subprocess.Popen(command, env=self.processes.env, start_new_session=True)
-        wait_for("version 4", lambda: self.parent.poll() is not None or any(self.got.glob("*/*/*04.parquet")))
+        wait_for("version 4", lambda: self.parent.poll() is not None or any(self.got.glob("[!.]*/*/*04.parquet")))
 
     def go_on(self):
         (self.data / "days/5/_SUCCESS").touch()

@@ -251,10 +251,12 @@ def kill(nodes):
 
 
 def _family(pid):
+    # The process, or any of its threads, may end meanwhile.
     children = []
-    for listing in Path(f"/proc/{pid}/task").glob("*/children"):
-        with contextlib.suppress(OSError):
-            children += listing.read_text().split()
+    with contextlib.suppress(OSError):
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(OSError):
+                children += (thread / "children").read_text().split()
     return [pid, *(member for child in children for member in _family(child))]
 
 

@@ -90,7 +90,7 @@ class Machine:
     def _is_up(self):
         """Whether any process of the node's session lives."""
         session = self._pid.read_text() if self._pid.exists() else None
-        for stat in Path("/proc").glob("[0-9]*/stat"):
+        for stat in (process / "stat" for process in Path("/proc").glob("[0-9]*")):
             with contextlib.suppress(OSError):
                 state, _parent, _group, its_session = stat.read_text().rsplit(")", 1)[1].split()[:4]
                 if its_session == session and state != "Z":
