@@ -45,6 +45,8 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 ## Many machines, many analysts
 
 - [mesh-or-grid](mesh-or-grid.md): From 48 workers on, markers and quiet channels go through a grid.
+- [loading-a-wide-run](loading-a-wide-run.md): The loop joins shards into parts, and a wide crew is wary of broadcasts.
+- [slow-machines](slow-machines.md): Shards move off a slow machine, and the fast ones read more.
 - [admission](admission.md): One worker keeps the queue, in memory, and runs over the same data share a team.
 - [bad-neighbours](bad-neighbours.md): A long job gives way, and a run that outgrows a worker is paused.
 

@@ -1,0 +1,39 @@
+# One slow machine
+
+**Problem.** Every iteration waits for its slowest worker. On 25 one-core machines of one kind, the same work kept one
+always busy and left another idle half of the time. On 64, the slowest was busy for 42.7 s of the loop and the median
+for 25.0 s (`baton explain RUN`).
+
+**Options.**
+
+1. *Do slow shards twice.* Not built. A second worker needs the shard's rows first, and then it might as well own them.
+2. *Probe each machine before the run.* Not built. The layout would depend on one noisy sample, and differ from run to
+   run, so that a second run would not find the first one's shards.
+3. *Move shards* (738a1b4). Each worker has up to 16, and measures how long a version keeps it busy. If the gain pays
+   for it, the fast copy shards from the slow while the loop runs, and a new epoch finds them in place. No protocol is
+   new: a copy that fails is only a shard that stays. Splits and streams are then dealt out in the same proportion.
+4. *Let the fast read more* (16e2719). Before a shuffle a worker is given a quarter of its splits, and asks the lead for
+   the rest one by one.
+
+**Chosen: 3 and 4.** `bench/fleet calibrate --claims 1200m --workers 48`, on 48 one-core machines at eebbad1, one run
+each. `yes > /dev/null` took half of one machine, which was already the slowest to load. All three outputs were identical.
+
+| | first saved version | an iteration | in all |
+| --- | --- | --- | --- |
+| nothing slowed | 23.2 s | 0.46 s | 72.2 s |
+| one slowed | 33.1 s | 0.51 s | 93.8 s |
+| one slowed, without 3 and 4 (`BATON_PACE_MS=9999999 BATON_GIVEN_PERCENT=100`) | 75.6 s | 1.55 s | 234.1 s |
+
+**What we got wrong.**
+
+- We expected the machines' own unevenness to be worth a third of the loop. It was worth next to nothing: on 64 machines
+  the loop took 45 to 49 s with moves, and 48 to 49 s without. Who is slowest changes every few seconds, so shards moved
+  three or four times a run, and each new epoch threw away the versions under way: 13% more rows were scored than needed.
+  Since ab22c4b those versions are saved first, and a later move needs a look that is three times as long. Runs now move
+  shards once or twice. Whether that gains anything on an even fleet was not measured again.
+- With 120 analysts every worker is slow by turns, and shards moved 92 times in 7 minutes. They now stay while the
+  lead's worker has another run, so on a busy fleet a slow machine still sets the pace.
+
+**Left.** A slow machine must still take in all its shards before the loop, and run the first dozen versions. Two calm
+runs on 64 machines, and the last run above, each lost an epoch with no fault made. In the one whose log we kept, a
+machine was silent for longer than the 1.5 s allowed; we do not know why.
