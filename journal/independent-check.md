@@ -183,6 +183,14 @@ Someone who wrote none of these changes read every change to an existing fault t
 | cd8ed39 | `delete` needs `--force` while PostgreSQL is behind | Stricter: the refusal is checked too |
 | 9de1faf, 9800c9e, 67128a0, 0abee00, b57e22e | The simulator draws more kinds of fault and client, so a seed means something else | Stricter. One allowance is new: a client resumes a run again if the catalog went back amid other faults, which `docs/guarantees.md` assumes |
 
+Three later changes were read, and not run, by someone who wrote none of them.
+
+| commit | change | verdict |
+| --- | --- | --- |
+| 7c981f6 | Failure B looks when 37, 38 and 39 have each got through with rows, and not when 39 has | The old test was wrong: overlap implies no order, and within one epoch the new one proves as much. **One case was lost:** 38 and 39 work in one epoch, and 37 first in the next, which runs them one by one; `assert moment["epoch"] == firsts[-1]["epoch"]` would catch it again |
+| d9975bd | The queue's `Hall::wait` steps until no run yields | The old test was wrong: it demanded a seat before the usher had heard of the last yield. **One case was lost:** memory is no longer checked amid a series of yields, so an usher that seats a run before all in its way have left can pass; the property should `check` after every step, and the loop should fail after `runs.len() + 1` rounds, as endless yields now hang it |
+| 8ea9642 | Three listings survive a thread, a process or a temporary folder that goes | Races in the tests. The same processes are found, and "version 4" now means a file outside hidden folders; no limit or assertion is touched |
+
 ## As a new user
 
 At a39f181, calibrate, daily, offices and rings on 1 million claims agreed with a separate implementation on DuckDB, on 2, 7
