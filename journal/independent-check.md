@@ -187,8 +187,8 @@ Three later changes were read, and not run, by someone who wrote none of them.
 
 | commit | change | verdict |
 | --- | --- | --- |
-| 7c981f6 | Failure B looks when 37, 38 and 39 have each got through with rows, and not when 39 has | The old test was wrong: overlap implies no order, and within one epoch the new one proves as much. **One case was lost:** 38 and 39 work in one epoch, and 37 first in the next, which runs them one by one; `assert moment["epoch"] == firsts[-1]["epoch"]` would catch it again |
-| d9975bd | The queue's `Hall::wait` steps until no run yields | The old test was wrong: it demanded a seat before the usher had heard of the last yield. **One case was lost:** memory is no longer checked amid a series of yields, so an usher that seats a run before all in its way have left can pass; the property should `check` after every step, and the loop should fail after `runs.len() + 1` rounds, as endless yields now hang it |
+| 7c981f6 | Failure B looks when 37, 38 and 39 have each got through with rows, and not when 39 has | The old test was wrong: overlap implies no order, and within one epoch the new one proves as much. **One case was lost:** 38 and 39 work in one epoch, and 37 first in the next, which runs them one by one; `assert moment["epoch"] == firsts[-1]["epoch"]` catches it again, and has been added |
+| d9975bd | The queue's `Hall::wait` steps until no run yields | The old test was wrong: it demanded a seat before the usher had heard of the last yield. **One case was lost:** memory is no longer checked amid a series of yields, so an usher that seats a run before all in its way have left can pass; the property should `check` after every step, and the loop should fail after `runs.len() + 1` rounds, as endless yields would hang it. Both are now done |
 | 8ea9642 | Three listings survive a thread, a process or a temporary folder that goes | Races in the tests. The same processes are found, and "version 4" now means a file outside hidden folders; no limit or assertion is touched |
 
 ## As a new user

@@ -106,6 +106,7 @@ def three_iterations_at_once(folder, *, workers=4, **variables):
         worked = sorted((lane for lane in lanes() if lane["rows_in"]), key=lambda lane: lane["time"])
         firsts = [next(lane for lane in worked if lane["version"] == version) for version in (37, 38, 39)]
         moment = max(firsts, key=lambda lane: lane["time"])
+        assert moment["epoch"] == firsts[-1]["epoch"], "an epoch ended before the three had met"
         before = {lane["version"] for lane in worked if lane["time"] <= moment["time"]}
         after = {
             lane["version"] for lane in worked if lane["time"] > moment["time"] and lane["epoch"] == moment["epoch"]

@@ -18,6 +18,8 @@ struct Hall {
     /// With the moment when each began to wait.
     runs: BTreeMap<String, (Application, Duration)>,
     prepares_at_once: bool,
+    /// What must hold after every step.
+    check: fn(&Hall),
     yields: usize,
 }
 
@@ -40,6 +42,7 @@ impl Hall {
             now: Duration::from_secs(1000),
             runs: BTreeMap::new(),
             prepares_at_once: true,
+            check: |_| {},
             yields: 0,
         }
     }
@@ -62,16 +65,22 @@ impl Hall {
     fn wait(&mut self, seconds: u64) {
         (0..seconds).for_each(|_| self.step(RENEWAL_GAP));
         // A run that has just yielded applies again at once, and then another may be asked to.
-        loop {
+        for _ in 0..=self.runs.len() {
             let yields = self.yields;
             self.step(Duration::ZERO);
             if self.yields == yields {
-                break;
+                return;
             }
         }
+        panic!("runs yield without end");
     }
 
     fn step(&mut self, time: Duration) {
+        self.exchange(time);
+        (self.check)(self);
+    }
+
+    fn exchange(&mut self, time: Duration) {
         self.now += time;
         for (application, since) in self.runs.values_mut() {
             match &mut application.standing {
@@ -223,7 +232,7 @@ proptest! {
         runs in prop::collection::vec((0..4_u8, 40..400_u64, 2..8_usize, 0..8_u8), 1..30),
     ) {
         let mut hall = Hall::new(7);
-        let check = |hall: &Hall| {
+        hall.check = |hall| {
             for member in &hall.members {
                 let here = hall.runs.iter().filter(|(id, _)| hall.crew(id).is_some_and(|crew| crew.contains(&member.name)));
                 let bytes: Vec<_> = here.map(|(_, (run, _))| run.demand.bytes / run.demand.workers as u64).collect();
@@ -237,11 +246,9 @@ proptest! {
                 1 => hall.wait(20),
                 _ => {}
             }
-            check(&hall);
         }
         for _ in &runs {
             hall.wait(3);
-            check(&hall);
             let first = hall.runs.keys().find(|id| hall.crew(id).is_some()).expect("some run has a seat").clone();
             hall.end(&first);
         }
