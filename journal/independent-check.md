@@ -11,12 +11,17 @@ were made by the fleet's own controls, and need the like on yours.
 | a39f181 | 7 workers and 3 members on one busy host | 55 | 357 | 0 | 0.19 s, 6.4 s |
 | 8627e5e | 16 machines | 103 | 462 | 0 | 0.61 s, 5.0 s |
 | 8627e5e | the same, five faults of 20 to 25 s | 5 | 47 | 0 | see the findings |
+| 8ea9642 | 16 new machines, after the last change to the engine | 103 | 366 | 0 | 0.48 s, 5.7 s |
 
 The 16 were virtual machines: 12 workers and 3 etcd members of one core each, and one of four cores for the clients and
-PostgreSQL. Four analysts kept up to four runs going on 100,000 claims, for 12 minutes. Of the 462 runs, 364 finished,
-39 were cancelled, and 59 failed as they should, being `overflowing.yaml`. The record has 51,126 `status` commands,
-16,097 `state`, 7,619 `results`, 156,879 versions given to followers and 1,333 changes of the queue.
+PostgreSQL. Four analysts kept up to four runs going on 100,000 claims, for 12 minutes. Both rounds of 103 had the same faults,
+timetable and seeds, and each was run once. Of the last round's 366 runs, 290 finished, 28 were cancelled, and 48 failed as they
+should, being `overflowing.yaml`. Its record has 47,278 `status` commands, 14,954 `state`, 7,426 `results`,
+124,826 versions given to followers and 1,237 changes of the queue.
 Every output was compared, bit for bit, with a run without failures, which was itself compared with DuckDB's.
+
+The last round got through a fifth fewer runs in about the same time. The machines were not the same ones, and the cause
+was not looked for. The five long faults were not repeated, so the mends of findings 1 and 2 have been tried on one host only.
 
 ## What is promised, and what checks it
 
@@ -34,7 +39,7 @@ catches a forged history.
 | Without two machines or a quorum, nothing is saved and the reason is given | `an_outage_saves_nothing_and_says_why`, in three outages of 14 s |
 | A run goes on with no operator; a full or slow disk costs time only | `a_run_goes_on_by_itself`, `a_submitted_run_ends_well` |
 | An error in iteration `i` releases exactly the versions before it, and names the step | `a_submitted_run_ends_well`, on `overflowing.yaml` |
-| A submission is durable, and the same id starts no second run | `a_submitted_run_is_never_forgotten`; `status` listed 462 runs, each once |
+| A submission is durable, and the same id starts no second run | `a_submitted_run_is_never_forgotten`; `status` listed 462 and 366 runs, each once |
 | `pause` and `cancel` act at a saved version, and are not forgotten | `an_end_is_final_and_a_pause_holds`, `an_answered_order_is_kept` |
 | PostgreSQL gets each saved version whole, once and in order | `the_queue_gets_each_version_whole_and_once` |
 | A command that fails says why, and none hangs | `commands_fail_with_a_message` |
@@ -48,73 +53,79 @@ What this record cannot show:
   48 or more workers, TLS, S3, and clocks that jump.
 - The logs of the three machines that were replaced were lost with them.
 
-## Faults by kind, on 16 machines
+## Faults by kind, on 16 machines, at 8ea9642
 
 A fault lasts 3 or 4 s, three outages 14 s, and a replacement about a minute. The next comes 1.5 to 2 s later, or 7 to 8 s
 after an outage. The time is the longest that any run's clients waited for a newer version, of the waits that the fault
 began. After an outage it counts from the outage's end. The last column counts faults in which such a wait outlasted the
 fault: there the time does not show that Baton could have gone on with the fault in place. Runs that a user paused are
-left out. A fault on one worker need not hit every run's lead.
+left out, and so one fault met no run and has no time. A fault on one worker need not hit every run's lead.
 
 | fault | count | next saved version: median | worst | not before the fault was over |
 | --- | --- | --- | --- | --- |
-| crash: PostgreSQL | 1 | 0.24 s | 0.24 s | 0 |
-| damaged disk: 1 catalog member | 2 | 1.53 s | 1.69 s | 0 |
-| damaged disk: 1 worker | 3 | 0.19 s | 0.20 s | 0 |
-| drain: 1 worker | 2 | 0.81 s | 1.43 s | 1 |
-| empty disk: 1 catalog member | 2 | 0.19 s | 0.21 s | 0 |
-| empty disk: 1 worker | 4 | 0.19 s | 0.22 s | 0 |
-| empty disk: 3 catalog members (outage) | 1 | 4.96 s | 4.96 s | 0 |
-| full disk: 1 catalog member | 2 | 0.19 s | 0.20 s | 0 |
-| full disk: 1 worker | 3 | 0.13 s | 0.28 s | 0 |
-| kill, one after another: 3 workers | 3 | 0.18 s | 0.74 s | 0 |
-| kill: 1 catalog member | 3 | 0.14 s | 1.88 s | 0 |
-| kill: 1 worker | 6 | 0.23 s | 1.16 s | 0 |
-| kill: 2 catalog members (outage) | 1 | 0.87 s | 0.87 s | 0 |
-| kill: 3 workers | 2 | 0.37 s | 0.61 s | 0 |
-| lossy network: 1 catalog member | 1 | 0.13 s | 0.13 s | 0 |
-| lossy network: 1 worker | 1 | 1.92 s | 1.92 s | 0 |
-| machine destroyed and replaced: 1 catalog member | 1 | 0.12 s | 0.12 s | 0 |
-| machine destroyed and replaced: 1 worker | 2 | 2.35 s | 2.96 s | 0 |
-| old disk: 1 catalog member | 2 | 0.96 s | 1.72 s | 0 |
-| old disk: 1 worker | 4 | 0.26 s | 1.26 s | 0 |
-| old disk: 3 catalog members (outage) | 1 | 1.59 s | 1.59 s | 0 |
-| partition, one way: 2 workers from each other | 1 | 1.90 s | 1.90 s | 0 |
-| partition, one way: a catalog member from the others | 1 | 0.16 s | 0.16 s | 0 |
-| partition, one way: a worker from all | 2 | 1.50 s | 1.50 s | 0 |
-| partition, one way: a worker from the catalog | 1 | 0.16 s | 0.16 s | 0 |
-| partition, one way: all from a catalog member | 1 | 1.33 s | 1.33 s | 0 |
-| partition, one way: all from a worker | 2 | 2.27 s | 2.84 s | 0 |
-| partition, one way: half the workers from the rest | 1 | 3.56 s | 3.56 s | 1 |
+| crash: PostgreSQL | 1 | 0.22 s | 0.22 s | 0 |
+| damaged disk: 1 catalog member | 2 | 0.80 s | 1.46 s | 0 |
+| damaged disk: 1 worker | 3 | 0.21 s | 0.25 s | 0 |
+| drain: 1 worker | 2 | 1.46 s | 1.65 s | 0 |
+| empty disk: 1 catalog member | 2 | 0.14 s | 0.14 s | 0 |
+| empty disk: 1 worker | 4 | 0.28 s | 0.42 s | 0 |
+| empty disk: 3 catalog members (outage) | 1 | 5.69 s | 5.69 s | 0 |
+| full disk: 1 catalog member | 2 | 0.12 s | 0.12 s | 0 |
+| full disk: 1 worker | 3 | 0.19 s | 0.21 s | 0 |
+| kill, one after another: 3 workers | 3 | 0.26 s | 0.65 s | 0 |
+| kill: 1 catalog member | 3 | 0.20 s | 1.92 s | 0 |
+| kill: 1 worker | 6 | 0.29 s | 0.34 s | 0 |
+| kill: 2 catalog members (outage) | 1 | 1.16 s | 1.16 s | 0 |
+| kill: 3 workers | 2 | 0.43 s | 0.53 s | 0 |
+| lossy network: 1 catalog member | 1 | 0.18 s | 0.18 s | 0 |
+| lossy network: 1 worker | 1 | 0.52 s | 0.52 s | 0 |
+| machine destroyed and replaced: 1 catalog member | 1 | 0.19 s | 0.19 s | 0 |
+| machine destroyed and replaced: 1 worker | 2 | 1.80 s | 1.92 s | 0 |
+| old disk: 1 catalog member | 2 | 0.77 s | 1.34 s | 0 |
+| old disk: 1 worker | 4 | 0.34 s | 1.96 s | 0 |
+| old disk: 3 catalog members (outage) | 1 | 2.47 s | 2.47 s | 0 |
+| partition, one way: 2 workers from each other | 1 | 2.04 s | 2.04 s | 0 |
+| partition, one way: a catalog member from the others | 1 | 0.29 s | 0.29 s | 0 |
+| partition, one way: a worker from all | 2 | 1.56 s | 1.84 s | 0 |
+| partition, one way: a worker from the catalog | 1 | 0.13 s | 0.13 s | 0 |
+| partition, one way: all from a catalog member | 1 | 0.22 s | 0.22 s | 0 |
+| partition, one way: all from a worker | 2 | 1.86 s | 1.99 s | 0 |
+| partition, one way: half the workers from the rest | 1 | 4.61 s | 4.61 s | 1 |
 | partition, one way: the catalog from the workers (outage) | 1 | 0.34 s | 0.34 s | 0 |
-| partition: 2 workers from each other | 1 | 3.27 s | 3.27 s | 0 |
-| partition: 5 workers and a member from the rest | 2 | 2.28 s | 2.56 s | 0 |
-| partition: a catalog member from all | 2 | 0.89 s | 1.67 s | 0 |
-| partition: a catalog member from the others | 1 | 0.18 s | 0.18 s | 0 |
-| partition: a worker from all | 3 | 1.46 s | 1.61 s | 0 |
-| partition: a worker from the catalog | 1 | 0.13 s | 0.13 s | 0 |
-| partition: every catalog member from the others (outage) | 1 | 0.39 s | 0.39 s | 0 |
-| partition: every worker from the others (outage) | 1 | 0.34 s | 0.34 s | 0 |
-| partition: half the workers from the rest | 1 | 3.18 s | 3.18 s | 1 |
-| pause and back up: 10 workers and 3 catalog members (outage) | 1 | 0.35 s | 0.35 s | 0 |
-| pause: 1 catalog member | 3 | 0.26 s | 1.49 s | 0 |
-| pause: 1 worker | 6 | 2.13 s | 2.76 s | 0 |
-| pause: 2 catalog members (outage) | 1 | 1.49 s | 1.49 s | 0 |
-| power loss: 1 catalog member | 3 | 1.15 s | 1.27 s | 0 |
-| power loss: 1 worker | 7 | 0.71 s | 1.01 s | 0 |
-| power loss: every machine (outage) | 2 | 2.44 s | 2.68 s | 0 |
-| power loss: every machine, and 2 come back empty (outage) | 1 | 1.88 s | 1.88 s | 0 |
-| power loss: every worker (outage) | 1 | 0.44 s | 0.44 s | 0 |
-| power loss: the catalog (outage) | 1 | 1.63 s | 1.63 s | 0 |
-| restart at once: 1 worker | 3 | 0.23 s | 0.33 s | 0 |
+| partition: 2 workers from each other | 1 | 1.59 s | 1.59 s | 0 |
+| partition: 5 workers and a member from the rest | 2 | 2.55 s | 3.42 s | 0 |
+| partition: a catalog member from all | 2 | 0.20 s | 0.23 s | 0 |
+| partition: a catalog member from the others | 1 | 0.23 s | 0.23 s | 0 |
+| partition: a worker from all | 3 | 1.75 s | 1.99 s | 0 |
+| partition: a worker from the catalog | 1 | 0.39 s | 0.39 s | 0 |
+| partition: every catalog member from the others (outage) | 1 | 0.91 s | 0.91 s | 0 |
+| partition: every worker from the others (outage) | 1 | 0.57 s | 0.57 s | 0 |
+| partition: half the workers from the rest | 1 | 1.87 s | 1.87 s | 0 |
+| pause and back up: 10 workers and 3 catalog members (outage) | 1 | 0.28 s | 0.28 s | 0 |
+| pause: 1 catalog member | 3 | 1.46 s | 1.91 s | 0 |
+| pause: 1 worker | 6 | 1.79 s | 2.46 s | 2 |
+| pause: 2 catalog members (outage) | 1 | 0.18 s | 0.18 s | 0 |
+| power loss: 1 catalog member | 3 | 1.03 s | 1.47 s | 0 |
+| power loss: 1 worker | 7 | 0.74 s | 0.85 s | 0 |
+| power loss: every machine (outage) | 2 | 3.23 s | 3.25 s | 0 |
+| power loss: every machine, and 2 come back empty (outage) | 1 | 2.52 s | 2.52 s | 0 |
+| power loss: every worker (outage) | 1 | 0.94 s | 0.94 s | 0 |
+| power loss: the catalog (outage) | 1 | 1.64 s | 1.64 s | 0 |
+| restart at once: 1 worker | 3 | 0.34 s | 0.45 s | 0 |
 | slow disk: 1 catalog member | 1 | 0.20 s | 0.20 s | 0 |
-| slow disk: 1 worker | 2 | 0.91 s | 1.67 s | 0 |
-| slow disk: every worker | 1 | 0.62 s | 0.62 s | 0 |
-| all | 103 | 0.61 s | 4.96 s | 3 |
+| slow disk: 1 worker | 2 | 0.15 s | 0.17 s | 0 |
+| slow disk: every worker | 1 | 0.37 s | 0.37 s | 0 |
+| all | 103 | 0.48 s | 5.69 s | 3 |
+
+At 8627e5e the last row was 0.61 s, 4.96 s and 3, and the worst fault was the same. No pause of a worker held a run up for
+its whole length then; now two of six did.
+
+By the epochs that `status` gave, none of the 15 power losses cost a run more than two, and only one more than one.
+The most that any run had was 12, over 49 s of faults.
 
 ## Findings
 
-Faults of 4 s can end before they show anything, so five were repeated for 20 to 25 s each. No promise was broken, but:
+Faults of 4 s can end before they show anything, so at 8627e5e five were repeated for 20 to 25 s each. No promise was broken, but:
 
 1. **A follower can stall for as long as a partition lasts.** Half the workers were cut from the other half, and the client
    could reach all. A follower that had begun on the side without copies got nothing for 26 s, while the run saved its
