@@ -167,6 +167,13 @@ paths:
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Why"}}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/whereabouts:
+    get:
+      operationId: whereabouts
+      summary: "Where every worker is. None of them is called, so this is cheap in a fleet of any size."
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Whereabouts"}}}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/workers:
     get:
       operationId: workers
@@ -287,6 +294,12 @@ components:
         table: {type: string}
         version: {type: integer, description: "The newest that PostgreSQL was seen to have, or 0."}
         reason: {type: [string, "null"], description: Why delivery waits.}
+    Whereabouts:
+      type: object
+      required: [host, address]
+      properties:
+        host: {type: string}
+        address: {type: string}
     WorkerStatus:
       type: object
       required: [name, machine, host, address, up, reason, draining, drained]

@@ -16,7 +16,9 @@ use axum::{
 use baton_protocol::{
     Version, codec,
     explanation::Explanation,
-    view::{API_HEADER, API_VERSION, Control, Page, Read, Refusal, Revoke, RunStatus, Submit, WorkerStatus},
+    view::{
+        API_HEADER, API_VERSION, Control, Page, Read, Refusal, Revoke, RunStatus, Submit, Whereabouts, WorkerStatus,
+    },
 };
 use baton_worker::{Terms, Worker};
 use serde::Deserialize;
@@ -47,6 +49,7 @@ pub fn router(worker: Worker, audience: Audience) -> Router {
         .route("/v1/runs/{id}/explain", get(explain))
         .route("/v1/runs/{id}/page", get(page))
         .route("/v1/runs/{id}/{control}", post(control))
+        .route("/v1/whereabouts", get(whereabouts))
         .route("/v1/workers", get(workers))
         .route("/v1/workers/{name}/drain", post(drain))
         .route("/v1/whoami", get(whoami))
@@ -149,6 +152,10 @@ async fn delete(
 ) -> Answer<Json<()>> {
     let DeleteQuery { orders, force } = query?.0;
     Ok(Json(worker.delete(&id, OrderQuery { orders }.terms(&caller), force).await?))
+}
+
+async fn whereabouts(State(worker): State<Worker>) -> Answer<Json<Vec<Whereabouts>>> {
+    Ok(Json(worker.whereabouts().await?))
 }
 
 async fn workers(State(worker): State<Worker>) -> Answer<Json<Vec<WorkerStatus>>> {

@@ -6,7 +6,7 @@ use baton_protocol::{
     Version,
     explanation::Explanation,
     review::Why,
-    view::{Control, Page, Read, Refusal, Revoke, RunStatus, Submit, WorkerStatus},
+    view::{Control, Page, Read, Refusal, Revoke, RunStatus, Submit, Whereabouts, WorkerStatus},
 };
 use parking_lot::Mutex;
 use reqwest::Method;
@@ -103,6 +103,11 @@ impl Client {
         self.call(Request::new(Method::GET, &["v1", "workers"])).await
     }
 
+    /// Where every worker is. None of them is called.
+    pub async fn whereabouts(&self) -> Result<Vec<Whereabouts>, Error> {
+        self.call(Request::new(Method::GET, &["v1", "whereabouts"])).await
+    }
+
     /// Pauses, resumes or cancels a run.
     pub async fn control(&self, id: &str, control: Control) -> Result<RunStatus, Error> {
         let verb = match control {
@@ -154,7 +159,7 @@ impl Client {
             return;
         }
         loop {
-            let workers = self.workers().await.unwrap_or_default();
+            let workers = self.whereabouts().await.unwrap_or_default();
             let pause = Duration::from_secs(if workers.is_empty() { 1 } else { 30 });
             self.nodes.lock().learn(workers.into_iter().map(|worker| worker.address));
             sleep(pause).await;

@@ -35,6 +35,8 @@ pub struct RunRecord {
     pub lead: Option<Lead>,
     /// The workers of the newest epoch.
     pub workers: Vec<String>,
+    /// Set if it was admitted to a crowded fleet: so many workers are all that it may have.
+    pub lean_width: Option<usize>,
     /// Where its shards are.
     pub layout: Layout,
     /// What is saved.
@@ -101,6 +103,7 @@ impl RunRecord {
             epoch: 0,
             lead: None,
             workers: Vec::new(),
+            lean_width: None,
             layout: Layout::default(),
             saved: None,
             held: false,

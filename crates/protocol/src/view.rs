@@ -99,6 +99,15 @@ pub struct RunStatus {
     pub unconfirmed: bool,
 }
 
+/// Where a worker is, whether it is up or not.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Whereabouts {
+    /// The host that it really runs on.
+    pub host: String,
+    /// Where it listens.
+    pub address: String,
+}
+
 /// A worker, as `baton status` shows it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkerStatus {

@@ -96,7 +96,7 @@ fn facts(input: &Snapshot) -> InputFacts {
 
 impl Submission {
     /// Pins the inputs and checks the workflow. This reads files.
-    pub fn new(request: &Submit, tuning: &Tuning, nonce: u64) -> Result<(Self, Arc<Graph>), Refusal> {
+    pub fn new(request: &Submit, tuning: &Tuning, table_bytes: u64, nonce: u64) -> Result<(Self, Arc<Graph>), Refusal> {
         let (definition, inputs) = Definition::pin(&request.workflow, &request.data)?;
         let graph = definition.compile().map_err(Refusal::Mistakes)?;
         let empty = |name: &str, schema: &SchemaRef| NamedTable {
@@ -110,8 +110,8 @@ impl Submission {
         };
         // A stream's rows are decoded anew in each iteration, which is far more work than a pass over prepared ones.
         let rows = graph.inputs.iter().map(|input| input.rows * if input.is_stream { 8 } else { 1 }).sum();
-        let demand = admission::demand(request, &graph, rows, tuning);
         let footprint_bytes = baton_plan::footprint_bytes(&graph);
+        let demand = admission::demand(request, &graph, rows, footprint_bytes, table_bytes, tuning);
         Ok((Self { definition, inputs, rows, demand, footprint_bytes, columns, nonce }, graph))
     }
 }

@@ -115,7 +115,9 @@ impl Job<'_> {
         let client = Client::new(cluster, Duration::from_secs(DEFAULT_TIMEOUT_S))?;
         let id = &self.submission.id;
         let asker = client.clone();
-        let hosts = tokio::spawn(async move { note_if_on_one_host(&asker.workers().await.unwrap_or_default()) });
+        let hosts = tokio::spawn(async move {
+            note_if_on_one_host(asker.whereabouts().await.into_iter().flatten().map(|worker| worker.host))
+        });
         let follow = async {
             let began = Instant::now();
             submit::send(&client, self.source, &self.submission, self.format).await?;

@@ -47,14 +47,14 @@ pub async fn status(args: Args, format: Format) -> Result<()> {
         // Shorter names first, so that worker-2 comes before worker-10.
         workers.sort_by_key(|worker| (worker.name.len(), worker.name.clone()));
         format.list(&workers, list_workers(&workers));
-        note_if_on_one_host(&workers);
+        note_if_on_one_host(workers.into_iter().map(|worker| worker.host));
     }
     Ok(())
 }
 
 /// Machine labels are only labels, so a user should know when they stand for one computer.
-pub fn note_if_on_one_host(workers: &[WorkerStatus]) {
-    if workers.first().is_some_and(|first| workers.iter().all(|worker| worker.host == first.host)) {
+pub fn note_if_on_one_host(mut hosts: impl Iterator<Item = String>) {
+    if hosts.next().is_some_and(|first| hosts.all(|host| host == first)) {
         show::note(ONE_HOST);
     }
 }

@@ -8,6 +8,7 @@
 
 mod floor;
 mod queue;
+mod teams;
 #[cfg(test)]
 mod tests;
 mod usher;
@@ -16,7 +17,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::{floor::affinity, usher::Usher};
+pub use self::{teams::Lineup, usher::Usher};
 use crate::{Digest, Epoch, checkpoint::RunKey};
 
 /// Applicants and leads repeat themselves at least this often.
@@ -35,6 +36,17 @@ pub struct Demand {
     pub bytes: u64,
     /// How many workers it would like.
     pub workers: usize,
+    /// How many it makes do with in a crowded fleet. On fewer it takes longer, but far less of the fleet's time.
+    pub lean_workers: usize,
+}
+
+/// The workers that a run is given.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Team {
+    /// Their names, in order.
+    pub workers: Vec<String>,
+    /// Whether they are fewer than it would like because the fleet is crowded, so that it must not look for more.
+    pub is_lean: bool,
 }
 
 /// Asks for a seat, or to keep one.
@@ -59,8 +71,8 @@ pub enum Standing {
     Waiting(Duration),
     /// It runs on these workers, whatever any usher has said: recovery does not queue.
     Running {
-        /// Their names, in order.
-        crew: Vec<String>,
+        /// See there.
+        team: Team,
         /// Whether its tables are made.
         is_prepared: bool,
     },
@@ -73,8 +85,8 @@ pub enum Verdict {
     Wait,
     /// Begin.
     Go {
-        /// The names of its team, in order.
-        crew: Vec<String>,
+        /// See there.
+        team: Team,
         /// The one of them that should lead.
         lead: String,
     },
@@ -82,7 +94,7 @@ pub enum Verdict {
     Stay {
         /// So many runs have a seat.
         seated: usize,
-        /// It has had its turn, and another run needs its memory: it should go back to the queue.
+        /// It has had its turn, and another run needs its memory, or it could be wider: it should go back to the queue.
         must_yield: bool,
     },
 }

@@ -50,7 +50,7 @@ impl Hall {
     /// The analyst is the id's first letter.
     fn submit(&mut self, id: &str, data: u128, mib_each: u64, workers: usize) {
         let (data, bytes) = (Digest(data), mib_each * MIB * workers as u64);
-        let demand = Demand { analyst: id[..1].into(), data, tables: data, bytes, workers };
+        let demand = Demand { analyst: id[..1].into(), data, tables: data, bytes, workers, lean_workers: workers };
         let (run, standing) = (RunKey { id: id.into(), generation: 1 }, Standing::Waiting(Duration::ZERO));
         self.runs.insert(id.into(), (Application { run, epoch: 1, from: "w000".into(), demand, standing }, self.now));
         self.step(Duration::from_millis(1));
@@ -93,7 +93,7 @@ impl Hall {
         self.usher.admit(self.now, &self.members, &self.absent);
         for (application, since) in self.runs.values_mut() {
             match self.usher.verdict(application) {
-                Verdict::Go { crew, .. } => application.standing = Standing::Running { crew, is_prepared: false },
+                Verdict::Go { team, .. } => application.standing = Standing::Running { team, is_prepared: false },
                 Verdict::Stay { must_yield: true, .. } => {
                     (application.standing, *since) = (Standing::Waiting(Duration::ZERO), self.now);
                     application.epoch += 1;
@@ -105,7 +105,7 @@ impl Hall {
     }
 
     fn crew(&self, id: &str) -> Option<Vec<String>> {
-        if let Standing::Running { crew, .. } = &self.runs[id].0.standing { Some(crew.clone()) } else { None }
+        if let Standing::Running { team, .. } = &self.runs[id].0.standing { Some(team.workers.clone()) } else { None }
     }
 
     fn running(&self) -> String {

@@ -1,12 +1,12 @@
 //! The usher's state: who has a seat, and who waits. Time is an argument, counted from any moment.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
 use super::{
-    Application, Demand, Place, Policy, RENEWAL_GAP, Standing, Verdict,
+    Application, Demand, Place, Policy, RENEWAL_GAP, Standing, Team, Verdict,
     floor::{Choice, Floor, Lack, bytes_each, tables_on},
     queue::{Obstacle, in_turn},
 };
@@ -20,7 +20,9 @@ const HUSH: Duration = RENEWAL_GAP.saturating_add(Duration::from_millis(200));
 const WORTH_PREPARING: u32 = 4;
 /// A run yields only once it has saved something. One that has not, after so many turns, is no longer waited for.
 const TURNS_TO_OVERSTAY: u32 = 10;
-const MAX_PREPARED: usize = 1024;
+const MAX_PREPARED: usize = 4096;
+/// The fleet is crowded if the large runs, seated or not, would like each worker more than so many times over.
+const CROWDED: usize = 2;
 
 /// See [the module](super).
 #[derive(Debug)]
@@ -29,8 +31,8 @@ pub struct Usher {
     runs: BTreeMap<RunKey, Run>,
     /// When each analyst who has a run here last had a small or a large one seated.
     served: BTreeMap<(bool, String), Duration>,
-    /// Tables that a crew has made, and probably still has; the newest first.
-    prepared: VecDeque<Digest>,
+    /// Tables that a crew has made, and probably still has; and when they were last in use.
+    prepared: BTreeMap<Digest, Duration>,
     /// When it last went from having no runs to having one.
     woke_at: Duration,
     hushed_until: Duration,
@@ -54,7 +56,7 @@ enum State {
 
 #[derive(Debug)]
 struct Seat {
-    crew: Vec<String>,
+    team: Team,
     lead: String,
     tables: Digest,
     since: Duration,
@@ -88,14 +90,14 @@ impl Usher {
             (Standing::Waiting(waited), _) => {
                 (State::Waiting { arrived: now.saturating_sub(waited), place: None }, true)
             }
-            (Standing::Running { crew, is_prepared }, known) => {
+            (Standing::Running { team, is_prepared }, known) => {
                 let old = if let Some((_, State::Seated(seat))) = known { Some(seat) } else { None };
-                let mut seat = Seat::new(now, &demand, crew, from.clone());
+                let mut seat = Seat::new(now, &demand, team, from.clone());
                 if let Some(old) = old {
                     (seat.since, seat.prepared_at, seat.must_yield) = (old.since, old.prepared_at, old.must_yield);
                 }
                 seat.prepared_at = seat.prepared_at.or(is_prepared.then_some(now));
-                let is_news = is_prepared && self.note_prepared(seat.tables);
+                let is_news = is_prepared && self.note_prepared(now, seat.tables);
                 (State::Seated(seat), is_news)
             }
         };
@@ -123,8 +125,11 @@ impl Usher {
 
     /// Seats every run that can begin. `members` are by name.
     pub fn admit(&mut self, now: Duration, members: &[Member], absent: &BTreeSet<String>) {
-        self.admit_size(now, true, Floor::new(members, absent, self.policy.small_slots, 1));
         self.admit_size(now, false, Floor::new(members, absent, self.policy.large_slots, 3));
+        let mut floor = Floor::new(members, absent, self.policy.small_slots, 1);
+        let large = self.runs.values().filter(|run| run.demand.bytes > self.policy.small_bytes);
+        large.filter_map(Run::seat).for_each(|seat| floor.note_large(&seat.team.workers));
+        self.admit_size(now, true, floor);
     }
 
     /// What to tell whoever has applied for this epoch.
@@ -132,7 +137,7 @@ impl Usher {
         let seat = self.runs.get(&application.run).filter(|run| run.epoch == application.epoch).and_then(Run::seat);
         match (&application.standing, seat) {
             (Standing::Waiting(_), None) => Verdict::Wait,
-            (Standing::Waiting(_), Some(seat)) => Verdict::Go { crew: seat.crew.clone(), lead: seat.lead.clone() },
+            (Standing::Waiting(_), Some(seat)) => Verdict::Go { team: seat.team.clone(), lead: seat.lead.clone() },
             (Standing::Running { .. }, _) => Verdict::Stay {
                 seated: self.runs.values().filter_map(Run::seat).count(),
                 must_yield: seat.is_some_and(|seat| seat.must_yield),
@@ -152,7 +157,7 @@ impl Usher {
 
     /// The workers of the run's seat that are not in `crew`, which is in order.
     pub fn dropped_from(&self, run: &RunKey, crew: &[String]) -> Vec<String> {
-        let seated = self.runs.get(run).and_then(Run::seat).into_iter().flat_map(|seat| &seat.crew);
+        let seated = self.runs.get(run).and_then(Run::seat).into_iter().flat_map(|seat| &seat.team.workers);
         seated.filter(|name| crew.binary_search(name).is_err()).cloned().collect()
     }
 
@@ -166,11 +171,16 @@ impl Usher {
     fn admit_size(&mut self, now: Duration, is_small: bool, mut floor: Floor) {
         let Policy { small_bytes, turn, .. } = self.policy;
         let is_of_size = |run: &Run| (run.demand.bytes <= small_bytes) == is_small;
+        let available = floor.available();
+        let wanted: usize =
+            self.runs.values().filter(|run| is_of_size(run)).map(|run| run.demand.workers.min(available)).sum();
+        let is_crowded = !is_small && wanted > CROWDED * available;
         for run in self.runs.values_mut().filter(|run| is_of_size(run)) {
             if let State::Seated(seat) = &mut run.state {
-                seat.must_yield = false;
+                // It comes back at its full width.
+                seat.must_yield = seat.team.is_lean && wanted <= available && seat.has_had_its_turn(now, turn);
                 if seat.prepared_at.is_some() || now < seat.since + TURNS_TO_OVERSTAY * turn {
-                    floor.seat(&run.demand, &seat.crew, now < seat.since + turn);
+                    floor.seat(&run.demand, &seat.team.workers, now < seat.since + turn);
                 }
             }
         }
@@ -182,21 +192,26 @@ impl Usher {
         for key in order {
             let run = &self.runs[&key];
             let (demand, arrived) = (run.demand.clone(), run.arrived().expect("it waits"));
-            let Choice { crew, lack } = floor.choose(&demand, |tables| self.prepared.contains(&tables));
+            let Choice { team, lack } =
+                floor.choose(&demand, is_crowded, is_small, |tables| self.prepared.contains_key(&tables));
+            let crew = &team.workers;
             let obstacle = match lack {
                 _ if now < self.hushed_until => Some(Obstacle::NewUsher),
                 Some(Lack::Slots) => Some(Obstacle::Slots),
                 Some(Lack::Memory) => {
                     Some(Obstacle::Memory { bytes_each: bytes_each(&demand, crew.len(), false), workers: crew.len() })
                 }
-                None => self.preparer(now, tables_on(&demand, &crew)).map(Obstacle::Preparing),
+                None => self.preparer(now, tables_on(&demand, crew)).map(Obstacle::Preparing),
             };
             // One that only waits for the tables keeps its room, or all that want them would choose this one team.
             let may_reserve = lack == Some(Lack::Memory) || !floor.has_a_slot(&demand.analyst);
-            if lack.is_none() || (may_reserve && !std::mem::replace(&mut has_reserved, true)) {
-                floor.seat(&demand, &crew, true);
+            if lack.is_none()
+                || (may_reserve
+                    && (!std::mem::replace(&mut has_reserved, true) || (team.is_lean && now >= arrived + turn)))
+            {
+                floor.seat(&demand, crew, true);
                 if lack == Some(Lack::Memory) && now >= arrived + turn {
-                    self.ask_to_yield(now, &crew, is_of_size);
+                    self.ask_to_yield(now, crew, is_of_size);
                 }
             }
             let state = match obstacle {
@@ -206,8 +221,8 @@ impl Usher {
                 }
                 None => {
                     self.served.insert((is_small, demand.analyst.clone()), now);
-                    let lead = self.lead_for(&crew, &self.runs[&key].from);
-                    State::Seated(Seat::new(now, &demand, crew, lead))
+                    let lead = self.lead_for(crew, &self.runs[&key].from);
+                    State::Seated(Seat::new(now, &demand, team, lead))
                 }
             };
             self.runs.get_mut(&key).expect("it waits").state = state;
@@ -219,7 +234,7 @@ impl Usher {
         let prepares =
             |seat: &Seat| seat.tables == tables && seat.prepared_at.is_none() && now < seat.since + self.policy.turn;
         let (key, _) = self.runs.iter().find(|(_, run)| run.seat().is_some_and(prepares))?;
-        (!self.prepared.contains(&tables)).then(|| key.id.clone())
+        (!self.prepared.contains_key(&tables)).then(|| key.id.clone())
     }
 
     /// Picks the run that has sat longest on any of these workers, if it has had its turn.
@@ -230,8 +245,7 @@ impl Usher {
             State::Waiting { .. } => None,
         });
         let in_the_way = seats.filter(|seat| {
-            seat.prepared_at.is_some_and(|at| now >= at + turn.max(WORTH_PREPARING * (at - seat.since)))
-                && seat.crew.iter().any(|name| crew.binary_search(name).is_ok())
+            seat.has_had_its_turn(now, turn) && seat.team.workers.iter().any(|name| crew.binary_search(name).is_ok())
         });
         if let Some(seat) = in_the_way.min_by_key(|seat| seat.since) {
             seat.must_yield = true;
@@ -246,11 +260,12 @@ impl Usher {
     }
 
     /// Gives whether that is news.
-    fn note_prepared(&mut self, tables: Digest) -> bool {
-        let known = self.prepared.iter().position(|known| *known == tables);
-        self.prepared.remove(known.unwrap_or(MAX_PREPARED - 1));
-        self.prepared.push_front(tables);
-        known.is_none()
+    fn note_prepared(&mut self, now: Duration, tables: Digest) -> bool {
+        if self.prepared.len() == MAX_PREPARED {
+            let oldest = self.prepared.iter().min_by_key(|(_, used)| **used).map(|(oldest, _)| *oldest);
+            self.prepared.remove(&oldest.expect("it is full"));
+        }
+        self.prepared.insert(tables, now).is_none()
     }
 }
 
@@ -265,7 +280,11 @@ impl Run {
 }
 
 impl Seat {
-    fn new(now: Duration, demand: &Demand, crew: Vec<String>, lead: String) -> Self {
-        Self { tables: tables_on(demand, &crew), crew, lead, since: now, prepared_at: None, must_yield: false }
+    fn new(now: Duration, demand: &Demand, team: Team, lead: String) -> Self {
+        Self { tables: tables_on(demand, &team.workers), team, lead, since: now, prepared_at: None, must_yield: false }
+    }
+
+    fn has_had_its_turn(&self, now: Duration, turn: Duration) -> bool {
+        self.prepared_at.is_some_and(|at| now >= at + turn.max(WORTH_PREPARING * (at - self.since)))
     }
 }

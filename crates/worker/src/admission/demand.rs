@@ -10,15 +10,31 @@ use crate::Tuning;
 /// A guess at the size of a prepared row.
 const ROW_BYTES: u64 = 48;
 
-/// Of a run that works on about so many rows at a time.
-pub(crate) fn demand(request: &Submit, graph: &Arc<Graph>, rows: u64, tuning: &Tuning) -> Demand {
+/// In a crowded fleet a run gets this part of its width.
+const LEAN_DIVISOR: usize = 6;
+
+/// Of a run that works on about so many rows at a time, among workers with so much memory for tables.
+pub(crate) fn demand(
+    request: &Submit,
+    graph: &Arc<Graph>,
+    rows: u64,
+    footprint_bytes: u64,
+    table_bytes: u64,
+    tuning: &Tuning,
+) -> Demand {
+    let bytes = rows.saturating_mul(ROW_BYTES);
+    let workers = request.workers.unwrap_or(width(rows / tuning.rows_per_worker)).max(DURABLE_COPIES);
+    // No run is made so lean that it spills, or has its workers' memory to itself.
+    let to_fit = bytes.max(footprint_bytes).div_ceil((table_bytes / 2).max(1)) as usize;
+    let lean_workers = request.workers.unwrap_or(to_fit.max(workers / LEAN_DIVISOR)).clamp(DURABLE_COPIES, workers);
     let largest = graph.inputs.iter().max_by_key(|input| input.rows);
     Demand {
         analyst: request.owner.clone(),
         data: Digest(largest.map_or(0, |input| input.fingerprint)),
         tables: prepared_tables(graph, tuning),
-        bytes: rows.saturating_mul(ROW_BYTES),
-        workers: request.workers.unwrap_or(width(rows / tuning.rows_per_worker)).max(DURABLE_COPIES),
+        bytes,
+        workers,
+        lean_workers,
     }
 }
 

@@ -60,8 +60,8 @@ impl Desk {
 
     /// A lead that does without a worker of its team has probably found it dead. A call makes it a suspect here too.
     fn inquire_after_absentees(&self, node: &Arc<Node>, application: &Application) {
-        let Standing::Running { crew, .. } = &application.standing else { return };
-        let absentees = self.usher.peek(|usher| usher.dropped_from(&application.run, crew));
+        let Standing::Running { team, .. } = &application.standing else { return };
+        let absentees = self.usher.peek(|usher| usher.dropped_from(&application.run, &team.workers));
         for member in node.fleet.known().iter().filter(|member| absentees.contains(&member.name)) {
             let (this, member) = (node.clone(), member.clone());
             node.host.spawn(async move { _ = this.fleet.is_available(&member).await });

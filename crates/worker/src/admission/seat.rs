@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use baton_catalog::Unavailable;
 use baton_protocol::{
     Epoch,
-    admission::{Application, Demand, RENEWAL_GAP, Standing, Verdict},
+    admission::{Application, Demand, RENEWAL_GAP, Standing, Team, Verdict},
     record::RunRecord,
     view::Phase,
 };
@@ -26,12 +26,12 @@ pub(crate) async fn queue_up(
     node: &Node,
     record: &RunRecord,
     demand: &Demand,
-) -> Result<Option<(Vec<String>, String)>, Unavailable> {
+) -> Result<Option<(Team, String)>, Unavailable> {
     let (arrived, epoch) = (Instant::now(), record.epoch + 1);
     loop {
         let asked = Instant::now();
         match apply(node, application(node, record, epoch, demand, Standing::Waiting(arrived.elapsed()))).await {
-            Some(Verdict::Go { crew, lead }) => return Ok(Some((crew, lead))),
+            Some(Verdict::Go { team, lead }) => return Ok(Some((team, lead))),
             _ if asked.elapsed() < RENEWAL_GAP => sleep(RETRY).await,
             _ => {}
         }
@@ -65,8 +65,8 @@ struct Lease {
 
 impl Seat {
     /// Keeps the seat for the epoch that `record` is about to be followed by.
-    pub fn keep(node: &Arc<Node>, record: &RunRecord, demand: &Demand, crew: Vec<String>) -> Self {
-        let standing = Standing::Running { crew, is_prepared: false };
+    pub fn keep(node: &Arc<Node>, record: &RunRecord, demand: &Demand, team: Team) -> Self {
+        let standing = Standing::Running { team, is_prepared: false };
         let application = application(node, record, record.epoch + 1, demand, standing);
         let lease = Arc::new(Shared::new(Lease { application, is_given_back: false, seated: 1, must_yield: false }));
         node.host.spawn(renew(node.clone(), lease.clone()));
@@ -74,10 +74,10 @@ impl Seat {
     }
 
     /// Goes on with this epoch and crew.
-    pub fn begin(&self, epoch: Epoch, crew: Vec<String>) {
+    pub fn begin(&self, epoch: Epoch, team: Team) {
         self.0.update(|lease| {
             lease.application.epoch = epoch;
-            lease.application.standing = Standing::Running { crew, is_prepared: false };
+            lease.application.standing = Standing::Running { team, is_prepared: false };
         });
     }
 

@@ -37,8 +37,10 @@ impl Worker {
 
         let workflow = request.workflow.clone();
         let (owner, tuning, nonce) = (request.owner.clone(), node.config.tuning, node.host.runtime.random());
-        let checked =
-            node.host.compute(admission::turn(&owner, &id), move || Submission::new(&request, &tuning, nonce));
+        let table_bytes = node.memory.table_bytes();
+        let checked = node
+            .host
+            .compute(admission::turn(&owner, &id), move || Submission::new(&request, &tuning, table_bytes, nonce));
         let (submission, graph) = checked.await?;
         let destinations = deliveries::destinations(node, &workflow).await?;
         let bytes = codec::encode(&submission);

@@ -2,7 +2,7 @@
 
 use baton_protocol::{
     copies::DURABLE_COPIES,
-    view::{Refusal, WorkerStatus},
+    view::{Refusal, Whereabouts, WorkerStatus},
 };
 use futures::future::join_all;
 
@@ -22,6 +22,12 @@ impl Worker {
     /// How many workers this one has heard of. It asks no one.
     pub fn members(&self) -> usize {
         self.0.fleet.known().len()
+    }
+
+    /// Where every worker is. Unlike [`Worker::workers`] it calls none of them, so every follower of a run may ask.
+    pub async fn whereabouts(&self) -> Result<Vec<Whereabouts>, Refusal> {
+        let members = self.0.fleet.refresh().await.map_err(unavailable)?;
+        Ok(members.iter().map(|it| Whereabouts { host: it.host.clone(), address: it.address.clone() }).collect())
     }
 
     /// Every worker, by name.

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use baton_protocol::{
     Rank,
-    admission::affinity,
+    admission::Lineup,
     copies::{DURABLE_COPIES, Member},
     rifts::outcasts,
 };
@@ -82,22 +82,17 @@ pub(super) struct Gathered {
 pub(super) async fn gather(
     node: &Node,
     team: &[String],
+    wanted: usize,
     submission: &Submission,
     strikes: &Strikes,
 ) -> Result<Gathered, String> {
     let fleet = &node.fleet;
     let members = fleet.refresh().await.unwrap_or_else(|_| fleet.known());
-    let mut others = Vec::from_iter(members.iter());
-    others.retain(|member| !member.draining && member.name != fleet.me.name);
     // The gaps in a team are filled as the usher fills them, so that later runs find this one's tables.
-    let place = |name: &String| affinity(submission.demand.data, name);
-    let first = team.iter().map(place).min().unwrap_or(0);
-    others.sort_by_cached_key(|member| {
-        (team.binary_search(&member.name).is_err(), place(&member.name).wrapping_sub(first))
-    });
+    let mut others = Vec::from_iter(Lineup::new(&members, submission.demand.data).around(team));
+    others.retain(|member| !member.draining && member.name != fleet.me.name);
 
     let mut crew = vec![fleet.me.clone()];
-    let wanted = submission.demand.workers;
     let (mut untried, mut reports) = (others.clone(), BTreeMap::new());
     let mut has_rift = !node.rifts.names().is_empty();
     untried.retain(|member| strikes.against(&member.name) < STRIKES_TO_SHUN);

@@ -210,9 +210,10 @@ impl Leading<'_> {
                     return Ok(());
                 }
             }
-            let may_grow = self.submission.demand.workers.min(node.fleet.known().len()) >= self.worth_growing_to;
+            let wanted = record.lean_width.unwrap_or(self.submission.demand.workers);
+            let may_grow = wanted.min(node.fleet.known().len()) >= self.worth_growing_to;
             if may_grow && lost.is_none() && began.elapsed() > MIN_AGE_TO_GROW {
-                let gathered = crew::gather(node, &record.workers, self.submission, strikes).await;
+                let gathered = crew::gather(node, &record.workers, wanted, self.submission, strikes).await;
                 if gathered.is_ok_and(|gathered| gathered.crew.len() >= self.worth_growing_to) {
                     return Ok(());
                 }

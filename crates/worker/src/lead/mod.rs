@@ -22,6 +22,7 @@ use std::{sync::Arc, time::Duration};
 use baton_catalog::Unavailable;
 use baton_protocol::{
     Epoch,
+    admission::Team,
     record::{Lead, RunRecord},
     view::Phase,
 };
@@ -66,8 +67,13 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch) -> Result<(), Unavai
             let Some(team) = &team else { return Ok(()) };
             seat = Some(Arc::new(Seat::keep(node, &record, &submission.demand, team.clone())));
         }
-        let _forbearance = node.fleet.leniency.bear_with(submission.demand.workers.min(node.fleet.known().len()));
-        let gathered = match crew::gather(node, team.as_ref().unwrap_or(&record.workers), &submission, &strikes).await {
+        let (names, lean_width) = match &team {
+            Some(Team { workers, is_lean }) => (workers, is_lean.then_some(workers.len())),
+            None => (&record.workers, record.lean_width),
+        };
+        let wanted = lean_width.unwrap_or(submission.demand.workers);
+        let _forbearance = node.fleet.leniency.bear_with(wanted.min(node.fleet.known().len()));
+        let gathered = match crew::gather(node, names, wanted, &submission, &strikes).await {
             Ok(gathered) => gathered,
             Err(reason) => return step_down(node, &entry, record, Some(reason)).await,
         };
@@ -76,6 +82,7 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch) -> Result<(), Unavai
         let (name, address) = (node.config.name.clone(), node.config.address.clone());
         let mut claimed = record.clone();
         claimed.claim(Lead { name, address, fence: node.host.runtime.random() }, crew::names(crew));
+        claimed.lean_width = lean_width;
         if !claimed.layout.suits(&claimed.workers) {
             claimed.layout = sharding::layout(node, &submission, crew);
         }
@@ -88,11 +95,11 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch) -> Result<(), Unavai
             _ => {}
         }
         let Some(entry) = node.registry.swap(&entry, claimed).await? else { continue };
-        let seat =
-            seat.get_or_insert_with(|| Arc::new(Seat::keep(node, &record, &submission.demand, crew::names(crew))));
+        let seated = Team { workers: crew::names(crew), is_lean: lean_width.is_some() };
+        let seat = seat.get_or_insert_with(|| Arc::new(Seat::keep(node, &record, &submission.demand, seated.clone())));
         let tenure = Tenure::new(node.clone(), entry, seat.clone());
         (epoch, team) = (tenure.epoch, None);
-        seat.begin(epoch, crew::names(crew));
+        seat.begin(epoch, seated);
         tracing::info!(run = id, epoch, workers = crew.len(), saved = record.saved_version(), "an epoch begins");
 
         let Outcome::Setback(reporter, cause) = epoch::run(&tenure, &submission, &gathered, &strikes).await else {

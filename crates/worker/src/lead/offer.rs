@@ -4,7 +4,11 @@
 use std::{sync::Arc, time::Duration};
 
 use baton_catalog::Unavailable;
-use baton_protocol::{Epoch, admission::Demand, record::RunRecord};
+use baton_protocol::{
+    Epoch,
+    admission::{Demand, Team},
+    record::RunRecord,
+};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -23,7 +27,7 @@ const TIME_TO_CLAIM: Duration = Duration::from_secs(2);
 pub(crate) struct Offer {
     /// The epoch in the run's record when it was admitted.
     pub epoch: Epoch,
-    pub team: Vec<String>,
+    pub team: Team,
 }
 
 /// Waits for the run's turn. Gives its team, if this worker is to lead it.
@@ -31,7 +35,7 @@ pub(super) async fn await_turn(
     node: &Arc<Node>,
     record: &RunRecord,
     demand: &Demand,
-) -> Result<Option<Vec<String>>, Unavailable> {
+) -> Result<Option<Team>, Unavailable> {
     let Some((team, lead)) = queue_up(node, record, demand).await? else { return Ok(None) };
     let (id, offer) = (record.run.id.clone(), Offer { epoch: record.epoch, team });
     let members = node.fleet.known();

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_catalog::Unavailable;
-use baton_protocol::{Epoch, record::RunRecord};
+use baton_protocol::{Epoch, admission::Team, record::RunRecord};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -50,7 +50,7 @@ impl Duties {
     }
 
     /// The team that this worker has been offered for the run, as its record was in `epoch`.
-    pub(super) fn take_offer(&self, id: &str, epoch: Epoch) -> Option<Vec<String>> {
+    pub(super) fn take_offer(&self, id: &str, epoch: Epoch) -> Option<Team> {
         let offer = self.0.lock().get_mut(id)?.offer.take()?;
         (offer.epoch == epoch).then_some(offer.team)
     }

@@ -1,0 +1,104 @@
+//! How the fleet is cut into teams.
+//!
+//! Each set of data puts the workers in an order of its own, which is cut into teams. So runs over the same data meet
+//! their prepared tables again, runs over other data land elsewhere, and data that many want at once gets more teams.
+//!
+//! Some workers are **express** workers, which are in no lean team. A wide run goes at the pace of its slowest worker,
+//! so each small run that came to one of them would hold up all the others, and be held up itself.
+
+use std::collections::BTreeSet;
+
+use crate::{Digest, copies::Member};
+
+/// One in so many workers is an express worker.
+const EXPRESS_ONE_IN: usize = 4;
+/// A smaller fleet cannot spare any.
+const EXPRESS_FROM_WORKERS: usize = 16;
+
+/// The fleet in the order of one set of data. Workers are given by their positions in `members`.
+pub struct Lineup<'a> {
+    /// By name.
+    members: &'a [Member],
+    places: Vec<u64>,
+}
+
+impl<'a> Lineup<'a> {
+    /// `members` are by name.
+    pub fn new(members: &'a [Member], data: Digest) -> Self {
+        let place = |member: &Member| {
+            let name = Digest::of(member.name.as_bytes()).0 as u64;
+            let product = u128::from(data.0 as u64 ^ name) * 0x9E37_79B9_7F4A_7C15;
+            (product >> 64) as u64 ^ product as u64
+        };
+        Self { members, places: members.iter().map(place).collect() }
+    }
+
+    /// All members: those with these names, and then the others, in the order in which they fill that team's gaps.
+    pub fn around(&self, team: &[String]) -> impl Iterator<Item = &'a Member> {
+        let position = |name: &String| self.members.binary_search_by(|member| member.name.cmp(name)).ok();
+        self.with_stand_ins(&team.iter().filter_map(position).collect()).into_iter().map(|worker| &self.members[worker])
+    }
+
+    /// Teams of so many workers, which between them have all the fleet.
+    pub(super) fn teams(&self, width: usize, is_available: impl Fn(usize) -> bool) -> Vec<Vec<usize>> {
+        self.cut(&self.order(), width, is_available)
+    }
+
+    /// Teams of at least so many and at most `most`, which share out the workers that are not express; or none.
+    pub(super) fn lean_teams(
+        &self,
+        least: usize,
+        most: usize,
+        is_available: impl Fn(usize) -> bool,
+    ) -> Vec<Vec<usize>> {
+        let mut order = self.order();
+        order.retain(|&worker| !self.is_express(worker));
+        let Some(width) = order.len().checked_div(order.len() / least) else { return Vec::new() };
+        // A last team that overlapped the first would be at the mercy of its runs.
+        order.truncate(order.len() / width * width);
+        self.cut(&order, width.min(most), is_available)
+    }
+
+    /// Each in the order of its names. The absent keep their positions, so that one death changes one team.
+    fn cut(&self, order: &[usize], width: usize, is_available: impl Fn(usize) -> bool) -> Vec<Vec<usize>> {
+        let width = width.min((0..self.members.len()).filter(|&worker| is_available(worker)).count());
+        let machine = |worker: usize| &self.members[worker].machine;
+        let is_on_one_machine = |team: &[usize]| team.iter().all(|&worker| machine(worker) == machine(team[0]));
+        let team = |first: usize| {
+            let mut team: Vec<_> = order.iter().copied().cycle().skip(first).take(width).collect();
+            if is_on_one_machine(&team) || !team.iter().all(|&worker| is_available(worker)) {
+                let mut available = self.with_stand_ins(&team.into_iter().collect()).into_iter();
+                team = available.by_ref().filter(|&worker| is_available(worker)).take(width).collect();
+                if is_on_one_machine(&team)
+                    && let Some(elsewhere) = available.find(|&it| is_available(it) && machine(it) != machine(team[0]))
+                {
+                    team[width - 1] = elsewhere;
+                }
+            }
+            team.sort_unstable();
+            team
+        };
+        if width == 0 { Vec::new() } else { (0..order.len()).step_by(width).map(team).collect() }
+    }
+
+    /// Express workers come first, so that they make teams with each other.
+    fn order(&self) -> Vec<usize> {
+        let mut order = Vec::from_iter(0..self.members.len());
+        order.sort_unstable_by_key(|&worker| (!self.is_express(worker), self.places[worker]));
+        order
+    }
+
+    /// Express workers stand in first, as any other would tie two lean teams together.
+    fn with_stand_ins(&self, team: &BTreeSet<usize>) -> Vec<usize> {
+        let first = team.iter().map(|&worker| self.places[worker]).min().unwrap_or(0);
+        let mut order = Vec::from_iter(0..self.members.len());
+        order.sort_by_cached_key(|&worker| {
+            (!team.contains(&worker), !self.is_express(worker), self.places[worker].wrapping_sub(first))
+        });
+        order
+    }
+
+    fn is_express(&self, worker: usize) -> bool {
+        self.members.len() >= EXPRESS_FROM_WORKERS && worker % EXPRESS_ONE_IN == EXPRESS_ONE_IN - 1
+    }
+}
