@@ -18,6 +18,7 @@ use crate::{
     message::{Message, Reply, Request},
     meter,
     node::Node,
+    plans,
     share::Share,
 };
 
@@ -60,6 +61,10 @@ impl Node {
                 self.alive()
             }
             Request::Refresh => yes_or_no(self.fleet.refresh().await.is_ok()),
+            Request::Expect(forecast) => {
+                plans::expect(&self, *forecast).await;
+                Reply::Yes
+            }
             Request::Start(start) => match Share::join(&self, *start, None).await {
                 Ok(share) => Reply::Started(share.start_row().await),
                 Err(cause) => Reply::Failed(cause),

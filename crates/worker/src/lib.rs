@@ -16,6 +16,7 @@ mod memory;
 mod message;
 mod meter;
 mod node;
+mod plans;
 mod share;
 mod shared;
 mod submission;

@@ -18,6 +18,7 @@ use crate::{
     lead::Duties,
     memory::Memory,
     meter::Meters,
+    plans::Plans,
     share::Share,
     shared::Shared,
 };
@@ -57,6 +58,7 @@ pub(crate) struct Node {
     pub registry: Registry,
     pub witness: Arc<Witness>,
     pub submissions: Submissions,
+    pub plans: Plans,
     pub shelf: Arc<Shelf>,
     pub store: Store,
     pub misses: Misses,
@@ -104,6 +106,7 @@ impl Worker {
                 registry: Registry::new(host.clone(), catalog.clone(), fleet.clone(), witness.clone()),
                 witness,
                 submissions: Submissions::new(catalog, store.clone()),
+                plans: Plans::default(),
                 memory,
                 desk: Desk::new(config.tuning.admission),
                 duties: Duties::default(),

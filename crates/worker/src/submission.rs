@@ -10,9 +10,10 @@ use baton_protocol::{
     view::{Mistake, NamedTable, Refusal, SavedVersion, Submit},
 };
 use baton_sql::{InputFacts, InputPath, Workflow};
+use futures::future::join;
 use serde::{Deserialize, Serialize};
 
-use crate::{Tuning, admission, ipc};
+use crate::{admission, ipc, node::Node, plans};
 
 /// Checks a workflow against the inputs under the data root, as a submission would.
 pub fn check(workflow: &str, data: &str) -> Result<Arc<Graph>, Refusal> {
@@ -80,6 +81,15 @@ impl Definition {
         Ok((Self { workflow: workflow.into(), data: data.into(), inputs }, pinned))
     }
 
+    pub fn workflow_bytes(&self) -> usize {
+        self.workflow.len()
+    }
+
+    /// In all inputs; of a stream, in its first batch.
+    pub fn rows(&self) -> u64 {
+        self.inputs.iter().map(|input| input.rows).sum()
+    }
+
     pub fn compile(&self) -> Result<Arc<Graph>, Vec<Mistake>> {
         Workflow::parse(&self.workflow)?.compile(&Vec::from_iter(self.inputs.iter().map(facts))).map(Arc::new)
     }
@@ -96,9 +106,12 @@ fn facts(input: &Snapshot) -> InputFacts {
 
 impl Submission {
     /// Pins the inputs and checks the workflow. This reads files.
-    pub fn new(request: &Submit, tuning: &Tuning, table_bytes: u64, nonce: u64) -> Result<(Self, Arc<Graph>), Refusal> {
-        let (definition, inputs) = Definition::pin(&request.workflow, &request.data)?;
-        let graph = definition.compile().map_err(Refusal::Mistakes)?;
+    pub async fn new(node: &Arc<Node>, request: &Submit) -> Result<(Self, Arc<Graph>), Refusal> {
+        let (host, tuning, turn) = (&node.host, node.config.tuning, admission::turn(&request.owner, &request.id));
+        let (workflow, data) = (request.workflow.clone(), request.data.clone());
+        let (definition, inputs) = host.compute(turn, move || Definition::pin(&workflow, &data)).await?;
+        plans::foretell(node, request, &definition);
+        let graph = plans::graph(node, turn, &definition).await.map_err(Refusal::Mistakes)?;
         let empty = |name: &str, schema: &SchemaRef| NamedTable {
             name: name.into(),
             arrow: ipc::encode(schema, &[]).expect("every type of a plan has an IPC form"),
@@ -110,8 +123,15 @@ impl Submission {
         };
         // A stream's rows are decoded anew in each iteration, which is far more work than a pass over prepared ones.
         let rows = graph.inputs.iter().map(|input| input.rows * if input.is_stream { 8 } else { 1 }).sum();
-        let footprint_bytes = baton_plan::footprint_bytes(&graph);
-        let demand = admission::demand(request, &graph, rows, footprint_bytes, table_bytes, tuning);
+        let (one, other) = (graph.clone(), graph.clone());
+        let (footprint_bytes, tables) = join(
+            host.compute(turn, move || baton_plan::footprint_bytes(&one)),
+            host.compute(turn, move || admission::prepared_tables(other)),
+        )
+        .await;
+        let demand = admission::demand(request, &graph, rows, tables, &tuning);
+        let demand = admission::with_room(demand, footprint_bytes, node.memory.table_bytes());
+        let nonce = host.runtime.random();
         Ok((Self { definition, inputs, rows, demand, footprint_bytes, columns, nonce }, graph))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_plan::{Graph, Role, Scope, Sizing};
+use baton_plan::{Graph, Role, Scope, Sizing, Strategy};
 use baton_protocol::{Digest, admission::Demand, copies::DURABLE_COPIES, view::Submit};
 
 use crate::Tuning;
@@ -13,29 +13,29 @@ const ROW_BYTES: u64 = 48;
 /// In a crowded fleet a run gets this part of its width.
 const LEAN_DIVISOR: usize = 6;
 
-/// Of a run that works on about so many rows at a time, among workers with so much memory for tables.
-pub(crate) fn demand(
-    request: &Submit,
-    graph: &Arc<Graph>,
-    rows: u64,
-    footprint_bytes: u64,
-    table_bytes: u64,
-    tuning: &Tuning,
-) -> Demand {
-    let bytes = rows.saturating_mul(ROW_BYTES);
-    let workers = request.workers.unwrap_or(width(rows / tuning.rows_per_worker)).max(DURABLE_COPIES);
-    // No run is made so lean that it spills, or has its workers' memory to itself.
-    let to_fit = bytes.max(footprint_bytes).div_ceil((table_bytes / 2).max(1)) as usize;
-    let lean_workers = request.workers.unwrap_or(to_fit.max(workers / LEAN_DIVISOR)).clamp(DURABLE_COPIES, workers);
+/// Of a run that works on about so many rows at a time, and has these [`prepared_tables`].
+pub(crate) fn demand(request: &Submit, graph: &Graph, rows: u64, tables: Digest, tuning: &Tuning) -> Demand {
     let largest = graph.inputs.iter().max_by_key(|input| input.rows);
+    let workers = workers(request, rows, tuning);
     Demand {
         analyst: request.owner.clone(),
         data: Digest(largest.map_or(0, |input| input.fingerprint)),
-        tables: prepared_tables(graph, tuning),
-        bytes,
+        tables,
+        bytes: rows.saturating_mul(ROW_BYTES),
         workers,
-        lean_workers,
+        lean_workers: request.workers.unwrap_or(workers / LEAN_DIVISOR).max(DURABLE_COPIES),
     }
+}
+
+/// No run is made so lean that it spills, or has its workers' memory for tables to itself.
+pub(crate) fn with_room(demand: Demand, footprint_bytes: u64, table_bytes: u64) -> Demand {
+    let to_fit = demand.bytes.max(footprint_bytes).div_ceil((table_bytes / 2).max(1)) as usize;
+    Demand { lean_workers: to_fit.clamp(demand.lean_workers, demand.workers), ..demand }
+}
+
+/// How many workers a run would like, that works on about so many rows at a time.
+pub(crate) fn workers(request: &Submit, rows: u64, tuning: &Tuning) -> usize {
+    request.workers.unwrap_or(width(rows / tuning.rows_per_worker)).max(DURABLE_COPIES)
 }
 
 /// How many workers a run gets, if so many could each have the fewest rows that are worth a worker. What a worker
@@ -45,8 +45,9 @@ fn width(most: u64) -> usize {
     (4 * most).isqrt().max(most / 20).min(most) as usize
 }
 
-/// Workflows whose loops read the same prepared tables with one size of crew do so with any.
-fn prepared_tables(graph: &Arc<Graph>, tuning: &Tuning) -> Digest {
+/// Workflows whose loops read the same prepared tables with one size of crew and one strategy do so with any. This
+/// strategy needs no search.
+pub(crate) fn prepared_tables(graph: Arc<Graph>) -> Digest {
     let sizing = Sizing {
         workers: 2,
         shards: 2,
@@ -54,9 +55,9 @@ fn prepared_tables(graph: &Arc<Graph>, tuning: &Tuning) -> Digest {
         is_loopback: false,
         all_rule_columns: false,
         table_bytes: u64::MAX,
-        strategy: tuning.strategy,
+        strategy: Strategy::Shuffle,
     };
-    let plan = baton_plan::plan(graph.clone(), sizing);
+    let plan = baton_plan::plan(graph, sizing);
     let read = plan.tables_read_in_loop();
     let prepared =
         read.map(|id| &plan.tables[id]).filter(|table| table.scope == Scope::Once && table.role == Role::Rows);

@@ -20,7 +20,7 @@ use baton_store::Shelves;
 use tokio::time::timeout;
 
 pub(crate) use self::{
-    demand::demand,
+    demand::{demand, prepared_tables, with_room, workers},
     desk::{Desk, attend},
     seat::{Seat, queue_up},
 };

@@ -1,6 +1,6 @@
 //! Submitting a run, asking how it stands, and steering it.
 
-use std::time::UNIX_EPOCH;
+use std::{pin::pin, time::UNIX_EPOCH};
 
 use baton_protocol::{
     Digest,
@@ -9,6 +9,7 @@ use baton_protocol::{
     record::{Facts, RunRecord},
     view::{Control, Phase, Refusal, RunStatus, Submit},
 };
+use futures::future::maybe_done;
 
 use super::{deliveries, existing, unavailable};
 use crate::{Worker, admission, lead, meter, submission::Submission};
@@ -30,24 +31,29 @@ impl Worker {
             return Err(Refusal::Invalid(ID_RULE.into()));
         }
         let id = request.id.clone();
-        let mut entry = node.registry.get(&id).await.map_err(unavailable)?;
-        if let Some(record) = entry.live() {
-            return Ok(self.show(record).await);
-        }
-
-        let workflow = request.workflow.clone();
-        let (owner, tuning, nonce) = (request.owner.clone(), node.config.tuning, node.host.runtime.random());
-        let table_bytes = node.memory.table_bytes();
-        let checked = node
-            .host
-            .compute(admission::turn(&owner, &id), move || Submission::new(&request, &tuning, table_bytes, nonce));
-        let (submission, graph) = checked.await?;
-        let destinations = deliveries::destinations(node, &workflow).await?;
+        let tried = Submission::new(node, &request);
+        let (mut entry, (submission, graph)) = {
+            let mut tried = pin!(maybe_done(tried));
+            let mut found = pin!(node.registry.get(&id));
+            // The check goes on meanwhile, but a run that exists does not wait for it: its inputs may be gone by now.
+            let entry = tokio::select! {
+                biased;
+                entry = &mut found => entry,
+                () = &mut tried => found.await,
+            };
+            let entry = entry.map_err(unavailable)?;
+            if let Some(record) = entry.live() {
+                return Ok(self.show(record).await);
+            }
+            tried.as_mut().await;
+            (entry, tried.take_output().expect("it is done")?)
+        };
+        let destinations = deliveries::destinations(node, &request.workflow).await?;
         let bytes = codec::encode(&submission);
         let since_1970 = node.host.runtime.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
         let facts = Facts {
             name: graph.name.clone(),
-            owner,
+            owner: request.owner.clone(),
             iterations: graph.iterations,
             submitted_at_ms: since_1970.as_millis() as u64,
             submission: Digest::of(&bytes),
@@ -68,10 +74,12 @@ impl Worker {
                 None => node.registry.get(&id).await.map_err(unavailable)?,
             };
         };
-        if record.facts.submission == facts.submission {
-            lead::consider(node, &id);
-        } else {
+        if record.facts.submission != facts.submission {
             node.submissions.remove(facts.submission).await.map_err(unavailable)?;
+        } else if record.epoch == 0 {
+            lead::begin(node, &id, entry);
+        } else {
+            lead::consider(node, &id);
         }
         Ok(self.show(&record).await)
     }

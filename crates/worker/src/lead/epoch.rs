@@ -3,7 +3,6 @@
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
-use baton_plan::Sizing;
 use baton_protocol::{
     Rank,
     checkpoint::{FileName, Head},
@@ -104,15 +103,7 @@ impl Leading<'_> {
             lead: self.rank,
             definition: self.submission.definition.clone(),
             demand: self.submission.demand.clone(),
-            sizing: Sizing {
-                workers: record.layout.homes.len(),
-                shards: record.layout.shards,
-                threads: sharding::threads(self.crew).min(record.layout.shards / record.layout.homes.len()),
-                is_loopback: self.crew.iter().all(|member| member.address.starts_with("127.")),
-                all_rule_columns: record.all_rule_columns,
-                table_bytes: node.memory.table_bytes(),
-                strategy: node.config.tuning.strategy,
-            },
+            sizing: sharding::sizing(node, &record.layout, self.crew, record.all_rule_columns),
             is_tight: sharding::overflow(node, self.submission, self.crew) > 0,
             capacities: record.layout.capacities(&record.workers),
             parts_each: sharding::parts_each(node, self.submission, self.crew),

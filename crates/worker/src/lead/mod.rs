@@ -12,7 +12,7 @@ mod pace;
 mod preparation;
 pub(crate) mod roll_call;
 mod saver;
-mod sharding;
+pub(crate) mod sharding;
 mod streams;
 mod takeover;
 mod tenure;
@@ -32,7 +32,7 @@ use self::{crew::Strikes, epoch::Outcome, tenure::Tenure};
 pub(crate) use self::{
     loop_end::LoopEnd,
     offer::Offer,
-    takeover::{Duties, accept, consider},
+    takeover::{Duties, accept, begin, consider},
 };
 use crate::{admission::Seat, cluster::Entry, message::Setback, node::Node};
 
@@ -40,14 +40,17 @@ use crate::{admission::Seat, cluster::Entry, message::Setback, node::Node};
 const BACKOFF_STEP: Duration = Duration::from_millis(100);
 const MAX_BACKOFF_STEPS: u32 = 10;
 
-/// Leads the run, which was found without a lead in `epoch`.
-async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch) -> Result<(), Unavailable> {
+/// Leads the run, which was found without a lead in `epoch`. A `fresh` entry need not be read again.
+async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<Entry>) -> Result<(), Unavailable> {
     let mut strikes = Strikes::default();
     let mut setback = None;
     let mut steps = 0;
     let (mut seat, mut team) = (None, None);
     loop {
-        let entry = node.registry.get(id).await?;
+        let entry = match fresh.take() {
+            Some(entry) => entry,
+            None => node.registry.get(id).await?,
+        };
         let Some(record) = entry.record.clone().filter(|record| record.epoch == epoch && record.wants_lead()) else {
             return Ok(());
         };
@@ -84,7 +87,7 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch) -> Result<(), Unavai
         claimed.claim(Lead { name, address, fence: node.host.runtime.random() }, crew::names(crew));
         claimed.lean_width = lean_width;
         if !claimed.layout.suits(&claimed.workers) {
-            claimed.layout = sharding::layout(node, &submission, crew);
+            claimed.layout = sharding::layout(node, submission.rows, submission.footprint_bytes, crew);
         }
         match setback {
             Some(Setback::PrunedColumn) => claimed.all_rule_columns = true,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use baton_plan::Sizing;
 use baton_protocol::{copies::Member, layout::Layout};
 
 use super::crew::names;
@@ -17,17 +18,30 @@ const SMALL_SHARD_BYTES: u64 = 12 << 20;
 
 /// Each worker gets a shard for each of its threads, if there are rows enough; and more if there are so many that a
 /// lost worker's share had better be spread.
-pub(super) fn layout(node: &Node, submission: &Submission, crew: &[Member]) -> Layout {
+pub(crate) fn layout(node: &Node, rows: u64, footprint_bytes: u64, crew: &[Member]) -> Layout {
     let tuning = &node.config.tuning;
     let threads = threads(crew);
-    let affordable = |rows_each: u64| (submission.rows / rows_each) as usize / crew.len();
+    let affordable = |rows_each: u64| (rows / rows_each) as usize / crew.len();
     let to_spread = HEIRS.min(affordable(tuning.rows_per_spreading_shard)).min(MOST_SHARDS / crew.len());
     let shards_each = affordable(tuning.rows_per_shard).clamp(1, threads).max(to_spread / threads * threads);
     // The shards that are being worked on should take no more than half of the memory for tables.
     let table_bytes = node.memory.table_bytes().max(1);
     let shard_bytes = (table_bytes / 2 / threads as u64).max(SMALL_SHARD_BYTES.min(table_bytes));
-    let to_fit = (submission.footprint_bytes / crew.len() as u64).div_ceil(shard_bytes).min(MOST_SHARDS_EACH) as usize;
+    let to_fit = (footprint_bytes / crew.len() as u64).div_ceil(shard_bytes).min(MOST_SHARDS_EACH) as usize;
     Layout { homes: names(crew), shards: crew.len() * shards_each.max(to_fit), moved: BTreeMap::new() }
+}
+
+/// What the planner is told.
+pub(crate) fn sizing(node: &Node, layout: &Layout, crew: &[Member], all_rule_columns: bool) -> Sizing {
+    Sizing {
+        workers: layout.homes.len(),
+        shards: layout.shards,
+        threads: threads(crew).min(layout.shards / layout.homes.len()),
+        is_loopback: crew.iter().all(|member| member.address.starts_with("127.")),
+        all_rule_columns,
+        table_bytes: node.memory.table_bytes(),
+        strategy: node.config.tuning.strategy,
+    }
 }
 
 /// Every lane of an exchange has a piece for every part, so a worker's pieces grow with the square of its parts. Many
@@ -42,7 +56,7 @@ pub(super) fn parts_each(node: &Node, submission: &Submission, crew: &[Member]) 
     (affordable / threads(crew)).max(1) * threads(crew)
 }
 
-pub(super) fn threads(crew: &[Member]) -> usize {
+fn threads(crew: &[Member]) -> usize {
     crew.iter().map(|member| member.threads).min().unwrap_or(1).max(1)
 }
 

@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Offer;
 use crate::{
+    cluster::Entry,
     message::{Reply, Request},
     node::Node,
 };
@@ -70,6 +71,15 @@ pub(crate) fn consider(node: &Arc<Node>, id: &str) {
 
 /// The same, at another worker's wish.
 pub(crate) fn accept(node: &Arc<Node>, id: &str, offer: Option<Offer>) {
+    take_up(node, id, offer, None);
+}
+
+/// The same, for a new run whose entry this worker has just written. If another has led it since, the claim fails.
+pub(crate) fn begin(node: &Arc<Node>, id: &str, entry: Entry) {
+    take_up(node, id, None, Some(entry));
+}
+
+fn take_up(node: &Arc<Node>, id: &str, offer: Option<Offer>, mut fresh: Option<Entry>) {
     if !node.duties.take_up(id, offer) {
         return;
     }
@@ -77,9 +87,9 @@ pub(crate) fn accept(node: &Arc<Node>, id: &str, offer: Option<Offer>) {
     node.host.spawn(async move {
         loop {
             // Without a catalog no one can lead. The patrol asks again when it is back.
-            if let Ok(Some(epoch)) = vacancy(&this, &id).await {
+            if let Ok(Some(epoch)) = if fresh.is_some() { Ok(Some(0)) } else { vacancy(&this, &id).await } {
                 this.duties.set_leading(&id, true);
-                let _ = super::lead(&this, &id, epoch).await;
+                let _ = super::lead(&this, &id, epoch, fresh.take()).await;
                 this.duties.set_leading(&id, false);
             }
             if this.duties.lay_down(&id) {

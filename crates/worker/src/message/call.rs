@@ -19,6 +19,7 @@ use crate::{
     Tuning, admission,
     lead::Offer,
     meter::{Reading, Survey},
+    plans::Forecast,
     submission::Definition,
 };
 
@@ -30,6 +31,8 @@ pub(crate) enum Request {
     Sound(Vec<Member>),
     /// Has the worker read the list of members again. Gets [`Reply::Yes`].
     Refresh,
+    /// Plan this run, as it will probably begin soon. Gets [`Reply::Yes`].
+    Expect(Box<Forecast>),
     /// Join an epoch. Gets [`Reply::Started`].
     Start(Box<Start>),
     /// The lead is alive. Gets [`Reply::Alive`] from a worker that is still in the epoch, and else [`Reply::No`].

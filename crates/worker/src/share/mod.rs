@@ -53,6 +53,7 @@ use crate::{
     message::{Body, Fault, Holdings, Message, Setback, Start},
     meter::Meter,
     node::Node,
+    plans,
     shared::Shared,
 };
 
@@ -98,11 +99,7 @@ impl Share {
         let earlier: Vec<_> = node.shares.lock().values().filter(earlier).cloned().collect();
         earlier.iter().for_each(|share| share.leave());
 
-        let (definition, sizing) = (start.definition.clone(), start.sizing);
-        let planning = node.host.compute(start.turn(0), move || {
-            let plan = Arc::new(baton_plan::plan(definition.compile().ok()?, sizing));
-            Some((Program::new(plan.clone()), plan))
-        });
+        let planning = plans::plan(node, start.turn(0), &start.definition, start.sizing);
         let (program, plan) = planning.await.ok_or("the workflow was accepted by another release of Baton")?;
 
         let topology = Topology::new(plan.clone(), rank, &start);

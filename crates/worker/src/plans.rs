@@ -1,0 +1,108 @@
+//! Compiling and planning, done ahead of time where that can be foreseen.
+//!
+//! Every worker plans for itself, and would begin only when the lead calls it: after the worker that took the submission
+//! has compiled the workflow once, and three writes to the catalog. But a run that will take the whole fleet knows its
+//! crew from the start. So that crew is told at once, and has its plans by the time it is called. Nothing depends on
+//! this: a plan that was made for another sizing is not used.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use baton_host::Turn;
+use baton_operators::Program;
+use baton_plan::{Graph, Plan, Sizing};
+use baton_protocol::{
+    Digest, codec,
+    view::{Mistake, Submit},
+};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
+
+use crate::{admission, lead::sharding, message::Request, node::Node, submission::Definition};
+
+const MAX_REMEMBERED: usize = 8;
+/// A longer workflow is not remembered, and is first tried on one worker only.
+const MAX_WORKFLOW_BYTES: usize = 32 << 10;
+
+/// What this worker has lately made of workflows, the newest first.
+#[derive(Default)]
+pub(crate) struct Plans(Mutex<VecDeque<(Digest, Arc<Made>)>>);
+
+#[derive(Default)]
+struct Made {
+    graph: OnceCell<Result<Arc<Graph>, Vec<Mistake>>>,
+    /// For the first sizing that was asked for.
+    planned: OnceCell<(Arc<Program>, Arc<Plan>)>,
+}
+
+/// A run that has not been accepted yet, and how it will probably be sized.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Forecast {
+    owner: String,
+    id: String,
+    definition: Definition,
+    sizing: Sizing,
+}
+
+impl Plans {
+    fn made_of(&self, definition: &Definition) -> Arc<Made> {
+        if definition.workflow_bytes() > MAX_WORKFLOW_BYTES {
+            return Arc::default();
+        }
+        let (digest, mut all) = (Digest::of(&codec::encode(definition)), self.0.lock());
+        let known = all.iter().position(|(known, _)| *known == digest).and_then(|position| all.remove(position));
+        all.truncate(MAX_REMEMBERED - 1);
+        all.push_front(known.unwrap_or((digest, Arc::default())));
+        all[0].1.clone()
+    }
+}
+
+/// The workflow's graph, or its mistakes.
+pub(crate) async fn graph(node: &Node, turn: Turn, definition: &Definition) -> Result<Arc<Graph>, Vec<Mistake>> {
+    let compile = || {
+        let definition = definition.clone();
+        node.host.compute(turn, move || definition.compile())
+    };
+    node.plans.made_of(definition).graph.get_or_init(compile).await.clone()
+}
+
+/// Its plan, unless it has mistakes.
+pub(crate) async fn plan(
+    node: &Node,
+    turn: Turn,
+    definition: &Definition,
+    sizing: Sizing,
+) -> Option<(Arc<Program>, Arc<Plan>)> {
+    let graph = graph(node, turn, definition).await.ok()?;
+    let plan = || {
+        let graph = graph.clone();
+        node.host.compute(turn, move || {
+            let plan = Arc::new(baton_plan::plan(graph, sizing));
+            (Program::new(plan.clone()), plan)
+        })
+    };
+    let made = node.plans.made_of(definition);
+    let first = made.planned.get_or_init(plan).await;
+    Some(if first.1.sizing == sizing { first.clone() } else { plan().await })
+}
+
+/// Tells the crew of a submission, if that is all the workers and they are few.
+pub(crate) fn foretell(node: &Arc<Node>, request: &Submit, definition: &Definition) {
+    let (crew, rows, tuning) = (node.fleet.known(), definition.rows(), &node.config.tuning);
+    let takes_all = admission::workers(request, rows, tuning) >= crew.len();
+    if !takes_all || crew.len() >= tuning.grid_from_workers || definition.workflow_bytes() > MAX_WORKFLOW_BYTES {
+        return;
+    }
+    let sizing = sharding::sizing(node, &sharding::layout(node, rows, 0, &crew), &crew, false);
+    let (owner, id, definition) = (request.owner.clone(), request.id.clone(), definition.clone());
+    let forecast = Arc::new(Request::Expect(Box::new(Forecast { owner, id, definition, sizing })));
+    for member in crew.iter().cloned() {
+        let (this, forecast) = (node.clone(), forecast.clone());
+        node.host.spawn(async move { _ = this.fleet.call(&member, &forecast).await });
+    }
+}
+
+/// Plans a run that is foretold.
+pub(crate) async fn expect(node: &Node, Forecast { owner, id, definition, sizing }: Forecast) {
+    plan(node, admission::turn(&owner, &id), &definition, sizing).await;
+}
