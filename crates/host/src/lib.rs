@@ -10,7 +10,11 @@ mod real;
 mod spill;
 mod tcp;
 
-use std::{io, sync::Arc, time::SystemTime};
+use std::{
+    io,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -78,6 +82,8 @@ pub trait Runtime: Send + Sync {
     fn compute(&self, turn: Turn, job: Box<dyn FnOnce() + Send>);
     /// Called by a long job now and then, with no lock held. Returns when it is again the job's turn.
     fn give_way(&self);
+    /// Called by a job: for how long it has had its thread, not counting the time for which it gave way.
+    fn job_time(&self) -> Duration;
     /// How many compute threads there are.
     fn threads(&self) -> usize;
     /// How much memory the process really has, if the system tells.

@@ -1,6 +1,12 @@
 //! The host of a real process.
 
-use std::{io, panic::AssertUnwindSafe, path::Path, sync::Arc, time::SystemTime};
+use std::{
+    io,
+    panic::AssertUnwindSafe,
+    path::Path,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use baton_security::Credentials;
 use futures::{FutureExt, future::BoxFuture};
@@ -47,6 +53,10 @@ impl Runtime for Threads {
 
     fn give_way(&self) {
         self.pool.give_way();
+    }
+
+    fn job_time(&self) -> Duration {
+        Pool::job_time()
     }
 
     fn threads(&self) -> usize {

@@ -5,11 +5,11 @@
 mod queue;
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
     thread,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use parking_lot::{Condvar, Mutex};
@@ -27,6 +27,8 @@ type Job = Box<dyn FnOnce() + Send>;
 thread_local! {
     /// The job that this thread is running.
     static CURRENT: RefCell<Option<(Turn, Arc<Bell>)>> = const { RefCell::new(None) };
+    /// When that job would have begun, had it never given way.
+    static BEGAN: Cell<Instant> = Cell::new(Instant::now());
 }
 
 /// The threads end when this is dropped.
@@ -94,8 +96,15 @@ impl Pool {
             state.queue.push(Turn { rank: 0, ..turn }, Waiting::GaveWay(bell.clone()));
             self.shared.dispatch(&mut state);
             drop(state);
+            let had = Self::job_time();
             bell.wait();
+            BEGAN.set(Instant::now() - had);
         }
+    }
+
+    /// See [`Runtime::job_time`](crate::Runtime::job_time).
+    pub fn job_time() -> Duration {
+        BEGAN.get().elapsed()
     }
 }
 
@@ -132,6 +141,7 @@ impl Shared {
         lower_priority();
         while let Order::Run(turn, job) = bell.wait() {
             CURRENT.set(Some((turn, bell.clone())));
+            BEGAN.set(Instant::now());
             // Whoever waits for a job that has panicked would wait for ever.
             if catch_unwind(AssertUnwindSafe(job)).is_err() {
                 std::process::abort();

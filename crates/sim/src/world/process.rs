@@ -25,6 +25,8 @@ pub struct Process {
     pub(super) machine: MachineId,
     pub(super) incoming: Mutex<mpsc::Receiver<Socket>>,
     threads: usize,
+    /// How long the job that is running now was made to wait, which stands for its time on a thread.
+    job_time: Arc<parking_lot::Mutex<Duration>>,
     /// Wall clocks disagree, by up to an hour.
     clock_skew: Duration,
 }
@@ -34,7 +36,7 @@ impl Process {
     pub fn start(world: &Arc<World>, id: ProcessId, machine: MachineId, address: &str) -> Arc<Self> {
         let incoming = Mutex::new(world.wires.lock().listen(address, machine));
         let (threads, clock_skew) = (1 + world.chance.below(3), world.chance.millis(0..=3_600_000));
-        Arc::new(Self { id, world: world.clone(), machine, incoming, threads, clock_skew })
+        Arc::new(Self { id, world: world.clone(), machine, incoming, threads, job_time: Arc::default(), clock_skew })
     }
 
     pub fn host(self: &Arc<Self>) -> Host {
@@ -49,16 +51,22 @@ impl Runtime for Process {
 
     // Jobs end in any order, as they may on several threads.
     fn compute(&self, _: Turn, job: Box<dyn FnOnce() + Send>) {
-        let world = self.world.clone();
+        let (world, job_time) = (self.world.clone(), self.job_time.clone());
         let slowness = world.wires.lock().slow_processors.get(&self.machine).copied().unwrap_or(0);
         self.world.spawn(Owner::Process(self.id), async move {
+            let began = world.now();
             world.dawdle(world.pace.compute + slowness).await;
+            *job_time.lock() = world.now() - began;
             job();
         });
     }
 
     // A job takes no simulated time.
     fn give_way(&self) {}
+
+    fn job_time(&self) -> Duration {
+        *self.job_time.lock()
+    }
 
     fn threads(&self) -> usize {
         self.threads

@@ -39,11 +39,6 @@ pub(super) async fn even_out(tenure: &Tenure, loop_end: &LoopEnd, start: &Start)
     let mut due = start.first;
     loop {
         sleep(start.tuning.pace_time).await;
-        // Among other runs, who is slow changes from one second to the next, and moved shards are no longer shared.
-        if node.shares.lock().len() > 1 {
-            readings.clear();
-            continue;
-        }
         let saved = tenure.record().saved_version();
         if saved < due {
             continue;

@@ -1,9 +1,11 @@
 //! Measures how busy an epoch keeps this worker, so that the lead can tell the slow from the fast.
+//!
+//! Only a job's time on a thread counts. That grows if the machine is slow, or another process takes from it; but not
+//! with the other runs on this worker, which come and go too quickly for any shard to move in time.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::Instant;
 
 use crate::message::Effort;
 
@@ -12,48 +14,28 @@ pub(super) struct Timesheet {
     state: Mutex<State>,
 }
 
+#[derive(Default)]
 struct State {
-    /// Jobs that are on a compute thread or wait for one. Waiting counts, as a worker that others keep busy is slow
-    /// too.
-    jobs: u32,
-    since: Instant,
     busy: Duration,
     /// As of the end of the newest version.
     effort: Effort,
 }
 
-/// Counts as one job until it is dropped.
-pub(super) struct Job<'a>(&'a Timesheet);
-
 impl Timesheet {
     pub fn new(threads: usize) -> Self {
-        let state = State { jobs: 0, since: Instant::now(), busy: Duration::ZERO, effort: Effort::default() };
-        Self { threads: threads as u32, state: Mutex::new(state) }
+        Self { threads: threads as u32, state: Mutex::default() }
     }
 
-    pub fn job(&self) -> Job<'_> {
-        self.update(|state| state.jobs += 1);
-        Job(self)
+    pub fn add_job(&self, on_a_thread: Duration) {
+        self.state.lock().busy += on_a_thread / self.threads;
     }
 
     pub fn end_version(&self) {
-        self.update(|state| state.effort = Effort { versions: state.effort.versions + 1, busy: state.busy });
+        let state = &mut *self.state.lock();
+        state.effort = Effort { versions: state.effort.versions + 1, busy: state.busy };
     }
 
     pub fn effort(&self) -> Effort {
         self.state.lock().effort
-    }
-
-    fn update(&self, change: impl FnOnce(&mut State)) {
-        let (state, now) = (&mut *self.state.lock(), Instant::now());
-        state.busy += (now - state.since) * state.jobs.min(self.threads) / self.threads;
-        state.since = now;
-        change(state);
-    }
-}
-
-impl Drop for Job<'_> {
-    fn drop(&mut self) {
-        self.0.update(|state| state.jobs -= 1);
     }
 }

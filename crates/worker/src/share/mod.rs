@@ -226,10 +226,12 @@ impl Share {
         stage: Option<StageId>,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let _job = self.timesheet.job();
         let stages = self.plan.stages.len();
         let rank = version * (stages as u64 + 1) + stage.map_or(0, |stage| stages - stage) as u64;
-        let meter = self.meter.clone();
-        self.node.host.compute(self.start.turn(rank), move || meter.time(version, stage, work)).await
+        let (meter, runtime) = (self.meter.clone(), self.node.host.runtime.clone());
+        let job = move || (meter.time(version, stage, work), runtime.job_time());
+        let (result, on_a_thread) = self.node.host.compute(self.start.turn(rank), job).await;
+        self.timesheet.add_job(on_a_thread);
+        result
     }
 }
