@@ -18,6 +18,8 @@ struct Hall {
     /// With the moment when each began to wait.
     runs: BTreeMap<String, (Application, Duration)>,
     prepares_at_once: bool,
+    /// New runs make do with this part of their width.
+    lean_divisor: usize,
     /// What must hold after every step.
     check: fn(&Hall),
     yields: usize,
@@ -42,6 +44,7 @@ impl Hall {
             now: Duration::from_secs(1000),
             runs: BTreeMap::new(),
             prepares_at_once: true,
+            lean_divisor: 1,
             check: |_| {},
             yields: 0,
         }
@@ -50,7 +53,14 @@ impl Hall {
     /// The analyst is the id's first letter.
     fn submit(&mut self, id: &str, data: u128, mib_each: u64, workers: usize) {
         let (data, bytes) = (Digest(data), mib_each * MIB * workers as u64);
-        let demand = Demand { analyst: id[..1].into(), data, tables: data, bytes, workers, lean_workers: workers };
+        let demand = Demand {
+            analyst: id[..1].into(),
+            data,
+            tables: data,
+            bytes,
+            workers,
+            lean_workers: workers / self.lean_divisor,
+        };
         let (run, standing) = (RunKey { id: id.into(), generation: 1 }, Standing::Waiting(Duration::ZERO));
         self.runs.insert(id.into(), (Application { run, epoch: 1, from: "w000".into(), demand, standing }, self.now));
         self.step(Duration::from_millis(1));
@@ -149,6 +159,32 @@ fn a_death_changes_only_the_team_that_it_hits() {
         BTreeSet::from_iter(hall.runs.keys().filter_map(|id| hall.crew(id)))
     };
     assert_eq!(crews(&[]).intersection(&crews(&["w007"])).count(), 3);
+}
+
+#[test]
+fn a_crowded_fleet_gives_lean_teams_and_a_run_that_outlasts_the_crowd_gets_its_width() {
+    let mut hall = Hall::new(20);
+    hall.lean_divisor = 4;
+    ["a", "b", "c", "d"].into_iter().for_each(|id| hall.submit(id, 1, 10, 20));
+    assert_eq!(["a", "b", "c", "d"].map(|id| hall.crew(id).unwrap().len()), [20, 20, 5, 5]);
+    ["a", "b", "c"].into_iter().for_each(|id| hall.end(id));
+    hall.wait(20);
+    assert_eq!(hall.crew("d").unwrap().len(), 5);
+    hall.wait(20);
+    assert_eq!(hall.crew("d").unwrap().len(), 20);
+}
+
+#[test]
+fn small_runs_go_where_no_lean_run_does() {
+    let mut hall = Hall::new(20);
+    hall.lean_divisor = 4;
+    let large = ["a", "b", "c", "d", "e"];
+    large.into_iter().for_each(|id| hall.submit(id, 1, 10, 20));
+    ["a", "b"].into_iter().for_each(|id| hall.end(id));
+    let taken = BTreeSet::from_iter(large[2..].iter().flat_map(|id| hall.crew(id).unwrap()));
+    assert_eq!(taken.len(), 15);
+    hall.submit("s", 2, 1, 2);
+    assert!(hall.crew("s").unwrap().iter().all(|worker| !taken.contains(worker)));
 }
 
 #[test]

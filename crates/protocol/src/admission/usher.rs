@@ -14,7 +14,7 @@ use crate::{Digest, Epoch, checkpoint::RunKey, copies::Member};
 
 /// A run that is not heard of for this long may have lost its lead. After twice as long it is forgotten.
 const LEASE: Duration = RENEWAL_GAP.saturating_mul(3);
-/// A new usher has heard from every lead by then.
+/// A new usher has heard from every lead by then. Small runs do not wait for that, as a few too many do no harm.
 const HUSH: Duration = RENEWAL_GAP.saturating_add(Duration::from_millis(200));
 /// A run need not yield until it has run this many times as long as it prepared, as it may have to prepare again.
 const WORTH_PREPARING: u32 = 4;
@@ -196,7 +196,7 @@ impl Usher {
                 floor.choose(&demand, is_crowded, is_small, |tables| self.prepared.contains_key(&tables));
             let crew = &team.workers;
             let obstacle = match lack {
-                _ if now < self.hushed_until => Some(Obstacle::NewUsher),
+                _ if now < self.hushed_until && !is_small => Some(Obstacle::NewUsher),
                 Some(Lack::Slots) => Some(Obstacle::Slots),
                 Some(Lack::Memory) => {
                     Some(Obstacle::Memory { bytes_each: bytes_each(&demand, crew.len(), false), workers: crew.len() })
