@@ -10,11 +10,11 @@ from .command import Processes, assert_no_panic, baton
 class Cluster(Client):
     """Up inside a `with` block. On the way out it checks that no node panicked and that `down` left nothing."""
 
-    def __init__(self, folder, workers, *options, **variables):
+    def __init__(self, folder, workers, *options, threads=2, **variables):
         self.folder = Path(folder)
         self.file = self.folder / "cluster.json"
         super().__init__(self.file, workers)
-        self.options = ["--workers", workers, "--threads", 2, *options]
+        self.options = ["--workers", workers, "--threads", threads, *options]
         self.processes = Processes(**variables)
 
     def __enter__(self):

@@ -1,7 +1,7 @@
 //! Watches each worker's pace, and moves shards from the slow to the fast. They are copied while the loop runs; then a
 //! new epoch begins, in which their new owners find them among their prepared tables.
 
-use std::{future::pending, time::Duration};
+use std::{collections::BTreeSet, future::pending, time::Duration};
 
 use baton_protocol::{
     ledger::Ledger,
@@ -64,7 +64,8 @@ pub(super) async fn even_out(tenure: &Tenure, loop_end: &LoopEnd, start: &Start)
         };
         let copied = copy(node, start, moves(crew, outlook)).await;
         if !copied.is_empty() {
-            tracing::info!(run = start.run.id, shards = copied.len(), "shards move away from slow workers");
+            let from = BTreeSet::from_iter(copied.iter().map(|moved| &start.crew[moved.from].name));
+            tracing::info!(run = start.run.id, shards = copied.len(), ?from, "shards move away from slow workers");
             tenure.write(|record| record.layout.apply(&copied, &record.workers)).await?;
             // The versions that are under way are finished and saved, so that the new epoch has none to do again.
             let newest = loop_end.ledger.update(Ledger::wind_down);

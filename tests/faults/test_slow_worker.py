@@ -1,0 +1,72 @@
+"""A worker that is stopped most of the time gives up shards, and the answer is none the worse for it."""
+
+import contextlib
+import os
+import re
+import signal
+import threading
+import time
+
+import oracle
+from harness import Cluster, wait_for
+from harness.data import write_data
+
+# Three workers of four threads get four shards each, which is the fewest that are ever moved.
+ROWS = 750_000
+WORKFLOW = """
+inputs:
+  sales: sales/
+loop:
+  iterations: {iterations}
+state:
+  knob:
+    start: SELECT 1 AS k
+    next: SELECT (k + total) % 1009 + 1 FROM knob CROSS JOIN totals
+steps:
+  totals: SELECT count(*) AS sales, sum((id * k + cents) % (cents + k) % (id % 97 + k)) AS total FROM sales, knob
+sinks:
+  totals: {{from: totals}}
+"""
+
+
+@contextlib.contextmanager
+def slowed(pid):
+    def stutter():
+        while not is_over.is_set():
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(0.03)
+            os.kill(pid, signal.SIGCONT)
+            time.sleep(0.002)
+
+    is_over, thread = threading.Event(), threading.Thread(target=stutter)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_over.set()
+        thread.join()
+
+
+def test_shards_move_off_a_slow_worker(tmp_path):
+    data, workflow = tmp_path / "data", tmp_path / "endless.yaml"
+    write_data(data, {"sales/": f"SELECT i AS id, i * 37 % 10007 AS cents FROM range({ROWS}) t(i)"})
+    workflow.write_text(WORKFLOW.format(iterations=1_000_000))
+    with Cluster(tmp_path / "cluster", 3, threads=4) as cluster:
+        run = cluster.submit(workflow, data)
+        lead = cluster.wait_for_version(run, 1)["lead"]
+        slow = next(node for node in cluster.nodes("worker") if node["name"] != lead)
+
+        def has_moved():
+            logs = "".join(log.read_text() for log in (cluster.folder / "logs").glob("*.log"))
+            return re.search(f"shards move away.*from=.*{slow['name']}", logs)
+
+        with slowed(slow["pid"]):
+            epoch = cluster.status(run)["epoch"]
+            wait_for("shards to move", has_moved)
+            moved = cluster.wait_for_status(run, "a new epoch", lambda status: status["epoch"] > epoch)
+            assert slow["name"] in cluster.wait_for_version(run, moved["saved_version"] + 5)["workers"]
+            cluster.command("cancel", run)
+        saved = cluster.status(run)["saved_version"]
+        cluster.command("results", run, "--out", tmp_path / "got", check=False)
+    oracle.run(oracle.Workflow.parse(WORKFLOW.format(iterations=saved)), data, tmp_path / "want", threads=2)
+    oracle.compare(tmp_path / "want", tmp_path / "got")
