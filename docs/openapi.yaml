@@ -64,6 +64,8 @@ paths:
       operationId: submit
       summary: "Submits a workflow, and answers once that is durable."
       description: "If a run has the id already, no second one starts."
+      parameters:
+        - {name: orders, in: query, schema: {type: integer}, description: "How many orders the id has had: 0 for a new one. With it, a late copy of this request cannot start the run again after a delete."}
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Submit"}}}}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/RunStatus"}}}}
@@ -229,6 +231,7 @@ components:
         unauthenticated: {type: string, description: 401. The token is missing or bad.}
         forbidden: {type: string, description: 403. Only the run's owner or an admin may do that.}
         not_found: {type: string, description: 404. There is no such thing.}
+        outdated: {type: integer, description: "409. A deleted run had the id. To use it again, quote this number as `orders`."}
         mistakes: {type: array, items: {$ref: "#/components/schemas/Mistake"}, description: 422. The workflow has mistakes.}
         unavailable: {type: string, description: 503. This worker cannot answer now.}
     Mistake:

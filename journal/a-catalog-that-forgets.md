@@ -27,10 +27,27 @@ run for good. A late resume would likewise save versions after a pause had retur
 run of that name. Pinging the node first only narrows the gap, and a deadline in the request would rest on clocks. So the
 record counts orders, and a request quotes the count. That costs one more read for each pause, resume, cancel or delete.
 
-## Tombstones stay
+A submission quotes the count too, or a late copy would start a deleted run again. It needs no read first: it quotes 0,
+which is right for a new id, and a refusal names the count to quote instead. A random key in the request, kept in the
+tombstone, would have missed a copy that sleeps through two runs of that id, or whose twin had found the run already there.
 
-A deleted run's record stays for ever, in the catalog and with its witnesses. We looked for a safe way to drop it, and
-built none. A disk of any age may come back with the live record, and to its worker a catalog without the run looks just
-like one that has forgotten it, so the run would return. A horizon, "whatever was submitted before this day and is not
-here was deleted", would settle that. But then a wrong clock and an old catalog together delete a live run's output. A
-tombstone is smaller than the record of a finished run, so deleting never makes the catalog larger.
+## When a tombstone may go
+
+At first they stayed for ever, and every patrol reads them all. A disk of any age may come back with the live record, and
+to its worker a catalog without the run looks just like one that has forgotten it. Only the last of these was built:
+
+| option | what is wrong with it |
+| --- | --- |
+| drop tombstones after 30 days | a machine that is back from five weeks of repair brings back every run that it witnessed |
+| keep ranges of deleted serial numbers | a catalog that goes back hands a number out twice; a series for each process grows with restarts, and needs witnesses of its own |
+| a horizon: "what was submitted over 30 days ago, and is not here, was deleted" | an empty or old catalog says that of live runs, before their witnesses have brought them back |
+| **a horizon that moves only to a moment which this catalog noted two turns ago** (`protocol/src/horizon.rs`) | a tombstone stays for 30 to 45 days, and not for 30 |
+
+The horizon is in the catalog, and no one brings it forward. An empty catalog has none for 30 days. An old one, or a clock
+that is years ahead, gets one turn at once, and that reaches only runs that the catalog had had for 15 days. A run's
+generation now counts from the day of its submission, so its files tell their age without any record. It is the day and
+not the millisecond, so that two copies of one submission put their spare files under the same name.
+
+The simulator's new story (`long_after.rs`) failed 3 of its first 900 seeds: a power cut undid the removal of a record
+or a file, and the catalog was wiped in the same cut. Removals had never needed an fsync before. Now these get one, and
+the story waits until a power cut could not bring a trace back, where it had waited only until none was to be seen.

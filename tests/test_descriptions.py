@@ -100,6 +100,8 @@ def test_every_answer_is_as_described(secured, claims):
     ask("submit", submission | {"id": "c", "workflow": "loop: {}"}, status=422)
     ask("delete", id="b", orders=orders, status=503)
     ask("delete", id="b")
+    again = submission | {"id": "b", "workflow": "loop: {iterations: 1}"}
+    ask("submit", again, orders=ask("submit", again, orders=0, status=409)["outdated"])
     ask("revoke", {"name": "ann", "up_to_ms": 1})
     ask("drain", name="worker-2")
     assert ask.done == OPERATIONS.keys()

@@ -25,6 +25,7 @@ impl IntoResponse for Refused {
             }
             Refusal::Forbidden(_) => StatusCode::FORBIDDEN,
             Refusal::NotFound(_) => StatusCode::NOT_FOUND,
+            Refusal::Outdated(_) => StatusCode::CONFLICT,
             Refusal::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
         (status, Json(self.0)).into_response()

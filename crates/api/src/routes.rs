@@ -89,10 +89,12 @@ async fn ready(State(worker): State<Worker>) -> Answer<Json<Value>> {
 async fn submit(
     State(worker): State<Worker>,
     Extension(caller): Extension<Caller>,
+    query: Result<Query<OrderQuery>, QueryRejection>,
     body: Result<Json<Submit>, JsonRejection>,
 ) -> Answer<Json<RunStatus>> {
     let submit = body?.0;
-    let status = worker.submit(Submit { owner: caller.name().map_or(submit.owner, str::to_owned), ..submit }).await?;
+    let submit = Submit { owner: caller.name().map_or(submit.owner, str::to_owned), ..submit };
+    let status = worker.submit(submit, query?.orders).await?;
     // They would take another's rows for the answer to their own workflow.
     if caller.name().is_some_and(|name| name != status.owner) {
         let RunStatus { id, owner, .. } = status;

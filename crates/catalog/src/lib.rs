@@ -48,6 +48,8 @@ pub trait Catalog: Send + Sync {
     async fn swap(&self, key: &str, expected: Option<Revision>, value: Bytes) -> Result<Option<Revision>, Unavailable>;
     /// Removes `key`, whatever its revision.
     async fn remove(&self, key: &str) -> Result<(), Unavailable>;
+    /// Removes `key` if it is at this revision.
+    async fn remove_at(&self, key: &str, revision: Revision) -> Result<(), Unavailable>;
     /// Changes when a read shows that the catalog may have started again, and so perhaps from older disks.
     fn era(&self) -> u64;
 }

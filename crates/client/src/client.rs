@@ -50,10 +50,17 @@ impl Client {
         // The worker that takes a submission checks it and serves its output, so not all may go to the first on the
         // list.
         self.nodes.lock().shuffle();
-        let json = Some(serde_json::json!(submit));
         // It may have to look at a great many input files.
         let limit = Duration::from_secs(900);
-        self.call(Request { json, limit, ..Request::new(Method::POST, &["v1", "runs"]) }).await
+        // Most ids are new. An attempt that quotes the id's orders cannot start the run again once it is deleted.
+        let mut orders = 0;
+        loop {
+            let (json, query) = (Some(serde_json::json!(submit)), vec![("orders", orders.to_string())]);
+            match self.call(Request { json, query, limit, ..Request::new(Method::POST, &["v1", "runs"]) }).await {
+                Err(Error::Refused(Refusal::Outdated(count))) => orders = count,
+                outcome => return outcome,
+            }
+        }
     }
 
     /// A run's status. It is `unconfirmed` only if a second node can do no better than the first.

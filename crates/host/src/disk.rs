@@ -103,6 +103,20 @@ impl Disk for Folder {
         self.at(path, Files::remove).await
     }
 
+    async fn sync_removals(&self) -> io::Result<()> {
+        self.at("", |files, root| {
+            let _layout = files.layout.read();
+            for entry in fs::read_dir(root)? {
+                let entry = entry?;
+                if entry.file_type()?.is_dir() {
+                    File::open(entry.path())?.sync_all()?;
+                }
+            }
+            File::open(root)?.sync_all()
+        })
+        .await
+    }
+
     async fn list(&self, folder: &str) -> io::Result<Vec<String>> {
         self.at(folder, |files, folder| {
             let mut paths = Vec::new();

@@ -43,6 +43,11 @@ impl Host {
         self.runtime.spawn(Box::pin(task));
     }
 
+    /// [`Runtime::wall_clock`], in milliseconds since 1970.
+    pub fn now_ms(&self) -> u64 {
+        self.runtime.wall_clock().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+    }
+
     /// Runs `work` on a compute thread, so that a busy node still answers its peers. If the future is dropped first,
     /// work that has not begun is skipped.
     pub async fn compute<T: Send + 'static>(&self, turn: Turn, work: impl FnOnce() -> T + Send + 'static) -> T {
@@ -90,7 +95,7 @@ pub trait Runtime: Send + Sync {
     fn resident_bytes(&self) -> Option<u64>;
     /// A random number.
     fn random(&self) -> u64;
-    /// The time of day. It is shown to people, and decides nothing.
+    /// The time of day. It is shown to people, and decides only when tombstones go.
     fn wall_clock(&self) -> SystemTime;
 }
 
@@ -119,8 +124,11 @@ pub trait Disk: Send + Sync {
     async fn sync(&self, path: &str) -> io::Result<()>;
     /// All of a file.
     async fn read(&self, path: &str) -> io::Result<Bytes>;
-    /// Removes a file, if it is there.
+    /// Removes a file, if it is there. A power cut may bring it back until `sync_removals` has returned.
     async fn remove(&self, path: &str) -> io::Result<()>;
+    /// Makes the removals so far survive a power cut: those of a top folder's own files, and of all the files of one
+    /// of its folders.
+    async fn sync_removals(&self) -> io::Result<()>;
     /// The paths of all files below `folder`, in order.
     async fn list(&self, folder: &str) -> io::Result<Vec<String>>;
     /// Sets bytes aside until the result is dropped, or the node dies. This blocks, so it is for compute threads.

@@ -39,12 +39,12 @@ pub fn pack<T>(items: Vec<T>, file_bytes: usize, bytes_of: impl Fn(&T) -> usize)
     lists
 }
 
-/// Names a run for good: an id can be used again after a delete, with the next generation.
+/// Names a run for good: an id can be used again after a delete, with a later generation.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RunKey {
     /// The run's id.
     pub id: String,
-    /// How many runs have had that id, this one included.
+    /// Above that of every earlier run with that id. See [`crate::horizon::Horizon::generation`].
     pub generation: u64,
 }
 

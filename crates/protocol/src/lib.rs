@@ -18,6 +18,7 @@ mod digest;
 pub mod explanation;
 pub mod frame;
 pub mod grid;
+pub mod horizon;
 pub mod layout;
 pub mod ledger;
 pub mod pace;

@@ -9,6 +9,7 @@ use crate::{
     checkpoint::{FileName, RunKey},
     copies::Member,
     delivery::Destination,
+    horizon::Horizon,
     layout::Layout,
     ledger::Ending,
     view::{Control, Phase, Refusal, RunStatus},
@@ -49,8 +50,9 @@ pub struct RunRecord {
     pub missing: Option<FileName>,
     /// A rule, or a tie in a window, has needed a column that the plan left out.
     pub all_rule_columns: bool,
-    /// The record stays after a delete, to tell workers that were away that the files may go.
-    pub deleted: bool,
+    /// When it was deleted, in milliseconds since 1970. The record then stays as a **tombstone**, to tell workers that
+    /// were away that the files may go, until the [`Horizon`] has passed it.
+    pub deleted_at_ms: Option<u64>,
 }
 
 /// What is fixed when a run is submitted.
@@ -92,9 +94,9 @@ pub struct Saved {
 
 impl RunRecord {
     /// A new run, in place of the deleted one that had its id, if any.
-    pub fn new(id: String, facts: Facts, deleted: Option<&RunRecord>) -> Self {
+    pub fn new(id: String, facts: Facts, deleted: Option<&RunRecord>, horizon: &Horizon) -> Self {
         Self {
-            run: RunKey { id, generation: deleted.map_or(1, |old| old.run.generation + 1) },
+            run: RunKey { id, generation: horizon.generation(facts.submitted_at_ms, deleted.map(|old| &old.run)) },
             facts,
             sequence: deleted.map_or(0, |old| old.sequence),
             orders: deleted.map_or(1, |old| old.orders + 1),
@@ -110,7 +112,7 @@ impl RunRecord {
             outgrew: None,
             missing: None,
             all_rule_columns: false,
-            deleted: false,
+            deleted_at_ms: None,
         }
     }
 
@@ -124,6 +126,11 @@ impl RunRecord {
         FileName { group: 0, epoch: 0, version: 0, digest: self.facts.submission }
     }
 
+    /// Whether this is a tombstone.
+    pub fn is_deleted(&self) -> bool {
+        self.deleted_at_ms.is_some()
+    }
+
     /// Whether no further version may be saved, for now or for good.
     pub fn is_stopped(&self) -> bool {
         self.held || self.phase.has_ended()
@@ -131,7 +138,7 @@ impl RunRecord {
 
     /// Whether some worker should be leading it.
     pub fn wants_lead(&self) -> bool {
-        !self.deleted && (self.missing.is_some() || !self.is_stopped())
+        !self.is_deleted() && (self.missing.is_some() || !self.is_stopped())
     }
 
     /// Whether it must wait for its turn. One that has had a setback has not lost its seat.
@@ -225,8 +232,8 @@ impl RunRecord {
     }
 
     /// Deletes the run, whatever its phase.
-    pub fn delete(&mut self) {
-        self.deleted = true;
+    pub fn delete(&mut self, now_ms: u64) {
+        self.deleted_at_ms = Some(now_ms);
         self.lead = None;
         self.saved = None;
         self.workers.clear();
@@ -235,7 +242,7 @@ impl RunRecord {
 
     /// Orders the records that one id has had.
     pub fn age(&self) -> impl Ord + use<> {
-        (self.run.generation, self.deleted, self.saved_version(), self.sequence)
+        (self.run.generation, self.is_deleted(), self.saved_version(), self.sequence)
     }
 
     /// What to write to a catalog that has gone back in time to `found`, if this record was once read from it.
@@ -286,7 +293,7 @@ mod tests {
     fn led_under(fence: Fence) -> RunRecord {
         let (name, owner, destinations) = Default::default();
         let facts = Facts { name, owner, iterations: 9, submitted_at_ms: 0, submission: Digest(1), destinations };
-        let mut record = RunRecord::new("run".into(), facts, None);
+        let mut record = RunRecord::new("run".into(), facts, None, &Horizon::default());
         record.claim(Lead { name: "a".into(), address: String::new(), fence }, vec![]);
         record
     }
@@ -307,7 +314,8 @@ mod tests {
         let seen = Some(record.orders);
         record.take_order(seen).unwrap();
         assert!(record.take_order(seen).is_err());
-        assert!(RunRecord::new("run".into(), record.facts.clone(), Some(&record)).take_order(seen).is_err());
+        let mut next = RunRecord::new("run".into(), record.facts.clone(), Some(&record), &Horizon::default());
+        assert!(next.take_order(seen).is_err());
     }
 
     #[test]

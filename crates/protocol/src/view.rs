@@ -239,6 +239,10 @@ pub enum Refusal {
     /// There is no such run or worker.
     #[error("{0}")]
     NotFound(String),
+    /// A submission quoted another count of orders than the id has had, which is this. It may be a late copy of the
+    /// one that began a run which has since been deleted. A client that still wants the run quotes this count.
+    #[error("the id belonged to a run that is now deleted; to use it again, quote orders={0}")]
+    Outdated(u64),
     /// This node cannot answer now. Another may, or this one later. A change may or may not have been made.
     #[error("{0}")]
     Unavailable(String),

@@ -241,7 +241,7 @@ fn strike_nodes(cluster: &Arc<Cluster>, fault: Fault, node: NodeId) -> Remedy {
     Box::new(move |cluster| cluster.start(node))
 }
 
-fn start_one_by_one(cluster: &Arc<Cluster>) {
+pub fn start_one_by_one(cluster: &Arc<Cluster>) {
     let most_ms = cluster.world.chance.pick(&[0, 100, SLOWEST_START.as_millis() as u64]);
     for node in cluster.nodes() {
         let this = cluster.clone();

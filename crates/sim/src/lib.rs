@@ -17,6 +17,7 @@ mod cluster;
 mod data;
 mod faults;
 mod log;
+mod long_after;
 mod office;
 mod run;
 mod scenario;

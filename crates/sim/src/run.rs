@@ -16,6 +16,7 @@ use crate::{
     clients::{ask, insist},
     cluster::Cluster,
     workflows::Workflow,
+    world::Owner,
 };
 
 const RULE: &str = "an accepted run stays, once, until it is deleted";
@@ -23,6 +24,7 @@ const NEWEST: Read = Read { from: None, sinks: false, wait_ms: 0 };
 const LOST_SUBMISSION: &str = "lost the submission";
 /// How long a client waits for its first attempt at an order. It is short, so that frozen nodes are left with copies.
 const ORDER_PATIENCE: Duration = Duration::from_secs(1);
+const LATEST_COPY_MS: u64 = 10_000;
 
 /// One run, and everything that its clients have been told.
 pub struct Run {
@@ -77,11 +79,35 @@ impl Run {
     /// Submits it, perhaps for the second time.
     pub async fn submit(&self) {
         let seen = self.told.lock().newest;
-        let answer = insist(&self.cluster, |worker| {
-            let submit = self.submit.clone();
-            async move { worker.submit(submit).await }
+        self.cluster.world.auditor.lock().deleted.remove(&self.submit.id);
+        let mut orders = 0;
+        let answer = loop {
+            if self.cluster.world.chance.one_in(4) {
+                self.send_late_copy(orders);
+            }
+            let attempt = |worker: Worker| {
+                let submit = self.submit.clone();
+                async move { worker.submit(submit, Some(orders)).await }
+            };
+            match insist(&self.cluster, attempt).await {
+                Err(Refusal::Outdated(count)) => orders = count,
+                answer => break answer,
+            }
+        };
+        self.accept(answer, |status| self.check_status(status, seen)).await;
+    }
+
+    /// An attempt that its client has given up on, and that some node gets round to.
+    fn send_late_copy(&self, orders: u64) {
+        let (cluster, submit) = (self.cluster.clone(), self.submit.clone());
+        self.cluster.world.spawn(Owner::Outside, async move {
+            let world = &cluster.world;
+            world.dawdle(world.chance.any_scale(LATEST_COPY_MS)).await;
+            let attempt = async move |worker: Worker| worker.submit(submit, Some(orders)).await;
+            if let Some(Err(Refusal::Outdated(_))) = ask(&cluster, world.chance.pick(&cluster.nodes()), attempt).await {
+                world.count("late copies of a submission that were refused");
+            }
         });
-        self.accept(answer.await, |status| self.check_status(status, seen)).await;
     }
 
     /// Reads every version from the first, as `baton results --follow` does.
@@ -147,22 +173,27 @@ impl Run {
         }
     }
 
-    /// Deletes it while it goes on. A retry of its submission may then start it anew, with no one to follow it.
+    /// Deletes it while it goes on.
     pub async fn abandon(&self) {
         let world = &self.cluster.world;
         world.dawdle(world.chance.any_scale(3000)).await;
         world.count("requests to Delete");
         self.told.lock().has_asked_to_delete = true;
+        self.delete().await;
+        self.send_late_copy(0);
+    }
+
+    pub async fn delete(&self) {
         let _ = self.order(|worker, id, terms| async move { worker.delete(&id, terms, false).await }).await;
+        self.cluster.world.auditor.lock().deleted.insert(self.submit.id.clone());
+        self.check_is_gone().await;
         self.gone.cancel();
     }
 
-    /// Deletes it. The caller sees to it that no earlier request is still under way.
-    pub async fn delete(&self) {
+    pub async fn check_is_gone(&self) {
         let id = &self.submit.id;
-        let _ = self.order(|worker, id, terms| async move { worker.delete(&id, terms, false).await }).await;
         let after = insist(&self.cluster, |worker| self.with_id(|id| async move { worker.status(&id).await })).await;
-        if !matches!(after, Err(Refusal::NotFound(_))) {
+        if !matches!(after, Err(Refusal::NotFound(_))) && !self.may_be_forgotten() {
             self.cluster.world.violate(RULE, format!("{id} was deleted, and its status is {after:?}"));
         }
     }
@@ -244,10 +275,6 @@ impl Run {
         tracing::debug!(?status.phase, status.saved_version, status.reason, status.unconfirmed, "told of {}", status.id);
         let mut told = self.told.lock();
         let uid = told.last.as_ref().map_or(&status.uid, |last| &last.uid);
-        if told.has_asked_to_delete && *uid != status.uid {
-            self.gone.cancel();
-            return Ok(());
-        }
         let has_lost_submission = status.reason.as_ref().is_some_and(|reason| reason.contains(LOST_SUBMISSION));
         if self.may_be_forgotten() && (*uid != status.uid || has_lost_submission) {
             self.forget();

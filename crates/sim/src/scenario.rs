@@ -15,6 +15,7 @@ use crate::{
     cluster::{Cluster, Role},
     data,
     faults::{Fault, SLOWEST_START, Saboteur},
+    long_after,
     office::Office,
     run::Run,
     tuning::{tuning, with_many_shards},
@@ -199,11 +200,14 @@ async fn aftermath(office: &Office) {
     let cluster = &office.cluster;
     let world = &cluster.world;
     let runs = office.runs.lock().clone();
-    for run in &runs {
-        in_time(cluster, &format!("reading {} again", run.submit.id), run.unless_gone(run.follow_again())).await;
+    read_again(cluster, &runs).await;
+    let Some(old) = runs.first().filter(|_| !world.auditor.lock().may_have_forgotten) else { return };
+    if world.chance.one_in(12) {
+        sleep(TIME_TO_NOTICE).await;
+        in_time(cluster, "a tombstone to go", long_after::outlive(cluster, old)).await;
+        read_again(cluster, &runs).await;
     }
-    settle(cluster).await;
-    if let Some(old) = runs.first().filter(|_| world.chance.one_in(8) && !world.auditor.lock().may_have_forgotten) {
+    if world.chance.one_in(8) {
         // Requests that clients have given up on have this long to end.
         sleep(TIME_TO_NOTICE).await;
         let new = office.prepare(old.submit.id.clone());
@@ -216,6 +220,13 @@ async fn aftermath(office: &Office) {
         .await;
         settle(cluster).await;
     }
+}
+
+async fn read_again(cluster: &Cluster, runs: &[Arc<Run>]) {
+    for run in runs {
+        in_time(cluster, &format!("reading {} again", run.submit.id), run.unless_gone(run.follow_again())).await;
+    }
+    settle(cluster).await;
 }
 
 /// Waits until drains have finished and the disks are in order.

@@ -12,6 +12,8 @@ fn three_hundred_seeds_keep_every_promise() {
         ("epochs: from the start again", 100),
         ("commits", 1000),
         ("places in the queue that a client saw", 20),
+        ("late copies of a submission that were refused", 10),
+        ("tombstones that were let go", 5),
     ] {
         assert!(summary.counts.get(what).is_some_and(|&count| count >= least), "too few {what}:\n{summary}");
     }

@@ -24,6 +24,7 @@ enum Request {
     List { prefix: String },
     Swap { key: String, expected: Option<Revision>, value: Bytes },
     Remove { key: String },
+    RemoveAt { key: String, revision: Revision },
 }
 
 pub(crate) struct Client {
@@ -70,6 +71,10 @@ impl Catalog for Client {
 
     async fn remove(&self, key: &str) -> Result<(), Unavailable> {
         self.ask(Request::Remove { key: key.into() }).await
+    }
+
+    async fn remove_at(&self, key: &str, revision: Revision) -> Result<(), Unavailable> {
+        self.ask(Request::RemoveAt { key: key.into(), revision }).await
     }
 
     fn era(&self) -> u64 {

@@ -36,7 +36,7 @@ impl Table {
         let mut entries = transaction.open_table(ENTRIES)?;
         let answers = requests.iter().map(|request| answer(&mut entries, request)).collect::<Result<_, _>>()?;
         drop(entries);
-        if requests.iter().any(|request| matches!(request, Request::Swap { .. } | Request::Remove { .. })) {
+        if requests.iter().any(|request| !matches!(request, Request::Get { .. } | Request::List { .. })) {
             transaction.commit()?;
         } else {
             transaction.abort()?;
@@ -101,6 +101,12 @@ fn answer(entries: &mut Entries, request: &Request) -> anyhow::Result<Vec<u8>> {
         }
         Request::Remove { key } => {
             entries.remove(key.as_str())?;
+            Vec::new()
+        }
+        Request::RemoveAt { key, revision } => {
+            if entries.get(key.as_str())?.is_some_and(|row| row.value().0 == *revision) {
+                entries.remove(key.as_str())?;
+            }
             Vec::new()
         }
     })

@@ -99,13 +99,8 @@ impl Catalog for Client {
         let revision = rand::random();
         let (value_key, revision_key) = ([VALUES, key].concat(), [REVISIONS, key].concat());
         let put = |key: &str, value: &[u8]| json!({ "request_put": { "key": encode(key), "value": encode(seal(key, revision, value)) } });
-        let mut condition = match expected {
-            Some(expected) => json!({ "target": "VALUE", "value": encode(seal(&revision_key, expected, &[])) }),
-            None => json!({ "target": "VERSION", "version": 0 }),
-        };
-        condition["key"] = encode(&revision_key).into();
         let transaction = json!({
-            "compare": [condition],
+            "compare": [is_at(key, expected)],
             "success": [put(&value_key, &value), put(&revision_key, &[])],
             "failure": [{ "request_range": { "key": encode(&revision_key) } }],
         });
@@ -117,13 +112,29 @@ impl Catalog for Client {
     }
 
     async fn remove(&self, key: &str) -> Result<(), Unavailable> {
-        let delete = |family| json!({ "request_delete_range": { "key": encode([family, key].concat()) } });
-        self.send_once(&json!({ "success": [delete(VALUES), delete(REVISIONS)] })).await.map(drop)
+        self.send_once(&json!({ "success": removal(key) })).await.map(drop)
+    }
+
+    async fn remove_at(&self, key: &str, revision: Revision) -> Result<(), Unavailable> {
+        self.send_once(&json!({ "compare": [is_at(key, Some(revision))], "success": removal(key) })).await.map(drop)
     }
 
     fn era(&self) -> u64 {
         self.era.number()
     }
+}
+
+/// The condition that `key` is at this revision, or is absent.
+fn is_at(key: &str, revision: Option<Revision>) -> Value {
+    let key = [REVISIONS, key].concat();
+    match revision {
+        Some(revision) => json!({ "key": encode(&key), "target": "VALUE", "value": encode(seal(&key, revision, &[])) }),
+        None => json!({ "key": encode(&key), "target": "VERSION", "version": 0 }),
+    }
+}
+
+fn removal(key: &str) -> [Value; 2] {
+    [VALUES, REVISIONS].map(|family| json!({ "request_delete_range": { "key": encode([family, key].concat()) } }))
 }
 
 fn entry(family: &str, pair: &Value) -> Result<Entry, Unavailable> {

@@ -55,8 +55,14 @@ async fn swaps_need_the_right_revision(catalog: &dyn Catalog) {
         catalog.remove("key").await.unwrap();
     }
     assert_eq!((catalog.get("key").await.unwrap(), swap(Some(second), "no").await), (None, None));
-    swap(None, "again").await.unwrap();
+    let third = swap(None, "again").await.unwrap();
     assert_eq!((swap(Some(first), "no").await, swap(Some(second), "no").await), (None, None));
+
+    for (revision, stays) in [(second, true), (third, false), (third, false)] {
+        catalog.remove_at("key", revision).await.unwrap();
+        assert_eq!(catalog.get("key").await.unwrap().is_some(), stays);
+    }
+    swap(None, "once more").await.unwrap();
 }
 
 async fn lists_are_by_prefix_and_in_order(catalog: &dyn Catalog) {

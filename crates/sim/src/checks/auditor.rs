@@ -25,6 +25,7 @@ use crate::{
 };
 
 const RULE: &str = "each version is saved once, by the epoch's lead";
+const DELETED_RULE: &str = "a deleted run stays deleted";
 const TIDY_RULE: &str = "old checkpoints are removed";
 
 #[derive(Default)]
@@ -34,6 +35,8 @@ pub struct Auditor {
     pub may_have_forgotten: bool,
     /// When the last fault began, and from then on the longest that a run has gone without saving.
     pub recovery: Option<(Duration, Duration)>,
+    /// The ids that a client has been told are deleted, and that none has submitted since.
+    pub deleted: BTreeSet<String>,
     /// By their uids.
     runs: BTreeMap<String, Books>,
 }
@@ -57,10 +60,13 @@ impl Auditor {
 
     pub fn catalog_written(&mut self, world: &World, writer: NodeId, old: Option<&Entry>, new: &Entry) -> Verdict {
         let Some(new) = record(new) else { return Ok(()) };
-        let RunRecord { run, phase, epoch, reason, missing, workers, deleted, .. } = &new;
+        let RunRecord { run, phase, epoch, reason, missing, workers, .. } = &new;
+        let deleted = new.is_deleted();
         let (lead, saved) = (new.lead.as_ref().map(|lead| &lead.name), new.saved_version());
         let missing = missing.map(|file| path_of(run, &file));
         tracing::info!(?phase, epoch, saved, lead, ?workers, reason, missing, deleted, "w{writer} wrote {}", run.id);
+        let may_live = self.may_have_forgotten || !self.deleted.contains(&run.id);
+        require!(DELETED_RULE, deleted || may_live, "w{writer} wrote {new:?}");
 
         let old = old.and_then(record).filter(|old| old.facts == new.facts);
         let fresh = || Books {
@@ -134,7 +140,7 @@ impl Auditor {
     pub fn check_tidy(world: &World) -> Verdict {
         let (drives, may_have_forgotten) = (world.drives.lock(), world.auditor.lock().may_have_forgotten);
         let (mut named, mut epochs) = (BTreeSet::new(), BTreeMap::new());
-        for record in world.catalog.lock().entries.values().filter_map(record).filter(|record| !record.deleted) {
+        for record in world.catalog.lock().entries.values().filter_map(record).filter(|record| !record.is_deleted()) {
             epochs.insert(record.run.clone(), record.epoch);
             named.insert(path_of(&record.run, &record.submission_file()));
             let Some(saved) = record.saved else { continue };
@@ -173,7 +179,7 @@ fn record(entry: &Entry) -> Option<RunRecord> {
 fn check_step(old: &RunRecord, new: &RunRecord) -> Verdict {
     let goes_on = new.saved_version() >= old.saved_version() && new.epoch >= old.epoch;
     let stays_ended = !old.phase.has_ended() || (old.phase, old.saved_version()) == (new.phase, new.saved_version());
-    require!(RULE, new.deleted || (goes_on && stays_ended && !old.deleted), "{old:?} became {new:?}");
+    require!(RULE, new.is_deleted() || (goes_on && stays_ended && !old.is_deleted()), "{old:?} became {new:?}");
     Ok(())
 }
 
@@ -199,7 +205,7 @@ fn note_recovery(world: &World, writer: NodeId, old: &RunRecord, new: &RunRecord
             _ => "epochs: from a checkpoint",
         });
     }
-    if new.epoch == old.epoch && !new.deleted && new.layout.moved != old.layout.moved {
+    if new.epoch == old.epoch && !new.is_deleted() && new.layout.moved != old.layout.moved {
         world.count("moves of shards");
     }
     if new.missing.is_some() && old.missing.is_none() {

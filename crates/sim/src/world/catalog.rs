@@ -128,6 +128,14 @@ impl Catalog for Process {
         self.call(move |world| drop(world.catalog.lock().entries.remove(&key))).await
     }
 
+    async fn remove_at(&self, key: &str, revision: Revision) -> Result<(), Unavailable> {
+        let key = key.to_owned();
+        let remove = move |world: &World| {
+            world.catalog.lock().entries.retain(|_, entry| (&entry.key, entry.revision) != (&key, revision));
+        };
+        self.call(remove).await
+    }
+
     fn era(&self) -> u64 {
         self.world.catalog.lock().restarts
     }

@@ -50,6 +50,11 @@ impl Drive {
         &self.files
     }
 
+    /// Those of its files, and of those that a power cut could bring back.
+    pub fn paths(&self) -> impl Iterator<Item = &String> {
+        self.files.keys().chain(self.before.keys())
+    }
+
     /// A file's contents, if they would survive a power cut.
     pub fn durable(&self, path: &str) -> Option<&Bytes> {
         self.files.get(path).filter(|_| self.fsynced.contains(path))
@@ -202,6 +207,16 @@ impl Disk for Process {
             Ok(())
         };
         self.on_drive(path, remove).await
+    }
+
+    async fn sync_removals(&self) -> io::Result<()> {
+        let node = self.id.node;
+        let sync = move |world: &World, _: &str| {
+            let Drive { files, before, .. } = &mut world.drives.lock()[node];
+            before.retain(|path, _| files.contains_key(path));
+            Ok(())
+        };
+        self.on_drive("", sync).await
     }
 
     async fn list(&self, folder: &str) -> io::Result<Vec<String>> {

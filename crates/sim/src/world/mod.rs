@@ -44,6 +44,8 @@ pub struct World {
     pub auditor: Mutex<Auditor>,
     /// How often each thing worth counting has happened, to show what the seeds cover.
     pub counts: Mutex<BTreeMap<String, u64>>,
+    /// How far all wall clocks have been put forward.
+    pub leapt: Mutex<Duration>,
     began: Instant,
     mended: Notify,
     alarm: Mutex<Option<Alarm>>,
@@ -85,8 +87,22 @@ struct Alarm {
 impl World {
     pub fn new(chance: Chance, pace: Pace) -> Arc<Self> {
         let (scheduler, wires, drives, catalog, auditor, counts, mended, alarm, end) = Default::default();
-        let began = Instant::now();
-        Arc::new(Self { chance, pace, scheduler, wires, drives, catalog, auditor, counts, began, mended, alarm, end })
+        let (leapt, began) = (Mutex::default(), Instant::now());
+        Arc::new(Self {
+            chance,
+            pace,
+            scheduler,
+            wires,
+            drives,
+            catalog,
+            auditor,
+            counts,
+            leapt,
+            began,
+            mended,
+            alarm,
+            end,
+        })
     }
 
     /// Runs until `story` has ended or something is violated.

@@ -81,6 +81,7 @@ impl Runtime for Process {
     }
 
     fn wall_clock(&self) -> SystemTime {
-        SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_000) + self.clock_skew + self.world.now()
+        let passed = self.world.now() + *self.world.leapt.lock();
+        SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_000) + self.clock_skew + passed
     }
 }

@@ -1,6 +1,6 @@
 //! Submitting a run, asking how it stands, and steering it.
 
-use std::{pin::pin, time::UNIX_EPOCH};
+use std::pin::pin;
 
 use baton_protocol::{
     Digest,
@@ -9,7 +9,7 @@ use baton_protocol::{
     record::{Facts, RunRecord},
     view::{Control, Phase, Refusal, RunStatus, Submit},
 };
-use futures::future::maybe_done;
+use futures::future::{maybe_done, try_join};
 
 use super::{deliveries, existing, unavailable};
 use crate::{Worker, admission, lead, meter, submission::Submission};
@@ -24,64 +24,61 @@ pub struct Terms {
 }
 
 impl Worker {
-    /// Accepts a run, unless there is one with that id. Returns once the submission is durable.
-    pub async fn submit(&self, request: Submit) -> Result<RunStatus, Refusal> {
+    /// Accepts a run, unless there is one with that id. Returns once the submission is durable. `orders` is
+    /// how many the client thinks that the id has had: see [`Refusal::Outdated`].
+    pub async fn submit(&self, request: Submit, orders: Option<u64>) -> Result<RunStatus, Refusal> {
         let node = &self.0;
         if !is_valid_id(&request.id) {
             return Err(Refusal::Invalid(ID_RULE.into()));
         }
         let id = request.id.clone();
         let tried = Submission::new(node, &request);
-        let (mut entry, (submission, graph)) = {
+        let (mut entry, horizon, (submission, graph)) = {
             let mut tried = pin!(maybe_done(tried));
-            let mut found = pin!(node.registry.get(&id));
+            let mut found = pin!(try_join(node.registry.get(&id), node.registry.horizon()));
             // The check goes on meanwhile, but a run that exists does not wait for it: its inputs may be gone by now.
-            let entry = tokio::select! {
+            let found = tokio::select! {
                 biased;
-                entry = &mut found => entry,
+                found = &mut found => found,
                 () = &mut tried => found.await,
             };
-            let entry = entry.map_err(unavailable)?;
+            let (entry, horizon) = found.map_err(unavailable)?;
             if let Some(record) = entry.live() {
                 return Ok(self.show(record).await);
+            } else if orders.is_some_and(|orders| orders != entry.orders()) {
+                return Err(Refusal::Outdated(entry.orders()));
             }
             tried.as_mut().await;
-            (entry, tried.take_output().expect("it is done")?)
+            (entry, horizon, tried.take_output().expect("it is done")?)
         };
         let destinations = deliveries::destinations(node, &request.workflow).await?;
         let bytes = codec::encode(&submission);
-        let since_1970 = node.host.runtime.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
         let facts = Facts {
             name: graph.name.clone(),
             owner: request.owner.clone(),
             iterations: graph.iterations,
-            submitted_at_ms: since_1970.as_millis() as u64,
+            submitted_at_ms: node.host.now_ms(),
             submission: Digest::of(&bytes),
             destinations,
         };
-        node.submissions
-            .save(&RunRecord::new(id.clone(), facts.clone(), entry.record.as_ref()), submission, &bytes)
-            .await
-            .map_err(Refusal::Unavailable)?;
+        let record = RunRecord::new(id.clone(), facts, entry.record.as_ref(), &horizon);
+        node.submissions.save(&record, submission, &bytes).await.map_err(Refusal::Unavailable)?;
 
-        let record = loop {
-            if let Some(record) = entry.live() {
-                break record.clone();
-            }
-            let record = RunRecord::new(id.clone(), facts.clone(), entry.record.as_ref());
-            entry = match node.registry.swap(&entry, record).await.map_err(unavailable)? {
+        // Another copy of this request may begin the run first, and that run may even be deleted meanwhile.
+        let orders = entry.orders();
+        while entry.live().is_none() && entry.orders() == orders {
+            entry = match node.registry.swap(&entry, record.clone()).await.map_err(unavailable)? {
                 Some(written) => written,
                 None => node.registry.get(&id).await.map_err(unavailable)?,
             };
-        };
-        if record.facts.submission != facts.submission {
-            node.submissions.remove(facts.submission).await.map_err(unavailable)?;
-        } else if record.epoch == 0 {
-            lead::begin(node, &id, entry);
-        } else {
-            lead::consider(node, &id);
         }
-        Ok(self.show(&record).await)
+        let live = entry.live().cloned().ok_or(Refusal::Outdated(entry.orders()));
+        match live.as_ref().ok().filter(|live| live.facts == record.facts) {
+            Some(own) if own.epoch == 0 => lead::begin(node, &id, entry),
+            Some(_) => lead::consider(node, &id),
+            None => node.submissions.remove(record.facts.submission).await.map_err(unavailable)?,
+        }
+        Ok(self.show(&live?).await)
     }
 
     /// One run. Without a catalog quorum it is reported as paused, if the workers can tell how far it has come.
@@ -98,7 +95,7 @@ impl Worker {
                 Ok(status)
             }
             Err(no_quorum) => {
-                let remembered = self.0.witness.canvass(id).await.filter(|record| !record.deleted);
+                let remembered = self.0.witness.canvass(id).await.filter(|record| !record.is_deleted());
                 let mut record = remembered.ok_or_else(|| unavailable(no_quorum.clone()))?;
                 record.report(Phase::Paused, Some(no_quorum.to_string()));
                 let mut status = RunStatus { unconfirmed: true, ..record.status() };
@@ -111,7 +108,7 @@ impl Worker {
     /// Every run, by id.
     pub async fn runs(&self) -> Result<Vec<RunStatus>, Refusal> {
         let records = self.0.registry.list().await.map_err(unavailable)?;
-        let mut runs: Vec<_> = records.iter().filter(|record| !record.deleted).map(RunRecord::status).collect();
+        let mut runs: Vec<_> = records.iter().filter(|record| !record.is_deleted()).map(RunRecord::status).collect();
         deliveries::describe(&self.0, &mut runs).await;
         admission::add_places(&self.0, &mut runs).await;
         Ok(runs)
@@ -138,7 +135,7 @@ impl Worker {
             if !force {
                 deliveries::require_delivered(record, &reports)?;
             }
-            record.delete();
+            record.delete(self.0.host.now_ms());
             Ok(())
         };
         let record = self.change(id, terms, delete).await?;

@@ -4,6 +4,7 @@ mod amnesia;
 mod chronicle;
 mod fleet;
 mod leniency;
+mod lookout;
 mod patrol;
 mod registry;
 pub(crate) mod rifts;

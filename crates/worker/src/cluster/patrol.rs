@@ -1,4 +1,4 @@
-//! Looks for runs that no one leads.
+//! Looks for runs that no one leads, and for tombstones that may go.
 //!
 //! A crew notices at once when its lead dies, and the usher soon after a whole crew has. This is for the rest: a run
 //! that paused for lack of machines, one whose lead has lost the catalog, and every run after a power cut.
@@ -71,10 +71,11 @@ impl Rounds {
 /// Gives how many entries it has read.
 async fn patrol(node: &Arc<Node>) -> Result<usize, Unavailable> {
     let members = node.registry.checked(node.fleet.read_all().await)?;
-    let (mut entries, mut sequences) = (members.len(), BTreeMap::new());
+    let (mut entries, mut sequences, mut tombstones) = (members.len(), BTreeMap::new(), Vec::new());
     for is_first in [true, false] {
         let mut records = node.registry.list().await?;
         entries += records.len();
+        tombstones = records.extract_if(.., |record| record.is_deleted()).collect();
         records.retain(|record| record.wants_lead() && !record.is_too_large_for(&members));
         if records.iter().any(|record| record.needs_admission()) {
             // Someone is waiting on behalf of these.
@@ -92,6 +93,7 @@ async fn patrol(node: &Arc<Node>) -> Result<usize, Unavailable> {
         }
         sleep(GLANCE_GAP).await;
     }
+    node.registry.sweep(&tombstones).await?;
     Ok(entries)
 }
 

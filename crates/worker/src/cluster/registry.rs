@@ -1,23 +1,28 @@
 //! The runs' records in the catalog.
 //!
 //! A catalog that lost most of its disks may come back older than it was. Whoever reads something older from it than a
-//! [`Witness`] remembers writes the newer back, and never hands the older on.
+//! [`Witness`] remembers writes the newer back, and never hands the older on. But a run that the catalog lacks,
+//! and that its [`Horizon`] has passed, was deleted, and is forgotten.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use baton_catalog::{Catalog, Revision, Unavailable};
 use baton_host::Host;
-use baton_protocol::{copies::DURABLE_COPIES, record::RunRecord};
+use baton_protocol::{copies::DURABLE_COPIES, horizon::Horizon, record::RunRecord};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 
 use super::{
     Fleet, Witness,
     amnesia::Amnesia,
     chronicle::Chronicle,
+    lookout::Lookout,
     witness::{is_behind, is_news},
 };
 
 const PREFIX: &str = "runs/";
+/// So that a patrol is not kept from its other work for long.
+const MAX_SWEPT: usize = 256;
 
 /// What the catalog has under one id.
 #[derive(Clone, Debug, Default)]
@@ -29,7 +34,12 @@ pub(crate) struct Entry {
 impl Entry {
     /// The record, unless the run is deleted.
     pub fn live(&self) -> Option<&RunRecord> {
-        self.record.as_ref().filter(|record| !record.deleted)
+        self.record.as_ref().filter(|record| !record.is_deleted())
+    }
+
+    /// How many orders the id has had, as far as the catalog knows.
+    pub fn orders(&self) -> u64 {
+        self.record.as_ref().map_or(0, |record| record.orders)
     }
 }
 
@@ -40,6 +50,7 @@ pub(crate) struct Registry {
     fleet: Arc<Fleet>,
     witness: Arc<Witness>,
     pub amnesia: Amnesia,
+    pub lookout: Lookout,
     /// The runs whose witnesses have been asked since the catalog last failed to answer, and in which of its eras.
     consulted: Mutex<BTreeMap<String, u64>>,
 }
@@ -49,6 +60,7 @@ impl Registry {
         Self {
             chronicle: Chronicle::default(),
             amnesia: Amnesia::new(host.clone(), fleet.clone()),
+            lookout: Lookout::new(catalog.clone()),
             host,
             catalog,
             fleet,
@@ -67,15 +79,20 @@ impl Registry {
             // Only what was seen before the read began proves anything about the catalog.
             let seen = self.witness.recall(id).await;
             let found = self.checked(self.catalog.get(&format!("{PREFIX}{id}")).await)?;
+            let horizon = if found.is_none() && seen.is_some() { self.horizon().await? } else { Horizon::default() };
             if self.catalog.era() != era {
                 continue;
+            }
+            if seen.as_ref().is_some_and(|seen| horizon.has_passed(&seen.run)) {
+                self.forget(id, &horizon).await;
+                return Ok(Entry::default());
             }
             let record = found.as_ref().map(parse).transpose()?;
             let entry = Entry { record, revision: found.map(|found| found.revision) };
             let Some(newer) = seen.filter(|seen| is_behind(entry.record.as_ref(), seen)) else {
                 entry.record.iter().for_each(|record| self.witness.see(record.clone()));
                 // "There is no such run" must not be taken back either.
-                if let Some(tombstone) = entry.record.as_ref().filter(|record| record.deleted) {
+                if let Some(tombstone) = entry.record.as_ref().filter(|record| record.is_deleted()) {
                     self.witness.vouch(tombstone).await;
                 }
                 return Ok(entry);
@@ -124,12 +141,18 @@ impl Registry {
     /// All records, those of deleted runs too.
     pub async fn list(&self) -> Result<Vec<RunRecord>, Unavailable> {
         self.amnesia.check().await?;
-        let seen = self.witness.recall_all().await;
+        let (era, seen) = (self.catalog.era(), self.witness.recall_all().await);
         let found = self.checked(self.catalog.list(PREFIX).await)?;
+        let is_listed = |id: &str| found.binary_search_by_key(&id, |found| &found.key[PREFIX.len()..]).is_ok();
         let by_id = |record: RunRecord| (record.run.id.clone(), record);
         let mut records: BTreeMap<_, _> = found.iter().filter_map(|found| parse(found).ok()).map(by_id).collect();
+        // A turn lets many tombstones go, and one read settles them all.
+        let lacks_any = seen.keys().any(|id| !is_listed(id));
+        let horizon = if lacks_any { self.horizon().await? } else { Horizon::default() };
         for (id, seen) in &seen {
-            if is_behind(records.get(id), seen) {
+            if !is_listed(id) && horizon.has_passed(&seen.run) && self.catalog.era() == era {
+                self.forget(id, &horizon).await;
+            } else if is_behind(records.get(id), seen) {
                 records.extend(self.get(id).await?.record.map(by_id));
             }
         }
@@ -153,6 +176,33 @@ impl Registry {
         Ok(Some(Entry { record: Some(record), revision: Some(revision) }))
     }
 
+    /// A linearizable read.
+    pub async fn horizon(&self) -> Result<Horizon, Unavailable> {
+        self.checked(self.lookout.read().await)
+    }
+
+    /// Moves the horizon if that is due, and removes some of the tombstones that it has passed.
+    pub async fn sweep(&self, records: &[RunRecord]) -> Result<(), Unavailable> {
+        let era = self.catalog.era();
+        let horizon = self.checked(self.lookout.turn(self.host.now_ms()).await)?;
+        for tombstone in records.iter().filter(|record| horizon.replaces(record)).take(MAX_SWEPT) {
+            let key = format!("{PREFIX}{}", tombstone.run.id);
+            // The id may have been used again since it was listed.
+            if let Some(found) = self.checked(self.catalog.get(&key).await)?
+                && horizon.replaces(&parse(&found)?)
+                && self.catalog.era() == era
+            {
+                self.checked(self.catalog.remove_at(&key, found.revision).await)?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn forget(&self, id: &str, horizon: &Horizon) {
+        self.witness.forget(id, horizon).await;
+        self.consulted.lock().remove(id);
+    }
+
     /// Whether the run's witnesses have been asked since the catalog last failed to answer, or started again.
     pub fn is_consulted(&self, id: &str) -> bool {
         self.consulted.lock().get(id) == Some(&self.catalog.era())
@@ -169,7 +219,7 @@ impl Registry {
     }
 }
 
-fn parse(entry: &baton_catalog::Entry) -> Result<RunRecord, Unavailable> {
+pub(super) fn parse<T: DeserializeOwned>(entry: &baton_catalog::Entry) -> Result<T, Unavailable> {
     let unreadable = |error| Unavailable(format!("{} was written by another release of Baton ({error})", entry.key));
     serde_json::from_slice(&entry.value).map_err(unreadable)
 }

@@ -130,10 +130,19 @@ async fn remove_garbage(
     files: Vec<FileName>,
     heads: &mut BTreeMap<RunKey, (FileName, BTreeSet<FileName>)>,
 ) -> Vec<FileName> {
-    let Some(record) = node.witness.recall(&run.id).await.filter(|record| record.run >= *run) else { return files };
+    let Some(record) = node.witness.recall(&run.id).await.filter(|record| record.run >= *run) else {
+        if !is_long_gone(node, run).await.unwrap_or(false) {
+            return files;
+        }
+        for file in &files {
+            node.shelf.remove(run, file).await;
+        }
+        let _ = node.host.disk.sync_removals().await;
+        return Vec::new();
+    };
     // Witnesses come and go with the files.
     node.witness.keep_twice(record.clone()).await;
-    let is_deleted = record.deleted || record.run != *run;
+    let is_deleted = record.is_deleted() || record.run != *run;
     let mut named = &BTreeSet::new();
     if let Some(saved) = record.saved.filter(|_| !is_deleted) {
         if heads.get(run).is_none_or(|(head, _)| *head != saved.head) {
@@ -153,6 +162,15 @@ async fn remove_garbage(
         node.shelf.remove(run, file).await;
     }
     kept
+}
+
+/// Whether the run was deleted so long ago that it has no tombstone, or was never accepted.
+async fn is_long_gone(node: &Node, run: &RunKey) -> Result<bool, Unavailable> {
+    let (registry, era) = (&node.registry, node.registry.era());
+    Ok(registry.lookout.may_have_passed(run)
+        && registry.get(&run.id).await?.record.is_none()
+        && registry.horizon().await?.has_passed(run)
+        && registry.era() == era)
 }
 
 /// Whether a file that the committed head does not name must stay all the same.

@@ -18,6 +18,7 @@ use baton_protocol::{
     checkpoint::{RunKey, is_valid_id},
     codec,
     copies::{Copies, DURABLE_COPIES, Member, WANTED_COPIES, keepers},
+    horizon::Horizon,
     record::RunRecord,
 };
 use baton_store::Shelves;
@@ -191,6 +192,32 @@ impl Witness {
         }
         *kept = Kept { record: Some(newest), is_in_second_file: !kept.is_in_second_file, is_in_both };
         true
+    }
+
+    /// Forgets a run that the catalog does not have, if the horizon has passed it. What a failing disk keeps is
+    /// forgotten again after the next start.
+    pub async fn forget(&self, id: &str, horizon: &Horizon) {
+        let lock = self.kept(id);
+        let mut kept = lock.lock().await;
+        let is_passed = |records: &BTreeMap<String, RunRecord>| {
+            records.get(id).is_some_and(|record| horizon.has_passed(&record.run))
+        };
+        if !self.seen.peek(is_passed) {
+            return;
+        }
+        self.seen.update(|seen| drop(seen.remove(id)));
+        self.vouched.lock().remove(id);
+        for file in 0..2 {
+            let _ = self.host.disk.remove(&format!("{FOLDER}/{id}@{file}")).await;
+        }
+        // If they came back together with an empty catalog, so would the run.
+        let _ = self.host.disk.sync_removals().await;
+        *kept = Kept::default();
+        let mut locks = self.kept.lock();
+        // Unless a write is waiting for this lock, only the map and this function have it.
+        if Arc::strong_count(&lock) == 2 {
+            locks.remove(id);
+        }
     }
 
     /// Recalls what an earlier process kept. Nothing else here answers until this is done.
