@@ -51,3 +51,4 @@ not the millisecond, so that two copies of one submission put their spare files 
 The simulator's new story (`long_after.rs`) failed 3 of its first 900 seeds: a power cut undid the removal of a record
 or a file, and the catalog was wiped in the same cut. Removals had never needed an fsync before. Now these get one, and
 the story waits until a power cut could not bring a trace back, where it had waited only until none was to be seen.
+That failed 3 of 1,500: files that were removed just after the record had been forgotten missed the fsync.

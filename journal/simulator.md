@@ -56,11 +56,12 @@ four rows were run at 85f1098, and the others at 59ba882.
 | a neighbour's version applied | 300: promise 1 | caught by `test_a_worker_is_killed`, already in its run without faults |
 | files removed too early | 50: promise 3 | |
 | release before the second fsync | 300: promise 3 | caught by the same test as the first |
-| no epoch fence on the record | 4: each version is saved once, by the epoch's lead | **not caught** by `test_a_frozen_worker_wakes_just_as_it_is_replaced` |
+| no epoch fence on the record | 4: each version is saved once, by the epoch's lead | not caught by `test_a_frozen_worker_wakes_just_as_it_is_replaced`; caught, 3 times of 3, by the later `test_fence.py` |
 | no fence on messages | 4: an assertion of the worker's | |
 | lost copies are not made again | 50: that very check, or promise 3 | |
 | a pause without a reason | 10: promise 5 | |
 | a read from the worker's memory | 89: mostly promise 4 | |
 
 No fault test was tried where the cell is empty. The fences are the thin spot: each fails only 4 seeds of 300. An old lead
-usually learns from its crew that its epoch is over, before it gets as far as writing.
+usually learns from its crew that its epoch is over, before it gets as far as writing. So `test_fence.py` freezes
+a lead that holds a durable checkpoint, and wakes it where it can hear the catalog and no worker.

@@ -134,10 +134,7 @@ async fn remove_garbage(
         if !is_long_gone(node, run).await.unwrap_or(false) {
             return files;
         }
-        for file in &files {
-            node.shelf.remove(run, file).await;
-        }
-        let _ = node.host.disk.sync_removals().await;
+        remove(node, run, &files).await;
         return Vec::new();
     };
     // Witnesses come and go with the files.
@@ -158,10 +155,18 @@ async fn remove_garbage(
     if !garbage.is_empty() && !node.registry.is_consulted(&run.id) && node.registry.get(&run.id).await.is_err() {
         return kept;
     }
-    for file in &garbage {
+    remove(node, run, &garbage).await;
+    kept
+}
+
+async fn remove(node: &Node, run: &RunKey, files: &[FileName]) {
+    for file in files {
         node.shelf.remove(run, file).await;
     }
-    kept
+    // If a power cut brought them back, there might be no tombstone to say that they are garbage.
+    if !files.is_empty() && node.registry.lookout.may_have_passed(run) {
+        let _ = node.host.disk.sync_removals().await;
+    }
 }
 
 /// Whether the run was deleted so long ago that it has no tombstone, or was never accepted.
