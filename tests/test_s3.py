@@ -1,5 +1,6 @@
 """Inputs in S3, over HTTP: the answer is that of a folder, whatever the store or the network does."""
 
+import contextlib
 import json
 import os
 import random
@@ -12,6 +13,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import oracle
+from faults.fleet import Fleet
 from harness import ROOT, Cluster, Processes, baton, load_case, load_cases, wait_for
 from harness.postgres import make_certificate
 from harness.s3 import KEY, S3, SECRET, TOKEN, Proxy
@@ -130,6 +132,29 @@ def test_an_outage_costs_only_time_and_a_stream_is_waited_for(fault, s3, proxy, 
     s3.upload(run.data / "days", run.bucket, "data/days")
     run.results()
     oracle.compare(run.want, tmp_path / "got")
+
+
+@pytest.mark.parametrize("who", [0, 1], ids=["lead", "other"])
+def test_a_run_goes_on_without_a_worker_that_the_store_refuses(who, s3, tmp_path):
+    bucket, case = s3.new_bucket(), load_case("loop/carry_in_flight")
+    workflow, data = case.write(tmp_path)
+    for path in ("sales", "days/1"):
+        s3.upload(data / path, bucket, f"data/{path}")
+    fleet = Fleet(tmp_path, 3, members=1)
+    with contextlib.ExitStack() as stack:
+        proxies = {worker.name: stack.enter_context(Proxy(s3)) for worker in fleet.workers}
+        for worker in fleet.workers:
+            worker.variables = proxies[worker.name].environment
+        stack.enter_context(fleet)
+        run = fleet.submit(workflow, f"s3://{bucket}/data")
+        lead = fleet.wait_for_version(run, 1)["lead"]
+        refused = sorted(proxies, key=lambda name: name != lead)[who]
+        proxies[refused].fault = lambda *_: 403
+        shutil.rmtree(data / "days/1")
+        s3.upload(data / "days", bucket, "data/days")
+        fleet.command("results", run, "--out", tmp_path / "got", "--follow")
+        assert refused not in fleet.status(run)["workers"]
+    oracle.compare(case.answer(case.write(tmp_path / "whole")[1], tmp_path / "want"), tmp_path / "got")
 
 
 def test_a_bucket_with_versions_gives_what_was_submitted(s3, proxy, cluster, tmp_path):

@@ -28,7 +28,7 @@ class Node:
         self.address = f"{self.host}:{PORT}"
         self.dir = fleet.folder / name
         self.dir.mkdir()
-        self.arguments, self.process = [], None
+        self.arguments, self.variables, self.process = [], {}, None
         self._stall_flag = fleet.folder / f"{name}.stalled"
 
     def start(self):
@@ -36,7 +36,7 @@ class Node:
             return
         command = [*self.fleet.network.enter(self.host), BATON, *self.arguments, "--dir", self.dir]
         command += ["--listen", self.address, *self.fleet.protection(self)]
-        environment = self.fleet.processes.env | {"STALL_FSYNC_WHILE": str(self._stall_flag)}
+        environment = self.fleet.processes.env | self.variables | {"STALL_FSYNC_WHILE": str(self._stall_flag)}
         with (self.fleet.folder / "logs" / f"{self.name}.log").open("a") as log:
             self.process = subprocess.Popen(command, stdout=log, stderr=log, env=environment, start_new_session=True)
 

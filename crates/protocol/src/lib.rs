@@ -26,6 +26,7 @@ pub mod record;
 pub mod relay;
 pub mod review;
 pub mod rifts;
+pub mod trouble;
 pub mod view;
 
 pub use digest::Digest;

@@ -12,6 +12,7 @@ use crate::{
     horizon::Horizon,
     layout::Layout,
     ledger::Ending,
+    trouble::Trouble,
     view::{Control, Phase, Refusal, RunStatus},
 };
 
@@ -30,6 +31,8 @@ pub struct RunRecord {
     pub phase: Phase,
     /// Why it is waiting, paused or failed.
     pub reason: Option<String>,
+    /// What has gone wrong since a version was last saved.
+    pub trouble: Trouble,
     /// The newest epoch that was begun.
     pub epoch: Epoch,
     /// Who alone may save versions.
@@ -102,6 +105,7 @@ impl RunRecord {
             orders: deleted.map_or(1, |old| old.orders + 1),
             phase: Phase::Queued,
             reason: None,
+            trouble: Trouble::default(),
             epoch: 0,
             lead: None,
             workers: Vec::new(),
@@ -177,7 +181,7 @@ impl RunRecord {
         self.outgrew = None;
         self.lead = Some(lead);
         self.workers = workers;
-        self.report(Phase::Running, None);
+        self.report(Phase::Running, self.trouble.reason());
     }
 
     /// Says how an unfinished run is doing.
@@ -191,7 +195,7 @@ impl RunRecord {
     pub fn commit(&mut self, saved: Saved) {
         assert!(saved.head.version >= self.saved_version(), "a saved version stays saved");
         assert!(saved.head.version == self.saved_version() || !self.is_stopped(), "a stopped run saves nothing new");
-        self.saved = Some(saved);
+        (self.saved, self.trouble) = (Some(saved), Trouble::default());
         self.report(Phase::Running, None);
     }
 

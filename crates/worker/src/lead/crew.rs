@@ -40,11 +40,17 @@ impl Strikes {
                 }
             }
             Setback::Local(_) | Setback::DamagedSpill => blamed.push(&crew[reporter]),
+            // The reporter has already tried for many seconds.
+            Setback::Unreadable(_) => self.shun(&crew[reporter].name),
             Setback::Missing(_) | Setback::NoRoom(_) | Setback::PrunedColumn | Setback::Regroup => {}
         }
         for member in blamed {
             self.0.insert(member.name.clone(), (self.against(&member.name) + 1, Instant::now()));
         }
+    }
+
+    pub fn shun(&mut self, name: &str) {
+        self.0.insert(name.into(), (self.against(name).max(STRIKES_TO_SHUN), Instant::now()));
     }
 
     pub fn should_resign(&self, name: &str) -> bool {

@@ -117,7 +117,10 @@ impl LoopEnd {
             self.is_replaying.lock().then(|| "saved versions are out of reach, and are being computed again".into());
         match self.obstacle.lock().clone() {
             Some(obstacle) => record.report(Phase::Paused, Some(obstacle)),
-            None => record.report(Phase::Running, self.awaited.lock().clone().or(recomputing)),
+            None => {
+                let reason = self.awaited.lock().clone().or(record.trouble.reason()).or(recomputing);
+                record.report(Phase::Running, reason);
+            }
         }
     }
 

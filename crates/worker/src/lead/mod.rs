@@ -16,6 +16,7 @@ pub(crate) mod sharding;
 mod streams;
 mod takeover;
 mod tenure;
+mod unreadable;
 
 use std::{sync::Arc, time::Duration};
 
@@ -54,6 +55,9 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
         let Some(record) = entry.record.clone().filter(|record| record.epoch == epoch && record.wants_lead()) else {
             return Ok(());
         };
+        if setback.is_none() {
+            record.trouble.unable.iter().for_each(|name| strikes.shun(name));
+        }
         if record.is_too_large_for(&node.fleet.known()) {
             return Ok(());
         } else if node.fleet.is_draining() || strikes.should_resign(&node.config.name) {
@@ -84,18 +88,16 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
 
         let (name, address) = (node.config.name.clone(), node.config.address.clone());
         let mut claimed = record.clone();
+        match setback {
+            Some(Setback::PrunedColumn) => claimed.all_rule_columns = true,
+            Some(Setback::Missing(file)) => claimed.missing = Some(file),
+            Some(Setback::Local(ref cause)) if steps > 1 => claimed.trouble.cause = Some(cause.clone()),
+            _ => {}
+        }
         claimed.claim(Lead { name, address, fence: node.host.runtime.random() }, crew::names(crew));
         claimed.lean_width = lean_width;
         if !claimed.layout.suits(&claimed.workers) {
             claimed.layout = sharding::layout(node, submission.rows, submission.footprint_bytes, crew);
-        }
-        match setback {
-            Some(Setback::PrunedColumn) => claimed.all_rule_columns = true,
-            Some(Setback::Missing(file)) => claimed.missing = Some(file),
-            Some(Setback::Local(ref cause)) if steps > 1 => {
-                claimed.report(Phase::Running, Some(format!("retrying: {cause}")))
-            }
-            _ => {}
         }
         let Some(entry) = node.registry.swap(&entry, claimed).await? else { continue };
         let seated = Team { workers: crew::names(crew), is_lean: lean_width.is_some() };
@@ -114,6 +116,11 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
             && !record.is_stopped()
         {
             let _ = tenure.write(|record| record.outgrow(&node.fleet.known(), cause)).await;
+            return Ok(());
+        }
+        if let Setback::Unreadable(cause) = &cause
+            && unreadable::note(&tenure, crew, &crew[reporter], cause).await.is_break()
+        {
             return Ok(());
         }
         strikes.note(node, crew, reporter, &cause);

@@ -1,5 +1,7 @@
 //! Streams: the inputs that have a batch of files for each version.
 
+use std::{pin::pin, time::Duration};
+
 use baton_connectors::File;
 use baton_plan::{Scope, Source};
 use baton_protocol::{
@@ -7,7 +9,7 @@ use baton_protocol::{
     balance::{Job, balance},
 };
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::preparation::MAX_SPLIT_BYTES;
 use crate::{
@@ -15,6 +17,9 @@ use crate::{
     share::Share,
     submission::Submission,
 };
+
+/// After this the run's status says that it is the data root that is waited for, and not the batch's writer.
+const SLOW_LISTING: Duration = Duration::from_secs(3);
 
 /// For each input, the files that this version reads. Only the lead lists them, so all workers agree.
 /// Meanwhile `reason` says which batch is awaited.
@@ -34,14 +39,21 @@ pub(super) async fn await_batches(
         let root = submission.definition.data.clone();
         let paths: Vec<_> = awaited.iter().map(|&input| submission.inputs[input].path.clone()).collect();
         let list = move || Vec::from_iter(paths.iter().map(|path| baton_connectors::pin_batch(&root, path, version)));
-        let listed = share.node.host.compute(share.start.turn(0), list).await;
+        let folder = |&input: &usize| submission.inputs[input].path.replace("{iteration}", &version.to_string());
+        let mut listing = pin!(share.node.host.compute(share.start.turn(0), list));
+        let listed = match timeout(SLOW_LISTING, &mut listing).await {
+            Ok(listed) => listed,
+            Err(_) => {
+                *reason.lock() = Some(format!("the data root is slow to say what is in {}", folder(&awaited[0])));
+                listing.await
+            }
+        };
         for (input, files) in std::mem::take(&mut awaited).into_iter().zip(listed) {
             match files.map_err(|error| Fault::of_input(&inputs[input].name, &error))? {
                 Some(files) => batches[input] = files,
                 None => awaited.push(input),
             }
         }
-        let folder = |&input: &usize| submission.inputs[input].path.replace("{iteration}", &version.to_string());
         *reason.lock() = awaited.first().map(|input| format!("waiting for _SUCCESS in {}", folder(input)));
         if !awaited.is_empty() {
             sleep(baton_connectors::poll_gap(&submission.definition.data)).await;

@@ -102,7 +102,10 @@ fn take_up(node: &Arc<Node>, id: &str, offer: Option<Offer>, mut fresh: Option<E
 /// The run's epoch, if it needs a lead and has none that works.
 async fn vacancy(node: &Node, id: &str) -> Result<Option<Epoch>, Unavailable> {
     let Some(record) = node.registry.get(id).await?.record.filter(RunRecord::wants_lead) else { return Ok(None) };
-    let Some(lead) = &record.lead else { return Ok(Some(record.epoch)) };
+    let Some(lead) = &record.lead else {
+        super::unreadable::let_others_go_first(node, &record).await;
+        return Ok(Some(record.epoch));
+    };
     let (question, since) = (Request::Leads(id.into()), Instant::now());
     loop {
         let lease = match timeout(SILENT_LEASE, node.fleet.call_at(&lead.name, &lead.address, &question)).await {

@@ -30,7 +30,9 @@ pub(crate) enum Setback {
     NoRoom(String),
     /// Other workers should run it.
     Regroup,
-    /// Trouble on the worker that reports it.
+    /// The reporter cannot read an input just now. Another worker may.
+    Unreadable(String),
+    /// Other trouble on the worker that reports it.
     Local(String),
 }
 
@@ -43,7 +45,7 @@ impl Fault {
     /// An error in reading the input with this name.
     pub fn of_input(name: &str, error: &InputError) -> Self {
         let cause = format!("input `{name}`: {error}");
-        if error.is_transient() { Self::Setback(Setback::Local(cause)) } else { Self::Invalid(cause) }
+        if error.is_transient() { Self::Setback(Setback::Unreadable(cause)) } else { Self::Invalid(cause) }
     }
 }
 

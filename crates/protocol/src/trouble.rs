@@ -1,0 +1,30 @@
+//! What has kept a run from saving, as far as its next lead and its users need to know.
+
+use serde::{Deserialize, Serialize};
+
+/// If more than these cannot read an input, it is hardly their fault.
+const MAX_UNABLE: usize = 4;
+
+/// It stays in the run's record until a version is saved.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trouble {
+    /// Why the last epoch ended, if that was a worker's own trouble.
+    pub cause: Option<String>,
+    /// The workers that last failed to read an input. Others are tried in their place.
+    pub unable: Vec<String>,
+}
+
+impl Trouble {
+    /// A worker could not read an input.
+    pub fn note_unable(&mut self, worker: &str, cause: &str) {
+        self.cause = Some(format!("{worker}: {cause}"));
+        self.unable.retain(|other| other != worker);
+        self.unable.insert(0, worker.into());
+        self.unable.truncate(MAX_UNABLE);
+    }
+
+    /// What a run's status says of it.
+    pub fn reason(&self) -> Option<String> {
+        self.cause.as_ref().map(|cause| format!("retrying: {cause}"))
+    }
+}
