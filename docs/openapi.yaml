@@ -342,12 +342,13 @@ components:
         is_rule_set: {type: boolean}
     Sink:
       type: object
-      required: [name, columns, key, rules_hit]
+      required: [name, columns, key, rules_hit, carried]
       properties:
         name: {type: string}
         columns: {type: array, items: {type: string}}
         key: {type: string, description: The column that a key without a name stands for.}
         rules_hit: {type: array, items: {type: array, prefixItems: [{type: string}, {type: string}], items: false}, description: "Columns, each with its rule set."}
+        carried: {type: array, items: {type: string}, description: The carried tables that its rows are made from.}
     Rows:
       type: object
       required: [columns, rows, total]
@@ -371,8 +372,9 @@ components:
         next: {type: integer, description: The version to go on from.}
     Appearance:
       type: object
-      required: [version, found, in_force]
+      required: [version, found, in_force, carried]
       properties:
+        carried: {type: array, items: {type: string}, description: "The carried tables that had a say too. Their past versions are not kept."}
         version: {type: integer}
         found: {$ref: "#/components/schemas/Rows"}
         in_force: {type: array, items: {$ref: "#/components/schemas/InForce"}}

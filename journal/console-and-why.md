@@ -24,6 +24,9 @@ A workflow declares no key for a sink or a state table, and I did not want to as
 - Rules cannot be evaluated again: the columns that they name are not in the sink. Taking any list of integers for the
   rules that hit goes wrong with two rule sets, or with a list that a carried table brings from an older version. So
   `plan/src/lineage.rs` follows `rules_hit` through the graph, and without it no rule is marked.
+- Carried tables are only named. They may have a row for every claim, and a checkpoint keeps their newest version alone;
+  keeping all would put that on every run's disks, for a seldom asked question. Saying nothing was worse: the state that
+  was shown looked like the whole reason.
 
 ## Plain modules, drawn by hand
 

@@ -38,7 +38,7 @@ def test_why_gives_the_versions_the_threshold_and_the_rules(cluster, calibrated)
     for appearance in appearances:
         version, (thresholds, rules) = appearance["version"], appearance["in_force"]
         (row,) = rows_of(output, "sinks/review_queue", version, claim_id=claim)
-        assert appearance["found"]["rows"] == [row]
+        assert (appearance["found"]["rows"], appearance["carried"]) == ([row], [])
         assert thresholds["table"]["rows"] == rows_of(output, "state/thresholds", version, region=row["region"])
         assert thresholds["table"]["rows"][0]["cutoff"] == row["cutoff"] < row["score"]
         shown = rules["table"]["rows"]
@@ -81,5 +81,6 @@ def test_why_sees_only_saved_versions(cluster, tmp_path):
     assert want[-1] > 3
     run.advance(3)
     assert [one["version"] for one in why(cluster, run.id, "so_far", key)] == [v for v in want if v <= 3]
+    assert "also depends on the carried totals" in cluster.command("why", run.id, "so_far", key).stdout
     run.finish()
     assert [one["version"] for one in why(cluster, run.id, "so_far", key)] == want

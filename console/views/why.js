@@ -49,6 +49,7 @@ export function whyCard({ key, title, appearances, searched, goal, isDone, refus
     h("h3", `The row in version ${shown.version}`, h("span.quiet", elsewhere)),
     fieldsOrTable(shown.found),
     shown.in_force.map(inForce),
+    shown.carried.map((name) => h("p.quiet", `The carried table ${name} had a say too; its past versions are not kept.`)),
   );
 }
 

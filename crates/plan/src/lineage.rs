@@ -1,8 +1,25 @@
-//! Follows the results of `rules_hit` through the graph.
+//! Where a sink's rows come from: the results of `rules_hit`, and the carried tables.
 
-use crate::{Expr, ExprKind, Graph, JoinKind, Relation, RuleFunction};
+use std::collections::BTreeSet;
+
+use crate::{Expr, ExprKind, Graph, JoinKind, NodeId, Relation, RuleFunction};
 
 impl Graph {
+    /// The names of the carried tables that a node reads in its own iteration, directly or through others.
+    pub fn carried_read_by(&self, node: NodeId) -> Vec<String> {
+        let mut is_read = vec![false; self.nodes.len()];
+        is_read[node] = true;
+        let mut names = BTreeSet::new();
+        for (id, node) in self.nodes.iter().enumerate().rev() {
+            match node.relation {
+                _ if !is_read[id] => {}
+                Relation::Carried(table) => _ = names.insert(self.carried[table].name.clone()),
+                _ => node.relation.inputs().into_iter().for_each(|input| is_read[input] = true),
+            }
+        }
+        names.into_iter().collect()
+    }
+
     /// By node and column: the rule set whose `rules_hit` it holds in every row, unchanged and of the version at hand.
     pub fn rules_hit_columns(&self) -> Vec<Vec<Option<usize>>> {
         let mut nodes: Vec<Vec<Option<usize>>> = Vec::new();

@@ -36,6 +36,8 @@ pub struct Sink {
     pub key: String,
     /// The columns that hold `rules_hit`, each with its rule set.
     pub rules_hit: Vec<(String, String)>,
+    /// The carried tables that its rows are made from.
+    pub carried: Vec<String>,
 }
 
 /// Some of a table's rows.
@@ -80,6 +82,8 @@ pub struct Appearance {
     pub found: Rows,
     /// The state that they were judged by.
     pub in_force: Vec<InForce>,
+    /// The carried tables that had a say too. Their rows are kept for no version but the newest, so none are given.
+    pub carried: Vec<String>,
 }
 
 /// One state table, as far as it bears on some rows.

@@ -112,7 +112,8 @@ fn appearance(tables: &Tables, sink: usize, key: &Key, saved: &SavedVersion) -> 
     let of_table =
         |(table, state): (_, &NamedTable)| in_force(table, &decode_table(&state.arrow)?, &tables.sinks[sink], &found);
     let in_force = tables.state.iter().zip(&saved.state).map(of_table).collect::<Result<_, _>>()?;
-    Ok(Some(Appearance { version: saved.version, found: rows::stretch(&found, 0, MAX_ROWS)?, in_force }))
+    let (found, carried) = (rows::stretch(&found, 0, MAX_ROWS)?, tables.sinks[sink].carried.clone());
+    Ok(Some(Appearance { version: saved.version, found, in_force, carried }))
 }
 
 /// Saved versions, and the position of the sink in each.

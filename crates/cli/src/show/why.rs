@@ -36,6 +36,13 @@ pub fn why(sink: &str, why: &Why, shown: &Appearance) -> Result<String> {
     for state in &shown.in_force {
         parts.push(in_force(state, shown.version)?);
     }
+    if !shown.carried.is_empty() {
+        parts.push(format!(
+            "The row also depends on the carried {}, whose past versions are not kept. To see such values here, \
+             select them into the sink.",
+            shown.carried.join(" and ")
+        ));
+    }
     Ok(parts.join("\n\n"))
 }
 

@@ -39,7 +39,8 @@ fn sink(graph: &Graph, sink: &baton_plan::Sink) -> Sink {
     let key = columns.iter().find(|name| *name == "id" || name.ends_with("_id")).or(columns.first());
     let rule_set = |(name, state): (&String, &Option<usize>)| Some((name.clone(), graph.state[(*state)?].name.clone()));
     let rules_hit = columns.iter().zip(&graph.rules_hit_columns()[sink.from]).filter_map(rule_set).collect();
-    Sink { name: sink.name.clone(), key: key.cloned().unwrap_or_default(), rules_hit, columns }
+    let carried = graph.carried_read_by(sink.from);
+    Sink { name: sink.name.clone(), key: key.cloned().unwrap_or_default(), rules_hit, columns, carried }
 }
 
 fn names(schema: &Schema) -> Vec<String> {
