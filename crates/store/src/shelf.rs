@@ -22,7 +22,7 @@ use tokio::sync::Semaphore;
 use crate::turns::Turns;
 
 /// The number changes with the format of the files, so that a worker never reads another format's.
-const FOLDER: &str = "checkpoints-2";
+const FOLDER: &str = "checkpoints-3";
 /// A disk that is this far behind refuses more, and the writer turns to another machine.
 const MAX_WRITING_BYTES: usize = 256 << 20;
 

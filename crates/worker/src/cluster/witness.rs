@@ -32,7 +32,7 @@ use crate::{
     shared::Shared,
 };
 
-const FOLDER: &str = "records-2";
+const FOLDER: &str = "records-3";
 pub(super) const WITNESS_PATIENCE: Duration = Duration::from_millis(500);
 /// A larger fleet is not called in full for one client.
 const MAX_CANVASSED: usize = 64;
