@@ -9,7 +9,7 @@ use std::{
     cell::UnsafeCell,
     ffi::{c_int, c_long},
     ptr::{self, null_mut},
-    sync::Once,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
 use mimalloc::MiMalloc;
@@ -28,22 +28,43 @@ const PAGE_BYTES: usize = 4 << 10;
 const DEPTH: usize = 48;
 /// What one thread may hold in all.
 const SPARE_BYTES: usize = 4 << 20;
+const FRUGAL_SPARE_BYTES: usize = 1 << 20;
+
+static MOST_SPARE_BYTES: AtomicUsize = AtomicUsize::new(SPARE_BYTES);
 
 /// mimalloc, behind a stack of free blocks for each thread and size. For `#[global_allocator]`.
 pub struct Allocator;
 
 impl Allocator {
-    /// From now on, freed memory goes back to the system at once, and not after a second. That costs page faults.
-    pub fn be_frugal() {
+    /// A frugal process has no huge pages, keeps few free blocks, and gives freed memory back to the system at once,
+    /// and not after a second. That costs page faults.
+    pub fn set_frugal(is_frugal: bool) {
         const PURGE_DELAY_OPTION: c_int = 15;
-        const DELAY_MS: c_long = 10;
-        unsafe extern "C" {
-            fn mi_option_set(option: c_int, value: c_long);
+        let (spare_bytes, delay_ms) = if is_frugal { (FRUGAL_SPARE_BYTES, 10) } else { (SPARE_BYTES, 1000) };
+        if MOST_SPARE_BYTES.load(Relaxed) == spare_bytes {
+            return;
         }
-        static ONCE: Once = Once::new();
+        MOST_SPARE_BYTES.store(spare_bytes, Relaxed);
         // SAFETY: mimalloc checks the option's number, and may have an option set at any time.
-        ONCE.call_once(|| unsafe { mi_option_set(PURGE_DELAY_OPTION, DELAY_MS) });
+        unsafe { mi_option_set(PURGE_DELAY_OPTION, delay_ms) };
+        // SAFETY: the call takes no pointer, and a failure changes nothing.
+        #[cfg(target_os = "linux")]
+        unsafe {
+            libc::prctl(libc::PR_SET_THP_DISABLE, c_long::from(is_frugal), 0 as c_long, 0 as c_long, 0 as c_long)
+        };
     }
+
+    /// Gives back to the system what is free, but for the blocks that other threads keep for themselves.
+    pub fn trim() {
+        with_spare(Spare::give_back_all);
+        // SAFETY: it may be called at any time.
+        unsafe { mi_collect(true) };
+    }
+}
+
+unsafe extern "C" {
+    fn mi_option_set(option: c_int, value: c_long);
+    fn mi_collect(force: bool);
 }
 
 /// The stacks are arrays, and not lists through the blocks: following a pointer into a cold block stalls the thread.
@@ -144,7 +165,7 @@ impl Spare {
     /// `block` is of this class, and nobody else uses it.
     #[inline]
     unsafe fn push(&mut self, class: usize, block: *mut u8) -> bool {
-        while self.bytes > SPARE_BYTES {
+        while self.bytes > MOST_SPARE_BYTES.load(Relaxed) {
             self.give_back_idle();
         }
         let Some(place) = self.blocks[class].get_mut(self.counts[class] as usize) else { return false };
@@ -169,13 +190,17 @@ impl Spare {
             self.bytes -= idle * layout_of(class).size();
         }
     }
+
+    fn give_back_all(&mut self) {
+        while self.bytes > 0 {
+            self.give_back_idle();
+        }
+    }
 }
 
 impl Drop for Spare {
     fn drop(&mut self) {
-        while self.bytes > 0 {
-            self.give_back_idle();
-        }
+        self.give_back_all();
     }
 }
 

@@ -7,6 +7,7 @@
 mod disk;
 mod pool;
 mod real;
+mod resident;
 mod spill;
 mod tcp;
 
@@ -21,7 +22,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-pub use crate::{disk::claim_folder, real::resident_bytes, tcp::listen};
+pub use crate::{disk::claim_folder, resident::resident_bytes, tcp::listen};
 
 /// The first byte on a connection between two nodes. No HTTP request or TLS handshake begins with it.
 pub const PEER_BYTE: u8 = 0xB7;
@@ -93,6 +94,8 @@ pub trait Runtime: Send + Sync {
     fn threads(&self) -> usize;
     /// How much memory the process really has, if the system tells.
     fn resident_bytes(&self) -> Option<u64>;
+    /// Stops holding on to the program's code. What is needed again comes back from the system's cache, or the disk.
+    fn release_program(&self) {}
     /// A random number.
     fn random(&self) -> u64;
     /// The time of day. It is shown to people, and decides only when tombstones go.

@@ -12,7 +12,7 @@ use baton_security::Credentials;
 use futures::{FutureExt, future::BoxFuture};
 use tokio::{net::TcpListener, runtime::Handle, sync::mpsc};
 
-use crate::{Host, Runtime, Socket, Turn, disk::Folder, pool::Pool, tcp::Tcp};
+use crate::{Host, Runtime, Socket, Turn, disk::Folder, pool::Pool, resident, tcp::Tcp};
 
 impl Host {
     /// This machine, with tasks on the current tokio runtime, files in `dir` and `threads` compute threads.
@@ -64,7 +64,11 @@ impl Runtime for Threads {
     }
 
     fn resident_bytes(&self) -> Option<u64> {
-        resident_bytes()
+        resident::resident_bytes()
+    }
+
+    fn release_program(&self) {
+        resident::release_program();
     }
 
     fn random(&self) -> u64 {
@@ -74,13 +78,6 @@ impl Runtime for Threads {
     fn wall_clock(&self) -> SystemTime {
         SystemTime::now()
     }
-}
-
-/// This process's resident memory, on Linux.
-pub fn resident_bytes() -> Option<u64> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
-    Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
 }
 
 /// A shell's usual allowance of 1,024 files is less than the connections of a large cluster.

@@ -76,6 +76,12 @@ impl Tuning {
         (workers >= self.grid_from_workers).then(|| Grid::new(workers, lead))
     }
 
+    /// The same, with no more credit than suits a worker with this budget.
+    pub(crate) fn within(self, memory_bytes: u64) -> Self {
+        let most_credit_bytes = (memory_bytes / 16).max(2 << 20) as usize;
+        Self { credit_bytes: self.credit_bytes.min(most_credit_bytes), ..self }
+    }
+
     /// The defaults, but for what tests and benchmarks set:
     ///
     /// - `BATON_STRATEGY` runs small data by the plans that large data gets.

@@ -21,6 +21,8 @@ use crate::Turn;
 const STACK_BYTES: usize = 64 << 20;
 /// So many threads are kept beyond those that may run, for when jobs give way.
 const SPARE_THREADS: usize = 4;
+/// A thread without a job ends after this, which frees its stack and what the allocator keeps for it.
+const IDLE_TIME: Duration = Duration::from_secs(3);
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -137,9 +139,21 @@ impl Shared {
         bell
     }
 
+    fn sleep(&self, bell: &Arc<Bell>) -> Order {
+        if bell.rung.wait_while_for(&mut bell.order.lock(), |order| order.is_none(), IDLE_TIME).timed_out() {
+            let sleepers = &mut self.state.lock().sleepers;
+            // If it is no longer among them, it has just been given a job.
+            if let Some(position) = sleepers.iter().position(|sleeper| Arc::ptr_eq(sleeper, bell)) {
+                sleepers.remove(position);
+                return Order::Continue;
+            }
+        }
+        bell.wait()
+    }
+
     fn work(self: Arc<Self>, bell: &Arc<Bell>) {
         lower_priority();
-        while let Order::Run(turn, job) = bell.wait() {
+        while let Order::Run(turn, job) = self.sleep(bell) {
             CURRENT.set(Some((turn, bell.clone())));
             BEGAN.set(Instant::now());
             // Whoever waits for a job that has panicked would wait for ever.

@@ -26,6 +26,7 @@ pub(crate) fn start_chores(node: &Arc<Node>) {
     node.host.spawn(patrol::run(node.clone()));
     node.host.spawn(crate::admission::attend(node.clone()));
     node.host.spawn(upkeep::run(node.clone()));
+    node.host.spawn(crate::memory::rest_when_idle(node.clone()));
     let witness = node.witness.clone();
     node.host.spawn(async move { witness.read_disk().await });
 }

@@ -108,7 +108,7 @@ impl Leading<'_> {
             capacities: record.layout.capacities(&record.workers),
             parts_each: sharding::parts_each(node, self.submission, self.crew),
             owners: record.layout.owners(&record.workers),
-            tuning: node.config.tuning,
+            tuning: node.config.tuning.within(node.config.memory_bytes),
             first: head.version + 1,
         };
         let (share, holdings) = self.start_crew(start).await?;

@@ -24,10 +24,12 @@ pub(crate) fn layout(node: &Node, rows: u64, footprint_bytes: u64, crew: &[Membe
     let affordable = |rows_each: u64| (rows / rows_each) as usize / crew.len();
     let to_spread = HEIRS.min(affordable(tuning.rows_per_spreading_shard)).min(MOST_SHARDS / crew.len());
     let shards_each = affordable(tuning.rows_per_shard).clamp(1, threads).max(to_spread / threads * threads);
-    // The shards that are being worked on should take no more than half of the memory for tables.
-    let table_bytes = node.memory.table_bytes().max(1);
-    let shard_bytes = (table_bytes / 2 / threads as u64).max(SMALL_SHARD_BYTES.min(table_bytes));
-    let to_fit = (footprint_bytes / crew.len() as u64).div_ceil(shard_bytes).min(MOST_SHARDS_EACH) as usize;
+    // The shards that are being worked on should take no more than half of the memory for tables. If all together are
+    // more than the whole, rows at rest fill it, and what lanes take all of a sudden must fit the little that is left.
+    let (table_bytes, footprint_bytes) = (node.memory.table_bytes().max(1), footprint_bytes / crew.len() as u64);
+    let divisor = if footprint_bytes > table_bytes { 6 } else { 2 };
+    let shard_bytes = (table_bytes / divisor / threads as u64).max(SMALL_SHARD_BYTES.min(table_bytes));
+    let to_fit = footprint_bytes.div_ceil(shard_bytes).min(MOST_SHARDS_EACH) as usize;
     Layout { homes: names(crew), shards: crew.len() * shards_each.max(to_fit), moved: BTreeMap::new() }
 }
 

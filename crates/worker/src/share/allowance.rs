@@ -31,6 +31,8 @@ impl Claim {
         let (own, growth) = (self.set(bytes as u64), (bytes as u64).saturating_sub(self.bytes));
         self.bytes = bytes as u64;
         let node = &self.share.node;
+        // About half of a claim is for what the operator will need at its end.
+        node.memory.make_room(own / 2);
         let least_bytes = self.share.start.tuning.least_operator_bytes;
         if growth == 0 || own <= least_bytes / 8 {
             return Ok(());

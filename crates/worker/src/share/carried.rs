@@ -6,7 +6,7 @@ use baton_columns::{Batch, Column};
 use baton_operators::{Part, carried};
 use baton_plan::{CarriedTable, Role, TableId};
 use baton_protocol::{
-    BEFORE_LOOP, Digest,
+    BEFORE_LOOP, Digest, Version,
     checkpoint::{CarriedBatch, CarriedRows, FileName, is_snapshot, pack},
     codec,
 };
@@ -18,6 +18,9 @@ use crate::{
     memory::{Parts, Stored},
     message::{Fault, Setback},
 };
+
+/// A worker saves this part of its budget at a time. On their way to three machines, the bytes are there six times.
+const ROUND_DIVISOR: u64 = 64;
 
 /// Sets the carried tables of the next version. Gives, for each, the rows that belong in this version's checkpoint.
 pub(super) async fn run(opened: &Opened) -> Result<Vec<Parts>, Fault> {
@@ -66,30 +69,65 @@ async fn for_each_shard(
     try_join_all(parts.into_iter().enumerate().map(shard).collect::<Vec<_>>()).await
 }
 
-/// This worker's share of the version's checkpoint.
+/// This worker's share of the version's checkpoint. It is encoded and stored in rounds, as memory allows.
 pub(super) async fn save(opened: &Opened, tables: Vec<Parts>) -> Result<Vec<CarriedRows>, Fault> {
     let (share, version) = (&opened.share, opened.version);
     if tables.iter().flatten().all(|part| part.rows() == 0) {
         return Ok(Vec::new());
     }
+    let _turn = if share.start.is_tight { Some(share.saving.lock().await) } else { None };
     let tuning = share.start.tuning;
-    let encode = move || {
-        let mut encoded = Vec::new();
-        for (table, parts) in tables.iter().enumerate() {
-            for stash in parts.iter().flat_map(|part| &part.stashes) {
-                let batches = slices(stash.load()?, tuning.file_bytes / 4);
-                encoded.extend(batches.map(|batch| CarriedBatch { table, version, rows: batch.encode() }));
+    let round_bytes = ((share.node.config.memory_bytes / ROUND_DIVISOR) as usize).max(tuning.file_bytes / 8);
+    let mut unsaved = encoded(&tables, version, round_bytes.min(tuning.file_bytes / 4));
+    drop(tables);
+    let mut saved = Vec::new();
+    loop {
+        let encode = move || {
+            let (mut batches, mut bytes) = (Vec::new(), 0);
+            while bytes < round_bytes
+                && let Some(batch) = unsaved.next().transpose()?
+            {
+                bytes += batch.rows.len();
+                batches.push(batch);
             }
+            Ok::<_, Fault>((batches, bytes, unsaved))
+        };
+        let (batches, bytes);
+        (batches, bytes, unsaved) = share.compute(version, None, encode).await?;
+        let is_last = bytes < round_bytes;
+        if is_last && saved.is_empty() && bytes <= tuning.inline_carried_bytes / share.start.crew.len() {
+            return Ok(inline(batches));
         }
-        Ok::<_, Fault>(encoded)
-    };
-    let batches = share.compute(version, None, encode).await?;
-    let inline = |batches: Vec<CarriedBatch>| Vec::from_iter(batches.into_iter().map(CarriedRows::Inline));
-    if batches.iter().map(|batch| batch.rows.len()).sum::<usize>()
-        <= tuning.inline_carried_bytes / share.start.crew.len()
-    {
-        return Ok(inline(batches));
+        saved.extend(store(opened, batches).await);
+        if is_last {
+            return Ok(saved);
+        }
     }
+}
+
+/// The tables' rows, in batches of about `most_bytes` at most. Each is loaded and encoded only when it is asked for.
+fn encoded(
+    tables: &[Parts],
+    version: Version,
+    most_bytes: usize,
+) -> Box<dyn Iterator<Item = Result<CarriedBatch, Fault>> + Send> {
+    let mut stashes = Vec::new();
+    for (table, parts) in tables.iter().enumerate() {
+        stashes.extend(parts.iter().flat_map(|part| &part.stashes).map(|stash| (table, stash.clone())));
+    }
+    Box::new(stashes.into_iter().flat_map(move |(table, stash)| {
+        let (batch, fault) = stash.load().map_or_else(|fault| (None, Some(fault)), |batch| (Some(batch), None));
+        let batches = batch.into_iter().flat_map(move |batch| slices(batch, most_bytes));
+        batches.map(move |batch| Ok(CarriedBatch { table, version, rows: batch.encode() })).chain(fault.map(Err))
+    }))
+}
+
+fn inline(batches: Vec<CarriedBatch>) -> Vec<CarriedRows> {
+    batches.into_iter().map(CarriedRows::Inline).collect()
+}
+
+async fn store(opened: &Opened, batches: Vec<CarriedBatch>) -> Vec<CarriedRows> {
+    let (share, version) = (&opened.share, opened.version);
     let store = async |batches: Vec<CarriedBatch>| {
         let contents = codec::encode(&batches);
         let (group, epoch) = (share.topology.rank + 1, share.start.epoch);
@@ -100,8 +138,8 @@ pub(super) async fn save(opened: &Opened, tables: Vec<Parts>) -> Result<Vec<Carr
             Err(_) => inline(batches),
         }
     };
-    let files = pack(batches, tuning.file_bytes, |batch| batch.rows.len());
-    Ok(join_all(files.into_iter().map(store).collect::<Vec<_>>()).await.concat())
+    let files = pack(batches, share.start.tuning.file_bytes, |batch| batch.rows.len());
+    join_all(files.into_iter().map(store).collect::<Vec<_>>()).await.concat()
 }
 
 /// One table's rows in a file of the checkpoint, each with the version that wrote it.

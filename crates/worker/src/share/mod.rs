@@ -85,6 +85,8 @@ pub(crate) struct Share {
     timesheet: Timesheet,
     silent_checks: Mutex<u32>,
     allowance: Allowance,
+    /// In a run that is short of memory, versions take turns at saving their carried rows.
+    saving: tokio::sync::Mutex<()>,
     _forbearance: Forbearance,
     over: CancellationToken,
 }
@@ -118,6 +120,7 @@ impl Share {
             timesheet: Timesheet::new(node.host.runtime.threads()),
             silent_checks: Mutex::new(0),
             allowance: Allowance::default(),
+            saving: tokio::sync::Mutex::default(),
             _forbearance: node.fleet.leniency.bear_with(start.crew.len()),
             over: CancellationToken::new(),
             node: node.clone(),
@@ -127,6 +130,7 @@ impl Share {
             topology,
             loop_end,
         });
+        node.memory.begin_epoch(share.start.is_tight, node.shares.lock().is_empty());
         node.shares.lock().insert(share.start.fence, share.clone());
         if share.loop_end.is_none() {
             share.spawn(share.clone().watch_lead());

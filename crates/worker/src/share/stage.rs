@@ -19,6 +19,7 @@ use futures::{
 use parking_lot::Mutex;
 
 use super::{
+    Share,
     lane::{self, Feed, Intake, Slot},
     version::Opened,
 };
@@ -27,7 +28,8 @@ use crate::{
     message::{Fault, Piece},
 };
 
-/// A stage works on at most this many versions at once, which bounds the memory in its slots.
+/// A stage works on at most this many versions at once, which bounds the memory in its slots. In a run that is
+/// short of memory it works on one.
 const MAX_SLOTS: u64 = 8;
 /// Lanes take a table in pieces of at most so many rows, so that they all end at about the same time.
 const MORSEL_ROWS: usize = 64 << 10;
@@ -37,7 +39,8 @@ const MIN_LANE_ROWS: usize = 16 << 10;
 pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> {
     let (share, version) = (&opened.share, opened.version);
     let stage = &share.plan.stages[id];
-    share.finished[id].until(|finished| version <= finished + MAX_SLOTS).await;
+    let slots = if share.start.is_tight { 1 } else { MAX_SLOTS };
+    share.finished[id].until(|finished| version <= finished + slots).await;
     if stage.needs_newest_rules() {
         // All tables of the newest state come at once.
         share.tables.get_role(Role::NewestState(0), version).await;
@@ -48,7 +51,7 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
     let intakes = intakes(&slot).await?;
     // Lanes that share an inlet must all be running: the rows for one that is not would use up the others' credit.
     let share_an_inlet = matches!(intakes.first(), Some(Intake::Inlet(_)));
-    let at_once = if share_an_inlet { usize::MAX } else { share.node.host.runtime.threads() };
+    let at_once = if share_an_inlet { usize::MAX } else { lanes_at_once(&slot) };
     let lanes: Vec<_> = intakes.into_iter().enumerate().map(|(part, intake)| lane::run(&slot, part, intake)).collect();
     stream::iter(lanes).buffer_unordered(at_once).try_collect::<()>().await?;
 
@@ -61,11 +64,17 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
     Ok(())
 }
 
+fn lanes_at_once(slot: &Slot) -> usize {
+    let Share { node, plan, .. } = &*slot.opened.share;
+    let is_reader = matches!(plan.stages[slot.stage].source, Source::Inputs { .. });
+    node.host.runtime.threads().min(if is_reader { node.memory.readers() } else { usize::MAX })
+}
+
 /// Where each lane gets its rows.
 async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
     let (opened, share) = (&slot.opened, &slot.opened.share);
     let stage = &share.plan.stages[slot.stage];
-    let threads = share.node.host.runtime.threads();
+    let threads = lanes_at_once(slot);
     let parts = share.topology.parts(Target::Stage(slot.stage));
     let pieces = opened.work.stages.get(&slot.stage).map_or(&[][..], Vec::as_slice);
     Ok(match (&stage.source, stage.placement) {
@@ -138,7 +147,7 @@ where
 /// Stretches of the parts' batches. A batch on disk is taken whole, so that it is read once.
 fn morsels(parts: &[Arc<Stored>]) -> impl Iterator<Item = (Arc<Stash>, Range<usize>)> + Send + use<> {
     let cut = |stash: Arc<Stash>| {
-        let step = if stash.in_memory().is_some() { MORSEL_ROWS } else { stash.rows.max(1) };
+        let step = if stash.batch().is_some() { MORSEL_ROWS } else { stash.rows.max(1) };
         (0..stash.rows).step_by(step).map(move |first| (stash.clone(), first..stash.rows.min(first + step)))
     };
     Parts::from(parts).into_iter().flat_map(|part| part.stashes.clone()).flat_map(cut)
