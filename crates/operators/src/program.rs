@@ -7,7 +7,7 @@ use baton_plan::{Operator, Pipe, Plan, StageId, TableId};
 
 use crate::{
     Lane, Part,
-    aggregate::{Aggregate, AggregateSpec, Phase},
+    aggregate::{Aggregate, AggregateSpec, Distinct, Phase},
     cluster,
     coalesce::{Coalescer, Read, read_by},
     join::{Join, JoinSpec},
@@ -127,7 +127,7 @@ impl Compiler<'_> {
                 start: self.operator(pipe),
                 origin: pipe.origin.clone(),
                 skips_readers_at_last: matches!(pipe.operator, Operator::UnlessLast),
-                readers: self.readers(&pipe.readers, matches!(pipe.operator, Operator::Filter(_) | Operator::Join(..))),
+                readers: self.readers(&pipe.readers, gives_few_at_a_time(&pipe.operator)),
             }
         };
         CompiledReaders { pipes: pipes.iter().map(compile).collect(), coalesces }
@@ -135,7 +135,10 @@ impl Compiler<'_> {
 
     fn operator(&mut self, pipe: &Pipe) -> Starter {
         let kernels = self.kernels;
-        let aggregate = |aggregation, phase| starter(AggregateSpec::new(aggregation, phase, kernels), Aggregate::new);
+        let aggregate = |aggregation, phase| match AggregateSpec::new(aggregation, phase, kernels) {
+            spec if spec.is_distinct() => starter(spec, Distinct::new),
+            spec => starter(spec, Aggregate::new),
+        };
         match &pipe.operator {
             Operator::Project(values) => starter(Evaluator::with_kernels(values, kernels), Project),
             Operator::Filter(condition) => {
@@ -159,6 +162,13 @@ impl Compiler<'_> {
             Operator::UnlessLast => starter((), |_| Pass),
             Operator::Send(edge) => starter(SenderSpec::new(self.plan, *edge), Sender::new),
         }
+    }
+}
+
+fn gives_few_at_a_time(operator: &Operator) -> bool {
+    match operator {
+        Operator::Aggregate(of) | Operator::PartialAggregate(of) | Operator::MergeAggregate(of) => of.calls.is_empty(),
+        other => matches!(other, Operator::Filter(_) | Operator::Join(..)),
     }
 }
 

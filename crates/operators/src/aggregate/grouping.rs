@@ -33,7 +33,7 @@ impl Grouping {
         }
         let Some(codes) = Codes::of(key, rows) else { return Ok(Self::Ids(table.insert(key, rows)?)) };
         let tally = codes.tally();
-        let used: Vec<u32> = simd::bits(&tally, |rows| rows > 0).set_indices_u32().collect();
+        let used = Codes::used(&tally);
         let mut groups = vec![MISSING; codes.count];
         for (id, &code) in table.insert(&codes.keys(&used), used.len())?.into_iter().zip(&used) {
             groups[code as usize] = id;

@@ -1,6 +1,7 @@
 //! `GROUP BY`: in one lane, or in two halves with a shuffle between them.
 
 mod call;
+mod distinct;
 mod extreme;
 mod fold;
 mod grouping;
@@ -16,9 +17,11 @@ use std::sync::{
 use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels};
 use baton_plan::{Aggregation, Expr};
 
+pub(crate) use self::distinct::Distinct;
 use self::{call::Call, grouping::Grouping};
 use crate::{
     Result,
+    canonical::has_floats,
     keys::KeyTable,
     lane::{Downstream, Operation},
 };
@@ -67,11 +70,25 @@ impl AggregateSpec {
         }
     }
 
+    /// Whether [`Distinct`] can do it. Equal floats may differ in their bits, so the first row's would not do.
+    pub fn is_distinct(&self) -> bool {
+        let Aggregation { keys, calls } = &self.aggregation;
+        let are_exact = !keys.is_empty() && !keys.iter().any(|key| has_floats(&key.data_type));
+        self.kernels == Kernels::Fast && calls.is_empty() && are_exact
+    }
+
     /// The argument of each call, given those that were evaluated.
     fn arguments<'a>(&'a self, evaluated: &'a [Column]) -> impl Iterator<Item = Option<&'a Column>> {
         let mut evaluated = evaluated.iter();
         self.aggregation.calls.iter().map(move |call| call.argument.as_ref().and_then(|_| evaluated.next()))
     }
+}
+
+/// If a partial aggregate should start afresh: how many rows it should first let pass.
+fn rest_for(phase: Phase, groups: usize, rows: usize) -> Option<usize> {
+    // Four new groups from five rows, this far in, means that there are too many groups for any to fill up.
+    let pays = groups < TRIAL_GROUPS || 5 * groups < 4 * rows;
+    (phase == Phase::Partial && (!pays || groups >= MOST_PARTIAL_GROUPS)).then_some(if pays { 0 } else { PASSING_ROWS })
 }
 
 pub(crate) struct Aggregate {
@@ -125,15 +142,16 @@ impl Aggregate {
     /// Gives the groups so far, and forgets them.
     fn flush(&mut self, next: &mut Downstream) -> Result<()> {
         let Self { spec, groups, calls, .. } = std::mem::replace(self, Self::new(self.spec.clone()));
-        spec.latest_groups.store(groups.len(), Relaxed);
-        let mut columns = groups.keys()?;
+        let count = groups.len();
+        spec.latest_groups.store(count, Relaxed);
+        let mut columns = groups.into_keys()?;
         for (call, described) in calls.into_iter().zip(&spec.aggregation.calls) {
             match spec.phase {
                 Phase::Partial => columns.extend(call.into_state()?),
                 Phase::Whole | Phase::Merge => columns.push(call.into_results(described)?),
             }
         }
-        next.emit(Batch::new(columns, groups.len()))
+        next.emit(Batch::new(columns, count))
     }
 }
 
@@ -155,12 +173,9 @@ impl Operation for Aggregate {
         for (call, argument) in self.calls.iter_mut().zip(self.spec.arguments(arguments)) {
             call.update(&grouping, self.groups.len(), argument)?;
         }
-        let groups = self.groups.len();
-        // Four new groups from five rows, this far in, means that there are too many groups for any to fill up.
-        let pays = groups < TRIAL_GROUPS || 5 * groups < 4 * self.rows;
-        if self.spec.phase == Phase::Partial && (!pays || groups >= MOST_PARTIAL_GROUPS) {
+        if let Some(passing_rows) = rest_for(self.spec.phase, self.groups.len(), self.rows) {
             self.flush(next)?;
-            self.passing_rows = if pays { 0 } else { PASSING_ROWS };
+            self.passing_rows = passing_rows;
         }
         Ok(())
     }

@@ -1,9 +1,11 @@
 //! Numbers byte strings in the order in which they are first seen.
 
+use std::ops::Range;
+
 use arrow::array::make_view;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{CACHED_SLOTS, Id, MISSING, READ_AHEAD_ROWS, next_id, read_ahead};
+use super::{CACHED_SLOTS, Id, MISSING, STEP_ROWS, next_id};
 
 /// A string this short is all in its Arrow view, followed by zeros, and is compared and hashed as that one number.
 const INLINE_BYTES: usize = 12;
@@ -71,6 +73,8 @@ impl BytesIds {
         if slots <= self.slots.len() {
             return;
         }
+        // Each step moves every string, so the first ones are large.
+        let slots = slots.max((4 * self.slots.len()).min(4 * CACHED_SLOTS));
         let old = std::mem::replace(&mut self.slots, vec![Slot { hash: 0, id: MISSING }; slots]);
         for slot in old.into_iter().filter(|slot| slot.id != MISSING) {
             let mut at = slot.hash as usize & (slots - 1);
@@ -83,24 +87,47 @@ impl BytesIds {
 
     /// Writes the id of each string, and gives new ones the next ids.
     pub fn insert<'a>(&mut self, strings: &Strings<'a, impl Fn(usize) -> &'a [u8]>, ids: &mut [Id]) {
-        const STEP_ROWS: usize = 256;
         let hashes = strings.hashes();
-        for (row, id) in ids.iter_mut().enumerate() {
-            if row % STEP_ROWS == 0 {
-                self.expect(self.len() + STEP_ROWS.min(hashes.len()));
-            }
-            let at = self.probe(strings, &hashes, row);
-            if self.slots[at].id == MISSING {
-                self.slots[at] = Slot { hash: hashes[row], id: next_id(self.len()) };
-                let mut view = strings.views[row];
-                if !is_short(view) {
-                    view = u128::from(view as u64) | (self.long.len() as u128) << 64;
-                    self.long.extend_from_slice((strings.bytes)(row));
+        for start in (0..ids.len()).step_by(STEP_ROWS) {
+            let rows = start..ids.len().min(start + STEP_ROWS);
+            self.expect(self.len() + rows.len());
+            for row in self.try_homes(strings.views, &hashes, rows, ids, false) {
+                let at = self.probe(strings, hashes[row], row);
+                if self.slots[at].id == MISSING {
+                    self.slots[at] = Slot { hash: hashes[row], id: next_id(self.len()) };
+                    let mut view = strings.views[row];
+                    if !is_short(view) {
+                        view = u128::from(view as u64) | (self.long.len() as u128) << 64;
+                        self.long.extend_from_slice((strings.bytes)(row));
+                    }
+                    self.views.push(view.to_le_bytes());
                 }
-                self.views.push(view.to_le_bytes());
+                ids[row] = self.slots[at].id;
             }
-            *id = self.slots[at].id;
         }
+    }
+
+    /// Writes the id at each string's home, and gives the rows for which that does not settle it. With no branch to
+    /// guess, the processor waits for many slots at once.
+    fn try_homes(
+        &self,
+        views: &[u128],
+        hashes: &[u32],
+        rows: Range<usize>,
+        ids: &mut [Id],
+        may_be_missing: bool,
+    ) -> Vec<usize> {
+        let Some(last) = self.views.len().checked_sub(1) else { return rows.collect() };
+        let (ids, mask) = (&mut ids[rows.clone()], self.slots.len() - 1);
+        ids.iter_mut().zip(&hashes[rows.clone()]).for_each(|(id, &hash)| *id = self.slots[hash as usize & mask].id);
+        let (mut unsettled, mut count) = (vec![0; rows.len()], 0);
+        for ((&id, &view), row) in ids.iter().zip(&views[rows.clone()]).zip(rows) {
+            let is_same = (u128::from_le_bytes(self.views[(id as usize).min(last)]) == view) & is_short(view);
+            unsettled[count] = row;
+            count += usize::from(!((is_same & (id != MISSING)) | (may_be_missing & (id == MISSING))));
+        }
+        unsettled.truncate(count);
+        unsettled
     }
 
     /// An id that no string finds, for NULL.
@@ -115,22 +142,23 @@ impl BytesIds {
             return ids.fill(MISSING);
         }
         let hashes = strings.hashes();
-        ids.iter_mut().enumerate().for_each(|(row, id)| *id = self.slots[self.probe(strings, &hashes, row)].id);
+        for start in (0..ids.len()).step_by(STEP_ROWS) {
+            for row in self.try_homes(strings.views, &hashes, start..ids.len().min(start + STEP_ROWS), ids, true) {
+                ids[row] = self.slots[self.probe(strings, hashes[row], row)].id;
+            }
+        }
     }
 
     /// The slot that holds the string of `row`, or else the empty one in which it belongs.
     #[inline(always)]
-    fn probe<'a>(&self, strings: &Strings<'a, impl Fn(usize) -> &'a [u8]>, hashes: &[u32], row: usize) -> usize {
+    fn probe<'a>(&self, strings: &Strings<'a, impl Fn(usize) -> &'a [u8]>, hash: u32, row: usize) -> usize {
         let (mask, view) = (self.slots.len() - 1, strings.views[row]);
-        if let Some(&later) = hashes.get(row + READ_AHEAD_ROWS) {
-            read_ahead(&self.slots[later as usize & mask]);
-        }
         let is_same = |id: Id| match is_short(view) {
             true => self.views[id as usize] == view.to_le_bytes(),
             false => self.value(id) == (strings.bytes)(row),
         };
-        let mut at = hashes[row] as usize & mask;
-        while self.slots[at].id != MISSING && !(self.slots[at].hash == hashes[row] && is_same(self.slots[at].id)) {
+        let mut at = hash as usize & mask;
+        while self.slots[at].id != MISSING && !(self.slots[at].hash == hash && is_same(self.slots[at].id)) {
             at = (at + 1) & mask;
         }
         at

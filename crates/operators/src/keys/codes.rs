@@ -78,6 +78,11 @@ impl Codes {
         self.source.as_ref().map_or_else(tally, |column| column.tally(tally).clone())
     }
 
+    /// The codes that some row has, given the tally.
+    pub fn used(tally: &[u32]) -> Vec<u32> {
+        simd::bits(tally, |rows| rows > 0).set_indices_u32().collect()
+    }
+
     /// The key that each of these codes stands for.
     pub fn keys(&self, codes: &[u32]) -> Vec<Column> {
         let (mut keys, mut stride) = (Vec::new(), self.count as u32);

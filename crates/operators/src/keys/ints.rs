@@ -1,6 +1,8 @@
 //! Numbers integers in the order in which they are first seen.
 
-use super::{CACHED_SLOTS, Id, MISSING, READ_AHEAD_ROWS, next_id, read_ahead};
+use baton_columns::simd;
+
+use super::{CACHED_SLOTS, Id, MISSING, READ_AHEAD_ROWS, STEP_ROWS, next_id, read_ahead};
 
 /// An array indexed by the value is used while it has at most this many places, or this many for each value.
 const DIRECT_PLACES: u64 = 1 << 14;
@@ -78,7 +80,7 @@ impl IntIds {
     }
 
     /// Writes the id of each value, or [`MISSING`].
-    pub fn find<T: Copy>(&self, values: &[T], widen: impl Fn(T) -> i64, ids: &mut [Id]) {
+    pub fn find<T: Copy>(&self, values: &[T], widen: impl Fn(T) -> i64 + Copy, ids: &mut [Id]) {
         assert!(
             !self.has_no_table() || self.values.len() == usize::from(self.blank.is_some()),
             "the table is prepared"
@@ -89,10 +91,35 @@ impl IntIds {
             }
             return;
         }
-        for (row, (id, &value)) in ids.iter_mut().zip(values).enumerate() {
-            self.read_ahead(values, &widen, row);
-            *id = self.slots[probe(&self.slots, widen(value))].id;
+        for (values, ids) in values.chunks(STEP_ROWS).zip(ids.chunks_mut(STEP_ROWS)) {
+            let is_settled = |slot: Slot, value| ({ slot.value } == value) | (slot.id == MISSING);
+            for &row in &self.try_homes(values, widen, ids, is_settled) {
+                ids[row as usize] = self.slots[probe(&self.slots, widen(values[row as usize]))].id;
+            }
         }
+    }
+
+    /// Writes the id at each value's home, and gives the rows for which that does not settle it. With no branch to guess,
+    /// the processor waits for many slots at once.
+    #[inline(always)]
+    fn try_homes<T: Copy>(
+        &self,
+        values: &[T],
+        widen: impl Fn(T) -> i64 + Copy,
+        ids: &mut [Id],
+        is_settled: impl Fn(Slot, i64) -> bool,
+    ) -> Vec<u32> {
+        let (slots, places) = (self.slots.as_slice(), self.slots.len());
+        let mut rows = simd::map(values, move |value| home(widen(value), places) as u32);
+        let mut count = 0;
+        for (row, (id, &value)) in ids.iter_mut().zip(values).enumerate() {
+            let slot = slots[rows[row] as usize];
+            *id = slot.id;
+            rows[count] = row as u32;
+            count += usize::from(!is_settled(slot, widen(value)));
+        }
+        rows.truncate(count);
+        rows
     }
 
     /// Writes the id of each value, and gives new values the next ids.
@@ -191,29 +218,22 @@ impl IntIds {
     }
 
     /// Stops when the table is full, and returns how many it has done.
-    fn insert_hashed<T: Copy>(&mut self, values: &[T], widen: impl Fn(T) -> i64, ids: &mut [Id]) -> usize {
-        for (row, (id, &value)) in ids.iter_mut().zip(values).enumerate() {
-            self.read_ahead(values, &widen, row);
-            let value = widen(value);
-            let at = probe(&self.slots, value);
-            if self.slots[at].id == MISSING {
-                if self.values.len() >= self.room {
-                    return row;
+    fn insert_hashed<T: Copy>(&mut self, values: &[T], widen: impl Fn(T) -> i64 + Copy, ids: &mut [Id]) -> usize {
+        for (step, (values, ids)) in values.chunks(STEP_ROWS).zip(ids.chunks_mut(STEP_ROWS)).enumerate() {
+            let is_settled = |slot: Slot, value| ({ slot.value } == value) & (slot.id != MISSING);
+            for row in self.try_homes(values, widen, ids, is_settled) {
+                let value = widen(values[row as usize]);
+                let at = probe(&self.slots, value);
+                if self.slots[at].id == MISSING {
+                    if self.values.len() >= self.room {
+                        return step * STEP_ROWS + row as usize;
+                    }
+                    self.slots[at] = Slot { value, id: push(&mut self.values, value) };
                 }
-                self.slots[at] = Slot { value, id: push(&mut self.values, value) };
+                ids[row as usize] = self.slots[at].id;
             }
-            *id = self.slots[at].id;
         }
         values.len()
-    }
-
-    #[inline(always)]
-    fn read_ahead<T: Copy>(&self, values: &[T], widen: impl Fn(T) -> i64, row: usize) {
-        if self.slots.len() > CACHED_SLOTS
-            && let Some(&value) = values.get(row + READ_AHEAD_ROWS)
-        {
-            read_ahead(&self.slots[home(widen(value), self.slots.len())]);
-        }
     }
 
     /// Makes room for more: `rows` values are waiting, all within `bounds`.
@@ -241,7 +261,9 @@ impl IntIds {
         self.direct = Vec::new();
         self.slots = vec![Slot { value: 0, id: MISSING }; slots];
         for (value, id) in known {
-            self.read_ahead(&self.values, |value| value, id as usize);
+            if let Some(&later) = self.values.get(id as usize + READ_AHEAD_ROWS) {
+                read_ahead(&self.slots[home(later, slots)]);
+            }
             let at = probe(&self.slots, value);
             self.slots[at] = Slot { value, id };
         }

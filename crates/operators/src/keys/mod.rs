@@ -2,6 +2,7 @@
 //!
 //! Each column of a key is numbered by itself, in the way that suits its type. The ids of two columns are then packed
 //! into one integer, which is numbered in turn. So there is one fast table, for integers, and any key ends up in it.
+//! An integer in a later column can often be packed as it is.
 
 mod bytes;
 mod codes;
@@ -9,14 +10,18 @@ mod column;
 mod ints;
 mod pairs;
 mod runs;
+mod seconds;
+mod set;
 mod shared;
+#[cfg(test)]
+mod tests;
 mod text;
 
 use arrow::datatypes::DataType;
 use baton_columns::{Column, Kernels, Selection};
 
-pub(crate) use self::{codes::Codes, runs::run_starts, shared::SharedDictionary};
-use self::{column::ColumnIds, pairs::PairIds};
+pub(crate) use self::{codes::Codes, runs::run_starts, set::KeySet, shared::SharedDictionary};
+use self::{column::ColumnIds, pairs::PairIds, seconds::Seconds};
 use crate::Result;
 
 /// Ids count from zero, in the order in which keys are first seen.
@@ -29,6 +34,8 @@ pub(crate) const MISSING: Id = Id::MAX;
 const CACHED_SLOTS: usize = 1 << 15;
 /// A row's slot is fetched this many rows before it is needed.
 const READ_AHEAD_ROWS: usize = 16;
+/// Rows are looked up so many at a time, so that their slots are still in the cache for a second look.
+const STEP_ROWS: usize = 256;
 
 #[inline(always)]
 fn read_ahead<T>(slot: &T) {
@@ -49,16 +56,17 @@ fn next_id(count: usize) -> Id {
 
 /// The distinct keys so far. NULL is a value, all NaNs are one, and so are the two zeros.
 pub(crate) struct KeyTable {
-    columns: Vec<ColumnIds>,
-    /// `pairs[i]` numbers the key's first `i + 2` columns.
-    pairs: Vec<PairIds>,
+    first: Option<ColumnIds>,
+    /// `others[i]` numbers the key's first `i + 2` columns.
+    others: Vec<(Seconds, PairIds)>,
 }
 
 impl KeyTable {
     /// A table for keys of these types. With no column there is one key, which is there from the start.
     pub fn new<'a>(types: impl IntoIterator<Item = &'a DataType>, kernels: Kernels) -> Self {
-        let columns: Vec<_> = types.into_iter().map(|data_type| ColumnIds::new(data_type, kernels)).collect();
-        Self { pairs: columns.iter().skip(1).map(|_| PairIds::default()).collect(), columns }
+        let mut types = types.into_iter();
+        let first = types.next().map(|data_type| ColumnIds::new(data_type, kernels));
+        Self { first, others: types.map(|data_type| (Seconds::new(data_type, kernels), PairIds::default())).collect() }
     }
 
     /// A table of these keys, and the id of each row.
@@ -69,52 +77,63 @@ impl KeyTable {
     }
 
     pub fn len(&self) -> usize {
-        self.pairs.last().map(PairIds::len).or(self.columns.first().map(ColumnIds::len)).unwrap_or(1)
+        self.others.last().map(|(_, pairs)| pairs.len()).or(self.first.as_ref().map(ColumnIds::len)).unwrap_or(1)
+    }
+
+    /// How many columns a key has.
+    fn width(&self) -> usize {
+        usize::from(self.first.is_some()) + self.others.len()
     }
 
     /// Prepares for about this many keys in all, so that the table need not grow step by step.
     pub fn expect(&mut self, keys: usize) {
-        match self.pairs.last_mut() {
-            Some(pairs) => pairs.expect(keys),
-            None => self.columns.iter_mut().for_each(|column| column.expect(keys)),
+        match self.others.last_mut() {
+            Some((_, pairs)) => pairs.expect(keys),
+            None => self.first.iter_mut().for_each(|column| column.expect(keys)),
         }
     }
 
     /// The id of each row's key. New keys are added.
     pub fn insert(&mut self, key: &[Column], rows: usize) -> Result<Vec<Id>> {
-        let Some((first, others)) = self.columns.split_first_mut() else { return Ok(vec![0; rows]) };
+        let Some(first) = self.first.as_mut().filter(|_| rows > 0) else { return Ok(vec![0; rows]) };
         let mut ids = first.insert(&key[0])?;
-        for ((table, pairs), column) in others.iter_mut().zip(&mut self.pairs).zip(&key[1..]) {
-            let seconds = table.insert(column)?;
-            pairs.insert(&mut ids, &seconds, table.len());
+        for ((seconds, pairs), column) in self.others.iter_mut().zip(&key[1..]) {
+            if seconds.is_outgrown_by(column) {
+                let (mut firsts, known) = std::mem::take(pairs).into_halves();
+                pairs.insert(&mut firsts, &seconds.renumber(known)?, seconds.count());
+            }
+            pairs.insert(&mut ids, &seconds.insert(column)?, seconds.count());
         }
         Ok(ids)
     }
 
     /// Must be called between the last insertion and [`Self::find`].
     pub fn prepare_to_find(&mut self) {
-        self.columns.iter_mut().for_each(ColumnIds::prepare_to_find);
-        self.pairs.iter_mut().for_each(PairIds::prepare_to_find);
+        self.first.iter_mut().for_each(ColumnIds::prepare_to_find);
+        for (seconds, pairs) in &mut self.others {
+            seconds.prepare_to_find();
+            pairs.prepare_to_find(seconds.count());
+        }
     }
 
     /// The id of each row's key, or [`MISSING`]. Unless `nulls_match`, a key with a NULL in it is always missing.
     pub fn find(&self, key: &[Column], rows: usize, nulls_match: bool) -> Result<Vec<Id>> {
-        let Some((first, others)) = self.columns.split_first() else { return Ok(vec![0; rows]) };
+        let Some(first) = self.first.as_ref().filter(|_| rows > 0) else { return Ok(vec![0; rows]) };
         let mut ids = first.find(&key[0], nulls_match)?;
-        for ((table, pairs), column) in others.iter().zip(&self.pairs).zip(&key[1..]) {
-            pairs.find(&mut ids, &table.find(column, nulls_match)?);
+        for ((seconds, pairs), column) in self.others.iter().zip(&key[1..]) {
+            pairs.find(&mut ids, &seconds.find(column, nulls_match)?);
         }
         Ok(ids)
     }
 
     /// The keys, in the order of their ids.
-    pub fn keys(&self) -> Result<Vec<Column>> {
-        let mut keys = self.columns.iter().map(ColumnIds::values).collect::<Result<Vec<_>>>()?;
-        for (index, pairs) in self.pairs.iter().enumerate() {
-            let (firsts, seconds) = pairs.halves();
+    pub fn into_keys(self) -> Result<Vec<Column>> {
+        let mut keys = self.first.iter().map(ColumnIds::values).collect::<Result<Vec<_>>>()?;
+        for (seconds, pairs) in self.others {
+            let (firsts, halves) = pairs.into_halves();
             let firsts = Selection::new(firsts);
-            keys[..=index].iter_mut().for_each(|key| *key = key.take(&firsts));
-            keys[index + 1] = keys[index + 1].take(&Selection::new(seconds));
+            keys.iter_mut().for_each(|key| *key = key.take(&firsts));
+            keys.push(seconds.values(halves)?);
         }
         Ok(keys)
     }
@@ -129,11 +148,11 @@ fn shared_selection(key: &[Column]) -> Option<&Selection> {
 
 /// The rows that brought a new key, given their ids and how many keys there were before.
 pub(crate) fn first_rows(ids: &[Id], known: usize) -> Vec<u32> {
-    let mut rows = Vec::new();
-    for (row, &id) in ids.iter().enumerate() {
-        if id as usize == known + rows.len() {
-            rows.push(row as u32);
-        }
+    let (mut rows, mut count) = (vec![0; ids.len()], 0);
+    for (&id, row) in ids.iter().zip(0..) {
+        rows[count] = row;
+        count += usize::from(id as usize == known + count);
     }
+    rows.truncate(count);
     rows
 }

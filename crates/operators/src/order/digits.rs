@@ -107,7 +107,7 @@ pub(crate) fn bools_as_ints(bools: &BooleanBuffer) -> Ints {
 /// Compares each distinct text only once.
 fn text_ranks(column: &Column) -> Result<Ints> {
     let (table, ids) = KeyTable::of(std::slice::from_ref(column), column.rows(), Kernels::Fast)?;
-    let Some(texts) = table.keys()?[0].text() else { unreachable!("the keys of a text column are texts") };
+    let Some(texts) = table.into_keys()?[0].text() else { unreachable!("the keys of a text column are texts") };
     let mut rank_of = vec![0; texts.len()];
     for (rank, &id) in sort_to_indices(&texts, None, None)?.values().iter().enumerate() {
         rank_of[id as usize] = rank as i32;

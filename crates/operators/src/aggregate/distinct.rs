@@ -1,0 +1,74 @@
+//! `DISTINCT`, which is a `GROUP BY` without calls. A row is given as soon as its key is first seen, so no key is ever
+//! put together again.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use baton_columns::{Batch, Iteration, Selection};
+
+use super::{AggregateSpec, KEY_BYTES, Phase, rest_for};
+use crate::{
+    Result,
+    keys::{Codes, KeySet},
+    lane::{Downstream, Operation},
+};
+
+pub(crate) struct Distinct {
+    spec: Arc<AggregateSpec>,
+    seen: KeySet,
+    /// How many rows went into those keys.
+    rows: usize,
+    /// How many more rows a partial half will pass on as they are.
+    passing_rows: usize,
+}
+
+impl Distinct {
+    /// The spec must be [`AggregateSpec::is_distinct`].
+    pub fn new(spec: Arc<AggregateSpec>) -> Self {
+        let types: Vec<_> = spec.aggregation.keys.iter().map(|key| key.data_type.clone()).collect();
+        Self { seen: KeySet::new(&types, spec.latest_groups.load(Relaxed)), spec, rows: 0, passing_rows: 0 }
+    }
+
+    fn forget(&mut self) {
+        if self.rows > 0 {
+            self.spec.latest_groups.store(self.seen.len(), Relaxed);
+            *self = Self::new(self.spec.clone());
+        }
+    }
+}
+
+impl Operation for Distinct {
+    fn bind(&self, iteration: &Iteration) -> Result<()> {
+        self.spec.values.bind(iteration)
+    }
+
+    fn push(&mut self, mut batch: Batch, next: &mut Downstream) -> Result<()> {
+        if self.spec.phase != Phase::Merge {
+            batch = Batch::new(self.spec.values.evaluate(&batch, next.iteration)?, batch.rows());
+        }
+        if self.passing_rows > 0 {
+            self.passing_rows = self.passing_rows.saturating_sub(batch.rows());
+            return next.emit(batch);
+        }
+        self.rows += batch.rows();
+        if let Some(codes) = Codes::of(batch.columns(), batch.rows()) {
+            let used = Codes::used(&codes.tally());
+            batch = Batch::new(codes.keys(&used), used.len());
+        }
+        let new = self.seen.insert(batch.columns(), batch.rows())?;
+        if let Some(passing_rows) = rest_for(self.spec.phase, self.seen.len(), self.rows) {
+            self.forget();
+            self.passing_rows = passing_rows;
+        }
+        next.emit(if new.len() == batch.rows() { batch } else { batch.take(&Selection::new(new)) })
+    }
+
+    fn held_bytes(&self) -> usize {
+        let (bytes, in_tables) = self.seen.size();
+        bytes + KEY_BYTES * in_tables
+    }
+
+    fn finish(&mut self, _: &mut Downstream) -> Result<()> {
+        self.forget();
+        Ok(())
+    }
+}

@@ -1,0 +1,90 @@
+//! Keys of several columns against a map, while their order and their ranges change from batch to batch.
+
+use std::collections::HashMap;
+
+use arrow::buffer::NullBuffer;
+use baton_columns::Ints;
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+use super::*;
+
+type Key = Vec<Option<i64>>;
+
+/// How the values of one column are drawn.
+struct Source {
+    least: i64,
+    span: i64,
+    has_nulls: bool,
+}
+
+impl Source {
+    fn any(random: &mut StdRng) -> Self {
+        let least = *[0, 0, 0, 0, -5, 1 << 29, 1 << 40].choose(random).unwrap();
+        Self {
+            least,
+            span: *[1, 3, 40, 200, 3000, 1 << 17, 1 << 30].choose(random).unwrap(),
+            has_nulls: random.random_bool(0.1),
+        }
+    }
+
+    fn value(&self, random: &mut StdRng) -> Option<i64> {
+        // Squares, so that even a wide range has repeats.
+        let value = self.least + random.random_range(0..=self.span.isqrt()).pow(2) % self.span;
+        (!self.has_nulls || random.random_bool(0.9)).then_some(value)
+    }
+}
+
+fn columns(keys: &[Key], width: usize) -> Vec<Column> {
+    let column = |at: usize| {
+        let ints = Ints::new(keys.iter().map(|key| key[at].unwrap_or(0)).collect::<Vec<_>>());
+        Column::from_ints(DataType::Int64, ints, Some(keys.iter().map(|key| key[at].is_some()).collect::<NullBuffer>()))
+    };
+    (0..width).map(column).collect()
+}
+
+#[test]
+fn a_table_and_a_set_agree_with_a_map() {
+    for seed in 0..400 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (width, expected) = (random.random_range(1..4), *[0, 100, 50_000].choose(random).unwrap());
+        let types = vec![DataType::Int64; width];
+        let (mut table, mut set) = (KeyTable::new(&types, Kernels::Fast), KeySet::new(&types, expected));
+        table.expect(expected);
+        let mut sources: Vec<Source> = (0..width).map(|_| Source::any(random)).collect();
+        let (mut model, mut in_order) = (HashMap::<Key, Id>::new(), Vec::new());
+        let sorted_rounds = random.random_range(0..12);
+        for round in 0..10 {
+            if random.random_bool(0.2) {
+                sources[random.random_range(0..width)] = Source::any(random);
+            }
+            let rows = random.random_range(0..1500);
+            let mut keys: Vec<Key> =
+                (0..rows).map(|_| sources.iter().map(|source| source.value(random)).collect()).collect();
+            if round < sorted_rounds {
+                keys.sort_by_key(|key| key[0]);
+                sources[0].least = keys.last().and_then(|key| key[0]).unwrap_or(sources[0].least);
+            }
+            keys.extend(in_order.iter().filter(|_| round >= sorted_rounds).step_by(50).cloned());
+            let (key, rows) = (columns(&keys, width), keys.len());
+            if random.random_bool(0.15) {
+                table.prepare_to_find();
+                let want: Vec<Id> = keys.iter().map(|key| model.get(key).copied().unwrap_or(MISSING)).collect();
+                assert_eq!(table.find(&key, rows, true).unwrap(), want, "seed {seed}");
+            }
+            let (mut want, mut new_rows) = (Vec::new(), Vec::new());
+            for (key, row) in keys.into_iter().zip(0..) {
+                want.push(*model.entry(key.clone()).or_insert_with(|| {
+                    new_rows.push(row);
+                    in_order.push(key);
+                    in_order.len() as Id - 1
+                }));
+            }
+            assert_eq!(table.insert(&key, rows).unwrap(), want, "seed {seed}");
+            if rows > 0 {
+                assert_eq!(set.insert(&key, rows).unwrap(), new_rows, "seed {seed}");
+            }
+        }
+        let arrays = |columns: Vec<Column>| columns.iter().map(|column| column.to_arrow().unwrap()).collect::<Vec<_>>();
+        assert_eq!(arrays(table.into_keys().unwrap()), arrays(columns(&in_order, width)), "seed {seed}");
+    }
+}
