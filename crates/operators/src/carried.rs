@@ -8,6 +8,7 @@ use baton_plan::{CarriedTable, EvalError, Expr};
 
 use crate::{
     Part, Result,
+    canonical::has_floats,
     join::Index,
     keys::{KeyTable, MISSING},
     part::IndexName,
@@ -45,34 +46,40 @@ pub fn restore(table: &CarriedTable, saved: &Part) -> Part {
     Part::new(table.schema.clone(), vec![rows.materialise()])
 }
 
-/// Every row keeps its place. So while no key is new, each version inherits the index of the one before.
+/// Every row keeps its place. So each version inherits the index of the one before, and adds the new keys to that.
 fn apply(table: &CarriedTable, old: &Part, update: &Batch) -> Result<Part> {
-    let (index, key) = (index(table, old)?, update.project(&table.key));
-    let places = if old.rows() == 0 {
-        vec![MISSING; update.rows()]
-    } else {
-        index.keys.find(key.columns(), key.rows(), false)?
-    };
-    let mut sources: Vec<u32> = (0..old.rows() as u32).collect();
-    let mut replaced = 0;
-    for (place, source) in places.into_iter().zip(old.rows() as u32..) {
+    let (index, key, known) = (index(table, old)?, update.project(&table.key), old.rows());
+    let places =
+        if known == 0 { vec![MISSING; update.rows()] } else { index.keys.find(key.columns(), key.rows(), false)? };
+    let (mut sources, mut added, mut replaced) = (Vec::from_iter(0..known as u32), Vec::new(), 0);
+    for (place, row) in places.into_iter().zip(0..) {
         if place == MISSING {
-            sources.push(source);
-        } else if std::mem::replace(&mut sources[place as usize], source) == place {
+            added.push(row);
+        } else if std::mem::replace(&mut sources[place as usize], known as u32 + row) == place {
             replaced += 1;
         }
     }
-    let has_new_keys = sources.len() > old.rows();
-    if replaced < update.rows() {
-        check_keys(key.columns(), || Ok(KeyTable::of(key.columns(), key.rows(), Kernels::configured())?.0.len()))?;
-    }
-    let rows = match update.rows() {
-        0 => index.rows.clone(),
-        _ => Batch::concat(&[index.rows.clone(), update.clone()]).take(&Selection::new(sources)).materialise(),
+    sources.extend(added.iter().map(|row| known as u32 + row));
+    let (sources, added) = (Selection::new(sources), Selection::new(added));
+    // Two rows that have a key of the table meet at its place, so mostly only the new keys need to be compared.
+    let suspects = if replaced + added.rows() == update.rows() { key.take(&added) } else { key };
+    let count_distinct = || Ok(KeyTable::of(suspects.columns(), suspects.rows(), Kernels::configured())?.0.len());
+    check_keys(suspects.columns(), count_distinct)?;
+
+    let column = |(at, (old, new)): (usize, (&Column, &Column))| {
+        // Two floats can be one key, and still differ.
+        let is_unchanged = replaced == 0 || (table.key.contains(&at) && !has_floats(old.data_type()));
+        match is_unchanged {
+            true => Column::concat(&[old.clone(), new.take(&added)]),
+            false => Column::concat(&[old.clone(), new.clone()]).take(&sources).materialise(),
+        }
     };
+    let columns = index.rows.columns().iter().zip(update.columns()).enumerate().map(column);
+    let rows = Batch::new(columns.collect(), sources.rows());
+    let keys = index.keys.extended(&rows.project(&table.key), Kernels::configured())?;
     let part = Part::new(table.schema.clone(), vec![rows]);
-    if !has_new_keys {
-        part.index(index_name(table), |rows| Ok(Index::with_keys(rows, index.keys.clone())))?;
+    if let Some(keys) = keys {
+        part.index(index_name(table), |rows| Ok(Index::with_keys(rows, keys)))?;
     }
     Ok(part)
 }

@@ -2,14 +2,17 @@
 
 use std::{ops::Range, sync::Arc};
 
-use baton_columns::{Batch, Column, Int, Ints, Kernels, Selection, with_ints};
+use baton_columns::{Batch, Column, Int, Ints, Kernels, Selection, simd, with_ints};
 
-use super::consecutive::Consecutive;
+use super::{consecutive::Consecutive, ranks::Ranks};
 use crate::{
     Result,
     keys::{Codes, Id, KeyTable, MISSING},
     order::Buckets,
 };
+
+/// An extension has one key for at least so many in the one before, so a missing key is looked for in only a few.
+const KEYS_PER_ADDED: usize = 3;
 
 /// A table's rows, and the way to them.
 pub(crate) struct Index {
@@ -24,9 +27,17 @@ pub(crate) struct Index {
 pub(crate) enum Keys {
     Consecutive(Consecutive),
     /// No key repeats, so each id is the number of its row.
-    Unique(KeyTable),
+    Unique(Ids),
     /// With where the rows of each id start.
-    Repeated(KeyTable, Vec<u32>),
+    Repeated(Ids, Vec<u32>),
+    /// Unique keys, and after them a few more.
+    Extended(Arc<Keys>, KeyTable),
+}
+
+/// The way from a key to its id.
+pub(crate) enum Ids {
+    Ranks(Ranks),
+    Table(KeyTable),
 }
 
 /// What a batch of keys has matched.
@@ -45,14 +56,16 @@ impl Index {
             let rows = order.map_or_else(|| rows.clone(), |order| rows.take(&order).materialise());
             return Ok(Self::with_keys(&rows, Arc::new(Keys::Consecutive(consecutive))));
         }
-        let (mut table, ids) = KeyTable::of(key, rows.rows(), kernels)?;
-        table.prepare_to_find();
+        let (table, ids) = Ids::of(key, rows.rows(), kernels)?;
+        let ordered =
+            |order| if ids.is_sorted() { rows.clone() } else { rows.take(&Selection::new(order)).materialise() };
         if table.len() == rows.rows() && kernels == Kernels::Fast {
-            return Ok(Self::with_keys(rows, Arc::new(Keys::Unique(table))));
+            let mut order = vec![0; ids.len()];
+            ids.iter().zip(0..).for_each(|(&id, row)| order[id as usize] = row);
+            return Ok(Self::with_keys(&ordered(order), Arc::new(Keys::Unique(table))));
         }
         let Buckets { rows: order, starts } = Buckets::new(&ids, table.len());
-        let rows = if ids.is_sorted() { rows.clone() } else { rows.take(&Selection::new(order)).materialise() };
-        Ok(Self::with_keys(&rows, Arc::new(Keys::Repeated(table, starts))))
+        Ok(Self::with_keys(&ordered(order), Arc::new(Keys::Repeated(table, starts))))
     }
 
     /// An index of rows that have the same keys, in the same order, as those of the index that `keys` is from.
@@ -97,6 +110,35 @@ impl Index {
     }
 }
 
+impl Ids {
+    /// With the id of each row.
+    fn of(key: &[Column], rows: usize, kernels: Kernels) -> Result<(Self, Vec<Id>)> {
+        if let ([key], Kernels::Fast) = (key, kernels)
+            && let Some(ranks) = Ranks::of(key)
+        {
+            let ids = ranks.find(key);
+            return Ok((Self::Ranks(ranks), ids));
+        }
+        let (mut table, ids) = KeyTable::of(key, rows, kernels)?;
+        table.prepare_to_find();
+        Ok((Self::Table(table), ids))
+    }
+
+    fn len(&self) -> usize {
+        match self {
+            Self::Ranks(ranks) => ranks.count(),
+            Self::Table(table) => table.len(),
+        }
+    }
+
+    fn find(&self, key: &[Column], rows: usize, nulls_match: bool) -> Result<Vec<Id>> {
+        match self {
+            Self::Ranks(ranks) => Ok(ranks.find(&key[0])),
+            Self::Table(table) => table.find(key, rows, nulls_match),
+        }
+    }
+}
+
 impl Keys {
     pub fn is_unique(&self) -> bool {
         !matches!(self, Self::Repeated(..))
@@ -107,6 +149,7 @@ impl Keys {
         match self {
             Self::Consecutive(consecutive) => consecutive.count(),
             Self::Unique(table) | Self::Repeated(table, _) => table.len(),
+            Self::Extended(earlier, added) => earlier.count() + added.len(),
         }
     }
 
@@ -115,6 +158,34 @@ impl Keys {
         match self {
             Self::Consecutive(consecutive) => Ok(consecutive.find(&key[0])),
             Self::Unique(table) | Self::Repeated(table, _) => table.find(key, rows, nulls_match),
+            Self::Extended(earlier, added) => {
+                let (mut ids, before) = (earlier.find(key, rows, nulls_match)?, earlier.count() as Id);
+                let missed = simd::bits(&ids, |id| id == MISSING);
+                let rest = Batch::new(key.to_vec(), rows).filter(&missed);
+                for (row, id) in missed.set_indices().zip(added.find(rest.columns(), rest.rows(), nulls_match)?) {
+                    ids[row] = id.saturating_add(before);
+                }
+                Ok(ids)
+            }
+        }
+    }
+
+    /// These keys, which are the first rows of `key`, and those after them. None may repeat. `None` if so many are new
+    /// that a whole new index is better.
+    pub fn extended(self: &Arc<Self>, key: &Batch, kernels: Kernels) -> Result<Option<Arc<Self>>> {
+        let added = key.slice(self.count(), key.rows() - self.count());
+        match &**self {
+            _ if added.rows() == 0 => Ok(Some(self.clone())),
+            _ if kernels == Kernels::Plain => Ok(None),
+            Self::Extended(earlier, latest) if added.rows() * KEYS_PER_ADDED > latest.len() => {
+                earlier.extended(key, kernels)
+            }
+            _ if added.rows() * KEYS_PER_ADDED <= self.count() => {
+                let (mut table, _) = KeyTable::of(added.columns(), added.rows(), kernels)?;
+                table.prepare_to_find();
+                Ok(Some(Arc::new(Self::Extended(self.clone(), table))))
+            }
+            _ => Ok(None),
         }
     }
 

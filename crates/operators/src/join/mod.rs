@@ -7,6 +7,7 @@ mod bands;
 mod consecutive;
 mod index;
 mod pairs;
+mod ranks;
 
 use std::sync::Arc;
 
@@ -253,7 +254,7 @@ impl Operation for Join {
         match &self.spec.condition {
             None if !self.spec.gives_pairs() => self.emit_left(left, has_match(&ids), next),
             _ if is_unique && !self.spec.keeps_right() && !ids.contains(&MISSING) => {
-                self.push_beside(left, &index.rows.take(&Selection::new(ids)), next)
+                self.push_beside(left, &rows_at(&index.rows, ids), next)
             }
             None if is_unique => self.push_unique(left, &index, ids, next),
             _ => self.push_repeated(left, &index, &ids, next),
@@ -277,6 +278,13 @@ impl Operation for Join {
 
 fn beside(left: &Batch, right: &Batch) -> Batch {
     Batch::new([left.columns(), right.columns()].concat(), left.rows())
+}
+
+/// If both sides have the same keys in the same order, as a table and a carried one of its rows do, that is a slice.
+fn rows_at(rows: &Batch, ids: Vec<Id>) -> Batch {
+    let is_stretch = ids[ids.len() - 1].wrapping_sub(ids[0]) as usize == ids.len() - 1
+        && ids.iter().zip(&ids[1..]).fold(true, |all, (id, next)| all & (id + 1 == *next));
+    if is_stretch { rows.slice(ids[0] as usize, ids.len()) } else { rows.take(&Selection::new(ids)) }
 }
 
 fn has_match(ids: &[Id]) -> BooleanBuffer {

@@ -1,3 +1,5 @@
+use std::collections::{BTreeMap, BTreeSet};
+
 use arrow::datatypes::DataType;
 use baton_operators::{Part, carried};
 use baton_plan::CarriedTable;
@@ -61,5 +63,25 @@ fn a_repeated_or_null_key_is_an_error() {
                 format!("update of `history`: {cause}")
             );
         }
+    });
+}
+
+#[test]
+fn a_table_that_grows_finds_every_key_again() {
+    for_seeds(12, |random| {
+        let (table, mut model) =
+            (described(&[const { DataType::Int64 }; 3], random.random_range(1..3)), BTreeMap::new());
+        let (mut part, gap) = (None, random.random_range(1..80));
+        for version in 0..25 {
+            let rows = if version == 0 { 2000 } else { random.random_range(0..400) };
+            let keys: BTreeSet<i64> = (0..rows).map(|_| random.random_range(0..6000) * gap).collect();
+            model.extend(keys.iter().map(|&key| (key, version)));
+            let update = Table::of_ints(keys.iter().map(|&key| [key, key % 7, version])).part(random);
+            let new =
+                part.map_or_else(|| carried::start(&table, &update), |old| carried::update(&table, &old, &update));
+            part = Some(new.unwrap());
+        }
+        let want = Table::of_ints(model.into_iter().map(|(key, version)| [key, key % 7, version]));
+        assert_same_rows(rows(&part.unwrap()), want.rows);
     });
 }

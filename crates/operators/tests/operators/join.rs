@@ -98,6 +98,22 @@ fn consecutive_keys() {
 }
 
 #[test]
+fn many_of_the_keys_in_a_wide_range() {
+    for_seeds(60, |random| {
+        let first = *[0, -40_000, i64::MIN + 200, i64::MAX - 80_200].choose(random).unwrap();
+        let slip = [40, 200][random.random_range(0..2)];
+        let right = Table::of_ints((0..1000).map(|at| [first + at * 80 + random.random_range(0..slip), at % 5]));
+        let key = |random: &mut StdRng| match random.random() {
+            true => first + random.random_range(-200..80_200),
+            false => i64::try_from(right.rows.choose(random).unwrap()[0].clone()).unwrap(),
+        };
+        let mut left = Table::of_ints((0..200).map(|at| [key(random), at % 5]));
+        left.rows[7][0] = null(&DataType::Int64);
+        check(random, &left, &right);
+    });
+}
+
+#[test]
 fn a_condition_sees_only_rows_with_equal_keys() {
     let (left, right) = (Table::of_ints([[1, 1], [2, 0]]), Table::of_ints([[1, 1], [3, 0]]));
     let product = binary(left.column(1), Binary::Multiply, Expr::column(3, DataType::Int64), DataType::Int64);
