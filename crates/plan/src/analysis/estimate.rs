@@ -124,8 +124,13 @@ fn has_condition(scoped: &Scoped, node: NodeId) -> bool {
     scoped.scopes[node] != Scope::Once && !columns_of(condition).is_empty()
 }
 
-/// Goes by the node's largest input.
+/// Goes by the largest input whose rows the node gives.
 fn is_input_flagged(graph: &Graph, node: NodeId, all: &[Estimate]) -> bool {
+    if let Relation::Join(left, _, join) = &graph.nodes[node].relation
+        && !join.kind.gives_right_columns()
+    {
+        return all[*left].is_flagged;
+    }
     let inputs = graph.nodes[node].relation.inputs().into_iter().map(|input| &all[input]);
     inputs.max_by(|a, b| a.rows.total_cmp(&b.rows)).is_some_and(|largest| largest.is_flagged)
 }

@@ -19,6 +19,7 @@ mod pushdown;
 mod ranks;
 mod rule_columns;
 mod scopes;
+mod thresholds;
 mod tie_breakers;
 mod unions;
 

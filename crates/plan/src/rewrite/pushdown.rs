@@ -9,6 +9,7 @@ use super::{
     descent::{Descent, descend, inline, widen_side},
     rebuild,
     scopes::node_varies,
+    thresholds::one_row_states,
 };
 use crate::{
     Expr, ExprKind, Graph, Join, JoinKind, Node, NodeId, Relation,
@@ -19,11 +20,14 @@ use crate::{
 /// Moves what can be moved, through nodes that nothing else reads.
 pub(super) fn push_down(graph: Graph) -> Graph {
     let readers = graph.reader_counts();
-    let mut pusher = Pusher { varies: Vec::new(), is_shared: Vec::new() };
+    let mut pusher = Pusher { varies: Vec::new(), is_shared: Vec::new(), one_row_states: one_row_states(&graph) };
     rebuild(graph, |graph, old, node| {
         let new = match &node.relation {
             Relation::Filter(input, condition) => pusher.filter(graph, &node, *input, condition),
-            Relation::Join(left, right, join) => pusher.join(graph, &node, *left, *right, join),
+            Relation::Join(left, right, join) => {
+                let moved = pusher.join(graph, &node, *left, *right, join);
+                moved.or_else(|| pusher.threshold(graph, &node, [*left, *right], join))
+            }
             _ => None,
         };
         let new = new.unwrap_or_else(|| graph.add(node));
@@ -33,10 +37,11 @@ pub(super) fn push_down(graph: Graph) -> Graph {
     })
 }
 
-/// What is known of each node of the new graph.
-struct Pusher {
-    varies: Vec<bool>,
+/// What is known of each node of the new graph, and of each state table.
+pub(super) struct Pusher {
+    pub varies: Vec<bool>,
     is_shared: Vec<bool>,
+    pub one_row_states: Vec<bool>,
 }
 
 impl Pusher {
@@ -48,7 +53,7 @@ impl Pusher {
     }
 
     /// Whether `mover` may take rows away from `node`.
-    fn may_pass(&self, graph: &Graph, mover: &Node, node: NodeId) -> bool {
+    pub fn may_pass(&self, graph: &Graph, mover: &Node, node: NodeId) -> bool {
         let passed = &graph.nodes[node];
         !self.is_shared[node] && (passed.origin == mover.origin || (!passed.can_fail() && !mover.is_feedback))
     }

@@ -125,3 +125,17 @@ fn prepared_tables_are_known_by_their_rows_alone() {
     assert_eq!(shared_with_calibrate("least(99,", "least(98,"), (3, 4));
     assert_eq!(shared_with_calibrate("JOIN providers v", "LEFT JOIN providers v"), (3, 4));
 }
+
+#[test]
+fn a_threshold_is_tested_before_a_look_up_unless_it_can_fail() {
+    let comes_first = |test: &str| {
+        let text = with_steps(&[
+            "busy: SELECT policy_id FROM claims WHERE day = $iteration",
+            &format!("out: SELECT claim_id FROM claims WHERE policy_id NOT IN (SELECT policy_id FROM busy) AND {test}"),
+        ])
+        .to_string();
+        text.find("on amount_cents >").unwrap() < text.find("mark rows that match").unwrap()
+    };
+    assert!(comes_first("amount_cents > (SELECT cutoff FROM bar) / 2"));
+    assert!(!comes_first("amount_cents > 1000 / (SELECT cutoff FROM bar)"));
+}
