@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use baton_columns::{BATCH_ROWS, Batch, Iteration};
+use baton_columns::{BATCH_ROWS, Batch, Column, Iteration};
 use baton_plan::EdgeId;
 
 use crate::{Destinations, Result, coalesce::Coalescer};
@@ -23,7 +23,7 @@ pub struct Output {
     pub edge: EdgeId,
     /// If the edge's route is by hash, their shard or its [`Destinations`]; for an answer, the worker that asked.
     pub shard: Option<usize>,
-    /// The rows: materialised, and at least one.
+    /// The rows, at least one. They are materialised, but see [`Lane::rely_on_source`].
     pub batch: Batch,
 }
 
@@ -85,6 +85,7 @@ pub struct Lane {
     /// By all its operators.
     held_bytes: usize,
     destinations: Vec<(EdgeId, Destinations)>,
+    relies_on_source: bool,
 }
 
 impl Lane {
@@ -97,12 +98,19 @@ impl Lane {
             supervisor: None,
             held_bytes: 0,
             destinations: Vec::new(),
+            relies_on_source: false,
         }
     }
 
     /// Has the rows of a hashed edge split by these destinations, and not shard by shard.
     pub fn direct(&mut self, edge: EdgeId, destinations: Destinations) {
         self.destinations.push((edge, destinations));
+    }
+
+    /// Says that the source's batches stay in memory until the version ends. Rows that wait in one of the version's
+    /// tables may then refer to those, and long texts need not be copied.
+    pub fn rely_on_source(&mut self) {
+        self.relies_on_source = true;
     }
 
     /// One batch can keep a join busy for hours, so whoever drives the lane needs a say in between.
@@ -112,17 +120,23 @@ impl Lane {
 
     /// Takes rows of the stage's source, and appends whatever is ready to be sent.
     pub fn push(&mut self, batch: Batch, outputs: &mut Vec<Output>) -> Result<()> {
-        self.drive(outputs, |source| source.emit(batch))
+        let lasting = self.relies_on_source.then(|| batch.clone());
+        self.drive(outputs, lasting.as_ref().map_or(&[], Batch::columns), |source| source.emit(batch))
     }
 
     /// Ends the source, and appends all that is left. The figures are in the order of [`baton_plan::Stage::operators`].
     pub fn finish(&mut self, outputs: &mut Vec<Output>) -> Result<Vec<OperatorStats>> {
-        self.drive(outputs, |source| source.finish_readers())?;
+        self.drive(outputs, &[], |source| source.finish_readers())?;
         self.readers = Readers::default();
         Ok(self.stats.clone())
     }
 
-    fn drive(&mut self, outputs: &mut Vec<Output>, work: impl FnOnce(&mut Downstream) -> Result<()>) -> Result<()> {
+    fn drive(
+        &mut self,
+        outputs: &mut Vec<Output>,
+        lasting: &[Column],
+        work: impl FnOnce(&mut Downstream) -> Result<()>,
+    ) -> Result<()> {
         if !self.is_bound {
             bind(&self.readers, &self.iteration)?;
             self.is_bound = true;
@@ -130,6 +144,7 @@ impl Lane {
         let mut ledger = Ledger {
             stats: &mut self.stats,
             destinations: &self.destinations,
+            lasting,
             outputs,
             supervisor: &mut self.supervisor,
             supervised_at: None,
@@ -158,6 +173,7 @@ fn bind(readers: &Readers, iteration: &Iteration) -> Result<()> {
 struct Ledger<'a> {
     stats: &'a mut [OperatorStats],
     destinations: &'a [(EdgeId, Destinations)],
+    lasting: &'a [Column],
     outputs: &'a mut Vec<Output>,
     supervisor: &'a mut Option<Supervisor>,
     supervised_at: Option<Instant>,
@@ -226,6 +242,11 @@ impl Downstream<'_, '_> {
 
     pub fn destinations(&self, edge: EdgeId) -> Option<&Destinations> {
         self.ledger.destinations.iter().find(|(directed, _)| *directed == edge).map(|(_, destinations)| destinations)
+    }
+
+    /// Columns that stay in memory until the version ends.
+    pub fn lasting(&self) -> &[Column] {
+        self.ledger.lasting
     }
 
     /// Hands rows to the worker.

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use baton_columns::{BATCH_ROWS, Batch, Column, Int, Selection, hash_rows, shard_of, with_ints};
-use baton_plan::{EdgeId, Plan, Route, Scope, Target};
+use arrow::datatypes::DataType;
+use baton_columns::{BATCH_ROWS, Batch, Column, Int, Selection, Values, hash_rows, shard_of, with_ints};
+use baton_plan::{EdgeId, Plan, Role, Route, Scope, Target};
 
 use crate::{
     Output, Result,
@@ -50,6 +51,8 @@ pub(crate) struct SenderSpec {
     /// A prepared table is read in every iteration, so its batches are worth making large and narrow. It has one of
     /// these for each column.
     prepared: Option<Vec<SharedDictionary>>,
+    /// Whether the rows only wait on this worker, for a later stage of the version.
+    is_waiting_room: bool,
 }
 
 /// What decides where a row goes.
@@ -77,7 +80,10 @@ impl SenderSpec {
         };
         let wanted_bytes = MOST_WAITING_BYTES.max(shards * WAITING_BYTES_EACH);
         let most_waiting_bytes = (plan.sizing.table_bytes as usize / 32).clamp(FULL_BYTES, wanted_bytes);
-        Self { edge, key, most_waiting_bytes, shards, prepared }
+        let is_waiting_room = plan.edges[edge].route == Route::Local
+            && matches!(plan.edges[edge].to, Target::Table(table)
+                if (plan.tables[table].scope, plan.tables[table].role) == (Scope::EachVersion, Role::Rows));
+        Self { edge, key, most_waiting_bytes, shards, prepared, is_waiting_room }
     }
 
     fn send(&self, waiting: &mut Waiting, shard: Option<usize>, next: &mut Downstream) {
@@ -107,6 +113,27 @@ fn compact(batch: &Batch, dictionaries: &[SharedDictionary]) -> Batch {
         dictionaries.get(at).map_or_else(|| column.compact(), |shared| shared.compact(column))
     };
     Batch::new(batch.columns().iter().enumerate().map(compact).collect(), batch.rows())
+}
+
+/// The rows, materialised but for texts that are in `lasting` columns; if there are such, and enough for a batch. Most
+/// texts are never read, as a later filter drops their rows.
+fn with_texts_in_place(batch: &Batch, lasting: &[Column]) -> Option<Batch> {
+    let texts: Vec<Column> = lasting.iter().filter(|column| is_row_by_row_text(column)).cloned().collect();
+    let in_place: Vec<_> = batch.columns().iter().map(|column| column.as_take_of(&texts)).collect();
+    if batch.rows() < PIECE_ROWS || in_place.iter().all(Option::is_none) {
+        return None;
+    }
+    let column = |(kept, column): (Option<Column>, &Column)| kept.unwrap_or_else(|| column.materialise());
+    Some(Batch::new(in_place.into_iter().zip(batch.columns()).map(column).collect(), batch.rows()))
+}
+
+/// Reads nothing that is unread.
+fn is_row_by_row_text(column: &Column) -> bool {
+    match column.as_unread_take() {
+        _ if column.data_type() != &DataType::Utf8 || column.as_constant().is_some() => false,
+        Some((from, _)) => is_row_by_row_text(from),
+        None => matches!(column.values(), Values::Text(_)),
+    }
 }
 
 /// Drops the rows that go nowhere.
@@ -174,6 +201,13 @@ impl Sender {
 
 impl Operation for Sender {
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
+        if self.spec.is_waiting_room
+            && let Some(batch) = with_texts_in_place(&batch, next.lasting())
+        {
+            self.spec.send(&mut self.unsplit, None, next);
+            next.send(Output { edge: self.spec.edge, shard: None, batch });
+            return Ok(());
+        }
         if self.spec.key.is_none() {
             self.spec.add(&mut self.unsplit, batch, None, next);
             return Ok(());

@@ -46,6 +46,8 @@ struct Inner {
     rows: usize,
     form: Form,
     tally: OnceLock<Arc<[u32]>>,
+    /// Of its values. For texts, finding that out reads every row.
+    bytes: OnceLock<usize>,
     answers: Mutex<Option<Box<Answers>>>,
 }
 
@@ -114,7 +116,14 @@ impl Column {
 
     #[inline(always)]
     fn of_form(data_type: DataType, rows: usize, form: Form) -> Self {
-        Self(Arc::new(Inner { data_type, rows, form, tally: OnceLock::new(), answers: Mutex::default() }))
+        Self(Arc::new(Inner {
+            data_type,
+            rows,
+            form,
+            tally: OnceLock::new(),
+            bytes: OnceLock::new(),
+            answers: Mutex::default(),
+        }))
     }
 
     /// Its type in the plan.
@@ -151,6 +160,19 @@ impl Column {
             Form::Deferred(Recipe::Taken(from, selection), stored) if stored.get().is_none() => Some((from, selection)),
             _ => None,
         }
+    }
+
+    /// The same rows as one unread take of one of `sources`, if they come from there by takes alone.
+    pub fn as_take_of(&self, sources: &[Column]) -> Option<Column> {
+        if sources.iter().any(|source| source.ptr_eq(self)) {
+            return Some(self.clone());
+        }
+        let Form::Deferred(Recipe::Taken(from, selection), _) = &self.0.form else { return None };
+        let from = from.as_take_of(sources)?;
+        Some(match from.as_unread_take().filter(|_| !sources.iter().any(|source| source.ptr_eq(&from))) {
+            Some((source, earlier)) => source.take(&selection.after(earlier)),
+            None => from.take(selection),
+        })
     }
 
     pub(crate) fn as_unread_hits(&self) -> Option<&Hits> {
@@ -246,7 +268,10 @@ impl Column {
             (Some(value), _) => value.size(),
             (_, Some((from, _))) => from.bytes() * self.rows() / from.rows().max(1),
             _ if let Some(hits) = self.as_unread_hits() => hits.list_bytes(self.rows()),
-            _ => self.values().bytes() + self.nulls().map_or(0, |nulls| nulls.len().div_ceil(8)),
+            _ => {
+                self.0.bytes.get_or_init(|| self.values().bytes())
+                    + self.nulls().map_or(0, |nulls| nulls.len().div_ceil(8))
+            }
         }
     }
 

@@ -44,6 +44,31 @@ fn rows_survive_every_change_of_storage() {
 }
 
 #[test]
+fn ascending_integers_travel_as_their_steps() {
+    let mut random = Random::new(5);
+    for first in [0, -70_000, i64::MIN, i64::MAX - 3_000_000] {
+        let steps = (0..3000).map(|_| random.pick(&[0, 1, 9, 9, 30, 30, 254, 255, 256, 510]));
+        let values: Vec<i64> = steps.scan(first, |value, step| Some(std::mem::replace(value, *value + step))).collect();
+        let (column, rows) = (ints(&values), values.len());
+        let bytes = Batch::new(vec![column.clone()], rows).encode();
+        assert!(bytes.len() < 2 * rows);
+        assert_same(Batch::decode(bytes).unwrap().column(0), &column.to_arrow().unwrap());
+    }
+}
+
+#[test]
+fn takes_of_takes_become_one() {
+    let source = texts(&["a", "b", "c", "d"]);
+    let some = source.take(&Selection::new(vec![3, 1, 0]));
+    let fewer = some.take(&Selection::with_nulls(vec![2, 9, 0], Some(vec![true, false, true].into())));
+    let want = fewer.to_arrow().unwrap();
+    let straight = fewer.as_take_of(std::slice::from_ref(&source)).unwrap();
+    assert!(straight.as_unread_take().unwrap().0.ptr_eq(&source));
+    assert_same(&straight, &want);
+    assert!(fewer.as_take_of(&[texts(&["a", "b", "c", "d"])]).is_none());
+}
+
+#[test]
 fn parts_that_are_stored_differently_concatenate() {
     for_each_type(|random, data_type| {
         let sizes = [random.rows(), random.rows(), random.rows()];

@@ -11,11 +11,21 @@ use arrow::{
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{DecodeError, MAX_DEPTH, SIMPLE_TYPES, SPILL_ALIGNMENT, form};
+use super::{ASCENDING, DecodeError, LONG_STEP, MAX_DEPTH, SIMPLE_TYPES, SPILL_ALIGNMENT, form};
 use crate::{
     Batch, Column, Dictionary, Int, Ints, Values,
     column::{Width, int_scalar, with_width},
     simd,
+};
+
+/// For each length of a short text, the bits of its view that are not padding.
+const VIEW_MASKS: [u128; 13] = {
+    let (mut masks, mut length) = ([0; 13], 0);
+    while length <= 12 {
+        masks[length] = u128::MAX >> (8 * (12 - length));
+        length += 1;
+    }
+    masks
 };
 
 type Result<T> = std::result::Result<T, DecodeError>;
@@ -107,9 +117,22 @@ impl<'a> Reader<'a> {
                 2 => simd::map(self.chunks(rows)?, |bytes| slot(u16::from_le_bytes(bytes).into())),
                 4 => simd::map(self.chunks(rows)?, |bytes| slot(u32::from_le_bytes(bytes).into())),
                 8 => simd::map(self.chunks(rows)?, |bytes| slot(u64::from_le_bytes(bytes))),
+                ASCENDING => self.steps(rows, slot)?,
                 _ => return Err(DecodeError("integers have no known width")),
             })
         }))
+    }
+
+    fn steps<T: Int>(&mut self, rows: usize, slot: impl Fn(u64) -> T) -> Result<Vec<T>> {
+        let length = self.count()?;
+        let (steps, mut slots, mut count, mut distance) = (self.bytes(length)?, vec![slot(0); length], 0, 0);
+        for &step in steps {
+            distance += u64::from(step);
+            slots[count] = slot(distance);
+            count += usize::from(step != LONG_STEP);
+        }
+        slots.truncate(count);
+        if count == rows { Ok(slots) } else { Err(DecodeError("steps lead to too few or too many integers")) }
     }
 
     fn bounds(&mut self) -> Result<(i64, i64)> {
@@ -138,7 +161,19 @@ impl<'a> Reader<'a> {
 
     fn text(&mut self, rows: usize) -> Result<StringViewArray> {
         let (offsets, bytes) = self.strings(rows)?;
-        let is_short = offsets.lengths().all(|length| length <= 12);
+        let is_short = offsets.lengths().fold(0, usize::max) <= 12;
+        if is_short && bytes.is_ascii() {
+            let padded = [&bytes[..], &[0; 16]].concat();
+            let view = |ends: &[i32]| {
+                let word = u128::from_le_bytes(*padded[ends[0] as usize..].first_chunk().expect("it is padded"));
+                let length = (ends[1] - ends[0]) as usize;
+                (word << 32 | length as u128) & VIEW_MASKS[length]
+            };
+            // SAFETY: each view is a length of at most 12, so many ASCII bytes, and zeros.
+            return Ok(unsafe {
+                StringViewArray::new_unchecked(offsets.windows(2).map(view).collect(), [].into(), None)
+            });
+        }
         let text = StringArray::try_new(offsets, bytes, None).map_err(|_| DecodeError("a text is not UTF-8"))?;
         let text = StringViewArray::from(&text);
         Ok(if is_short { text.gc() } else { text })

@@ -9,7 +9,7 @@ use arrow::{
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{MAX_DEPTH, SIMPLE_TYPES, SPILL_ALIGNMENT, form};
+use super::{ASCENDING, LONG_STEP, MAX_DEPTH, SIMPLE_TYPES, SPILL_ALIGNMENT, form};
 use crate::{
     Batch, Column, Int, Ints, Values,
     column::{Width, to_stored_arrow, with_width},
@@ -121,6 +121,13 @@ impl Writer {
             0x1_0000..0x1_0000_0000 => Some(Width::I32),
             _ => Some(Width::I64),
         };
+        let most_steps = max.abs_diff(min) / u64::from(LONG_STEP) + ints.len() as u64;
+        if width > Some(Width::I16) && most_steps < 2 * ints.len() as u64 && with_ints!(ints, |slots| slots.is_sorted())
+        {
+            self.0.push(ASCENDING);
+            self.bounds(min, max);
+            return with_ints!(ints, |slots| self.steps(slots, most_steps as usize));
+        }
         self.0.push(width.map_or(0, |width| width as u8));
         self.bounds(min, max);
         let Some(width) = width else { return };
@@ -128,6 +135,17 @@ impl Writer {
             let distances = simd::map(slots, |slot| T::wrap(slot.wide().wrapping_sub(min)));
             self.0.extend_from_slice(distances.to_byte_slice());
         }))
+    }
+
+    fn steps(&mut self, slots: &[impl Int], most_steps: usize) {
+        let (mut steps, mut count, mut previous) = (vec![LONG_STEP; most_steps], 0, slots[0].wide());
+        for slot in slots {
+            let step = (slot.wide() - std::mem::replace(&mut previous, slot.wide())) as usize;
+            count += step / usize::from(LONG_STEP) + 1;
+            steps[count - 1] = (step % usize::from(LONG_STEP)) as u8;
+        }
+        self.count(count);
+        self.0.extend_from_slice(&steps[..count]);
     }
 
     fn bounds(&mut self, min: i64, max: i64) {
@@ -152,7 +170,18 @@ impl Writer {
 
     fn text(&mut self, text: &StringViewArray) {
         self.ints(&Ints::new(simd::map(text.views(), |view| i64::from(view as u32))));
-        text.bytes_iter().for_each(|text| self.0.extend_from_slice(text));
+        if !text.data_buffers().is_empty() {
+            return text.bytes_iter().for_each(|text| self.0.extend_from_slice(text));
+        }
+        // Each is all in its view. That is written whole, and the next one overwrites the excess.
+        let mut end = self.0.len();
+        self.0.resize(end + text.views().iter().map(|&view| view as u32 as usize).sum::<usize>() + 16, 0);
+        let out = self.0.as_mut_slice();
+        for &view in text.views() {
+            out[end..end + 16].copy_from_slice(&(view >> 32).to_le_bytes());
+            end += view as u32 as usize;
+        }
+        self.0.truncate(end);
     }
 
     fn strings<'a>(&mut self, strings: impl Iterator<Item = &'a [u8]>) {

@@ -6,7 +6,8 @@
 //! ```
 //!
 //! Counts are LEB128, and everything else is little-endian. Integers are written as their distance from the least, in
-//! as few whole bytes as the greatest needs. A type without a layout of its own travels as an Arrow IPC stream.
+//! as few whole bytes as the greatest needs; or, if they ascend in small steps as the keys of a shard do, as those
+//! steps. A type without a layout of its own travels as an Arrow IPC stream.
 
 mod decode;
 mod encode;
@@ -35,6 +36,11 @@ mod form {
     /// Followed by an Arrow IPC stream.
     pub const IPC: u8 = 0x83;
 }
+
+/// In place of the integers' width: the length of their steps follows, and then those, a byte each.
+const ASCENDING: u8 = 0x80;
+/// A step of this size leads to no integer, but is followed by more.
+const LONG_STEP: u8 = u8::MAX;
 
 /// In a spilled batch, slots are written as they lie in memory, from a multiple of this on, and are used where they
 /// are read to.

@@ -43,6 +43,8 @@ pub(super) struct Slot {
     pub lookups: Vec<Parts>,
     /// Rows for other edges are not wanted.
     pub edges: Vec<EdgeId>,
+    /// Whether the source is a table that is all in memory, with room to spare.
+    pub has_lasting_source: bool,
 }
 
 /// A lane and the rows that it has yet to take.
@@ -100,6 +102,9 @@ impl Slot {
         let lookups = lookups.map(|part| part.load()).collect::<Result<_, _>>()?;
         let mut lane = self.opened.share.program.lane(self.stage, self.opened.iteration.clone(), lookups);
         lane.supervise(Box::new(supervisor));
+        if self.has_lasting_source {
+            lane.rely_on_source();
+        }
         for &edge in &self.edges {
             self.destinations(edge).into_iter().for_each(|destinations| lane.direct(edge, destinations));
         }

@@ -47,7 +47,14 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
     }
 
     let lookups = join_all(stage.lookups().into_iter().map(|table| share.tables.get(table, version))).await;
-    let slot = Arc::new(Slot { opened: opened.clone(), stage: id, lookups, edges: opened.live_edges(id) });
+    let has_lasting_source = match stage.source {
+        Source::Table(table) if !share.start.is_tight => {
+            share.tables.get(table, version).await.iter().all(|part| part.loading_bytes() == 0)
+        }
+        _ => false,
+    };
+    let edges = opened.live_edges(id);
+    let slot = Arc::new(Slot { opened: opened.clone(), stage: id, lookups, edges, has_lasting_source });
     let intakes = intakes(&slot).await?;
     // Lanes that share an inlet must all be running: the rows for one that is not would use up the others' credit.
     let share_an_inlet = matches!(intakes.first(), Some(Intake::Inlet(_)));
