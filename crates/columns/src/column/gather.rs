@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::{
     array::{Array, ArrayRef, AsArray, Int64Array, ListArray, StringViewArray, UInt32Array},
     buffer::{BooleanBuffer, NullBuffer, OffsetBuffer},
-    datatypes::{DataType, Int64Type},
+    datatypes::{ArrowNativeType, DataType, Int64Type},
 };
 
 use super::{Column, Dictionary, Int, IntSlice, Ints, Selection, Stored, Values};
@@ -15,9 +15,10 @@ use crate::{
 };
 
 pub(super) fn take(from: &Column, selection: &Selection) -> Stored {
-    // Rows that a second filter drops need never be copied for the first.
+    // Rows that a second filter drops need never be copied for the first. But two masks are quicker than positions.
     if let Some((base, earlier)) = from.as_unread_take()
         && selection.rows() < from.rows()
+        && !(earlier.is_filter() && selection.dense_mask(4).is_some() && base.data_type().is_primitive())
     {
         return take(base, &selection.after(earlier));
     }
@@ -25,19 +26,39 @@ pub(super) fn take(from: &Column, selection: &Selection) -> Stored {
     if let Some(lists) = from.as_unread_hits().and_then(|hits| hits.take(selection, from.rows())) {
         return lists;
     }
-    let positions = selection.positions();
+    let positions = || selection.positions();
     let values = match from.values() {
-        Values::Int(values) => Values::Int(ints(values, positions)),
-        Values::Float(values) => Values::Float(slots(values, positions).into()),
-        Values::Bool(values) => Values::Bool(bits(values, positions)),
-        Values::Dictionary(codes, dictionary) => Values::Dictionary(ints(codes, positions), dictionary.clone()),
-        Values::Text(values) if values.len() <= positions.len() / 2 && are_within(positions, values.len()) => {
-            Values::Dictionary(positions.clone(), Dictionary::new(values.clone()))
+        Values::Int(values) => Values::Int(selected_ints(values, selection)),
+        Values::Float(values) => {
+            Values::Float(compressed(values, selection).unwrap_or_else(|| slots(values, positions())).into())
         }
-        Values::Text(values) => Values::Text(text(values, positions)),
+        Values::Bool(values) => Values::Bool(selected_bits(values, selection)),
+        Values::Dictionary(codes, dictionary) => {
+            Values::Dictionary(selected_ints(codes, selection), dictionary.clone())
+        }
+        Values::Text(values) if values.len() <= selection.rows() / 2 && are_within(positions(), values.len()) => {
+            Values::Dictionary(positions().clone(), Dictionary::new(values.clone()))
+        }
+        Values::Text(values) => Values::Text(text(values, positions())),
         Values::Arrow(array) => Values::Arrow(arrow_array(array, selection)),
     };
     Stored::new(values, nulls(from.nulls(), selection))
+}
+
+pub(super) fn selected_ints(values: &Ints, selection: &Selection) -> Ints {
+    let (min, max) = (values.min(), values.max());
+    with_ints!(values, |slots| compressed(slots, selection).map(|kept| Ints::bounded(kept, min, max)))
+        .unwrap_or_else(|| ints(values, selection.positions()))
+}
+
+/// A register costs about as much as two rows that are fetched by their positions.
+fn compressed<T: Copy>(values: &[T], selection: &Selection) -> Option<Vec<T>> {
+    simd::compress(values, selection.dense_mask(32 / size_of::<T>())?, selection.rows())
+}
+
+fn selected_bits(values: &BooleanBuffer, selection: &Selection) -> BooleanBuffer {
+    let compressed = selection.dense_mask(64).and_then(|mask| simd::compress_bits(values, mask, selection.rows()));
+    compressed.unwrap_or_else(|| bits(values, selection.positions()))
 }
 
 pub(crate) fn ints(values: &Ints, positions: &Ints) -> Ints {
@@ -57,7 +78,12 @@ pub(crate) fn ints(values: &Ints, positions: &Ints) -> Ints {
     looked_up.unwrap_or_else(|| with_ints!(values, |table| Ints::bounded(slots(table, positions), min, max)))
 }
 
-pub(crate) fn slots<T: Copy>(values: &[T], positions: &Ints) -> Vec<T> {
+pub(crate) fn slots<T: ArrowNativeType>(values: &[T], positions: &Ints) -> Vec<T> {
+    if let IntSlice::I8(at) = positions.as_slice()
+        && let Some(found) = simd::lookup_wide(&values[..values.len().min(positions.max().max(0) as usize + 1)], at)
+    {
+        return found;
+    }
     let last = values.len().checked_sub(1).expect("rows are taken from at least one row").min(i32::MAX as usize) as u32;
     // SAFETY: the position is at most `last`.
     let at = move |position: i64| unsafe { *values.get_unchecked((position as u32).min(last) as usize) };
@@ -94,7 +120,7 @@ fn are_within(positions: &Ints, rows: usize) -> bool {
 }
 
 pub(super) fn nulls(nulls: Option<&NullBuffer>, selection: &Selection) -> Option<NullBuffer> {
-    let taken = nulls.map(|nulls| NullBuffer::new(bits(nulls.inner(), selection.positions())));
+    let taken = nulls.map(|nulls| NullBuffer::new(selected_bits(nulls.inner(), selection)));
     NullBuffer::union(taken.as_ref(), selection.nulls())
 }
 

@@ -8,7 +8,9 @@ mod dictionary;
 pub(crate) mod gather;
 mod hits;
 mod ints;
+mod look_up;
 mod selection;
+mod serial;
 mod values;
 
 use std::{
@@ -30,8 +32,10 @@ pub use dictionary::Dictionary;
 pub(crate) use hits::Hits;
 pub use ints::{Int, IntSlice, Ints};
 pub(crate) use ints::{Width, with_width};
+pub(crate) use look_up::LookUp;
 use parking_lot::Mutex;
 pub use selection::Selection;
+pub(crate) use serial::Serial;
 pub use values::Values;
 
 /// Values of one of the plan's types. Cheap to clone.
@@ -49,6 +53,7 @@ struct Inner {
     /// Of its values. For texts, finding that out reads every row.
     bytes: OnceLock<usize>,
     answers: Mutex<Option<Box<Answers>>>,
+    age: serial::Age,
 }
 
 enum Form {
@@ -116,14 +121,8 @@ impl Column {
 
     #[inline(always)]
     fn of_form(data_type: DataType, rows: usize, form: Form) -> Self {
-        Self(Arc::new(Inner {
-            data_type,
-            rows,
-            form,
-            tally: OnceLock::new(),
-            bytes: OnceLock::new(),
-            answers: Mutex::default(),
-        }))
+        let (tally, bytes, answers, age) = Default::default();
+        Self(Arc::new(Inner { data_type, rows, form, tally, bytes, answers, age }))
     }
 
     /// Its type in the plan.
@@ -215,7 +214,7 @@ impl Column {
     pub fn true_rows(&self) -> BooleanBuffer {
         match (self.bools(), self.nulls()) {
             (Some(bools), None) => bools.clone(),
-            (Some(bools), Some(nulls)) => bools & nulls.inner(),
+            (Some(bools), Some(nulls)) => crate::simd::and(bools, nulls.inner()),
             (None, _) => {
                 assert_eq!(self.data_type(), &DataType::Null, "a condition is boolean");
                 BooleanBuffer::new_unset(self.rows())

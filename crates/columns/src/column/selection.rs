@@ -1,6 +1,6 @@
 //! Which rows to take from a column.
 
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use parking_lot::Mutex;
@@ -14,7 +14,10 @@ pub struct Selection(Arc<Inner>);
 
 #[derive(Debug)]
 struct Inner {
-    positions: Ints,
+    rows: usize,
+    /// Of a mask, they are listed only if someone asks.
+    positions: OnceLock<Ints>,
+    mask: Option<BooleanBuffer>,
     nulls: Option<NullBuffer>,
     /// The results of [`Selection::after`], one for each earlier selection among a batch's columns.
     composed: Mutex<Vec<(Weak<Inner>, Selection)>>,
@@ -35,22 +38,36 @@ impl Selection {
     /// As [`Selection::with_nulls`], without a copy or a pass: a narrow key can serve as the positions.
     pub fn from_ints(positions: Ints, nulls: Option<NullBuffer>) -> Self {
         let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
-        Self(Arc::new(Inner { positions, nulls, composed: Mutex::default() }))
+        let (rows, positions) = (positions.len(), positions.into());
+        Self(Arc::new(Inner { rows, positions, mask: None, nulls, composed: Mutex::default() }))
     }
 
     /// The rows whose bit is set, ascending.
     pub fn from_mask(mask: &BooleanBuffer) -> Self {
-        Self::from_ints(Ints::bounded(simd::set_positions(mask), 0, mask.len().max(1) as i64 - 1), None)
+        let (rows, mask) = (simd::count_set(mask), Some(mask.clone()));
+        Self(Arc::new(Inner { rows, positions: OnceLock::new(), mask, nulls: None, composed: Mutex::default() }))
     }
 
     /// How many rows it gives.
     pub fn rows(&self) -> usize {
-        self.0.positions.len()
+        self.0.rows
     }
 
     /// The position of each.
     pub fn positions(&self) -> &Ints {
-        &self.0.positions
+        self.0.positions.get_or_init(|| {
+            let mask = self.0.mask.as_ref().expect("a selection has positions or a mask");
+            Ints::bounded(simd::set_positions(mask, self.rows()), 0, mask.len().max(1) as i64 - 1)
+        })
+    }
+
+    pub(super) fn is_filter(&self) -> bool {
+        self.0.mask.is_some()
+    }
+
+    /// Its mask, if that keeps at least one row in `gap`.
+    pub(super) fn dense_mask(&self, gap: usize) -> Option<&BooleanBuffer> {
+        self.0.mask.as_ref().filter(|mask| self.rows() * gap >= mask.len())
     }
 
     /// Which of them are rows, or `None` if all are.
@@ -74,7 +91,7 @@ impl Selection {
             return both.clone();
         }
         self.assert_within(earlier.rows());
-        let positions = gather::ints(earlier.positions(), self.positions());
+        let positions = gather::selected_ints(earlier.positions(), self);
         let both = Self::from_ints(positions, gather::nulls(earlier.nulls(), self));
         composed.retain(|(known, _)| known.strong_count() > 0);
         composed.push((Arc::downgrade(&earlier.0), both.clone()));
@@ -83,6 +100,9 @@ impl Selection {
 
     /// The gathers clamp each position, because one under a NULL may be anything. That must not hide a bug.
     pub(super) fn assert_within(&self, rows: usize) {
+        if let Some(mask) = &self.0.mask {
+            return assert_eq!(mask.len(), rows, "a mask has a bit for each row");
+        }
         let (positions, rows) = (self.positions(), 0..rows as i64);
         if rows.contains(&positions.min()) && rows.contains(&positions.max()) {
             return;

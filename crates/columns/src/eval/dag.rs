@@ -11,6 +11,7 @@ use datafusion_common::ScalarValue;
 use datafusion_expr::{Operator, ScalarUDF};
 use hashbrown::HashMap;
 
+use super::effort::Effort;
 use crate::{column::Question, rules::RuleSite};
 
 pub(crate) type NodeId = usize;
@@ -29,6 +30,7 @@ pub(super) struct Node {
     is_constant: bool,
     /// If it is the whole of a rule's condition on one column of text: that column's node, and the condition.
     pub question: Option<(NodeId, Question)>,
+    pub effort: Option<Effort>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -66,6 +68,14 @@ pub(crate) enum Function {
     TryCast,
     InList(Arc<[ScalarValue]>),
     Scalar(Arc<ScalarUDF>),
+}
+
+impl Function {
+    /// Whether it must not be tried on values that no row has: a length could make a result of any size.
+    pub fn may_explode(&self) -> bool {
+        let names = ["repeat", "lpad", "rpad", "array_repeat", "array_resize", "range", "generate_series"];
+        matches!(self, Self::Scalar(function) if names.contains(&function.name()))
+    }
 }
 
 impl Dag {
@@ -124,6 +134,14 @@ impl DagBuilder {
         form.arguments.iter().for_each(|&argument| self.variables(argument, found));
     }
 
+    /// The positions of the columns that a node reads, in an order that depends on its expression alone.
+    pub fn columns(&self, id: NodeId) -> Vec<usize> {
+        let mut leaves = Vec::new();
+        self.variables(id, &mut leaves);
+        let position = |&leaf: &NodeId| if let Step::Column(at) = self.nodes[leaf].form.step { Some(at) } else { None };
+        leaves.iter().filter_map(position).collect()
+    }
+
     /// Numbers the columns that are read from zero, and gives the position that each had.
     pub fn renumber_columns(&mut self) -> Vec<usize> {
         let mut positions = Vec::new();
@@ -153,7 +171,8 @@ impl DagBuilder {
         form.arguments.iter().for_each(|&argument| self.readers[argument] += 1);
         let is_constant = !matches!(form.step, Step::Column(_) | Step::Rules(_)) && !form.is_literal.contains(&false);
         self.known.insert(form.clone(), self.nodes.len());
-        self.nodes.push(Node { form, is_shared: false, is_constant, question: None });
+        let effort = Effort::of(&form, self.nodes.len(), &self.nodes);
+        self.nodes.push(Node { form, is_shared: false, is_constant, question: None, effort });
         self.readers.push(0);
         self.nodes.len() - 1
     }

@@ -3,19 +3,23 @@
 //! A guarded expression (the right of `AND` or `OR`, a part of `CASE`) may fail only for the rows that reach it. The
 //! sure way is to evaluate it over just those rows, which costs a gather and a scatter. So the frame first
 //! *speculates*: it evaluates all rows with the fast kernels alone, which cannot fail, and gives up at the first
-//! function that they decline.
+//! function that they decline. A division by zero is only a *doubt* about its row, and the guard sees whether that
+//! row counts.
 
-use arrow::buffer::BooleanBuffer;
+use std::cell::LazyCell;
+
+use arrow::{buffer::BooleanBuffer, datatypes::DataType};
 use baton_plan::EvalError;
 
 use super::{
     Dag, Function, Iteration, Kernels, NodeId,
     dag::{Form, Step},
+    effort::Effort,
 };
 use crate::{
     Batch, Column, Selection,
     column::{Question, Recall},
-    fast::{self, linear::Term},
+    fast::{self, Combinations, linear::Term},
     plain,
     rules::RuleSite,
 };
@@ -26,8 +30,10 @@ pub(crate) struct Frame<'a> {
     iteration: &'a Iteration,
     kernels: Kernels,
     is_speculating: bool,
-    /// The values of shared nodes.
-    known: Vec<Option<Column>>,
+    /// The rows for which the innermost speculation has no true value.
+    doubts: Option<BooleanBuffer>,
+    /// The values of shared nodes, each with the doubts that there were by then.
+    known: Vec<Option<(Column, Option<Box<BooleanBuffer>>)>>,
 }
 
 /// Why a node has no value.
@@ -45,7 +51,7 @@ impl From<EvalError> for Stop {
 
 impl<'a> Frame<'a> {
     pub fn new(dag: &'a Dag, batch: &'a Batch, iteration: &'a Iteration, kernels: Kernels) -> Self {
-        Self { dag, batch, iteration, kernels, is_speculating: false, known: vec![None; dag.nodes.len()] }
+        Self { dag, batch, iteration, kernels, is_speculating: false, doubts: None, known: vec![None; dag.nodes.len()] }
     }
 
     /// The value of `id` for every row.
@@ -57,18 +63,50 @@ impl<'a> Frame<'a> {
     }
 
     fn node(&mut self, id: NodeId) -> Result<Column, Stop> {
-        if let Some(known) = &self.known[id] {
-            return Ok(known.clone());
+        if let Some((known, doubts)) = self.known[id].clone()
+            && (self.is_speculating || doubts.is_none())
+        {
+            self.doubt(doubts.map(|doubts| *doubts));
+            return Ok(known);
         }
         let node = &self.dag.nodes[id];
         let value = match &node.question {
             Some((column, question)) if self.kernels == Kernels::Fast => self.answer(&node.form, *column, question)?,
+            _ if let Some(value) = node.effort.as_ref().and_then(|effort| self.by_combinations(id, effort)) => value,
             _ => self.compute(&node.form)?,
         };
         if node.is_shared {
-            self.known[id] = Some(value.clone());
+            self.know(id, &value);
         }
         Ok(value)
+    }
+
+    fn know(&mut self, id: NodeId, value: &Column) {
+        self.known[id] = Some((value.clone(), self.doubts.clone().map(Box::new)));
+    }
+
+    /// Computes a node for each combination of its columns' values, if that pays and none fails.
+    fn by_combinations(&self, id: NodeId, effort: &Effort) -> Option<Column> {
+        let most = self.most_combinations().filter(|_| effort.is_notable())?;
+        let position = |&node: &NodeId| match self.dag.nodes[node].form.step {
+            Step::Column(position) => position,
+            _ => unreachable!("an effort lists columns"),
+        };
+        let columns: Vec<Column> =
+            effort.columns.iter().map(|node| self.batch.column(position(node)).clone()).collect();
+        let combinations =
+            Combinations::of(&columns, most).filter(|found| effort.is_saved_by(found, &columns, self.batch.rows()))?;
+        let mut listed = vec![Column::null(&DataType::Null, combinations.count()); self.batch.columns().len()];
+        effort.columns.iter().zip(combinations.list()).for_each(|(node, column)| listed[position(node)] = column);
+        let listed = Batch::new(listed, combinations.count());
+        let results = Frame::new(self.dag, &listed, self.iteration, self.kernels).compute(&self.dag.nodes[id].form);
+        Some(combinations.look_up(&results.ok()?))
+    }
+
+    /// Perhaps no row reaches what is speculated on, so little must be spent on it.
+    fn most_combinations(&self) -> Option<usize> {
+        let most = self.batch.rows() / if self.is_speculating && self.batch.rows() > 1024 { 32 } else { 4 };
+        (self.kernels == Kernels::Fast && self.batch.rows() >= 128).then_some(most)
     }
 
     fn answer(&mut self, form: &Form, column: NodeId, question: &Question) -> Result<Column, Stop> {
@@ -78,9 +116,9 @@ impl<'a> Frame<'a> {
             Recall::Unwanted => self.compute(form),
             Recall::Wanted => {
                 // Later versions repay even the plain path. Should a row fail, the guard finds out whether it counts.
-                let was_speculating = std::mem::replace(&mut self.is_speculating, false);
+                let speculation = (std::mem::replace(&mut self.is_speculating, false), self.doubts.take());
                 let answer = self.compute(form);
-                self.is_speculating = was_speculating;
+                (self.is_speculating, self.doubts) = speculation;
                 answer.inspect(|answer| column.remember(question, answer))
             }
         }
@@ -116,6 +154,18 @@ impl<'a> Frame<'a> {
         if let Some(value) = self.fast(|| fast::apply(&call, &arguments, rows, self.is_speculating)) {
             return Ok(value);
         }
+        if self.is_speculating
+            && let Some((value, doubts)) = fast::divide_where_possible(&call, &arguments)
+        {
+            self.doubt(Some(doubts));
+            return Ok(value);
+        }
+        if let Some(most) = self.most_combinations().filter(|_| !function.may_explode())
+            && let Some(combinations) = Combinations::of(&arguments, most)
+            && let Ok(results) = call.apply(&combinations.list(), combinations.count())
+        {
+            return Ok(combinations.look_up(&results));
+        }
         self.stop_speculating()?;
         Ok(call.apply(&arguments, rows)?)
     }
@@ -130,7 +180,7 @@ impl<'a> Frame<'a> {
         if sum.is_none() {
             // The sum is now done step by step, which must not compute the factors again.
             for (&id, value) in terms.iter().flat_map(Term::factors).zip(values.iter().flat_map(Term::factors)) {
-                self.known[id] = Some(value.clone());
+                self.know(id, value);
             }
         }
         Ok(sum)
@@ -184,18 +234,21 @@ impl<'a> Frame<'a> {
 
     /// The value of `id` for the `open` rows. No other row can fail, and each has some value of the right type.
     fn guarded(&mut self, id: NodeId, open: impl FnOnce() -> BooleanBuffer) -> Result<Column, Stop> {
-        if self.is_speculating {
-            return self.node(id);
-        }
+        let open = LazyCell::new(open);
         if self.kernels == Kernels::Fast {
-            self.is_speculating = true;
+            let (was_speculating, outer) = (std::mem::replace(&mut self.is_speculating, true), self.doubts.take());
             let guess = self.node(id);
-            self.is_speculating = false;
-            if let Ok(value) = guess {
-                return Ok(value);
+            self.is_speculating = was_speculating;
+            let doubts = std::mem::replace(&mut self.doubts, outer).map(|doubts| &doubts & &*open);
+            let doubts = doubts.filter(BooleanBuffer::has_true);
+            if was_speculating {
+                self.doubt(doubts);
+                return guess;
+            }
+            if guess.is_ok() && doubts.is_none() {
+                return guess;
             }
         }
-        let open = open();
         if !open.has_true() {
             return Ok(Column::null(&self.dag.nodes[id].form.data_type, open.len()));
         }
@@ -206,6 +259,12 @@ impl<'a> Frame<'a> {
         let mut positions = vec![0; open.len()];
         open.set_indices().zip(0..).for_each(|(row, position)| positions[row] = position);
         Ok(value.take(&Selection::new(positions)))
+    }
+
+    fn doubt(&mut self, rows: Option<BooleanBuffer>) {
+        if let Some(rows) = rows {
+            self.doubts = Some(self.doubts.as_ref().map_or_else(|| rows.clone(), |others| others | &rows));
+        }
     }
 
     fn fast(&self, kernel: impl FnOnce() -> Option<Column>) -> Option<Column> {

@@ -68,6 +68,6 @@ impl Iteration {
             })
         };
         let table = self.state.get(state).expect("rules are applied inside the loop");
-        binding.rules.get_or_init(|| self.cache.bind(state, table, scope)).clone()
+        binding.rules.get_or_init(|| self.cache.bind(self.version, state, table, scope)).clone()
     }
 }

@@ -1,6 +1,7 @@
 //! Evaluates expressions over batches.
 
 mod dag;
+mod effort;
 mod frame;
 mod iteration;
 mod terms;

@@ -16,7 +16,7 @@ use crate::{
 /// `OR` if `settling` is true, else `AND`, of two sides without NULLs.
 pub(crate) fn logic(settling: bool, left: &Column, right: &Column) -> Option<Column> {
     let (None, None, x, y) = (left.nulls(), right.nulls(), left.bools()?, right.bools()?) else { return None };
-    Some(Column::from_bools(if settling { x | y } else { x & y }, None))
+    Some(Column::from_bools(if settling { simd::or(x, y) } else { simd::and(x, y) }, None))
 }
 
 /// Each row from the branch that has chosen it. Exactly one has.

@@ -35,7 +35,7 @@ pub(super) fn order(operator: Operator, left: &Column, right: &Column) -> Option
         _ => (Test::Greater, right, left, operator == Operator::GtEq),
     };
     let bits = slots(test, left, right)?;
-    Some(Column::from_bools(if is_negated { !&bits } else { bits }, both_valid(left, right)))
+    Some(Column::from_bools(if is_negated { simd::not(&bits) } else { bits }, both_valid(left, right)))
 }
 
 /// `IS DISTINCT FROM`, or its opposite.
@@ -52,7 +52,7 @@ pub(super) fn distinct(is_distinct: bool, left: &Column, right: &Column) -> Opti
 
 pub(super) fn is_null(column: &Column) -> Column {
     match column.nulls() {
-        Some(nulls) => Column::from_bools(!nulls.inner(), None),
+        Some(nulls) => Column::from_bools(simd::not(nulls.inner()), None),
         None => Column::constant(false.into(), column.rows()),
     }
 }

@@ -45,11 +45,7 @@ pub(super) fn apply(call: &Call, arguments: &[Column], rows: usize) -> Option<Co
     let most_values = match varying[..] {
         [] => return Some(results(call, arguments, 1)?.repeat(0, rows)),
         [column] if column.data_type() == &DataType::Utf8 && *call.function != Function::IsNull => rows.max(256) + 1,
-        // A length that no row has could make a text of any size.
-        _ if matches!(call.function, Function::Scalar(function) if ["repeat", "lpad", "rpad"].contains(&function.name())) =>
-        {
-            return None;
-        }
+        _ if call.function.may_explode() => return None,
         // Making a text is slow enough to repay the look-up.
         _ if call.data_type == &DataType::Utf8 => (rows / 2).max(64),
         _ => return None,

@@ -15,6 +15,8 @@ use crate::{
 
 /// Below this, a float holds every integer, and a rounded quotient never reaches the next integer.
 const EXACT_IN_FLOATS: u64 = 1 << 53;
+/// Below this, a product with a rounded reciprocal is off by less than a half.
+const EXACT_BY_RECIPROCAL: u64 = 1 << 50;
 
 pub(super) fn apply(operator: Operator, left: &Column, right: &Column, data_type: &DataType) -> Option<Column> {
     let (mut x, mut y) = (IntOperand::typed(left, data_type)?, IntOperand::typed(right, data_type)?);
@@ -33,9 +35,20 @@ pub(super) fn apply(operator: Operator, left: &Column, right: &Column, data_type
     }
     let (min, max) = quotient_bounds(x, y);
     let bounds = within(data_type, min.into(), max.into())?;
+    if let (Operator::Modulo, Some(ints), None, 1..=0x7fff_ffff) = (operator, x.ints, y.ints, y.min)
+        && x.magnitude() < EXACT_BY_RECIPROCAL
+    {
+        return Some(Column::from_ints(data_type.clone(), remainders(ints, y.min), nulls));
+    }
     let quotients = match (x.ints, y.ints) {
         (Some(ints), None) if y.min > 0 && x.magnitude().max(y.magnitude()) < 1 << 31 => {
             by_constant(ints, y.min, bounds)
+        }
+        (Some(ints), None) if y.min > 0 && x.magnitude().max(y.magnitude()) < EXACT_BY_RECIPROCAL => {
+            let divide = by_reciprocal(y.min);
+            // SAFETY: a quotient is no larger than its dividend.
+            let divide = move |dividend: i64| unsafe { divide(dividend as f64).0.to_int_unchecked::<i64>() };
+            Ints::bounded(simd::map(&ints.to_buffer(), divide), min, max)
         }
         _ => by_floats(x, y, rows, bounds),
     };
@@ -76,6 +89,31 @@ fn by_constant(dividends: &Ints, divisor: i64, (min, max): (i64, i64)) -> Ints {
         min,
         max
     ))
+}
+
+/// In one pass, and with no column of quotients between.
+fn remainders(dividends: &Ints, divisor: i64) -> Ints {
+    let (divide, limit) = (by_reciprocal(divisor), divisor - 1);
+    // SAFETY: a remainder is smaller than its divisor.
+    let remainder = move |dividend: f64| unsafe { divide(dividend).1.to_int_unchecked::<i32>() };
+    let (min, max) = (dividends.min().clamp(-limit, 0), dividends.max().clamp(0, limit));
+    let slots = with_ints!(dividends, |slots| simd::map(slots, move |slot| remainder(slot.wide() as f64)));
+    with_width!(Width::holding(min, max), |T| Ints::bounded(Ints::bounded(slots, min, max).to_buffer::<T>(), min, max))
+}
+
+/// The quotient and the remainder. The nearest integer to the product is the quotient, or one more.
+#[inline(always)]
+fn by_reciprocal(divisor: i64) -> impl Fn(f64) -> (f64, f64) + Copy {
+    /// Adding this rounds to an integer.
+    const WHOLE: f64 = (1u64 << 52) as f64;
+    let (divisor, reciprocal) = (divisor as f64, 1.0 / divisor as f64);
+    #[inline(always)]
+    move |dividend: f64| {
+        let near = dividend.abs() * reciprocal + WHOLE - WHOLE;
+        let rest = dividend.abs() - near * divisor;
+        let (quotient, rest) = if rest < 0.0 { (near - 1.0, rest + divisor) } else { (near, rest) };
+        (quotient.copysign(dividend), rest.copysign(dividend))
+    }
 }
 
 fn by_floats(x: IntOperand, y: IntOperand, rows: usize, (min, max): (i64, i64)) -> Ints {

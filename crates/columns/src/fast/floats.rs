@@ -21,6 +21,10 @@ pub(super) fn negate(column: &Column) -> Option<Column> {
 }
 
 pub(super) fn from_ints(column: &Column) -> Option<Column> {
+    if let Some(bools) = column.bools() {
+        let floats = simd::blend(bools, simd::Side::Constant(1.0), simd::Side::Constant(0.0));
+        return Some(Column::from_floats(floats, column.nulls().cloned()));
+    }
     let ints = column.data_type().is_integer().then(|| column.ints())??;
     let floats = with_ints!(ints, |slots| simd::map(slots, |slot| slot.wide() as f64));
     Some(Column::from_floats(floats, column.nulls().cloned()))
@@ -39,6 +43,8 @@ pub(super) fn function(name: &str, arguments: &[Column]) -> Option<Column> {
             let factor = 10u64.pow(digits as u32) as f64;
             map(x, move |x| (x * factor).round() / factor)
         }
+        ("signum", [x]) => map(x, |x| if x == 0.0 { 0.0 } else { x.signum() }),
+        ("nanvl", [x, y]) if y.nulls().is_none() => zip(x, y, |a, b| if a.is_nan() { b } else { a }),
         ("sqrt", [x]) if !simd::bits(x.floats()?, |x| x < 0.0).has_true() => map(x, f64::sqrt),
         ("exp", [x]) => map(
             x,

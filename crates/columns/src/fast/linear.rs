@@ -86,7 +86,7 @@ fn int_sum(terms: &[Term<Column>], data_type: &DataType) -> Option<Column> {
     }))
 }
 
-fn add_ints<T: Int>(constant: i64, terms: &[(i64, &Ints)], rows: usize) -> Vec<T> {
+pub(super) fn add_ints<T: Int>(constant: i64, terms: &[(i64, &Ints)], rows: usize) -> Vec<T> {
     by_strips(
         T::wrap(constant),
         rows,

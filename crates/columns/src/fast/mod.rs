@@ -5,6 +5,7 @@
 
 mod arithmetic;
 mod choose;
+mod combinations;
 mod compare;
 mod distinct;
 mod divide;
@@ -16,11 +17,15 @@ mod text;
 
 use std::ops::Not;
 
-use arrow::{buffer::NullBuffer, datatypes::DataType};
+use arrow::{
+    buffer::{BooleanBuffer, NullBuffer},
+    datatypes::DataType,
+};
 pub(crate) use choose::{choose, logic};
+pub(crate) use combinations::Combinations;
 use datafusion_expr::Operator;
 
-use crate::{Column, eval::Function, plain::Call};
+use crate::{Column, column::int_scalar, eval::Function, plain::Call, simd};
 
 /// The function of at least one row, if a kernel can give it. For a guess, it must also cost less than leaving out the
 /// rows that do not matter, which searching a text does not.
@@ -30,12 +35,25 @@ pub(crate) fn apply(call: &Call, arguments: &[Column], rows: usize, is_guess: bo
         .or_else(|| if is_guess && is_search { None } else { by_rows(call, arguments) })
 }
 
+/// An integer division or remainder that is NULL where it would divide by zero, and those rows.
+pub(crate) fn divide_where_possible(call: &Call, arguments: &[Column]) -> Option<(Column, BooleanBuffer)> {
+    let (Function::Binary(operator @ (Operator::Divide | Operator::Modulo)), [x, y]) = (call.function, arguments)
+    else {
+        return None;
+    };
+    let zero = Column::constant(int_scalar(call.data_type, 0)?, y.rows());
+    let zeros = compare::order(Operator::Eq, y, &zero)?.true_rows();
+    let nulls = NullBuffer::union(y.nulls(), Some(&NullBuffer::new(!&zeros)));
+    let y = Column::new(y.data_type().clone(), y.values().clone(), nulls);
+    Some((divide::apply(*operator, x, &y, call.data_type)?, zeros))
+}
+
 fn by_rows(call: &Call, arguments: &[Column]) -> Option<Column> {
     use Operator::*;
     let (data_type, is_float) = (call.data_type, call.data_type == &DataType::Float64);
     match (call.function, arguments) {
         (Function::IsNull, [x]) => Some(compare::is_null(x)),
-        (Function::Not, [x]) => Some(Column::from_bools(x.bools()?.not(), x.nulls().cloned())),
+        (Function::Not, [x]) => Some(Column::from_bools(simd::not(x.bools()?), x.nulls().cloned())),
         (Function::InList(list), [x]) => compare::in_list(x, list),
         (Function::Binary(operator @ (Eq | NotEq | Lt | LtEq | Gt | GtEq)), [x, y]) => compare::order(*operator, x, y),
         (Function::Binary(IsDistinctFrom), [x, y]) => compare::distinct(true, x, y),

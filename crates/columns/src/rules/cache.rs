@@ -1,20 +1,26 @@
 //! Reads a version's rule set, and remembers the predicates that it has parsed.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicUsize};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, RecordBatch},
     datatypes::{DataType, Float64Type, Int64Type},
 };
-use baton_plan::{EvalError, Expr, Graph, PredicateParser, ScopeColumn};
+use baton_plan::{EvalError, Graph, PredicateParser, ScopeColumn};
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 
-use super::set::{RuleSet, Weights};
+use super::{
+    predicate::Predicate,
+    set::{RuleSet, Weights},
+};
 use crate::plain::conform;
 
 /// The bytes of predicate text after which a generation is full. Parsed, a text takes some twenty times as much.
 const GENERATION_BYTES: usize = 256 * 1024;
+
+/// No more rules of a set remember their rows, so that they take at most eight bytes a row.
+const MOST_STILL_RULES: usize = 64;
 
 /// What one run knows of its rules across versions.
 #[derive(Debug)]
@@ -23,6 +29,8 @@ pub struct RuleCache {
     state_names: Vec<String>,
     /// One for each scope in the workflow.
     scopes: Mutex<HashMap<Columns, Arc<Mutex<Parsed>>>>,
+    /// The bytes in which predicates may still remember their rows.
+    room: Arc<AtomicUsize>,
 }
 
 type Columns = Arc<[ScopeColumn]>;
@@ -30,9 +38,11 @@ type Columns = Arc<[ScopeColumn]>;
 /// Predicates by their text. When the newer generation is full the older is dropped, so that one in use stays.
 #[derive(Debug, Default)]
 struct Parsed {
-    newer: HashMap<String, Arc<Expr>>,
+    newer: HashMap<String, Arc<Predicate>>,
     newer_bytes: usize,
-    older: HashMap<String, Arc<Expr>>,
+    older: HashMap<String, Arc<Predicate>>,
+    /// Those that may have rows to forget, by their address.
+    still: HashMap<usize, Arc<Predicate>>,
 }
 
 impl RuleCache {
@@ -43,20 +53,32 @@ impl RuleCache {
 
     /// An empty cache, for state tables of these names.
     pub fn with_parser(parser: Arc<dyn PredicateParser>, state_names: Vec<String>) -> Self {
-        Self { parser, state_names, scopes: Mutex::default() }
+        Self { parser, state_names, scopes: Mutex::default(), room: Arc::default() }
+    }
+
+    /// Lets the predicates that stand still remember their rows, in at most so many bytes.
+    pub fn with_room(self, bytes: usize) -> Self {
+        Self { room: Arc::new(bytes.into()), ..self }
     }
 
     pub(crate) fn bind(
         &self,
+        version: u64,
         state: usize,
         table: &RecordBatch,
         scope: &Arc<[ScopeColumn]>,
     ) -> Result<Arc<RuleSet>, EvalError> {
         let name = format!("rule set `{}`", self.state_names[state]);
-        self.read(table, scope, &name).map(Arc::new).map_err(|error| error.within(&name))
+        self.read(version, table, scope, &name).map(Arc::new).map_err(|error| error.within(&name))
     }
 
-    fn read(&self, table: &RecordBatch, scope: &Arc<[ScopeColumn]>, name: &str) -> Result<RuleSet, EvalError> {
+    fn read(
+        &self,
+        version: u64,
+        table: &RecordBatch,
+        scope: &Arc<[ScopeColumn]>,
+        name: &str,
+    ) -> Result<RuleSet, EvalError> {
         let ids = conform(column(table, "rule_id")?, &DataType::Int64)?;
         let ids = ids.as_primitive::<Int64Type>().values();
         let mut order: Vec<usize> = (0..ids.len()).collect();
@@ -72,21 +94,41 @@ impl RuleCache {
             self.parse(text, scope, &parsed).map_err(|error| error.within(&format!("rule {}", ids[row])))
         };
         let predicates = order.iter().map(predicate).collect::<Result<Vec<_>, _>>()?;
-        Ok(RuleSet::new(name, order.iter().map(|&row| ids[row]).collect(), weights, &predicates))
+        let still = parsed.lock().note(version, &predicates);
+        Ok(RuleSet::new(name, order.iter().map(|&row| ids[row]).collect(), weights, &predicates, still))
     }
 
-    fn parse(&self, text: &str, scope: &Arc<[ScopeColumn]>, parsed: &Mutex<Parsed>) -> Result<Arc<Expr>, EvalError> {
+    fn parse(
+        &self,
+        text: &str,
+        scope: &Arc<[ScopeColumn]>,
+        parsed: &Mutex<Parsed>,
+    ) -> Result<Arc<Predicate>, EvalError> {
         if let Some(known) = parsed.lock().get(text) {
             return Ok(known);
         }
-        let predicate = Arc::new(self.parser.parse(text, scope)?);
+        let predicate = Arc::new(Predicate::new(self.parser.parse(text, scope)?, self.room.clone()));
         parsed.lock().insert(text.into(), predicate.clone());
         Ok(predicate)
     }
 }
 
 impl Parsed {
-    fn get(&mut self, text: &str) -> Option<Arc<Expr>> {
+    /// Notes the predicates of a version. Gives each again, if it is to remember its rows.
+    fn note(&mut self, version: u64, predicates: &[Arc<Predicate>]) -> Vec<Option<Arc<Predicate>>> {
+        let are_still: Vec<bool> = predicates.iter().map(|predicate| predicate.is_still_in(version)).collect();
+        self.still.retain(|_, predicate| predicate.outlasts(version));
+        let admit = |(predicate, is_still): (&Arc<Predicate>, bool)| {
+            let address = Arc::as_ptr(predicate).addr();
+            if is_still && self.still.len() < MOST_STILL_RULES {
+                self.still.insert(address, predicate.clone());
+            }
+            self.still.get(&address).cloned()
+        };
+        predicates.iter().zip(are_still).map(admit).collect()
+    }
+
+    fn get(&mut self, text: &str) -> Option<Arc<Predicate>> {
         if let Some(known) = self.newer.get(text) {
             return Some(known.clone());
         }
@@ -95,7 +137,7 @@ impl Parsed {
         Some(known)
     }
 
-    fn insert(&mut self, text: String, predicate: Arc<Expr>) {
+    fn insert(&mut self, text: String, predicate: Arc<Predicate>) {
         if self.newer_bytes >= GENERATION_BYTES {
             self.older = std::mem::take(&mut self.newer);
             self.newer_bytes = 0;

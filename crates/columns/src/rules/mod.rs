@@ -1,6 +1,7 @@
 //! Rule sets: state tables whose rows are predicates, read anew in each version.
 
 mod cache;
+mod predicate;
 mod set;
 
 use std::sync::Arc;

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use arrow::{buffer::BooleanBuffer, datatypes::DataType};
-use baton_plan::{EvalError, Expr, RuleFunction};
+use baton_plan::{EvalError, RuleFunction};
 
+use super::predicate::Predicate;
 use crate::{
     Batch, Column, Ints, Iteration, Kernels,
-    column::Hits,
+    column::{Hits, Serial},
     eval::{Dag, DagBuilder, Frame, NodeId},
     fast,
 };
@@ -19,6 +20,8 @@ pub(crate) struct RuleSet {
     ids: Vec<i64>,
     weights: Weights,
     predicates: Vec<NodeId>,
+    /// For each that stands still, its memory and the positions of its columns.
+    still: Vec<Option<(Arc<Predicate>, Vec<usize>)>>,
     dag: Dag,
     columns: Vec<usize>,
 }
@@ -30,11 +33,20 @@ pub(super) enum Weights {
 }
 
 impl RuleSet {
-    pub(super) fn new(name: &str, ids: Vec<i64>, weights: Weights, predicates: &[Arc<Expr>]) -> Self {
+    pub(super) fn new(
+        name: &str,
+        ids: Vec<i64>,
+        weights: Weights,
+        predicates: &[Arc<Predicate>],
+        still: Vec<Option<Arc<Predicate>>>,
+    ) -> Self {
         let mut builder = DagBuilder::default();
-        let predicates = predicates.iter().map(|predicate| builder.add_predicate(predicate)).collect();
+        let predicates: Vec<NodeId> =
+            predicates.iter().map(|predicate| builder.add_predicate(&predicate.expression)).collect();
         let columns = builder.renumber_columns();
-        Self { name: name.into(), ids, weights, predicates, dag: builder.finish(), columns }
+        let with_columns = |(still, &id): (Option<_>, _)| Some((still?, builder.columns(id)));
+        let still = still.into_iter().zip(&predicates).map(with_columns).collect();
+        Self { name: name.into(), ids, weights, predicates, still, dag: builder.finish(), columns }
     }
 
     /// The positions in the scope of the columns that the rules name.
@@ -50,12 +62,7 @@ impl RuleSet {
         iteration: &Iteration,
         kernels: Kernels,
     ) -> Result<Column, EvalError> {
-        let mut frame = Frame::new(&self.dag, batch, iteration, kernels);
-        let hits = self.predicates.iter().zip(&self.ids).map(|(&predicate, id)| match frame.value(predicate) {
-            Ok(value) => Ok(value.true_rows()),
-            Err(error) => Err(error.within(&format!("{}: rule {id}", self.name))),
-        });
-        let hits = hits.collect::<Result<Vec<_>, _>>()?;
+        let hits = self.hits(batch, iteration, kernels)?;
         let (rows, is_fast) = (batch.rows(), kernels == Kernels::Fast);
         match (function, &self.weights) {
             (RuleFunction::Hit, _) => self.lists(hits, rows),
@@ -66,6 +73,27 @@ impl RuleSet {
             (_, Weights::Float(weights)) if is_fast => Ok(fast::score::floats(&hits, weights, rows)),
             (_, Weights::Float(weights)) => Ok(float_scores(&hits, weights, rows)),
         }
+    }
+
+    /// The rows of which each rule is true.
+    fn hits(&self, batch: &Batch, iteration: &Iteration, kernels: Kernels) -> Result<Vec<BooleanBuffer>, EvalError> {
+        let mut frame = Frame::new(&self.dag, batch, iteration, kernels);
+        let serial = |column: &Column| column.serial(iteration.version()).filter(|_| kernels == Kernels::Fast);
+        let serials: Vec<Option<Serial>> = batch.columns().iter().map(serial).collect();
+        let hits = |rule: usize| {
+            let memory = self.still[rule].as_ref().filter(|(_, columns)| !columns.is_empty());
+            let memory = memory.and_then(|(predicate, columns)| {
+                Some((predicate, columns.iter().map(|&column| serials[column]).collect::<Option<Vec<_>>>()?))
+            });
+            if let Some(known) = memory.as_ref().and_then(|(predicate, columns)| predicate.recall(columns)) {
+                return Ok(known);
+            }
+            let within = |error: EvalError| error.within(&format!("{}: rule {}", self.name, self.ids[rule]));
+            let hits = frame.value(self.predicates[rule]).map_err(within)?.true_rows();
+            memory.into_iter().for_each(|(predicate, columns)| predicate.remember(columns, &hits));
+            Ok(hits)
+        };
+        (0..self.ids.len()).map(hits).collect()
     }
 
     fn int_scores(&self, hits: &[BooleanBuffer], weights: &[i64], rows: usize) -> Result<Column, EvalError> {

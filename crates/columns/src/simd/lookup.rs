@@ -1,9 +1,14 @@
 //! Looks rows up in a table that fits in a few registers, as the columns of a state table often do.
 //!
-//! Both functions give `None` where the processor cannot do that. A position outside the table gives one of its values.
+//! Each function gives `None` where the processor cannot do that. A position outside the table gives one of its values.
 
 #[cfg(target_arch = "x86_64")]
-use std::{arch::x86_64::*, mem::transmute};
+use std::{
+    arch::x86_64::*,
+    mem::{transmute, transmute_copy},
+};
+
+use arrow::datatypes::ArrowNativeType;
 
 use super::{Level, level};
 
@@ -50,6 +55,49 @@ pub(crate) fn lookup_words(table: &[i16], positions: &[i8]) -> Option<Vec<i16>> 
     None
 }
 
+/// For at most 64 values of four or eight bytes. A gather would fetch them one by one.
+pub(crate) fn lookup_wide<T: ArrowNativeType>(table: &[T], positions: &[i8]) -> Option<Vec<T>> {
+    #[cfg(target_arch = "x86_64")]
+    if level() == Level::Avx512 && positions.len() >= 128 && table.len() <= 64 && matches!(size_of::<T>(), 4 | 8) {
+        let padded = padded(table);
+        // SAFETY: the processor has the instructions, and the table is padded to more than is loaded. A register
+        // holds just so many values, and each is one of the table's.
+        return Some(unsafe {
+            let register = |at: usize| padded.as_ptr().cast::<__m512i>().add(at).read_unaligned();
+            if size_of::<T>() == 4 {
+                let [a, b, c, d] = std::array::from_fn(register);
+                return Some(by_chunks(
+                    positions,
+                    #[inline(always)]
+                    move |at: [i8; 16]| {
+                        let at = _mm512_cvtepu8_epi32(transmute::<[i8; 16], __m128i>(at));
+                        let (low, high) = (_mm512_permutex2var_epi32(a, at, b), _mm512_permutex2var_epi32(c, at, d));
+                        let is_high = _mm512_test_epi32_mask(at, _mm512_set1_epi32(32));
+                        transmute_copy::<_, [T; 16]>(&_mm512_mask_blend_epi32(is_high, low, high))
+                    },
+                ));
+            }
+            let all: [__m512i; 8] = std::array::from_fn(register);
+            by_chunks(
+                positions,
+                #[inline(always)]
+                move |at: [i8; 8]| {
+                    let at = _mm512_cvtepu8_epi64(_mm_cvtsi64_si128(transmute::<[i8; 8], i64>(at)));
+                    let is_odd = _mm512_test_epi64_mask(at, _mm512_set1_epi64(16));
+                    let is_high = _mm512_test_epi64_mask(at, _mm512_set1_epi64(32));
+                    let (a, b) =
+                        (_mm512_permutex2var_epi64(all[0], at, all[1]), _mm512_permutex2var_epi64(all[2], at, all[3]));
+                    let (c, d) =
+                        (_mm512_permutex2var_epi64(all[4], at, all[5]), _mm512_permutex2var_epi64(all[6], at, all[7]));
+                    let (low, high) = (_mm512_mask_blend_epi64(is_odd, a, b), _mm512_mask_blend_epi64(is_odd, c, d));
+                    transmute_copy::<_, [T; 8]>(&_mm512_mask_blend_epi64(is_high, low, high))
+                },
+            )
+        });
+    }
+    None
+}
+
 #[cfg(target_arch = "x86_64")]
 fn padded<T: Copy>(table: &[T]) -> [T; 128] {
     std::array::from_fn(|at| table[at.min(table.len() - 1)])
@@ -62,9 +110,12 @@ fn by_chunks<T: Copy, const N: usize>(positions: &[i8], lookup: impl Fn([i8; N])
     let mut last = [0; N];
     last[..rest.len()].copy_from_slice(rest);
     let mut out = Vec::with_capacity(chunks.len() + 1);
-    for chunk in chunks.iter().chain([&last]) {
-        out.push(lookup(*chunk));
+    for (slot, chunk) in out.spare_capacity_mut().iter_mut().zip(chunks) {
+        slot.write(lookup(*chunk));
     }
+    // SAFETY: the loop wrote a slot for each chunk.
+    unsafe { out.set_len(chunks.len()) };
+    out.push(lookup(last));
     let mut out = out.into_flattened();
     out.truncate(positions.len());
     out

@@ -173,14 +173,29 @@ pub(crate) fn add_where<T: Copy>(sums: &mut [T], terms: &[(Words, T)], add: impl
     );
 }
 
-/// The positions of the set bits, ascending.
-pub(crate) fn set_positions(mask: &BooleanBuffer) -> Vec<i32> {
+/// How many bits are set. Arrow's own count is compiled without the instruction for it.
+pub(crate) fn count_set(mask: &BooleanBuffer) -> usize {
+    let (words, whole) = (Words::new(mask), mask.len() / 64);
+    let rest = words.get(whole).map_or(0, |word| word & !(u64::MAX << (mask.len() % 64)));
+    vectorised(
+        #[inline(always)]
+        |_| {
+            let mut count = rest.count_ones() as usize;
+            for word in &words[..whole] {
+                count += word.count_ones() as usize;
+            }
+            count
+        },
+    )
+}
+
+/// The positions of the set bits, ascending. There are `set` of them.
+pub(crate) fn set_positions(mask: &BooleanBuffer, set: usize) -> Vec<i32> {
     let words = Words::new(mask);
     vectorised(
         #[inline(always)]
         |simd| {
-            let most: usize = words.iter().map(|word| word.count_ones() as usize).sum();
-            let mut positions = Vec::<i32>::with_capacity(most + 64);
+            let mut positions = Vec::<i32>::with_capacity(set + 64);
             let (slots, mut count) = (positions.spare_capacity_mut(), 0);
             for (chunk, &word) in words.iter().enumerate() {
                 let slots = slots[count..].first_chunk_mut().expect("there is room for 64 more");

@@ -1,5 +1,7 @@
 //! Chooses vector instructions at run time, because the machines of one cluster differ.
 
+mod bitwise;
+mod compress;
 mod flags;
 mod lookup;
 mod loops;
@@ -7,11 +9,13 @@ mod masks;
 
 use std::sync::LazyLock;
 
-pub(crate) use lookup::{lookup_bytes, lookup_words};
+pub(crate) use bitwise::{and, not, or};
+pub(crate) use compress::{compress, compress_bits};
+pub(crate) use lookup::{lookup_bytes, lookup_wide, lookup_words};
 pub use loops::map;
 pub(crate) use loops::{extend, zip};
 pub use masks::{Side, bits, blend, zip_bits};
-pub(crate) use masks::{Words, add_where, set_positions};
+pub(crate) use masks::{Words, add_where, count_set, set_positions};
 
 /// Runs `kernel` compiled for the best instructions that this processor has.
 ///

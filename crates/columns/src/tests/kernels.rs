@@ -10,7 +10,7 @@ use baton_plan::{Expr, ExprKind};
 use datafusion_expr::{Operator, ReturnFieldArgs, ScalarUDF, Volatility, type_coercion::functions::fields_with_udf};
 
 use super::{
-    build::{binary, evaluate, ints, iteration, lit, show, typed},
+    build::{binary, case, evaluate, ints, iteration, lit, show, typed},
     random::{COLUMNS, Random},
 };
 use crate::{Batch, Kernels, plain, simd::at_each_level};
@@ -46,16 +46,57 @@ fn results_and_failures_depend_on_the_row_alone() {
     }
 }
 
+/// Such batches have few combinations of values, and their filters are dense enough to be compressed.
+#[test]
+fn joined_and_filtered_rows_agree_on_both_paths() {
+    let cases = std::env::var("BATON_TEST_CASES").map_or(300, |cases| cases.parse().unwrap());
+    let at = iteration(vec![], vec![]);
+    for seed in 0..cases {
+        let mut random = Random::new(seed);
+        let (batch, plain) = random.joined_batch();
+        for depth in [1, 2, 2, 3, 3, 4] {
+            let data_type = random.pick(&COLUMNS);
+            let expression = random.expression(&data_type, depth);
+            let run =
+                |batch: &Batch, kernels| evaluate(&expression, batch, &at, kernels).map(|value| show(&value)).ok();
+            assert_eq!(run(&batch, Kernels::Fast), run(&plain, Kernels::Plain), "seed {seed}: {expression:?}");
+        }
+    }
+}
+
+#[test]
+fn a_division_by_zero_counts_only_in_rows_that_reach_it() {
+    let at = iteration(vec![], vec![]);
+    let column = |position| Expr::column(position, DataType::Int64);
+    for seed in 0..2000 {
+        let mut random = Random::new(seed);
+        let mut values = || (0..4).map(|_| random.below(3) as i64).collect::<Vec<_>>();
+        let batch = Batch::new(vec![ints(&values()), ints(&values())], 4);
+        let mut expression = column(0);
+        for _ in 0..4 {
+            let quotient = binary(lit(7i64), Operator::Divide, column(random.below(2)));
+            let mut part =
+                || random.pick(&[quotient.clone(), expression.clone(), expression.clone(), column(0), column(1)]);
+            let guard = binary(part(), Operator::Gt, lit(0i64));
+            expression = case(vec![(guard, binary(part(), Operator::Plus, part()))], part());
+            check(&expression, &batch, &at, seed);
+        }
+    }
+}
+
 #[test]
 fn division_is_exact_beside_each_multiple() {
     let at = iteration(vec![], vec![]);
-    for limit in [i64::from(i32::MAX), (1 << 53) - 1] {
+    for limit in [i64::from(i32::MAX), (1 << 50) - 1, (1 << 53) - 1] {
         for divisor in (1..300).chain((9..31).flat_map(|bits| [(1 << bits) - 1, 1 << bits, (1 << bits) + 1])) {
             let top = limit / divisor * divisor;
             let dividends = [0, divisor - 1, divisor, top - 1, top, limit, -limit, -top, 1 - top];
             let quotient = binary(Expr::column(0, DataType::Int64), Operator::Divide, lit(divisor));
             let found = evaluate(&quotient, &Batch::new(vec![ints(&dividends)], 9), &at, Kernels::Fast).unwrap();
             assert_eq!(show(&found), dividends.map(|dividend| (dividend / divisor).to_string()));
+            let remainder = binary(Expr::column(0, DataType::Int64), Operator::Modulo, lit(divisor));
+            let found = evaluate(&remainder, &Batch::new(vec![ints(&dividends)], 9), &at, Kernels::Fast).unwrap();
+            assert_eq!(show(&found), dividends.map(|dividend| (dividend % divisor).to_string()));
         }
     }
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{ArrayRef, DictionaryArray, Int32Array, make_array, new_empty_array},
-    buffer::NullBuffer,
+    array::{ArrayRef, BooleanArray, DictionaryArray, Int32Array, make_array, new_empty_array},
+    buffer::{BooleanBuffer, NullBuffer},
     datatypes::DataType::{self, *},
 };
 use baton_plan::{Expr, ExprKind};
@@ -132,6 +132,32 @@ impl Random {
         Batch::new(COLUMNS.iter().map(|data_type| self.column(data_type, rows).0).collect(), rows)
     }
 
+    /// Columns of two small tables, as joins and filters leave them; and the same rows, taken by Arrow.
+    pub fn joined_batch(&mut self) -> (Batch, Batch) {
+        let tables = [0, 1].map(|_| {
+            let rows = self.pick(&[2, 5, 17, 64, 65, 200]);
+            (rows, self.selection(rows, 1500))
+        });
+        let mut join = |data_type: &DataType| {
+            let (rows, (selection, positions)) = &tables[self.below(2)];
+            let (column, array) = self.column(data_type, *rows);
+            let column = if self.below(4) == 0 { column.take(selection).compact() } else { column.take(selection) };
+            (column, arrow::compute::take(&array, positions, None).unwrap())
+        };
+        let (columns, mut arrays): (Vec<_>, Vec<_>) = COLUMNS.iter().map(&mut join).unzip();
+        let mut batch = Batch::new(columns, 1500);
+        for _ in 0..self.below(3) {
+            let percent = self.pick(&[5, 50, 97]);
+            let mask = BooleanBuffer::from_iter((0..batch.rows() + 3).map(|_| self.below(100) < percent));
+            let mask = mask.slice(self.pick(&[0, 3]), batch.rows());
+            batch = batch.filter(&mask);
+            let mask = BooleanArray::from(mask);
+            arrays = arrays.iter().map(|array| arrow::compute::filter(array, &mask).unwrap()).collect();
+        }
+        let plain = Batch::new(arrays.iter().map(Column::from_arrow).collect(), batch.rows());
+        (batch, plain)
+    }
+
     pub fn expression(&mut self, data_type: &DataType, depth: usize) -> Expr {
         if depth == 0 {
             return self.leaf(data_type);
@@ -162,11 +188,12 @@ impl Random {
             (3..6, Utf8) => binary(same(self), StringConcat, same(self)),
             (_, Utf8) => call("upper", vec![same(self)], data_type),
             (3, Float64) => call(
-                self.pick(&["floor", "ceil", "round", "trunc", "sqrt", "exp", "ln", "log2", "log10"]),
+                self.pick(&["floor", "ceil", "round", "trunc", "sqrt", "exp", "ln", "log2", "log10", "signum"]),
                 vec![same(self)],
                 data_type,
             ),
-            (4, Float64) => match self.below(3) {
+            (4, Float64) => match self.below(4) {
+                3 => call("nanvl", vec![same(self), same(self)], data_type),
                 0 => call("round", vec![same(self), lit(self.pick(&[0, 2, 15, -1]))], data_type),
                 1 => call(
                     "power",

@@ -14,7 +14,7 @@ use super::{
     kernels::check,
     random::{COLUMNS, Random},
 };
-use crate::{Batch, Evaluator, Iteration, Kernels};
+use crate::{Batch, Evaluator, Iteration, Kernels, RuleCache};
 
 fn table(ids: Vec<Option<i64>>, predicates: Vec<String>, weights: ArrayRef) -> Vec<RecordBatch> {
     let (ids, predicates) = (Arc::new(Int64Array::from(ids)), Arc::new(StringArray::from(predicates)));
@@ -92,6 +92,35 @@ fn random_rule_sets_agree_on_both_paths() {
         // From the second version on, columns of text remember their answers.
         for call in [&score, &hit, &score] {
             check(call, &batch, &iteration(state.clone(), predicates.clone()), seed);
+        }
+    }
+}
+
+#[test]
+fn rules_that_stand_still_agree_on_both_paths() {
+    for seed in 0..60 {
+        let mut random = Random::new(seed);
+        let predicates = (0..6).map(|_| random.expression(&DataType::Boolean, 1)).collect();
+        let cache = RuleCache::with_parser(Arc::new(Numbered(predicates)), vec!["rules".into()]);
+        let cache = Arc::new(cache.with_room(random.pick(&[1 << 10, 1 << 20])));
+        let prepared = [random.batch(), random.batch()];
+        let score = rules(RuleFunction::Score, &COLUMNS, COLUMNS.len(), &DataType::Int64);
+        let mut texts = vec!["0".to_string(), "1".into(), "2".into()];
+        for version in 1..16 {
+            if random.below(3) == 0 {
+                texts[random.below(3)] = random.below(6).to_string();
+            }
+            let weights = Arc::new(Int64Array::from(vec![version, 100, 1000]));
+            let state = table(vec![Some(1), Some(2), Some(3)], texts.clone(), weights);
+            let at = Iteration::new(version as u64, false, state, cache.clone());
+            for batch in &prepared {
+                // One column comes from the state, and is new in each version.
+                let (mut columns, varying) = (batch.columns().to_vec(), random.below(COLUMNS.len()));
+                columns[varying] = random.column(&COLUMNS[varying], batch.rows()).0;
+                let batch = Batch::new(columns, batch.rows());
+                let run = |kernels| evaluate(&score, &batch, &at, kernels).map(|value| show(&value)).ok();
+                assert_eq!(run(Kernels::Fast), run(Kernels::Plain), "seed {seed}, version {version}");
+            }
         }
     }
 }

@@ -57,6 +57,9 @@ use crate::{
     shared::Shared,
 };
 
+/// A run's rules remember their rows in at most this part of a worker's memory.
+const RULE_MEMORY_PART: u64 = 32;
+
 pub(crate) struct Share {
     pub node: Arc<Node>,
     pub start: Start,
@@ -105,6 +108,7 @@ impl Share {
         let (program, plan) = planning.await.ok_or("the workflow was accepted by another release of Baton")?;
 
         let topology = Topology::new(plan.clone(), rank, &start);
+        let rule_room = if start.is_tight { 0 } else { (node.config.memory_bytes / RULE_MEMORY_PART) as usize };
         let share = Arc::new(Self {
             outlets: (0..plan.edges.len()).map(|edge| Outlet::new(&topology, edge, start.first)).collect(),
             relayed: (0..plan.edges.len()).map(|edge| Relayed::new(&topology, &start.tuning, edge)).collect(),
@@ -116,7 +120,7 @@ impl Share {
             is_prepared: Shared::default(),
             pinned: Mutex::new(node.memory.prepared.pin(&plan, &start.crew)),
             links: start.crew.iter().map(|_| OnceLock::new()).collect(),
-            rules: Arc::new(baton_columns::RuleCache::new(&plan.graph)),
+            rules: Arc::new(baton_columns::RuleCache::new(&plan.graph).with_room(rule_room)),
             timesheet: Timesheet::new(node.host.runtime.threads()),
             silent_checks: Mutex::new(0),
             allowance: Allowance::default(),

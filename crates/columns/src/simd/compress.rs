@@ -1,0 +1,82 @@
+//! Keeps the slots whose bit is set, a register at a time. Where many are, that beats fetching each by its position.
+//!
+//! Both functions give `None` where the processor cannot do that.
+
+#[cfg(target_arch = "x86_64")]
+use std::arch::x86_64::*;
+
+use arrow::buffer::{BooleanBuffer, Buffer};
+
+use super::{Level, Words, level};
+
+/// `mask` has a bit for each slot, of which `count` are set.
+pub(crate) fn compress<T: Copy>(slots: &[T], mask: &BooleanBuffer, count: usize) -> Option<Vec<T>> {
+    assert_eq!(slots.len(), mask.len(), "a mask has a bit for each slot");
+    #[cfg(target_arch = "x86_64")]
+    if level() == Level::Avx512 && matches!(size_of::<T>(), 1 | 2 | 4 | 8) {
+        // SAFETY: the processor has the instructions.
+        return Some(unsafe { by_registers(slots, &Words::new(mask), count) });
+    }
+    None
+}
+
+/// As [`compress`], for bits.
+pub(crate) fn compress_bits(bits: &BooleanBuffer, mask: &BooleanBuffer, count: usize) -> Option<BooleanBuffer> {
+    assert_eq!(bits.len(), mask.len(), "a mask has a bit for each slot");
+    // Some processors of the level below have the instruction too, and take hundreds of cycles for it.
+    #[cfg(target_arch = "x86_64")]
+    if level() == Level::Avx512 {
+        // SAFETY: the processor has the instructions.
+        let words = unsafe { by_words(&Words::new(bits), &Words::new(mask)) };
+        return Some(BooleanBuffer::new(Buffer::from_vec(words), 0, count));
+    }
+    None
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "popcnt,avx512f,avx512bw,avx512vbmi2")]
+fn by_registers<T: Copy>(slots: &[T], mask: &[u64], count: usize) -> Vec<T> {
+    let lanes = 64 / size_of::<T>();
+    let (chunks, rest) = slots.as_chunks::<64>();
+    let mut kept = Vec::<T>::with_capacity(count + 64);
+    let mut length = 0;
+    for (chunk, &word) in chunks.iter().zip(mask) {
+        assert!(length <= count, "the mask has the bits that were counted");
+        for first in (0..64).step_by(lanes) {
+            let bits = word >> first & u64::MAX >> (64 - lanes);
+            // SAFETY: the chunk has a register's worth from `first` on, and there is room for a chunk after `count`.
+            unsafe {
+                let all = _mm512_loadu_si512(chunk.as_ptr().add(first).cast());
+                let some = match size_of::<T>() {
+                    1 => _mm512_mask_compress_epi8(all, bits, all),
+                    2 => _mm512_mask_compress_epi16(all, bits as u32, all),
+                    4 => _mm512_mask_compress_epi32(all, bits as u16, all),
+                    _ => _mm512_mask_compress_epi64(all, bits as u8, all),
+                };
+                _mm512_storeu_si512(kept.as_mut_ptr().add(length).cast(), some);
+            }
+            length += bits.count_ones() as usize;
+        }
+    }
+    // SAFETY: each register wrote a slot for each of its bits.
+    unsafe { kept.set_len(length) };
+    kept.extend(rest.iter().enumerate().filter(|(at, _)| mask[chunks.len()] >> at & 1 == 1).map(|(_, &slot)| slot));
+    kept
+}
+
+/// Whatever the last word has beyond the mask's length comes after all the bits that count.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "popcnt,bmi2")]
+fn by_words(bits: &[u64], mask: &[u64]) -> Vec<u64> {
+    let mut kept = vec![0; bits.len() + 1];
+    let (mut length, mut open) = (0usize, 0u64);
+    for (&bits, &mask) in bits.iter().zip(mask) {
+        let both = u128::from(open) | u128::from(_pext_u64(bits, mask)) << (length % 64);
+        kept[length / 64] = both as u64;
+        open = if length % 64 + mask.count_ones() as usize >= 64 { (both >> 64) as u64 } else { both as u64 };
+        length += mask.count_ones() as usize;
+    }
+    kept[length / 64] = open;
+    kept.truncate(length.div_ceil(64));
+    kept
+}
