@@ -388,17 +388,25 @@ components:
         table: {$ref: "#/components/schemas/Rows"}
     Explanation:
       type: object
-      required: [status, first_version, epochs, versions, absent, once, in_loop, stages, edges]
+      required: [status, first_version, epochs, versions, absent, replans, once, in_loop, stages, edges]
       properties:
         status: {$ref: "#/components/schemas/RunStatus"}
         first_version: {type: integer, description: The first that the figures cover.}
         epochs: {type: integer, description: How many they cover.}
         versions: {type: integer, description: How many iterations they cover. One that was done again counts again.}
         absent: {type: array, items: {type: string}, description: Workers whose figures are missing.}
+        replans: {type: array, items: {$ref: "#/components/schemas/Replan"}, description: Its changes of plan. The figures are of the newest plan.}
         once: {$ref: "#/components/schemas/Part"}
         in_loop: {$ref: "#/components/schemas/Part"}
         stages: {type: array, items: {$ref: "#/components/schemas/Stage"}}
         edges: {type: array, items: {$ref: "#/components/schemas/Edge"}}
+    Replan:
+      type: object
+      required: [epoch, after, reason]
+      properties:
+        epoch: {type: integer, description: The epoch that it ended.}
+        after: {type: integer, description: The version that was saved by then.}
+        reason: {type: string}
     Part:
       type: object
       required: [elapsed_s, steps, workers]
@@ -446,12 +454,13 @@ components:
         behind: {type: [string, "null"], description: A worker that the others wait for.}
     Operator:
       type: object
-      required: [line, step, rows_in, rows_out, busy_s, edge]
+      required: [line, step, rows_in, rows_out, expected_rows, busy_s, edge]
       properties:
         line: {type: string}
         step: {type: string}
         rows_in: {type: integer}
         rows_out: {type: integer}
+        expected_rows: {type: [integer, "null"], description: "In the loop: how many the planner expected in one iteration."}
         busy_s: {type: number}
         edge: {type: [integer, "null"], description: The edge that it sends down.}
     Edge:

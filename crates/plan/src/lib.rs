@@ -9,6 +9,8 @@
 //! 2. `analysis` finds which columns matter, and guesses how many rows there are.
 //! 3. `layout` chooses where each node runs, by the estimated time of the whole run.
 //! 4. `cut` fuses the nodes into stages, and makes sure that they cannot deadlock.
+//!
+//! Once a run has counted its rows, [`review`] says whether another plan would be better.
 
 mod analysis;
 mod cut;
@@ -17,11 +19,13 @@ mod explain;
 mod expr;
 mod expr_tools;
 mod fingerprint;
+mod gauge;
 mod graph;
 mod graph_tools;
 mod layout;
 mod lineage;
 mod newest_rules;
+mod revision;
 mod rewrite;
 mod stage;
 mod validate;
@@ -30,18 +34,30 @@ use std::sync::Arc;
 
 pub use error::*;
 pub use expr::*;
+pub use gauge::{Count, Gauge, Site};
 pub use graph::*;
+pub use revision::{Improvement, Replanning, Revision, review};
 pub use stage::*;
 
 /// Plans a workflow. The same arguments give the same plan, in any process.
 pub fn plan(graph: Arc<Graph>, sizing: Sizing) -> Plan {
+    revised_plan(graph, sizing, Revision::default())
+}
+
+/// The same, for a run that may have been through a [`review`].
+pub fn revised_plan(graph: Arc<Graph>, sizing: Sizing, revision: Revision) -> Plan {
     let facts = analysis::Facts::of(rewrite::rewrite(&graph, sizing.all_rule_columns));
-    let facts = rewrite::rank_in_bands(facts, sizing.strategy);
-    let layout = layout::lay_out(&facts, sizing);
-    let mut plan = cut::cut(graph, sizing, &facts, &layout);
+    let facts = settle(facts, sizing, &revision.counts);
+    let layout = layout::lay_out(&facts, sizing, &revision.picks);
+    let mut plan = Plan { revision, ..cut::cut(graph, sizing, &facts, &layout) };
     plan.validate();
     fingerprint::fingerprint_tables(&mut plan);
     plan
+}
+
+/// Makes the rewrites that go by sizes.
+fn settle(guessed: analysis::Facts, sizing: Sizing, counts: &revision::Counts) -> analysis::Facts {
+    rewrite::rank_in_bands(guessed.counted(counts), sizing.strategy).counted(counts)
 }
 
 /// About the most memory that one of the workflow's operators needs, in all its shards together.

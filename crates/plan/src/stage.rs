@@ -12,7 +12,7 @@ use std::{fmt::Debug, str::FromStr, sync::Arc};
 use arrow::datatypes::SchemaRef;
 use datafusion_common::ScalarValue;
 
-use crate::{Aggregation, Expr, Graph, Join, SortKey, Top, Window};
+use crate::{Aggregation, Expr, Gauge, Graph, Join, Revision, SortKey, Top, Window};
 
 /// A position in [`Plan::stages`].
 pub type StageId = usize;
@@ -32,6 +32,8 @@ pub struct Sizing {
     pub threads: usize,
     /// Whether they reach each other over loopback, where a byte costs little more than a copy.
     pub is_loopback: bool,
+    /// If they are wired as a grid: the most bytes that a channel sends through a relay, in one version.
+    pub quiet_bytes: Option<usize>,
     /// Keeps every column that a rule could name or that could break a tie, and not only those that are likely to.
     pub all_rule_columns: bool,
     /// The memory that each worker has for its tables.
@@ -79,6 +81,10 @@ pub struct Plan {
     pub edges: Vec<Edge>,
     /// Every table.
     pub tables: Vec<Table>,
+    /// Where the loop's rows can be counted.
+    pub gauges: Vec<Gauge>,
+    /// What was known beyond the graph.
+    pub revision: Revision,
 }
 
 /// How often a stage runs, or a table is filled.

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Version, view::RunStatus};
+use crate::{Version, replans::Replan, view::RunStatus};
 
 /// See the module.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,6 +20,8 @@ pub struct Explanation {
     pub versions: u64,
     /// Workers of the epoch whose figures are missing, as they did not answer or have been restarted.
     pub absent: Vec<String>,
+    /// When and why the run has changed its plan. The figures are of the newest.
+    pub replans: Vec<Replan>,
     /// The work before the loop.
     pub once: Part,
     /// The work of all iterations.
@@ -128,6 +130,8 @@ pub struct Operator {
     pub rows_in: u64,
     /// The rows that it gave.
     pub rows_out: u64,
+    /// In the loop: how many the planner expected it to give in one iteration, if that was a guess or a count.
+    pub expected_rows: Option<u64>,
     /// Its own time.
     pub busy_s: f64,
     /// The edge, if it sends down one.

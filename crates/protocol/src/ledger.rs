@@ -181,7 +181,13 @@ impl<S: Clone, O> Ledger<S, O> {
         self.unsaved_bytes = self.unsaved_bytes.split_off(&(self.saved + 1));
     }
 
-    fn complete_through(&self) -> Version {
+    /// The newest version that is durable.
+    pub fn saved_through(&self) -> Version {
+        self.saved
+    }
+
+    /// The newest version that every worker has finished, with all before it.
+    pub fn complete_through(&self) -> Version {
         let is_complete = |(version, underway): &(&Version, &Underway<O>)| {
             let has_failed = self.failure.as_ref().is_some_and(|(failed, _)| failed <= *version);
             underway.checkpoints == self.workers && underway.output.is_some() && !has_failed

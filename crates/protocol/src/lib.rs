@@ -24,6 +24,7 @@ pub mod ledger;
 pub mod pace;
 pub mod record;
 pub mod relay;
+pub mod replans;
 pub mod review;
 pub mod rifts;
 pub mod trouble;

@@ -12,6 +12,7 @@ use crate::{
     horizon::Horizon,
     layout::Layout,
     ledger::Ending,
+    replans::Replans,
     trouble::Trouble,
     view::{Control, Phase, Refusal, RunStatus},
 };
@@ -53,6 +54,8 @@ pub struct RunRecord {
     pub missing: Option<FileName>,
     /// A rule, or a tie in a window, has needed a column that the plan left out.
     pub all_rule_columns: bool,
+    /// How it has been planned again, from counted rows.
+    pub replans: Replans,
     /// When it was deleted, in milliseconds since 1970. The record then stays as a **tombstone**, to tell workers that
     /// were away that the files may go, until the [`Horizon`] has passed it.
     pub deleted_at_ms: Option<u64>,
@@ -116,6 +119,7 @@ impl RunRecord {
             outgrew: None,
             missing: None,
             all_rule_columns: false,
+            replans: Replans::default(),
             deleted_at_ms: None,
         }
     }
@@ -242,6 +246,7 @@ impl RunRecord {
         self.saved = None;
         self.workers.clear();
         self.layout = Layout::default();
+        self.replans = Replans::default();
     }
 
     /// Orders the records that one id has had.

@@ -28,5 +28,5 @@ mod world;
 
 pub use checks::Violation;
 pub use log::log_to_stdout;
-pub use scenario::{FIRST_UNEVEN_SEED, Outcome, simulate};
+pub use scenario::{FIRST_REPLANNING_SEED, FIRST_UNEVEN_SEED, Outcome, simulate};
 pub use sweep::{Summary, sweep};

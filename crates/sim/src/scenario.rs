@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use baton_worker::Tuning;
+use baton_worker::{Replanning, Tuning};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -30,6 +30,8 @@ const TIME_TO_NOTICE: Duration = Duration::from_secs(20);
 
 /// From this seed on, workers have many shards each, and one machine is slow throughout, so that shards move.
 pub const FIRST_UNEVEN_SEED: u64 = 1_000_000_000;
+/// From this seed on, a run takes any plan that is cheaper for the rows it has counted. Every second seed is uneven.
+pub const FIRST_REPLANNING_SEED: u64 = 2_000_000_000;
 
 /// What came of one seed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,10 +53,16 @@ pub fn simulate(seed: u64) -> Outcome {
     }
     let chance = Chance::new(seed);
     let [network, compute, disk, catalog] = [10, 60, 30, 30].map(|most_ms| 1 + chance.any_scale(most_ms));
-    let is_uneven = seed >= FIRST_UNEVEN_SEED;
-    let tuning = if is_uneven { with_many_shards(&chance, tuning(&chance)) } else { tuning(&chance) };
+    let mut tuning = if is_uneven(seed) { with_many_shards(&chance, tuning(&chance)) } else { tuning(&chance) };
+    if seed >= FIRST_REPLANNING_SEED {
+        tuning.replanning = Replanning::Eagerly;
+    }
     tracing::info!(seed, network, compute, disk, catalog, ?tuning);
     enact(chance, Pace { network, compute, disk, catalog }, tuning, |cluster| stormy_story(cluster, seed))
+}
+
+fn is_uneven(seed: u64) -> bool {
+    seed >= FIRST_UNEVEN_SEED && (seed < FIRST_REPLANNING_SEED || seed.is_multiple_of(2))
 }
 
 /// Runs a workflow on two workers without faults, unless that has been done. Gives the outcome if it failed.
@@ -110,7 +118,7 @@ async fn stormy_story(cluster: Arc<Cluster>, seed: u64) {
             .map(|node| cluster.request(node, |worker| Box::pin(async move { worker.ready().await }))),
     )
     .await;
-    if seed >= FIRST_UNEVEN_SEED {
+    if is_uneven(seed) {
         world.wires.lock().slow_processors.insert(0, 4 * world.pace.compute);
     }
     let office = Office::open(&cluster, seed);

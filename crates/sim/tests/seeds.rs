@@ -1,6 +1,6 @@
 //! The seeds that every change must pass.
 
-use baton_sim::{FIRST_UNEVEN_SEED, simulate, sweep};
+use baton_sim::{FIRST_REPLANNING_SEED, FIRST_UNEVEN_SEED, simulate, sweep};
 
 #[test]
 fn three_hundred_seeds_keep_every_promise() {
@@ -24,6 +24,16 @@ fn shards_leave_a_slow_worker_and_every_promise_is_kept() {
     let summary = sweep(FIRST_UNEVEN_SEED..FIRST_UNEVEN_SEED + 60, None);
     assert!(summary.failures.is_empty(), "{summary}");
     assert!(summary.counts.get("moves of shards").is_some_and(|&count| count >= 5), "too few moves:\n{summary}");
+}
+
+#[test]
+fn runs_change_their_plans_among_the_faults_and_every_promise_is_kept() {
+    let summary = sweep(FIRST_REPLANNING_SEED..FIRST_REPLANNING_SEED + 60, None);
+    assert!(summary.failures.is_empty(), "{summary}");
+    for what in ["changes of plan", "epochs: after a setback in a run that has changed its plan"] {
+        assert!(summary.counts.get(what).is_some_and(|&count| count >= 10), "too few {what}:\n{summary}");
+    }
+    assert_eq!(simulate(FIRST_REPLANNING_SEED), simulate(FIRST_REPLANNING_SEED));
 }
 
 #[test]

@@ -103,6 +103,10 @@ impl Node {
                 Some(share) => share.efforts_of_row().await.map_or(Reply::No, Reply::Efforts),
                 None => Reply::No,
             },
+            Request::Census(fence, stretch) => match self.share(fence) {
+                Some(share) => share.census_of_row(stretch).await.map_or(Reply::No, Reply::Counts),
+                None => Reply::No,
+            },
             Request::Leftover(fence, stage) => match self.share(fence).and_then(|share| share.loop_end.clone()) {
                 Some(loop_end) => Reply::Leftover(loop_end.leftovers.take(stage)),
                 None => Reply::No,

@@ -22,6 +22,7 @@ mod shared;
 mod submission;
 mod tuning;
 
+pub use baton_plan::Replanning;
 pub use clients::{Terms, Vitals};
 pub use ipc::decode as decode_table;
 pub use node::{Config, Worker};

@@ -9,7 +9,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use baton_host::Turn;
 use baton_operators::Program;
-use baton_plan::{Graph, Plan, Sizing};
+use baton_plan::{Graph, Plan, Revision, Sizing};
 use baton_protocol::{
     Digest, codec,
     view::{Mistake, Submit},
@@ -72,15 +72,19 @@ pub(crate) async fn plan(
     turn: Turn,
     definition: &Definition,
     sizing: Sizing,
+    revision: &Revision,
 ) -> Option<(Arc<Program>, Arc<Plan>)> {
     let graph = graph(node, turn, definition).await.ok()?;
     let plan = || {
-        let graph = graph.clone();
+        let (graph, revision) = (graph.clone(), revision.clone());
         node.host.compute(turn, move || {
-            let plan = Arc::new(baton_plan::plan(graph, sizing));
+            let plan = Arc::new(baton_plan::revised_plan(graph, sizing, revision));
             (Program::new(plan.clone()), plan)
         })
     };
+    if *revision != Revision::default() {
+        return Some(plan().await);
+    }
     let made = node.plans.made_of(definition);
     let first = made.planned.get_or_init(plan).await;
     Some(if first.1.sizing == sizing { first.clone() } else { plan().await })
@@ -104,5 +108,5 @@ pub(crate) fn foretell(node: &Arc<Node>, request: &Submit, definition: &Definiti
 
 /// Plans a run that is foretold.
 pub(crate) async fn expect(node: &Node, Forecast { owner, id, definition, sizing }: Forecast) {
-    plan(node, admission::turn(&owner, &id), &definition, sizing).await;
+    plan(node, admission::turn(&owner, &id), &definition, sizing, &Revision::default()).await;
 }

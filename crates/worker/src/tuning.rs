@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use baton_plan::Strategy;
+use baton_plan::{Replanning, Strategy};
 use baton_protocol::{Rank, admission::Policy, grid::Grid};
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 pub struct Tuning {
     /// How the planner chooses where rows go.
     pub strategy: Strategy,
+    /// When a run changes its plan, having counted its rows.
+    pub replanning: Replanning,
     /// A crew of at least so many sends markers and small frames through the grid, and a smaller one sends all direct.
     pub grid_from_workers: usize,
     /// In the grid, a channel with more than this in a version sends it direct. A relayed byte crosses the network
@@ -51,6 +53,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             strategy: Strategy::default(),
+            replanning: Replanning::default(),
             grid_from_workers: 48,
             quiet_bytes: 16 << 10,
             credit_bytes: 20 << 20,
@@ -82,9 +85,15 @@ impl Tuning {
         Self { credit_bytes: self.credit_bytes.min(most_credit_bytes), ..self }
     }
 
+    /// What a channel of such a crew may send through a relay in one version, if it has relays.
+    pub fn relayed_bytes(&self, workers: usize) -> Option<usize> {
+        (workers >= self.grid_from_workers).then_some(self.quiet_bytes)
+    }
+
     /// The defaults, but for what tests and benchmarks set:
     ///
     /// - `BATON_STRATEGY` runs small data by the plans that large data gets.
+    /// - `BATON_REPLAN` is `never` or `eagerly`.
     /// - `BATON_ROUTING` is `mesh` or `grid`, for crews of any size.
     /// - `BATON_QUIET_BYTES`, `BATON_CREDIT_BYTES`, `BATON_GIVEN_PERCENT` and `BATON_PACE_MS` set the fields that they
     ///   are named after.
@@ -96,6 +105,11 @@ impl Tuning {
         let defaults = Self::default();
         Self {
             strategy: setting("BATON_STRATEGY").unwrap_or(defaults.strategy),
+            replanning: match setting::<String>("BATON_REPLAN").as_deref() {
+                Some("never") => Replanning::Never,
+                Some("eagerly") => Replanning::Eagerly,
+                _ => defaults.replanning,
+            },
             grid_from_workers: match setting::<String>("BATON_ROUTING").as_deref() {
                 Some("grid") => 0,
                 Some("mesh") => usize::MAX,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use baton_client::Client;
 use baton_plan::{Sizing, Strategy};
+use baton_worker::Tuning;
 use serde_json::json;
 
 use super::check::compile;
@@ -61,6 +62,7 @@ fn explain_file(workflow: WorkflowArgs, workers: usize, threads: usize, format: 
         shards: workers * threads,
         threads,
         is_loopback: workers <= resources::cores(),
+        quiet_bytes: Tuning::default().relayed_bytes(workers),
         all_rule_columns: false,
         table_bytes: 2 << 30,
         strategy: Strategy::default(),

@@ -6,8 +6,11 @@ use indicatif::{HumanBytes, HumanCount};
 use super::{count, standing};
 
 pub fn explanation(explanation: &Explanation) -> String {
-    let Explanation { status, first_version, epochs, versions, absent, .. } = explanation;
+    let Explanation { status, first_version, epochs, versions, absent, replans, .. } = explanation;
     let mut lines = vec![format!("{} ({}): {}", status.id, status.name, standing(status))];
+    lines.extend(
+        replans.iter().map(|replan| format!("Planned again after version {}: {}.", replan.after, replan.reason)),
+    );
     if status.epoch > 1 {
         lines.push(format!(
             "These figures cover {epochs} of its {} epochs, from version {first_version} on. What was done again counts \

@@ -63,6 +63,7 @@ impl Chain {
                 shards: SHARDS,
                 threads: 1,
                 is_loopback: false,
+                quiet_bytes: None,
                 all_rule_columns: false,
                 table_bytes: 1 << 30,
                 strategy: Strategy::default(),
@@ -70,6 +71,8 @@ impl Chain {
             stages: vec![Stage { scope: Scope::EachVersion, placement: Placement::Lead, source: Source::Edges, pipes }],
             edges: vec![Edge { from: 0, route: self.route.clone(), to: Target::Stage(1) }],
             tables: Vec::new(),
+            gauges: Vec::new(),
+            revision: Default::default(),
         }
     }
 

@@ -4,7 +4,10 @@ use arrow::datatypes::{DataType, Field};
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
-use super::domains::{Domains, MOST_STATE_ROWS};
+use super::{
+    counted::Known,
+    domains::{Domains, MOST_STATE_ROWS},
+};
 use crate::{
     Expr, ExprKind, Graph, Join, JoinKind, Limit, NodeId, Relation, RuleFunction, Scope, expr_tools::columns_of,
     rewrite::Scoped,
@@ -36,6 +39,8 @@ pub(crate) struct Estimate {
     distinct: Vec<f64>,
     /// Of how many like it this is one: the batches of a stream, for rows that come from one.
     pub batches: f64,
+    /// Whether its rows have been counted, or follow from some that have.
+    pub is_counted: bool,
     /// Whether its rows stand for groups, and not for rows of an input.
     is_grouped: bool,
     /// Whether they have been through a condition inside the loop.
@@ -90,15 +95,20 @@ pub(super) enum Outlook {
 }
 
 /// Estimates each node from those that it reads.
-pub(super) fn estimates(scoped: &Scoped, limits: &[Option<Limit>], outlook: Outlook) -> Vec<Estimate> {
+pub(super) fn estimates(scoped: &Scoped, limits: &[Option<Limit>], outlook: Outlook, known: &Known) -> Vec<Estimate> {
     let graph = &scoped.graph;
     let domains = Domains::of(graph);
     let mut all = vec![Estimate::default(); graph.nodes.len()];
     // Each `start` comes first, since it tells the size of its table.
     let (once, later): (Vec<_>, Vec<_>) = (0..all.len()).partition(|node| scoped.scopes[*node] == Scope::Once);
     for id in once.into_iter().chain(later) {
-        let rows = rows(scoped, id, &all, limits[id], outlook).clamp(1.0, MOST_ROWS);
-        let distinct = (0..graph.width(id)).map(|column| distinct(graph, &domains, &all, (id, column), rows).min(rows));
+        let counted = known.rows.get(&id).copied();
+        let rows = counted.unwrap_or_else(|| rows(scoped, id, &all, limits[id], outlook)).clamp(1.0, MOST_ROWS);
+        let values = |at| known.values.get(&at).copied().unwrap_or_else(|| distinct(graph, &domains, &all, at, rows));
+        let mut distinct: Vec<_> = (0..graph.width(id)).map(|column| values((id, column)).min(rows)).collect();
+        if counted.is_some() {
+            make_key_unique(graph, id, rows, &mut distinct);
+        }
         let is_grouped = match &graph.nodes[id].relation {
             Relation::Input(_) => false,
             Relation::Aggregate(..) | Relation::Window(..) => true,
@@ -110,9 +120,19 @@ pub(super) fn estimates(scoped: &Scoped, limits: &[Option<Limit>], outlook: Outl
             relation => relation.inputs().into_iter().map(|input| all[input].batches).fold(1.0, f64::max),
         };
         let is_flagged = has_condition(scoped, id) || is_input_flagged(graph, id, &all);
-        all[id] = Estimate { rows, distinct: distinct.collect(), batches, is_grouped, is_flagged };
+        let inputs = graph.nodes[id].relation.inputs();
+        let is_counted = counted.is_some() || (!inputs.is_empty() && inputs.iter().all(|input| all[*input].is_counted));
+        all[id] = Estimate { rows, distinct, batches, is_counted, is_grouped, is_flagged };
     }
     all
+}
+
+/// An aggregate with more groups than were guessed has more values in its keys.
+fn make_key_unique(graph: &Graph, node: NodeId, rows: f64, distinct: &mut [f64]) {
+    let Relation::Aggregate(_, aggregation) = &graph.nodes[node].relation else { return };
+    let keys = &mut distinct[..aggregation.keys.len()];
+    let factor = libm::pow(rows / keys.iter().product::<f64>(), 1.0 / keys.len() as f64).max(1.0);
+    keys.iter_mut().for_each(|values| *values *= factor);
 }
 
 fn has_condition(scoped: &Scoped, node: NodeId) -> bool {

@@ -3,6 +3,7 @@
 
 use super::{
     Facts,
+    counted::Known,
     estimate::{Outlook, estimates},
 };
 use crate::{JoinKind, NodeId, Relation};
@@ -18,7 +19,7 @@ const VALUE_BYTES: f64 = 16.0;
 impl Facts {
     /// The most that one operator holds, in all its shards together, if no condition drops a row.
     pub fn footprint_bytes(&self) -> f64 {
-        let (graph, worst) = (self.graph(), estimates(&self.scoped, &self.limits, Outlook::Worst));
+        let (graph, worst) = (self.graph(), estimates(&self.scoped, &self.limits, Outlook::Worst, &Known::default()));
         // A join's condition may be all that keeps its pairs few.
         let most_rows = graph.inputs.iter().map(|input| input.rows as f64).sum::<f64>();
         let rows = |node: NodeId| worst[node].rows.min(most_rows);

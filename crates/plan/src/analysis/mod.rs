@@ -1,5 +1,6 @@
 //! What the planner works out about each node before it places any.
 
+mod counted;
 mod domains;
 mod estimate;
 mod footprint;
@@ -13,6 +14,7 @@ pub(crate) use needs::Needs;
 use crate::{Graph, Limit, NodeId, expr_tools::Columns, rewrite::Scoped};
 
 /// A rewritten graph, and what is known or guessed of its nodes.
+#[derive(Clone)]
 pub(crate) struct Facts {
     /// The graph.
     pub scoped: Scoped,
@@ -24,6 +26,11 @@ pub(crate) struct Facts {
     pub limits: Vec<Option<Limit>>,
     /// For each node, the columns that a later node joins, groups or partitions by.
     pub keys: Vec<Columns>,
+    /// What each node is called in every plan of a run: its position before any rewrite that goes by sizes; and if such
+    /// a rewrite has put several nodes in its place, how far this one is from the last of them.
+    pub names: Vec<(NodeId, usize)>,
+    /// Whether a node has been counted, and had no rows.
+    pub is_idle: Vec<bool>,
 }
 
 impl Facts {
@@ -32,9 +39,11 @@ impl Facts {
         let limits = shortlist::limits(&scoped);
         Self {
             needs: Needs::of(&scoped.graph),
-            estimates: estimate::estimates(&scoped, &limits, estimate::Outlook::Likely),
+            estimates: estimate::estimates(&scoped, &limits, estimate::Outlook::Likely, &counted::Known::default()),
             limits,
             keys: keys::key_columns(&scoped.graph),
+            names: (0..scoped.scopes.len()).map(|node| (node, 0)).collect(),
+            is_idle: vec![false; scoped.scopes.len()],
             scoped,
         }
     }

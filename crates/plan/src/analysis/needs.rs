@@ -6,6 +6,7 @@ use crate::{
 };
 
 /// The columns that can reach a result, or decide which rows do.
+#[derive(Clone)]
 pub(crate) struct Needs {
     /// For each node, the columns that any of its readers needs.
     pub outputs: Vec<Columns>,

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 
-use crate::{Edge, Operator, Placement, Role, Route, Scope, Source, StageId, Table, TableId, Target};
+use super::gauges::Spot;
+use crate::{Edge, Operator, Placement, Role, Route, Scope, Source, StageId, Table, TableId, Target, gauge::Subject};
 
 /// A position in [`Draft::taps`].
 pub(super) type TapId = usize;
@@ -16,6 +17,8 @@ pub(super) struct Draft {
     pub taps: Vec<Tap>,
     pub edges: Vec<Edge>,
     pub tables: Vec<Table>,
+    /// Where the rows of nodes can be counted.
+    pub spots: Vec<(Subject, Spot)>,
 }
 
 /// A stage, whose operators are the taps below `source_tap`.

@@ -1,12 +1,18 @@
 //! Turns a draft into a plan: drops what leads to no result, and numbers the rest, each stage after its feeders.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use super::draft::{Draft, TapId};
-use crate::{Edge, Graph, Operator, Pipe, Plan, Role, Scope, Sizing, Source, Stage, StageId, TableId, Target};
+use super::{
+    draft::{Draft, TapId},
+    gauges::{Spot, gauges},
+};
+use crate::{
+    Edge, Graph, Operator, Pipe, Plan, Revision, Role, Scope, Site, Sizing, Source, Stage, StageId, TableId, Target,
+    analysis::Facts,
+};
 
 /// The plan, as yet without fingerprints.
-pub(super) fn finish(draft: Draft, graph: Arc<Graph>, sizing: Sizing) -> Plan {
+pub(super) fn finish(draft: Draft, graph: Arc<Graph>, sizing: Sizing, facts: &Facts) -> Plan {
     let mut live = Live {
         draft: &draft,
         taps: vec![false; draft.taps.len()],
@@ -18,10 +24,27 @@ pub(super) fn finish(draft: Draft, graph: Arc<Graph>, sizing: Sizing) -> Plan {
     let mut order: Vec<_> = order.into_iter().filter(|stage| live.taps[draft.stages[*stage].source_tap]).collect();
     order.sort_by_key(|stage| draft.stages[*stage].scope != Scope::Once);
     let tables: Vec<TableId> = (0..draft.tables.len()).filter(|table| live.tables[*table]).collect();
-    let mut copier = Copier { live: &live, stages: &order, tables: &tables, edges: Vec::new() };
+    let mut copier = Copier {
+        live: &live,
+        stages: &order,
+        tables: &tables,
+        edges: Vec::new(),
+        positions: BTreeMap::new(),
+        copied: 0,
+    };
     let stages = order.iter().map(|stage| copier.stage(*stage)).collect();
-    let edges = copier.edges;
-    Plan { graph, sizing, stages, edges, tables: tables.iter().map(|table| draft.tables[*table].clone()).collect() }
+    let Copier { edges, positions, .. } = copier;
+    let site = |spot| match spot {
+        Spot::Tap(tap) => live.taps[tap].then(|| {
+            let stage = renumbered(&order, draft.taps[tap].stage);
+            positions.get(&tap).map_or(Site::Source(stage), |position| Site::Operator(stage, *position))
+        }),
+        Spot::Table(table) => live.tables[table].then(|| Site::Table(renumbered(&tables, table))),
+    };
+    let sites = draft.spots.iter().filter_map(|(subject, spot)| Some((*subject, site(*spot)?)));
+    let tables = tables.iter().map(|table| draft.tables[*table].clone()).collect();
+    let plan = Plan { graph, sizing, stages, edges, tables, gauges: Vec::new(), revision: Revision::default() };
+    Plan { gauges: gauges(&plan, facts, sites), ..plan }
 }
 
 fn feeders_first(draft: &Draft) -> Vec<StageId> {
@@ -81,10 +104,15 @@ struct Copier<'a> {
     stages: &'a [StageId],
     tables: &'a [TableId],
     edges: Vec<Edge>,
+    /// Of each operator in [`Stage::operators`].
+    positions: BTreeMap<TapId, usize>,
+    /// How many operators the present stage has so far.
+    copied: usize,
 }
 
 impl Copier<'_> {
     fn stage(&mut self, stage: StageId) -> Stage {
+        self.copied = 0;
         let stage = &self.live.draft.stages[stage];
         let source = match &stage.source {
             Source::Table(table) => Source::Table(renumbered(self.tables, *table)),
@@ -99,6 +127,8 @@ impl Copier<'_> {
     }
 
     fn pipe(&mut self, id: TapId) -> Pipe {
+        self.positions.insert(id, self.copied);
+        self.copied += 1;
         let tap = &self.live.draft.taps[id];
         let operator = match tap.operator.clone().expect("only a source has no operator") {
             Operator::Join(table, join) => Operator::Join(renumbered(self.tables, table), join),

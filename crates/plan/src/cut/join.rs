@@ -4,6 +4,7 @@ use super::{
     Cutter, Home,
     ask::Question,
     flow::{Flow, Stored},
+    gauges::Spot,
 };
 use crate::{
     Aggregation, Expr, Join, JoinKind, NodeId, Operator, Placement, Relation, Role, Scope, Source, TableId,
@@ -79,7 +80,9 @@ impl Cutter<'_> {
         {
             flow = self.thinned(node, input, flow);
         }
-        self.draft.store(&flow, &self.facts.needs.inputs[node][side], how, &self.owner(node))
+        let stored = self.draft.store(&flow, &self.facts.needs.inputs[node][side], how, &self.owner(node));
+        self.gauge_arrival(node, side, Spot::Table(stored.table));
+        stored
     }
 
     /// For a join that only asks whether there is a match: its right side, less the repeats that each lane sees.

@@ -8,6 +8,7 @@ mod deadlock;
 mod draft;
 mod finish;
 mod flow;
+mod gauges;
 mod grouping;
 mod join;
 mod results;
@@ -18,6 +19,7 @@ use std::{collections::HashMap, sync::Arc};
 use self::{
     draft::{Draft, Owner},
     flow::Flow,
+    gauges::Spot,
 };
 use crate::{
     Expr, Graph, NodeId, Operator, Placement, Plan, Relation, Role, Route, Scope, Sizing, Source, TableId, Target,
@@ -37,7 +39,7 @@ pub(crate) fn cut(original: Arc<Graph>, sizing: Sizing, facts: &Facts, layout: &
     }
     cutter.add_results();
     deadlock::break_cycles(&mut cutter.draft);
-    finish::finish(cutter.draft, original, sizing)
+    finish::finish(cutter.draft, original, sizing, facts)
 }
 
 /// Where to make rows that any worker could make. No replicated stage sends to another worker, which would get
@@ -64,6 +66,7 @@ impl Cutter<'_> {
             return flow.clone();
         }
         let flow = self.build(node, home);
+        self.gauge(node, flow.tap);
         self.flows.insert((node, home), flow.clone());
         flow
     }
@@ -132,10 +135,12 @@ impl Cutter<'_> {
 
     /// Moves the rows of a node's input at position `side`, if its layout says so.
     fn moved(&mut self, node: NodeId, side: usize, flow: &Flow) -> Flow {
-        match &self.layout[node].method.moves[side] {
+        let moved = match &self.layout[node].method.moves[side] {
             Move::Stay => flow.clone(),
             how => self.draft.stream(flow, &self.facts.needs.inputs[node][side], how, &self.owner(node)),
-        }
+        };
+        self.gauge_arrival(node, side, Spot::Tap(moved.tap));
+        moved
     }
 
     /// Adds an operator that gives the columns that it gets.

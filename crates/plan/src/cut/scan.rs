@@ -3,9 +3,11 @@
 use super::{
     Cutter, Home,
     flow::{Flow, Stored},
+    gauges::Spot,
 };
 use crate::{
     NodeId, Placement, Relation, Source,
+    gauge::Subject,
     graph_tools::{fields_of, schema_of},
     layout::Move,
 };
@@ -62,7 +64,9 @@ impl Cutter<'_> {
         let prepared = self.facts.scoped.handed_over(handover).expect("it is a handover");
         let flow = self.flow(prepared, Home::EachWorker);
         let how = &self.layout[handover].method.moves[0];
-        self.draft.store(&flow, &self.facts.needs.outputs[handover], how, &self.owner(handover))
+        let stored = self.draft.store(&flow, &self.facts.needs.outputs[handover], how, &self.owner(handover));
+        self.draft.spots.push((Subject::Output(handover), Spot::Table(stored.table)));
+        stored
     }
 
     /// Makes the move of a join's input before the loop, if its rows are prepared and are not to stay.
@@ -77,6 +81,9 @@ impl Cutter<'_> {
             Move::Lead => &Move::Broadcast,
             how => how,
         };
-        Some(self.draft.store(&flow, &self.facts.needs.inputs[join][side], how, &self.owner(handover)))
+        let stored = self.draft.store(&flow, &self.facts.needs.inputs[join][side], how, &self.owner(handover));
+        self.gauge_arrival(join, side, Spot::Table(stored.table));
+        self.draft.spots.push((Subject::Prepared(handover), Spot::Table(stored.table)));
+        Some(stored)
     }
 }

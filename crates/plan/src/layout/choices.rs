@@ -1,7 +1,7 @@
 //! The ways in which each kind of node can run. Every one of them gives the right answer.
 
 use super::{
-    Choice, Method,
+    Choice, Method, Skews,
     cost::{self, Load, Prices},
     spread::{Move, Spread},
 };
@@ -13,10 +13,14 @@ pub(super) struct Chooser<'a> {
     pub facts: &'a Facts,
     /// The cluster.
     pub prices: &'a Prices,
+    /// What the run has shown of hot keys, if it has begun.
+    pub skews: Option<&'a Skews>,
     /// The choices of the nodes before it.
     pub placed: &'a [Choice],
     /// The node.
     pub node: NodeId,
+    /// Also lists the ways that are never chosen for rows like these, as the present plan may have taken one for others.
+    pub takes_risks: bool,
 }
 
 impl Chooser<'_> {
@@ -29,9 +33,9 @@ impl Chooser<'_> {
         if graph.nodes[self.node].needs_newest_rules() {
             let how = |input| if self.spread(input).is_one_lane() { Move::Stay } else { Move::Lead };
             let moves = graph.nodes[self.node].relation.inputs().into_iter().map(how).collect();
-            return vec![Choice { method: Method::moving(moves), spread: Spread::Lead, cost: 0.0 }];
+            return vec![Choice::new(Method::moving(moves), Spread::Lead, 0.0)];
         }
-        let leaf = |spread| vec![Choice { method: Method::moving(vec![]), spread, cost: 0.0 }];
+        let leaf = |spread| vec![Choice::new(Method::moving(vec![]), spread, 0.0)];
         match &graph.nodes[self.node].relation {
             Relation::Input(_) => leaf(Spread::Scattered),
             Relation::State(_) | Relation::Values(_) => leaf(Spread::Everywhere),
@@ -74,8 +78,14 @@ impl Chooser<'_> {
             Move::Stay => self.spread(input).clone(),
             Move::Lead => Spread::Lead,
             Move::Broadcast => Spread::Everywhere,
-            Move::Hash(keys) => Spread::hashed(keys, cost::hottest(estimate, keys)),
+            Move::Hash(keys) => self.corrected(input, Spread::hashed(keys, cost::hottest(estimate, keys))),
         }
+    }
+
+    /// A spread of the rows of `node`, as uneven as the run has shown it to be.
+    pub fn corrected(&self, node: NodeId, mut spread: Spread) -> Spread {
+        self.skews.inspect(|skews| skews.correct(self.facts, node, &mut spread));
+        spread
     }
 
     /// What a cost that is paid before the loop comes to in each iteration.
@@ -86,7 +96,7 @@ impl Chooser<'_> {
     fn row_by_row(&self, input: NodeId, spread: Spread) -> Vec<Choice> {
         let steps: usize = self.facts.graph().nodes[self.node].relation.exprs().into_iter().map(Expr::effort).sum();
         let cost = self.prices.work(&spread, self.facts.estimates[input].rows * steps as f64 * cost::STEP);
-        vec![Choice { method: Method::moving(vec![Move::Stay]), spread, cost }]
+        vec![Choice::new(Method::moving(vec![Move::Stay]), spread, cost)]
     }
 
     /// A prepared table stays where it was made, or is sharded by a column that the loop joins or groups by. It is
@@ -94,9 +104,10 @@ impl Chooser<'_> {
     fn handover(&self, prepared: NodeId) -> Vec<Choice> {
         let from = self.spread(prepared);
         let choice = |how: Move, spread: Spread| {
-            let cost = self.amortised(self.prices.moving(self.load(prepared, 0), from, &how, &spread));
+            let load = Load { rows: self.facts.estimates[self.node].rows, ..self.load(prepared, 0) };
+            let cost = self.amortised(self.prices.moving(load, from, &how, &spread));
             let keeps_shards = matches!(spread, Spread::Sharded(_));
-            Choice { method: Method { keeps_shards, ..Method::moving(vec![how]) }, spread, cost }
+            Choice { method: Method { keeps_shards, ..Method::moving(vec![how]) }, spread, cost, amortised: cost }
         };
         let mut choices = match from {
             Spread::Everywhere => return vec![choice(Move::Stay, Spread::Everywhere)],
@@ -142,7 +153,7 @@ impl Chooser<'_> {
         for how in self.gatherings(input, &aggregation.keys) {
             let (method, to) = (Method::moving(vec![how.clone()]), self.after(input, &how));
             let cost = self.prices.moving(load, from, &how, &to) + aggregating(&to, load.rows, groups);
-            let whole = Choice { method: method.clone(), spread: to.projected(&aggregation.keys), cost };
+            let whole = Choice::new(method.clone(), to.projected(&aggregation.keys), cost);
             if how != Move::Stay {
                 let row_bytes = 4.0 * aggregation.keys.len() as f64 + 8.0 * aggregation.calls.len() as f64;
                 let partials = Load { rows: load.rows.min(groups * self.prices.lanes(from)), row_bytes };
@@ -158,16 +169,17 @@ impl Chooser<'_> {
                     }
                     _ => Spread::Lead,
                 };
+                let to = self.corrected(self.node, to.projected(&aggregation.keys));
                 let cost = aggregating(from, load.rows, partials.rows)
                     + self.prices.moving(partials, from, &how, &to)
                     + aggregating(&to, partials.rows, groups);
                 let method = Method { is_partial: true, ..method.clone() };
                 // Where it does not help, it soon lets the rows pass as they are.
                 let cost = if has_few_repeats { cost.min(whole.cost * cost::PASSING) } else { cost };
-                choices.push(Choice { method, spread: to.projected(&aggregation.keys), cost });
+                choices.push(Choice::new(method, to, cost));
             }
             // Only partial aggregation is safe from a hot key, and from far fewer groups than were guessed.
-            if how == Move::Stay || (has_few_repeats && load.rows < cost::FEW_ROWS) {
+            if how == Move::Stay || self.takes_risks || (has_few_repeats && load.rows < cost::FEW_ROWS) {
                 choices.push(whole);
             }
         }
@@ -184,7 +196,7 @@ impl Chooser<'_> {
             let spread = self.after(input, &how);
             let cost =
                 self.prices.moving(load, from, &how, &spread) + self.prices.work(&spread, load.rows * cost::SORT);
-            Choice { method: Method::moving(vec![how]), spread, cost }
+            Choice::new(Method::moving(vec![how]), spread, cost)
         };
         // Bands are there to part the rows of a hot key, which sharding by less than all of the key would undo.
         let is_band = |key: &Expr| {
@@ -206,7 +218,7 @@ impl Chooser<'_> {
         } else {
             Spread::Scattered
         };
-        vec![Choice { method: Method::moving(vec![Move::Stay; inputs.len()]), spread, cost: 0.0 }]
+        vec![Choice::new(Method::moving(vec![Move::Stay; inputs.len()]), spread, 0.0)]
     }
 }
 
@@ -216,14 +228,14 @@ pub(super) fn deliveries(facts: &Facts, prices: &Prices, placed: &[Choice]) -> f
     let load = |node: NodeId| Load { rows: facts.estimates[node].rows, row_bytes: 4.0 * graph.width(node) as f64 };
     let mut cost = 0.0;
     for node in graph.state.iter().map(|table| table.next).chain(graph.sinks.iter().map(|sink| sink.from)) {
-        if !placed[node].spread.is_one_lane() {
+        if !placed[node].spread.is_one_lane() && !facts.is_idle[node] {
             cost += prices.moving(load(node), &placed[node].spread, &Move::Lead, &Spread::Lead);
         }
     }
     for table in &graph.carried {
         let Some(node) = table.update else { continue };
         let key: Vec<_> = table.key.iter().map(|key| graph.column(node, *key)).collect();
-        if !placed[node].spread.is_hashed_by(&key) {
+        if !placed[node].spread.is_hashed_by(&key) && !facts.is_idle[node] {
             cost +=
                 prices.moving(load(node), &placed[node].spread, &Move::Hash(key.clone()), &Spread::hashed(&key, 0.0));
         }

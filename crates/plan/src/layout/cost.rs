@@ -33,6 +33,10 @@ pub(super) const PASSING: f64 = 1.2;
 pub(super) const FEW_ROWS: f64 = 100_000.0;
 /// A row that is sorted.
 pub(super) const SORT: f64 = 80.0;
+/// One column of a row that is read from its file.
+pub(super) const DECODED_VALUE: f64 = 25.0;
+/// A row of a carried table that is read from a checkpoint, sent to its shard and indexed.
+pub(super) const RESTORED_ROW: f64 = 300.0;
 
 /// A table beyond this may not fit on one worker, beside that worker's own share of the rows.
 const MOST_GATHERED_BYTES: f64 = 512e6;

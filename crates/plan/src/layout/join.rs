@@ -37,7 +37,7 @@ impl Chooser<'_> {
             (0..2)
                 .any(|side| choice.method.moves[side] == Move::Lead && is_guessed(side) && is_at_hand(inputs[1 - side]))
         };
-        if !choices.iter().all(is_risky) {
+        if !self.takes_risks && !choices.iter().all(is_risky) {
             choices.retain(|choice| !is_risky(choice));
         }
         choices
@@ -118,6 +118,7 @@ impl Chooser<'_> {
         let pairs = if has_repeats && join.kind.gives_right_columns() { rows(self.node) } else { 0.0 };
         let finding = cost::probe(join.keys.len(), rows(inputs[lookup]) / self.prices.lanes(&after[lookup]));
         let mut cost = self.prices.work(place, rows(inputs[probe]) * finding + pairs * cost::PAIR);
+        let mut amortised = 0.0;
         for side in [0, 1] {
             let (input, is_prepared) = (inputs[side], self.facts.scoped.prepared(inputs[side]).is_some());
             // The lead reads a prepared table from a copy that every worker has.
@@ -133,14 +134,19 @@ impl Chooser<'_> {
                     _ => indexing + cost::STAGE,
                 };
             }
-            if *how == Move::Broadcast && self.facts.scoped.scopes[input] == Scope::EachVersion && !is_prepared {
+            let is_guessed = !is_prepared && !self.facts.estimates[input].is_counted;
+            if *how == Move::Broadcast && self.facts.scoped.scopes[input] == Scope::EachVersion && is_guessed {
                 effort *= self.prices.broadcast_risk();
             }
             // A prepared side is moved before the loop, and keeps its index.
-            cost += if is_prepared { self.amortised(effort) } else { effort };
+            if is_prepared {
+                effort = self.amortised(effort);
+                amortised += effort;
+            }
+            cost += effort;
         }
         let spread = joined_spread(place, is_flipped, self.facts.graph().width(inputs[0]), join);
-        Choice { method: Method { is_flipped, ..Method::moving(moves.into()) }, spread, cost }
+        Choice { method: Method { is_flipped, ..Method::moving(moves.into()) }, spread, cost, amortised }
     }
 
     /// What a node is, apart from any picking of columns.

@@ -4,15 +4,19 @@
 //! shard a prepared table costs something now, and pays only in a later join. So each other choice is then tried in
 //! turn, and kept if the whole run becomes cheaper.
 
+mod again;
 mod choices;
 mod cost;
 mod join;
+mod skew;
 mod spread;
 
+pub(crate) use again::{Outlook, Proposal, propose};
+pub(crate) use skew::Skews;
 pub(crate) use spread::{Move, Spread};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::{choices::Chooser, cost::Prices};
+use self::{again::Underway, choices::Chooser, cost::Prices};
 use crate::{NodeId, Scope, Sizing, Strategy, analysis::Facts};
 
 /// How many nodes the search may place before it settles for what it has; some tens of milliseconds.
@@ -27,6 +31,8 @@ pub(crate) struct Choice {
     pub spread: Spread,
     /// The time that it takes, each time that the node runs.
     cost: f64,
+    /// The part of that which stands for work before the loop.
+    amortised: f64,
 }
 
 /// How a node gets its inputs.
@@ -50,11 +56,18 @@ impl Method {
     }
 }
 
-/// The choice for each node.
-pub(crate) fn lay_out(facts: &Facts, sizing: Sizing) -> Vec<Choice> {
-    let search = Search { facts, prices: Prices::new(sizing) };
+impl Choice {
+    fn new(method: Method, spread: Spread, cost: f64) -> Self {
+        Self { method, spread, cost, amortised: 0.0 }
+    }
+}
+
+/// The choice for each node: as in `picks`, if the run has been planned again.
+pub(crate) fn lay_out(facts: &Facts, sizing: Sizing, picks: &[usize]) -> Vec<Choice> {
+    let (search, count) = (Search::new(facts, sizing), facts.graph().nodes.len());
     match sizing.strategy {
-        Strategy::Cheapest => search.cheapest(),
+        _ if picks.len() == count => search.complete(Vec::new(), |node, choices| picks[node] % choices.len()),
+        Strategy::Cheapest => search.cheapest(vec![None; count]),
         Strategy::Shuffle => search.complete(Vec::new(), |_, choices| {
             let is_hashed = |choice: &Choice| matches!(choice.spread, Spread::Sharded(_));
             cheapest(choices, |choice| (!is_hashed(choice), choice.cost))
@@ -68,17 +81,24 @@ pub(crate) fn lay_out(facts: &Facts, sizing: Sizing) -> Vec<Choice> {
 struct Search<'a> {
     facts: &'a Facts,
     prices: Prices,
+    /// Set if the run has begun.
+    underway: Option<Underway<'a>>,
+    /// See [`Chooser::takes_risks`].
+    takes_risks: bool,
 }
 
-impl Search<'_> {
-    fn cheapest(&self) -> Vec<Choice> {
+impl<'a> Search<'a> {
+    fn new(facts: &'a Facts, sizing: Sizing) -> Self {
+        Self { facts, prices: Prices::new(sizing), underway: None, takes_risks: false }
+    }
+
+    fn cheapest(&self, mut pinned: Vec<Option<Method>>) -> Vec<Choice> {
         let count = self.facts.graph().nodes.len();
-        let mut pinned: Vec<Option<Method>> = vec![None; count];
         let mut best = self.with_pins(Vec::new(), &pinned);
         let mut budget = SEARCH_BUDGET;
         let mut has_improved = true;
         while std::mem::take(&mut has_improved) {
-            for node in 0..count {
+            for node in (0..count).filter(|node| !self.is_fixed(*node)) {
                 for choice in self.choices(node, &best) {
                     if choice.method == best[node].method {
                         continue;
@@ -114,11 +134,17 @@ impl Search<'_> {
     }
 
     fn choices(&self, node: NodeId, placed: &[Choice]) -> Vec<Choice> {
-        Chooser { facts: self.facts, prices: &self.prices, placed, node }.choices()
+        let (Self { facts, prices, takes_risks, .. }, skews) = (self, self.underway.as_ref().map(|run| run.skews));
+        let chooser = Chooser { facts, prices, skews, placed, node, takes_risks: *takes_risks };
+        let correct = |choice: Choice| Choice { spread: chooser.corrected(node, choice.spread), ..choice };
+        chooser.choices().into_iter().map(correct).collect()
     }
 
-    /// The time of the whole run.
+    /// The time of the whole run, or of what is left of it.
     fn total(&self, placed: &[Choice]) -> f64 {
+        if let Some(underway) = &self.underway {
+            return self.rest(underway, placed);
+        }
         let iterations = self.facts.graph().iterations as f64;
         let times = |node: NodeId| if self.facts.scoped.scopes[node] == Scope::Once { 1.0 } else { iterations };
         let nodes: f64 = placed.iter().enumerate().map(|(node, choice)| choice.cost * times(node)).sum();

@@ -29,17 +29,18 @@ pub(crate) fn rank_in_bands(facts: Facts, strategy: Strategy) -> Facts {
     if bits.iter().all(Option::is_none) {
         return facts;
     }
-    let mut scopes = Vec::new();
+    let (mut scopes, mut names) = (Vec::new(), Vec::new());
     let graph = rebuild(facts.scoped.graph, |graph, old, node| {
         let new = match (&node.relation, bits[old]) {
             (Relation::Window(input, window), Some(bits)) => rank(graph, &node, *input, window, bits),
             _ => graph.add(node),
         };
         scopes.resize(graph.nodes.len(), facts.scoped.scopes[old]);
+        names.extend((names.len()..graph.nodes.len()).map(|added| (facts.names[old].0, new - added)));
         new
     });
     assert_eq!(scopes.len(), graph.nodes.len(), "every node is still read");
-    Facts::of(Scoped { graph, scopes })
+    Facts { names, ..Facts::of(Scoped { graph, scopes }) }
 }
 
 /// How fine a node's bands should be, if it should have any.

@@ -4,6 +4,7 @@ use crate::{Graph, Node, NodeId, Relation, Scope};
 
 /// A graph in which each node has one scope, and reads only nodes of that scope; except that a **handover**, which is
 /// a projection of all columns in each version, reads a node that ran once.
+#[derive(Clone)]
 pub(crate) struct Scoped {
     /// The nodes and the roots.
     pub graph: Graph,

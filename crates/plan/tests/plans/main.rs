@@ -31,6 +31,7 @@ fn sizing(workers: usize) -> Sizing {
         shards: workers * 8,
         threads: 8,
         is_loopback: false,
+        quiet_bytes: None,
         all_rule_columns: false,
         table_bytes: 2 << 30,
         strategy: Strategy::Cheapest,

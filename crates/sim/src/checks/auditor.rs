@@ -208,6 +208,12 @@ fn note_recovery(world: &World, writer: NodeId, old: &RunRecord, new: &RunRecord
     if new.epoch == old.epoch && !new.is_deleted() && new.layout.moved != old.layout.moved {
         world.count("moves of shards");
     }
+    if new.epoch == old.epoch && new.replans.changes().len() > old.replans.changes().len() {
+        world.count("changes of plan");
+    }
+    if new.epoch > old.epoch && new.replans.changes().last().is_some_and(|change| change.epoch < old.epoch) {
+        world.count("epochs: after a setback in a run that has changed its plan");
+    }
     if new.missing.is_some() && old.missing.is_none() {
         world.count("reports that every copy of a file is out of reach");
     }

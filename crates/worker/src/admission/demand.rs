@@ -53,6 +53,7 @@ pub(crate) fn prepared_tables(graph: Arc<Graph>) -> Digest {
         shards: 2,
         threads: 1,
         is_loopback: false,
+        quiet_bytes: None,
         all_rule_columns: false,
         table_bytes: u64::MAX,
         strategy: Strategy::Shuffle,

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use super::{
     LoopEnd,
     crew::{self, Gathered, Strikes},
-    pace, preparation, roll_call,
+    pace, preparation, replan, roll_call,
     saver::Saver,
     sharding,
     tenure::{Deposed, Tenure},
@@ -104,6 +104,7 @@ impl Leading<'_> {
             definition: self.submission.definition.clone(),
             demand: self.submission.demand.clone(),
             sizing: sharding::sizing(node, &record.layout, self.crew, record.all_rule_columns),
+            revision: replan::revision(&record),
             is_tight: sharding::overflow(node, self.submission, self.crew) > 0,
             capacities: record.layout.capacities(&record.workers),
             parts_each: sharding::parts_each(node, self.submission, self.crew),
@@ -122,6 +123,7 @@ impl Leading<'_> {
             never = self.loop_end.run(&share, self.submission, replay.map(|saved| saved.head.version)) => match never {},
             reviewed = self.review(strikes, lost) => reviewed?,
             moved = pace::even_out(self.tenure, &self.loop_end, &share.start), if lost.is_none() => moved?,
+            planned = replan::improve(self.tenure, &self.loop_end, &share), if lost.is_none() => planned?,
         }
         let is_still_led = self.tenure.record().is_led_under(self.tenure.fence);
         Err(if is_still_led { Outcome::Setback(self.rank, Setback::Regroup) } else { Outcome::Done })

@@ -10,6 +10,7 @@ mod loop_end;
 mod offer;
 mod pace;
 mod preparation;
+mod replan;
 pub(crate) mod roll_call;
 mod saver;
 pub(crate) mod sharding;
@@ -89,7 +90,11 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
         let (name, address) = (node.config.name.clone(), node.config.address.clone());
         let mut claimed = record.clone();
         match setback {
-            Some(Setback::PrunedColumn) => claimed.all_rule_columns = true,
+            Some(Setback::PrunedColumn) => {
+                claimed.all_rule_columns = true;
+                claimed.replans.forget();
+            }
+            Some(Setback::NoRoom(ref cause)) => claimed.replans.give_up(epoch, record.saved_version(), cause),
             Some(Setback::Missing(file)) => claimed.missing = Some(file),
             Some(Setback::Local(ref cause)) if steps > 1 => claimed.trouble.cause = Some(cause.clone()),
             _ => {}
@@ -98,6 +103,7 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
         claimed.lean_width = lean_width;
         if !claimed.layout.suits(&claimed.workers) {
             claimed.layout = sharding::layout(node, submission.rows, submission.footprint_bytes, crew);
+            claimed.replans.forget();
         }
         let Some(entry) = node.registry.swap(&entry, claimed).await? else { continue };
         let seated = Team { workers: crew::names(crew), is_lean: lean_width.is_some() };
@@ -114,6 +120,7 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
         tracing::warn!(run = id, epoch, reporter = crew[reporter].name, ?cause, "the epoch ends early");
         if let Setback::NoRoom(cause) = &cause
             && !record.is_stopped()
+            && tenure.record().replans.revision().is_none()
         {
             let _ = tenure.write(|record| record.outgrow(&node.fleet.known(), cause)).await;
             return Ok(());

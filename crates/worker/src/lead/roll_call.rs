@@ -1,6 +1,7 @@
 //! The calls that take a worker into an epoch, and that find out whether it is still there and how busy. The lead makes
 //! them to every worker; or, in a grid, to the hubs, which make them to their rows.
 
+use baton_plan::Count;
 use baton_protocol::{Fence, Rank, copies::Member};
 use futures::future::join_all;
 
@@ -36,6 +37,24 @@ pub(crate) async fn efforts(node: &Node, start: &Start, ranks: Vec<Rank>) -> Opt
     };
     let rows: Option<Vec<_>> = join_all(ranks.into_iter().map(ask).collect::<Vec<_>>()).await.into_iter().collect();
     Some(rows?.concat())
+}
+
+/// `sums`, with the counts of these workers and their rows of the grid added, if all answer.
+pub(crate) async fn census(
+    node: &Node,
+    start: &Start,
+    ranks: Vec<Rank>,
+    stretch: u32,
+    mut sums: Vec<Count>,
+) -> Option<Vec<Count>> {
+    let request = Request::Census(start.fence, stretch);
+    let asked: Vec<_> = ranks.into_iter().map(|rank| node.fleet.call(&start.crew[rank], &request)).collect();
+    for reply in join_all(asked).await {
+        let Ok(Reply::Counts(counts)) = reply else { return None };
+        sums.resize(sums.len().max(counts.len()), Count::default());
+        sums.iter_mut().zip(counts).for_each(|(sum, count)| sum.merge(count));
+    }
+    Some(sums)
 }
 
 /// One beat. Until the epoch `has_begun`, the worker may not have joined yet.

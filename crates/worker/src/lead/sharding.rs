@@ -40,6 +40,7 @@ pub(crate) fn sizing(node: &Node, layout: &Layout, crew: &[Member], all_rule_col
         shards: layout.shards,
         threads: threads(crew).min(layout.shards / layout.homes.len()),
         is_loopback: crew.iter().all(|member| member.address.starts_with("127.")),
+        quiet_bytes: node.config.tuning.relayed_bytes(layout.homes.len()),
         all_rule_columns,
         table_bytes: node.memory.table_bytes(),
         strategy: node.config.tuning.strategy,

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use baton_host::Turn;
-use baton_plan::{Sizing, StageId, TableId};
+use baton_plan::{Count, Revision, Sizing, StageId, TableId};
 use baton_protocol::{
     Digest, Epoch, Fence, Rank, Version,
     admission::{Application, Demand, Place, Verdict},
@@ -72,6 +72,8 @@ pub(crate) enum Request {
     Shelf(baton_store::Request),
     /// What these workers have done in an epoch. Gets [`Reply::Reading`].
     Survey(Survey),
+    /// How many rows this stretch of the epoch has had. Gets [`Reply::Counts`].
+    Census(Fence, u32),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -95,6 +97,8 @@ pub(crate) enum Reply {
     Shelf(baton_store::Reply),
     Reading(Option<Box<Reading>>),
     Failed(String),
+    /// By gauge of the plan: its own, and if it is a hub, added to those of its row.
+    Counts(Vec<Count>),
 }
 
 /// What one worker has done in an epoch so far.
@@ -117,6 +121,7 @@ pub(crate) struct Start {
     pub definition: Definition,
     pub demand: Demand,
     pub sizing: Sizing,
+    pub revision: Revision,
     /// The owner of each shard.
     pub owners: Vec<Rank>,
     /// By rank, each worker's due share of the work that is not sharded.

@@ -28,7 +28,7 @@ pub(crate) enum Setback {
     DamagedSpill,
     /// The run needs more memory or disk than the reporter has.
     NoRoom(String),
-    /// Other workers should run it.
+    /// Other workers should run it, or another plan.
     Regroup,
     /// The reporter cannot read an input just now. Another worker may.
     Unreadable(String),

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use baton_plan::{EdgeId, Operator, Plan, Role, Route, Scope, Source, StageId, Target};
+use baton_plan::{EdgeId, Operator, Plan, Role, Route, Scope, Site, Source, StageId, Target};
 use baton_protocol::{
     Version,
     explanation::{self, Edge, Effort, Explanation, Part, Progress, Stage, Step, When},
@@ -47,8 +47,10 @@ async fn plan_of(node: &Node, record: &RunRecord, reading: &Reading) -> Result<A
         Some(share) => Some(share.plan.clone()),
         None => {
             let submission = node.submissions.load(record).await.map_err(Refusal::Unavailable)?;
-            let sizing = reading.sizing;
-            let plan = move || Some(Arc::new(baton_plan::plan(submission.definition.compile().ok()?, sizing)));
+            let (sizing, revision) = (reading.sizing, reading.revision.clone());
+            let plan = move || {
+                Some(Arc::new(baton_plan::revised_plan(submission.definition.compile().ok()?, sizing, revision)))
+            };
             node.host.compute(admission::turn(&record.facts.owner, &record.run.id), plan).await
         }
     };
@@ -71,6 +73,7 @@ impl Figures<'_> {
             epochs: self.reading.epochs,
             versions: workers.values().map(|worker| worker.versions).max().unwrap_or(0),
             absent: absent.filter(|_| record.epoch == self.reading.epoch).map(|(_, name)| name.clone()).collect(),
+            replans: record.replans.changes().to_vec(),
             once: self.part(Scope::Once, |worker| worker.once),
             in_loop: self.part(Scope::EachVersion, |worker| worker.in_loop),
             stages: (0..self.plan.stages.len()).map(|stage| self.stage(stage)).collect(),
@@ -127,13 +130,15 @@ impl Figures<'_> {
     fn stage(&self, id: StageId) -> Stage {
         let (stage, figures) = (&self.plan.stages[id], &self.reading.stages[id]);
         let operators = stage.operators().into_iter().zip(self.plan.describe_operators(id)).zip(&figures.operators);
-        let operators = operators.map(|((pipe, line), figures)| {
+        let operators = operators.enumerate().map(|(at, ((pipe, line), figures))| {
+            let gauge = self.plan.gauges.iter().find(|gauge| gauge.site == Site::Operator(id, at));
             let edge = if let Operator::Send(edge) = pipe.operator { Some(edge) } else { None };
             explanation::Operator {
                 line,
                 step: pipe.origin.to_string(),
                 rows_in: figures.rows_in,
                 rows_out: figures.rows_out,
+                expected_rows: gauge.map(|gauge| gauge.expected_rows),
                 busy_s: figures.busy_s + edge.map_or(0.0, |edge| self.reading.edges[edge].encoding_s),
                 edge,
             }

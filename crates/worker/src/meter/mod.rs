@@ -76,7 +76,9 @@ impl Meters {
         let mut meters = self.0.lock();
         let earlier = meters.iter().position(|other| other.run == start.run && other.epoch <= start.epoch);
         let earlier = earlier.and_then(|earlier| meters.remove(earlier)).map(|meter| meter.counts.lock().clone());
-        let (reading, worker) = match earlier.filter(|counts| counts.reading.sizing == plan.sizing) {
+        let has_same_plan =
+            |Counts { reading, .. }: &Counts| reading.sizing == plan.sizing && reading.revision == plan.revision;
+        let (reading, worker) = match earlier.filter(has_same_plan) {
             Some(Counts { reading, worker, .. }) => (reading.continued(start.epoch), worker),
             None => {
                 let worker = WorkerReading { name: start.crew[rank].name.clone(), ..WorkerReading::default() };

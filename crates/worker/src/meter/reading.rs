@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_plan::{Plan, Sizing, Stage};
+use baton_plan::{Plan, Revision, Sizing, Stage};
 use baton_protocol::{Epoch, Rank, Version};
 use serde::{Deserialize, Serialize};
 
@@ -15,8 +15,9 @@ pub(crate) struct Reading {
     /// The first version that was counted, and in how many epochs.
     pub(super) first: Version,
     pub(super) epochs: u64,
-    /// With the submission, it gives the plan that the lists below follow.
+    /// With the submission, these give the plan that the lists below follow.
     pub(super) sizing: Sizing,
+    pub(super) revision: Revision,
     pub(super) stages: Vec<StageReading>,
     pub(super) tables: Vec<Standing>,
     pub(super) edges: Vec<EdgeReading>,
@@ -99,6 +100,7 @@ impl Reading {
             first,
             epochs: 1,
             sizing: plan.sizing,
+            revision: plan.revision.clone(),
             stages: plan.stages.iter().map(stage).collect(),
             tables: vec![Standing::default(); plan.tables.len()],
             edges: vec![EdgeReading::default(); plan.edges.len()],

@@ -1,8 +1,9 @@
 //! Between the lead and one row of the grid. A hub copies what the lead has for everyone (`Start`, `Open`, beats,
-//! `Stop`), and merges what everyone has for the lead (`Checkpoint`, efforts). So the lead deals with one worker a row.
+//! `Stop`), and merges what everyone has for the lead (`Checkpoint`, counts). So the lead deals with one worker a row.
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use baton_plan::Count;
 use baton_protocol::{BEFORE_LOOP, Rank, Version, checkpoint::CarriedRows};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -77,6 +78,11 @@ impl Share {
         let mut efforts = roll_call::efforts(&self.node, &self.start, self.called()).await?;
         efforts.push((self.topology.rank, self.timesheet.effort()));
         Some(efforts)
+    }
+
+    /// Likewise their rows, added up.
+    pub async fn census_of_row(&self, stretch: u32) -> Option<Vec<Count>> {
+        roll_call::census(&self.node, &self.start, self.called(), stretch, self.census(stretch)).await
     }
 
     /// One beat for each of the lead's, so that the row misses a silent lead as soon as its hub does.

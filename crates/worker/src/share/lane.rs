@@ -88,6 +88,7 @@ pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut intake: Intake) -> Re
             }
             Step::Finished(stats) => {
                 share.meter.add_lane(slot.stage, &stats);
+                share.count_lane(slot.stage, opened.version, &stats);
                 audit(slot, &stats);
                 return Ok(());
             }

@@ -10,12 +10,13 @@
 //! - The way of a row: `stage`, `lane`, `topology`, `outlet`, `inlet`; and into `tables` by `fill` and `arrange`.
 //! - From one version to the next: `carried`; and on the lead, `feedback` and `until`.
 //! - In a grid: `relay` and `hub`.
-//! - Beside the loop: `succession` watches the lead, `allowance` keeps the run within its means, and `effort` and
-//!   `handover` let shards leave a slow worker.
+//! - Beside the loop: `succession` watches the lead, `allowance` keeps the run within its means, `effort` and
+//!   `handover` let shards leave a slow worker, and `census` counts rows for a better plan.
 
 mod allowance;
 mod arrange;
 mod carried;
+mod census;
 mod effort;
 mod feedback;
 mod fill;
@@ -43,8 +44,8 @@ use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::until::evaluate_until;
 use self::{
-    allowance::Allowance, effort::Timesheet, hub::Hub, inlet::Inlets, outlet::Outlet, relay::Relayed, tables::Tables,
-    topology::Topology,
+    allowance::Allowance, census::Census, effort::Timesheet, hub::Hub, inlet::Inlets, outlet::Outlet, relay::Relayed,
+    tables::Tables, topology::Topology,
 };
 use crate::{
     cluster::Forbearance,
@@ -86,6 +87,7 @@ pub(crate) struct Share {
     /// By rank. A link is dialled when it is first used, and is never replaced: a new one could have missed a frame.
     links: Vec<OnceLock<Link>>,
     timesheet: Timesheet,
+    census: Census,
     silent_checks: Mutex<u32>,
     allowance: Allowance,
     /// In a run that is short of memory, versions take turns at saving their carried rows.
@@ -104,7 +106,7 @@ impl Share {
         let earlier: Vec<_> = node.shares.lock().values().filter(earlier).cloned().collect();
         earlier.iter().for_each(|share| share.leave());
 
-        let planning = plans::plan(node, start.turn(0), &start.definition, start.sizing);
+        let planning = plans::plan(node, start.turn(0), &start.definition, start.sizing, &start.revision);
         let (program, plan) = planning.await.ok_or("the workflow was accepted by another release of Baton")?;
 
         let topology = Topology::new(plan.clone(), rank, &start);
@@ -122,6 +124,7 @@ impl Share {
             links: start.crew.iter().map(|_| OnceLock::new()).collect(),
             rules: Arc::new(baton_columns::RuleCache::new(&plan.graph).with_room(rule_room)),
             timesheet: Timesheet::new(node.host.runtime.threads()),
+            census: Census::default(),
             silent_checks: Mutex::new(0),
             allowance: Allowance::default(),
             saving: tokio::sync::Mutex::default(),

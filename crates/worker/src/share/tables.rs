@@ -61,8 +61,17 @@ impl Tables {
 
     /// The table as `version` sees it, once it is complete.
     pub async fn get(&self, table: TableId, version: Version) -> Parts {
-        let version = if self.tables[table].is_prepared && version != BEFORE_LOOP { IN_LOOP } else { version };
+        let version = self.seen_as(table, version);
         self.tables[table].parts.wait(|versions| versions.get(&version).cloned()).await
+    }
+
+    /// The same without waiting: no parts, if it is not complete or is not on this worker.
+    pub fn peek(&self, table: TableId, version: Version) -> Parts {
+        self.try_get(table, self.seen_as(table, version)).unwrap_or_default()
+    }
+
+    fn seen_as(&self, table: TableId, version: Version) -> Version {
+        if self.tables[table].is_prepared && version != BEFORE_LOOP { IN_LOOP } else { version }
     }
 
     pub fn try_get(&self, table: TableId, version: Version) -> Option<Parts> {

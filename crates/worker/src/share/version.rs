@@ -88,6 +88,7 @@ impl Opened {
         for target in self.targets() {
             share.inlets.pass_checkpoint(target, version).await;
         }
+        share.count_version(version);
         share.tables.release(version, |table| version == BEFORE_LOOP && self.is_read_by_the_loop(table));
         let (run, epoch) = (&share.start.run.id, share.start.epoch);
         trace!(

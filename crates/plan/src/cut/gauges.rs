@@ -1,0 +1,66 @@
+//! Finds where the rows of each node can be counted. Those of any other follow from these.
+
+use std::collections::BTreeMap;
+
+use super::{Cutter, draft::TapId};
+use crate::{
+    Gauge, NodeId, Placement, Plan, Relation, Scope, Site, TableId, analysis::Facts, gauge::Subject, layout::Move,
+};
+
+/// Where rows are, in the draft.
+#[derive(Clone, Copy)]
+pub(super) enum Spot {
+    Tap(TapId),
+    Table(TableId),
+}
+
+impl Cutter<'_> {
+    /// Notes that a node's rows come out of `tap`.
+    pub(super) fn gauge(&mut self, node: NodeId, tap: TapId) {
+        let spot = match self.graph.nodes[node].relation {
+            _ if self.scope(node) != Scope::EachVersion => None,
+            Relation::Filter(..) | Relation::Join(..) | Relation::Aggregate(..) | Relation::Unnest(..) => {
+                Some(Spot::Tap(tap))
+            }
+            Relation::State(_) | Relation::NewestState(_) | Relation::Carried(_) => {
+                self.draft.table_at(tap).map(Spot::Table)
+            }
+            // What a window sees after a shortlist depends on the plan.
+            _ => None,
+        };
+        self.draft.spots.extend(spot.map(|spot| (Subject::Output(node), spot)));
+    }
+
+    /// Notes where the rows of a node's input at position `side` arrive. If they are hashed, that shows how evenly.
+    pub(super) fn gauge_arrival(&mut self, node: NodeId, side: usize, spot: Spot) {
+        if self.scope(node) == Scope::EachVersion && matches!(self.layout[node].method.moves[side], Move::Hash(_)) {
+            self.draft.spots.push((Subject::Hashed(node, side), spot));
+        }
+    }
+}
+
+/// One gauge for each subject, of which a plan may have several copies.
+pub(super) fn gauges(plan: &Plan, facts: &Facts, sites: impl Iterator<Item = (Subject, Site)>) -> Vec<Gauge> {
+    let is_in_loop = |(_, site): &(Subject, Site)| match *site {
+        Site::Source(_) | Site::Operator(..) => true,
+        Site::Table(table) => plan.tables_read_in_loop().any(|read| read == table),
+    };
+    let gauge = |(subject, site): (Subject, Site)| {
+        let placement = match site {
+            Site::Source(stage) | Site::Operator(stage, _) => plan.stages[stage].placement,
+            Site::Table(table) => plan.tables[table].placement,
+        };
+        let node = match subject {
+            Subject::Output(node) | Subject::Prepared(node) => node,
+            Subject::Hashed(node, side) => facts.graph().nodes[node].relation.inputs()[side],
+        };
+        Gauge {
+            site,
+            is_replicated: placement == Placement::Replicated,
+            expected_rows: facts.estimates[node].rows.round() as u64,
+            origin: facts.graph().nodes[node].origin.clone(),
+            subject,
+        }
+    };
+    BTreeMap::from_iter(sites.filter(is_in_loop)).into_iter().map(gauge).collect()
+}

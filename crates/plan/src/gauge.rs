@@ -1,0 +1,82 @@
+//! Where a run counts its rows, and what it finds there.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, StageId, TableId};
+
+/// A place where the rows of one node can be counted, in each version.
+#[derive(Clone, Debug)]
+pub struct Gauge {
+    /// Where.
+    pub site: Site,
+    /// Whether every worker sees all the rows, so that only one may count them.
+    pub is_replicated: bool,
+    /// How many the plan was made for.
+    pub expected_rows: u64,
+    /// The query that they come from; see [`crate::Node::origin`].
+    pub(crate) origin: Arc<str>,
+    pub(crate) subject: Subject,
+}
+
+/// Where a [`Gauge`] is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Site {
+    /// The rows that a stage's lanes take.
+    Source(StageId),
+    /// The rows that come out of a stage's operator, by its position in [`crate::Stage::operators`].
+    Operator(StageId, usize),
+    /// The rows of a table.
+    Table(TableId),
+}
+
+/// Which rows those are, in the graph that the plan was cut from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Subject {
+    /// A node's own.
+    Output(NodeId),
+    /// A handover's, in a table that is not placed as the handover is.
+    Prepared(NodeId),
+    /// Those of a node's input at this position, once they have been hashed.
+    Hashed(NodeId, usize),
+}
+
+/// What a gauge shows, in one version or in the mean of several.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Count {
+    /// All its rows.
+    pub rows: f64,
+    /// Those of the fullest lane, or part of a table.
+    pub most_rows: f64,
+    /// How many lanes or parts there are.
+    pub parts: f64,
+}
+
+impl Count {
+    /// Of one lane or part.
+    pub fn of_part(rows: u64) -> Self {
+        Self { rows: rows as f64, most_rows: rows as f64, parts: 1.0 }
+    }
+
+    /// Adds that of other lanes, in the same versions.
+    pub fn merge(&mut self, other: Self) {
+        self.rows += other.rows;
+        self.most_rows = self.most_rows.max(other.most_rows);
+        self.parts += other.parts;
+    }
+
+    /// This mean, with one more version of the same lanes, which is the `nth`.
+    pub fn average_in(&mut self, version: Self, nth: u64) {
+        let step = |mean: &mut f64, value: f64| *mean += (value - *mean) / nth as f64;
+        step(&mut self.rows, version.rows);
+        step(&mut self.most_rows, version.most_rows);
+        step(&mut self.parts, version.parts);
+    }
+
+    /// The share of the rows that one key would have, if it alone made the fullest part so full.
+    pub(crate) fn hottest(self) -> Option<f64> {
+        let share = (self.most_rows * self.parts - self.rows) / (self.rows * (self.parts - 1.0));
+        (self.rows > 0.0 && self.parts > 1.0).then(|| share.clamp(0.0, 1.0))
+    }
+}

@@ -1,0 +1,115 @@
+//! Planning again, from the rows that a run has counted.
+//!
+//! A plan says where its rows can be counted ([`Gauge`]). Given those counts, [`review`] prices the rest of the run by
+//! the present plan and by the best one that it can find. If that is clearly better it gives a [`Revision`], from which
+//! every worker makes the new plan. Nothing here knows of clocks, so a busy machine changes no plan.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Count, Gauge, NodeId, Plan,
+    analysis::Facts,
+    gauge::Subject,
+    layout::{self, Outlook, Proposal, Skews},
+    rewrite,
+};
+
+/// The rest of the run must be priced at no more than this part of what it is now. Prices are rough.
+const MOST_PRICE_RATIO: f64 = 0.75;
+/// And at so many nanoseconds less. A new epoch takes some tens of milliseconds.
+const LEAST_GAIN: f64 = 150e6;
+/// Counts say little about iterations that are further off than this.
+const HORIZON_ITERATIONS: u64 = 200;
+/// A key with a smaller share of the rows than this is not mentioned.
+const NOTABLE_SKEW: f64 = 0.15;
+
+/// The mean rows in a version, by node of the rewritten graph.
+pub(crate) type Counts = BTreeMap<NodeId, u64>;
+
+/// What a run has learned, and how it has chosen to go on. The default is a first plan's: nothing.
+///
+/// It holds for any [`crate::Sizing`] with the same `all_rule_columns`. With any other it gives a plan that is only slow.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revision {
+    pub(crate) counts: Counts,
+    skews: Skews,
+    /// For each node, which of its choices it takes. The search for them depends on the plan before, which a new worker
+    /// has never seen.
+    pub(crate) picks: Vec<usize>,
+}
+
+/// When a run changes its plan.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Replanning {
+    /// It keeps its first.
+    Never,
+    /// For a clear gain.
+    #[default]
+    IfItPays,
+    /// For any gain, so that tiny runs do it too.
+    Eagerly,
+}
+
+/// A better way to go on.
+#[derive(Clone, Debug)]
+pub struct Improvement {
+    /// What to make the plan from.
+    pub revision: Revision,
+    /// Why, for the analyst.
+    pub reason: String,
+}
+
+/// Looks for a better plan for the `iterations` that are left. `shown` has a version's mean at each of the plan's gauges.
+pub fn review(plan: &Plan, shown: &[Count], iterations: u64, replanning: Replanning) -> Option<Improvement> {
+    let guessed = Facts::of(rewrite::rewrite(&plan.graph, plan.sizing.all_rule_columns));
+    let present = crate::settle(guessed.clone(), plan.sizing, &plan.revision.counts);
+    let layout = layout::lay_out(&present, plan.sizing, &plan.revision.picks);
+
+    let (mut counts, mut skews) = (Counts::new(), plan.revision.skews.clone());
+    for (gauge, count) in plan.gauges.iter().zip(shown) {
+        if let Subject::Output(node) | Subject::Prepared(node) = gauge.subject {
+            counts.extend(present.counted_as(node).map(|name| (name, count.rows.ceil() as u64)));
+        }
+        count.hottest().into_iter().for_each(|hottest| skews.learn(&present, &layout, gauge.subject, hottest));
+    }
+    // No one knows when `until` will hold.
+    let iterations = (if plan.graph.until.is_some() { iterations / 2 } else { iterations }).min(HORIZON_ITERATIONS);
+    let outlook = Outlook { sizing: plan.sizing, iterations, skews: &skews };
+    let next = crate::settle(guessed, plan.sizing, &counts);
+    let Proposal { picks, price, present_price } = layout::propose(&present.counted(&counts), &layout, &next, outlook);
+
+    let pays = match replanning {
+        Replanning::Never => false,
+        Replanning::IfItPays => price <= present_price * MOST_PRICE_RATIO && present_price - price >= LEAST_GAIN,
+        Replanning::Eagerly => price < present_price,
+    };
+    let percent = 100.0 * price / present_price;
+    pays.then(|| Improvement {
+        reason: format!("{}; the rest of the run is priced at {percent:.0}% of what it was", surprise(plan, shown)),
+        revision: Revision { counts, skews, picks },
+    })
+}
+
+/// What the gauges show that is worth telling: the count that was furthest off, and a hot key.
+fn surprise(plan: &Plan, shown: &[Count]) -> String {
+    let counted = || plan.gauges.iter().zip(shown).filter(|(_, count)| count.rows > 0.0);
+    let error = |(gauge, count): &(&Gauge, &Count)| {
+        let expected = gauge.expected_rows as f64;
+        // Many rows weigh more than few.
+        count.rows.max(expected) * libm::log2(count.rows / expected).abs()
+    };
+    let outputs = counted().filter(|(gauge, _)| !matches!(gauge.subject, Subject::Hashed(..)));
+    let Some((gauge, count)) = outputs.max_by(|a, b| error(a).total_cmp(&error(b))) else {
+        return "the loop has no rows".into();
+    };
+    let rows = format!("{} has {:.0} rows where {} were expected", gauge.origin, count.rows, gauge.expected_rows);
+    match counted().filter(|(_, count)| count.parts > 1.0).max_by(|a, b| a.1.most_rows.total_cmp(&b.1.most_rows)) {
+        Some((gauge, count)) if count.hottest() >= Some(NOTABLE_SKEW) => {
+            let percent = 100.0 * count.most_rows / count.rows;
+            format!("{rows}, and one of {:.0} lanes has {percent:.0}% of {}", count.parts, gauge.origin)
+        }
+        _ => rows,
+    }
+}

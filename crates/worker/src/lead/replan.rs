@@ -1,0 +1,59 @@
+//! Has the crew's rows counted now and then, and ends the epoch if another plan is clearly better for them.
+//!
+//! A checkpoint holds states and the rows of carried tables, and nothing of a plan. So the next epoch goes on from it
+//! as after any setback, and finds whatever prepared tables the two plans have in common.
+
+use std::{future::pending, sync::Arc};
+
+use baton_plan::{Replanning, Revision, Strategy};
+use baton_protocol::{codec, ledger::Ledger, record::RunRecord, replans::stretch_of};
+
+use super::{
+    LoopEnd, roll_call,
+    tenure::{Deposed, Tenure},
+};
+use crate::share::Share;
+
+/// What the record says that the plan is made from.
+pub(super) fn revision(record: &RunRecord) -> Revision {
+    record.replans.revision().and_then(|revision| codec::decode(revision).ok()).unwrap_or_default()
+}
+
+/// Returns once the record names another plan.
+pub(super) async fn improve(tenure: &Tenure, loop_end: &LoopEnd, share: &Arc<Share>) -> Result<(), Deposed> {
+    let (node, start) = (&tenure.node, &share.start);
+    let is_allowed = match start.tuning.replanning {
+        Replanning::Never => false,
+        // The prices know nothing of spilling.
+        Replanning::IfItPays => start.tuning.strategy == Strategy::Cheapest && !start.is_tight,
+        Replanning::Eagerly => true,
+    };
+    if !is_allowed || !tenure.record().replans.has_room() {
+        return pending().await;
+    }
+    let mut reviewed = 0;
+    loop {
+        let next = |ledger: &Ledger<_, _>| ledger.complete_through() + 1;
+        loop_end.ledger.until(|ledger| stretch_of(next(ledger), start.first) > reviewed).await;
+        let next = loop_end.ledger.peek(next);
+        reviewed = stretch_of(next, start.first);
+        let iterations = share.plan.graph.iterations.saturating_sub(next);
+        if iterations == 0 {
+            return pending().await;
+        }
+        let mut asked = roll_call::called_by_lead(&start.tuning, start.crew.len(), start.lead);
+        asked.push(start.lead);
+        let Some(counts) = roll_call::census(node, start, asked, reviewed - 1, Vec::new()).await else { continue };
+        let (plan, replanning) = (share.plan.clone(), start.tuning.replanning);
+        let review = move || baton_plan::review(&plan, &counts, iterations, replanning);
+        let Some(better) = node.host.compute(start.turn(0), review).await else { continue };
+
+        tracing::info!(run = start.run.id, reason = better.reason, "the run is planned again");
+        // What is complete is saved first. What is only under way is done sooner by the new plan.
+        loop_end.ledger.update(Ledger::wind_down);
+        let complete = loop_end.ledger.peek(Ledger::complete_through);
+        loop_end.ledger.until(|ledger| ledger.saved_through() >= complete).await;
+        let revision = codec::encode(&better.revision);
+        return tenure.write(|record| record.replans.add(tenure.epoch, complete, &better.reason, &revision)).await;
+    }
+}

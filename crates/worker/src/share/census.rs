@@ -1,0 +1,71 @@
+//! Counts the rows at the plan's gauges, so that the lead can tell whether another plan would be better.
+//!
+//! Unlike the meter it counts whole versions only, and tables too. Nothing is sent until the lead asks.
+
+use std::collections::BTreeMap;
+
+use baton_operators::OperatorStats;
+use baton_plan::{Count, Site, StageId};
+use baton_protocol::{BEFORE_LOOP, Version, replans::stretch_of};
+use parking_lot::Mutex;
+
+use super::Share;
+
+#[derive(Default)]
+pub(super) struct Census(Mutex<State>);
+
+/// Each list is by gauge.
+#[derive(Default)]
+struct State {
+    underway: BTreeMap<Version, Vec<Count>>,
+    /// By stretch: how many of its versions have ended, and their means.
+    stretches: BTreeMap<u32, (u64, Vec<Count>)>,
+}
+
+impl Share {
+    pub(super) fn count_lane(&self, stage: StageId, version: Version, stats: &[OperatorStats]) {
+        for (gauge, site) in self.sites() {
+            let rows = match site {
+                Site::Source(of) if of == stage => stats[0].rows_in,
+                Site::Operator(of, operator) if of == stage => stats[operator].rows_out,
+                _ => continue,
+            };
+            let underway = &mut self.census.0.lock().underway;
+            underway.entry(version).or_insert_with(|| self.no_counts())[gauge].merge(Count::of_part(rows));
+        }
+    }
+
+    /// All of a version's lanes have ended, and its tables are still there.
+    pub(super) fn count_version(&self, version: Version) {
+        if version == BEFORE_LOOP {
+            return;
+        }
+        let state = &mut *self.census.0.lock();
+        let mut counts = state.underway.remove(&version).unwrap_or_else(|| self.no_counts());
+        for (gauge, site) in self.sites() {
+            let Site::Table(table) = site else { continue };
+            for part in self.tables.peek(table, version) {
+                counts[gauge].merge(Count::of_part(part.rows() as u64));
+            }
+        }
+        let stretch = stretch_of(version, self.start.first);
+        let (versions, means) = state.stretches.entry(stretch).or_insert_with(|| (0, self.no_counts()));
+        *versions += 1;
+        means.iter_mut().zip(counts).for_each(|(mean, count)| mean.average_in(count, *versions));
+    }
+
+    /// By gauge, this worker's mean in a stretch of versions.
+    pub(super) fn census(&self, stretch: u32) -> Vec<Count> {
+        self.census.0.lock().stretches.get(&stretch).map(|(_, means)| means.clone()).unwrap_or_default()
+    }
+
+    fn no_counts(&self) -> Vec<Count> {
+        vec![Count::default(); self.plan.gauges.len()]
+    }
+
+    /// The gauges that this worker reads, by their positions.
+    fn sites(&self) -> impl Iterator<Item = (usize, Site)> {
+        let gauges = self.plan.gauges.iter().enumerate();
+        gauges.filter(|(_, gauge)| !gauge.is_replicated || self.loop_end.is_some()).map(|(at, gauge)| (at, gauge.site))
+    }
+}
