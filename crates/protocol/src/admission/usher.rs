@@ -123,6 +123,12 @@ impl Usher {
         news.map(|key| key.id.clone()).collect()
     }
 
+    /// The runs that have missed a renewal, each with its epoch. One may have ended, and said so to another usher.
+    pub fn overdue(&self, now: Duration) -> Vec<(RunKey, Epoch)> {
+        let overdue = self.runs.iter().filter(|(_, run)| now >= run.heard_at + RENEWAL_GAP * 3 / 2);
+        overdue.map(|(key, run)| (key.clone(), run.epoch)).collect()
+    }
+
     /// Seats every run that can begin. `members` are by name.
     pub fn admit(&mut self, now: Duration, members: &[Member], absent: &BTreeSet<String>) {
         self.admit_size(now, false, Floor::new(members, absent, self.policy.large_slots, 3));

@@ -9,7 +9,7 @@ use baton_protocol::{
     copies::Member,
 };
 use baton_store::Shelves;
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::is_passed_over;
@@ -75,7 +75,7 @@ impl Desk {
 
 /// What an usher does with the passing of time; and what keeps all workers agreed on who it is.
 pub(crate) async fn attend(node: Arc<Node>) {
-    join(keep_time(&node), clear_suspects(&node)).await;
+    join3(keep_time(&node), clear_ended(&node), clear_suspects(&node)).await;
 }
 
 async fn keep_time(node: &Arc<Node>) {
@@ -85,6 +85,21 @@ async fn keep_time(node: &Arc<Node>) {
         sleep(TICK).await;
         desk.usher.update(|usher| usher.expire(desk.now())).iter().for_each(|id| lead::consider(node, id));
         desk.admit(node);
+    }
+}
+
+/// Frees the seats and places of runs whose farewell has not arrived, sooner than their leases would.
+async fn clear_ended(node: &Node) {
+    let desk = &node.desk;
+    loop {
+        desk.usher.until(|usher| !usher.is_idle()).await;
+        sleep(TICK).await;
+        for (run, epoch) in desk.usher.peek(|usher| usher.overdue(desk.now())) {
+            let Ok(entry) = node.registry.get(&run.id).await else { break };
+            if entry.record.is_none_or(|record| record.run != run || !record.wants_lead()) {
+                desk.leave(node, &run, epoch);
+            }
+        }
     }
 }
 

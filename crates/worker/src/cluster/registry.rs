@@ -9,6 +9,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use baton_catalog::{Catalog, Revision, Unavailable};
 use baton_host::Host;
 use baton_protocol::{copies::DURABLE_COPIES, horizon::Horizon, record::RunRecord};
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
@@ -23,6 +24,7 @@ use super::{
 const PREFIX: &str = "runs/";
 /// So that a patrol is not kept from its other work for long.
 const MAX_SWEPT: usize = 256;
+const RESTORED_AT_ONCE: usize = 16;
 
 /// What the catalog has under one id.
 #[derive(Clone, Debug, Default)]
@@ -149,13 +151,21 @@ impl Registry {
         // A turn lets many tombstones go, and one read settles them all.
         let lacks_any = seen.keys().any(|id| !is_listed(id));
         let horizon = if lacks_any { self.horizon().await? } else { Horizon::default() };
+        let mut behind = Vec::new();
         for (id, seen) in &seen {
             if !is_listed(id) && horizon.has_passed(&seen.run) && self.catalog.era() == era {
                 self.forget(id, &horizon).await;
             } else if is_behind(records.get(id), seen) {
-                records.extend(self.get(id).await?.record.map(by_id));
+                behind.push(self.get(id));
             }
         }
+        // After a loss of the catalog every worker is here. Each begins elsewhere, so that they share the writes.
+        if !behind.is_empty() {
+            let first = self.host.runtime.random() as usize % behind.len();
+            behind.rotate_left(first);
+        }
+        let entries: Vec<Entry> = stream::iter(behind).buffer_unordered(RESTORED_AT_ONCE).try_collect().await?;
+        records.extend(entries.into_iter().filter_map(|entry| entry.record).map(by_id));
         self.witness.see_all(records.values());
         Ok(records.into_values().collect())
     }
