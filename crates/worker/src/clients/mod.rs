@@ -4,6 +4,7 @@ mod deliveries;
 mod outline;
 mod pages;
 mod runs;
+mod submit;
 mod vitals;
 mod workers;
 

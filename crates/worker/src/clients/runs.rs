@@ -1,18 +1,12 @@
-//! Submitting a run, asking how it stands, and steering it.
-
-use std::pin::pin;
+//! Asking how a run stands, and steering it.
 
 use baton_protocol::{
-    Digest,
-    checkpoint::{ID_RULE, is_valid_id},
-    codec,
-    record::{Facts, RunRecord},
-    view::{Control, Phase, Refusal, RunStatus, Submit},
+    record::RunRecord,
+    view::{Control, Phase, Refusal, RunStatus},
 };
-use futures::future::{maybe_done, try_join};
 
 use super::{deliveries, existing, unavailable};
-use crate::{Worker, admission, lead, meter, submission::Submission};
+use crate::{Worker, admission, lead, meter};
 
 /// What must be true of a run for a pause, resume, cancel or delete to be carried out.
 #[derive(Clone, Debug, Default)]
@@ -24,63 +18,6 @@ pub struct Terms {
 }
 
 impl Worker {
-    /// Accepts a run, unless there is one with that id. Returns once the submission is durable. `orders` is
-    /// how many the client thinks that the id has had: see [`Refusal::Outdated`].
-    pub async fn submit(&self, request: Submit, orders: Option<u64>) -> Result<RunStatus, Refusal> {
-        let node = &self.0;
-        if !is_valid_id(&request.id) {
-            return Err(Refusal::Invalid(ID_RULE.into()));
-        }
-        let id = request.id.clone();
-        let tried = Submission::new(node, &request);
-        let (mut entry, horizon, (submission, graph)) = {
-            let mut tried = pin!(maybe_done(tried));
-            let mut found = pin!(try_join(node.registry.get(&id), node.registry.horizon()));
-            // The check goes on meanwhile, but a run that exists does not wait for it: its inputs may be gone by now.
-            let found = tokio::select! {
-                biased;
-                found = &mut found => found,
-                () = &mut tried => found.await,
-            };
-            let (entry, horizon) = found.map_err(unavailable)?;
-            if let Some(record) = entry.live() {
-                return Ok(self.show(record).await);
-            } else if orders.is_some_and(|orders| orders != entry.orders()) {
-                return Err(Refusal::Outdated(entry.orders()));
-            }
-            tried.as_mut().await;
-            (entry, horizon, tried.take_output().expect("it is done")?)
-        };
-        let destinations = deliveries::destinations(node, &request.workflow).await?;
-        let bytes = codec::encode(&submission);
-        let facts = Facts {
-            name: graph.name.clone(),
-            owner: request.owner.clone(),
-            iterations: graph.iterations,
-            submitted_at_ms: node.host.now_ms(),
-            submission: Digest::of(&bytes),
-            destinations,
-        };
-        let record = RunRecord::new(id.clone(), facts, entry.record.as_ref(), &horizon);
-        node.submissions.save(&record, submission, &bytes).await.map_err(Refusal::Unavailable)?;
-
-        // Another copy of this request may begin the run first, and that run may even be deleted meanwhile.
-        let orders = entry.orders();
-        while entry.live().is_none() && entry.orders() == orders {
-            entry = match node.registry.swap(&entry, record.clone()).await.map_err(unavailable)? {
-                Some(written) => written,
-                None => node.registry.get(&id).await.map_err(unavailable)?,
-            };
-        }
-        let live = entry.live().cloned().ok_or(Refusal::Outdated(entry.orders()));
-        match live.as_ref().ok().filter(|live| live.facts == record.facts) {
-            Some(own) if own.epoch == 0 => lead::begin(node, &id, entry),
-            Some(_) => lead::consider(node, &id),
-            None => node.submissions.remove(record.facts.submission).await.map_err(unavailable)?,
-        }
-        Ok(self.show(&live?).await)
-    }
-
     /// One run. Without a catalog quorum it is reported as paused, if the workers can tell how far it has come.
     pub async fn status(&self, id: &str) -> Result<RunStatus, Refusal> {
         match self.0.registry.get(id).await {
@@ -149,7 +86,7 @@ impl Worker {
         Ok(())
     }
 
-    async fn show(&self, record: &RunRecord) -> RunStatus {
+    pub(super) async fn show(&self, record: &RunRecord) -> RunStatus {
         self.0.witness.vouch(record).await;
         record.status()
     }

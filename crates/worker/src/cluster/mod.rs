@@ -3,8 +3,9 @@
 mod amnesia;
 mod chronicle;
 mod fleet;
+mod horizon;
+mod kept;
 mod leniency;
-mod lookout;
 mod patrol;
 mod registry;
 pub(crate) mod rifts;

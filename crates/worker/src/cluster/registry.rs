@@ -17,7 +17,7 @@ use super::{
     Fleet, Witness,
     amnesia::Amnesia,
     chronicle::Chronicle,
-    lookout::Lookout,
+    horizon::StoredHorizon,
     witness::{is_behind, is_news},
 };
 
@@ -52,7 +52,7 @@ pub(crate) struct Registry {
     fleet: Arc<Fleet>,
     witness: Arc<Witness>,
     pub amnesia: Amnesia,
-    pub lookout: Lookout,
+    pub horizon: StoredHorizon,
     /// The runs whose witnesses have been asked since the catalog last failed to answer, and in which of its eras.
     consulted: Mutex<BTreeMap<String, u64>>,
 }
@@ -62,7 +62,7 @@ impl Registry {
         Self {
             chronicle: Chronicle::default(),
             amnesia: Amnesia::new(host.clone(), fleet.clone()),
-            lookout: Lookout::new(catalog.clone()),
+            horizon: StoredHorizon::new(catalog.clone()),
             host,
             catalog,
             fleet,
@@ -81,7 +81,8 @@ impl Registry {
             // Only what was seen before the read began proves anything about the catalog.
             let seen = self.witness.recall(id).await;
             let found = self.checked(self.catalog.get(&format!("{PREFIX}{id}")).await)?;
-            let horizon = if found.is_none() && seen.is_some() { self.horizon().await? } else { Horizon::default() };
+            let horizon =
+                if found.is_none() && seen.is_some() { self.read_horizon().await? } else { Horizon::default() };
             if self.catalog.era() != era {
                 continue;
             }
@@ -150,7 +151,7 @@ impl Registry {
         let mut records: BTreeMap<_, _> = found.iter().filter_map(|found| parse(found).ok()).map(by_id).collect();
         // A turn lets many tombstones go, and one read settles them all.
         let lacks_any = seen.keys().any(|id| !is_listed(id));
-        let horizon = if lacks_any { self.horizon().await? } else { Horizon::default() };
+        let horizon = if lacks_any { self.read_horizon().await? } else { Horizon::default() };
         let mut behind = Vec::new();
         for (id, seen) in &seen {
             if !is_listed(id) && horizon.has_passed(&seen.run) && self.catalog.era() == era {
@@ -187,14 +188,14 @@ impl Registry {
     }
 
     /// A linearizable read.
-    pub async fn horizon(&self) -> Result<Horizon, Unavailable> {
-        self.checked(self.lookout.read().await)
+    pub async fn read_horizon(&self) -> Result<Horizon, Unavailable> {
+        self.checked(self.horizon.read().await)
     }
 
     /// Moves the horizon if that is due, and removes some of the tombstones that it has passed.
     pub async fn sweep(&self, records: &[RunRecord]) -> Result<(), Unavailable> {
         let era = self.catalog.era();
-        let horizon = self.checked(self.lookout.turn(self.host.now_ms()).await)?;
+        let horizon = self.checked(self.horizon.turn(self.host.now_ms()).await)?;
         for tombstone in records.iter().filter(|record| horizon.replaces(record)).take(MAX_SWEPT) {
             let key = format!("{PREFIX}{}", tombstone.run.id);
             // The id may have been used again since it was listed.

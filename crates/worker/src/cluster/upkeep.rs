@@ -164,7 +164,7 @@ async fn remove(node: &Node, run: &RunKey, files: &[FileName]) {
         node.shelf.remove(run, file).await;
     }
     // If a power cut brought them back, there might be no tombstone to say that they are garbage.
-    if !files.is_empty() && node.registry.lookout.may_have_passed(run) {
+    if !files.is_empty() && node.registry.horizon.may_have_passed(run) {
         let _ = node.host.disk.sync_removals().await;
     }
 }
@@ -172,9 +172,9 @@ async fn remove(node: &Node, run: &RunKey, files: &[FileName]) {
 /// Whether the run was deleted so long ago that it has no tombstone, or was never accepted.
 async fn is_long_gone(node: &Node, run: &RunKey) -> Result<bool, Unavailable> {
     let (registry, era) = (&node.registry, node.registry.era());
-    Ok(registry.lookout.may_have_passed(run)
+    Ok(registry.horizon.may_have_passed(run)
         && registry.get(&run.id).await?.record.is_none()
-        && registry.horizon().await?.has_passed(run)
+        && registry.read_horizon().await?.has_passed(run)
         && registry.era() == era)
 }
 

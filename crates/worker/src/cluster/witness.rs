@@ -16,7 +16,6 @@ use std::{
 use baton_host::Host;
 use baton_protocol::{
     checkpoint::{RunKey, is_valid_id},
-    codec,
     copies::{Copies, DURABLE_COPIES, Member, WANTED_COPIES, keepers},
     horizon::Horizon,
     record::RunRecord,
@@ -26,42 +25,30 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::Fleet;
+use super::{Fleet, kept::KeptRecords};
 use crate::{
     message::{Reply, Request},
     shared::Shared,
 };
 
-const FOLDER: &str = "records-3";
 pub(super) const WITNESS_PATIENCE: Duration = Duration::from_millis(500);
 /// A larger fleet is not called in full for one client.
 const MAX_CANVASSED: usize = 64;
 
 pub(crate) struct Witness {
-    host: Host,
     fleet: Arc<Fleet>,
     seen: Shared<BTreeMap<String, RunRecord>>,
     has_read_disk: Shared<bool>,
     has_seen_all: AtomicBool,
-    /// By id. Each is locked for the whole of a write.
-    kept: Mutex<BTreeMap<String, Arc<tokio::sync::Mutex<Kept>>>>,
+    kept: KeptRecords,
     /// The newest record of each id that its witnesses have been given.
     vouched: Mutex<BTreeMap<String, RunRecord>>,
 }
 
-/// A run's record on this disk. Two files take turns, as a power cut may tear the one that is being written.
-#[derive(Default)]
-struct Kept {
-    record: Option<RunRecord>,
-    is_in_second_file: bool,
-    /// Whether the other file is as good.
-    is_in_both: bool,
-}
-
 impl Witness {
     pub fn new(host: Host, fleet: Arc<Fleet>) -> Self {
-        let (seen, has_read_disk, has_seen_all, kept, vouched) = Default::default();
-        Self { host, fleet, seen, has_read_disk, has_seen_all, kept, vouched }
+        let (seen, has_read_disk, has_seen_all, vouched) = Default::default();
+        Self { fleet, seen, has_read_disk, has_seen_all, kept: KeptRecords::new(host.disk), vouched }
     }
 
     /// Notes a record that was read from the catalog or written to it.
@@ -174,78 +161,23 @@ impl Witness {
         }
         self.see(record.clone());
         self.has_read_disk.until(|has| *has).await;
-        let mut kept = self.kept(&id).lock_owned().await;
-        if !is_news(kept.record.as_ref(), &record) && (kept.is_in_both || !wants_both) {
-            return true;
-        }
-        let newest = self.recall(&id).await.unwrap_or(record);
-        let is_in_both = !is_news(kept.record.as_ref(), &newest);
-        let disk = &self.host.disk;
-        let path = format!("{FOLDER}/{id}@{}", u8::from(!kept.is_in_second_file));
-        let written = async {
-            disk.write(&path, codec::seal(&newest)).await?;
-            disk.sync(&path).await
-        };
-        if let Err(error) = written.await {
-            tracing::warn!(run = id, %error, "cannot keep a copy of the run's record");
-            return false;
-        }
-        *kept = Kept { record: Some(newest), is_in_second_file: !kept.is_in_second_file, is_in_both };
-        true
+        let written = self.kept.write(record, wants_both, || self.seen.peek(|seen| seen.get(&id).cloned())).await;
+        written.inspect_err(|error| tracing::warn!(run = id, %error, "cannot keep a copy of the run's record")).is_ok()
     }
 
-    /// Forgets a run that the catalog does not have, if the horizon has passed it. What a failing disk keeps is
-    /// forgotten again after the next start.
+    /// Forgets a run that the catalog does not have, if the horizon has passed it.
     pub async fn forget(&self, id: &str, horizon: &Horizon) {
-        let lock = self.kept(id);
-        let mut kept = lock.lock().await;
-        let is_passed = |records: &BTreeMap<String, RunRecord>| {
-            records.get(id).is_some_and(|record| horizon.has_passed(&record.run))
+        let forget = |records: &mut BTreeMap<String, RunRecord>| {
+            records.get(id).is_some_and(|record| horizon.has_passed(&record.run)) && records.remove(id).is_some()
         };
-        if !self.seen.peek(is_passed) {
-            return;
-        }
-        self.seen.update(|seen| drop(seen.remove(id)));
-        self.vouched.lock().remove(id);
-        for file in 0..2 {
-            let _ = self.host.disk.remove(&format!("{FOLDER}/{id}@{file}")).await;
-        }
-        // If they came back together with an empty catalog, so would the run.
-        let _ = self.host.disk.sync_removals().await;
-        *kept = Kept::default();
-        let mut locks = self.kept.lock();
-        // Unless a write is waiting for this lock, only the map and this function have it.
-        if Arc::strong_count(&lock) == 2 {
-            locks.remove(id);
-        }
+        forget(&mut self.vouched.lock());
+        self.kept.remove(id, || self.seen.update(forget)).await;
     }
 
     /// Recalls what an earlier process kept. Nothing else here answers until this is done.
     pub async fn read_disk(&self) {
-        let disk = &self.host.disk;
-        let read = async |path: String| {
-            let record: RunRecord = codec::unseal(&disk.read(&path).await.ok()?)?;
-            // The earlier process may have died before its fsync, and the other file is written over next.
-            Some((record, path.ends_with("@1"), disk.sync(&path).await.is_ok()))
-        };
-        let paths = disk.list(FOLDER).await.unwrap_or_default();
-        let mut files = futures::stream::iter(paths.into_iter().map(read).collect::<Vec<_>>()).buffered(16);
-        while let Some(file) = files.next().await {
-            let Some((record, is_in_second_file, is_fsynced)) = file else { continue };
-            self.see(record.clone());
-            let mut kept = self.kept(&record.run.id).lock_owned().await;
-            if is_fsynced && is_behind(kept.record.as_ref(), &record) {
-                let is_in_both = !is_news(kept.record.as_ref(), &record);
-                *kept = Kept { record: Some(record), is_in_second_file, is_in_both };
-            } else if is_fsynced {
-                kept.is_in_both = kept.record.as_ref().is_some_and(|newer| !is_news(Some(&record), newer));
-            }
-        }
+        self.kept.read(|record| self.see(record)).await;
         self.has_read_disk.update(|has| *has = true);
-    }
-
-    fn kept(&self, id: &str) -> Arc<tokio::sync::Mutex<Kept>> {
-        self.kept.lock().entry(id.into()).or_default().clone()
     }
 
     /// The workers that keep the run's checkpoint, if they are in reach; and the others, in the order of their turns.

@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// If no worker can read, the run would otherwise go from lead to lead as fast as the store can refuse.
-const HANDOVER_GAP: Duration = Duration::from_millis(500);
+const RESIGNING_GAP: Duration = Duration::from_millis(500);
 /// A worker that has failed to read leads all the same, if no other has begun to in this time.
 const OTHERS_HEAD_START: Duration = Duration::from_secs(2);
 
@@ -23,7 +23,7 @@ pub(super) async fn note(tenure: &Tenure, crew: &[Member], unable: &Member, caus
     let node = &tenure.node;
     let resigns = unable.name == node.config.name;
     if resigns {
-        sleep(HANDOVER_GAP).await;
+        sleep(RESIGNING_GAP).await;
     }
     let change = |record: &mut RunRecord| {
         record.trouble.note_unable(&unable.name, cause);

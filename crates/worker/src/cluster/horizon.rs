@@ -9,12 +9,12 @@ use parking_lot::Mutex;
 const KEY: &str = "horizon";
 
 /// The horizon in the catalog.
-pub(crate) struct Lookout {
+pub(crate) struct StoredHorizon {
     catalog: Arc<dyn Catalog>,
     last_read: Mutex<Horizon>,
 }
 
-impl Lookout {
+impl StoredHorizon {
     pub fn new(catalog: Arc<dyn Catalog>) -> Self {
         Self { catalog, last_read: Mutex::default() }
     }

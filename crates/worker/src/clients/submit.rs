@@ -1,0 +1,77 @@
+//! Accepting a run.
+
+use std::pin::pin;
+
+use baton_catalog::Unavailable;
+use baton_protocol::{
+    Digest,
+    checkpoint::{ID_RULE, is_valid_id},
+    codec,
+    record::{Facts, RunRecord},
+    view::{Refusal, RunStatus, Submit},
+};
+use futures::future::{maybe_done, try_join};
+
+use super::{deliveries, unavailable};
+use crate::{Worker, cluster::Entry, lead, node::Node, submission::Submission};
+
+impl Worker {
+    /// Accepts a run, unless there is one with that id. Returns once the submission is durable. `orders` is how many
+    /// the client thinks that the id has had: see [`Refusal::Outdated`].
+    pub async fn submit(&self, request: Submit, orders: Option<u64>) -> Result<RunStatus, Refusal> {
+        let (node, id) = (&self.0, &request.id);
+        if !is_valid_id(id) {
+            return Err(Refusal::Invalid(ID_RULE.into()));
+        }
+        let mut checked = pin!(maybe_done(Submission::new(node, &request)));
+        let mut found = pin!(try_join(node.registry.get(id), node.registry.read_horizon()));
+        // The check goes on meanwhile, but a run that exists does not wait for it: its inputs may be gone by now.
+        let found = tokio::select! {
+            biased;
+            found = &mut found => found,
+            () = &mut checked => found.await,
+        };
+        let (entry, horizon) = found.map_err(unavailable)?;
+        if let Some(record) = entry.live() {
+            return Ok(self.show(record).await);
+        } else if orders.is_some_and(|orders| orders != entry.orders()) {
+            return Err(Refusal::Outdated(entry.orders()));
+        }
+        checked.as_mut().await;
+        let (submission, graph) = checked.take_output().expect("it is done")?;
+
+        let bytes = codec::encode(&submission);
+        let facts = Facts {
+            name: graph.name.clone(),
+            owner: request.owner.clone(),
+            iterations: graph.iterations,
+            submitted_at_ms: node.host.now_ms(),
+            submission: Digest::of(&bytes),
+            destinations: deliveries::destinations(node, &request.workflow).await?,
+        };
+        let record = RunRecord::new(id.clone(), facts, entry.record.as_ref(), &horizon);
+        node.submissions.save(&record, submission, &bytes).await.map_err(Refusal::Unavailable)?;
+
+        let entry = create(node, entry, &record).await.map_err(unavailable)?;
+        let live = entry.live().cloned().ok_or(Refusal::Outdated(entry.orders()));
+        match live.as_ref().ok().filter(|live| live.facts == record.facts) {
+            Some(own) if own.epoch == 0 => lead::begin(node, id, entry),
+            Some(_) => lead::consider(node, id),
+            None => node.submissions.remove(record.facts.submission).await.map_err(unavailable)?,
+        }
+        Ok(self.show(&live?).await)
+    }
+}
+
+/// Writes `record` in place of `entry`, and gives what the catalog then has. Another copy of the request may begin the
+/// run first, and that run may even be deleted meanwhile.
+async fn create(node: &Node, mut entry: Entry, record: &RunRecord) -> Result<Entry, Unavailable> {
+    let orders = entry.orders();
+    while entry.live().is_none() && entry.orders() == orders {
+        entry = match node.registry.swap(&entry, record.clone()).await? {
+            Some(written) => written,
+            None => node.registry.get(&record.run.id).await?,
+        };
+    }
+    Ok(entry)
+}
