@@ -22,7 +22,7 @@ each. `yes > /dev/null` took half of one machine, which was already the slowest 
 | --- | --- | --- | --- |
 | nothing slowed | 23.2 s | 0.46 s | 72.2 s |
 | one slowed | 33.1 s | 0.51 s | 93.8 s |
-| one slowed, without 3 and 4 (`BATON_PACE_MS=9999999 BATON_GIVEN_PERCENT=100`) | 75.6 s | 1.55 s | 234.1 s |
+| one slowed, without 3 and 4 (`BATON_PACE_MS=9999999 BATON_GIVEN_PERCENT=100`; b44b8d8 still has the second) | 75.6 s | 1.55 s | 234.1 s |
 
 **What we got wrong.**
 

@@ -95,8 +95,7 @@ impl Tuning {
     /// - `BATON_STRATEGY` runs small data by the plans that large data gets.
     /// - `BATON_REPLAN` is `never` or `eagerly`.
     /// - `BATON_ROUTING` is `mesh` or `grid`, for crews of any size.
-    /// - `BATON_QUIET_BYTES`, `BATON_CREDIT_BYTES`, `BATON_GIVEN_PERCENT` and `BATON_PACE_MS` set the fields that they
-    ///   are named after.
+    /// - `BATON_QUIET_BYTES`, `BATON_CREDIT_BYTES` and `BATON_PACE_MS` set the fields that they are named after.
     /// - `BATON_LARGE_RUNS` is how many large runs a worker takes at once.
     pub fn from_env() -> Self {
         fn setting<T: std::str::FromStr>(name: &str) -> Option<T> {
@@ -117,7 +116,6 @@ impl Tuning {
             },
             quiet_bytes: setting("BATON_QUIET_BYTES").unwrap_or(defaults.quiet_bytes),
             credit_bytes: setting("BATON_CREDIT_BYTES").unwrap_or(defaults.credit_bytes),
-            given_percent: setting("BATON_GIVEN_PERCENT").unwrap_or(defaults.given_percent),
             pace_time: setting("BATON_PACE_MS").map_or(defaults.pace_time, Duration::from_millis),
             admission: Policy {
                 large_slots: setting("BATON_LARGE_RUNS")

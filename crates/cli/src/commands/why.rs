@@ -4,15 +4,14 @@ use anyhow::{Result, bail, ensure};
 use baton_protocol::{Version, review::Why};
 
 use crate::{
-    args::{ClusterArgs, parse_id},
+    args::RunArgs,
     show::{self, Format},
 };
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The run's id
-    #[arg(value_name = "RUN", value_parser = parse_id)]
-    id: String,
+    #[command(flatten)]
+    run: RunArgs,
     /// The sink that the row is in
     sink: String,
     /// COLUMN=VALUE, once or more; or only a value of the sink's first column that ends in `_id`, or else its first
@@ -21,17 +20,15 @@ pub struct Args {
     /// Show the state of this version [default: the newest in which the row appeared]
     #[arg(long, value_name = "VERSION")]
     at: Option<Version>,
-    #[command(flatten)]
-    cluster: ClusterArgs,
 }
 
 pub async fn why(args: Args, format: Format) -> Result<()> {
-    let client = args.cluster.client()?;
-    let mut why = client.why(&args.id, &args.sink, &args.key, 1).await?;
+    let (client, id) = (args.run.cluster.client()?, &args.run.id);
+    let mut why = client.why(id, &args.sink, &args.key, 1).await?;
     // This goes by the first answer: a run may save versions faster than they are searched.
     while why.next <= why.status.saved_version {
-        let Why { status, appearances, next, .. } = client.why(&args.id, &args.sink, &args.key, why.next).await?;
-        ensure!(status.uid == why.status.uid, "run {} has been deleted", args.id);
+        let Why { status, appearances, next, .. } = client.why(id, &args.sink, &args.key, why.next).await?;
+        ensure!(status.uid == why.status.uid, "run {id} has been deleted");
         why.appearances.extend(appearances);
         why.next = next;
     }
