@@ -52,3 +52,4 @@ The simulator's new story (`long_after.rs`) failed 3 of its first 900 seeds: a p
 or a file, and the catalog was wiped in the same cut. Removals had never needed an fsync before. Now these get one, and
 the story waits until a power cut could not bring a trace back, where it had waited only until none was to be seen.
 That failed 3 of 1,500: files that were removed just after the record had been forgotten missed the fsync.
+Then 1 of 4,000: an old disk had a damaged record, which nothing removed.

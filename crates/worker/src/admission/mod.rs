@@ -14,6 +14,7 @@ use baton_protocol::{
     Digest,
     admission::Place,
     copies::Member,
+    record::RunRecord,
     view::{Phase, RunStatus},
 };
 use baton_store::Shelves;
@@ -58,6 +59,14 @@ pub(crate) async fn add_places(node: &Node, statuses: &mut [RunStatus]) {
         if let Some(Place { place, reason, .. }) = places.remove(&status.id) {
             (status.place, status.reason) = (Some(place), Some(reason));
         }
+    }
+}
+
+/// Takes a run out of the queue that a user has just stopped, or its turn would come and hold up the others. The seat
+/// of one that has a lead is given back by that lead.
+pub(crate) async fn withdraw(node: &Node, before: &RunRecord) {
+    if before.wants_lead() && before.lead.is_none() {
+        let _ = timeout(PLACE_PATIENCE, ask_usher(node, &Request::Leave(before.run.clone(), before.epoch + 1))).await;
     }
 }
 

@@ -109,7 +109,11 @@ impl Worker {
             change(&mut record)?;
             // As it was written: with the old sequence number it would be no news, and no witness would be waited for.
             if let Some(written) = self.0.registry.swap(&entry, record).await.map_err(unavailable)? {
-                return Ok(written.record.expect("a record was written"));
+                let written = written.record.expect("a record was written");
+                if !written.wants_lead() {
+                    admission::withdraw(&self.0, existing(&entry, id)?).await;
+                }
+                return Ok(written);
             }
         }
     }

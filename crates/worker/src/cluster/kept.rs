@@ -35,7 +35,12 @@ impl KeptRecords {
     /// Shows `see` each record that an earlier process kept. This comes before any write.
     pub async fn read(&self, see: impl Fn(RunRecord)) {
         let read = async |path: String| {
-            let record: RunRecord = codec::unseal(&self.disk.read(&path).await.ok()?)?;
+            let Some(record) = codec::unseal::<RunRecord>(&self.disk.read(&path).await.ok()?) else {
+                // If its run is long gone, nothing else would ever write over a damaged file, or remove it.
+                let _ = self.disk.remove(&path).await;
+                let _ = self.disk.sync_removals().await;
+                return None;
+            };
             // The earlier process may have died before its fsync, and the other file is written over next.
             Some((record, path.ends_with("@1"), self.disk.sync(&path).await.is_ok()))
         };
