@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion_expr::WindowFrameUnits;
 
-use crate::{Expr, Graph, JoinKind, NodeId, Relation, WindowFunction};
+use crate::{Expr, Graph, JoinKind, NodeId, Relation, WindowCall, WindowFunction};
 
 /// A schema of nullable columns.
 pub(crate) fn schema_of(columns: impl IntoIterator<Item = (String, DataType)>) -> SchemaRef {
@@ -157,6 +158,20 @@ impl Relation {
     pub(crate) fn as_renaming(&self) -> Option<(NodeId, Vec<usize>)> {
         let Relation::Project(input, exprs) = self else { return None };
         Some((*input, exprs.iter().map(Expr::as_column).collect::<Option<_>>()?))
+    }
+}
+
+impl WindowCall {
+    /// Whether the order among peers can change its results. No aggregate depends on the order of its rows, so for
+    /// one it matters only where a frame can begin or end between two peers.
+    pub fn tells_peers_apart(&self) -> bool {
+        use WindowFunction::*;
+        let is_whole = self.frame.start_bound.is_unbounded() && self.frame.end_bound.is_unbounded();
+        match self.function {
+            Rank | DenseRank | PercentRank | CumeDist => false,
+            RowNumber | Ntile(_) | Shift { .. } | NthValue { .. } => true,
+            Aggregate(_) => self.frame.units == WindowFrameUnits::Rows && !is_whole,
+        }
     }
 }
 

@@ -59,7 +59,8 @@ impl WindowSpec {
         order.refine(order_by.iter().cloned().zip(self.window.order_by.iter().map(Direction::of)))?;
         let firsts = order.is_tied().into_iter().chain([false]).zip(0..).filter(|(is_tied, _)| !is_tied);
         let layout = Layout { partition_starts: partitions.starts, group_starts: firsts.map(|(_, row)| row).collect() };
-        if !self.window.tie_breakers.is_empty() || self.window.calls.iter().any(tells_peers_apart) {
+        // Even with no column left to break a tie, peers may differ in the sign of a zero among their keys.
+        if !self.window.tie_breakers.is_empty() || self.window.calls.iter().any(WindowCall::tells_peers_apart) {
             let tie_breakers = || self.window.tie_breakers.iter().map(|&position| batch.column(position));
             order.refine(tie_breakers().map(|column| (column.clone(), Direction::ASCENDING)))?;
             if let Some(column) = self.window.pruned.as_ref().filter(|_| order.has_ties()) {
@@ -118,16 +119,6 @@ fn arguments(function: &WindowFunction) -> Vec<Expr> {
         WindowFunction::NthValue { value, .. } => vec![value.clone()],
         WindowFunction::Aggregate(call) => call.argument.iter().cloned().collect(),
         _ => Vec::new(),
-    }
-}
-
-/// Even with no column left to break a tie, peers may differ in the sign of a zero among their keys.
-fn tells_peers_apart(call: &WindowCall) -> bool {
-    use WindowFunction::*;
-    match call.function {
-        Rank | DenseRank | PercentRank | CumeDist => false,
-        Aggregate(_) => call.frame.units == datafusion_expr::WindowFrameUnits::Rows,
-        RowNumber | Ntile(_) | Shift { .. } | NthValue { .. } => true,
     }
 }
 

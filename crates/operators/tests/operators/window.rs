@@ -139,11 +139,13 @@ fn any_function_over_any_frame() {
         }
         let table = Table::random(random, types, 40);
         let call = any_call(random, table.column(4), (ordered == 1).then(|| &table.types[keys]));
+        // As in a plan, a call that is said not to need them gets none. The model breaks every tie all the same.
+        let tie_breakers = (keys + ordered..5).filter(|_| call.tells_peers_apart()).collect();
         let window = Window {
             partition_by: table.columns(0..keys),
             order_by: table.any_order(random, keys..keys + ordered),
             pruned: None,
-            tie_breakers: (keys + ordered..5).collect(),
+            tie_breakers,
             calls: vec![call.clone()],
         };
         let mut want = Vec::new();

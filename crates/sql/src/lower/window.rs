@@ -3,7 +3,7 @@
 use arrow::datatypes::DataType;
 use baton_plan::{Expr, Window, WindowCall, WindowFunction};
 use datafusion_common::ScalarValue;
-use datafusion_expr::{self as df, WindowFrameUnits, WindowFunctionDefinition, expr::NullTreatment};
+use datafusion_expr::{self as df, WindowFunctionDefinition, expr::NullTreatment};
 
 use super::{Lowered, Lowering, Result, Site, aggregate::unaliased};
 use crate::{
@@ -43,7 +43,7 @@ impl Lowering<'_> {
         // Earlier windows' results come last among the tie breakers, so equal rows keep one order in all windows.
         let (mut rel, mut deciding) = (site.rel, input.scope.columns.clone());
         for (mut window, added) in windows {
-            if window.calls.iter().any(tells_peers_apart) {
+            if window.calls.iter().any(WindowCall::tells_peers_apart) {
                 window.tie_breakers = tie_breakers(&window, &deciding);
             }
             deciding.extend(added.iter().cloned());
@@ -112,19 +112,6 @@ fn window_function(
         }
         _ => return Err(Problem::unsupported(&format!("`{name}` with {} argument(s)", arguments.len()))),
     })
-}
-
-fn tells_peers_apart(call: &WindowCall) -> bool {
-    use WindowFunction::*;
-    let frame = &call.frame;
-    match call.function {
-        Rank | DenseRank | PercentRank | CumeDist => false,
-        RowNumber | Ntile(_) | Shift { .. } | NthValue { .. } => true,
-        Aggregate(_) => {
-            frame.units == WindowFrameUnits::Rows
-                && !(frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded())
-        }
-    }
 }
 
 /// The columns in which peers can differ.
