@@ -272,6 +272,19 @@ pub enum WindowFunction {
         ignores_nulls: bool,
     },
     Aggregate(AggregateCall),
+    /// For a band of a partition: a `sum` or an `avg`, not of floats, as if each frame had `count` more values, which
+    /// add up to `sum`. Neither is NULL.
+    Continued {
+        call: AggregateCall,
+        sum: Expr,
+        count: Expr,
+    },
+    /// For a band of a partition: an aggregate, for which a frame is empty unless it has so many rows. So one that
+    /// the band cuts short cannot overflow.
+    OfFullFrames {
+        call: AggregateCall,
+        rows: u64,
+    },
 }
 
 /// A stretch of the rows in a given order.

@@ -170,18 +170,21 @@ impl WindowCall {
         match self.function {
             Rank | DenseRank | PercentRank | CumeDist => false,
             RowNumber | Ntile(_) | Shift { .. } | NthValue { .. } => true,
-            Aggregate(_) => self.frame.units == WindowFrameUnits::Rows && !is_whole,
+            Aggregate(_) | Continued { .. } | OfFullFrames { .. } => {
+                self.frame.units == WindowFrameUnits::Rows && !is_whole
+            }
         }
     }
 }
 
 impl WindowFunction {
     /// The expressions that it evaluates.
-    pub(crate) fn arguments(&self) -> Vec<&Expr> {
+    pub fn arguments(&self) -> Vec<&Expr> {
         match self {
             Self::Shift { value, default, .. } => vec![value, default],
             Self::NthValue { value, .. } => vec![value],
-            Self::Aggregate(call) => call.argument.iter().collect(),
+            Self::Aggregate(call) | Self::OfFullFrames { call, .. } => call.argument.iter().collect(),
+            Self::Continued { call, sum, count } => call.argument.iter().chain([sum, count]).collect(),
             Self::RowNumber | Self::Rank | Self::DenseRank | Self::PercentRank | Self::CumeDist | Self::Ntile(_) => {
                 vec![]
             }
@@ -193,7 +196,8 @@ impl WindowFunction {
         match self {
             Self::Shift { value, default, .. } => vec![value, default],
             Self::NthValue { value, .. } => vec![value],
-            Self::Aggregate(call) => call.argument.iter_mut().collect(),
+            Self::Aggregate(call) | Self::OfFullFrames { call, .. } => call.argument.iter_mut().collect(),
+            Self::Continued { call, sum, count } => call.argument.iter_mut().chain([sum, count]).collect(),
             Self::RowNumber | Self::Rank | Self::DenseRank | Self::PercentRank | Self::CumeDist | Self::Ntile(_) => {
                 vec![]
             }

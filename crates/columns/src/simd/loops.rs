@@ -12,7 +12,7 @@ pub fn map<A: Copy, R>(values: &[A], f: impl Fn(A) -> R) -> Vec<R> {
 
 /// Appends `f` of each value.
 #[inline(always)]
-pub(crate) fn extend<A: Copy, R>(out: &mut Vec<R>, values: &[A], f: impl Fn(A) -> R) {
+pub fn extend<A: Copy, R>(out: &mut Vec<R>, values: &[A], f: impl Fn(A) -> R) {
     out.reserve(values.len());
     let slots = &mut out.spare_capacity_mut()[..values.len()];
     vectorised(
@@ -31,7 +31,7 @@ pub(crate) fn extend<A: Copy, R>(out: &mut Vec<R>, values: &[A], f: impl Fn(A) -
 
 /// `f` of each row's pair.
 #[inline(always)]
-pub(crate) fn zip<A: Copy, R: Copy>(left: Side<A>, right: Side<A>, rows: usize, f: impl Fn(A, A) -> R) -> Vec<R> {
+pub fn zip<A: Copy, R: Copy>(left: Side<A>, right: Side<A>, rows: usize, f: impl Fn(A, A) -> R) -> Vec<R> {
     let (left, right) = match (left, right) {
         (Side::Constant(a), Side::Constant(b)) => return vec![f(a, b); rows],
         (Side::Constant(a), Side::Slots(right)) => return map(right, move |b| f(a, b)),

@@ -12,8 +12,7 @@ use std::sync::LazyLock;
 pub(crate) use bitwise::{and, not, or};
 pub(crate) use compress::{compress, compress_bits};
 pub(crate) use lookup::{lookup_bytes, lookup_wide, lookup_words};
-pub use loops::map;
-pub(crate) use loops::{extend, zip};
+pub use loops::{extend, map, zip};
 pub use masks::{Side, bits, blend, zip_bits};
 pub(crate) use masks::{Words, add_where, count_set, set_positions};
 

@@ -58,8 +58,8 @@ impl Digits {
         let span = ordinals.max().abs_diff(ordinals.min());
         let (flip, first) = if direction.descending { (-1, !ordinals.max()) } else { (0, ordinals.min()) };
         let first = first.wrapping_sub((has_nulls && direction.nulls_first).into());
-        let digit = |ordinal: i64| (ordinal ^ flip).wrapping_sub(first) as u64;
-        let mut values: Vec<u64> = with_ints!(ordinals, |slots| slots.iter().map(|slot| digit(slot.wide())).collect());
+        let digit = move |ordinal: i64| (ordinal ^ flip).wrapping_sub(first) as u64;
+        let mut values: Vec<u64> = with_ints!(ordinals, |slots| simd::map(slots, move |slot| digit(slot.wide())));
         if let Some(nulls) = column.nulls() {
             let null = if direction.nulls_first { 0 } else { span + 1 };
             (!nulls.inner()).set_indices().for_each(|row| values[row] = null);

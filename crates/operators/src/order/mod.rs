@@ -3,6 +3,8 @@
 
 mod buckets;
 mod digits;
+mod packing;
+mod presorted;
 mod radix;
 
 use std::ops::Range;
@@ -10,6 +12,8 @@ use std::ops::Range;
 use baton_columns::{Column, Kernels, Selection, is_stored_as_ints};
 pub(crate) use buckets::Buckets;
 pub(crate) use digits::{Digits, Direction, bools_as_ints, fixed_ordinals};
+use packing::Packing;
+pub(crate) use presorted::Presorted;
 
 use crate::{Result, canonical::has_floats};
 
@@ -56,7 +60,8 @@ impl Order {
         while let Some(longest) = self.ties.iter().map(|tie| tie.places.len()).max()
             && let Some((column, direction)) = keys.next()
         {
-            let tied: Vec<u32> = self.ties.iter().flat_map(|tie| &self.rows[tie.places.clone()]).copied().collect();
+            let mut tied = Vec::with_capacity(self.ties.iter().map(|tie| tie.places.len()).sum());
+            self.ties.iter().for_each(|tie| tied.extend_from_slice(&self.rows[tie.places.clone()]));
             let selection = Selection::new(tied.clone());
             let place_bits = longest.next_power_of_two().ilog2();
             let mut digits = Digits::new(&column.take(&selection), direction, self.kernels)?;
@@ -74,7 +79,7 @@ impl Order {
                 keys.next();
             }
             if digits.bits > 0 {
-                self.sort_ties(&tied, &digits, place_bits);
+                self.sort_ties(&tied, &digits);
             }
         }
         Ok(())
@@ -87,75 +92,22 @@ impl Order {
     }
 
     /// `tied` and `digits` list the rows of all ties, end to end.
-    fn sort_ties(&mut self, tied: &[u32], digits: &Digits, place_bits: u32) {
-        let (mut words, mut offset) = (Vec::new(), 0);
-        let dropped_bits = (digits.bits + place_bits).saturating_sub(u64::BITS);
-        let packing =
-            Packing { value_bits: digits.bits - dropped_bits, place_bits, dropped_bits, kernels: self.kernels };
+    fn sort_ties(&mut self, tied: &[u32], digits: &Digits) {
+        let (mut words, mut spare, mut offset) = (Vec::new(), Vec::new(), 0);
         for Tie { places, wanted } in std::mem::take(&mut self.ties) {
             let own = offset..offset + places.len();
             offset = own.end;
             let (rows, values) = (&tied[own.clone()], &digits.values[own]);
-            let sorted = packing.sort(values, wanted, &mut words);
+            let packing = Packing::of(values, digits.bits, self.kernels);
+            let sorted = packing.sort(values, wanted, &mut words, &mut spare);
             for (row, &word) in self.rows[places.clone()].iter_mut().zip(&words) {
                 *row = rows[packing.place(word)];
             }
-            let mut start = 0;
-            for run in words[..sorted].chunk_by(|&a, &b| packing.is_tie(a, b, values)) {
-                if run.len() > 1 && start < wanted {
-                    let first = places.start + start;
-                    self.ties.push(Tie { places: first..first + run.len(), wanted: wanted - start });
+            packing.find_ties(&words[..sorted], values, |Range { start, end }| {
+                if start < wanted {
+                    self.ties.push(Tie { places: places.start + start..places.start + end, wanted: wanted - start });
                 }
-                start += run.len();
-            }
+            });
         }
-    }
-}
-
-/// A value and its place share one word, because plain integers sort fastest. The value may lose its lowest bits.
-#[derive(Clone, Copy)]
-struct Packing {
-    value_bits: u32,
-    place_bits: u32,
-    dropped_bits: u32,
-    kernels: Kernels,
-}
-
-impl Packing {
-    fn place(self, word: u64) -> usize {
-        (word & ((1 << self.place_bits) - 1)) as usize
-    }
-
-    fn is_tie(self, a: u64, b: u64, values: &[u64]) -> bool {
-        (a ^ b) >> self.place_bits == 0 && (self.dropped_bits == 0 || values[self.place(a)] == values[self.place(b)])
-    }
-
-    /// Fills `words`, and returns how many of them are sorted: the least `wanted`, and any that tie with those.
-    fn sort(self, values: &[u64], wanted: usize, words: &mut Vec<u64>) -> usize {
-        words.clear();
-        words
-            .extend(values.iter().zip(0..).map(|(value, place)| value >> self.dropped_bits << self.place_bits | place));
-        let mut sorted = words.len();
-        if wanted < words.len() / 2 {
-            let last = *words.select_nth_unstable(wanted - 1).1 >> self.place_bits;
-            sorted = wanted;
-            for at in wanted..words.len() {
-                if words[at] >> self.place_bits == last {
-                    words.swap(at, sorted);
-                    sorted += 1;
-                }
-            }
-        }
-        if sorted == words.len() && self.kernels == Kernels::Fast && radix::pays(sorted, self.value_bits) {
-            radix::sort(words, self.place_bits, self.value_bits);
-        } else {
-            words[..sorted].sort_unstable();
-        }
-        if self.dropped_bits > 0 {
-            for run in words[..sorted].chunk_by_mut(|a, b| (a ^ b) >> self.place_bits == 0) {
-                run.sort_unstable_by_key(|&word| values[self.place(word)]);
-            }
-        }
-        sorted
     }
 }

@@ -7,12 +7,12 @@ use arrow::{
     compute::{SortOptions, cast, kernels::numeric},
     datatypes::{DataType, Decimal256Type, Float64Type, Int64Type, i256},
 };
-use baton_columns::{Column, Kernels};
+use baton_columns::{Column, Kernels, simd};
 use baton_plan::EvalError;
 use datafusion_common::ScalarValue;
 use datafusion_expr::{WindowFrame, WindowFrameBound, WindowFrameUnits};
 
-use super::layout::Layout;
+use super::layout::{Layout, look_up, zip};
 use crate::canonical::canonical;
 
 /// The one `ORDER BY` value that a `RANGE` frame with an offset measures, in the window's order.
@@ -29,14 +29,27 @@ pub(super) fn measures_values(frame: &WindowFrame) -> bool {
 }
 
 /// The frame of each row. It may be empty, but it never ends before it starts.
-pub(super) fn frames(
-    frame: &WindowFrame,
-    layout: &Layout,
-    key: Option<&RangeKey>,
-) -> Result<Vec<Range<u32>>, EvalError> {
-    let starts = edges(frame.units, &frame.start_bound, Side::Start, layout, key)?;
-    let ends = edges(frame.units, &frame.end_bound, Side::End, layout, key)?;
-    Ok(starts.into_iter().zip(ends).map(|(start, end)| start..end.max(start)).collect())
+pub(super) struct Frames {
+    pub starts: Vec<u32>,
+    pub ends: Vec<u32>,
+}
+
+impl Frames {
+    pub fn new(frame: &WindowFrame, layout: &Layout, key: Option<&RangeKey>) -> Result<Self, EvalError> {
+        let starts = edges(frame.units, &frame.start_bound, Side::Start, layout, key)?;
+        let ends = edges(frame.units, &frame.end_bound, Side::End, layout, key)?;
+        Ok(Self { ends: zip(&ends, &starts, u32::max), starts })
+    }
+
+    /// Empties each frame that does not have so many rows.
+    pub fn only_of(self, rows: u64) -> Self {
+        let ends = zip(&self.starts, &self.ends, |start, end| if u64::from(end - start) == rows { end } else { start });
+        Self { ends, ..self }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Range<u32>> {
+        self.starts.iter().zip(&self.ends).map(|(&start, &end)| start..end)
+    }
 }
 
 /// A start is the first row inside the frame, and an end the first one past it.
@@ -59,7 +72,7 @@ fn edges(
         WindowFrameBound::Following(offset) => (offset, true),
     };
     if offset.is_null() {
-        return Ok(layout.map(|place| if is_ahead { place.partition.end } else { place.partition.start }));
+        return Ok(if is_ahead { layout.partitions.ends() } else { layout.partitions.starts() }.to_vec());
     }
     if units == WindowFrameUnits::Range {
         let key = key.ok_or_else(|| EvalError::Invalid("RANGE with an offset needs one ORDER BY column".into()))?;
@@ -72,12 +85,17 @@ fn edges(
 
 /// The edge that is `steps` rows, or groups of peers, from each row.
 fn counted(units: WindowFrameUnits, steps: i64, side: Side, layout: &Layout) -> Vec<u32> {
-    let step = |from: u32, within: &Range<u32>| {
-        (i64::from(from) + steps + side as i64).clamp(within.start.into(), within.end.into()) as u32
+    let step = |from: &[u32], least: &[u32], most: &[u32]| match steps + side as i64 {
+        0 => from.to_vec(),
+        steps @ ..0 => zip(from, least, move |from, least| (i64::from(from) + steps).max(least.into()) as u32),
+        steps => zip(from, most, move |from, most| (i64::from(from) + steps).min(most.into()) as u32),
     };
-    match units {
-        WindowFrameUnits::Rows => layout.map(|place| step(place.row, &place.partition)),
-        _ => layout.map(|place| layout.group_start(step(place.group, &place.groups))),
+    match (units, steps, side) {
+        (WindowFrameUnits::Rows, 0, Side::End) => simd::map(&layout.rows, |row| row + 1),
+        (WindowFrameUnits::Rows, ..) => step(&layout.rows, layout.partitions.starts(), layout.partitions.ends()),
+        (_, 0, Side::Start) => layout.peers.starts().to_vec(),
+        (_, 0, Side::End) => layout.peers.ends().to_vec(),
+        _ => look_up(&layout.peers.bounds, &step(layout.peers.numbers(), &layout.first_groups(), &layout.end_groups())),
     }
 }
 
@@ -103,24 +121,25 @@ fn measured(
 /// `compare(other, row)` tells whether `other` is before, at or after the bound of `row`. Each search starts from the
 /// last edge, which it seldom is far from.
 fn search(layout: &Layout, side: Side, compare: impl Fn(usize, usize) -> Ordering) -> Vec<u32> {
-    let mut edge = 0;
-    layout.map(|place| {
-        let is_before = |other: u32| match compare(other as usize, place.row as usize) {
+    let (starts, ends) = (layout.partitions.starts(), layout.partitions.ends());
+    let (mut edges, mut edge) = (Vec::with_capacity(starts.len()), 0);
+    for peers in layout.peers.bounds.windows(2) {
+        let row = peers[0] as usize;
+        let is_before = |other: u32| match compare(other as usize, row) {
             Ordering::Equal => side == Side::End,
             order => order.is_lt(),
         };
-        if place.row == place.peers.start {
-            edge = place.partition.start.max(edge);
-            while edge < place.partition.end && is_before(edge) {
-                edge += 1;
-            }
-            // Adding months to a time can overtake an earlier one, at the end of a month.
-            while edge > place.partition.start && !is_before(edge - 1) {
-                edge -= 1;
-            }
+        edge = starts[row].max(edge);
+        while edge < ends[row] && is_before(edge) {
+            edge += 1;
         }
-        edge
-    })
+        // Adding months to a time can overtake an earlier one, at the end of a month.
+        while edge > starts[row] && !is_before(edge - 1) {
+            edge -= 1;
+        }
+        edges.resize(peers[1] as usize, edge);
+    }
+    edges
 }
 
 /// For an integer key, numbers that ascend along the order, with the NULLs beyond any offset; and the offset.

@@ -1,55 +1,110 @@
 //! Where the partitions, and the groups of peers, lie among a window's sorted rows.
+//!
+//! It is told row by row, so that each function is a flat loop in vector instructions. A loop for each partition would
+//! mispredict its end, which costs more than the work on ten rows.
 
-use std::ops::Range;
+use std::cell::OnceCell;
 
-/// Both lists hold the first row of each stretch, and then the number of rows.
+use baton_columns::simd::{self, Side};
+
+/// Stretches of at least this many rows on average are filled one by one.
+const LONG_ROWS: usize = 32;
+
 pub(super) struct Layout {
-    pub partition_starts: Vec<u32>,
-    pub group_starts: Vec<u32>,
+    /// Each row's own number.
+    pub rows: Vec<u32>,
+    pub partitions: Stretches,
+    pub peers: Stretches,
 }
 
-/// Where one row is.
-pub(super) struct Place {
-    pub row: u32,
-    /// The rows of its partition.
-    pub partition: Range<u32>,
-    /// The rows that are its peers.
-    pub peers: Range<u32>,
-    /// The number of its group of peers.
-    pub group: u32,
-    /// The numbers of its partition's groups.
-    pub groups: Range<u32>,
+/// A cut of all rows into stretches.
+pub(super) struct Stretches {
+    /// The first row of each, and then the number of rows.
+    pub bounds: Vec<u32>,
+    numbers: OnceCell<Vec<u32>>,
+    starts: OnceCell<Vec<u32>>,
+    ends: OnceCell<Vec<u32>>,
 }
 
 impl Layout {
-    pub fn rows(&self) -> usize {
-        self.group_starts.last().map_or(0, |&rows| rows as usize)
+    /// Both lists are [`Stretches::bounds`].
+    pub fn new(partitions: Vec<u32>, peers: Vec<u32>) -> Self {
+        let (partitions, peers) = (Stretches::new(partitions), Stretches::new(peers));
+        Self { rows: (0..partitions.rows() as u32).collect(), partitions, peers }
     }
 
-    pub fn group_start(&self, group: u32) -> u32 {
-        self.group_starts[group as usize]
+    /// For each row, the number of its partition's first group of peers.
+    pub fn first_groups(&self) -> Vec<u32> {
+        look_up(self.peers.numbers(), self.partitions.starts())
     }
 
-    /// One result for each row, in order.
-    #[inline]
-    pub fn map<T>(&self, mut result: impl FnMut(&Place) -> T) -> Vec<T> {
-        let mut results = Vec::with_capacity(self.rows());
-        let mut groups = 0..0;
-        for partition in self.partition_starts.windows(2) {
-            groups.start = groups.end;
-            while self.group_start(groups.end) < partition[1] {
-                groups.end += 1;
+    /// For each row, the number after that of its partition's last group of peers.
+    pub fn end_groups(&self) -> Vec<u32> {
+        let numbers = self.peers.numbers();
+        simd::map(self.partitions.ends(), |end| numbers[end as usize - 1] + 1)
+    }
+}
+
+impl Stretches {
+    fn new(bounds: Vec<u32>) -> Self {
+        Self { bounds, numbers: OnceCell::new(), starts: OnceCell::new(), ends: OnceCell::new() }
+    }
+
+    /// For each row, how many stretches come before its own.
+    pub fn numbers(&self) -> &[u32] {
+        self.numbers.get_or_init(|| {
+            let mut numbers = vec![0; self.rows()];
+            self.bounds[1..self.count()].iter().for_each(|&start| numbers[start as usize] = 1);
+            let mut number = 0;
+            for slot in &mut numbers {
+                number += *slot;
+                *slot = number;
             }
-            for group in groups.clone() {
-                let peers = self.group_start(group)..self.group_start(group + 1);
-                let partition = partition[0]..partition[1];
-                let mut place = Place { row: 0, partition, peers: peers.clone(), group, groups: groups.clone() };
-                for row in peers {
-                    place.row = row;
-                    results.push(result(&place));
-                }
-            }
+            numbers
+        })
+    }
+
+    /// For each row, the first of its stretch.
+    pub fn starts(&self) -> &[u32] {
+        self.starts.get_or_init(|| self.spread(&self.bounds[..self.count()]))
+    }
+
+    /// For each row, the first after its stretch.
+    pub fn ends(&self) -> &[u32] {
+        self.ends.get_or_init(|| self.spread(&self.bounds[1..]))
+    }
+
+    fn count(&self) -> usize {
+        self.bounds.len() - 1
+    }
+
+    fn rows(&self) -> usize {
+        self.bounds[self.count()] as usize
+    }
+
+    /// Gives each row the value of its stretch.
+    fn spread(&self, values: &[u32]) -> Vec<u32> {
+        if self.count() == self.rows() {
+            return values.to_vec();
         }
-        results
+        if self.count() * LONG_ROWS > self.rows() {
+            return look_up(values, self.numbers());
+        }
+        let mut spread = Vec::with_capacity(self.rows());
+        values.iter().zip(&self.bounds[1..]).for_each(|(&value, &end)| spread.resize(end as usize, value));
+        spread
     }
+}
+
+/// The values at these positions. The bound lets the compiler leave out the check of each.
+pub(super) fn look_up<T: Copy>(values: &[T], positions: &[u32]) -> Vec<T> {
+    let last = values.len().checked_sub(1).expect("there is a value to look up");
+    // SAFETY: the position is at most `last`.
+    simd::map(positions, move |at| unsafe { *values.get_unchecked((at as usize).min(last)) })
+}
+
+/// `f` of each row's pair.
+#[inline(always)]
+pub(super) fn zip<A: Copy, R: Copy>(left: &[A], right: &[A], f: impl Fn(A, A) -> R) -> Vec<R> {
+    simd::zip(Side::Slots(left), Side::Slots(right), left.len(), f)
 }

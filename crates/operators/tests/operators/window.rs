@@ -1,5 +1,5 @@
 use arrow::datatypes::DataType;
-use baton_plan::{Expr, Operator, Window, WindowCall, WindowFunction};
+use baton_plan::{AggregateCall, AggregateFunction, Expr, Operator, SortKey, Window, WindowCall, WindowFunction};
 use datafusion_common::ScalarValue;
 use datafusion_expr::{WindowFrame, WindowFrameBound as Bound, WindowFrameUnits as Units};
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
@@ -125,6 +125,9 @@ impl<'a> Partition<'a> {
                 pick(&frame(), at, value).unwrap_or(null(&call.data_type))
             }
             WindowFunction::Aggregate(call) => model::aggregate(call, &frame())?,
+            WindowFunction::Continued { .. } | WindowFunction::OfFullFrames { .. } => {
+                unreachable!("only bands have these")
+            }
         })
     }
 }
@@ -159,6 +162,33 @@ fn any_function_over_any_frame() {
             None => assert!(got.unwrap_err().to_string().contains("overflow")),
         }
     });
+}
+
+#[test]
+fn over_a_whole_partition_only_a_call_that_picks_a_row_tells_peers_apart() {
+    let table = Table::of_ints([[1, 30], [1, 10], [2, 5], [2, 7]]);
+    let unbounded = ScalarValue::UInt64(None);
+    let frame = WindowFrame::new_bounds(Units::Rows, Bound::Preceding(unbounded.clone()), Bound::Following(unbounded));
+    let pick = |position| WindowFunction::NthValue { value: table.column(1), position, ignores_nulls: false };
+    let (argument, data_type) = (Some(table.column(1)), DataType::Int64);
+    let sum = AggregateCall { function: AggregateFunction::Sum, argument, distinct: false, data_type };
+    for (function, tells, want) in
+        [(pick(1), true, 10), (pick(-1), true, 7), (WindowFunction::Aggregate(sum), false, 52)]
+    {
+        let call = WindowCall { function, frame: frame.clone(), data_type: DataType::Int64 };
+        assert_eq!(call.tells_peers_apart(), tells);
+        let window = Window {
+            partition_by: Vec::new(),
+            order_by: vec![SortKey { value: table.column(0), descending: false, nulls_first: false }],
+            pruned: None,
+            tie_breakers: Vec::from_iter(tells.then_some(1)),
+            calls: vec![call],
+        };
+        for_seeds(10, |random| {
+            let rows = Chain::new(vec![Operator::Window(window.clone())]).agreed_rows(random, &table).unwrap();
+            assert!(rows.iter().all(|row| row[2] == ScalarValue::Int64(Some(want))));
+        });
+    }
 }
 
 #[test]

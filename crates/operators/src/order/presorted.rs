@@ -1,0 +1,99 @@
+//! Rows that are often in order already, as those of a clustered table are.
+//!
+//! To compare each row with its neighbour costs a hundredth of a sort, and finds the ties too.
+
+use arrow::buffer::BooleanBuffer;
+use baton_columns::{
+    Column, Kernels, Selection,
+    simd::{self, Side},
+    with_ints,
+};
+
+use super::{Buckets, Direction, Order, fixed_ordinals};
+use crate::{Result, canonical::has_floats, keys::Id};
+
+/// An [`Order`] of all rows, which is not made until some row is found out of its place.
+pub(crate) enum Presorted {
+    /// For each row but the last, whether the next ties with it.
+    InPlace(BooleanBuffer),
+    Moved(Order),
+}
+
+impl Presorted {
+    /// At least one row, sorted by `ids`, which are all less than `count`.
+    pub fn by_ids(ids: &[Id], count: usize, kernels: Kernels) -> Self {
+        if kernels == Kernels::Fast && !neighbours(ids, |a, b| a > b).has_true() {
+            return Self::InPlace(neighbours(ids, |a, b| a == b));
+        }
+        Self::Moved(Order::new(&Buckets::new(ids, count), usize::MAX, kernels))
+    }
+
+    /// See [`Order::refine`].
+    pub fn refine(&mut self, keys: impl IntoIterator<Item = (Column, Direction)>) -> Result<()> {
+        let mut keys = keys.into_iter().peekable();
+        while let Self::InPlace(ties) = self
+            && ties.has_true()
+            && let Some((column, direction)) = keys.peek()
+        {
+            if let Some(fewer) = ties_if_sorted(ties, column, *direction) {
+                *ties = fewer;
+                keys.next();
+            } else {
+                let rows = ties.len() + 1;
+                let buckets = Buckets { starts: self.starts(), ..Buckets::single(rows) };
+                *self = Self::Moved(Order::new(&buckets, usize::MAX, Kernels::Fast));
+            }
+        }
+        if let Self::Moved(order) = self { order.refine(keys) } else { Ok(()) }
+    }
+
+    /// See [`Order::split_zeros`].
+    pub fn split_zeros<'a>(&mut self, columns: impl IntoIterator<Item = &'a Column>) -> Result<()> {
+        let floats = columns.into_iter().filter(|column| has_floats(column.data_type()));
+        self.refine(floats.map(|column| (column.clone(), Direction::BY_BITS)))
+    }
+
+    pub fn has_ties(&self) -> bool {
+        match self {
+            Self::InPlace(ties) => ties.has_true(),
+            Self::Moved(order) => order.has_ties(),
+        }
+    }
+
+    /// The places whose row does not tie with the one before, and then the number of rows.
+    pub fn starts(&self) -> Vec<u32> {
+        let ends = match self {
+            Self::InPlace(ties) => !ties,
+            Self::Moved(order) => simd::bits(&order.is_tied()[1..], |is_tied| !is_tied),
+        };
+        let mut starts = Vec::with_capacity(ends.count_set_bits() + 2);
+        starts.push(0);
+        with_ints!(Selection::from_mask(&ends).positions(), |ends| {
+            simd::extend(&mut starts, ends, |end| baton_columns::Int::wide(end) as u32 + 1)
+        });
+        starts.push(ends.len() as u32 + 1);
+        starts
+    }
+
+    /// The rows in order, unless they are so already.
+    pub fn into_selection(self) -> Option<Selection> {
+        let Self::Moved(order) = self else { return None };
+        Some(order.into_rows()).filter(|rows| !rows.is_sorted()).map(Selection::new)
+    }
+}
+
+/// The ties that `column` leaves, if it has every tie in the right order.
+fn ties_if_sorted(ties: &BooleanBuffer, column: &Column, direction: Direction) -> Option<BooleanBuffer> {
+    let ordinals = fixed_ordinals(column, direction).filter(|_| column.nulls().is_none())?;
+    with_ints!(ordinals, |slots| {
+        let misplaced =
+            if direction.descending { neighbours(slots, |a, b| a < b) } else { neighbours(slots, |a, b| a > b) };
+        (!(ties & &misplaced).has_true()).then(|| ties & &neighbours(slots, |a, b| a == b))
+    })
+}
+
+/// `test` of each value but the last, and the next.
+pub(super) fn neighbours<T: Copy>(values: &[T], test: impl Fn(T, T) -> bool) -> BooleanBuffer {
+    let pairs = values.len() - 1;
+    simd::zip_bits(Side::Slots(&values[..pairs]), Side::Slots(&values[1..]), pairs, test)
+}
