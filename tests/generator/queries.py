@@ -99,6 +99,9 @@ class Queries:
                 "ntile(7)",
                 "floor(percent_rank() {} * 1024)",
                 "floor(cume_dist() {} * 1024)",
+                "CASE WHEN percent_rank() {} > 0.7 THEN 9 ELSE 0 END",
+                "floor(cume_dist() {} * 5)",
+                f"max({value})",
                 f"lag({value})",
                 f"lead({value}, 2)",
                 f"sum({value})",
@@ -106,7 +109,7 @@ class Queries:
             ]
         )
         frame = ""
-        if function.startswith(("sum", "count")):
+        if function.startswith(("sum", "count", "max")):
             frame = self.random.choice(["", " ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING", " ROWS UNBOUNDED PRECEDING"])
         partition = self.random.choice(["", *(f"PARTITION BY {name} " for name in table.columns)])
         keep = self.random.choice(["", "", " WHERE w <= 3"])

@@ -37,6 +37,7 @@ pub use expr::*;
 pub use gauge::{Count, Gauge, Site};
 pub use graph::*;
 pub use revision::{Improvement, Replanning, Revision, review};
+pub use rewrite::{BAND_FUNCTION, band};
 pub use stage::*;
 
 /// Plans a workflow. The same arguments give the same plan, in any process.
@@ -57,7 +58,7 @@ pub fn revised_plan(graph: Arc<Graph>, sizing: Sizing, revision: Revision) -> Pl
 
 /// Makes the rewrites that go by sizes.
 fn settle(guessed: analysis::Facts, sizing: Sizing, counts: &revision::Counts) -> analysis::Facts {
-    rewrite::rank_in_bands(guessed.counted(counts), sizing.strategy).counted(counts)
+    rewrite::cut_into_bands(guessed.counted(counts), sizing).counted(counts)
 }
 
 /// About the most memory that one of the workflow's operators needs, in all its shards together.

@@ -1,10 +1,11 @@
 //! Arithmetic and functions of `Float64`.
 
+use arrow::datatypes::DataType;
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
 use super::{both_valid, operand::Operand};
-use crate::{Column, Int, column::constant_int, plain, simd, with_ints};
+use crate::{Column, Int, Ints, column::constant_int, plain, simd, with_ints};
 
 pub(super) fn binary(operator: Operator, left: &Column, right: &Column) -> Option<Column> {
     match operator {
@@ -28,6 +29,12 @@ pub(super) fn from_ints(column: &Column) -> Option<Column> {
     let ints = column.data_type().is_integer().then(|| column.ints())??;
     let floats = with_ints!(ints, |slots| simd::map(slots, |slot| slot.wide() as f64));
     Some(Column::from_floats(floats, column.nulls().cloned()))
+}
+
+pub(super) fn band(column: &Column, unit: &Column, bits: &Column) -> Option<Column> {
+    let (unit, bits) = (f64::try_from(unit.as_constant()?.clone()).ok()?, constant_int(bits.as_constant()?)? as i32);
+    let bands = Ints::new(simd::map(column.floats()?, move |value| baton_plan::band(value, unit, bits)));
+    Some(Column::from_ints(DataType::Int32, bands.narrowed(), column.nulls().cloned()))
 }
 
 #[expect(clippy::redundant_closure, reason = "only a closure can be marked to be inlined into the vectorised loop")]

@@ -21,6 +21,7 @@ use arrow::{
     buffer::{BooleanBuffer, NullBuffer},
     datatypes::DataType,
 };
+use baton_plan::BAND_FUNCTION;
 pub(crate) use choose::{choose, logic};
 pub(crate) use combinations::Combinations;
 use datafusion_expr::Operator;
@@ -77,6 +78,9 @@ fn by_rows(call: &Call, arguments: &[Column]) -> Option<Column> {
         (Function::Scalar(function), [first, others @ ..]) if matches!(function.name(), "least" | "greatest") => others
             .iter()
             .try_fold(first.clone(), |best, next| extreme(function.name() == "least", &best, next, data_type)),
+        (Function::Scalar(function), [x, unit, bits]) if function.name() == BAND_FUNCTION => {
+            floats::band(x, unit, bits)
+        }
         (Function::Scalar(function), _) if is_float => floats::function(function.name(), arguments),
         (Function::Scalar(function), [x]) if function.name() == "abs" => arithmetic::abs(x, data_type),
         _ => None,

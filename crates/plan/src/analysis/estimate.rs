@@ -137,7 +137,7 @@ fn make_key_unique(graph: &Graph, node: NodeId, rows: f64, distinct: &mut [f64])
 
 fn has_condition(scoped: &Scoped, node: NodeId) -> bool {
     let condition = match &scoped.graph.nodes[node].relation {
-        Relation::Filter(_, condition) => Some(condition),
+        Relation::Filter(_, condition) if condition.known_share().is_none() => Some(condition),
         Relation::Join(_, _, join) => join.condition.as_ref(),
         _ => None,
     };
@@ -198,6 +198,7 @@ fn rows(scoped: &Scoped, node: NodeId, all: &[Estimate], limit: Option<Limit>, o
         Relation::Carried(carried) => carried_rows(graph, *carried, all),
         Relation::Values(rows) => rows.len() as f64,
         Relation::Project(input, _) => all[*input].rows,
+        Relation::Filter(input, condition) if let Some(share) = condition.known_share() => all[*input].rows * share,
         // A gate lets all rows pass, or none.
         Relation::Filter(input, condition) if columns_of([condition]).is_empty() => all[*input].rows,
         Relation::Filter(input, _) => all[*input].rows * selectivity(all[*input].is_grouped),

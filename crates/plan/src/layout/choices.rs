@@ -199,14 +199,16 @@ impl Chooser<'_> {
             Choice::new(Method::moving(vec![how]), spread, cost)
         };
         // Bands are there to part the rows of a hot key, which sharding by less than all of the key would undo.
-        let is_band = |key: &Expr| {
-            key.as_column()
-                .is_some_and(|at| self.facts.graph().makers(input, at).iter().any(|(_, made)| made.bands().is_some()))
-        };
-        if partition_by.iter().any(is_band) && !from.is_one_lane() {
-            return vec![choice(Move::Hash(partition_by.to_vec()))];
+        if partition_by.iter().any(|key| self.is_band(input, key)) && !from.is_one_lane() {
+            let is_parted = from.is_hashed_by(partition_by);
+            return vec![choice(if is_parted { Move::Stay } else { Move::Hash(partition_by.to_vec()) })];
         }
         self.gatherings(input, partition_by).into_iter().map(choice).collect()
+    }
+
+    fn is_band(&self, node: NodeId, key: &Expr) -> bool {
+        let makers = key.as_column().map(|at| self.facts.graph().makers(node, at)).unwrap_or_default();
+        key.bands().is_some() || makers.first().is_some_and(|(input, made)| self.is_band(*input, made))
     }
 
     fn union(&self, inputs: &[NodeId]) -> Vec<Choice> {

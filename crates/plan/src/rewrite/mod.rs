@@ -3,7 +3,8 @@
 //! None may add an error: an expression that can fail never sees a row that it would not have seen. None looks at the
 //! number of workers, so whether a run fails does not depend on it.
 
-mod band;
+mod bands;
+mod builder;
 mod cheap_tests;
 mod constant_keys;
 mod descent;
@@ -16,14 +17,14 @@ mod merge;
 mod names;
 mod partition_totals;
 mod pushdown;
-mod ranks;
 mod rule_columns;
 mod scopes;
 mod thresholds;
 mod tie_breakers;
 mod unions;
 
-pub(crate) use ranks::rank_in_bands;
+pub(crate) use bands::cut_into_bands;
+pub use bands::{BAND_FUNCTION, band};
 pub(crate) use scopes::Scoped;
 
 use crate::{Graph, Node, NodeId};

@@ -94,6 +94,34 @@ fn a_large_partition_is_ranked_in_bands() {
 }
 
 #[test]
+fn a_hot_key_is_split_for_running_sums_neighbours_and_dense_ranks() {
+    let has_bands = |call: &str, frame: &str| {
+        let over = format!("OVER (PARTITION BY confirmed_fraud ORDER BY amount_cents + $iteration {frame})");
+        with_steps(&[&format!("out: SELECT {call} {over} AS x FROM claims")]).to_string().contains("band(")
+    };
+    for call in ["sum(day)", "avg(day)", "max(day)", "lag(day)", "lead(day, 3)", "dense_rank()"] {
+        assert!(has_bands(call, ""), "{call}");
+    }
+    assert!(has_bands("sum(day / 7.0)", "ROWS 5 PRECEDING"));
+    assert!(!has_bands("sum(day / 7.0)", ""));
+}
+
+#[test]
+fn a_band_is_settled_only_if_no_reader_needs_the_very_place() {
+    let settles = |out: &str| {
+        let ranked = "ranked: SELECT region, percent_rank() OVER (ORDER BY amount_cents + $iteration) AS p FROM claims";
+        with_steps(&[ranked, &format!("out: SELECT {out}")]).to_string().contains("is_open")
+    };
+    assert!(settles("p > 0.99 AS x FROM ranked"));
+    assert!(settles("p FROM ranked WHERE 100 * p > 99"));
+    assert!(settles("p FROM ranked JOIN bar USING (region) WHERE p > cutoff / 10.0"));
+    assert!(settles("floor(p * 10) AS x, count(*) AS n FROM ranked GROUP BY 1"));
+    assert!(!settles("p FROM ranked"));
+    assert!(!settles("p FROM ranked WHERE p > 0.99 OR region = 1"));
+    assert!(!settles("p > region / 64.0 AS x FROM ranked"));
+}
+
+#[test]
 fn only_the_columns_that_rules_mention_are_read_until_a_rule_proves_that_wrong() {
     let graph = compile(
         "name: test\ninputs: {claims: claims/}\nloop: {iterations: 5}\nstate:\n  rules:\n    \

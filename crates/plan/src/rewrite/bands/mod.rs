@@ -1,0 +1,135 @@
+//! Spreads a window over a large partition across all shards.
+//!
+//! A window sorts each partition in one lane, so a hot key, or no `PARTITION BY` at all, leaves the others idle. Here a
+//! partition is cut into **bands** of its first `ORDER BY` value, and each band is sorted by itself. Peers are never
+//! parted. What a call needs from the other bands is little, and comes in one of the [`Way`]s.
+
+mod function;
+mod neighbours;
+mod places;
+mod running;
+mod settling;
+mod split;
+
+use datafusion_expr::{WindowFrameBound as Bound, WindowFrameUnits};
+pub use function::{BAND_FUNCTION, band};
+
+use self::{neighbours::Reach, settling::Settling};
+use super::{Scoped, builder::Builder, descent::descend, rebuild};
+use crate::{
+    AggregateCall, Expr, NodeId, Relation, Scope, Sizing, Strategy, Window, WindowCall, WindowFunction, analysis::Facts,
+};
+
+/// With fewer rows in all, or in the average partition, the counting costs more than it can save.
+const LEAST_ROWS: f64 = 200_000.0;
+const LEAST_PARTITION_ROWS: f64 = 16_000.0;
+/// A prepared table is sharded and sorted once, and bands are in each iteration. It takes so many lanes for that to be
+/// faster than one lane with a third of the rows.
+const LEAST_LANES_TO_SORT_AGAIN: usize = 32;
+/// A band that is settled costs nothing, so it pays to have finer ones.
+const SETTLING_BITS: i32 = 2;
+
+/// How a call's result is had from that within its band.
+enum Way {
+    /// From the row's place, to which the rows of the earlier bands are added.
+    Place,
+    /// `dense_rank`: the earlier bands' groups of peers are added, once they are sorted.
+    Dense,
+    /// An aggregate of all rows so far goes on from that of the earlier bands.
+    Running(AggregateCall),
+    /// It sees only a few rows, and is right but near the ends of its band.
+    Near(Reach),
+}
+
+/// How one window is to be cut.
+struct Banding {
+    /// How many leading bits make a band.
+    bits: i32,
+    /// The positions of the calls that any reader needs, and their ways.
+    ways: Vec<(usize, Way)>,
+    settling: Option<Settling>,
+}
+
+/// Cuts windows into bands wherever that is likely to pay; or, to test it, wherever it can be done.
+pub(crate) fn cut_into_bands(facts: Facts, sizing: Sizing) -> Facts {
+    let bandings: Vec<_> = (0..facts.graph().nodes.len()).map(|node| Banding::of(&facts, node, sizing)).collect();
+    if bandings.iter().all(Option::is_none) {
+        return facts;
+    }
+    let (mut scopes, mut names) = (Vec::new(), Vec::new());
+    let graph = rebuild(facts.scoped.graph, |graph, old, node| {
+        let new = match (&node.relation, &bandings[old]) {
+            (Relation::Window(input, window), Some(banding)) => {
+                split::split(Builder { graph, owner: &node }, *input, window, banding)
+            }
+            _ => graph.add(node),
+        };
+        scopes.resize(graph.nodes.len(), facts.scoped.scopes[old]);
+        names.extend((names.len()..graph.nodes.len()).map(|added| (facts.names[old].0, new - added)));
+        new
+    });
+    assert_eq!(scopes.len(), graph.nodes.len(), "every node is still read");
+    Facts { names, ..Facts::of(Scoped { graph, scopes }) }
+}
+
+impl Banding {
+    fn of(facts: &Facts, node: NodeId, sizing: Sizing) -> Option<Self> {
+        let Relation::Window(input, window) = &facts.graph().nodes[node].relation else { return None };
+        let first = &window.order_by.first()?.value.data_type;
+        if !function::has_bands(first) || facts.scoped.scopes[node] == Scope::Until {
+            return None;
+        }
+        let width = facts.graph().width(*input);
+        let needed = facts.needs.outputs[node].range(width..).map(|column| column - width);
+        let ways: Vec<_> = needed.map(|at| Some((at, Way::of(&window.calls[at])?))).collect::<Option<_>>()?;
+        let are_places = ways.iter().all(|(_, way)| matches!(way, Way::Place));
+        let settling = are_places.then(|| Settling::of(facts, node, window)).flatten();
+
+        let estimate = &facts.estimates[*input];
+        let partition_rows = estimate.rows / estimate.groups(&window.partition_by);
+        let is_large = estimate.rows >= LEAST_ROWS && partition_rows >= LEAST_PARTITION_ROWS;
+        let beats_prepared = settling.is_some()
+            || sizing.workers * sizing.threads >= LEAST_LANES_TO_SORT_AGAIN
+            || !has_prepared_order(facts, *input, window);
+        // Of a ranking that is cut short, few rows are sent at all.
+        let pays = is_large && beats_prepared && facts.limits[node].is_none();
+        let is_forced = match sizing.strategy {
+            Strategy::Cheapest => false,
+            Strategy::Shuffle => true,
+            Strategy::Random(seed) => seed % 2 == 1,
+        };
+        let bits = (partition_rows.log2() as i32 - 14).clamp(2, 10) + settling.as_ref().map_or(0, |_| SETTLING_BITS);
+        (!ways.is_empty() && (pays || is_forced)).then_some(Self { bits, ways, settling })
+    }
+}
+
+/// Whether the partitions, and the first value of the order, are columns of a prepared table that can be kept so.
+fn has_prepared_order(facts: &Facts, mut node: NodeId, window: &Window) -> bool {
+    if window.partition_by.is_empty() || window.order_by[0].descending {
+        return false;
+    }
+    let mut keys: Vec<Expr> = window.partition_by.iter().chain([&window.order_by[0].value]).cloned().collect();
+    while facts.scoped.handed_over(node).is_none() {
+        let Some(descent) = descend(facts.graph(), node, &keys, |_| false) else { return false };
+        (node, keys) = (descent.input, descent.exprs);
+    }
+    keys.iter().all(|key| key.as_column().is_some())
+}
+
+impl Way {
+    fn of(call: &WindowCall) -> Option<Self> {
+        use WindowFunction::*;
+        let frame = &call.frame;
+        let ends_here = frame.end_bound == Bound::CurrentRow
+            || (frame.units == WindowFrameUnits::Rows && neighbours::offset(&frame.end_bound) == Some(-1));
+        match &call.function {
+            RowNumber | Rank | PercentRank | CumeDist | Ntile(_) => Some(Self::Place),
+            DenseRank => Some(Self::Dense),
+            Aggregate(aggregate) if frame.start_bound.is_unbounded() && ends_here => {
+                let is_possible = running::can_go_on(aggregate) && aggregate.data_type == call.data_type;
+                is_possible.then(|| Self::Running(aggregate.clone()))
+            }
+            _ => Reach::of(call).map(Self::Near),
+        }
+    }
+}
