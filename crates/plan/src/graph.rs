@@ -279,11 +279,12 @@ pub enum WindowFunction {
         sum: Expr,
         count: Expr,
     },
-    /// For a band of a partition: an aggregate, for which a frame is empty unless it has so many rows. So one that
-    /// the band cuts short cannot overflow.
-    OfFullFrames {
+    /// For some of a partition's rows: an aggregate whose frame is empty where it has fewer than `least_rows`, or where
+    /// `condition` is not true. So a frame that lacks some of its rows cannot overflow.
+    Guarded {
         call: AggregateCall,
-        rows: u64,
+        least_rows: u32,
+        condition: Expr,
     },
 }
 

@@ -170,9 +170,7 @@ impl WindowCall {
         match self.function {
             Rank | DenseRank | PercentRank | CumeDist => false,
             RowNumber | Ntile(_) | Shift { .. } | NthValue { .. } => true,
-            Aggregate(_) | Continued { .. } | OfFullFrames { .. } => {
-                self.frame.units == WindowFrameUnits::Rows && !is_whole
-            }
+            Aggregate(_) | Continued { .. } | Guarded { .. } => self.frame.units == WindowFrameUnits::Rows && !is_whole,
         }
     }
 }
@@ -183,7 +181,8 @@ impl WindowFunction {
         match self {
             Self::Shift { value, default, .. } => vec![value, default],
             Self::NthValue { value, .. } => vec![value],
-            Self::Aggregate(call) | Self::OfFullFrames { call, .. } => call.argument.iter().collect(),
+            Self::Aggregate(call) => call.argument.iter().collect(),
+            Self::Guarded { call, condition, .. } => call.argument.iter().chain([condition]).collect(),
             Self::Continued { call, sum, count } => call.argument.iter().chain([sum, count]).collect(),
             Self::RowNumber | Self::Rank | Self::DenseRank | Self::PercentRank | Self::CumeDist | Self::Ntile(_) => {
                 vec![]
@@ -196,7 +195,8 @@ impl WindowFunction {
         match self {
             Self::Shift { value, default, .. } => vec![value, default],
             Self::NthValue { value, .. } => vec![value],
-            Self::Aggregate(call) | Self::OfFullFrames { call, .. } => call.argument.iter_mut().collect(),
+            Self::Aggregate(call) => call.argument.iter_mut().collect(),
+            Self::Guarded { call, condition, .. } => call.argument.iter_mut().chain([condition]).collect(),
             Self::Continued { call, sum, count } => call.argument.iter_mut().chain([sum, count]).collect(),
             Self::RowNumber | Self::Rank | Self::DenseRank | Self::PercentRank | Self::CumeDist | Self::Ntile(_) => {
                 vec![]

@@ -4,6 +4,7 @@ use std::{cmp::Ordering, ops::Range};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, make_comparator},
+    buffer::BooleanBuffer,
     compute::{SortOptions, cast, kernels::numeric},
     datatypes::{DataType, Decimal256Type, Float64Type, Int64Type, i256},
 };
@@ -41,10 +42,10 @@ impl Frames {
         Ok(Self { ends: zip(&ends, &starts, u32::max), starts })
     }
 
-    /// Empties each frame that does not have so many rows.
-    pub fn only_of(self, rows: u64) -> Self {
-        let ends = zip(&self.starts, &self.ends, |start, end| if u64::from(end - start) == rows { end } else { start });
-        Self { ends, ..self }
+    /// Empties each frame that has fewer rows, or is not wanted.
+    pub fn guarded(self, least_rows: u32, is_wanted: &BooleanBuffer) -> Self {
+        let ends = zip(&self.starts, &self.ends, |start, end| if end - start < least_rows { start } else { end });
+        Self { ends: simd::blend(is_wanted, simd::Side::Slots(&ends), simd::Side::Slots(&self.starts)), ..self }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Range<u32>> {

@@ -122,8 +122,10 @@ impl WindowSpec {
                 let earlier = Earlier { sums: &arguments[1], counts: &arguments[2] };
                 aggregate::over(&frames()?, call, arguments.first(), Some(earlier), self.kernels)?
             }
-            WindowFunction::OfFullFrames { call, rows } => {
-                aggregate::over(&frames()?.only_of(*rows), call, arguments.first(), None, self.kernels)?
+            WindowFunction::Guarded { call, least_rows, .. } => {
+                let (condition, values) = arguments.split_last().expect("the condition comes last");
+                let frames = frames()?.guarded(*least_rows, &condition.true_rows());
+                aggregate::over(&frames, call, values.first(), None, self.kernels)?
             }
         };
         Ok(match results.ints() {

@@ -125,7 +125,7 @@ impl<'a> Partition<'a> {
                 pick(&frame(), at, value).unwrap_or(null(&call.data_type))
             }
             WindowFunction::Aggregate(call) => model::aggregate(call, &frame())?,
-            WindowFunction::Continued { .. } | WindowFunction::OfFullFrames { .. } => {
+            WindowFunction::Continued { .. } | WindowFunction::Guarded { .. } => {
                 unreachable!("only bands have these")
             }
         })

@@ -35,10 +35,14 @@ impl Reach {
 
     /// The call within a band.
     pub fn within_band(self, written: &WindowCall) -> WindowCall {
-        let WindowFunction::Aggregate(call) = &written.function else { return written.clone() };
-        let function = WindowFunction::OfFullFrames { call: call.clone(), rows: self.1.abs_diff(self.0) + 1 };
-        WindowCall { function, ..written.clone() }
+        guarded(written, self.1.abs_diff(self.0) as u32 + 1, Expr::literal(true.into()))
     }
+}
+
+/// The same call, which cannot fail for a row whose result is not used.
+fn guarded(written: &WindowCall, least_rows: u32, condition: Expr) -> WindowCall {
+    let WindowFunction::Aggregate(call) = &written.function else { return written.clone() };
+    WindowCall { function: WindowFunction::Guarded { call: call.clone(), least_rows, condition }, ..written.clone() }
 }
 
 /// How many rows from a row's own a bound is, if it has a number.
@@ -93,11 +97,12 @@ pub(super) fn mend_ends(builder: &mut Builder, banded: Banded, window: &Window, 
     };
     let width = outputs.len() - window.calls.len();
     let name = |at: usize| builder.owner.schema.field(width + at).name().clone();
-    let calls = near.iter().map(|&(at, _)| (name(at), window.calls[at].clone())).collect();
+    let is_near_end = not(&has_room(back, ahead));
+    let calls = near.iter().map(|&(at, _)| (name(at), guarded(&window.calls[at], 0, is_near_end.clone()))).collect();
     for ((at, _), result) in near.iter().zip(builder.window(&mut ends, shape, calls)) {
         outputs[width + at] = result;
     }
-    let ends = builder.filter(ends, not(&has_room(back, ahead)));
+    let ends = builder.filter(ends, is_near_end);
     let ends = builder.finish(Relation::Project(ends, outputs));
     builder.finish(Relation::Union(vec![inner, ends]))
 }
