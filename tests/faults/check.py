@@ -22,7 +22,7 @@ import oracle
 from harness import baton
 from harness.data import made_once
 
-from . import recovery
+from . import access, recovery
 from .history import History
 from .promises import PROMISES
 
@@ -62,17 +62,30 @@ def broken_promises(history, data, cache):
     lines = [] if history.runs else ["the history is empty"]
     for run, promise in itertools.product(history.runs, PROMISES):
         if breaches := list(promise(run, answers[run.workflow])):
-            what, event = breaches[0]
-            event = {key: value for key, value in event.items() if key not in ("files", "rows")}
-            lines.append(f"{promise.__name__} ({len(breaches)} times): {what}\n    {str(event)[:900]}")
+            lines.append(_describe(promise, breaches))
     return lines
+
+
+def broken_access(history):
+    """One line for each promise that was broken to record_access.py."""
+    found = {promise: list(promise(history.access)) for promise in access.PROMISES}
+    return [_describe(promise, breaches) for promise, breaches in found.items() if breaches]
+
+
+def _describe(promise, breaches):
+    what, event = breaches[0]
+    event = {key: value for key, value in event.items() if key not in ("files", "rows")}
+    return f"{promise.__name__} ({len(breaches)} times): {what}\n    {str(event)[:900]}"
 
 
 def summary(history):
     events = [event for run in history.runs for event in run.events + run.queue]
     phases = Counter(run.final_status().get("phase") for run in history.runs)
     lines = [f"runs: {dict(phases)}; events: {dict(Counter(event['op'] for event in events))}"]
-    return "\n".join(lines + recovery.table(history))
+    if history.access:
+        tried = Counter(f"{event['op']} {'refused' if event['exit'] else 'served'}" for event in history.access)
+        lines.append(f"access: {dict(sorted(tried.items()))}")
+    return "\n".join(lines + recovery.table(history) + recovery.stalls(history))
 
 
 def _judge_share(options, share):
@@ -95,6 +108,7 @@ def main():
         history = History(options.history)
         print(summary(history), flush=True)
         broken = [line for share in shares for line in share.result()] if history.runs else ["the history is empty"]
+    broken += broken_access(history)
     print(*broken, f"{len(broken)} broken promises", sep="\n")
     sys.exit(bool(broken))
 

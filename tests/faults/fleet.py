@@ -103,7 +103,8 @@ class Fleet(Client):
     Spare workers are known to clients, but are left for the test to start.
     """
 
-    def __init__(self, folder, workers=5, *, machines=None, spares=0, members=3, network=None, **variables):
+    def __init__(self, folder, workers=5, *, machines=None, spares=0, members=3, threads=2, network=None, **variables):
+        self._threads = threads
         self.folder, self.network, self.processes = Path(folder), network or Loopback(), Processes(**variables)
         (self.folder / "logs").mkdir(parents=True)
         self.members = [Node(self, f"catalog-{n}") for n in range(members)]
@@ -128,7 +129,7 @@ class Fleet(Client):
             "--machine",
             machine,
             "--threads",
-            "2",
+            str(self._threads),
             "--catalog",
             f"etcd://{self._members}",
         ]
@@ -137,6 +138,23 @@ class Fleet(Client):
     def protection(self, node):
         """The options that say whom a node lets in. A network namespace's addresses are not loopback."""
         return ["--insecure"] if self.network.enter() else []
+
+    def credentials(self):
+        """The variables that a client needs."""
+        return {}
+
+    def logged(self, words):
+        """How often the nodes' logs have these words."""
+        return sum(log.read_bytes().count(words.encode()) for log in (self.folder / "logs").iterdir())
+
+    def metric(self, name):
+        """Its sum over the workers, each since it last started."""
+        curl = [*self.network.enter(), "curl", "--silent", "--noproxy", "*"]
+        if secured := self.credentials():
+            curl += ["--cacert", secured["BATON_CA"], "--oauth2-bearer", secured["BATON_TOKEN"]]
+        urls = [f"http{'s' * bool(secured)}://{worker.address}/metrics" for worker in self.workers]
+        lines = subprocess.run([*curl, *urls], capture_output=True, text=True).stdout.splitlines()
+        return sum(float(line.split()[-1]) for line in lines if line.startswith(f"{name} "))
 
     @property
     def nodes(self):
@@ -235,6 +253,15 @@ def stallable_disks(cache):
         subprocess.run(["cc", "-shared", "-fPIC", source, "-o", folder / "stall_fsync.so"], check=True)
 
     return {"LD_PRELOAD": str(made_once(cache / "preload", compile_into) / "stall_fsync.so")}
+
+
+@contextlib.contextmanager
+def full(disk):
+    with contextlib.suppress(OSError), (disk / "ballast").open("wb", buffering=0) as ballast:
+        while True:
+            ballast.write(bytes(1 << 20))
+    yield
+    (disk / "ballast").unlink()
 
 
 def start(nodes):

@@ -3,7 +3,7 @@
 import json
 from collections import defaultdict
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from pathlib import Path
 
 import pyarrow.parquet as pq
@@ -31,6 +31,8 @@ class History:
     def __init__(self, folder, share=slice(None)):
         self.folder = Path(folder)
         self.faults = read_lines(self.folder / "faults.jsonl")
+        self.access = read_lines(self.folder / "access.jsonl")
+        self.arrivals = {line["batch"]: line["at"] for line in read_lines(self.folder / "arrivals.jsonl")}
         self.read_file = lru_cache(2000)(
             lambda name: pq.ParquetFile(self.folder / "files" / name).read(use_threads=False)
         )
@@ -67,6 +69,7 @@ class Run:
                 if name:
                     yield event, path.rsplit("/", 1)[0], self.history.read_file(name)
 
+    @cached_property
     def sightings(self):
         seen = [(event, event["value"]["saved_version"]) for event in self.answered("status")]
         seen += [(event, (event["value"] or {}).get("version")) for event in self.answered("state", "state-line")]
@@ -78,14 +81,14 @@ class Run:
     def gaps(self):
         """(from, to) for each stretch in which clients waited for a newer version, from the submission on."""
         newest, since = 0, min((event["end"] for event in self.answered("submit")), default=0)
-        for sighting in self.sightings():
+        for sighting in self.sightings:
             if sighting.version > newest:
                 yield since, sighting.end
                 newest, since = sighting.version, sighting.end
 
     def reads(self):
         """The sightings that claim to be of the newest saved version."""
-        return [sighting for sighting in self.sightings() if sighting.event["op"] in ("status", "state")]
+        return [sighting for sighting in self.sightings if sighting.event["op"] in ("status", "state")]
 
 
 def read_lines(path):

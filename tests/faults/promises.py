@@ -76,7 +76,7 @@ def an_output_file_never_changes(run, answer):
 
 def what_was_saved_stays_saved(run, answer):
     """Promises 3 and 4. Once any client has seen a version or its rows, no node names an older one as the newest."""
-    sightings = run.sightings()
+    sightings = run.sightings
     newest = list(itertools.accumulate(sightings, lambda a, b: b if b.version > a.version else a))
     ends = [sighting.end for sighting in sightings]
     for read in run.reads():
@@ -212,6 +212,13 @@ def the_queue_gets_each_version_whole_and_once(run, answer):
             yield f"the table ends at version {held} of {status}", run.events[-1]
 
 
+def no_version_is_saved_before_its_batch(run, answer):
+    """A stream. Iteration i waits for the `_SUCCESS` of batch i."""
+    for sighting in run.sightings if run.workflow == "arriving" else []:
+        if sighting.end < run.history.arrivals.get(sighting.version, 0):
+            yield f"version {sighting.version} was saved before its batch was whole", sighting.event
+
+
 def commands_fail_with_a_message(run, answer):
     """No command hangs, panics or fails in silence."""
     for event in run.events:
@@ -235,5 +242,6 @@ PROMISES = [
     a_submitted_run_is_never_forgotten,
     an_end_is_final_and_a_pause_holds,
     the_queue_gets_each_version_whole_and_once,
+    no_version_is_saved_before_its_batch,
     commands_fail_with_a_message,
 ]

@@ -206,7 +206,7 @@ class Load:
         self.history = History(options.history)
         self.stop_at = time.time() + options.seconds
         self.prefix = uuid.uuid4().hex[:6]
-        for workflow in options.workflows:
+        for workflow in options.workflows + options.standing:
             shutil.copy(workflow, options.history)
 
     def stop(self, *_):
@@ -215,8 +215,8 @@ class Load:
     def out_of_patience(self):
         return time.time() > self.stop_at + self.options.patience
 
-    def analyst(self, number):
-        runs, workflows = [], self.options.workflows
+    def analyst(self, number, workflows):
+        runs = []
         while time.time() < self.stop_at:
             name = f"{number}-{len(runs)}"
             workflow = workflows[(number + len(runs)) % len(workflows)]
@@ -234,13 +234,15 @@ def main():
     parser.add_argument("--history", required=True, type=Path, help="a new folder")
     parser.add_argument("--baton", default="baton")
     parser.add_argument("--analysts", type=int, default=3)
+    parser.add_argument("--standing", type=Path, action="append", default=[], help="has an analyst to itself")
     parser.add_argument("--seconds", type=float, default=float("inf"))
     parser.add_argument("--patience", type=float, default=240, help="seconds to wait for the last runs")
     parser.add_argument("--seed", type=int, default=1)
     load = Load(parser.parse_args())
     signal.signal(signal.SIGTERM, load.stop)
-    with ThreadPoolExecutor(load.options.analysts) as pool:
-        analysts = [pool.submit(load.analyst, number) for number in range(load.options.analysts)]
+    tasks = [load.options.workflows] * load.options.analysts + [[workflow] for workflow in load.options.standing]
+    with ThreadPoolExecutor(len(tasks)) as pool:
+        analysts = [pool.submit(load.analyst, *task) for task in enumerate(tasks)]
         # Python handles a signal only when this thread wakes.
         while wait(analysts, timeout=0.1).not_done:
             pass

@@ -1,11 +1,12 @@
 """How long clients waited for the next saved version after each fault of a history."""
 
 import statistics
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass
 
 # A fault takes a moment to make, and versions that were on their way may still arrive after it.
 MAKING_S = 2
+STALL_S = 8
 
 
 @dataclass
@@ -47,3 +48,29 @@ def table(history):
     if idle := sum(not wait.runs for wait in by_kind["all"]):
         lines.append(f"{idle} faults met no run, and are left out of the times")
     return lines
+
+
+def stalls(history):
+    """The long waits, whenever they began: of all of a run's clients, and of its follower for what others had seen."""
+    found = []
+    for run in history.runs:
+        seen = {}
+        for sighting in run.sightings:
+            for version in range(len(seen) + 1, sighting.version + 1):
+                seen[version] = sighting.end
+        lines = run.sent("state-line")
+        lags = [
+            (max(seen[line["value"]["version"]], before["end"]), line["end"])
+            for before, line in zip(lines[:1] + lines, lines, strict=False)
+        ]
+        for who, gaps in ("clients", run.gaps()), ("the follower", lags):
+            for start, end in gaps:
+                met = [fault for fault in history.faults if fault["start"] < end and start < fault["end"]]
+                outage_s = sum(min(end, it["end"]) - max(start, it["start"]) for it in met if it["outage"])
+                if (seconds := end - start - outage_s) > STALL_S:
+                    told = (event for event in run.answered("status") if start < event["start"] < end)
+                    reasons = Counter((event["value"]["reason"] or event["value"]["phase"])[:90] for event in told)
+                    what = f"{who} of {run.id} ({run.workflow}) waited {seconds:.0f} s from {start:.0f}"
+                    found.append((seconds, f"{what}, in {[it['kind'] for it in met]}: {reasons.most_common(2)}"))
+    longest = [line for _, line in sorted(found, reverse=True)[:12]]
+    return [f"{len(found)} waits of over {STALL_S} s, outages aside", *longest]

@@ -5,7 +5,7 @@ import pyarrow.parquet as pq
 
 import oracle
 
-from . import promises
+from . import access, promises
 from .check import answer_without_failures
 from .fleet import Fleet
 from .history import History
@@ -84,6 +84,10 @@ def deliver_half_a_version(run):
     run.queue.append({"table": "sinks/stamps", "version": 4, "count": 10})
 
 
+def read_a_batch_early(run):
+    run.workflow, run.history.arrivals = "arriving", {10: float("inf")}
+
+
 def crash(run):
     last(run, "state").update(exit=-11)
 
@@ -103,6 +107,7 @@ FORGERIES = [
     (forget_the_run, promises.a_submitted_run_is_never_forgotten),
     (go_on_after_the_end, promises.an_end_is_final_and_a_pause_holds),
     (deliver_half_a_version, promises.the_queue_gets_each_version_whole_and_once),
+    (read_a_batch_early, promises.no_version_is_saved_before_its_batch),
     (crash, promises.commands_fail_with_a_message),
 ]
 
@@ -117,3 +122,26 @@ def test_every_promise_catches_its_forgery(claims, cache, tmp_path):
         run = next(run for run in History(folder).runs if run.workflow == "witness" and not run.sent("cancel"))
         forge(run)
         assert list(promise(run, answer)), f"{promise.__name__} misses {forge.__name__}"
+
+
+def test_every_promise_of_access_catches_its_forgery():
+    def asked(start, who, op, about, exit=0, message=""):
+        return dict(start=start, end=start + 0.1, who=who, op=op, about=about, exit=exit, message=message)
+
+    true = [
+        asked(0, "leaver", "state", "bait"),
+        asked(1, "admin", "revoke", "leaver"),
+        asked(1, "owner", "delete", "brief"),
+        asked(1.5, "leaver", "state", "bait"),
+        asked(2, "forger", "state", "bait", 1, "error: not one of this fleet's"),
+    ]
+    forgeries = [
+        (asked(3, "other", "delete", "bait"), access.only_those_who_may_are_served),
+        (asked(3, "leaver", "state", "bait"), access.a_revoked_token_stays_revoked),
+        (asked(1.5, "leaver", "submit", "smuggled"), access.a_revoked_token_stays_revoked),
+        (asked(3, "owner", "status", "brief"), access.a_deleted_run_stays_deleted),
+        (asked(3, "nobody", "status", "bait", 1), access.a_refusal_says_why),
+    ]
+    assert {promise for _, promise in forgeries} == set(access.PROMISES)
+    for forged, promise in forgeries:
+        assert not list(promise(true)) and list(promise([*true, forged]))

@@ -7,7 +7,7 @@ import pytest
 
 from harness.feed import FedRun
 
-from .fleet import Fleet, kill, stallable_disks, start
+from .fleet import Fleet, full, kill, stallable_disks, start
 
 SPOILS = ["old", "empty", "damaged"]
 
@@ -23,15 +23,6 @@ def come_back_spoilt(trial, node, how):
         {"old": node.restore, "empty": node.wipe, "damaged": lambda: node.damage(trial.random)}[how]()
         node.start()
         trial.outlast()
-
-
-@contextlib.contextmanager
-def full(disk):
-    with contextlib.suppress(OSError), (disk / "ballast").open("wb", buffering=0) as ballast:
-        while True:
-            ballast.write(bytes(1 << 20))
-    yield
-    (disk / "ballast").unlink()
 
 
 @pytest.mark.parametrize("how", SPOILS)

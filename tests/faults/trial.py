@@ -55,9 +55,9 @@ class Trial:
         self._statuses, self._read_bytes = {}, 0
 
     @contextlib.contextmanager
-    def fault(self, kind, outage=False):
+    def fault(self, kind, outage=False, start=None):
         """Notes in the history that a fault lasts as long as the block."""
-        start = time.time()
+        start = start or time.time()
         yield
         with (self.folder / "faults.jsonl").open("a") as faults:
             faults.write(json.dumps({"kind": kind, "start": start, "end": time.time(), "outage": outage}) + "\n")

@@ -65,12 +65,12 @@ class Proxy(http.server.ThreadingHTTPServer):
 
     request_queue_size = 256
 
-    def __init__(self, s3, certificate=None):
-        super().__init__(("127.0.0.1", 0), _Relay)
+    def __init__(self, s3, certificate=None, host="localhost"):
+        super().__init__((host, 0), _Relay)
         self.s3, self.fault, self.latency_s = s3, lambda *_: None, 0
         self.log = []  # The method, the path, the fault and the bytes of each request.
         self.environment = {
-            "AWS_ENDPOINT": f"http{'s' if certificate else ''}://localhost:{self.server_port}",
+            "AWS_ENDPOINT": f"http{'s' if certificate else ''}://{host}:{self.server_port}",
             "AWS_ALLOW_HTTP": "false" if certificate else "true",
             "AWS_ACCESS_KEY_ID": KEY,
             "AWS_SECRET_ACCESS_KEY": SECRET,

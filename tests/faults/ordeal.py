@@ -1,0 +1,149 @@
+"""Plays a scene of scenes.py on this host: minutes of faults under load, and then the checker's verdict.
+
+    cd tests && python -m faults.ordeal secured --folder /tmp/ordeal
+
+It needs user and network namespaces. FOLDER/SCENE keeps the history and the nodes' logs, and FOLDER/cache the data and
+the right answers.
+"""
+
+import argparse
+import contextlib
+import json
+import shutil
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from types import SimpleNamespace
+
+from harness import BATON, claims_data, wait_for
+from harness.data import made_once
+from harness.s3 import SECRET
+
+from . import arrivals, check
+from .blows import PLANNED_AGAIN, SHARDS_MOVE
+from .fleet import Fleet
+from .history import History
+from .network import Namespaces
+from .scenes import SCENES
+from .secured import SecuredFleet
+from .trial import HERE, Trial
+
+REST_S, REST_AFTER_OUTAGE_S = 3, 10
+TOKENS_BEGIN = "baton_ey"
+
+
+class Ordeal:
+    def __init__(self, scene, folder, cache, seed):
+        self.scene, self.folder, self.cache, self.seed = scene, folder, cache, seed
+        self.history = folder / "history"
+        self.data = claims_data(cache, scene.claims)
+        made_once(self.data / "live", lambda live: list(arrivals.hand_out(self.data, arrivals.into(live), 0)))
+        self.seconds = sum(seconds + REST_S for *_, seconds in scene.faults)
+        self.evidence = {}
+
+    def play(self, network):
+        scene, arrived = self.scene, self.folder / "arrivals.jsonl"
+        self.folder.mkdir(parents=True)
+        with contextlib.ExitStack() as stack:
+            serve = self._serve_bucket if scene.s3 else self._serve_folder
+            root, variables, bucket = serve(network, stack, arrived)
+            settings = {"network": network, "threads": scene.threads, **scene.variables, **variables}
+            if scene.secured:
+                fleet = SecuredFleet(self.folder, root, scene.workers, **settings)
+            else:
+                fleet = Fleet(self.folder, scene.workers, **settings)
+            fleet.bucket = bucket
+            for worker in fleet.workers:
+                worker.arguments += scene.options
+                if scene.small_disks:
+                    worker.small_disk = network.mount_small_disk(worker.dir, 1024)
+            with fleet:
+                recorders = self._record(fleet, root)
+                self._strike(Trial(fleet, self.history, self.seed))
+                for recorder in recorders:
+                    recorder.terminate()
+                assert not any([recorder.wait() for recorder in recorders])
+        lines = [line for line in arrived.read_text().splitlines(keepends=True) if '"batch"' in line]
+        (self.history / arrived.name).write_text("".join(lines))
+
+    def _serve_folder(self, _network, stack, arrived):
+        (root := self.folder / "data").mkdir()
+        for table in ("claims", "policies", "providers", "days"):
+            shutil.copytree(self.data / table, root / table)
+        stack.callback(shutil.rmtree, root)
+        self._serve([sys.executable, HERE / "arrivals.py", "--to", root / "live"], stack, arrived)
+        return root, {}, None
+
+    def _serve_bucket(self, network, stack, arrived):
+        bucket = SimpleNamespace(host=network.add_host(), refusing=self.folder / "refusing")
+        command = [*network.enter(bucket.host), "env", f"--chdir={HERE.parent}", sys.executable, "-m", "faults.bucket"]
+        self._serve([*command, "--host", bucket.host, "--refuse-while", bucket.refusing], stack, arrived)
+        variables, root = wait_for("S3", lambda: (lines := arrived.read_text().splitlines())[2:] and lines[:2])
+        return root, json.loads(variables) | {"no_proxy": "*", "NO_PROXY": "*"}, bucket
+
+    def _serve(self, command, stack, arrived):
+        options = ["--data", self.data, "--seconds", str(self.seconds)]
+        server = stack.enter_context(subprocess.Popen([*command, *options], stdout=arrived.open("w")))
+        stack.callback(server.terminate)
+
+    def _record(self, fleet, root):
+        def start(script, binary, *options):
+            common = ["--nodes", fleet.addresses, "--data", root, "--history", self.history, "--baton", binary]
+            command = [*fleet.network.enter(), sys.executable, HERE / script, *common, *options]
+            return subprocess.Popen(list(map(str, command)), env=fleet.processes.env | fleet.credentials())
+
+        load = ["--analysts", self.scene.analysts, "--seed", self.seed, *self.scene.workflows]
+        recorders = [start("record.py", BATON, *load, *(f"--standing={workflow}" for workflow in self.scene.standing))]
+        wait_for("the history", self.history.exists)
+        if self.scene.secured:
+            recorders.append(start("record_access.py", BATON, "--authority", fleet.authority))
+        return recorders
+
+    def _strike(self, trial):
+        time.sleep(REST_S)
+        for kind, blow, seconds in self.scene.faults:
+            trial.lead()
+            start, steps = time.time(), blow(trial)
+            outage = next(steps)
+            with trial.fault(kind, outage, start):
+                time.sleep(seconds)
+            next(steps, None)
+            time.sleep(REST_AFTER_OUTAGE_S if outage else REST_S)
+        self.evidence = {
+            "spilled bytes": int(trial.fleet.metric("baton_spilled_bytes_total")),
+            "moves of shards": trial.fleet.logged(SHARDS_MOVE),
+            "new plans": trial.fleet.logged(PLANNED_AGAIN),
+            "secrets in logs": trial.fleet.logged(SECRET) + trial.fleet.logged(TOKENS_BEGIN),
+        }
+
+    def judge(self):
+        history = History(self.history)
+        crews = (event["value"]["workers"] for run in history.runs for event in run.answered("status"))
+        evidence = self.evidence | {"wide crews": sum(len(crew) >= 48 for crew in crews)}
+        print(check.summary(history), evidence, sep="\n", flush=True)
+        broken = check.broken_promises(history, self.data, self.cache) + check.broken_access(history)
+        broken += ["a log holds a secret"] * bool(evidence["secrets in logs"])
+        return broken + [f"the scene had no {what}" for what in self.scene.shows if not evidence[what]]
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("scene", choices=SCENES)
+    parser.add_argument("--folder", required=True, type=Path)
+    parser.add_argument("--seed", type=int, default=1)
+    options = parser.parse_args()
+    folder, scene = options.folder.resolve(), SCENES[options.scene]
+    ordeal = Ordeal(scene, folder / options.scene, folder / "cache", options.seed)
+    with ThreadPoolExecutor(1) as pool, contextlib.closing(Namespaces()) as network:
+        for workflow in scene.workflows + scene.standing:
+            pool.submit(check.answer_without_failures, workflow, ordeal.data, ordeal.cache)
+        ordeal.play(network)
+    broken = ordeal.judge()
+    print(*broken, f"{len(broken)} broken promises", sep="\n")
+    sys.exit(bool(broken))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,165 @@
+"""The conditions that the quick tests hardly reach, each with its load and its faults. ordeal.py plays them."""
+
+from dataclasses import dataclass, field
+
+from harness import ROOT
+
+from . import blows
+from .blows import catalog_spoilt, cut, frozen, killed, slow_worker
+from .trial import HERE
+
+WITNESS, OVERFLOWING, ARRIVING = (HERE / f"{name}.yaml" for name in ("witness", "overflowing", "arriving"))
+SHORT_S, LONG_S = 3, 22
+
+
+def examples(*names):
+    return [next(ROOT.glob(f"[eb]*/**/{name}.yaml")) for name in names]
+
+
+@dataclass
+class Scene:
+    workers: int
+    analysts: int
+    workflows: list
+    faults: list
+    """(kind, blow, seconds)"""
+    shows: list
+    """What must be seen to have happened, or the scene has tested nothing: see `Ordeal.evidence`."""
+    claims: int = 100_000
+    threads: int = 2
+    standing: list = field(default_factory=list)
+    """Each has an analyst to itself. Its run lasts, so it keeps shards from moving, and a small memory from others."""
+    secured: bool = False
+    s3: bool = False
+    small_disks: bool = False
+    options: list = field(default_factory=list)
+    variables: dict = field(default_factory=dict)
+
+
+KILLS = [
+    ("kill: a lead", killed(), SHORT_S),
+    ("pause: a lead", frozen(), SHORT_S),
+    ("kill, one after another: 3 workers", blows.killed_in_turn, SHORT_S),
+    ("empty disk: a lead", killed(disk="empty"), SHORT_S),
+    ("pause: 1 worker", frozen(1, lead=False), SHORT_S),
+    ("damaged disk: a lead", killed(disk="damaged"), SHORT_S),
+    ("kill: a lead and 2 workers", killed(2), SHORT_S),
+]
+EVERYONE = ("kill: every node", blows.everyone_killed, SHORT_S)
+HALVES = ("long partition: half the workers from the rest", cut(blows.halves), LONG_S)
+TWO_FROM_TWO = ("long partition: 2 workers from 2 others", cut(blows.two_from_two), LONG_S)
+ALL_FROM_ONE = ("long partition, one way: all from a worker", cut(blows.all_from_one, one_way=True), LONG_S)
+MINORITY = ("long partition: half the workers and a member from the rest", cut(blows.minority), LONG_S)
+
+SCENES = {
+    "secured": Scene(
+        workers=7,
+        analysts=2,
+        workflows=[WITNESS, OVERFLOWING, *examples("bursts", "reach", "rings", "quantiles", "upcoding", "daily")],
+        faults=[
+            *KILLS,
+            EVERYONE,
+            HALVES,
+            TWO_FROM_TWO,
+            ("old disk: 3 catalog members", catalog_spoilt("old"), SHORT_S),
+            MINORITY,
+            ("long partition, one way: half the workers from the rest", cut(blows.halves, one_way=True), LONG_S),
+            ("empty disk: 3 catalog members", catalog_spoilt("empty"), SHORT_S),
+            ("long partition: every worker from the others", cut(blows.every_worker, outage=True), LONG_S),
+            ALL_FROM_ONE,
+        ],
+        shows=["spilled bytes"],
+        secured=True,
+        options=["--memory", "4MiB"],
+        variables={"BATON_ROUTING": "grid", "BATON_STRATEGY": "shuffle"},
+    ),
+    "spilling": Scene(
+        workers=5,
+        analysts=2,
+        workflows=[
+            WITNESS,
+            *examples("ledger", "percentile", "twins", "velocity", "keywords", "sprees", "triage", "clearinghouse"),
+        ],
+        faults=[
+            ("damaged spill files: every worker", blows.spill_damaged, 0),
+            ("full disk: a lead", blows.disks_full(0), LONG_S),
+            ("a storm", blows.storm, 0),
+            ("damaged spill files: every worker", blows.spill_damaged, 0),
+            ("full disk: every worker", blows.disks_full(4), 10),
+            ("a storm", blows.storm, 0),
+            ("kill, one after another: 3 workers", blows.killed_in_turn, SHORT_S),
+        ],
+        shows=["spilled bytes"],
+        small_disks=True,
+        options=["--memory", "2MiB"],
+    ),
+    "s3": Scene(
+        workers=5,
+        analysts=2,
+        workflows=[WITNESS, OVERFLOWING, *examples("calibrate", "clearinghouse", "rings")],
+        faults=[
+            *KILLS,
+            ("long partition: a lead from S3", cut(blows.lead_from_bucket), 4 * LONG_S),
+            EVERYONE,
+            ("long partition: every worker from S3", cut(blows.workers_from_bucket), LONG_S),
+            ("S3 refuses the credentials", blows.credentials_refused, 10),
+            ("kill: a lead", killed(), SHORT_S),
+        ],
+        shows=[],
+        standing=[ARRIVING],
+        secured=True,
+        s3=True,
+    ),
+    "wide": Scene(
+        workers=56,
+        analysts=1,
+        workflows=[WITNESS, *examples("rings", "bursts"), OVERFLOWING],
+        faults=[
+            *KILLS,
+            ("kill: a lead and 9 workers", killed(9), SHORT_S),
+            ("pause: 5 workers", frozen(5, lead=False), SHORT_S),
+            TWO_FROM_TWO,
+            HALVES,
+            ALL_FROM_ONE,
+            MINORITY,
+            EVERYONE,
+        ],
+        shows=["wide crews"],
+        standing=[ARRIVING],
+    ),
+    "replanning": Scene(
+        workers=5,
+        analysts=3,
+        workflows=[
+            WITNESS,
+            OVERFLOWING,
+            *examples("reach", "sprees", "backlog", "rings", "daily", "ledger", "bursts", "export", "zscore"),
+        ],
+        faults=[
+            ("restart at once: 12 times, amid new plans", blows.restarted_amid_new_plans, 0),
+            EVERYONE,
+            ("empty disk: a lead and 2 workers", killed(2, disk="empty"), SHORT_S),
+            ("restart at once: 12 times, amid new plans", blows.restarted_amid_new_plans, 0),
+            ("old disk: 3 catalog members", catalog_spoilt("old"), SHORT_S),
+            ("a storm", blows.storm, 0),
+            ("pause: a lead", frozen(), SHORT_S),
+        ],
+        shows=["new plans"],
+        variables={"BATON_REPLAN": "eagerly", "BATON_STRATEGY": "3"},
+    ),
+    "slow": Scene(
+        workers=4,
+        analysts=1,
+        workflows=[HERE / "heavy.yaml"],
+        faults=[
+            ("slow: 1 worker", slow_worker(), 10),
+            ("slow: 1 worker, which is killed 3 times", slow_worker("it"), 3),
+            ("slow: 1 worker, and another is killed 3 times", slow_worker("another"), 3),
+        ]
+        * 3,
+        shows=["moves of shards"],
+        claims=1_000_000,
+        threads=4,
+        variables={"BATON_STRATEGY": "shuffle", "BATON_PACE_MS": "100"},
+    ),
+}

@@ -1,0 +1,48 @@
+"""A fleet with mutual TLS, tokens and data roots."""
+
+import contextlib
+import shlex
+import ssl
+import urllib.request
+
+from harness import BATON, baton, wait_for
+
+from .fleet import Fleet
+
+
+class SecuredFleet(Fleet):
+    """Each node has a certificate for its own address, and the clients are one analyst."""
+
+    def __init__(self, folder, data, *size, **settings):
+        super().__init__(folder, *size, **settings)
+        self.authority, self.data, self.binary = self.folder / "authority", data, self.folder / "baton"
+        baton("certs", "--dir", self.authority, *(node.host for node in self.nodes))
+        self._token = baton("token", "ann", "--dir", self.authority).stdout.strip()
+        variables = (f"{name}={value}" for name, value in self.credentials().items())
+        command = [*self.network.enter(), "env", *variables, str(BATON)]
+        self.binary.write_text(f'#!/bin/sh\nexec {shlex.join(command)} "$@"\n')
+        self.binary.chmod(0o755)
+
+    def credentials(self):
+        return {"BATON_CA": f"{self.authority}/ca.pem", "BATON_TOKEN": self._token}
+
+    def protection(self, node):
+        roots = ["--allow-data", self.data] if node in self.workers else []
+        return ["--tls", self.authority / "machines" / node.host, *roots]
+
+    def wait_for_member(self, member):
+        machine = self.authority / "machines" / member.host
+        context = ssl.create_default_context(cafile=machine / "ca.pem")
+        context.load_cert_chain(machine / "node.pem", machine / "node.key")
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+        )
+
+        def votes():
+            with (
+                contextlib.suppress(OSError),
+                opener.open(f"https://{member.address}/v3/kv/range", b'{"key": "eA=="}', 2),
+            ):
+                return True
+
+        wait_for(f"{member.name} to vote", votes)
