@@ -1,6 +1,7 @@
 """Nodes come back with old, empty or damaged disks, or their disks fill up or stall, under load."""
 
 import contextlib
+import shutil
 import time
 
 import pytest
@@ -10,6 +11,16 @@ from harness.feed import FedRun
 from .fleet import Fleet, full, kill, stallable_disks, start
 
 SPOILS = ["old", "empty", "damaged"]
+HOG = """
+name: hog
+inputs: {claims: claims/}
+loop: {iterations: 2}
+steps:
+  pairs: SELECT a.claim_id * b.amount_cents AS a FROM claims a JOIN claims b ON a.claim_id / 1000 = b.claim_id / 1000
+  out: SELECT count(*) AS n FROM pairs WHERE a % 1000 = $iteration
+sinks:
+  out: {from: out}
+"""
 
 
 def come_back_spoilt(trial, node, how):
@@ -134,6 +145,27 @@ def test_the_disks_of_workers_fill_up(load, cuttable_fleet):
                 stack.enter_context(full(disk))
             with trial.fault("every worker's disk is full"):
                 time.sleep(6)
+
+
+def test_a_run_that_spills_without_end_leaves_room_for_others_to_save(namespaces, tmp_path):
+    fleet = Fleet(tmp_path, 2, network=namespaces)
+    disks = [fleet.network.mount_small_disk(worker.dir, 64) for worker in fleet.workers]
+    for worker in fleet.workers:
+        worker.arguments += ["--memory", "600MiB"]
+    (tmp_path / "hog.yaml").write_text(HOG)
+    with fleet:
+        run = FedRun(fleet, tmp_path / "run")
+        run.advance(2)
+        hog, least_free = fleet.submit(tmp_path / "hog.yaml", "synthetic:claims=2000000"), []
+
+        def is_paused(status):
+            least_free.append(min(shutil.disk_usage(disk).free for disk in disks))
+            return status["phase"] == "paused"
+
+        assert "whose disk can take no more" in fleet.wait_for_status(hog, "a pause", is_paused)["reason"]
+        assert min(least_free) > 2 << 20
+        run.finish()
+        assert fleet.status(run.id)["epoch"] == 1
 
 
 def test_a_pause_names_full_disks_and_not_only_a_worker_that_is_down(cuttable_fleet, tmp_path):

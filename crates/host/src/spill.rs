@@ -3,6 +3,7 @@
 use std::{
     fs::File,
     io,
+    mem::MaybeUninit,
     os::{fd::AsRawFd, unix::fs::FileExt},
     path::PathBuf,
     sync::Arc,
@@ -19,6 +20,9 @@ const FILE_BYTES: u64 = 256 << 20;
 const OPEN_FILES: usize = 4;
 /// Only whole blocks can be given back to the file system.
 const BLOCK_BYTES: u64 = 4 << 10;
+/// This part of the disk is never spilled to, up to so many bytes.
+const RESERVE_DIVISOR: u128 = 8;
+const MOST_RESERVE_BYTES: u128 = 4 << 30;
 
 pub(crate) struct SpillFiles {
     /// The name that a file has while it is being created.
@@ -43,6 +47,7 @@ impl SpillFiles {
 
     pub fn write(&self, contents: &[u8]) -> io::Result<Box<dyn Spilled>> {
         let extent = self.allocate(contents.len())?;
+        check_reserve(&extent.file, contents.len())?;
         extent.file.write_all_at(contents, extent.offset)?;
         Ok(Box::new(extent))
     }
@@ -61,6 +66,21 @@ impl SpillFiles {
         open.rotate_left(1);
         Ok(Extent { file, offset, bytes })
     }
+}
+
+/// Spilling leaves part of the disk free, so that every run can still save.
+fn check_reserve(file: &File, bytes: usize) -> io::Result<()> {
+    let mut disk = MaybeUninit::<libc::statvfs>::uninit();
+    // SAFETY: the descriptor is open, and the call fills `disk` if it succeeds.
+    let Some(disk) =
+        (unsafe { (libc::fstatvfs(file.as_raw_fd(), disk.as_mut_ptr()) == 0).then(|| disk.assume_init()) })
+    else {
+        return Err(io::Error::last_os_error());
+    };
+    let [size, free] = [disk.f_blocks, disk.f_bavail].map(|blocks| u128::from(blocks) * u128::from(disk.f_frsize));
+    // Some file systems give no size.
+    let is_low = size > 0 && free < (size / RESERVE_DIVISOR).min(MOST_RESERVE_BYTES) + bytes as u128;
+    if is_low { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
 }
 
 impl Spilled for Extent {

@@ -11,7 +11,7 @@ mod stash;
 
 use std::sync::{
     Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
 use baton_columns::{Allocator, Batch};
@@ -78,6 +78,8 @@ pub(crate) struct Memory {
     table_bytes: u64,
     held_bytes: Arc<AtomicU64>,
     pub spilled_bytes: AtomicU64,
+    /// Whether the last rows that should have gone to disk could not.
+    is_disk_full: AtomicBool,
     /// How many the worker has joined.
     epochs: AtomicU64,
 }
@@ -95,6 +97,7 @@ impl Memory {
             table_bytes,
             held_bytes: Arc::default(),
             spilled_bytes: 0.into(),
+            is_disk_full: false.into(),
             epochs: 0.into(),
         }
     }
@@ -121,6 +124,11 @@ impl Memory {
         let room = || self.budget_bytes.saturating_sub(BASE_BYTES + self.held_bytes());
         while room() < wanted_bytes && self.prepared.evict_one() {}
         room()
+    }
+
+    /// Whether rows at rest have filled both the memory and what they may have of the disk.
+    pub fn is_exhausted(&self) -> bool {
+        self.is_disk_full.load(Relaxed) && self.pressure.is_over(0)
     }
 
     /// The rows at rest that are in memory.
@@ -161,6 +169,7 @@ impl Memory {
     fn spill(&self, batch: &Batch) -> Option<Box<dyn Spilled>> {
         Allocator::set_frugal(true);
         let spilled = self.disk.spill(&batch.encode_to_spill()).ok();
+        self.is_disk_full.store(spilled.is_none(), Relaxed);
         self.spilled_bytes.fetch_add(spilled.as_ref().map_or(0, |_| batch.bytes() as u64), Relaxed);
         spilled
     }

@@ -91,11 +91,15 @@ impl Share {
     pub(super) fn check_table(&self, bytes: u64) -> Result<(), EvalError> {
         let memory = self.node.config.memory_bytes.max(self.start.tuning.least_operator_bytes);
         let expected = self.start.demand.bytes / self.start.crew.len() as u64;
-        let is_full = self.node.memory.held_bytes() > memory;
+        let held_bytes = self.node.memory.held_bytes();
+        let is_exhausted = held_bytes > memory / 2 && self.node.memory.is_exhausted();
+        let is_full = held_bytes > memory || is_exhausted;
         let limit = if is_full { memory / 8 } else { TABLE_FACTOR.saturating_mul(expected.max(memory)) };
         if bytes <= limit {
             return Ok(());
         }
-        Err(EvalError::NoRoom(format!("one of its tables takes over {} MiB on {}", limit >> 20, self.node.config.name)))
+        let (limit, name) = (limit >> 20, &self.node.config.name);
+        let disk = if is_exhausted { ", whose disk can take no more" } else { "" };
+        Err(EvalError::NoRoom(format!("one of its tables takes over {limit} MiB on {name}{disk}")))
     }
 }

@@ -1,6 +1,12 @@
 //! Fills a version's tables: with the rows that their edges bring, and with what this worker has kept.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use baton_plan::{Placement, TableId, Target};
 use baton_protocol::{Digest, frame::Data};
@@ -26,7 +32,9 @@ impl Opened {
         let splits = self.splits_read_into(table);
         let count = splits.as_ref().map_or(share.topology.parts(Target::Table(table)), Vec::len);
         let mut arrived = vec![Vec::new(); count];
-        for (part, stash) in self.gather(Target::Table(table), 0, share.tables.keeping(table)).await? {
+        for (part, stash) in
+            self.gather(Target::Table(table), 0, share.tables.keeping(table), &AtomicU64::new(0)).await?
+        {
             arrived[part % count].push(stash);
         }
         let arrived =
@@ -38,14 +46,16 @@ impl Opened {
         Ok(())
     }
 
-    /// Puts all rows of one queue of an inlet to rest. Gives each batch with its part.
+    /// Puts all rows of one queue of an inlet to rest. Gives each batch with its part. All queues of the inlet add to
+    /// `gathered_bytes`.
     pub async fn gather(
         &self,
         target: Target,
         queue: usize,
         keeping: Keeping,
+        gathered_bytes: &AtomicU64,
     ) -> Result<Vec<(usize, Arc<Stash>)>, Fault> {
-        let (mut gathered, mut gathered_bytes) = (Vec::new(), 0);
+        let mut gathered = Vec::new();
         loop {
             let Taken { rows, is_last } = self.share.take(target, self.version, queue).await;
             let (node, bytes) = (self.share.node.clone(), rows.iter().map(|data| data.bytes).sum());
@@ -56,8 +66,8 @@ impl Opened {
             };
             let stash_all = || rows.into_iter().map(stash).collect::<Result<Vec<_>, _>>();
             let stashes = if is_quick { stash_all() } else { self.share.compute(self.version, None, stash_all).await }?;
-            gathered_bytes += stashes.iter().map(|(_, stash)| stash.bytes as u64).sum::<u64>();
-            self.share.check_table(gathered_bytes)?;
+            let bytes = stashes.iter().map(|(_, stash)| stash.bytes as u64).sum::<u64>();
+            self.share.check_table(gathered_bytes.fetch_add(bytes, Relaxed) + bytes)?;
             gathered.extend(stashes);
             if is_last {
                 return Ok(gathered);

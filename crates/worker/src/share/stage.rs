@@ -87,7 +87,8 @@ async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
     Ok(match (&stage.source, stage.placement) {
         (Source::Edges, Placement::Scattered) => (0..threads).map(|_| Intake::Inlet(0)).collect(),
         (Source::Edges, Placement::Sharded) if share.start.is_tight => {
-            let gather = |queue| opened.gather(Target::Stage(slot.stage), queue, Keeping::PASSING);
+            let gathered_bytes = 0.into();
+            let gather = |queue| opened.gather(Target::Stage(slot.stage), queue, Keeping::PASSING, &gathered_bytes);
             let shards = try_join_all((0..parts).map(gather).collect::<Vec<_>>()).await?;
             let feed =
                 |shard: Vec<(usize, Arc<Stash>)>| Box::new(shard.into_iter().map(|(_, stash)| stash.load())) as Feed;
