@@ -9,7 +9,7 @@ use arrow::{
 };
 use baton_plan::EvalError;
 
-use crate::{Column, Selection, plain};
+use crate::{Column, Selection, column::width::most_bytes, plain};
 
 /// Columns of one length. There may be rows and no column. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -55,6 +55,11 @@ impl Batch {
     /// About how much memory its rows take; see [`Column::bytes`].
     pub fn bytes(&self) -> usize {
         self.columns.iter().map(Column::bytes).sum()
+    }
+
+    /// Whether its rows repeat values that are too large to write out for all of them at once.
+    pub fn is_too_wide(&self) -> bool {
+        self.rows > 1 && self.columns.iter().map(Column::pending_bytes).sum::<usize>() > most_bytes(self.rows)
     }
 
     /// Its columns.

@@ -32,7 +32,7 @@ impl Coalescer {
 
     /// The batches to pass on now, in order.
     pub fn push(&mut self, batch: Batch) -> [Option<Batch>; 2] {
-        if batch.rows() > SMALL_ROWS {
+        if batch.rows() > SMALL_ROWS || batch.is_too_wide() {
             return [self.take(), Some(batch)];
         }
         let Some(first) = &self.first else {

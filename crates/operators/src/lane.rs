@@ -230,8 +230,14 @@ impl Downstream<'_, '_> {
     /// Goes a slice at a time, so that each slice is still in the cache for the last reader.
     fn deliver(&mut self, batch: &Batch) -> Result<()> {
         self.position.inspect(|&position| self.ledger.charge(position));
-        for offset in (0..batch.rows()).step_by(BATCH_ROWS) {
-            let slice = batch.slice(offset, BATCH_ROWS.min(batch.rows() - offset));
+        let (mut offset, mut step) = (0, BATCH_ROWS);
+        while offset < batch.rows() {
+            let slice = batch.slice(offset, step.min(batch.rows() - offset));
+            if slice.is_too_wide() {
+                step = slice.rows() / 2;
+                continue;
+            }
+            offset += slice.rows();
             for reader in 0..self.readers.nodes.len() {
                 self.ledger.stats[self.readers.nodes[reader].position].rows_in += slice.rows() as u64;
                 self.run(reader, |operation, next| operation.push(slice.clone(), next))?;

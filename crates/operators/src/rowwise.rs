@@ -19,7 +19,7 @@ impl Operation for Project {
     }
 
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
-        next.emit(Batch::new(self.0.evaluate(&batch, next.iteration)?, batch.rows()))
+        self.0.each_piece(&batch, next.iteration, |piece| next.emit(piece))
     }
 }
 

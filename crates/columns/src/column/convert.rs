@@ -225,8 +225,9 @@ fn with_nulls(text: &StringViewArray, nulls: Option<NullBuffer>) -> StringViewAr
 
 fn utf8(text: &StringViewArray, nulls: Option<NullBuffer>) -> Result<StringArray, EvalError> {
     let total: usize = text.lengths().map(|length| length as usize).sum();
-    if total > i32::MAX as usize {
-        return Err(EvalError::Invalid("one batch of a column holds more than 2 GiB of text".into()));
+    let most_bytes = (8 * super::width::most_bytes(text.len())).min(i32::MAX as usize);
+    if total > most_bytes {
+        return Err(EvalError::NoRoom(format!("one batch of a column holds over {} MiB of text", most_bytes >> 20)));
     }
     let (mut bytes, mut offsets) = (Vec::with_capacity(total), Vec::with_capacity(text.len() + 1));
     offsets.push(0);

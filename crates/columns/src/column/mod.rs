@@ -12,6 +12,7 @@ mod look_up;
 mod selection;
 mod serial;
 mod values;
+pub(crate) mod width;
 
 use std::{
     fmt,
@@ -264,6 +265,8 @@ impl Column {
     /// About how much memory its own rows take. For a column that has not been read yet, how much they will.
     pub fn bytes(&self) -> usize {
         match (self.as_constant(), self.as_unread_take()) {
+            // Lists are written out as soon as they meet others. Text never is.
+            (Some(value), _) if self.data_type().is_nested() => value.size() + self.written_bytes(),
             (Some(value), _) => value.size(),
             (_, Some((from, _))) => from.bytes() * self.rows() / from.rows().max(1),
             _ if let Some(hits) = self.as_unread_hits() => hits.list_bytes(self.rows()),

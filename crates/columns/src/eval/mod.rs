@@ -13,7 +13,7 @@ pub(crate) use dag::{Dag, DagBuilder, Function, NodeId};
 pub(crate) use frame::Frame;
 pub use iteration::Iteration;
 
-use crate::{Batch, Column};
+use crate::{Batch, Column, column::width::most_bytes};
 
 /// A list of expressions, compiled. What they have in common is computed once for each batch.
 #[derive(Debug)]
@@ -61,6 +61,48 @@ impl Evaluator {
 
     /// One column for each expression. One that only names a column gives that column, unread.
     pub fn evaluate(&self, batch: &Batch, iteration: &Iteration) -> Result<Vec<Column>, EvalError> {
+        match self.at_once(batch, iteration) {
+            Err(EvalError::NoRoom(_)) if batch.rows() > 1 => self.evaluate_in_pieces(batch, iteration),
+            outcome => outcome,
+        }
+    }
+
+    /// For rows whose values on the way are too large to have all at once. The results must not be.
+    #[cold]
+    fn evaluate_in_pieces(&self, batch: &Batch, iteration: &Iteration) -> Result<Vec<Column>, EvalError> {
+        let most_bytes = 2 * most_bytes(batch.rows()).max(batch.bytes());
+        let (mut pieces, mut bytes) = (Vec::new(), 0);
+        self.each_piece(batch, iteration, |piece| {
+            bytes += piece.bytes();
+            pieces.push(piece);
+            let cause = || format!("its expressions give over {} MiB for one batch of rows", most_bytes >> 20);
+            if bytes <= most_bytes { Ok(()) } else { Err(EvalError::NoRoom(cause())) }
+        })?;
+        Ok(Batch::concat(&pieces).columns().to_vec())
+    }
+
+    /// Gives the results to `take`: all at once, or else in order for as many rows at a time as there is room for.
+    pub fn each_piece(
+        &self,
+        batch: &Batch,
+        iteration: &Iteration,
+        mut take: impl FnMut(Batch) -> Result<(), EvalError>,
+    ) -> Result<(), EvalError> {
+        let (mut done, mut step) = (0, batch.rows());
+        while done < batch.rows() {
+            let rows = batch.slice(done, step.min(batch.rows() - done));
+            match self.at_once(&rows, iteration) {
+                Err(EvalError::NoRoom(_)) if rows.rows() > 1 => step = rows.rows() / 2,
+                columns => {
+                    take(Batch::new(columns?, rows.rows()))?;
+                    done += rows.rows();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn at_once(&self, batch: &Batch, iteration: &Iteration) -> Result<Vec<Column>, EvalError> {
         let mut frame = Frame::new(&self.dag, batch, iteration, self.kernels);
         self.roots.iter().map(|&root| frame.value(root)).collect()
     }

@@ -7,7 +7,7 @@ use arrow::{
 };
 
 use super::both_valid;
-use crate::{Column, Int, Values, with_ints};
+use crate::{Column, Int, Values, column::width::most_bytes, with_ints};
 
 /// A text of at most so many bytes is all in its view, after its length, and is followed by zeros.
 const INLINE_BYTES: usize = 12;
@@ -15,7 +15,7 @@ const INLINE_BYTES: usize = 12;
 /// `left || right`.
 pub(super) fn concat(left: &Column, right: &Column) -> Option<Column> {
     let (firsts, seconds) = (left.text()?, right.text()?);
-    let mut texts = Texts::with_rows(firsts.len());
+    let (mut texts, most_bytes) = (Texts::with_rows(firsts.len()), most_bytes(firsts.len()));
     for (row, (&first, &second)) in firsts.views().iter().zip(seconds.views()).enumerate() {
         let lengths = [first, second].map(|view| view as u32 as usize);
         if lengths[0] + lengths[1] <= INLINE_BYTES {
@@ -32,7 +32,7 @@ pub(super) fn concat(left: &Column, right: &Column) -> Option<Column> {
                 texts.long.extend_from_slice(array.value(row).as_bytes());
             }
         }
-        texts.end_long(start)?;
+        texts.end_long(start).filter(|()| texts.long.len() <= most_bytes)?;
     }
     Some(Column::new(DataType::Utf8, texts.finish(), both_valid(left, right)))
 }

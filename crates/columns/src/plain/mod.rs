@@ -4,6 +4,7 @@
 mod compare;
 mod control;
 mod exp_ln;
+mod growth;
 mod math;
 
 use std::{
@@ -38,10 +39,11 @@ pub(crate) struct Call<'a> {
 impl Call<'_> {
     /// The function of at least one row.
     pub fn apply(&self, arguments: &[Column], rows: usize) -> Result<Column, EvalError> {
+        let computed = if self.is_literal.contains(&false) { rows } else { 1 };
+        self.check_arguments(arguments, computed)?;
         let arguments = arguments.iter().zip(self.is_literal).map(|(column, &is_literal)| argument(column, is_literal));
         let arguments = arguments.collect::<Result<Vec<_>, _>>()?;
         let attempt = || {
-            let computed = if self.is_literal.contains(&false) { rows } else { 1 };
             let array = conform(self.dispatch(arguments, computed)?.into_array(computed)?, self.data_type)?;
             assert_eq!(array.len(), computed, "it gives the wrong number of rows");
             check_precision(&array)?;
@@ -133,6 +135,7 @@ fn scalar_function(
     if function.name() == "nullif" && data_type.is_floating() {
         return Ok(ColumnarValue::Array(compare::null_if(&args[0].to_array(rows)?, &args[1].to_array(rows)?)?));
     }
+    growth::check_result(function.name(), &args, rows)?;
     let field = |data_type: DataType| Arc::new(Field::new("value", data_type, true));
     Ok(function.invoke_with_args(ScalarFunctionArgs {
         arg_fields: args.iter().map(|argument| field(argument.data_type())).collect(),

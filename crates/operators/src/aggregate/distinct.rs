@@ -5,7 +5,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use baton_columns::{Batch, Iteration, Selection};
 
-use super::{AggregateSpec, KEY_BYTES, Phase, rest_for};
+use super::{AggregateSpec, KEY_BYTES, Phase, long_bytes, rest_for};
 use crate::{
     Result,
     keys::{Codes, KeySet},
@@ -19,13 +19,21 @@ pub(crate) struct Distinct {
     rows: usize,
     /// How many more rows a partial half will pass on as they are.
     passing_rows: usize,
+    /// About how much text, and how many lists, the keys have.
+    long_bytes: usize,
 }
 
 impl Distinct {
     /// The spec must be [`AggregateSpec::is_distinct`].
     pub fn new(spec: Arc<AggregateSpec>) -> Self {
         let types: Vec<_> = spec.aggregation.keys.iter().map(|key| key.data_type.clone()).collect();
-        Self { seen: KeySet::new(&types, spec.latest_groups.load(Relaxed)), spec, rows: 0, passing_rows: 0 }
+        Self {
+            seen: KeySet::new(&types, spec.latest_groups.load(Relaxed)),
+            spec,
+            rows: 0,
+            passing_rows: 0,
+            long_bytes: 0,
+        }
     }
 
     fn forget(&mut self) {
@@ -55,6 +63,7 @@ impl Operation for Distinct {
             batch = Batch::new(codes.keys(&used), used.len());
         }
         let new = self.seen.insert(batch.columns(), batch.rows())?;
+        self.long_bytes += long_bytes(batch.columns(), new.len());
         if let Some(passing_rows) = rest_for(self.spec.phase, self.seen.len(), self.rows) {
             self.forget();
             self.passing_rows = passing_rows;
@@ -64,7 +73,7 @@ impl Operation for Distinct {
 
     fn held_bytes(&self) -> usize {
         let (bytes, in_tables) = self.seen.size();
-        bytes + KEY_BYTES * in_tables
+        bytes + KEY_BYTES * in_tables + self.long_bytes
     }
 
     fn finish(&mut self, _: &mut Downstream) -> Result<()> {

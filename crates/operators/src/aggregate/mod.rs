@@ -99,13 +99,15 @@ pub(crate) struct Aggregate {
     rows: usize,
     /// How many more rows a partial aggregate will pass on as they are.
     passing_rows: usize,
+    /// About how much text, and how many lists, the groups have kept.
+    long_bytes: usize,
 }
 
 impl Aggregate {
     pub fn new(spec: Arc<AggregateSpec>) -> Self {
         let groups = KeyTable::new(spec.aggregation.keys.iter().map(|key| &key.data_type), spec.kernels);
         let calls = spec.aggregation.calls.iter().map(|call| Call::new(call, groups.len(), spec.kernels)).collect();
-        Self { spec, groups, calls, rows: 0, passing_rows: 0 }
+        Self { spec, groups, calls, rows: 0, passing_rows: 0, long_bytes: 0 }
     }
 
     fn group(&mut self, keys: &[Column], rows: usize) -> Result<Grouping> {
@@ -121,7 +123,9 @@ impl Aggregate {
 
     fn merge(&mut self, batch: &Batch) -> Result<()> {
         let (keys, mut states) = batch.columns().split_at(self.spec.aggregation.keys.len());
+        let groups_before = self.groups.len();
         let grouping = self.group(keys, batch.rows())?;
+        self.long_bytes += long_bytes(batch.columns(), self.groups.len() - groups_before);
         for call in &mut self.calls {
             let state = states.split_off(..call.width()).expect("each call has its state");
             call.merge(&grouping, self.groups.len(), state)?;
@@ -155,6 +159,12 @@ impl Aggregate {
     }
 }
 
+/// The text and the lists in so many average rows of `values`.
+fn long_bytes(values: &[Column], rows: usize) -> usize {
+    let is_long = |column: &&Column| rows > 0 && (column.data_type().is_string() || column.data_type().is_nested());
+    values.iter().filter(is_long).map(|column| column.bytes() / column.rows() * rows).sum()
+}
+
 impl Operation for Aggregate {
     fn bind(&self, iteration: &Iteration) -> Result<()> {
         self.spec.values.bind(iteration)
@@ -169,7 +179,9 @@ impl Operation for Aggregate {
         if self.passing_rows > 0 {
             return self.pass(keys, arguments, batch.rows(), next);
         }
+        let groups_before = self.groups.len();
         let grouping = self.group(keys, batch.rows())?;
+        self.long_bytes += long_bytes(&values, self.groups.len() - groups_before);
         for (call, argument) in self.calls.iter_mut().zip(self.spec.arguments(arguments)) {
             call.update(&grouping, self.groups.len(), argument)?;
         }
@@ -182,7 +194,7 @@ impl Operation for Aggregate {
 
     fn held_bytes(&self) -> usize {
         let keys = self.groups.len() * self.spec.aggregation.keys.len();
-        KEY_BYTES * keys + self.calls.iter().map(Call::held_bytes).sum::<usize>()
+        KEY_BYTES * keys + self.long_bytes + self.calls.iter().map(Call::held_bytes).sum::<usize>()
     }
 
     fn finish(&mut self, next: &mut Downstream) -> Result<()> {

@@ -13,6 +13,7 @@ use arrow::{
     datatypes::{DataType, Field},
 };
 use baton_plan::Expr;
+use datafusion_common::ScalarValue;
 use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF};
 
 use super::Result;
@@ -27,6 +28,10 @@ pub fn try_call(function: &ScalarUDF, arguments: &[Expr], data_type: &DataType) 
     let computed: Vec<_> = arguments.iter().filter(|argument| constant_of(argument).is_none()).collect();
     // What names no column reaches the function as one value, and an error in that is the run's to report.
     if computed.is_empty() || computed.iter().any(|argument| columns_of(argument).is_empty()) {
+        return Ok(());
+    }
+    // It might be a length, for which the function would set memory aside.
+    if arguments.iter().filter_map(constant_of).any(|known| matches!(known, ScalarValue::Int64(Some(1_000_000..)))) {
         return Ok(());
     }
     let field = |data_type: &DataType| Arc::new(Field::new("value", data_type.clone(), true));

@@ -1,0 +1,108 @@
+"""A worker keeps within its memory budget, gives memory back when it is idle, and survives any expression."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+import oracle
+from harness import ROOT, Cluster, wait_for
+
+BUDGET_MIB = 128
+
+ONE_STEP = """
+name: one_step
+inputs: {{claims: claims/}}
+loop: {{iterations: 1}}
+steps:
+  out: |
+    {query}
+sinks:
+  out: {{from: out}}
+"""
+# Each has one row whose value is too large.
+FAILING = {
+    "repeat": "SELECT repeat('x', 2000000000) AS a FROM claims",
+    "lpad": "SELECT max(lpad(channel, CASE WHEN claim_id = 777 THEN 2000000000 ELSE 9 END, 'ab')) AS a FROM claims",
+    "replace": "SELECT max(replace(repeat('x', 1000000), 'x', repeat(channel, 1000))) AS a FROM claims",
+    "range": "SELECT range(claim_id, 100000000000) AS a FROM claims",
+    "array_repeat": "SELECT array_repeat(claim_id, 2000000000) AS a FROM claims",
+    "generate_series": "SELECT generate_series(TIMESTAMP '1970-01-01', TIMESTAMP '2200-01-01', INTERVAL '1s') a",
+}
+# No value is too large, but all of them together are.
+PAUSING = {
+    "texts": "SELECT repeat(channel, 100000 + claim_id % 7) AS a FROM claims",
+    "one text": "SELECT repeat('x', 20000000) AS a FROM claims",
+    "one list": "SELECT range(1000000) AS a FROM claims",
+    "unnest": "SELECT l, unnest(l) AS a FROM (SELECT range(claim_id + 500000) AS l FROM claims WHERE claim_id < 5)",
+    "groups": "SELECT count(*) AS a FROM (SELECT repeat('x', 20000) || claim_id AS t FROM claims) GROUP BY t",
+    "distinct": "SELECT count(DISTINCT t) AS a FROM (SELECT repeat('x', 20000) || claim_id AS t FROM claims)",
+}
+
+
+def sizes_mib(cluster, field):
+    statuses = [Path(f"/proc/{node['pid']}/status").read_text() for node in cluster.nodes("worker")]
+    return [int(re.search(rf"{field}:\s+(\d+)", status)[1]) >> 10 for status in statuses]
+
+
+def one_step(folder, query):
+    (folder / "one_step.yaml").write_text(ONE_STEP.format(query=query))
+    return folder / "one_step.yaml"
+
+
+@pytest.mark.parametrize(
+    ("file", "claims"),
+    [
+        ("examples/calibrate.yaml", 20_000_000),
+        ("examples/bursts.yaml", 8_000_000),
+        ("bench/workflows/ledger.yaml", 8_000_000),
+    ],
+)
+def test_a_run_that_would_like_far_more_keeps_within_the_budget(tmp_path, file, claims):
+    workflow = tmp_path / "workflow.yaml"
+    workflow.write_text(re.sub(r"iterations: \d+", "iterations: 4", (ROOT / file).read_text()))
+
+    def peak_mib(name, budget):
+        with Cluster(tmp_path / f"{name}-cluster", 2, "--memory", budget) as cluster:
+            cluster.run(workflow, f"synthetic:claims={claims}", tmp_path / name)
+            return max(sizes_mib(cluster, "VmHWM"))
+
+    assert peak_mib("free", "8GiB") > 2 * BUDGET_MIB
+    assert peak_mib("tight", f"{BUDGET_MIB}MiB") <= BUDGET_MIB
+    oracle.compare(tmp_path / "free", tmp_path / "tight", exact=True)
+
+
+def test_an_idle_worker_gives_its_memory_back_and_works_again(tmp_path):
+    with Cluster(tmp_path / "cluster", 2) as cluster:
+        cluster.run(ROOT / "examples/calibrate.yaml", "synthetic:claims=300000", tmp_path / "first")
+        wait_for("under 50 MiB", lambda: max(sizes_mib(cluster, "VmRSS")) < 50)
+        cluster.run(ROOT / "examples/calibrate.yaml", "synthetic:claims=300000", tmp_path / "second")
+        oracle.compare(tmp_path / "first", tmp_path / "second", exact=True)
+
+
+@pytest.mark.parametrize("function", FAILING)
+def test_a_value_that_is_too_large_fails_its_run(cluster, claims, tmp_path, function):
+    run = cluster.submit(one_step(tmp_path, FAILING[function]), claims)
+    assert f"step `out`: `{function}` could make a value of" in cluster.wait_for_phase(run, "failed")["reason"]
+
+
+@pytest.mark.parametrize("what", PAUSING)
+def test_values_that_are_too_large_together_pause_their_run(tmp_path, what):
+    with Cluster(tmp_path / "cluster", 2, "--memory", "600MiB") as cluster:
+        run = cluster.submit(one_step(tmp_path, PAUSING[what]), "synthetic:claims=1000000")
+        status = cluster.wait_for_phase(run, "paused")
+        assert "too little room" in status["reason"] and status["epoch"] == 1
+        assert max(sizes_mib(cluster, "VmHWM")) < 800
+
+
+def test_large_values_on_the_way_are_made_a_few_rows_at_a_time(cluster, claims, tmp_path):
+    """Each row's text has 10 kB. A row that a guard keeps away is not sized at all."""
+    query = "SELECT sum({}) AS a, sum(CASE WHEN claim_id % 1000 = 0 THEN {} END) AS b FROM claims"
+    large = query.format(
+        "octet_length(repeat('0123456789', 1000 + claim_id % 7) || channel)",
+        "length(repeat('x', 1 + claim_id % 1000 * 1000000000))",
+    )
+    small = query.format("10000 + claim_id % 7 * 10 + length(channel)", "1")
+    cluster.run(one_step(tmp_path, large), claims, tmp_path / "got")
+    oracle.run(oracle.Workflow.parse(ONE_STEP.format(query=small)), claims, tmp_path / "want")
+    oracle.compare(tmp_path / "want", tmp_path / "got")
