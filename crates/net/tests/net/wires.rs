@@ -186,6 +186,10 @@ impl baton_host::Disk for NoDisk {
         Err(io::ErrorKind::Unsupported.into())
     }
 
+    async fn sync_removals(&self) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
     async fn list(&self, _: &str) -> io::Result<Vec<String>> {
         Err(io::ErrorKind::Unsupported.into())
     }
