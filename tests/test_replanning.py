@@ -21,7 +21,8 @@ carry:
   balances:
     key: [id]
     start: SELECT CAST(id AS BIGINT) AS id, CAST(0 AS BIGINT) AS cents FROM (VALUES (1), (2), (3), (4), (5)) AS few(id)
-    update: SELECT id, cents FROM accounts WHERE $iteration = 1 UNION ALL SELECT id, cents FROM today WHERE $iteration > 1
+    update: >
+      SELECT id, cents FROM accounts WHERE $iteration = 1 UNION ALL SELECT id, cents FROM today WHERE $iteration > 1
 steps:
   neighbours: SELECT cents, lag(cents) OVER (PARTITION BY cents % 1000 ORDER BY id) AS earlier FROM balances
   rises: SELECT count(*) AS rises, sum(cents) AS cents FROM neighbours CROSS JOIN knob WHERE cents > earlier + k
