@@ -12,7 +12,7 @@ import urllib.request
 import pytest
 
 import oracle
-from harness import BATON, Cluster, baton, wait_for
+from harness import BATON, Case, Cluster, baton, wait_for
 from harness.feed import FedRun
 
 
@@ -137,3 +137,29 @@ def test_any_http_client_can_read_the_state(cluster, tmp_path):
 def test_a_bad_request_gets_a_refusal(method, path, body, status, cluster):
     assert ask(cluster, method, path, body)[0] == status
     assert ask(cluster, "GET", "/health")[0] == 200
+
+
+def test_large_versions_are_read_ahead_and_come_once_and_in_order(tmp_path):
+    """Versions 4 and 5 are small, so the page that has them also has one that was asked for ahead."""
+    case = Case.parse(
+        "large_versions",
+        """
+name: large_versions
+inputs: {t: t/}
+loop: {iterations: 9}
+steps:
+  out: SELECT id, repeat('x', 1000) || CAST(id * $iteration AS VARCHAR) AS words FROM t WHERE id < 5 OR $iteration NOT IN (4, 5)
+sinks:
+  out: {from: out, order_by: [id]}
+---
+data: {t/: SELECT i AS id FROM range(9000) r(i)}
+""",
+    )
+    workflow, data = case.write(tmp_path)
+    with Cluster(tmp_path / "cluster", 2) as cluster:
+        run = cluster.submit(workflow, data)
+        cluster.command("results", run, "--follow", "--out", tmp_path / "followed")
+        cluster.command("results", run, "--out", tmp_path / "fetched")
+    want = case.answer(data, tmp_path / "want")
+    oracle.compare(want, tmp_path / "followed")
+    oracle.compare(want, tmp_path / "fetched")

@@ -9,7 +9,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use crate::{Client, Error, Event, Output, Until};
+use crate::{Client, Error, Event, Output, Until, read_ahead::page_bytes};
 
 /// The most pages that wait for the disk.
 const QUEUED_PAGES: usize = 16;
@@ -93,17 +93,12 @@ async fn write(mut output: Output, mut queue: mpsc::Receiver<Page>) -> Result<u6
 /// The pages for the next files: those that come until `due`, unless they are enough sooner, or the last.
 async fn gather(queue: &mut mpsc::Receiver<Page>, due: Instant) -> Option<Vec<Page>> {
     let mut pages = vec![queue.recv().await?];
-    let mut total = bytes(&pages[0]);
+    let mut total = page_bytes(&pages[0]);
     while total < FILE_BYTES
         && let Ok(Some(page)) = timeout_at(due, queue.recv()).await
     {
-        total += bytes(&page);
+        total += page_bytes(&page);
         pages.push(page);
     }
     Some(pages)
-}
-
-fn bytes(page: &Page) -> usize {
-    let tables = page.versions.iter().flat_map(|saved| saved.state.iter().chain(&saved.sinks));
-    tables.map(|table| table.arrow.len()).sum()
 }

@@ -9,6 +9,7 @@ mod download;
 mod error;
 mod nodes;
 mod output;
+mod read_ahead;
 mod transport;
 mod versions;
 mod watch;
