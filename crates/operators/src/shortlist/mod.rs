@@ -1,5 +1,7 @@
 //! Keeps the rows that may be among the first few of their group, and forgets the others as early as it can.
 
+mod bars;
+
 use std::sync::Arc;
 
 use arrow::{
@@ -8,26 +10,31 @@ use arrow::{
     compute,
     datatypes::{DataType, Int64Type},
 };
-use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Int, Iteration, Kernels, with_ints};
+use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels};
 use baton_plan::{Expr, Limit, SortKey};
 
+use self::bars::Bars;
 use crate::{
     Result,
     keys::{Id, KeyTable},
     lane::{Downstream, Operation},
-    order::{Buckets, Direction, Order, fixed_ordinals},
+    order::{Buckets, Direction, Order},
 };
 
 /// Fewer candidates than this are not worth a sort before the end.
 const FEW_ROWS: usize = 4096;
 /// The operator gives its candidates and starts afresh when it has kept this many.
 const MOST_KEPT_ROWS: usize = 16 * BATCH_ROWS;
+/// If so many rows of a batch pass the bar, most of them probably tie with it, as scores do.
+const MANY_TIES: usize = 64;
 /// Each unread piece keeps a whole batch alive.
 const MOST_UNREAD_PIECES: usize = 8;
 
 pub(crate) struct ShortlistSpec {
     /// The keys, then the values of the order.
     pub values: Evaluator,
+    /// The keys and the order's first value, which decide about most rows; and any later value that can fail.
+    leading: Evaluator,
     key_types: Vec<DataType>,
     pub directions: Vec<Direction>,
     limit: Limit,
@@ -37,7 +44,9 @@ pub(crate) struct ShortlistSpec {
 impl ShortlistSpec {
     pub fn new(keys: &[Expr], order_by: &[SortKey], limit: Limit, kernels: Kernels) -> Self {
         let values: Vec<Expr> = keys.iter().chain(order_by.iter().map(|key| &key.value)).cloned().collect();
+        let leading = values.iter().enumerate().filter(|(at, value)| *at <= keys.len() || value.can_fail());
         Self {
+            leading: Evaluator::with_kernels(&Vec::from_iter(leading.map(|(_, value)| value.clone())), kernels),
             values: Evaluator::with_kernels(&values, kernels),
             key_types: keys.iter().map(|key| key.data_type.clone()).collect(),
             directions: order_by.iter().map(Direction::of).collect(),
@@ -64,8 +73,7 @@ pub(crate) struct Shortlist {
     pieces: Vec<Piece>,
     /// How many candidates the last pruning left.
     kept_rows: usize,
-    /// For each group, the greatest of [`Self::standings`] with which a row still has a chance.
-    bars: Vec<i64>,
+    bars: Bars,
 }
 
 /// Candidates from one batch. Most will be dropped, so their columns are left unread for a while.
@@ -76,34 +84,45 @@ struct Piece {
 }
 
 impl Piece {
+    /// Without `groups` there is only one.
+    fn of(rows: &Batch, groups: Option<&[Id]>, mask: &BooleanBuffer) -> Self {
+        let groups = match groups {
+            Some(groups) => mask.set_indices().map(|row| groups[row]).collect(),
+            None => vec![0; mask.count_set_bits()],
+        };
+        Self { rows: rows.filter(mask), groups, is_materialised: false }
+    }
+
     fn filter(&self, mask: &BooleanBuffer) -> Self {
-        let groups = mask.set_indices().map(|row| self.groups[row]).collect();
-        Self { rows: self.rows.filter(mask), groups, is_materialised: false }
+        Self::of(&self.rows, Some(&self.groups), mask)
     }
 }
 
 impl Shortlist {
     pub fn new(spec: Arc<ShortlistSpec>) -> Self {
         let groups = KeyTable::new(&spec.key_types, spec.kernels);
-        Self { spec, groups, pieces: Vec::new(), kept_rows: 0, bars: Vec::new() }
+        let bars = Bars::new(if spec.kernels == Kernels::Fast { &spec.directions } else { &[] });
+        Self { spec, groups, pieces: Vec::new(), kept_rows: 0, bars }
     }
 
     pub fn add(&mut self, rows: Batch, iteration: &Iteration) -> Result<()> {
         let limit = self.spec.limit(iteration);
-        let values = self.spec.values.evaluate(&rows, iteration)?;
+        let values = self.spec.leading.evaluate(&rows, iteration)?;
         let (keys, order) = values.split_at(self.spec.key_types.len());
-        let mut piece = Piece { groups: self.groups.insert(keys, rows.rows())?, rows, is_materialised: false };
-        self.bars.resize(self.groups.len(), i64::MAX);
-        if (self.kept_rows > 0 || limit == 1)
-            && let Some(standings) = order.first().and_then(|first| self.standings(first))
-        {
-            // If only the first row of a group matters, its best standing is its bar, and that needs no sort.
-            for (&group, &standing) in piece.groups.iter().zip(&standings).filter(|_| limit == 1) {
-                let bar = &mut self.bars[group as usize];
-                *bar = standing.min(*bar);
+        let groups = if keys.is_empty() { None } else { Some(self.groups.insert(keys, rows.rows())?) };
+        self.bars.resize(self.groups.len());
+        let first = order.first().filter(|_| self.kept_rows > 0 || limit == 1);
+        // If only the first row of a group matters, its best standing is its bar, and that needs no sort.
+        first.filter(|_| limit == 1).inspect(|first| self.bars.lower_to_best(groups.as_deref(), first));
+        let mut piece = match first.and_then(|first| self.bars.chances(groups.as_deref(), first)) {
+            Some(has_chance) => Piece::of(&rows, groups.as_deref(), &has_chance),
+            None => Piece { groups: groups.unwrap_or_else(|| vec![0; rows.rows()]), rows, is_materialised: false },
+        };
+        if piece.groups.len() > MANY_TIES && self.kept_rows > 0 {
+            let values = self.spec.values.evaluate(&piece.rows, iteration)?;
+            if let Some(has_chance) = self.bars.chances_of_ties(&piece.groups, &values[keys.len()..]) {
+                piece = piece.filter(&has_chance);
             }
-            let has_chance = |row: usize| standings[row] <= self.bars[piece.groups[row] as usize];
-            piece = piece.filter(&BooleanBuffer::collect_bool(standings.len(), has_chance));
         }
         self.pieces.extend((piece.rows.rows() > 0).then_some(piece));
         let room = self.kept_rows.max(limit.saturating_mul(self.groups.len()).min(MOST_KEPT_ROWS / 2));
@@ -144,24 +163,23 @@ impl Shortlist {
             all => Column::concat(&all.iter().map(|values| values[key_types.len() + at].clone()).collect::<Vec<_>>()),
         };
         let groups: Vec<Id> = self.pieces.iter().flat_map(|piece| &piece.groups).copied().collect();
-        let (buckets, first) = (Buckets::new(&groups, self.groups.len()), (!directions.is_empty()).then(|| column(0)));
+        let buckets = Buckets::new(&groups, self.groups.len());
+        let leading: Vec<Column> = (0..directions.len().min(2)).map(column).collect();
         let mut order = Order::new(&buckets, limit, *kernels);
-        order.refine(
-            first.clone().into_iter().chain((1..directions.len()).map(column)).zip(directions.iter().copied()),
-        )?;
+        order
+            .refine(leading.iter().cloned().chain((2..directions.len()).map(column)).zip(directions.iter().copied()))?;
         let (is_tied, rows) = (order.is_tied(), order.into_rows());
-        let standings = first.and_then(|first| self.standings(&first));
+        let mut last_rows = Vec::new();
         let mut is_kept = BooleanBufferBuilder::new(rows.len());
         is_kept.append_n(rows.len(), false);
-        for (ends, bar) in buckets.starts.windows(2).zip(&mut self.bars) {
+        for (group, ends) in buckets.starts.windows(2).enumerate() {
             let (start, end) = (ends[0] as usize, ends[1] as usize);
             let count = (end - start).min(limit);
             let tied = is_tied[start + count..end].iter().take_while(|&&is_tied| is_tied).count();
             rows[start..start + count + tied].iter().for_each(|&row| is_kept.set_bit(row as usize, true));
-            if let Some(standings) = standings.as_ref().filter(|_| count == limit && count > 0) {
-                *bar = standings[rows[start + count - 1] as usize].min(*bar);
-            }
+            last_rows.extend((count == limit && count > 0).then(|| (group, rows[start + count - 1] as usize)));
         }
+        self.bars.lower_to(&last_rows, &leading);
         self.keep(&is_kept.finish());
         Ok(())
     }
@@ -177,21 +195,6 @@ impl Shortlist {
         }
         self.pieces.retain(|piece| !piece.groups.is_empty());
         self.kept_rows = self.rows();
-    }
-
-    /// From the order's first column, a number for each row that never falls along the order, and means the same in
-    /// every batch.
-    fn standings(&self, column: &Column) -> Option<Vec<i64>> {
-        let direction = self.spec.directions.first()?;
-        let ordinals = fixed_ordinals(column, *direction).filter(|_| self.spec.kernels == Kernels::Fast)?;
-        let flip = if direction.descending { -1 } else { 0 };
-        let mut standings: Vec<i64> =
-            with_ints!(ordinals, |slots| slots.iter().map(|slot| slot.wide() ^ flip).collect());
-        if let Some(nulls) = column.nulls() {
-            let null = if direction.nulls_first { i64::MIN } else { i64::MAX };
-            (!nulls.inner()).set_indices().for_each(|row| standings[row] = null);
-        }
-        Some(standings)
     }
 }
 

@@ -1,4 +1,5 @@
 use baton_plan::{Operator, Top};
+use datafusion_common::ScalarValue;
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::{
@@ -53,5 +54,21 @@ fn a_shortlist_keeps_the_first_rows_and_their_ties() {
         for kernels in KERNELS {
             assert_same_rows(first_rows(&chain.rows(kernels, table.batches(random)).unwrap()), first_rows(&table.rows));
         }
+    });
+}
+
+#[test]
+fn many_rows_that_tie_with_the_bar_are_told_apart_by_the_next_column() {
+    let firsts = [i64::MIN, 0, 1, i64::MAX];
+    let mut table = Table::of_ints((0..40_000).map(|row: i64| [firsts[row as usize % 4], row * 7919 % 5000, row]));
+    for (at, row) in table.rows.iter_mut().enumerate().filter(|(at, _)| at % 1999 < 2) {
+        row[at % 1999] = ScalarValue::Int64(None);
+    }
+    for_seeds(12, |random| {
+        let order_by = table.any_order(random, 0..3);
+        let mut want = table.rows.clone();
+        want.sort_by(|a, b| model::compare_by(&order_by, a, b));
+        let top = Top { order_by, skip: 0, limit: Some(30) };
+        assert_same_order(&Chain::new(vec![Operator::Top(top)]).agreed_rows(random, &table).unwrap(), &want[..30]);
     });
 }
