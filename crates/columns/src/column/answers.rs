@@ -23,7 +23,9 @@ pub(crate) enum Recall {
     Known(Column),
     /// Worth computing for every row, for [`Column::remember`].
     Wanted,
-    /// The column is cheap to ask, or has been seen in only one version, as a stream's is.
+    /// The column has been seen in only one version, as a stream's is. An answer is worth keeping if it is there anyway.
+    Welcome,
+    /// The column is cheap to ask.
     Unwanted,
 }
 
@@ -37,7 +39,7 @@ impl Column {
             answers.get_or_insert_with(|| Box::new(Answers { first_version: version, known: VecDeque::new() }));
         match answers.known.iter().find(|(asked, _)| asked == question) {
             Some((_, answer)) => Recall::Known(answer.clone()),
-            None if answers.first_version == version => Recall::Unwanted,
+            None if answers.first_version == version => Recall::Welcome,
             None => Recall::Wanted,
         }
     }

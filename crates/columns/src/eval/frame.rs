@@ -114,6 +114,13 @@ impl<'a> Frame<'a> {
         match column.recall(question, self.iteration.version()) {
             Recall::Known(answer) => Ok(answer),
             Recall::Unwanted => self.compute(form),
+            Recall::Welcome => {
+                let answer = self.compute(form)?;
+                if self.doubts.is_none() {
+                    column.remember(question, &answer);
+                }
+                Ok(answer)
+            }
             Recall::Wanted => {
                 // Later versions repay even the plain path. Should a row fail, the guard finds out whether it counts.
                 let speculation = (std::mem::replace(&mut self.is_speculating, false), self.doubts.take());

@@ -10,6 +10,7 @@ mod compare;
 mod distinct;
 mod divide;
 mod floats;
+mod letters;
 pub(crate) mod linear;
 mod operand;
 pub(crate) mod score;
@@ -31,7 +32,12 @@ use crate::{Column, column::int_scalar, eval::Function, plain::Call, simd};
 /// The function of at least one row, if a kernel can give it. For a guess, it must also cost less than leaving out the
 /// rows that do not matter, which searching a text does not.
 pub(crate) fn apply(call: &Call, arguments: &[Column], rows: usize, is_guess: bool) -> Option<Column> {
-    let is_search = matches!(call.function, Function::Binary(Operator::LikeMatch | Operator::NotLikeMatch));
+    use Operator::*;
+    let is_search = match call.function {
+        Function::Binary(operator) => matches!(operator, LikeMatch | NotLikeMatch | ILikeMatch),
+        Function::Scalar(function) => function.name() != "nullif" && arguments.first().is_some_and(is_text),
+        _ => false,
+    };
     distinct::apply(call, arguments, rows)
         .or_else(|| if is_guess && is_search { None } else { by_rows(call, arguments) })
 }
@@ -59,7 +65,10 @@ fn by_rows(call: &Call, arguments: &[Column]) -> Option<Column> {
         (Function::Binary(operator @ (Eq | NotEq | Lt | LtEq | Gt | GtEq)), [x, y]) => compare::order(*operator, x, y),
         (Function::Binary(IsDistinctFrom), [x, y]) => compare::distinct(true, x, y),
         (Function::Binary(IsNotDistinctFrom), [x, y]) => compare::distinct(false, x, y),
-        (Function::Binary(LikeMatch), [x, pattern]) => compare::like(true, x, pattern),
+        (Function::Binary(LikeMatch), [x, pattern]) => {
+            letters::like(x, pattern, false).or_else(|| compare::like(true, x, pattern))
+        }
+        (Function::Binary(ILikeMatch), [x, pattern]) => letters::like(x, pattern, true),
         (Function::Binary(NotLikeMatch), [x, pattern]) => compare::like(false, x, pattern),
         (Function::Binary(StringConcat), [x, y]) => text::concat(x, y).filter(|_| data_type == &DataType::Utf8),
         (Function::Binary(operator), [x, y]) if is_float => floats::binary(*operator, x, y),
@@ -78,6 +87,9 @@ fn by_rows(call: &Call, arguments: &[Column]) -> Option<Column> {
         (Function::Scalar(function), [first, others @ ..]) if matches!(function.name(), "least" | "greatest") => others
             .iter()
             .try_fold(first.clone(), |best, next| extreme(function.name() == "least", &best, next, data_type)),
+        (Function::Scalar(function), [x, others @ ..]) if is_text(x) => {
+            letters::function(function.name(), x, others, data_type)
+        }
         (Function::Scalar(function), [x, unit, bits]) if function.name() == BAND_FUNCTION => {
             floats::band(x, unit, bits)
         }
@@ -85,6 +97,10 @@ fn by_rows(call: &Call, arguments: &[Column]) -> Option<Column> {
         (Function::Scalar(function), [x]) if function.name() == "abs" => arithmetic::abs(x, data_type),
         _ => None,
     }
+}
+
+fn is_text(column: &Column) -> bool {
+    column.data_type() == &DataType::Utf8
 }
 
 /// `least` or `greatest`, which skip NULLs.

@@ -15,7 +15,7 @@ const INLINE_BYTES: usize = 12;
 /// `left || right`.
 pub(super) fn concat(left: &Column, right: &Column) -> Option<Column> {
     let (firsts, seconds) = (left.text()?, right.text()?);
-    let (mut texts, most_bytes) = (Texts::with_rows(firsts.len()), most_bytes(firsts.len()));
+    let (mut texts, most_bytes) = (Texts::with_room(firsts.len(), 0), most_bytes(firsts.len()));
     for (row, (&first, &second)) in firsts.views().iter().zip(seconds.views()).enumerate() {
         let lengths = [first, second].map(|view| view as u32 as usize);
         if lengths[0] + lengths[1] <= INLINE_BYTES {
@@ -40,19 +40,36 @@ pub(super) fn concat(left: &Column, right: &Column) -> Option<Column> {
 /// `CAST(integers AS VARCHAR)`.
 pub(super) fn from_ints(column: &Column) -> Option<Column> {
     let ints = column.ints().filter(|_| column.data_type().is_integer())?;
-    let mut texts = Texts::with_rows(ints.len());
+    let mut texts = Texts::with_room(ints.len(), 0);
     with_ints!(ints, |slots| slots.iter().try_for_each(|slot| texts.push_number(slot.wide())))?;
     Some(Column::new(DataType::Utf8, texts.finish(), column.nulls().cloned()))
 }
 
-struct Texts {
+pub(super) struct Texts {
     views: Vec<u128>,
     long: Vec<u8>,
 }
 
 impl Texts {
-    fn with_rows(rows: usize) -> Self {
-        Self { views: Vec::with_capacity(rows), long: Vec::new() }
+    pub fn with_room(rows: usize, long_bytes: usize) -> Self {
+        Self { views: Vec::with_capacity(rows), long: Vec::with_capacity(long_bytes) }
+    }
+
+    /// Adds `text` if it is ASCII, after a `change` that leaves it so.
+    #[inline(always)]
+    pub fn push_ascii(&mut self, text: &[u8], change: impl Fn(&mut [u8])) -> Option<()> {
+        text.is_ascii().then_some(())?;
+        if text.len() <= INLINE_BYTES {
+            let mut view = (text.len() as u128).to_le_bytes();
+            view[4..4 + text.len()].copy_from_slice(text);
+            change(&mut view[4..]);
+            self.views.push(u128::from_le_bytes(view));
+            return Some(());
+        }
+        let start = self.long.len();
+        self.long.extend_from_slice(text);
+        change(&mut self.long[start..]);
+        self.end_long(start)
     }
 
     /// Adds the text that `long` has from `start` on, which is too long for its view.
@@ -80,9 +97,9 @@ impl Texts {
         self.end_long(self.long.len() - text.len())
     }
 
-    fn finish(self) -> Values {
+    pub fn finish(self) -> Values {
         let buffers = Vec::from_iter((!self.long.is_empty()).then(|| Buffer::from_vec(self.long)));
-        // SAFETY: each view holds or points at whole texts that were put end to end, or at digits.
+        // SAFETY: each view holds or points at whole texts that were put end to end, or at ASCII.
         Values::Text(unsafe { StringViewArray::new_unchecked(self.views.into(), buffers.into(), None) })
     }
 }
