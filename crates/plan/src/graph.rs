@@ -194,7 +194,8 @@ pub struct AggregateCall {
     pub argument: Option<Expr>,
     /// Whether each distinct value counts once.
     pub distinct: bool,
-    /// The type of the result.
+    /// The type of the result. A `sum` of floats may be `Utf8`: it is then not rounded, never NULL, and can be read
+    /// only by a window's `sum` of such, and by [`WindowFunction::Continued`].
     pub data_type: DataType,
 }
 
@@ -272,8 +273,8 @@ pub enum WindowFunction {
         ignores_nulls: bool,
     },
     Aggregate(AggregateCall),
-    /// For a band of a partition: a `sum` or an `avg`, not of floats, as if each frame had `count` more values, which
-    /// add up to `sum`. Neither is NULL.
+    /// For a band of a partition: a running `sum` or `avg`, as if each frame had `count` more values, which add
+    /// up to `sum`. Neither is NULL.
     Continued {
         call: AggregateCall,
         sum: Expr,

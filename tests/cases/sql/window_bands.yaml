@@ -6,10 +6,11 @@ steps:
   running: >
     SELECT id, sum(v) OVER w AS total, count(v) OVER w AS seen, count(*) OVER w AS n, avg(v) OVER w AS mean,
            min(v) OVER w AS least, max(label) OVER w AS last_label, bool_or(v > 990) OVER w AS any_high,
-           sum(price) OVER w AS spent, dense_rank() OVER w AS level, rank() OVER w AS place
+           sum(price) OVER w AS spent, sum(f / 3) OVER w AS thirds, avg(v / 7.0) OVER w AS mean_seventh,
+           dense_rank() OVER w AS level, rank() OVER w AS place
     FROM t WINDOW w AS (PARTITION BY k ORDER BY x + $iteration DESC NULLS FIRST)
   before: >
-    SELECT id, sum(v) OVER w AS total, max(v) OVER w AS most, count(v) OVER w AS seen
+    SELECT id, sum(v) OVER w AS total, max(v) OVER w AS most, count(v) OVER w AS seen, sum(exp(f)) OVER w AS spread
     FROM t WINDOW w AS (ORDER BY f, id ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)
   near: >
     SELECT id, lag(v) OVER w AS one_back, lead(label, 3, 'none') OVER w AS three_on, lag(v, 0) OVER w AS own,

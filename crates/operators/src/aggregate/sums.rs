@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Result,
-    sum::{FloatSum, Grid, WideSum, float_results, float_terms, whole_results, wide_terms},
+    sum::{FloatSum, Grid, WideSum, float_results, float_terms, unrounded, whole_results, wide_terms},
 };
 
 /// With fewer rows for each group than this, a batch is added a term at a time.
@@ -116,6 +116,9 @@ impl Fold for FloatSums {
         counts: Option<&[i64]>,
         nulls: Option<NullBuffer>,
     ) -> Result<Column> {
+        if call.data_type == DataType::Utf8 {
+            return Ok(unrounded(&self.sums));
+        }
         float_results(call, self.sums.iter().map(FloatSum::round).collect(), counts, nulls)
     }
 }

@@ -7,6 +7,7 @@ use baton_columns::{Column, Int, Ints, Kernels, is_stored_as_ints, simd, with_in
 use baton_plan::{AggregateCall, AggregateFunction};
 
 use super::{
+    floats,
     frame::Frames,
     layout::{look_up, zip},
     position::{NO_ROW, pick},
@@ -38,6 +39,9 @@ pub(super) fn over(
     if matches!(call.function, Min | Max | BoolAnd | BoolOr) {
         return extremes(frames, values, matches!(call.function, Max | BoolOr), kernels);
     }
+    if values.data_type() == &DataType::Utf8 && call.function == Sum {
+        return Ok(floats::combine_unrounded(frames, values));
+    }
     let distinct =
         call.distinct.then(|| KeyTable::of(std::slice::from_ref(values), values.rows(), kernels)).transpose()?;
     let slider = Slider { frames, nulls: values.nulls(), distinct: distinct.map(|(table, ids)| (ids, table.len())) };
@@ -49,11 +53,16 @@ pub(super) fn over(
     let nulls = Some(NullBuffer::new(simd::bits(&counts, |count| count > 0)));
     let counts = (call.function == Avg).then_some(&counts[..]);
     if values.data_type().is_floating() {
-        assert!(earlier.is_none(), "no column holds an exact sum of floats");
         let terms = float_terms(values)?;
         let step =
             |sum: &mut FloatSum, row: usize, sign| if sign > 0 { sum.add(terms[row]) } else { sum.remove(terms[row]) };
-        return float_results(call, slider.slide(FloatSum::default(), step, FloatSum::round), counts, nulls);
+        let is_fast = kernels == Kernels::Fast && !call.distinct;
+        let sums = match earlier {
+            Some(earlier) => floats::continued(frames, &terms, values.nulls(), earlier.sums),
+            None if is_fast && let Some(sums) = floats::on_grid(frames, &terms, values.nulls()) => sums,
+            None => slider.slide(FloatSum::default(), step, FloatSum::round),
+        };
+        return float_results(call, sums, counts, nulls);
     }
     let earlier = earlier.map(|earlier| earlier.sums);
     if has_plain_results(call)

@@ -8,7 +8,7 @@ use arrow::{
     compute::{SortOptions, cast, kernels::numeric},
     datatypes::{DataType, Decimal256Type, Float64Type, Int64Type, i256},
 };
-use baton_columns::{Column, Kernels, simd};
+use baton_columns::{Column, Ints, Kernels, simd};
 use baton_plan::EvalError;
 use datafusion_common::ScalarValue;
 use datafusion_expr::{WindowFrame, WindowFrameBound, WindowFrameUnits};
@@ -109,6 +109,9 @@ fn measured(
     layout: &Layout,
 ) -> Result<Vec<u32>, EvalError> {
     let (offset, adds) = (offset.to_array()?, is_ahead != key.options.descending);
+    if let Some(edges) = merged(key, &offset, is_ahead, side, layout) {
+        return Ok(edges);
+    }
     if let Some((places, offset)) = whole_places(key, &offset) {
         let offset = if is_ahead { offset } else { -offset };
         let is_null = |place: i128| place == i128::MIN || place == i128::MAX;
@@ -117,6 +120,26 @@ fn measured(
     }
     let (values, targets) = shifted(&key.values, &offset, adds)?;
     Ok(search(layout, side, make_comparator(&canonical(&values), &canonical(&targets), key.options)?))
+}
+
+/// The same for integers without NULLs. The partitions are laid far enough apart along one line, so that all edges are
+/// found in one merge, whose steps need no branch.
+fn merged(key: &RangeKey, offset: &ArrayRef, is_ahead: bool, side: Side, layout: &Layout) -> Option<Vec<u32>> {
+    let (values, offset) = whole_numbers(key, offset).filter(|_| key.values.null_count() == 0)?;
+    let stride = values.max().checked_sub(values.min())?.checked_add(offset.checked_abs()?)?.checked_add(1)?;
+    stride.checked_mul(layout.partitions.bounds.len() as i64)?;
+    let (flip, first) = if key.options.descending { (-1, !values.max()) } else { (0, values.min()) };
+    let bases = simd::map(layout.partitions.numbers(), move |number| i64::from(number) * stride);
+    let mut places = zip(&values.to_buffer::<i64>(), &bases, move |value, base| (value ^ flip) - first + base);
+    places.push(i64::MAX);
+    let reach = if is_ahead { offset } else { -offset } + side as i64;
+    let (mut edges, mut row, mut edge) = (vec![0; bases.len()], 0, 0);
+    while row < edges.len() {
+        let is_before = places[edge] < places[row] + reach;
+        edges[row] = edge as u32;
+        (row, edge) = (row + usize::from(!is_before), edge + usize::from(is_before));
+    }
+    Some(edges)
 }
 
 /// `compare(other, row)` tells whether `other` is before, at or after the bound of `row`. Each search starts from the
@@ -145,18 +168,19 @@ fn search(layout: &Layout, side: Side, compare: impl Fn(usize, usize) -> Orderin
 
 /// For an integer key, numbers that ascend along the order, with the NULLs beyond any offset; and the offset.
 fn whole_places(key: &RangeKey, offset: &ArrayRef) -> Option<(Vec<i128>, i128)> {
-    if key.kernels == Kernels::Plain {
-        return None;
-    }
-    let (values, offset) = (Column::from_arrow(&key.values), Column::from_arrow(offset));
-    let (ints, offset) = values
-        .ints()
-        .zip(offset.ints())
-        .filter(|_| values.data_type().is_integer() && offset.data_type().is_integer())?;
+    let (ints, offset) = whole_numbers(key, offset)?;
     let (sign, null) =
         (if key.options.descending { -1 } else { 1 }, if key.options.nulls_first { i128::MIN } else { i128::MAX });
     let place = |(row, &value): (usize, &i64)| if key.values.is_null(row) { null } else { sign * i128::from(value) };
-    Some((ints.to_buffer::<i64>().iter().enumerate().map(place).collect(), offset.get(0).into()))
+    Some((ints.to_buffer::<i64>().iter().enumerate().map(place).collect(), offset.into()))
+}
+
+/// The key's values and the offset, if they are integers and the fast kernels may be used.
+fn whole_numbers(key: &RangeKey, offset: &ArrayRef) -> Option<(Ints, i64)> {
+    let are_whole =
+        key.kernels == Kernels::Fast && key.values.data_type().is_integer() && offset.data_type().is_integer();
+    let ints = |array| are_whole.then(|| Column::from_arrow(array).ints().cloned()).flatten();
+    Some((ints(&key.values)?, ints(offset)?.get(0)))
 }
 
 /// The values, and the values plus or minus `offset`, in a type in which that cannot overflow.

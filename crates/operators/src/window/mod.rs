@@ -1,6 +1,7 @@
 //! Window functions. The rows are sorted once, by partition and order, and each call then takes one pass over them.
 
 mod aggregate;
+mod floats;
 mod frame;
 mod layout;
 mod pieces;

@@ -191,6 +191,28 @@ fn over_a_whole_partition_only_a_call_that_picks_a_row_tells_peers_apart() {
     }
 }
 
+/// Random tables nearly always have a NULL or an infinity, and then take the general ways.
+#[test]
+fn sums_over_frames_of_ordinary_numbers_agree_on_both_paths() {
+    for_seeds(200, |random| {
+        let mut table = Table::of_ints((0..300).map(|row| [row % 7, random.random_range(-20..20), row, 0]));
+        table.types[3] = DataType::Float64;
+        let value = |random: &mut StdRng| Some(random.random_range(-1e4..1e4)).filter(|_| random.random_bool(0.9));
+        table.rows.iter_mut().for_each(|row| row[3] = ScalarValue::Float64(value(random)));
+        let (argument, data_type) = (Some(table.column(3)), DataType::Float64);
+        let sum = AggregateCall { function: AggregateFunction::Sum, argument, distinct: false, data_type };
+        let frame = any_frame(random, Some(&DataType::Int64));
+        let window = Window {
+            partition_by: table.columns(0..1),
+            order_by: table.any_order(random, 1..2),
+            pruned: None,
+            tie_breakers: vec![2],
+            calls: vec![WindowCall { function: WindowFunction::Aggregate(sum), frame, data_type: DataType::Float64 }],
+        };
+        Chain::new(vec![Operator::Window(window)]).agreed_rows(random, &table).unwrap();
+    });
+}
+
 #[test]
 fn many_rows_are_taken_a_few_partitions_at_a_time() {
     for partition_of in [|row| row / 7, |row| row % 9000, |row| if row % 3 > 0 { -1 } else { row % 500 }] {

@@ -103,7 +103,8 @@ fn a_hot_key_is_split_for_running_sums_neighbours_and_dense_ranks() {
         assert!(has_bands(call, ""), "{call}");
     }
     assert!(has_bands("sum(day / 7.0)", "ROWS 5 PRECEDING"));
-    assert!(!has_bands("sum(day / 7.0)", ""));
+    assert!(has_bands("sum(day / 7.0)", ""));
+    assert!(!has_bands("sum(day)", "RANGE 5 PRECEDING"));
 }
 
 #[test]

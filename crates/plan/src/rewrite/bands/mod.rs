@@ -26,8 +26,9 @@ const LEAST_PARTITION_ROWS: f64 = 16_000.0;
 /// A prepared table is sharded and sorted once, and bands are in each iteration. It takes so many lanes for that to be
 /// faster than one lane with a third of the rows.
 const LEAST_LANES_TO_SORT_AGAIN: usize = 32;
-/// A band that is settled costs nothing, so it pays to have finer ones.
-const SETTLING_BITS: i32 = 2;
+/// Each doubling of the values gets a band for every 2^this rows of the average partition. Those of a hot key should
+/// still fit the cache.
+const BAND_ROWS_BITS: i32 = 12;
 
 /// How a call's result is had from that within its band.
 enum Way {
@@ -98,7 +99,7 @@ impl Banding {
             Strategy::Shuffle => true,
             Strategy::Random(seed) => seed % 2 == 1,
         };
-        let bits = (partition_rows.log2() as i32 - 14).clamp(2, 10) + settling.as_ref().map_or(0, |_| SETTLING_BITS);
+        let bits = (partition_rows.log2() as i32 - BAND_ROWS_BITS).clamp(3, 12);
         (!ways.is_empty() && (pays || is_forced)).then_some(Self { bits, ways, settling })
     }
 }

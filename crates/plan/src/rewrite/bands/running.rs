@@ -9,6 +9,7 @@ use crate::{
     AggregateCall,
     AggregateFunction::{self, *},
     Expr, NodeId, Relation, SortKey, Window, WindowCall, WindowFunction,
+    graph_tools::fields_of,
 };
 
 /// An aggregate of each band, and the one that combines those of the bands before.
@@ -62,17 +63,19 @@ pub(super) fn measure_bands(
     }
     let shape = Window { partition_by, order_by, tie_breakers: Vec::new(), pruned: None, calls: Vec::new() };
     let mut combined = builder.window(&mut table, shape, calls);
-    for (earlier, _) in combined[1..].iter_mut().zip(measures).filter(|(_, measure)| measure.combined_by == Sum) {
-        let zero = ScalarValue::new_zero(&earlier.data_type).expect("a sum is a number");
-        *earlier = either(is_null(earlier), Expr::literal(zero), earlier.clone());
+    for (earlier, measure) in combined[1..].iter_mut().zip(measures) {
+        if measure.combined_by == Sum && earlier.data_type.is_numeric() {
+            let zero = ScalarValue::new_zero(&earlier.data_type).expect("it is a number");
+            *earlier = either(is_null(earlier), Expr::literal(zero), earlier.clone());
+        }
     }
-    let mut fields = crate::graph_tools::fields_of(&builder.graph.nodes[table].schema);
+    let mut fields = fields_of(&builder.graph.nodes[table].schema);
     fields.drain(keys.len() + 1..keys.len() + own.len());
     let exprs = [&builder.graph.columns(table)[..=keys.len()], &combined].concat();
     builder.add(Relation::Project(table, exprs), fields)
 }
 
-/// Whether the aggregate of some rows and that of the others give exactly that of all. A sum of floats is rounded.
+/// Whether the aggregate of some rows and that of the others give exactly that of all.
 pub(super) fn can_go_on(call: &AggregateCall) -> bool {
     match (call.function, &call.argument) {
         _ if call.distinct => false,
@@ -82,10 +85,11 @@ pub(super) fn can_go_on(call: &AggregateCall) -> bool {
     }
 }
 
-/// A type in which no band's sum overflows. It might in the call's own, though no running sum does.
+/// A type in which no band's sum is rounded or overflows. It might in the call's own, though no running sum does.
 fn wide_type(terms: &DataType) -> Option<DataType> {
     match *terms {
         DataType::Decimal128(_, scale @ 0..) => Some(DataType::Decimal256(76, scale)),
+        _ if terms.is_floating() => Some(DataType::Utf8),
         _ => terms.is_integer().then_some(DataType::Decimal128(38, 0)),
     }
 }
@@ -98,7 +102,8 @@ pub(super) fn measures(call: &AggregateCall) -> Vec<Measure> {
         (Sum | Avg, Some(terms)) => {
             let wide = wide_type(&terms.data_type).expect("it can go on");
             // The sum of the earlier bands is some row's result, so if that overflows the run fails anyway.
-            let combined_type = if call.function == Sum { call.data_type.clone() } else { wide.clone() };
+            let combined_type =
+                if call.function == Sum && wide != DataType::Utf8 { call.data_type.clone() } else { wide.clone() };
             vec![
                 Measure { name: "sum", of_band: aggregate(Sum, terms.clone(), &wide), combined_by: Sum, combined_type },
                 counted,

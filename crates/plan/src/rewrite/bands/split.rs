@@ -22,9 +22,12 @@ pub(super) fn split(mut builder: Builder, mut rows: NodeId, window: &Window, ban
     let unneeded = window.calls.iter().map(|call| null(&call.data_type));
     let mut outputs: Vec<Expr> = builder.graph.columns(rows).into_iter().chain(unneeded).collect();
 
-    let name = |key: &Expr| key.as_column().map_or("key".into(), |at| schema.field(at).name().clone());
-    let partition = window.partition_by.iter().map(|key| (name(key), key.clone()));
-    let keys = builder.append(&mut rows, partition.chain([("band".into(), first.value.band(banding.bits))]).collect());
+    let computed =
+        window.partition_by.iter().filter(|key| key.as_column().is_none()).map(|key| ("key".into(), key.clone()));
+    let computed = computed.chain([("band".into(), first.value.band(banding.bits))]).collect();
+    let mut computed = builder.append(&mut rows, computed).into_iter();
+    let column = |key: Option<&Expr>| key.filter(|key| key.as_column().is_some()).cloned().or_else(|| computed.next());
+    let keys: Vec<Expr> = window.partition_by.iter().map(Some).chain([None]).filter_map(column).collect();
 
     let (measures, firsts) = measures(ways);
     let is_measured = ways.iter().any(|(_, way)| matches!(way, Way::Place | Way::Running(_)));
