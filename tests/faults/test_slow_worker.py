@@ -11,19 +11,24 @@ import oracle
 from harness import Cluster, wait_for
 from harness.data import write_data
 
-# Three workers of four threads get four shards each, which is the fewest that are ever moved.
+# Three workers of four threads get four shards each, which is the fewest that are ever moved. The rows
+# are grouped and shuffled, or the one worker that read these small files would have all the work. That is
+# work on texts, so that an iteration waits for the slow worker's threads, and not just for its next waking moment.
 ROWS = 750_000
 WORKFLOW = """
 inputs:
   sales: sales/
 loop:
   iterations: {iterations}
+  in_flight: 3
 state:
   knob:
     start: SELECT 1 AS k
     next: SELECT (k + total) % 1009 + 1 FROM knob CROSS JOIN totals
 steps:
-  totals: SELECT count(*) AS sales, sum((id * k + cents) % (cents + k) % (id % 97 + k)) AS total FROM sales, knob
+  shops: >
+    SELECT id % 5003 AS shop, sum(strpos(CAST(id * k + cents AS VARCHAR), '7')) AS total FROM sales, knob GROUP BY 1
+  totals: SELECT count(*) AS shops, sum(total % 1000) AS total FROM shops
 sinks:
   totals: {{from: totals}}
 """
@@ -51,7 +56,7 @@ def test_shards_move_off_a_slow_worker(tmp_path):
     data, workflow = tmp_path / "data", tmp_path / "endless.yaml"
     write_data(data, {"sales/": f"SELECT i AS id, i * 37 % 10007 AS cents FROM range({ROWS}) t(i)"})
     workflow.write_text(WORKFLOW.format(iterations=1_000_000))
-    with Cluster(tmp_path / "cluster", 3, threads=4) as cluster:
+    with Cluster(tmp_path / "cluster", 3, threads=4, BATON_STRATEGY="shuffle") as cluster:
         run = cluster.submit(workflow, data)
         lead = cluster.wait_for_version(run, 1)["lead"]
         slow = next(node for node in cluster.nodes("worker") if node["name"] != lead)

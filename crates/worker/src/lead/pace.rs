@@ -62,6 +62,7 @@ pub(super) async fn even_out(tenure: &Tenure, loop_end: &LoopEnd, start: &Start)
             least_gain: start.tuning.pace_time,
             most_shards: shards_each + shards_each / 2,
         };
+        tracing::debug!(run = start.run.id, ?crew, ?outlook, "the crew's pace");
         let copied = copy(node, start, moves(crew, outlook)).await;
         if !copied.is_empty() {
             let from = BTreeSet::from_iter(copied.iter().map(|moved| &start.crew[moved.from].name));
