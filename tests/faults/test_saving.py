@@ -155,6 +155,20 @@ def test_with_every_copy_gone_for_good_the_rows_are_computed_again(version, tmp_
         run.finish()
 
 
+def test_a_finished_run_outlives_the_loss_of_its_keepers_disks_and_then_of_the_catalog(tmp_path):
+    with Fleet(tmp_path, 3) as fleet:
+        run = FedRun(fleet, tmp_path / "run")
+        run.advance(run.last)
+        for nodes in (fleet.workers, fleet.members):
+            kill(nodes)
+            for node in nodes:
+                node.wipe()
+            start(nodes)
+            for kind in ("records", "checkpoints"):
+                wait_for(kind, lambda kind=kind: any(n > 1 for file, n in copies(fleet).items() if kind in str(file)))
+        run.finish()
+
+
 def test_rows_that_cannot_be_computed_again_are_never_replaced_by_others(tmp_path):
     """Every copy is gone, and a batch has changed since it was read."""
     with Fleet(tmp_path, 3) as fleet:

@@ -26,7 +26,7 @@ pub use confine::AllowedRoots;
 pub use error::InputError;
 pub use file::File;
 pub use reader::{Reader, read};
-pub use root::{poll_gap, resolve_root};
+pub use root::{answers, poll_gap, resolve_root};
 pub use snapshot::{Snapshot, pin, pin_batch};
 pub use split::{Split, split};
 

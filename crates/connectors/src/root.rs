@@ -36,6 +36,12 @@ pub fn poll_gap(root: &str) -> Duration {
     Duration::from_millis(if root.starts_with("s3://") { 250 } else { 20 })
 }
 
+/// Whether a look at the data root meets none of the trouble that [`InputError::is_transient`] means.
+pub fn answers(root: &str) -> bool {
+    let Ok(Root::Files(storage)) = Root::parse(root) else { return true };
+    !storage.is_complete("").is_err_and(|error| error.is_transient())
+}
+
 /// A data root as workers need it: a folder is made absolute, and other kinds stay as they are. A folder need not
 /// exist on this machine, which may be only a client.
 pub fn resolve_root(root: &str) -> Result<String, InputError> {

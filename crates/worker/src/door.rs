@@ -129,7 +129,7 @@ impl Node {
     fn alive(&self) -> Reply {
         let draining = self.fleet.is_draining();
         let idle = draining && self.shares.lock().is_empty() && self.shelf.is_empty();
-        Reply::Alive { draining, idle, rifts: self.rifts.names() }
+        Reply::Alive { draining, idle, rifts: self.rifts.names(), outages: self.outages.roots() }
     }
 
     fn share(&self, fence: Fence) -> Option<Arc<Share>> {

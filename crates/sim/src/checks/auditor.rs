@@ -143,6 +143,9 @@ impl Auditor {
         for record in world.catalog.lock().entries.values().filter_map(record).filter(|record| !record.is_deleted()) {
             epochs.insert(record.run.clone(), record.epoch);
             named.insert(path_of(&record.run, &record.submission_file()));
+            if !may_have_forgotten {
+                durable::check_copies(&drives, &record.run, &record.submission_file(), Destroyed::DoesNotCount)?;
+            }
             let Some(saved) = record.saved else { continue };
             for file in durable::files_of(&drives, &record.run, saved.head)? {
                 // Nothing will read a cancelled run's carried rows, so with every copy gone they are not computed

@@ -180,11 +180,11 @@ impl Fleet {
         matches!(self.call(member, &Request::Ping).await, Ok(Reply::Alive { draining: false, .. }))
     }
 
-    /// The same, with little patience for a suspect. If so, gives the workers that it cannot reach.
-    pub async fn enlist(&self, member: &Member) -> Option<Vec<String>> {
+    /// The same, with little patience for a suspect. If so, gives the workers that it cannot reach, and the data roots.
+    pub async fn enlist(&self, member: &Member) -> Option<(Vec<String>, Vec<String>)> {
         let patience = if self.is_suspect(member) { SUSPECT_PATIENCE } else { Duration::MAX };
         match timeout(patience, self.call(member, &Request::Ping)).await {
-            Ok(Ok(Reply::Alive { draining: false, rifts, .. })) => Some(rifts),
+            Ok(Ok(Reply::Alive { draining: false, rifts, outages, .. })) => Some((rifts, outages)),
             _ => None,
         }
     }

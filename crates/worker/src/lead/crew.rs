@@ -81,6 +81,8 @@ pub(super) struct Gathered {
     pub crew: Vec<Member>,
     /// The least crew that is worth ending the epoch for.
     pub worth_growing_to: usize,
+    /// Whether the lead is the only one of it that cannot read the run's inputs.
+    pub needs_another_lead: bool,
 }
 
 /// This worker and others that answer and have no rift, in the order of their names; or why there are too few. Those of
@@ -101,19 +103,28 @@ pub(super) async fn gather(
     let mut crew = vec![fleet.me.clone()];
     let (mut untried, mut reports) = (others.clone(), BTreeMap::new());
     let mut has_rift = !node.rifts.names().is_empty();
+    let (root, mut unable) = (&submission.definition.data, Vec::new());
     untried.retain(|member| strikes.against(&member.name) < STRIKES_TO_SHUN);
     while crew.len() < wanted && !untried.is_empty() {
         let asked: Vec<_> = untried.drain(..untried.len().min(wanted - crew.len())).collect();
         let answers = join_all(asked.iter().map(|member| fleet.enlist(member)).collect::<Vec<_>>()).await;
-        for (member, rifts) in asked.into_iter().zip(answers).filter_map(|(member, rifts)| Some((member, rifts?))) {
+        for (member, answer) in asked.into_iter().zip(answers) {
+            let Some((rifts, outages)) = answer else { continue };
             reports.insert(member.name.clone(), rifts);
-            crew.push(member.clone());
+            if outages.contains(root) { &mut unable } else { &mut crew }.push(member.clone());
         }
         let outcasts = outcasts(&reports);
         has_rift |= !outcasts.is_empty();
         reports.retain(|name, _| !outcasts.contains(name));
         crew.retain(|member| !outcasts.contains(&member.name));
+        unable.retain(|member| !outcasts.contains(&member.name));
     }
+    // If so many cannot read, the store itself is down. The run waits for it with the crew that has its tables.
+    let is_store_down = unable.len() > crew.len() / 2;
+    if is_store_down {
+        crew.extend(unable.drain(..).take(wanted.saturating_sub(crew.len())));
+    }
+    let needs_another_lead = !is_store_down && crew.len() > 1 && node.outages.roots().contains(root);
 
     // With a second machine in the crew, its loss is noticed at once, and so is the lead's.
     if machines(&crew) < DURABLE_COPIES {
@@ -128,8 +139,8 @@ pub(super) async fn gather(
     }
     crew.sort_by(|a, b| a.name.cmp(&b.name));
     // Word of a rift outlasts it by a second or so, and that must not cost a run a worker for good.
-    let least_gain = if has_rift { 1 } else { crew.len().div_ceil(4) };
-    Ok(Gathered { worth_growing_to: crew.len() + least_gain, crew })
+    let least_gain = if has_rift || !unable.is_empty() { 1 } else { crew.len().div_ceil(4) };
+    Ok(Gathered { worth_growing_to: crew.len() + least_gain, needs_another_lead, crew })
 }
 
 async fn first_available(node: &Node, members: Vec<&Member>) -> Option<Member> {

@@ -59,8 +59,11 @@ struct Leading<'a> {
 }
 
 pub(super) async fn run(tenure: &Tenure, submission: &Submission, gathered: &Gathered, strikes: &Strikes) -> Outcome {
-    let Gathered { ref crew, worth_growing_to } = *gathered;
+    let Gathered { ref crew, worth_growing_to, needs_another_lead } = *gathered;
     let rank = crew.iter().position(|member| member.name == tenure.node.config.name).expect("the lead is in its crew");
+    if needs_another_lead {
+        return Outcome::Setback(rank, Setback::Unreadable("the data root does not answer".into()));
+    }
     let leading =
         Leading { tenure, submission, crew, worth_growing_to, rank, loop_end: Arc::new(LoopEnd::new(crew.len())) };
     let beats = try_join_all(leading.called().into_iter().map(|other| leading.beat(other)).collect::<Vec<_>>());

@@ -20,6 +20,7 @@ use super::{
     streams::{await_batches, share_out_batches},
 };
 use crate::{
+    cluster::outages,
     message::{Fault, Open, Setback, Work},
     share::{Share, evaluate_until},
     shared::Shared,
@@ -88,6 +89,9 @@ impl LoopEnd {
             };
             let (version, state) = self.ledger.wait(openable).await;
             if let Err(fault) = self.open(share, submission, version, &state).await {
+                if let Fault::Setback(Setback::Unreadable(_)) = fault {
+                    outages::note(&share.node, &share.start.definition.data);
+                }
                 self.fault(share.start.lead, version, fault);
                 return std::future::pending().await;
             }

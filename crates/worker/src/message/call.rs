@@ -85,6 +85,8 @@ pub(crate) enum Reply {
         idle: bool,
         /// The workers that it is known not to reach.
         rifts: Vec<String>,
+        /// The data roots that it cannot read.
+        outages: Vec<String>,
     },
     Started(Joined),
     /// Its own, and if it is a hub, that of each of its row.

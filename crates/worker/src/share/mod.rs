@@ -48,7 +48,7 @@ use self::{
     tables::Tables, topology::Topology,
 };
 use crate::{
-    cluster::Forbearance,
+    cluster::{Forbearance, outages},
     lead::LoopEnd,
     memory::Pinned,
     message::{Body, Fault, Holdings, Message, Setback, Start},
@@ -194,8 +194,10 @@ impl Share {
     }
 
     fn report(self: &Arc<Self>, version: Version, fault: Fault) {
-        if let Fault::Setback(Setback::DamagedSpill) = fault {
-            self.node.memory.prepared.clear();
+        match fault {
+            Fault::Setback(Setback::DamagedSpill) => self.node.memory.prepared.clear(),
+            Fault::Setback(Setback::Unreadable(_)) => outages::note(&self.node, &self.start.definition.data),
+            _ => {}
         }
         self.send(self.start.lead, Body::Fault(version, fault));
     }

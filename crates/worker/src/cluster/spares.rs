@@ -1,0 +1,60 @@
+//! Gives a run's keepers its spare submission again, once all who had one have lost their disks or are gone.
+//!
+//! Copies are made by those who have one (`upkeep`), so after such a loss only the catalog has the submission and the
+//! record, and its own loss would be the run's end. With a file of the run, a worker also keeps its record.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use baton_protocol::{
+    copies::{DURABLE_COPIES, WANTED_COPIES, keepers},
+    record::RunRecord,
+};
+use baton_store::Request;
+use tokio::time::sleep;
+
+use crate::node::Node;
+
+const PAUSE: Duration = Duration::from_secs(2);
+/// Each member lengthens the pause after a run by this, as it is one more to put in order.
+const PAUSE_PER_MEMBER: Duration = Duration::from_micros(20);
+/// So many of a run's keepers look after it. Any more would have every worker of a large fleet call every other.
+const CARING_KEEPERS: usize = 4 * WANTED_COPIES;
+
+pub(super) async fn run(node: Arc<Node>) {
+    loop {
+        sleep(PAUSE).await;
+        let held = BTreeMap::from_iter(node.shelf.inventory());
+        let lacks_spare = |record: &RunRecord| {
+            !record.is_deleted() && held.get(&record.run).is_none_or(|files| !files.contains(&record.submission_file()))
+        };
+        let mut are_available = BTreeMap::new();
+        for record in node.witness.recall_all().await.into_values().filter(lacks_spare) {
+            if is_due_to_keep(&node, &record, &mut are_available).await
+                && let Ok(Some(bytes)) = node.submissions.read(record.facts.submission).await
+                && !node.fleet.is_draining()
+            {
+                node.shelf.handle(Request::Put(record.run.clone(), record.submission_file(), bytes)).await;
+            }
+            sleep(PAUSE_PER_MEMBER * node.fleet.known().len() as u32).await;
+        }
+    }
+}
+
+/// Whether this worker is one of the run's first two keepers that answer, of which one may have a full disk.
+async fn is_due_to_keep(node: &Node, record: &RunRecord, are_available: &mut BTreeMap<String, bool>) -> bool {
+    let members = node.fleet.known();
+    let order = keepers(&members, &record.run, 0);
+    let own = order.iter().take(CARING_KEEPERS).position(|member| member.name == node.config.name);
+    let Some(own) = own else { return false };
+    let mut ahead = 0;
+    for member in &order[..own] {
+        if !are_available.contains_key(&member.name) {
+            are_available.insert(member.name.clone(), node.fleet.is_available(member).await);
+        }
+        ahead += usize::from(are_available[&member.name]);
+        if ahead == DURABLE_COPIES {
+            return false;
+        }
+    }
+    true
+}
