@@ -93,7 +93,8 @@ impl<'a> Floor<'a> {
     /// Has small runs shun the crew of a large one, and the more so the wider it is, as all of it would wait for them.
     /// But they go ahead of it on the threads, so even that is better than to share with another small run.
     pub fn note_large(&mut self, crew: &[String]) {
-        let weight = (crew.len().ilog2() as usize + 2).min(RUN_WEIGHT - 1);
+        // An usher that knew of no available worker has left the whole choice to the lead.
+        let weight = (crew.len().max(1).ilog2() as usize + 2).min(RUN_WEIGHT - 1);
         for name in crew {
             if let Ok(position) = self.members.binary_search_by(|member| member.name.cmp(name)) {
                 let worker = &mut self.workers[position];
