@@ -7,7 +7,7 @@ use baton_plan::{Operator, Pipe, Plan, StageId, TableId};
 
 use crate::{
     Lane, Part,
-    aggregate::{Aggregate, AggregateSpec, Distinct, Phase},
+    aggregate::{self, AggregateSpec, Phase},
     cluster,
     coalesce::{Coalescer, Read, read_by},
     join::{Join, JoinSpec},
@@ -135,9 +135,9 @@ impl Compiler<'_> {
 
     fn operator(&mut self, pipe: &Pipe) -> Starter {
         let kernels = self.kernels;
-        let aggregate = |aggregation, phase| match AggregateSpec::new(aggregation, phase, kernels) {
-            spec if spec.is_distinct() => starter(spec, Distinct::new),
-            spec => starter(spec, Aggregate::new),
+        let aggregate = |aggregation, phase| -> Starter {
+            let spec = Arc::new(AggregateSpec::new(aggregation, phase, kernels));
+            Box::new(move |_| aggregate::start(spec.clone()))
         };
         match &pipe.operator {
             Operator::Project(values) => starter(Evaluator::with_kernels(values, kernels), Project),

@@ -112,8 +112,14 @@ impl Call {
         self.fold.as_mut().zip(values).map_or(Ok(()), |(fold, values)| fold.update(grouping, values))
     }
 
-    /// Takes the states of partial groups, after which there are `groups` groups.
-    pub fn merge(&mut self, grouping: &Grouping, groups: usize, state: &[Column]) -> Result<()> {
+    /// Gives each call its states of partial groups, after which there are `groups` groups.
+    pub fn merge_all(calls: &mut [Self], grouping: &Grouping, groups: usize, mut states: &[Column]) -> Result<()> {
+        calls.iter_mut().try_for_each(|call| {
+            call.merge(grouping, groups, states.split_off(..call.width()).expect("each call has its state"))
+        })
+    }
+
+    fn merge(&mut self, grouping: &Grouping, groups: usize, state: &[Column]) -> Result<()> {
         self.resize(groups, state[0].nulls().is_some());
         match state[0].nulls() {
             None => self.merge_valid(grouping, state),

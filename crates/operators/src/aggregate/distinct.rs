@@ -1,18 +1,18 @@
 //! `DISTINCT`, which is a `GROUP BY` without calls. A row is given as soon as its key is first seen, so no key is ever
 //! put together again.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::Arc;
 
 use baton_columns::{Batch, Iteration, Selection};
 
-use super::{AggregateSpec, KEY_BYTES, Phase, long_bytes, rest_for};
+use super::{AggregateSpec, KEY_BYTES, long_bytes};
 use crate::{
     Result,
     keys::{Codes, KeySet},
     lane::{Downstream, Operation},
 };
 
-pub(crate) struct Distinct {
+pub(super) struct Distinct {
     spec: Arc<AggregateSpec>,
     seen: KeySet,
     /// How many rows went into those keys.
@@ -27,18 +27,12 @@ impl Distinct {
     /// The spec must be [`AggregateSpec::is_distinct`].
     pub fn new(spec: Arc<AggregateSpec>) -> Self {
         let types: Vec<_> = spec.aggregation.keys.iter().map(|key| key.data_type.clone()).collect();
-        Self {
-            seen: KeySet::new(&types, spec.latest_groups.load(Relaxed)),
-            spec,
-            rows: 0,
-            passing_rows: 0,
-            long_bytes: 0,
-        }
+        Self { seen: KeySet::new(&types, spec.latest_groups()), spec, rows: 0, passing_rows: 0, long_bytes: 0 }
     }
 
     fn forget(&mut self) {
         if self.rows > 0 {
-            self.spec.latest_groups.store(self.seen.len(), Relaxed);
+            self.spec.remember(self.seen.len(), self.rows, self.seen.is_scattered());
             *self = Self::new(self.spec.clone());
         }
     }
@@ -49,10 +43,8 @@ impl Operation for Distinct {
         self.spec.values.bind(iteration)
     }
 
-    fn push(&mut self, mut batch: Batch, next: &mut Downstream) -> Result<()> {
-        if self.spec.phase != Phase::Merge {
-            batch = Batch::new(self.spec.values.evaluate(&batch, next.iteration)?, batch.rows());
-        }
+    fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
+        let mut batch = self.spec.evaluate(&batch, next.iteration)?;
         if self.passing_rows > 0 {
             self.passing_rows = self.passing_rows.saturating_sub(batch.rows());
             return next.emit(batch);
@@ -64,7 +56,7 @@ impl Operation for Distinct {
         }
         let new = self.seen.insert(batch.columns(), batch.rows())?;
         self.long_bytes += long_bytes(batch.columns(), new.len());
-        if let Some(passing_rows) = rest_for(self.spec.phase, self.seen.len(), self.rows) {
+        if let Some(passing_rows) = self.spec.verdict(self.seen.len(), self.rows) {
             self.forget();
             self.passing_rows = passing_rows;
         }

@@ -6,157 +6,129 @@ mod extreme;
 mod fold;
 mod grouping;
 mod int_sum;
+mod pile;
+mod spec;
 mod sums;
 mod text_extreme;
+mod trial;
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+use std::sync::Arc;
+
+use baton_columns::{BATCH_ROWS, Batch, Column, Iteration};
+
+pub(crate) use self::spec::{AggregateSpec, Phase};
+use self::{
+    call::Call,
+    distinct::Distinct,
+    grouping::Grouping,
+    pile::{Groups, Pile},
 };
-
-use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels};
-use baton_plan::{Aggregation, Expr};
-
-pub(crate) use self::distinct::Distinct;
-use self::{call::Call, grouping::Grouping};
 use crate::{
     Result,
-    canonical::has_floats,
     keys::KeyTable,
     lane::{Downstream, Operation},
 };
 
-/// A partial aggregate with this many groups asks itself whether it still pays.
-const TRIAL_GROUPS: usize = 3 * BATCH_ROWS;
-/// It gives its groups and starts afresh when it has this many.
-const MOST_PARTIAL_GROUPS: usize = 32 * BATCH_ROWS;
-/// After a trial that did not pay, this many rows pass unaggregated before the next.
-const PASSING_ROWS: usize = 64 * BATCH_ROWS;
-
 /// A guess at one column of one key, with its slots in a hash table that is being doubled.
 const KEY_BYTES: usize = 64;
 
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Phase {
-    /// From rows to results.
-    Whole,
-    /// From rows to states.
-    Partial,
-    /// From states to results.
-    Merge,
-}
-
-pub(crate) struct AggregateSpec {
-    aggregation: Aggregation,
-    phase: Phase,
-    /// The keys, then the arguments of the calls that have one.
-    values: Evaluator,
-    /// How many groups the latest lane had. Versions are much alike, so the next lane makes room for as many.
-    latest_groups: AtomicUsize,
-    kernels: Kernels,
-}
-
-impl AggregateSpec {
-    pub fn new(aggregation: &Aggregation, phase: Phase, kernels: Kernels) -> Self {
-        let arguments = aggregation.calls.iter().filter_map(|call| call.argument.as_ref());
-        let values: Vec<Expr> =
-            aggregation.keys.iter().chain(arguments).filter(|_| phase != Phase::Merge).cloned().collect();
-        Self {
-            aggregation: aggregation.clone(),
-            phase,
-            values: Evaluator::with_kernels(&values, kernels),
-            latest_groups: AtomicUsize::new(0),
-            kernels,
-        }
-    }
-
-    /// Whether [`Distinct`] can do it. Equal floats may differ in their bits, so the first row's would not do.
-    pub fn is_distinct(&self) -> bool {
-        let Aggregation { keys, calls } = &self.aggregation;
-        let are_exact = !keys.is_empty() && !keys.iter().any(|key| has_floats(&key.data_type));
-        self.kernels == Kernels::Fast && calls.is_empty() && are_exact
-    }
-
-    /// The argument of each call, given those that were evaluated.
-    fn arguments<'a>(&'a self, evaluated: &'a [Column]) -> impl Iterator<Item = Option<&'a Column>> {
-        let mut evaluated = evaluated.iter();
-        self.aggregation.calls.iter().map(move |call| call.argument.as_ref().and_then(|_| evaluated.next()))
+/// The operator for one lane.
+pub(crate) fn start(spec: Arc<AggregateSpec>) -> Box<dyn Operation> {
+    match spec.is_distinct() && !spec.starts_with_a_pile() {
+        true => Box::new(Distinct::new(spec)),
+        false => Box::new(Aggregate::new(spec)),
     }
 }
 
-/// If a partial aggregate should start afresh: how many rows it should first let pass.
-fn rest_for(phase: Phase, groups: usize, rows: usize) -> Option<usize> {
-    // Four new groups from five rows, this far in, means that there are too many groups for any to fill up.
-    let pays = groups < TRIAL_GROUPS || 5 * groups < 4 * rows;
-    (phase == Phase::Partial && (!pays || groups >= MOST_PARTIAL_GROUPS)).then_some(if pays { 0 } else { PASSING_ROWS })
-}
-
-pub(crate) struct Aggregate {
+struct Aggregate {
     spec: Arc<AggregateSpec>,
     groups: KeyTable,
     calls: Vec<Call>,
+    /// Once there is one, it has all groups, and those two have none.
+    pile: Option<Pile>,
     /// How many rows went into these groups.
     rows: usize,
     /// How many more rows a partial aggregate will pass on as they are.
     passing_rows: usize,
-    /// About how much text, and how many lists, the groups have kept.
+    /// About how much text, and how many lists, the groups in the table have kept.
     long_bytes: usize,
 }
 
 impl Aggregate {
-    pub fn new(spec: Arc<AggregateSpec>) -> Self {
+    fn new(spec: Arc<AggregateSpec>) -> Self {
         let groups = KeyTable::new(spec.aggregation.keys.iter().map(|key| &key.data_type), spec.kernels);
-        let calls = spec.aggregation.calls.iter().map(|call| Call::new(call, groups.len(), spec.kernels)).collect();
-        Self { spec, groups, calls, rows: 0, passing_rows: 0, long_bytes: 0 }
+        let pile = spec.starts_with_a_pile().then(|| Pile::new(&spec, spec.latest_groups().max(BATCH_ROWS)));
+        Self { calls: spec.calls(groups.len()), spec, groups, pile, rows: 0, passing_rows: 0, long_bytes: 0 }
     }
 
-    fn group(&mut self, keys: &[Column], rows: usize) -> Result<Grouping> {
-        let expected = self.spec.latest_groups.load(Relaxed);
+    /// Each row as a partial group of its own, given its keys and then its arguments or states.
+    fn partials(&self, values: Batch) -> Result<Batch> {
+        if self.spec.phase == Phase::Merge {
+            return Ok(values);
+        }
+        let (keys, arguments) = values.columns().split_at(self.spec.aggregation.keys.len());
+        let mut columns = keys.to_vec();
+        for (call, argument) in self.calls.iter().zip(self.spec.arguments(arguments)) {
+            columns.extend(call.state_of_rows(argument, values.rows())?);
+        }
+        Ok(Batch::new(columns, values.rows()))
+    }
+
+    /// Takes each row to its group in the table. Says whether that was like the row before.
+    fn update(&mut self, values: &Batch) -> Result<bool> {
+        let (keys, rest) = values.columns().split_at(self.spec.aggregation.keys.len());
+        let expected = self.spec.latest_groups();
         // Only a lane that is given a large batch is likely to be given more.
-        if self.rows == 0 && rows >= BATCH_ROWS / 8 && expected > 0 {
+        if self.rows == 0 && values.rows() >= BATCH_ROWS / 8 && expected > 0 {
             self.groups.expect(expected + expected / 8);
             self.calls.iter_mut().for_each(|call| call.expect(expected + expected / 8));
         }
-        self.rows += rows;
-        Grouping::new(&mut self.groups, keys, rows, self.spec.kernels)
-    }
-
-    fn merge(&mut self, batch: &Batch) -> Result<()> {
-        let (keys, mut states) = batch.columns().split_at(self.spec.aggregation.keys.len());
         let groups_before = self.groups.len();
-        let grouping = self.group(keys, batch.rows())?;
-        self.long_bytes += long_bytes(batch.columns(), self.groups.len() - groups_before);
-        for call in &mut self.calls {
-            let state = states.split_off(..call.width()).expect("each call has its state");
-            call.merge(&grouping, self.groups.len(), state)?;
+        let grouping = Grouping::new(&mut self.groups, keys, values.rows(), self.spec.kernels)?;
+        self.long_bytes += long_bytes(values.columns(), self.groups.len() - groups_before);
+        if self.spec.phase == Phase::Merge {
+            Call::merge_all(&mut self.calls, &grouping, self.groups.len(), rest)?;
+        } else {
+            for (call, argument) in self.calls.iter_mut().zip(self.spec.arguments(rest)) {
+                call.update(&grouping, self.groups.len(), argument)?;
+            }
         }
-        Ok(())
+        Ok(!matches!(grouping, Grouping::Ids(_)) || self.groups.is_in_order())
     }
 
-    /// Gives each row as a partial group of its own.
-    fn pass(&mut self, keys: &[Column], arguments: &[Column], rows: usize, next: &mut Downstream) -> Result<()> {
-        self.passing_rows = self.passing_rows.saturating_sub(rows);
-        let mut columns = keys.to_vec();
-        for (call, argument) in self.calls.iter().zip(self.spec.arguments(arguments)) {
-            columns.extend(call.state_of_rows(argument, rows)?);
-        }
-        next.emit(Batch::new(columns, rows))
+    /// Empties the table.
+    fn take_groups(&mut self) -> Result<Groups> {
+        let empty = Self::new(self.spec.clone());
+        self.long_bytes = 0;
+        let (table, calls) = (std::mem::replace(&mut self.groups, empty.groups), std::mem::replace(&mut self.calls, empty.calls));
+        Ok(Groups { count: table.len(), keys: table.into_keys()?, calls })
     }
 
     /// Gives the groups so far, and forgets them.
     fn flush(&mut self, next: &mut Downstream) -> Result<()> {
-        let Self { spec, groups, calls, .. } = std::mem::replace(self, Self::new(self.spec.clone()));
-        let count = groups.len();
-        spec.latest_groups.store(count, Relaxed);
-        let mut columns = groups.into_keys()?;
-        for (call, described) in calls.into_iter().zip(&spec.aggregation.calls) {
-            match spec.phase {
-                Phase::Partial => columns.extend(call.into_state()?),
-                Phase::Whole | Phase::Merge => columns.push(call.into_results(described)?),
-            }
+        let (spec, rows) = (self.spec.clone(), std::mem::take(&mut self.rows));
+        let Some(pile) = self.pile.take() else {
+            spec.remember(self.groups.len(), rows, false);
+            return give(&spec, self.take_groups()?, next);
+        };
+        let mut count = 0;
+        for groups in pile.into_groups(&spec)? {
+            let groups = groups?;
+            count += groups.count;
+            give(&spec, groups, next)?;
         }
-        next.emit(Batch::new(columns, count))
+        spec.remember(count, rows, true);
+        Ok(())
     }
+}
+
+fn give(spec: &AggregateSpec, groups: Groups, next: &mut Downstream) -> Result<()> {
+    if spec.phase == Phase::Partial {
+        return next.emit(groups.into_partials()?);
+    }
+    let results = groups.calls.into_iter().zip(&spec.aggregation.calls).map(|(call, of)| call.into_results(of));
+    let columns = groups.keys.into_iter().map(Ok).chain(results).collect::<Result<Vec<Column>>>()?;
+    next.emit(Batch::new(columns, groups.count))
 }
 
 /// The text and the lists in so many average rows of `values`.
@@ -171,30 +143,38 @@ impl Operation for Aggregate {
     }
 
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
-        if self.spec.phase == Phase::Merge {
-            return self.merge(&batch);
-        }
-        let values = self.spec.values.evaluate(&batch, next.iteration)?;
-        let (keys, arguments) = values.split_at(self.spec.aggregation.keys.len());
+        let (values, rows) = (self.spec.evaluate(&batch, next.iteration)?, batch.rows());
         if self.passing_rows > 0 {
-            return self.pass(keys, arguments, batch.rows(), next);
+            self.passing_rows = self.passing_rows.saturating_sub(rows);
+            return next.emit(self.partials(values)?);
         }
-        let groups_before = self.groups.len();
-        let grouping = self.group(keys, batch.rows())?;
-        self.long_bytes += long_bytes(&values, self.groups.len() - groups_before);
-        for (call, argument) in self.calls.iter_mut().zip(self.spec.arguments(arguments)) {
-            call.update(&grouping, self.groups.len(), argument)?;
-        }
-        if let Some(passing_rows) = rest_for(self.spec.phase, self.groups.len(), self.rows) {
+        let (groups, is_scattered) = match self.pile.take() {
+            Some(mut pile) => {
+                pile.add(&self.partials(values)?)?;
+                (self.pile.insert(pile).settle(&self.spec)?, false)
+            }
+            None => {
+                let is_in_order = self.update(&values)?;
+                (Some(self.groups.len()), !is_in_order)
+            }
+        };
+        self.rows += rows;
+        let Some(groups) = groups else { return Ok(()) };
+        if let Some(passing_rows) = self.spec.verdict(groups, self.rows) {
             self.flush(next)?;
             self.passing_rows = passing_rows;
+        } else if is_scattered && self.spec.suits_a_pile(groups) {
+            let mut pile = Pile::new(&self.spec, groups);
+            pile.add(&self.take_groups()?.into_partials()?)?;
+            self.pile = Some(pile);
         }
         Ok(())
     }
 
     fn held_bytes(&self) -> usize {
         let keys = self.groups.len() * self.spec.aggregation.keys.len();
-        KEY_BYTES * keys + self.long_bytes + self.calls.iter().map(Call::held_bytes).sum::<usize>()
+        let in_table = KEY_BYTES * keys + self.long_bytes + self.calls.iter().map(Call::held_bytes).sum::<usize>();
+        in_table + self.pile.as_ref().map_or(0, Pile::held_bytes)
     }
 
     fn finish(&mut self, next: &mut Downstream) -> Result<()> {

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{Result, canonical::canonical, order::bools_as_ints};
 
-pub(super) struct ColumnIds {
+pub(crate) struct ColumnIds {
     data_type: DataType,
     table: Table,
     null: Option<Id>,
@@ -51,6 +51,11 @@ impl ColumnIds {
         }
     }
 
+    /// Whether the values have ascended.
+    pub fn is_in_order(&self) -> bool {
+        matches!(&self.table, Table::Words(words) if words.has_no_table())
+    }
+
     pub fn expect(&mut self, values: usize) {
         match &mut self.table {
             Table::Words(words) => words.expect(values),
@@ -72,6 +77,11 @@ impl ColumnIds {
         let mut ids = vec![null; column.rows()];
         nulls.valid_indices().zip(early.into_iter().chain(late)).for_each(|(row, id)| ids[row] = id);
         Ok(ids)
+    }
+
+    /// As [`Self::insert`], with the ids as a column.
+    pub fn insert_as_column(&mut self, column: &Column) -> Result<Column> {
+        Ok(Column::from_ints(DataType::Int32, Selection::new(self.insert(column)?).positions().narrowed(), None))
     }
 
     fn insert_valid(&mut self, column: &Column) -> Result<Vec<Id>> {

@@ -150,7 +150,7 @@ impl IntIds {
         }
     }
 
-    fn has_no_table(&self) -> bool {
+    pub fn has_no_table(&self) -> bool {
         self.direct.is_empty() && self.slots.is_empty()
     }
 

@@ -16,12 +16,13 @@ mod shared;
 #[cfg(test)]
 mod tests;
 mod text;
+mod words;
 
 use arrow::datatypes::DataType;
 use baton_columns::{Column, Kernels, Selection};
 
-pub(crate) use self::{codes::Codes, runs::run_starts, set::KeySet, shared::SharedDictionary};
-use self::{column::ColumnIds, pairs::PairIds, seconds::Seconds};
+pub(crate) use self::{codes::Codes, column::ColumnIds, words::{Words, number_words}, runs::run_starts, set::KeySet, shared::SharedDictionary};
+use self::{pairs::PairIds, seconds::Seconds};
 use crate::Result;
 
 /// Ids count from zero, in the order in which keys are first seen.
@@ -78,6 +79,14 @@ impl KeyTable {
 
     pub fn len(&self) -> usize {
         self.others.last().map(|(_, pairs)| pairs.len()).or(self.first.as_ref().map(ColumnIds::len)).unwrap_or(1)
+    }
+
+    /// Whether the keys have come in the order of their first column, so that only the latest are ever looked at.
+    pub fn is_in_order(&self) -> bool {
+        match self.others.last() {
+            Some((_, pairs)) => pairs.is_in_order(),
+            None => self.first.as_ref().is_none_or(ColumnIds::is_in_order),
+        }
     }
 
     /// How many columns a key has.

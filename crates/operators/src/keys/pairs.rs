@@ -30,6 +30,10 @@ impl PairIds {
         self.retired.0.len() + self.packed.len()
     }
 
+    pub fn is_in_order(&self) -> bool {
+        !self.is_unordered
+    }
+
     pub fn expect(&mut self, pairs: usize) {
         self.expected = pairs;
     }

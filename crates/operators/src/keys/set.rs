@@ -41,6 +41,15 @@ impl KeySet {
         self.len
     }
 
+    /// Whether its keys have come in no order, and are too sparse for bits.
+    pub fn is_scattered(&self) -> bool {
+        matches!(&self.pairs, Pairs::Ids(pairs) if !pairs.is_in_order()) && !self.suits_bits(self.len)
+    }
+
+    fn suits_bits(&self, keys: usize) -> bool {
+        self.firsts.len() * self.seconds.count().next_power_of_two() <= FEW_BITS.max(BITS_PER_KEY * keys)
+    }
+
     /// The bytes of its bits, if it keeps bits; and how many values it has in tables.
     pub fn size(&self) -> (usize, usize) {
         let in_tables = self.firsts.len() * self.firsts.width() + self.seconds.numbered();
@@ -68,8 +77,7 @@ impl KeySet {
     fn add(&mut self, firsts: Vec<Id>, seconds: &[Id], coming: usize) -> Vec<u32> {
         let (count, bits) = (self.seconds.count(), self.seconds.count().next_power_of_two().ilog2());
         if let Pairs::Bits { second_bits, .. } = self.pairs {
-            let is_dense =
-                self.firsts.len() << bits <= FEW_BITS.max(BITS_PER_KEY * self.expected.max(self.len + coming));
+            let is_dense = self.suits_bits(self.expected.max(self.len + coming));
             if !is_dense || bits != second_bits {
                 let (known_firsts, known_seconds) = self.pairs.take_halves();
                 self.pairs = match is_dense {

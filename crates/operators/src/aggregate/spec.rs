@@ -1,0 +1,116 @@
+//! What all lanes of one aggregate have in common: what it computes, and what the latest of them has learnt.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+
+use arrow::datatypes::DataType;
+use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels, is_stored_as_ints};
+use baton_plan::{AggregateCall, AggregateFunction, Aggregation, Expr};
+
+use super::{
+    call::Call,
+    trial::{TRIAL_GROUPS, Trials, pays},
+};
+use crate::{Result, canonical::has_floats};
+
+/// A table of so many groups has left the cache.
+const MANY_GROUPS: usize = 2 * BATCH_ROWS;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Phase {
+    /// From rows to results.
+    Whole,
+    /// From rows to states.
+    Partial,
+    /// From states to results.
+    Merge,
+}
+
+pub(crate) struct AggregateSpec {
+    pub(super) aggregation: Aggregation,
+    pub(super) phase: Phase,
+    /// The keys, then the arguments of the calls that have one.
+    pub(super) values: Evaluator,
+    pub(super) kernels: Kernels,
+    /// How many groups the latest lane had. Versions are much alike, so the next lane makes room for as many.
+    latest_groups: AtomicUsize,
+    /// Whether the next lane should have a [`super::pile::Pile`] from the start.
+    starts_with_a_pile: AtomicBool,
+    trials: Trials,
+}
+
+impl AggregateSpec {
+    pub fn new(aggregation: &Aggregation, phase: Phase, kernels: Kernels) -> Self {
+        let arguments = aggregation.calls.iter().filter_map(|call| call.argument.as_ref());
+        let values: Vec<Expr> =
+            aggregation.keys.iter().chain(arguments).filter(|_| phase != Phase::Merge).cloned().collect();
+        Self {
+            aggregation: aggregation.clone(),
+            phase,
+            values: Evaluator::with_kernels(&values, kernels),
+            kernels,
+            latest_groups: AtomicUsize::new(0),
+            starts_with_a_pile: AtomicBool::new(false),
+            trials: Trials::default(),
+        }
+    }
+
+    /// Whether [`super::distinct::Distinct`] can do it. Equal floats may differ in their bits, so the first row's would
+    /// not do.
+    pub(super) fn is_distinct(&self) -> bool {
+        let Aggregation { keys, calls } = &self.aggregation;
+        let are_exact = !keys.is_empty() && !keys.iter().any(|key| has_floats(&key.data_type));
+        self.kernels == Kernels::Fast && calls.is_empty() && are_exact
+    }
+
+    /// Whether so many groups, whose rows come in no order, had better be in a pile.
+    pub(super) fn suits_a_pile(&self, groups: usize) -> bool {
+        let Aggregation { keys, calls } = &self.aggregation;
+        let least = if self.phase == Phase::Partial { TRIAL_GROUPS } else { MANY_GROUPS };
+        let is_small = |value: &Expr| value.data_type.is_primitive() || value.data_type == DataType::Boolean;
+        let has_a_small_state = |call: &AggregateCall| {
+            !call.distinct && (call.function == AggregateFunction::Count || call.argument.iter().all(is_small))
+        };
+        // A pile numbers texts, and where one is the whole key that is all the work.
+        let saves_work = || keys.len() > 1 || keys.iter().all(|key| is_stored_as_ints(&key.data_type));
+        groups >= least && self.kernels == Kernels::Fast && saves_work() && calls.iter().all(has_a_small_state)
+    }
+
+    pub(super) fn latest_groups(&self) -> usize {
+        self.latest_groups.load(Relaxed)
+    }
+
+    pub(super) fn starts_with_a_pile(&self) -> bool {
+        self.starts_with_a_pile.load(Relaxed)
+    }
+
+    /// Notes that a lane has made so many groups of so many rows.
+    pub(super) fn remember(&self, groups: usize, rows: usize, were_scattered: bool) {
+        let was_worth_it = self.phase != Phase::Partial || pays(groups, rows);
+        self.latest_groups.store(groups, Relaxed);
+        self.starts_with_a_pile.store(were_scattered && was_worth_it && self.suits_a_pile(groups), Relaxed);
+    }
+
+    /// See [`Trials::verdict`]. Only a partial half ever starts afresh.
+    pub(super) fn verdict(&self, groups: usize, rows: usize) -> Option<usize> {
+        if self.phase == Phase::Partial { self.trials.verdict(groups, rows) } else { None }
+    }
+
+    /// The keys of these rows, and then their arguments, or their states if they are partial groups.
+    pub(super) fn evaluate(&self, batch: &Batch, iteration: &Iteration) -> Result<Batch> {
+        match self.phase {
+            Phase::Merge => Ok(batch.clone()),
+            Phase::Whole | Phase::Partial => Ok(Batch::new(self.values.evaluate(batch, iteration)?, batch.rows())),
+        }
+    }
+
+    /// The calls, with so many groups that exist without any row.
+    pub(super) fn calls(&self, groups: usize) -> Vec<Call> {
+        self.aggregation.calls.iter().map(|call| Call::new(call, groups, self.kernels)).collect()
+    }
+
+    /// The argument of each call, given those that were evaluated.
+    pub(super) fn arguments<'a>(&'a self, evaluated: &'a [Column]) -> impl Iterator<Item = Option<&'a Column>> {
+        let mut evaluated = evaluated.iter();
+        self.aggregation.calls.iter().map(move |call| call.argument.as_ref().and_then(|_| evaluated.next()))
+    }
+}
