@@ -1,23 +1,41 @@
 //! Finds the columns by which it could pay to shard a node's rows.
 
-use crate::{Expr, Graph, Relation, expr_tools::Columns};
+use std::collections::BTreeSet;
 
-/// For each node, the columns that a later node joins, groups or partitions by, as they are.
-pub(super) fn key_columns(graph: &Graph) -> Vec<Columns> {
-    let mut keys = vec![Columns::new(); graph.nodes.len()];
+use crate::{Expr, Graph, NodeId, Relation};
+
+/// Columns that are some or all of one key, as they are.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Key {
+    /// Their positions.
+    pub columns: Vec<usize>,
+    /// The node whose rows are joined, grouped or partitioned by them.
+    pub keyed: NodeId,
+}
+
+/// For each node, the keys of later nodes.
+pub(super) fn key_columns(graph: &Graph) -> Vec<BTreeSet<Key>> {
+    let mut keys = vec![BTreeSet::<Key>::new(); graph.nodes.len()];
     for (id, node) in graph.nodes.iter().enumerate().rev() {
-        let mut used: Vec<(usize, Expr)> = keys[id].iter().flat_map(|column| graph.makers(id, *column)).collect();
+        let made = |key: &Key| (key.columns.iter().flat_map(|column| graph.makers(id, *column)).collect(), key.keyed);
+        let mut used: Vec<(Vec<(NodeId, Expr)>, NodeId)> = keys[id].iter().map(made).collect();
+        let of = |input: NodeId, key: &[Expr]| (key.iter().map(|value| (input, value.clone())).collect(), input);
         match &node.relation {
             Relation::Join(left, right, join) => {
-                used.extend(join.keys.iter().flat_map(|key| [(*left, key.0.clone()), (*right, key.1.clone())]));
+                let (of_left, of_right): (Vec<_>, Vec<_>) = join.keys.iter().cloned().unzip();
+                used.extend([of(*left, &of_left), of(*right, &of_right)]);
             }
-            Relation::Aggregate(input, aggregation) => {
-                used = aggregation.keys.iter().map(|key| (*input, key.clone())).collect()
-            }
-            Relation::Window(input, window) => used.extend(window.partition_by.iter().map(|key| (*input, key.clone()))),
+            Relation::Aggregate(input, aggregation) => used = vec![of(*input, &aggregation.keys)],
+            Relation::Window(input, window) => used.push(of(*input, &window.partition_by)),
             _ => {}
         }
-        used.into_iter().for_each(|(input, key)| keys[input].extend(key.as_column()));
+        for input in node.relation.inputs() {
+            for (values, keyed) in &used {
+                let own = values.iter().filter(|(from, _)| *from == input);
+                let columns: Vec<usize> = own.filter_map(|(_, value)| value.as_column()).collect();
+                keys[input].extend((!columns.is_empty()).then_some(Key { columns, keyed: *keyed }));
+            }
+        }
     }
     keys
 }

@@ -8,10 +8,12 @@ mod keys;
 mod needs;
 mod shortlist;
 
+use std::collections::BTreeSet;
+
 pub(crate) use estimate::{Estimate, is_free_text};
 pub(crate) use needs::Needs;
 
-use crate::{Graph, Limit, NodeId, expr_tools::Columns, rewrite::Scoped};
+use crate::{Graph, Limit, NodeId, rewrite::Scoped};
 
 /// A rewritten graph, and what is known or guessed of its nodes.
 #[derive(Clone)]
@@ -25,7 +27,7 @@ pub(crate) struct Facts {
     /// For a window or a top: how many rows of each partition, from its start, can reach any reader.
     pub limits: Vec<Option<Limit>>,
     /// For each node, the columns that a later node joins, groups or partitions by.
-    pub keys: Vec<Columns>,
+    pub keys: Vec<BTreeSet<keys::Key>>,
     /// What each node is called in every plan of a run: its position before any rewrite that goes by sizes; and if such
     /// a rewrite has put several nodes in its place, how far this one is from the last of them.
     pub names: Vec<(NodeId, usize)>,

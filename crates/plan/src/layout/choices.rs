@@ -1,5 +1,7 @@
 //! The ways in which each kind of node can run. Every one of them gives the right answer.
 
+use std::collections::BTreeSet;
+
 use super::{
     Choice, Method, Skews,
     cost::{self, Load, Prices},
@@ -99,7 +101,7 @@ impl Chooser<'_> {
         vec![Choice::new(Method::moving(vec![Move::Stay]), spread, cost)]
     }
 
-    /// A prepared table stays where it was made, or is sharded by a column that the loop joins or groups by. It is
+    /// A prepared table stays where it was made, or is sharded by columns that the loop joins or groups by. It is
     /// never left at the lead, where no later epoch could use it.
     fn handover(&self, prepared: NodeId) -> Vec<Choice> {
         let from = self.spread(prepared);
@@ -115,14 +117,32 @@ impl Chooser<'_> {
             Spread::Scattered => vec![choice(Move::Stay, Spread::Scattered)],
             Spread::Sharded(_) => vec![choice(Move::Stay, from.clone()), choice(Move::Stay, Spread::Scattered)],
         };
-        for column in self.facts.keys[self.node].intersection(&self.facts.needs.outputs[self.node]) {
-            let key = vec![self.facts.graph().column(prepared, *column)];
+        for columns in self.keys_to_shard_by() {
+            let key: Vec<Expr> = columns.iter().map(|column| self.facts.graph().column(prepared, *column)).collect();
             if !from.is_hashed_by(&key) {
                 let how = Move::Hash(key);
                 choices.push(choice(how.clone(), self.after(prepared, &how)));
             }
         }
         choices
+    }
+
+    /// Each column of a later key. And several together, if a good share of the rows meet that key, and it has so many
+    /// values that a partial aggregate would not help.
+    fn keys_to_shard_by(&self) -> BTreeSet<Vec<usize>> {
+        let (own, needed) = (&self.facts.estimates[self.node], &self.facts.needs.outputs[self.node]);
+        let mut keys = BTreeSet::new();
+        for key in &self.facts.keys[self.node] {
+            let columns: Vec<usize> = key.columns.iter().copied().filter(|column| needed.contains(column)).collect();
+            let values: Vec<Expr> =
+                columns.iter().map(|column| self.facts.graph().column(self.node, *column)).collect();
+            keys.extend(columns.iter().map(|column| vec![*column]));
+            let is_fine = own.groups(&values) * cost::CROWDED_ROWS_PER_KEY > own.rows;
+            if columns.len() > 1 && is_fine && 4.0 * self.facts.estimates[key.keyed].rows > own.rows {
+                keys.insert(columns);
+            }
+        }
+        keys
     }
 
     /// The moves that bring the rows with equal `keys` into one lane.

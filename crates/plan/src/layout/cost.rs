@@ -41,7 +41,7 @@ pub(super) const RESTORED_ROW: f64 = 300.0;
 /// A table beyond this may not fit on one worker, beside that worker's own share of the rows.
 const MOST_GATHERED_BYTES: f64 = 512e6;
 /// A key with more rows than this for each value is a category, and some of its values may be hot.
-const CROWDED_ROWS_PER_KEY: f64 = 64.0;
+pub(super) const CROWDED_ROWS_PER_KEY: f64 = 64.0;
 /// The share of the rows that one value of a category may have, however many values there are.
 const HOT_SHARE: f64 = 0.3;
 

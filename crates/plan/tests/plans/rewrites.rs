@@ -168,3 +168,12 @@ fn a_threshold_is_tested_before_a_look_up_unless_it_can_fail() {
     assert!(comes_first("amount_cents > (SELECT cutoff FROM bar) / 2"));
     assert!(!comes_first("amount_cents > 1000 / (SELECT cutoff FROM bar)"));
 }
+
+#[test]
+fn a_prepared_table_is_sharded_by_all_columns_of_a_fine_key() {
+    let plan = with_steps(&[
+        "cells: SELECT sum(amount_cents % $iteration) AS cents FROM claims GROUP BY diagnosis_code, day, line_items",
+        "out: SELECT max(cents) AS cents FROM cells",
+    ]);
+    assert!(runs_once(&plan, "by diagnosis_code, day, line_items"));
+}
