@@ -1,7 +1,7 @@
 //! `DISTINCT`, which is a `GROUP BY` without calls. A row is given as soon as its key is first seen, so no key is ever
 //! put together again.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use baton_columns::{Batch, Iteration, Selection};
 
@@ -27,12 +27,19 @@ impl Distinct {
     /// The spec must be [`AggregateSpec::is_distinct`].
     pub fn new(spec: Arc<AggregateSpec>) -> Self {
         let types: Vec<_> = spec.aggregation.keys.iter().map(|key| key.data_type.clone()).collect();
-        Self { seen: KeySet::new(&types, spec.latest_groups()), spec, rows: 0, passing_rows: 0, long_bytes: 0 }
+        Self {
+            seen: KeySet::new(&types, spec.latest_groups(), spec.were_dense.load(Relaxed)),
+            spec,
+            rows: 0,
+            passing_rows: 0,
+            long_bytes: 0,
+        }
     }
 
     fn forget(&mut self) {
         if self.rows > 0 {
             self.spec.remember(self.seen.len(), self.rows, self.seen.is_scattered());
+            self.spec.were_dense.store(self.seen.is_dense(), Relaxed);
             *self = Self::new(self.spec.clone());
         }
     }

@@ -100,7 +100,8 @@ impl Aggregate {
     fn take_groups(&mut self) -> Result<Groups> {
         let empty = Self::new(self.spec.clone());
         self.long_bytes = 0;
-        let (table, calls) = (std::mem::replace(&mut self.groups, empty.groups), std::mem::replace(&mut self.calls, empty.calls));
+        let (table, calls) =
+            (std::mem::replace(&mut self.groups, empty.groups), std::mem::replace(&mut self.calls, empty.calls));
         Ok(Groups { count: table.len(), keys: table.into_keys()?, calls })
     }
 

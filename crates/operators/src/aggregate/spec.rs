@@ -35,6 +35,8 @@ pub(crate) struct AggregateSpec {
     latest_groups: AtomicUsize,
     /// Whether the next lane should have a [`super::pile::Pile`] from the start.
     starts_with_a_pile: AtomicBool,
+    /// For `DISTINCT`, whether a bit for each possible key would have served the latest lane.
+    pub(super) were_dense: AtomicBool,
     trials: Trials,
 }
 
@@ -50,6 +52,7 @@ impl AggregateSpec {
             kernels,
             latest_groups: AtomicUsize::new(0),
             starts_with_a_pile: AtomicBool::new(false),
+            were_dense: AtomicBool::new(false),
             trials: Trials::default(),
         }
     }

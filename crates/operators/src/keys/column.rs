@@ -65,7 +65,8 @@ impl ColumnIds {
 
     pub fn insert(&mut self, column: &Column) -> Result<Vec<Id>> {
         let Some(nulls) = column.nulls() else { return self.insert_valid(column) };
-        let valid = column.take(&Selection::from_mask(nulls.inner()));
+        let rows = Selection::from_mask(nulls.inner());
+        let valid = column.take(&rows);
         // NULL must get its id in turn, like any value, so the rows before the first one go first.
         let before = if self.null.is_some() { 0 } else { nulls.iter().take_while(|&is_valid| is_valid).count() };
         let early = self.insert_valid(&valid.slice(0, before))?;
@@ -75,7 +76,8 @@ impl ColumnIds {
         });
         let late = self.insert_valid(&valid.slice(before, valid.rows() - before))?;
         let mut ids = vec![null; column.rows()];
-        nulls.valid_indices().zip(early.into_iter().chain(late)).for_each(|(row, id)| ids[row] = id);
+        ids[..before].copy_from_slice(&early);
+        rows.positions().to_buffer::<i32>()[before..].iter().zip(late).for_each(|(&row, id)| ids[row as usize] = id);
         Ok(ids)
     }
 

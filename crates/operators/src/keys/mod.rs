@@ -21,7 +21,14 @@ mod words;
 use arrow::datatypes::DataType;
 use baton_columns::{Column, Kernels, Selection};
 
-pub(crate) use self::{codes::Codes, column::ColumnIds, words::{Words, number_words}, runs::run_starts, set::KeySet, shared::SharedDictionary};
+pub(crate) use self::{
+    codes::Codes,
+    column::ColumnIds,
+    runs::run_starts,
+    set::KeySet,
+    shared::SharedDictionary,
+    words::{Words, number_words},
+};
 use self::{pairs::PairIds, seconds::Seconds};
 use crate::Result;
 

@@ -18,6 +18,8 @@ pub(crate) struct KeySet {
     pairs: Pairs,
     len: usize,
     expected: usize,
+    /// So many keys may be counted on, to judge whether bits will do.
+    expected_in_bits: usize,
 }
 
 enum Pairs {
@@ -30,11 +32,19 @@ enum Pairs {
 }
 
 impl KeySet {
-    /// A set for about `expected` keys of these types, of which there is at least one.
-    pub fn new(types: &[DataType], expected: usize) -> Self {
+    /// A set for about `expected` keys of these types, of which there is at least one. They may be known to be
+    /// dense.
+    pub fn new(types: &[DataType], expected: usize, is_dense: bool) -> Self {
         let (last, others) = types.split_last().expect("a key has a column");
         let (firsts, seconds) = (KeyTable::new(others, Kernels::Fast), Seconds::new(last, Kernels::Fast));
-        Self { firsts, seconds, pairs: Pairs::none(), len: 0, expected }
+        Self {
+            firsts,
+            seconds,
+            pairs: Pairs::none(),
+            len: 0,
+            expected,
+            expected_in_bits: if is_dense { expected } else { 0 },
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -43,7 +53,12 @@ impl KeySet {
 
     /// Whether its keys have come in no order, and are too sparse for bits.
     pub fn is_scattered(&self) -> bool {
-        matches!(&self.pairs, Pairs::Ids(pairs) if !pairs.is_in_order()) && !self.suits_bits(self.len)
+        matches!(&self.pairs, Pairs::Ids(pairs) if !pairs.is_in_order()) && !self.is_dense()
+    }
+
+    /// Whether bits would do for its keys, though they may not have seemed to at first.
+    pub fn is_dense(&self) -> bool {
+        self.suits_bits(self.len)
     }
 
     fn suits_bits(&self, keys: usize) -> bool {
@@ -77,7 +92,7 @@ impl KeySet {
     fn add(&mut self, firsts: Vec<Id>, seconds: &[Id], coming: usize) -> Vec<u32> {
         let (count, bits) = (self.seconds.count(), self.seconds.count().next_power_of_two().ilog2());
         if let Pairs::Bits { second_bits, .. } = self.pairs {
-            let is_dense = self.suits_bits(self.expected.max(self.len + coming));
+            let is_dense = self.suits_bits(self.expected_in_bits.max(self.len + coming));
             if !is_dense || bits != second_bits {
                 let (known_firsts, known_seconds) = self.pairs.take_halves();
                 self.pairs = match is_dense {

@@ -48,7 +48,8 @@ fn a_table_and_a_set_agree_with_a_map() {
         let random = &mut StdRng::seed_from_u64(seed);
         let (width, expected) = (random.random_range(1..4), *[0, 100, 50_000].choose(random).unwrap());
         let types = vec![DataType::Int64; width];
-        let (mut table, mut set) = (KeyTable::new(&types, Kernels::Fast), KeySet::new(&types, expected));
+        let (mut table, mut set) =
+            (KeyTable::new(&types, Kernels::Fast), KeySet::new(&types, expected, random.random()));
         table.expect(expected);
         let mut sources: Vec<Source> = (0..width).map(|_| Source::any(random)).collect();
         let (mut model, mut in_order) = (HashMap::<Key, Id>::new(), Vec::new());

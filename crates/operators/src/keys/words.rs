@@ -30,7 +30,14 @@ impl Words {
             let greatest = columns().map(|column| ints(column).max()).max()?;
             let has_nulls = columns().any(|column| column.nulls().is_some());
             let bits = u64::BITS - greatest.abs_diff(least).checked_add(has_nulls.into())?.leading_zeros();
-            fields.push(Field { data_type: columns().next()?.data_type().clone(), least, greatest, has_nulls, shift, bits });
+            fields.push(Field {
+                data_type: columns().next()?.data_type().clone(),
+                least,
+                greatest,
+                has_nulls,
+                shift,
+                bits,
+            });
             shift += bits;
         }
         (shift < u64::BITS).then_some(Self { fields })
@@ -83,6 +90,9 @@ fn ints(column: &Column) -> &Ints {
 /// A hash table would branch on whether a word is new, and on each collision, and the processor would often guess wrong.
 /// Here every row writes its number at its hash, and then reads who has won. The rows that lost to another word try again.
 pub(crate) fn number_words(words: &[i64]) -> (Vec<Id>, Vec<i64>) {
+    if words.is_sorted() {
+        return number_runs(words);
+    }
     let mut firsts = vec![0u32; words.len()];
     let mut winners = vec![0u32; (4 * words.len()).next_power_of_two()];
     let (mut rows, mut waiting) = (Vec::from_iter(0..words.len() as u32), words.to_vec());
@@ -112,5 +122,16 @@ pub(crate) fn number_words(words: &[i64]) -> (Vec<Id>, Vec<i64>) {
         count += usize::from(first as usize == row);
     }
     distinct.truncate(count);
+    (ids, distinct)
+}
+
+fn number_runs(words: &[i64]) -> (Vec<Id>, Vec<i64>) {
+    let (mut ids, mut distinct) = (vec![0; words.len()], words.to_vec());
+    let mut latest = 0;
+    for (id, two) in ids.iter_mut().skip(1).zip(words.windows(2)) {
+        latest += usize::from(two[0] != two[1]);
+        (*id, distinct[latest]) = (latest as Id, two[1]);
+    }
+    distinct.truncate(latest + 1);
     (ids, distinct)
 }

@@ -1,6 +1,6 @@
 use arrow::datatypes::DataType;
-use baton_columns::Kernels;
-use baton_columns::{Batch, Column, Ints};
+use baton_columns::{Batch, Column, Ints, Kernels, Selection, hash_rows};
+use baton_operators::Output;
 use baton_plan::{AggregateCall, AggregateFunction, Aggregation, EvalError, Expr, Operator};
 use rand::{Rng, rngs::StdRng};
 
@@ -72,7 +72,7 @@ fn a_partial_aggregate_that_gives_up_changes_no_result() {
         let values = Table::random(random, types, 300);
         let Some(batch) = values.batches(random).into_iter().next() else { return };
         let rows = 200_000;
-        let cycle = baton_columns::Selection::new((0..rows).map(|row| row % batch.rows() as u32).collect());
+        let cycle = Selection::new((0..rows).map(|row| row % batch.rows() as u32).collect());
         let key = Ints::new((0..rows).map(|row| i64::from(row % 170_000) * 1001).collect::<Vec<_>>());
         let columns = [batch.take(&cycle).columns(), &[Column::from_ints(DataType::Int64, key, None)]].concat();
         let input = vec![Batch::new(columns, rows as usize)];
@@ -82,11 +82,54 @@ fn a_partial_aggregate_that_gives_up_changes_no_result() {
         let states = Chain::new(halves[..1].to_vec()).batches(Kernels::Fast, input.clone()).unwrap();
         assert_eq!(states.iter().map(Batch::rows).sum::<usize>(), rows as usize);
         let arrays = |batches: Vec<Batch>| {
-            Batch::concat(&batches).columns().iter().map(|column| column.to_arrow().unwrap()).collect::<Vec<_>>()
+            let all = Batch::concat(&batches);
+            let mut order: Vec<u32> = (0..all.rows() as u32).collect();
+            order.sort_by_key(|&row| all.column(0).ints().unwrap().get(row as usize));
+            all.take(&Selection::new(order))
+                .columns()
+                .iter()
+                .map(|column| column.to_arrow().unwrap())
+                .collect::<Vec<_>>()
         };
         let got = Chain::new(halves[1..].to_vec()).batches(Kernels::Fast, states).map(arrays);
         let want = Chain::new(vec![Operator::Aggregate(aggregation)]).batches(Kernels::Plain, input).map(arrays);
         assert_eq!(got.ok(), want.ok());
+    });
+}
+
+/// Three versions, as the later ones start with what the earlier ones have learnt.
+#[test]
+fn many_groups_in_no_order() {
+    for_seeds(16, |random| {
+        let types = any_types(random, 4..5);
+        let values = Table::random(random, types, 300);
+        let Some(batch) = values.batches(random).into_iter().next() else { return };
+        let (rows, groups) = ([250_000, 700_000][random.random_range(0..2)], random.random_range(70_000..130_000));
+        let (gap, has_nulls) = ([1, 1001, i64::MAX / groups][random.random_range(0..3)], random.random::<bool>());
+        let numbers: Vec<i64> = (0..rows).map(|_| random.random_range(0..groups)).collect();
+        let some_rows = Selection::new(numbers.iter().map(|&number| number as u32 % batch.rows() as u32).collect());
+        let nulls = has_nulls.then(|| numbers.iter().map(|number| number % 999 != 0).collect());
+        let key = Ints::new(numbers.iter().map(|number| number * gap - 77).collect::<Vec<_>>());
+        let any_rows = Selection::new((0..rows).map(|_| random.random_range(0..batch.rows() as u32)).collect());
+        let (keys, arguments) = (batch.project(&[0, 1]).take(&some_rows), batch.project(&[2, 3]).take(&any_rows));
+        let columns = [keys.columns(), arguments.columns(), &[Column::from_ints(DataType::Int64, key, nulls)]].concat();
+        let input = Batch::new(columns, rows);
+
+        let keys = [values.columns(0..random.random_range(0..3)), vec![Expr::column(4, DataType::Int64)]].concat();
+        let arguments = values.columns(random.random_range(2..5)..4).into_iter();
+        let calls = arguments.map(|value| model::any_call(random, value, false)).collect();
+        let aggregation = Aggregation { keys, calls };
+        let whole = vec![Operator::Aggregate(aggregation.clone())];
+        let halves = vec![Operator::PartialAggregate(aggregation.clone()), Operator::MergeAggregate(aggregation)];
+        let digest = |outputs: Vec<Output>| {
+            let hashes = outputs.iter().flat_map(|output| hash_rows(output.batch.columns(), output.batch.rows()));
+            hashes.fold((0, 0u64), |(rows, sum), hash| (rows + 1, sum.wrapping_add(hash)))
+        };
+        let want = Chain::new(whole.clone()).outputs(Kernels::Plain, vec![input.clone()]).map(digest).ok();
+        for operators in [whole, halves] {
+            let versions = Chain::new(operators).versions(3, &input);
+            assert!(versions.into_iter().all(|outputs| outputs.map(digest).ok() == want));
+        }
     });
 }
 

@@ -77,17 +77,22 @@ impl Chain {
     }
 
     pub fn lane(&self, kernels: Kernels) -> Lane {
-        let plan = Arc::new(self.plan());
-        let iteration = Iteration::new(1, self.is_last, Vec::new(), RuleCache::new(&plan.graph).into());
-        Program::with_kernels(plan, kernels).lane(0, Arc::new(iteration), self.lookups.clone())
+        self.lane_of(&Program::with_kernels(Arc::new(self.plan()), kernels))
+    }
+
+    fn lane_of(&self, program: &Program) -> Lane {
+        let iteration = Iteration::new(1, self.is_last, Vec::new(), RuleCache::new(&self.plan().graph).into());
+        program.lane(0, Arc::new(iteration), self.lookups.clone())
     }
 
     pub fn outputs(&self, kernels: Kernels, batches: Vec<Batch>) -> Result<Vec<Output>, EvalError> {
-        let (mut lane, mut outputs) = (self.lane(kernels), Vec::new());
-        batches.into_iter().try_for_each(|batch| lane.push(batch, &mut outputs))?;
-        lane.finish(&mut outputs)?;
-        assert!(outputs.iter().all(|output| output.batch.rows() > 0));
-        Ok(outputs)
+        run(self.lane(kernels), batches)
+    }
+
+    /// The outputs of so many lanes of one program, one after the other, each given the same rows.
+    pub fn versions(&self, count: usize, batch: &Batch) -> Vec<Result<Vec<Output>, EvalError>> {
+        let program = Program::with_kernels(Arc::new(self.plan()), Kernels::Fast);
+        (0..count).map(|_| run(self.lane_of(&program), vec![batch.clone()])).collect()
     }
 
     /// The result, after a trip over the wire.
@@ -112,4 +117,12 @@ impl Chain {
         assert_eq!(fast.as_deref().map(bits).ok(), plain.as_deref().map(bits).ok());
         fast
     }
+}
+
+fn run(mut lane: Lane, batches: Vec<Batch>) -> Result<Vec<Output>, EvalError> {
+    let mut outputs = Vec::new();
+    batches.into_iter().try_for_each(|batch| lane.push(batch, &mut outputs))?;
+    lane.finish(&mut outputs)?;
+    assert!(outputs.iter().all(|output| output.batch.rows() > 0));
+    Ok(outputs)
 }
