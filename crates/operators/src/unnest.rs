@@ -19,6 +19,13 @@ pub(crate) struct Unnest(pub Arc<Vec<usize>>);
 
 impl Operation for Unnest {
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
+        if let [position] = self.0[..]
+            && let Some((parents, ids)) = batch.column(position).unnest_hits()
+        {
+            let mut columns = batch.take(&parents).columns().to_vec();
+            columns[position] = ids;
+            return next.emit(Batch::new(columns, parents.rows()));
+        }
         let lists = self.0.iter().map(|&position| lists(batch.column(position))).collect::<Result<Vec<_>>>()?;
         let mut longest = vec![0; batch.rows()];
         for lists in &lists {

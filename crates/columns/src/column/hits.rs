@@ -11,15 +11,31 @@ use arrow::{
     datatypes::{DataType, Field},
 };
 
-use super::{Selection, Stored, Values, gather};
+use super::{Column, Ints, Selection, Stored, Values, gather};
+use crate::simd;
 
 /// For each rule, its id and the rows of which it is true.
 pub(crate) struct Hits(Vec<(i64, BooleanBuffer)>);
 
+impl Column {
+    /// If it is a `rules_hit` that nobody has read: for each hit, its row and its rule's id. They come rule by rule.
+    pub fn unnest_hits(&self) -> Option<(Selection, Column)> {
+        let Hits(rules) = self.as_unread_hits()?;
+        let (mut rows, mut ids) = (Vec::new(), Vec::new());
+        for (id, hit) in rules {
+            rows.extend(simd::set_positions(hit, simd::count_set(hit)));
+            ids.resize(rows.len(), *id);
+        }
+        let rows = Selection::from_ints(Ints::bounded(rows, 0, self.rows().max(1) as i64 - 1), None);
+        Some((rows, Column::from_ints(DataType::Int64, Ints::new(ids).narrowed(), None)))
+    }
+}
+
 impl Hits {
     /// `None` if there are more than a column of lists can hold.
     pub fn new(rules: Vec<(i64, BooleanBuffer)>) -> Option<Self> {
-        Some(Self(rules)).filter(|hits| hits.count() <= i32::MAX as usize)
+        let most: usize = rules.iter().map(|(_, rows)| rows.len()).sum();
+        Some(Self(rules)).filter(|hits| most <= i32::MAX as usize || hits.count() <= i32::MAX as usize)
     }
 
     /// The rows of which this rule is true, if there is such a rule.
@@ -66,6 +82,6 @@ impl Hits {
     }
 
     fn count(&self) -> usize {
-        self.0.iter().map(|(_, rows)| rows.count_set_bits()).sum()
+        self.0.iter().map(|(_, rows)| simd::count_set(rows)).sum()
     }
 }

@@ -107,13 +107,11 @@ impl Selection {
         if rows.contains(&positions.min()) && rows.contains(&positions.max()) {
             return;
         }
-        let within = crate::with_ints!(positions, |slots| {
-            let is_row = |at: usize| rows.contains(&super::Int::wide(slots[at]));
-            match self.nulls() {
-                Some(nulls) => nulls.valid_indices().all(is_row),
-                None => (0..slots.len()).all(is_row),
-            }
-        });
+        let count = rows.end as u64;
+        let outside =
+            crate::with_ints!(positions, |slots| simd::bits(slots, move |slot| super::Int::wide(slot) as u64 >= count));
+        let within =
+            !self.nulls().map_or_else(|| outside.clone(), |valid| simd::and(&outside, valid.inner())).has_true();
         assert!(within, "a selection names a row that its column does not have");
     }
 }

@@ -22,6 +22,7 @@ use crate::{
     fast::{self, Combinations, linear::Term},
     plain,
     rules::RuleSite,
+    simd,
 };
 
 pub(crate) struct Frame<'a> {
@@ -213,7 +214,7 @@ impl<'a> Frame<'a> {
         let mut open = BooleanBuffer::new_set(self.batch.rows());
         let mut branches = Vec::new();
         for arm in arms.chunks(2) {
-            let chosen = &self.guarded(arm[0], || open.clone())?.true_rows() & &open;
+            let chosen = simd::and(&self.guarded(arm[0], || open.clone())?.true_rows(), &open);
             if chosen.has_true() {
                 open = &open ^ &chosen;
                 branches.push((self.guarded(arm[1], || chosen.clone())?, chosen));

@@ -5,6 +5,7 @@ use arrow::{
     buffer::{BooleanBuffer, NullBuffer},
     datatypes::DataType,
 };
+use datafusion_common::ScalarValue;
 
 use super::operand::{IntOperand, Operand};
 use crate::{
@@ -26,6 +27,15 @@ pub(crate) fn choose(branches: &[(Column, BooleanBuffer)], data_type: &DataType)
     }
     if let [(only, _)] = branches {
         return Some(only.clone());
+    }
+    // As `FILTER` is written: the slots under the NULLs may as well be the other branch's.
+    if let [(value, chosen), (null, _)] = branches
+        && null.as_constant().is_some_and(ScalarValue::is_null)
+        && (data_type.is_integer() || data_type == &DataType::Float64)
+        && !matches!(value.values(), Values::Arrow(_))
+    {
+        let valid = NullBuffer::union(value.nulls(), Some(&NullBuffer::new(chosen.clone())));
+        return Some(Column::new(data_type.clone(), value.values().clone(), valid));
     }
     match data_type {
         DataType::Boolean => {

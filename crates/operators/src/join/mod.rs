@@ -16,7 +16,7 @@ use arrow::{
     datatypes::SchemaRef,
 };
 use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels, Selection, simd};
-use baton_plan::{Expr, ExprKind, JoinKind};
+use baton_plan::{Expr, ExprKind, JoinKind, Pipe};
 
 pub(crate) use self::index::Index;
 use self::{index::Found, pairs::Pairs};
@@ -37,6 +37,8 @@ pub(crate) struct JoinSpec {
     /// Left and right columns that are the same in every pair, so that the right one need never be gathered.
     twins: Vec<(usize, usize)>,
     condition: Option<Evaluator>,
+    /// Whether it is an inner join whose pairs are only added up for each right row.
+    is_sweep: bool,
     schema: SchemaRef,
     kernels: Kernels,
 }
@@ -55,9 +57,17 @@ impl JoinSpec {
                 .condition
                 .as_ref()
                 .map(|condition| Evaluator::with_kernels(std::slice::from_ref(condition), kernels)),
+            is_sweep: false,
             schema: schema.clone(),
             kernels,
         }
+    }
+
+    /// Lets it choose the order of its pairs by who reads them. The right table has so many columns.
+    pub fn read_by(self, readers: &[Pipe], right_columns: usize) -> Self {
+        let columns = self.schema.fields().len();
+        let is_right: Vec<bool> = (0..columns).map(|at| at + right_columns >= columns).collect();
+        Self { is_sweep: self.kind == JoinKind::Inner && bands::are_summed_by_right_row(readers, &is_right), ..self }
     }
 
     /// Rows that have the same key, side by side.

@@ -4,6 +4,7 @@
 //! and is passed up through whatever lies between. A part that can fail moves only if the first iteration would have
 //! evaluated it for every prepared row anyway.
 
+use arrow::datatypes::DataType;
 use datafusion_expr::Operator;
 
 use super::{
@@ -15,6 +16,8 @@ use crate::{Expr, ExprKind, Graph, JoinKind, Node, NodeId, Relation, expr_tools:
 
 /// A prepared column takes memory, and must be read. It has to save at least this many simple steps.
 const LEAST_EFFORT: usize = Expr::CALL_EFFORT;
+/// If a filter keeps one row in twenty, so many iterations see as many rows as there are.
+const LEAST_ITERATIONS_PAST_FILTER: u64 = 20;
 
 /// Moves such parts into the nodes that run once.
 pub(super) fn hoist_fixed_parts(mut graph: Graph) -> Graph {
@@ -97,8 +100,9 @@ impl Hoister {
     /// extras. `is_certain` says that it is now evaluated for each of the node's rows.
     fn request(&mut self, graph: &Graph, reader: NodeId, node: NodeId, expr: Expr, is_certain: bool) -> Option<usize> {
         let extra = if !self.is_prepared[node] {
-            // Few rows may pass a filter, and a column for all of them would cost more than it saves.
-            if matches!(graph.nodes[node].relation, Relation::Filter(..)) {
+            if let Relation::Filter(_, condition) = &graph.nodes[node].relation
+                && !is_worth_all_rows(graph, &expr, condition)
+            {
                 return None;
             }
             let Descent { side, input, mut exprs } = descend(graph, node, &[expr], |made| !made.depends_on_version())?;
@@ -169,9 +173,18 @@ impl Hoister {
     }
 }
 
-/// Whether, in the first iteration, each row of a projection's or a join's input at position `side` comes out of it.
+/// Few rows may pass a filter, so a column for all of them mostly costs more than it saves. But what is found in a
+/// text is far smaller than the text, which then need not be kept. A gate may let no row pass until the end.
+fn is_worth_all_rows(graph: &Graph, expr: &Expr, filter: &Expr) -> bool {
+    let reads_text = expr.any(&|part| part.as_column().is_some() && part.data_type == DataType::Utf8);
+    let has_gate = filter.conjuncts().into_iter().any(|part| columns_of([part]).is_empty());
+    reads_text && expr.data_type == DataType::Boolean && !has_gate && graph.iterations >= LEAST_ITERATIONS_PAST_FILTER
+}
+
+/// Whether, in the first iteration, each row of a node's input at position `side` comes out of it.
 fn keeps_rows_at_first(graph: &Graph, node: NodeId, side: usize) -> bool {
-    let Relation::Join(left, right, join) = &graph.nodes[node].relation else { return true };
+    let relation = &graph.nodes[node].relation;
+    let Relation::Join(left, right, join) = relation else { return matches!(relation, Relation::Project(..)) };
     match join.kind {
         JoinKind::Left | JoinKind::Mark => side == 0,
         JoinKind::Inner if join.keys.is_empty() && join.condition.is_none() => {

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 
 use super::{
     leftovers::Leftovers,
-    streams::{await_batches, share_out_batches},
+    streams::{announce_batches, await_batches, share_out_batches},
 };
 use crate::{
     cluster::outages,
@@ -142,6 +142,9 @@ impl LoopEnd {
         self.ledger.update(|ledger| ledger.open(version, last));
         let open = Open { version, last, state: state.to_vec(), work: Work::default() };
         share.open_everywhere(&open, share_out_batches(share, version, &batches));
+        if !last {
+            announce_batches(share, submission, version);
+        }
         Ok(())
     }
 }

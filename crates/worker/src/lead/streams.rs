@@ -1,6 +1,6 @@
 //! Streams: the inputs that have a batch of files for each version.
 
-use std::{pin::pin, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use baton_connectors::File;
 use baton_plan::{Scope, Source};
@@ -13,13 +13,15 @@ use tokio::time::{sleep, timeout};
 
 use super::preparation::MAX_SPLIT_BYTES;
 use crate::{
-    message::{Fault, Piece, Work},
+    message::{Body, Fault, Piece, Work},
     share::Share,
     submission::Submission,
 };
 
 /// After this the run's status says that it is the data root that is waited for, and not the batch's writer.
 const SLOW_LISTING: Duration = Duration::from_secs(3);
+/// With more versions in flight, the later ones are reading while the first ends.
+const MOST_IN_FLIGHT_TO_READ_AHEAD: u64 = 3;
 
 /// For each input, the files that this version reads. Only the lead lists them, so all workers agree.
 /// Meanwhile `reason` says which batch is awaited.
@@ -60,6 +62,32 @@ pub(super) async fn await_batches(
         }
     }
     Ok(batches)
+}
+
+/// Now that `opened` is open, tells the workers what the version that waits for it will read, if that has arrived.
+pub(super) fn announce_batches(share: &Arc<Share>, submission: &Submission, opened: Version) {
+    let (graph, root) = (&share.plan.graph, submission.definition.data.clone());
+    let version = opened + graph.in_flight;
+    let path = |input: usize| graph.inputs[input].is_stream.then(|| submission.inputs[input].path.clone());
+    let paths: Vec<Option<String>> = (0..graph.inputs.len()).map(path).collect();
+    // A request to a bucket would hold a thread that an open version may want. In a grid the lead has few links.
+    let is_worthwhile = graph.in_flight <= MOST_IN_FLIGHT_TO_READ_AHEAD && !root.contains("://") && !share.has_grid();
+    if !is_worthwhile || version > graph.iterations || paths.iter().all(Option::is_none) {
+        return;
+    }
+    let list = move || {
+        let files = |path: &String| baton_connectors::pin_batch(&root, path, version).ok()?;
+        paths.iter().map(|path| path.as_ref().map_or(Some(Vec::new()), files)).collect::<Option<Vec<_>>>()
+    };
+    let lead = share.clone();
+    share.spawn(async move {
+        let Some(batches) = lead.node.host.compute(lead.start.turn(0), list).await else { return };
+        for (rank, work) in share_out_batches(&lead, version, &batches).into_iter().enumerate() {
+            if !work.stages.is_empty() {
+                lead.send(rank, Body::ReadAhead(version, work));
+            }
+        }
+    });
 }
 
 /// Each worker's splits of the streams' batches.

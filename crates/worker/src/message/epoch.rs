@@ -29,6 +29,8 @@ pub(crate) enum Body {
     Open(Open),
     /// The same, to a hub: once for its whole row, with each worker's own work.
     OpenRow(Open, Vec<(Rank, Work)>),
+    /// From Loop End: what the `Open` of that version will probably have this worker read.
+    ReadAhead(Version, Work),
     /// The next frames of one channel.
     Frames(EdgeId, Vec<Frame<Bytes>>),
     /// Against the flow of that channel: so many bytes may follow.
@@ -81,7 +83,7 @@ pub(crate) struct Work {
     pub shards: BTreeMap<Target, BTreeSet<usize>>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Piece {
     /// A split of the input at this position of the workflow.
     Split(usize, Split),

@@ -227,6 +227,14 @@ impl Tally {
         Ok(batch)
     }
 
+    /// Decodes a batch that a lane will count when it gets it.
+    pub fn read_early<T>(&mut self, next: impl FnOnce() -> T) -> T {
+        let began = Instant::now();
+        let batch = next();
+        self.reading += began.elapsed();
+        batch
+    }
+
     /// Addresses and encodes so many rows of so many bytes. `route` gives how much of that leaves this worker.
     pub fn send(&mut self, edge: EdgeId, rows: usize, bytes: usize, route: impl FnOnce() -> usize) {
         let began = Instant::now();

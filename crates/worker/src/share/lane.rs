@@ -169,7 +169,7 @@ impl Intake {
             Self::Leftovers(own, columns) => match own.take() {
                 Some(feed) => (feed, false),
                 None => match slot.leftover().await? {
-                    Some(piece) => (read_split(&slot.opened, piece, columns), false),
+                    Some(piece) => (read_split(share, piece, columns), false),
                     None => (Box::new(std::iter::empty()), true),
                 },
             },

@@ -13,6 +13,7 @@
 //! - Beside the loop: `succession` watches the lead, `allowance` keeps the run within its means, `effort` and
 //!   `handover` let shards leave a slow worker, and `census` counts rows for a better plan.
 
+mod ahead;
 mod allowance;
 mod arrange;
 mod carried;
@@ -44,8 +45,8 @@ use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::until::evaluate_until;
 use self::{
-    allowance::Allowance, census::Census, effort::Timesheet, hub::Hub, inlet::Inlets, outlet::Outlet, relay::Relayed,
-    tables::Tables, topology::Topology,
+    ahead::ReadAhead, allowance::Allowance, census::Census, effort::Timesheet, hub::Hub, inlet::Inlets, outlet::Outlet,
+    relay::Relayed, tables::Tables, topology::Topology,
 };
 use crate::{
     cluster::{Forbearance, outages},
@@ -90,6 +91,7 @@ pub(crate) struct Share {
     census: Census,
     silent_checks: Mutex<u32>,
     allowance: Allowance,
+    ahead: ReadAhead,
     /// In a run that is short of memory, versions take turns at saving their carried rows.
     saving: tokio::sync::Mutex<()>,
     _forbearance: Forbearance,
@@ -127,6 +129,7 @@ impl Share {
             census: Census::default(),
             silent_checks: Mutex::new(0),
             allowance: Allowance::default(),
+            ahead: ReadAhead::default(),
             saving: tokio::sync::Mutex::default(),
             _forbearance: node.fleet.leniency.bear_with(start.crew.len()),
             over: CancellationToken::new(),
@@ -167,6 +170,10 @@ impl Share {
         let outcome = match (body, &self.loop_end) {
             (Body::Open(open), _) => version::open(self, open),
             (Body::OpenRow(open, row), _) => self.open_row(&open, row),
+            (Body::ReadAhead(version, work), _) => {
+                self.read_ahead(version, work);
+                Ok(())
+            }
             (Body::Frames(edge, frames), _) => {
                 self.deliver(edge, from, frames.into_iter().map(|frame| frame.map(inlet::Rows::Encoded)))
             }
@@ -220,7 +227,7 @@ impl Share {
     }
 
     /// Starts a task that ends with the epoch.
-    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         let over = self.over.clone();
         self.node.host.spawn(async move {
             tokio::select! {

@@ -108,8 +108,10 @@ async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
         }
         (Source::Values(schema, rows), _) => vec![Intake::Feed(Box::new(values(schema, rows)?.into_iter().map(Ok)))],
         (Source::Inputs { columns, .. }, _) => {
-            let (reader, read_columns) = (opened.clone(), columns.clone());
-            let read = move |piece| read_split(&reader, piece, &read_columns);
+            let (reader, id, read_columns) = (opened.clone(), slot.stage, columns.clone());
+            let read = move |piece| {
+                reader.begun.take(id, &piece).unwrap_or_else(|| read_split(&reader.share, piece, &read_columns))
+            };
             let then_leftovers = |intake| match intake {
                 Intake::Feed(own) if opened.work.with_leftovers.contains(&slot.stage) => {
                     Intake::Leftovers(Some(own), columns.clone())
@@ -165,11 +167,11 @@ fn load((stash, rows): (Arc<Stash>, Range<usize>)) -> Option<Result<Batch, Fault
     Some(stash.load().map(|batch| if rows.len() == stash.rows { batch } else { batch.slice(rows.start, rows.len()) }))
 }
 
-pub(super) fn read_split(opened: &Opened, piece: Piece, columns: &[usize]) -> Feed {
+pub(super) fn read_split(share: &Share, piece: Piece, columns: &[usize]) -> Feed {
     let Piece::Split(input, split) = piece else { return Box::new(std::iter::empty()) };
-    let input = &opened.share.plan.graph.inputs[input];
+    let input = &share.plan.graph.inputs[input];
     let name = input.name.clone();
-    match baton_connectors::read(&opened.share.start.definition.data, &split, &input.schema, columns) {
+    match baton_connectors::read(&share.start.definition.data, &split, &input.schema, columns) {
         Ok(reader) => Box::new(reader.map(move |rows| match rows {
             Ok(rows) => Ok(Batch::from_arrow(&rows)),
             Err(error) => Err(Fault::of_input(&name, &error)),

@@ -13,7 +13,7 @@ use baton_protocol::{BEFORE_LOOP, Digest, Version};
 use bytes::Bytes;
 use futures::{FutureExt, TryStreamExt, future::try_join4, stream::FuturesUnordered};
 
-use super::{Share, carried, feedback, stage};
+use super::{Share, ahead::Begun, carried, feedback, stage};
 use crate::{
     ipc,
     memory::Keeping,
@@ -31,6 +31,7 @@ pub(super) struct Opened {
     pub state: Vec<RecordBatch>,
     pub iteration: Arc<Iteration>,
     pub work: Work,
+    pub begun: Begun,
 }
 
 /// An `Open` has come round the back edge.
@@ -43,6 +44,7 @@ pub(super) fn open(share: &Arc<Share>, Open { version, last, state: encoded_stat
         share: share.clone(),
         iteration: Arc::new(Iteration::new(version, last, state.clone(), share.rules.clone())),
         digest: Digest::of_parts(&encoded_state),
+        begun: share.ahead.open(version),
         version,
         last,
         encoded_state,
