@@ -3,7 +3,7 @@
 //! Those are the rules of the newest state, which only the lead has, and only once the iteration before has made it. So
 //! such an operator runs at the lead, in a stage that waits for that state.
 
-use crate::{Expr, ExprKind, Node, Operator, Stage};
+use crate::{Expr, ExprKind, Node, Operator, RuleCall, Stage};
 
 impl Node {
     /// Makes its calls of the rule sets that `changes` apply the newest rules.
@@ -23,6 +23,19 @@ impl Node {
 }
 
 impl Stage {
+    /// Its calls of the version's own rule sets.
+    pub fn rule_calls(&self) -> Vec<&RuleCall> {
+        let (mut calls, mut open) = (Vec::new(), Vec::new());
+        self.operators().into_iter().for_each(|pipe| open.extend(exprs(&pipe.operator)));
+        while let Some(expr) = open.pop() {
+            open.extend(expr.children());
+            if let ExprKind::Rules(call @ RuleCall { is_newest: false, .. }) = &expr.kind {
+                calls.push(call);
+            }
+        }
+        calls
+    }
+
     /// Whether it must wait for the newest state before it starts.
     pub fn needs_newest_rules(&self) -> bool {
         let is_needed = |operator| exprs(operator).into_iter().any(needs_newest_rules);

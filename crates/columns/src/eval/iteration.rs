@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
-use baton_plan::{EvalError, ScopeColumn};
+use baton_plan::{EvalError, RuleCall, ScopeColumn};
 use parking_lot::Mutex;
 
 use crate::rules::{RuleCache, RuleSet};
@@ -53,6 +53,11 @@ impl Iteration {
     /// The state tables.
     pub fn state(&self) -> &[RecordBatch] {
         &self.state
+    }
+
+    /// Compiles the rule set of a call, so that no lane need wait for another to do that. An error is left for them.
+    pub fn bind_ahead(&self, call: &RuleCall) {
+        _ = self.rules(call.state, &call.scope);
     }
 
     pub(crate) fn rules(&self, state: usize, scope: &Arc<[ScopeColumn]>) -> Result<Arc<RuleSet>, EvalError> {

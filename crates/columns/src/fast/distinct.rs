@@ -9,10 +9,14 @@ use datafusion_common::ScalarValue;
 use hashbrown::HashMap;
 
 use super::{by_rows, choose};
-use crate::{Column, Ints, Selection, Values, eval::Function, plain::Call};
+use crate::{BATCH_ROWS, Column, Ints, Selection, Values, eval::Function, plain::Call};
 
 /// What one thread may remember. Beyond it, it forgets everything.
 const MEMORY_BYTES: usize = 2 << 20;
+/// A prepared column has one dictionary for all its batches, which is often larger than what a filter leaves of one.
+const MOST_ENTRIES: usize = BATCH_ROWS;
+/// So few values are computed as soon as any row asks.
+const FEW_VALUES: usize = 256;
 
 thread_local!(static MEMORY: RefCell<Memory> = RefCell::default());
 
@@ -20,7 +24,30 @@ thread_local!(static MEMORY: RefCell<Memory> = RefCell::default());
 struct Memory {
     /// `None` where the function fails for some entry. Whether a row has that entry is for the plain path to find.
     results: HashMap<Question, Option<Column>>,
+    /// How many rows have asked for results that are not there. They are computed once that is as many as they have.
+    asked: HashMap<Question, usize>,
     bytes: usize,
+}
+
+impl Memory {
+    fn make_room(&mut self, bytes: usize) {
+        if self.bytes > MEMORY_BYTES {
+            *self = Self::default();
+        }
+        self.bytes += bytes;
+    }
+
+    /// Counts `rows` more that have asked, and gives the question back if that is enough.
+    fn repays(&mut self, question: Question, rows: usize, values: usize, bytes: usize) -> Option<Question> {
+        let earlier = self.asked.remove(&question);
+        let rows = rows + earlier.unwrap_or(0);
+        if rows + 1 >= values {
+            return Some(question);
+        }
+        self.make_room(if earlier.is_none() { bytes } else { 0 });
+        self.asked.insert(question, rows);
+        None
+    }
 }
 
 #[derive(PartialEq, Eq, Hash)]
@@ -43,15 +70,17 @@ enum Argument {
 pub(super) fn apply(call: &Call, arguments: &[Column], rows: usize) -> Option<Column> {
     let varying: Vec<&Column> = arguments.iter().filter(|argument| argument.as_constant().is_none()).collect();
     let most_values = match varying[..] {
-        [] => return Some(results(call, arguments, 1)?.repeat(0, rows)),
-        [column] if column.data_type() == &DataType::Utf8 && *call.function != Function::IsNull => rows.max(256) + 1,
+        [] => return Some(results(call, arguments, 1, rows)?.repeat(0, rows)),
+        [column] if column.data_type() == &DataType::Utf8 && *call.function != Function::IsNull => {
+            MOST_ENTRIES.max(rows) + 1
+        }
         _ if call.function.may_explode() => return None,
         // Making a text is slow enough to repay the look-up.
         _ if call.data_type == &DataType::Utf8 => (rows / 2).max(64),
         _ => return None,
     };
     let combine = |count: usize, column: &&Column| Some(count * value_count(column)?).filter(|&all| all <= most_values);
-    let results = results(call, arguments, varying.iter().try_fold(1, combine)?)?;
+    let results = results(call, arguments, varying.iter().try_fold(1, combine)?, rows)?;
     let mut positions = codes(varying[0])?;
     for column in &varying[1..] {
         let (count, low) = (value_count(column)? as i32, codes(column)?.to_buffer::<i32>());
@@ -102,7 +131,7 @@ fn with_null_code(codes: &Ints, valid: &BooleanBuffer, null_code: usize) -> Opti
 }
 
 /// The function of each of the `size` combinations of its arguments' values, in which the last changes fastest.
-fn results(call: &Call, arguments: &[Column], size: usize) -> Option<Column> {
+fn results(call: &Call, arguments: &[Column], size: usize, rows: usize) -> Option<Column> {
     let describe = |column: &Column| match column.as_constant() {
         Some(value) => Some(Argument::Constant(value.clone())),
         None if let Values::Dictionary(_, texts) = column.values() => {
@@ -119,7 +148,8 @@ fn results(call: &Call, arguments: &[Column], size: usize) -> Option<Column> {
     if let Some(known) = MEMORY.with_borrow(|memory| memory.results.get(&question).cloned()) {
         return known;
     }
-    let constants: usize = arguments.iter().filter_map(Column::as_constant).map(ScalarValue::size).sum();
+    let bytes = 512 + arguments.iter().filter_map(Column::as_constant).map(ScalarValue::size).sum::<usize>();
+    let question = MEMORY.with_borrow_mut(|memory| memory.repays(question, rows.max(FEW_VALUES), size, bytes))?;
     let mut stride = size;
     let spread = |column: &Column| match column.as_constant() {
         Some(value) => Some(Column::constant(value.clone(), size)),
@@ -133,10 +163,7 @@ fn results(call: &Call, arguments: &[Column], size: usize) -> Option<Column> {
     let arguments: Vec<Column> = arguments.iter().map(spread).collect::<Option<_>>()?;
     let results = by_rows(call, &arguments).or_else(|| call.apply(&arguments, size).ok()).map(|all| all.compact());
     MEMORY.with_borrow_mut(|memory| {
-        if memory.bytes > MEMORY_BYTES {
-            *memory = Memory::default();
-        }
-        memory.bytes += 512 + constants + results.as_ref().map_or(0, Column::bytes);
+        memory.make_room(bytes + results.as_ref().map_or(0, Column::bytes));
         memory.results.insert(question, results.clone());
     });
     results

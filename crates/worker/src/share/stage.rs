@@ -46,6 +46,7 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
         share.tables.get_role(Role::NewestState(0), version).await;
     }
 
+    bind_rules(opened, id).await;
     let lookups = join_all(stage.lookups().into_iter().map(|table| share.tables.get(table, version))).await;
     let has_lasting_source = match stage.source {
         Source::Table(table) if !share.start.is_tight => {
@@ -69,6 +70,22 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
         share.finished[id].update(|finished| *finished = version.max(*finished));
     }
     Ok(())
+}
+
+/// Otherwise the first lane would compile the stage's rules while the others held their threads. It goes ahead of the
+/// older versions' work, so that it is done when the threads come free.
+async fn bind_rules(opened: &Arc<Opened>, id: StageId) {
+    let Share { node, plan, start, .. } = &*opened.share;
+    if node.host.runtime.threads() == 1 || plan.stages[id].rule_calls().is_empty() {
+        return;
+    }
+    let opened = opened.clone();
+    let bind = move || {
+        let calls = opened.share.plan.stages[id].rule_calls();
+        let bind = || calls.into_iter().for_each(|call| opened.iteration.bind_ahead(call));
+        opened.share.meter.time(opened.version, Some(id), bind);
+    };
+    node.host.compute(start.turn(0), bind).await;
 }
 
 fn lanes_at_once(slot: &Slot) -> usize {
