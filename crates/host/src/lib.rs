@@ -88,6 +88,10 @@ pub trait Runtime: Send + Sync {
     fn compute(&self, turn: Turn, job: Box<dyn FnOnce() + Send>);
     /// Called by a long job now and then, with no lock held. Returns when it is again the job's turn.
     fn give_way(&self);
+    /// Whether some job may be waiting for a thread.
+    fn has_waiting_jobs(&self) -> bool {
+        true
+    }
     /// Called by a job: for how long it has had its thread, not counting the time for which it gave way.
     fn job_time(&self) -> Duration;
     /// How many compute threads there are.

@@ -55,6 +55,10 @@ impl Runtime for Threads {
         self.pool.give_way();
     }
 
+    fn has_waiting_jobs(&self) -> bool {
+        self.pool.has_waiting_jobs()
+    }
+
     fn job_time(&self) -> Duration {
         Pool::job_time()
     }

@@ -7,12 +7,15 @@ mod queue;
 use std::{
     cell::{Cell, RefCell},
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
     time::{Duration, Instant},
 };
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use self::queue::FairQueue;
 use crate::Turn;
@@ -40,6 +43,8 @@ pub(crate) struct Pool {
 
 struct Shared {
     state: Mutex<State>,
+    /// Whether the queue has a job. A running job asks often, and must not wait for the lock to hear that it has none.
+    has_waiting: AtomicBool,
     threads: usize,
     started: Instant,
 }
@@ -73,7 +78,7 @@ enum Order {
 impl Pool {
     pub fn start(threads: usize) -> Pool {
         let state = Mutex::new(State { queue: FairQueue::new(), running: 0, sleepers: Vec::new(), stopped: false });
-        Pool { shared: Arc::new(Shared { state, threads, started: Instant::now() }) }
+        Pool { shared: Arc::new(Shared { state, has_waiting: false.into(), threads, started: Instant::now() }) }
     }
 
     pub fn threads(&self) -> usize {
@@ -81,7 +86,7 @@ impl Pool {
     }
 
     pub fn push(&self, turn: Turn, job: Job) {
-        let state = &mut *self.shared.state.lock();
+        let mut state = self.shared.state.lock();
         state.queue.push(turn, Waiting::New(job));
         self.shared.dispatch(state);
     }
@@ -89,19 +94,23 @@ impl Pool {
     /// See [`Runtime::give_way`](crate::Runtime::give_way).
     pub fn give_way(&self) {
         let Some((turn, bell)) = CURRENT.with_borrow(Clone::clone) else { return };
-        let mut state = self.shared.state.lock();
+        // It will ask again soon.
+        let Some(mut state) = self.has_waiting_jobs().then(|| self.shared.state.try_lock()).flatten() else { return };
         let now = self.shared.started.elapsed();
         if state.queue.is_outranked(turn, now) {
             state.queue.end(turn, now);
             state.running -= 1;
             // It goes ahead of its run's other jobs, so that no more of them are half done than there are threads.
             state.queue.push(Turn { rank: 0, ..turn }, Waiting::GaveWay(bell.clone()));
-            self.shared.dispatch(&mut state);
-            drop(state);
+            self.shared.dispatch(state);
             let had = Self::job_time();
             bell.wait();
             BEGAN.set(Instant::now() - had);
         }
+    }
+
+    pub fn has_waiting_jobs(&self) -> bool {
+        self.shared.has_waiting.load(Relaxed)
     }
 
     /// See [`Runtime::job_time`](crate::Runtime::job_time).
@@ -119,16 +128,21 @@ impl Drop for Pool {
 }
 
 impl Shared {
-    fn dispatch(self: &Arc<Self>, state: &mut State) {
+    /// Waking a thread is a system call, in which the caller may lose its processor. So the lock is given up first.
+    fn dispatch(self: &Arc<Self>, mut state: MutexGuard<State>) {
+        let mut orders = Vec::new();
         while state.running < self.threads
             && let Some((turn, waiting)) = state.queue.begin(self.started.elapsed())
         {
             state.running += 1;
-            match waiting {
-                Waiting::GaveWay(bell) => bell.ring(Order::Continue),
-                Waiting::New(job) => state.sleepers.pop().unwrap_or_else(|| self.spawn()).ring(Order::Run(turn, job)),
-            }
+            orders.push(match waiting {
+                Waiting::GaveWay(bell) => (Some(bell), Order::Continue),
+                Waiting::New(job) => (state.sleepers.pop(), Order::Run(turn, job)),
+            });
         }
+        self.has_waiting.store(!state.queue.is_empty(), Relaxed);
+        drop(state);
+        orders.into_iter().for_each(|(bell, order)| bell.unwrap_or_else(|| self.spawn()).ring(order));
     }
 
     fn spawn(self: &Arc<Self>) -> Arc<Bell> {
@@ -160,7 +174,7 @@ impl Shared {
             if catch_unwind(AssertUnwindSafe(job)).is_err() {
                 std::process::abort();
             }
-            let state = &mut *self.state.lock();
+            let mut state = self.state.lock();
             state.queue.end(turn, self.started.elapsed());
             state.running -= 1;
             if state.stopped || state.sleepers.len() >= self.threads + SPARE_THREADS {

@@ -96,6 +96,10 @@ impl<Job> FairQueue<Job> {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
     /// Whether a job that is running should let the next one have its thread.
     pub fn is_outranked(&self, turn: Turn, now: Duration) -> bool {
         let Some((analyst, run)) = self.next(now) else { return false };

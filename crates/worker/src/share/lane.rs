@@ -19,6 +19,8 @@ use crate::{
 
 /// A step ends after this many rows, so that an older version or another run can have the thread.
 const STEP_ROWS: usize = 256 << 10;
+/// If none wants it and there is nothing to send, the step goes on for this many: between steps its thread is idle.
+const LONG_STEP_ROWS: usize = 16 * STEP_ROWS;
 /// It also ends once it has this much to send.
 const STEP_BYTES: usize = 1 << 20;
 
@@ -193,7 +195,8 @@ impl Running {
         let mut rows = 0;
         let mut tally = Tally::new(&slot.opened.share.plan.stages[slot.stage].source);
         let step = loop {
-            if rows >= STEP_ROWS
+            let is_alone = outputs.is_empty() && !slot.opened.share.node.host.runtime.has_waiting_jobs();
+            if rows >= if is_alone { LONG_STEP_ROWS } else { STEP_ROWS }
                 || outputs.iter().map(|output: &Output| output.batch.bytes()).sum::<usize>() >= STEP_BYTES
             {
                 break Step::Paused(Self { lane: Some(lane), ..self });
