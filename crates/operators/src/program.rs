@@ -144,9 +144,8 @@ impl Compiler<'_> {
             Operator::Filter(condition) => {
                 starter(Evaluator::with_kernels(std::slice::from_ref(condition), kernels), Filter)
             }
-            Operator::Join(right, join) => {
-                let right_columns = self.plan.tables[*right].schema.fields().len();
-                let spec = JoinSpec::new(join, &pipe.schema, kernels).read_by(&pipe.readers, right_columns);
+            Operator::Join(_, join) => {
+                let spec = JoinSpec::new(join, &pipe.schema, kernels).read_by(&pipe.readers);
                 let (spec, lookup) = (Arc::new(spec), self.lookups);
                 self.lookups += 1;
                 Box::new(move |lookups| Box::new(Join::new(spec.clone(), lookups[lookup].clone())))

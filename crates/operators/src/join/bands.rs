@@ -13,29 +13,26 @@ use crate::{Result, keys::MISSING, lane::Downstream};
 const LEAST_LEFT_ROWS: usize = 256;
 const MOST_RIGHT_ROWS: usize = 64;
 
-/// Whether all that `readers` do with the pairs is to add them up for each right row, as a sweep over cutoffs does.
-/// Other readers gain from having the pairs of one left row together. `is_right` says which columns come from there.
-pub(super) fn are_summed_by_right_row(readers: &[Pipe], is_right: &[bool]) -> bool {
-    let reads_right = |value: &Expr| matches!(value.kind, ExprKind::Column(at) if is_right.get(at) == Some(&true));
-    readers.iter().all(|pipe| match &pipe.operator {
-        Operator::Aggregate(by) | Operator::PartialAggregate(by) => {
-            by.keys.is_empty() || by.keys.iter().any(reads_right)
-        }
-        Operator::Project(values) => {
-            are_summed_by_right_row(&pipe.readers, &Vec::from_iter(values.iter().map(reads_right)))
-        }
-        Operator::Filter(_) | Operator::Join(..) | Operator::UnlessLast => {
-            are_summed_by_right_row(&pipe.readers, is_right)
-        }
-        _ => false,
-    })
+/// If `readers` only add the pairs up: a position such that each has a key from that column or a later one, or no key.
+/// Where that is in the right table, they sweep over its rows, as one does over cutoffs. Any other reader gains from
+/// having the pairs of one left row together. `origins` has the join's column behind each of theirs.
+pub(super) fn summed_from(readers: &[Pipe], origins: &[Option<usize>]) -> Option<usize> {
+    let origin = |value: &Expr| if let ExprKind::Column(at) = value.kind { *origins.get(at)? } else { None };
+    let of_reader = |pipe: &Pipe| match &pipe.operator {
+        Operator::Aggregate(by) | Operator::PartialAggregate(by) if by.keys.is_empty() => Some(usize::MAX),
+        Operator::Aggregate(by) | Operator::PartialAggregate(by) => by.keys.iter().filter_map(origin).max(),
+        Operator::Project(values) => summed_from(&pipe.readers, &Vec::from_iter(values.iter().map(origin))),
+        Operator::Filter(_) | Operator::Join(..) | Operator::UnlessLast => summed_from(&pipe.readers, origins),
+        _ => None,
+    };
+    readers.iter().map(of_reader).min()?
 }
 
 impl Join {
     pub(super) fn suits_bands(&self, left: &Batch, right: &Batch) -> bool {
         let spec = &self.spec;
-        let is_keyless =
-            spec.right_exprs.is_empty() && (spec.condition.is_some() || spec.is_sweep) && !spec.keeps_right();
+        let is_sweep = spec.summed_from.is_some_and(|first| first >= left.columns().len());
+        let is_keyless = spec.right_exprs.is_empty() && (spec.condition.is_some() || is_sweep) && !spec.keeps_right();
         let fits = left.rows() >= LEAST_LEFT_ROWS && (2..=MOST_RIGHT_ROWS).contains(&right.rows());
         is_keyless && fits && spec.kernels == Kernels::Fast
     }

@@ -37,8 +37,8 @@ pub(crate) struct JoinSpec {
     /// Left and right columns that are the same in every pair, so that the right one need never be gathered.
     twins: Vec<(usize, usize)>,
     condition: Option<Evaluator>,
-    /// Whether it is an inner join whose pairs are only added up for each right row.
-    is_sweep: bool,
+    /// Of an inner join, [`bands::summed_from`].
+    summed_from: Option<usize>,
     schema: SchemaRef,
     kernels: Kernels,
 }
@@ -57,17 +57,16 @@ impl JoinSpec {
                 .condition
                 .as_ref()
                 .map(|condition| Evaluator::with_kernels(std::slice::from_ref(condition), kernels)),
-            is_sweep: false,
+            summed_from: None,
             schema: schema.clone(),
             kernels,
         }
     }
 
-    /// Lets it choose the order of its pairs by who reads them. The right table has so many columns.
-    pub fn read_by(self, readers: &[Pipe], right_columns: usize) -> Self {
-        let columns = self.schema.fields().len();
-        let is_right: Vec<bool> = (0..columns).map(|at| at + right_columns >= columns).collect();
-        Self { is_sweep: self.kind == JoinKind::Inner && bands::are_summed_by_right_row(readers, &is_right), ..self }
+    /// Lets it choose the order of its pairs by who reads them.
+    pub fn read_by(self, readers: &[Pipe]) -> Self {
+        let origins: Vec<_> = (0..self.schema.fields().len()).map(Some).collect();
+        Self { summed_from: bands::summed_from(readers, &origins).filter(|_| self.kind == JoinKind::Inner), ..self }
     }
 
     /// Rows that have the same key, side by side.

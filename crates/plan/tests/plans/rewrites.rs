@@ -51,11 +51,11 @@ fn a_part_that_can_fail_is_prepared_only_if_every_row_meets_it() {
 #[test]
 fn a_search_of_a_text_is_prepared_even_behind_a_filter_but_not_behind_a_gate() {
     let plan = |kept: &str| {
-        let kept = format!("kept: SELECT * FROM claims CROSS JOIN bar WHERE {kept}");
+        let kept = format!("kept: SELECT * FROM claims WHERE {kept}");
         with_steps(&[&kept, "out: SELECT claim_id, notes LIKE '%police%' AS x, ln(amount_cents) AS y FROM kept"])
     };
-    assert!(runs_once(&plan("amount_cents > cutoff"), "police"));
-    assert!(!runs_once(&plan("amount_cents > cutoff"), "ln("));
+    assert!(runs_once(&plan("day > $iteration"), "police"));
+    assert!(!runs_once(&plan("day > $iteration"), "ln("));
     assert!(!runs_once(&plan("$last"), "police"));
 }
 
