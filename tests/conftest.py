@@ -6,6 +6,8 @@ import oracle
 from harness import Cluster, claims_data
 
 # With this limit some channels stay quiet and some go direct, even on this little data.
+# Its runs also leave their random plans for cheaper ones, if they last long enough.
+PLAIN = {"BATON_KERNELS": "plain", "BATON_REPLAN": "eagerly"}
 GRID = {"BATON_ROUTING": "grid", "BATON_QUIET_BYTES": "200"}
 
 
@@ -39,7 +41,7 @@ def run_every_way(cluster, tmp_path_factory):
         Cluster(tmp_path_factory.mktemp("shuffling"), 4, BATON_STRATEGY="shuffle") as shuffling,
         Cluster(tmp_path_factory.mktemp("grid"), 7, BATON_STRATEGY="3", **GRID) as grid,
         Cluster(tmp_path_factory.mktemp("spilling"), 2, "--memory", "1MiB", BATON_STRATEGY="2") as spilling,
-        Cluster(tmp_path_factory.mktemp("plain"), 2, BATON_STRATEGY="1", BATON_KERNELS="plain") as plain,
+        Cluster(tmp_path_factory.mktemp("plain"), 2, BATON_STRATEGY="1", **PLAIN) as plain,
     ):
 
         def run(workflow, data):

@@ -4,15 +4,15 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, StageId, TableId};
+use crate::{NodeId, Placement, StageId, TableId};
 
 /// A place where the rows of one node can be counted, in each version.
 #[derive(Clone, Debug)]
 pub struct Gauge {
     /// Where.
     pub site: Site,
-    /// Whether every worker sees all the rows, so that only one may count them.
-    pub is_replicated: bool,
+    /// Of that stage or table. If it is replicated, only one worker may count.
+    pub placement: Placement,
     /// How many the plan was made for.
     pub expected_rows: u64,
     /// The query that they come from; see [`crate::Node::origin`].

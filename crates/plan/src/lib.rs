@@ -36,6 +36,7 @@ pub use error::*;
 pub use expr::*;
 pub use gauge::{Count, Gauge, Site};
 pub use graph::*;
+pub use layout::FUNNEL_FACTOR;
 pub use revision::{Improvement, Replanning, Revision, review};
 pub use rewrite::{BAND_FUNCTION, band};
 pub use stage::*;
@@ -48,7 +49,7 @@ pub fn plan(graph: Arc<Graph>, sizing: Sizing) -> Plan {
 /// The same, for a run that may have been through a [`review`].
 pub fn revised_plan(graph: Arc<Graph>, sizing: Sizing, revision: Revision) -> Plan {
     let facts = analysis::Facts::of(rewrite::rewrite(&graph, sizing.all_rule_columns));
-    let facts = settle(facts, sizing, &revision.counts);
+    let facts = settle(facts, sizing, &revision.shaping).counted(&revision.counts);
     let layout = layout::lay_out(&facts, sizing, &revision.picks);
     let mut plan = Plan { revision, ..cut::cut(graph, sizing, &facts, &layout) };
     plan.validate();
@@ -58,7 +59,7 @@ pub fn revised_plan(graph: Arc<Graph>, sizing: Sizing, revision: Revision) -> Pl
 
 /// Makes the rewrites that go by sizes.
 fn settle(guessed: analysis::Facts, sizing: Sizing, counts: &revision::Counts) -> analysis::Facts {
-    rewrite::cut_into_bands(guessed.counted(counts), sizing).counted(counts)
+    rewrite::cut_into_bands(guessed.counted(counts), sizing)
 }
 
 /// About the most memory that one of the workflow's operators needs, in all its shards together.

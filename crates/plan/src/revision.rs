@@ -9,10 +9,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Count, Gauge, NodeId, Plan,
-    analysis::Facts,
+    Count, Gauge, Placement, Plan,
+    analysis::{Facts, Name},
     gauge::Subject,
-    layout::{self, Outlook, Proposal, Skews},
+    layout::{self, Outlook, Present, Proposal, Skews},
     rewrite,
 };
 
@@ -25,8 +25,8 @@ const HORIZON_ITERATIONS: u64 = 200;
 /// A key with a smaller share of the rows than this is not mentioned.
 const NOTABLE_SKEW: f64 = 0.15;
 
-/// The mean rows in a version, by node of the rewritten graph.
-pub(crate) type Counts = BTreeMap<NodeId, u64>;
+/// The mean rows in a version, by the name of a node.
+pub(crate) type Counts = BTreeMap<Name, u64>;
 
 /// What a run has learned, and how it has chosen to go on. The default is a first plan's: nothing.
 ///
@@ -34,6 +34,8 @@ pub(crate) type Counts = BTreeMap<NodeId, u64>;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revision {
     pub(crate) counts: Counts,
+    /// Those that the rewrites go by. They are older ones, if the graph that those gave is priced lower.
+    pub(crate) shaping: Counts,
     skews: Skews,
     /// For each node, which of its choices it takes. The search for them depends on the plan before, which a new worker
     /// has never seen.
@@ -64,21 +66,27 @@ pub struct Improvement {
 /// Looks for a better plan for the `iterations` that are left. `shown` has a version's mean at each of the plan's gauges.
 pub fn review(plan: &Plan, shown: &[Count], iterations: u64, replanning: Replanning) -> Option<Improvement> {
     let guessed = Facts::of(rewrite::rewrite(&plan.graph, plan.sizing.all_rule_columns));
-    let present = crate::settle(guessed.clone(), plan.sizing, &plan.revision.counts);
+    let present = crate::settle(guessed.clone(), plan.sizing, &plan.revision.shaping).counted(&plan.revision.counts);
     let layout = layout::lay_out(&present, plan.sizing, &plan.revision.picks);
 
     let (mut counts, mut skews) = (Counts::new(), plan.revision.skews.clone());
     for (gauge, count) in plan.gauges.iter().zip(shown) {
         if let Subject::Output(node) | Subject::Prepared(node) = gauge.subject {
-            counts.extend(present.counted_as(node).map(|name| (name, count.rows.ceil() as u64)));
+            counts.insert(present.names[node], count.rows.ceil() as u64);
         }
         count.hottest().into_iter().for_each(|hottest| skews.learn(&present, &layout, gauge.subject, hottest));
     }
     // No one knows when `until` will hold.
     let iterations = (if plan.graph.until.is_some() { iterations / 2 } else { iterations }).min(HORIZON_ITERATIONS);
     let outlook = Outlook { sizing: plan.sizing, iterations, skews: &skews };
-    let next = crate::settle(guessed, plan.sizing, &counts);
-    let Proposal { picks, price, present_price } = layout::propose(&present.counted(&counts), &layout, &next, outlook);
+    let (present, reshaped) = (present.counted(&counts), crate::settle(guessed, plan.sizing, &counts).counted(&counts));
+    let going_on = Present::new(&present, &layout, outlook);
+    let mut proposals = vec![(going_on.propose(&present), &plan.revision.shaping)];
+    if reshaped.names != present.names {
+        proposals.push((going_on.propose(&reshaped), &counts));
+    }
+    let (Proposal { picks, price }, shaping) = proposals.into_iter().min_by(|a, b| a.0.price.total_cmp(&b.0.price))?;
+    let (present_price, shaping) = (going_on.price(), shaping.clone());
 
     let pays = match replanning {
         Replanning::Never => false,
@@ -88,7 +96,7 @@ pub fn review(plan: &Plan, shown: &[Count], iterations: u64, replanning: Replann
     let percent = 100.0 * price / present_price;
     pays.then(|| Improvement {
         reason: format!("{}; the rest of the run is priced at {percent:.0}% of what it was", surprise(plan, shown)),
-        revision: Revision { counts, skews, picks },
+        revision: Revision { counts, shaping, skews, picks },
     })
 }
 
@@ -105,7 +113,8 @@ fn surprise(plan: &Plan, shown: &[Count]) -> String {
         return "the loop has no rows".into();
     };
     let rows = format!("{} has {:.0} rows where {} were expected", gauge.origin, count.rows, gauge.expected_rows);
-    match counted().filter(|(_, count)| count.parts > 1.0).max_by(|a, b| a.1.most_rows.total_cmp(&b.1.most_rows)) {
+    let sharded = counted().filter(|(gauge, _)| gauge.placement == Placement::Sharded);
+    match sharded.max_by(|a, b| a.1.most_rows.total_cmp(&b.1.most_rows)) {
         Some((gauge, count)) if count.hottest() >= Some(NOTABLE_SKEW) => {
             let percent = 100.0 * count.most_rows / count.rows;
             format!("{rows}, and one of {:.0} lanes has {percent:.0}% of {}", count.parts, gauge.origin)

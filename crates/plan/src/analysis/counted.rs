@@ -27,7 +27,7 @@ impl Facts {
         }
         let mut known = Known::default();
         for node in 0..self.names.len() {
-            let count = self.counted_as(node).and_then(|name| counts.get(&name));
+            let count = counts.get(&self.names[node]);
             let inputs = self.graph().nodes[node].relation.inputs();
             self.is_idle[node] = count.map_or(inputs.iter().any(|input| self.is_idle[*input]), |rows| *rows == 0);
             if let Some(rows) = count.filter(|rows| **rows > 0) {
@@ -41,12 +41,6 @@ impl Facts {
             }
         }
         self
-    }
-
-    /// The number under which a node is counted, unless a rewrite that goes by sizes has added it.
-    pub fn counted_as(&self, node: NodeId) -> Option<NodeId> {
-        let (name, step) = self.names[node];
-        (step == 0).then_some(name)
     }
 
     /// A node's rows are also those of what it projects, and an aggregate's are the values of its key.

@@ -15,6 +15,10 @@ pub(crate) use needs::Needs;
 
 use crate::{Graph, Limit, NodeId, rewrite::Scoped};
 
+/// What a node is called in every plan of a run: its position before any rewrite that goes by sizes; and if such a
+/// rewrite has put several nodes in its place, how far this one is from the last of them.
+pub(crate) type Name = (NodeId, usize);
+
 /// A rewritten graph, and what is known or guessed of its nodes.
 #[derive(Clone)]
 pub(crate) struct Facts {
@@ -28,9 +32,8 @@ pub(crate) struct Facts {
     pub limits: Vec<Option<Limit>>,
     /// For each node, the columns that a later node joins, groups or partitions by.
     pub keys: Vec<BTreeSet<keys::Key>>,
-    /// What each node is called in every plan of a run: its position before any rewrite that goes by sizes; and if such
-    /// a rewrite has put several nodes in its place, how far this one is from the last of them.
-    pub names: Vec<(NodeId, usize)>,
+    /// The name of each node.
+    pub names: Vec<Name>,
     /// Whether a node has been counted, and had no rows.
     pub is_idle: Vec<bool>,
 }

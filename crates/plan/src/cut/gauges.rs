@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{Cutter, draft::TapId};
 use crate::{
-    Gauge, NodeId, Placement, Plan, Relation, Scope, Site, TableId, analysis::Facts, gauge::Subject, layout::Move,
+    Gauge, NodeId, Plan, Relation, Scope, Site, TableId, analysis::Facts, gauge::Subject, layout::Move,
 };
 
 /// Where rows are, in the draft.
@@ -56,7 +56,7 @@ pub(super) fn gauges(plan: &Plan, facts: &Facts, sites: impl Iterator<Item = (Su
         };
         Gauge {
             site,
-            is_replicated: placement == Placement::Replicated,
+            placement,
             expected_rows: facts.estimates[node].rows.round() as u64,
             origin: facts.graph().nodes[node].origin.clone(),
             subject,

@@ -6,13 +6,12 @@
 use std::collections::BTreeMap;
 
 use super::{Choice, Method, Move, Search, Skews, Spread, choices, cost};
-use crate::{NodeId, Relation, Scope, Sizing, analysis::Facts};
+use crate::{NodeId, Relation, Scope, Sizing, analysis::{Facts, Name}};
 
-/// The best layout that was found, and what the rest of the run costs by it and by the present one.
+/// The best layout that was found, and what the rest of the run costs by it.
 pub(crate) struct Proposal {
     pub picks: Vec<usize>,
     pub price: f64,
-    pub present_price: f64,
 }
 
 /// What is known of the rest of a run, besides its counts.
@@ -35,32 +34,48 @@ pub(super) struct Underway<'a> {
     readers: Vec<(NodeId, usize, NodeId)>,
 }
 
-/// `layout` is of `present`. That and `next` have the same counts, and differ only where a rewrite goes by sizes.
-pub(crate) fn propose(present: &Facts, layout: &[Choice], next: &Facts, outlook: Outlook) -> Proposal {
-    let Outlook { sizing, iterations, skews } = outlook;
-    let methods: BTreeMap<_, _> = present.names.iter().zip(layout).map(|(name, at)| (*name, &at.method)).collect();
-    let search = |facts| {
-        let search = Search::new(facts, sizing);
-        let methods: Vec<_> = search.facts.names.iter().map(|name| methods.get(name).copied().cloned()).collect();
-        let underway =
-            Underway { skews, iterations: iterations as f64, methods: methods.clone(), readers: readers(facts) };
-        (Search { underway: Some(underway), ..search }, methods)
-    };
+/// The plan that a run has, with its counted rows.
+pub(crate) struct Present<'a> {
+    facts: &'a Facts,
+    methods: BTreeMap<Name, &'a Method>,
+    outlook: Outlook<'a>,
+}
 
-    let (going_on, methods) = search(present);
-    let going_on = Search { takes_risks: true, ..going_on };
-    let present_price = going_on.total(&going_on.with_pins(Vec::new(), &methods));
+impl<'a> Present<'a> {
+    pub fn new(facts: &'a Facts, layout: &'a [Choice], outlook: Outlook<'a>) -> Self {
+        let methods = facts.names.iter().zip(layout).map(|(name, choice)| (*name, &choice.method)).collect();
+        Self { facts, methods, outlook }
+    }
 
-    // One change at a time does not lead from every layout to the best, so the search also starts afresh.
-    let (search, methods) = search(next);
-    let fixed = methods.iter().enumerate().map(|(node, method)| method.clone().filter(|_| search.is_fixed(node)));
-    let found = [methods.clone(), fixed.collect()].map(|pinned| search.cheapest(pinned));
-    let best = found.iter().min_by(|a, b| search.total(a).total_cmp(&search.total(b))).expect("there are two");
-    let pick = |node| search.choices(node, best).iter().position(|choice| choice.method == best[node].method);
-    Proposal {
-        picks: (0..best.len()).map(|node| pick(node).expect("it was chosen from these")).collect(),
-        price: search.total(best) + search.restoring(),
-        present_price,
+    /// What the rest of the run costs by it.
+    pub fn price(&self) -> f64 {
+        let search = Search { takes_risks: true, ..self.search(self.facts) };
+        search.total(&search.with_pins(Vec::new(), &self.methods_in(self.facts)))
+    }
+
+    /// The best layout for `next`, which has the same counts, and differs only where a rewrite goes by sizes.
+    pub fn propose(&self, next: &Facts) -> Proposal {
+        let (search, methods) = (self.search(next), self.methods_in(next));
+        // One change at a time does not lead from every layout to the best, so the search also starts afresh.
+        let fixed = methods.iter().enumerate().map(|(node, method)| method.clone().filter(|_| search.is_fixed(node)));
+        let found = [fixed.collect(), methods].map(|pinned| search.cheapest(pinned));
+        let best = found.iter().min_by(|a, b| search.total(a).total_cmp(&search.total(b))).expect("there are two");
+        let pick = |node| search.choices(node, best).iter().position(|choice| choice.method == best[node].method);
+        Proposal {
+            picks: (0..best.len()).map(|node| pick(node).expect("it was chosen from these")).collect(),
+            price: search.total(best) + search.restoring(),
+        }
+    }
+
+    fn search(&self, facts: &'a Facts) -> Search<'a> {
+        let Outlook { sizing, iterations, skews } = self.outlook;
+        let (methods, readers) = (self.methods_in(facts), readers(facts));
+        let underway = Underway { skews, iterations: iterations as f64, methods, readers };
+        Search { underway: Some(underway), ..Search::new(facts, sizing) }
+    }
+
+    fn methods_in(&self, facts: &Facts) -> Vec<Option<Method>> {
+        facts.names.iter().map(|name| self.methods.get(name).copied().cloned()).collect()
     }
 }
 

@@ -13,6 +13,11 @@ const LOOPBACK_BYTE: f64 = 2.0;
 const MOST_LOOPBACK_WORKERS: usize = 32;
 /// Likewise a marker or a small frame.
 const MESSAGE: f64 = 100_000.0;
+/// Cutting, encoding and decoding a piece of a hashed batch that shares its packet with others.
+const RELAYED_PIECE: f64 = 3_000.0;
+/// In a grid, a channel of a broadcast or to the lead stays quiet with so many times the bytes of any other. There a
+/// relay always saves the busiest worker some work, and the limit only keeps large tables flowing while they are made.
+pub const FUNNEL_FACTOR: usize = 16;
 /// Picking, encoding and decoding a row that is sent.
 const SENT_ROW: f64 = 15.0;
 /// Opening and closing a stage.
@@ -52,6 +57,7 @@ pub(super) struct Prices {
     threads: f64,
     byte: f64,
     most_gathered_bytes: f64,
+    quiet_bytes: Option<f64>,
 }
 
 /// Rows to move.
@@ -69,7 +75,8 @@ impl Prices {
         let workers = sizing.workers.max(1) as f64;
         let most_gathered_bytes = MOST_GATHERED_BYTES.min(sizing.table_bytes as f64 / 4.0);
         let byte = if sizing.is_loopback && sizing.workers <= MOST_LOOPBACK_WORKERS { LOOPBACK_BYTE } else { BYTE };
-        Self { most_gathered_bytes, byte, workers, threads: sizing.threads.max(1) as f64 }
+        let quiet_bytes = sizing.quiet_bytes.map(|bytes| bytes as f64);
+        Self { most_gathered_bytes, quiet_bytes, byte, workers, threads: sizing.threads.max(1) as f64 }
     }
 
     /// What to multiply the price of a broadcast by, if its size is a guess. It alone does not get cheaper with more
@@ -90,12 +97,50 @@ impl Prices {
 
     /// Taking rows from one place to another.
     pub fn moving(&self, load: Load, from: &Spread, how: &Move, to: &Spread) -> f64 {
+        if *how == Move::Stay {
+            return 0.0;
+        }
+        let bytes = load.rows * load.row_bytes.max(1.0);
+        let network = self.relayed(load, from, how, to).unwrap_or_else(|| self.direct(load, from, how, to));
+        let time = STAGE + (self.markers(from, how) + network) / self.threads + self.work(from, load.rows * SENT_ROW);
+        if to.is_one_lane() && bytes > self.most_gathered_bytes { time * 1e6 } else { time }
+    }
+
+    /// In a grid every version's markers go along a row and down a column, with rows or without.
+    fn markers(&self, from: &Spread, how: &Move) -> f64 {
+        let side = self.workers.sqrt();
+        let messages = match how {
+            _ if self.quiet_bytes.is_none() => 0.0,
+            Move::Lead => side,
+            // One worker sends to its row, and each of that to its column.
+            _ if from.is_one_lane() => side,
+            _ => 4.0 * side,
+        };
+        messages * MESSAGE
+    }
+
+    /// The rows ride with those markers, if each channel has few. A hashed row then crosses the network twice.
+    fn relayed(&self, load: Load, from: &Spread, how: &Move, to: &Spread) -> Option<f64> {
+        let bytes = load.rows * load.row_bytes.max(1.0);
+        let (sent, quiet_bytes) = (bytes * share(from, self.workers), self.quiet_bytes?);
+        let pieces = (load.rows * share(from, self.workers)).min(self.workers * self.threads);
+        let is_funnel_quiet = sent <= quiet_bytes * FUNNEL_FACTOR as f64;
+        match how {
+            Move::Hash(_) => (sent / self.workers <= quiet_bytes)
+                .then(|| (3.0 * sent + bytes * share(to, self.workers)) * self.byte + pieces * RELAYED_PIECE),
+            // A relay gets what its row sends, and gives it to its column.
+            Move::Broadcast => is_funnel_quiet.then(|| (2.0 * sent * self.workers.sqrt() + 2.0 * bytes) * self.byte),
+            Move::Stay | Move::Lead => is_funnel_quiet.then_some(bytes * self.byte),
+        }
+    }
+
+    /// Each channel has packets of its own.
+    fn direct(&self, load: Load, from: &Spread, how: &Move, to: &Spread) -> f64 {
         let bytes = load.rows * load.row_bytes.max(1.0);
         let sent = bytes * share(from, self.workers);
         // Each lane's rows for each shard are a frame of their own.
         let frames = match how {
-            Move::Stay => return 0.0,
-            Move::Lead => self.lanes(from),
+            Move::Stay | Move::Lead => self.lanes(from),
             Move::Broadcast => self.lanes(from) + self.workers,
             Move::Hash(_) => 2.0 * (self.lanes(from) * self.threads).min(load.rows / self.workers).max(self.workers),
         };
@@ -104,10 +149,7 @@ impl Prices {
             Move::Hash(_) => sent + bytes * share(to, self.workers),
             Move::Stay | Move::Lead => bytes,
         };
-        let messages = (frames / self.threads).max(self.workers);
-        let time =
-            STAGE + (messages * MESSAGE + traffic * self.byte) / self.threads + self.work(from, load.rows * SENT_ROW);
-        if to.is_one_lane() && bytes > self.most_gathered_bytes { time * 1e6 } else { time }
+        (frames / self.threads).max(self.workers) * MESSAGE + traffic * self.byte
     }
 }
 

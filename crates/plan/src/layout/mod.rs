@@ -11,7 +11,8 @@ mod join;
 mod skew;
 mod spread;
 
-pub(crate) use again::{Outlook, Proposal, propose};
+pub(crate) use again::{Outlook, Present, Proposal};
+pub use cost::FUNNEL_FACTOR;
 pub(crate) use skew::Skews;
 pub(crate) use spread::{Move, Spread};
 use xxhash_rust::xxh3::xxh3_64_with_seed;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::{Choice, Move, Spread, spread::Sharding};
-use crate::{Expr, NodeId, analysis::Facts, gauge::Subject};
+use crate::{Expr, NodeId, analysis::{Facts, Name}, gauge::Subject};
 
 /// Shares are kept as so many parts of this.
 const WHOLE: f64 = u16::MAX as f64;
@@ -15,7 +15,7 @@ const WHOLE: f64 = u16::MAX as f64;
 ///
 /// It outlasts the plan that showed it, or the next review would go back to the key that this one has left.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Skews(BTreeMap<(NodeId, usize), BTreeMap<u64, u16>>);
+pub(crate) struct Skews(BTreeMap<Name, BTreeMap<u64, u16>>);
 
 impl Skews {
     /// A gauge of the plan with this `layout` has shown the `hottest` share.

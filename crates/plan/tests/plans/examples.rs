@@ -48,7 +48,7 @@ fn calibrate_scans_the_claims_once_and_scores_them_in_one_pass() {
 #[test]
 fn calibrate_on_a_fleet_sends_keys_and_broadcasts_nothing_in_the_loop() {
     let wide = |workers: usize| {
-        let sizing = Sizing { shards: 16 * workers, threads: 1, ..sizing(workers) };
+        let sizing = Sizing { shards: 16 * workers, threads: 1, quiet_bytes: Some(16 << 10), ..sizing(workers) };
         plan(compile(&example("calibrate"), 25_000_000 * workers as u64), sizing)
     };
     for plan in [64, 400].map(wide) {
@@ -58,6 +58,15 @@ fn calibrate_on_a_fleet_sends_keys_and_broadcasts_nothing_in_the_loop() {
     let plan = wide(400);
     let has_policies = |table: &&baton_plan::Table| table.schema.index_of("premium_cents").is_ok();
     assert!(plan.tables.iter().filter(has_policies).all(|table| table.placement == Placement::Sharded), "{plan}");
+}
+
+#[test]
+fn on_ten_billion_claims_no_example_broadcasts_rows_in_the_loop() {
+    for (name, workers) in ["calibrate", "rings", "daily", "offices"].into_iter().flat_map(|it| [(it, 400), (it, 1000)]) {
+        let sizing = Sizing { shards: 8000, threads: 1, quiet_bytes: Some(16 << 10), ..sizing(workers) };
+        let plan = plan(compile(&example(name), 10_000_000_000), sizing);
+        assert!(!exchanges(&plan).contains(&&Route::Broadcast), "{plan}");
+    }
 }
 
 #[test]

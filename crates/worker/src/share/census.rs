@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use baton_operators::OperatorStats;
-use baton_plan::{Count, Site, StageId};
+use baton_plan::{Count, Placement, Site, StageId};
 use baton_protocol::{BEFORE_LOOP, Version, replans::stretch_of};
 use parking_lot::Mutex;
 
@@ -66,6 +66,6 @@ impl Share {
     /// The gauges that this worker reads, by their positions.
     fn sites(&self) -> impl Iterator<Item = (usize, Site)> {
         let gauges = self.plan.gauges.iter().enumerate();
-        gauges.filter(|(_, gauge)| !gauge.is_replicated || self.loop_end.is_some()).map(|(at, gauge)| (at, gauge.site))
+        gauges.filter(|(_, gauge)| gauge.placement != Placement::Replicated || self.loop_end.is_some()).map(|(at, gauge)| (at, gauge.site))
     }
 }

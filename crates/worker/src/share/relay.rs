@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use baton_columns::Iteration;
 use baton_operators::Thinning;
-use baton_plan::{EdgeId, Route, Scope};
+use baton_plan::{EdgeId, FUNNEL_FACTOR, Route, Scope};
 use baton_protocol::{
     Digest, Rank, Version,
     frame::Data,
@@ -28,9 +28,6 @@ use crate::{
 const MEMORY_DIVISOR: usize = 8;
 /// A channel that is used once has its connection to pay for too, so it stays quiet with so many times as much.
 const ONCE_FACTOR: usize = 2;
-/// In a broadcast or on the way to the lead, a relay always saves the busiest worker some work. There the limit only
-/// keeps large tables flowing while they are being made.
-const FUNNEL_FACTOR: usize = 16;
 /// Less than [`Tuning::quiet_bytes`] divided by this is not worth the way to a compute thread.
 const THINNING_DIVISOR: usize = 4;
 
