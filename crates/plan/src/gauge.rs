@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{NodeId, Placement, StageId, TableId};
 
+/// A value may be in a sample so often, and be no more common than any other.
+const CHANCE_REPEATS: f64 = 5.0;
+
 /// A place where the rows of one node can be counted, in each version.
 #[derive(Clone, Debug)]
 pub struct Gauge {
@@ -29,6 +32,8 @@ pub enum Site {
     Operator(StageId, usize),
     /// The rows of a table.
     Table(TableId),
+    /// A sample of a column of a prepared table. Each worker is a part, whose `most_rows` have its most common value.
+    Sample(TableId, usize),
 }
 
 /// Which rows those are, in the graph that the plan was cut from.
@@ -40,6 +45,8 @@ pub(crate) enum Subject {
     Prepared(NodeId),
     /// Those of a node's input at this position, once they have been hashed.
     Hashed(NodeId, usize),
+    /// A column of a handover, by which its rows could be sharded.
+    Key(NodeId, usize),
 }
 
 /// What a gauge shows, in one version or in the mean of several.
@@ -72,6 +79,12 @@ impl Count {
         step(&mut self.rows, version.rows);
         step(&mut self.most_rows, version.most_rows);
         step(&mut self.parts, version.parts);
+    }
+
+    /// Of a sample: the share of the most common value, on the worker where that is greatest.
+    pub(crate) fn commonest(self) -> Option<f64> {
+        let share = if self.most_rows > CHANCE_REPEATS { self.most_rows * self.parts / self.rows } else { 0.0 };
+        (self.rows > 0.0).then(|| share.min(1.0))
     }
 
     /// The share of the rows that one key would have, if it alone made the fullest part so full.

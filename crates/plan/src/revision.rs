@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Count, Gauge, Placement, Plan,
-    analysis::{Facts, Name},
+    analysis::{Facts, Name, Samples},
     gauge::Subject,
     layout::{self, Outlook, Present, Proposal, Skews},
     rewrite,
@@ -69,10 +69,13 @@ pub fn review(plan: &Plan, shown: &[Count], iterations: u64, replanning: Replann
     let present = crate::settle(guessed.clone(), plan.sizing, &plan.revision.shaping).counted(&plan.revision.counts);
     let layout = layout::lay_out(&present, plan.sizing, &plan.revision.picks);
 
-    let (mut counts, mut skews) = (Counts::new(), plan.revision.skews.clone());
+    let (mut counts, mut samples, mut skews) = (Counts::new(), Samples::new(), plan.revision.skews.clone());
     for (gauge, count) in plan.gauges.iter().zip(shown) {
         if let Subject::Output(node) | Subject::Prepared(node) = gauge.subject {
             counts.insert(present.names[node], count.rows.ceil() as u64);
+        }
+        if let Subject::Key(node, column) = gauge.subject {
+            samples.extend(count.commonest().map(|share| ((present.names[node], column), share)));
         }
         count.hottest().into_iter().for_each(|hottest| skews.learn(&present, &layout, gauge.subject, hottest));
     }
@@ -80,6 +83,7 @@ pub fn review(plan: &Plan, shown: &[Count], iterations: u64, replanning: Replann
     let iterations = (if plan.graph.until.is_some() { iterations / 2 } else { iterations }).min(HORIZON_ITERATIONS);
     let outlook = Outlook { sizing: plan.sizing, iterations, skews: &skews };
     let (present, reshaped) = (present.counted(&counts), crate::settle(guessed, plan.sizing, &counts).counted(&counts));
+    let [present, reshaped] = [present, reshaped].map(|facts| facts.sampled(&samples));
     let going_on = Present::new(&present, &layout, outlook);
     let mut proposals = vec![(going_on.propose(&present), &plan.revision.shaping)];
     if reshaped.names != present.names {
@@ -102,7 +106,12 @@ pub fn review(plan: &Plan, shown: &[Count], iterations: u64, replanning: Replann
 
 /// What the gauges show that is worth telling: the count that was furthest off, and a hot key.
 fn surprise(plan: &Plan, shown: &[Count]) -> String {
-    let counted = || plan.gauges.iter().zip(shown).filter(|(_, count)| count.rows > 0.0);
+    let counted = || {
+        plan.gauges
+            .iter()
+            .zip(shown)
+            .filter(|(gauge, count)| count.rows > 0.0 && !matches!(gauge.subject, Subject::Key(..)))
+    };
     let error = |(gauge, count): &(&Gauge, &Count)| {
         let expected = gauge.expected_rows as f64;
         // Many rows weigh more than few.

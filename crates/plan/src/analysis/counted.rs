@@ -3,10 +3,13 @@
 use std::collections::BTreeMap;
 
 use super::{
-    Facts,
+    Facts, Name,
     estimate::{Outlook, estimates},
 };
 use crate::{NodeId, Relation, Scope, revision::Counts};
+
+/// The share of the rows that have the most common value, by the name of a handover and its column.
+pub(crate) type Samples = BTreeMap<(Name, usize), f64>;
 
 /// What need not be guessed.
 #[derive(Default)]
@@ -39,6 +42,24 @@ impl Facts {
             if self.scoped.scopes[node] == Scope::EachVersion {
                 self.estimates[node] = estimate;
             }
+        }
+        self
+    }
+
+    /// The same, knowing how common a value can be in each column that is a copy of a sampled one.
+    pub fn sampled(mut self, samples: &Samples) -> Self {
+        for node in 0..self.names.len() {
+            let share = |column: usize| match &self.graph().makers(node, column)[..] {
+                _ if let Some(share) = samples.get(&(self.names[node], column)) => Some(*share),
+                [(input, made)] => self.estimates[*input].commonest(made),
+                _ => None,
+            };
+            let copied = match &self.graph().nodes[node].relation {
+                Relation::Aggregate(_, aggregation) => aggregation.keys.len(),
+                Relation::Window(input, _) => self.graph().width(*input),
+                _ => self.graph().width(node),
+            };
+            self.estimates[node].commonest = (0..copied).map(share).collect();
         }
         self
     }

@@ -37,6 +37,8 @@ pub(crate) struct Estimate {
     pub rows: f64,
     /// How many values each column has.
     distinct: Vec<f64>,
+    /// The share of the rows that have the most common value of a column, where a sample has shown it.
+    pub(super) commonest: Vec<Option<f64>>,
     /// Of how many like it this is one: the batches of a stream, for rows that come from one.
     pub batches: f64,
     /// Whether its rows have been counted, or follow from some that have.
@@ -51,6 +53,11 @@ impl Estimate {
     /// How many different values `keys` have together.
     pub fn groups<'a>(&self, keys: impl IntoIterator<Item = &'a Expr>) -> f64 {
         keys.into_iter().map(|key| self.values(key)).product::<f64>().min(self.rows)
+    }
+
+    /// The share of the rows that have the most common value of `key`, if that is known.
+    pub fn commonest(&self, key: &Expr) -> Option<f64> {
+        *self.commonest.get(key.as_column()?)?
     }
 
     /// Whether they are an input's rows that have passed a condition in the loop. Nearly all may have.
@@ -122,7 +129,7 @@ pub(super) fn estimates(scoped: &Scoped, limits: &[Option<Limit>], outlook: Outl
         let is_flagged = has_condition(scoped, id) || is_input_flagged(graph, id, &all);
         let inputs = graph.nodes[id].relation.inputs();
         let is_counted = counted.is_some() || (!inputs.is_empty() && inputs.iter().all(|input| all[*input].is_counted));
-        all[id] = Estimate { rows, distinct, batches, is_counted, is_grouped, is_flagged };
+        all[id] = Estimate { rows, distinct, commonest: Vec::new(), batches, is_counted, is_grouped, is_flagged };
     }
     all
 }

@@ -10,6 +10,7 @@ mod shortlist;
 
 use std::collections::BTreeSet;
 
+pub(crate) use counted::Samples;
 pub(crate) use estimate::{Estimate, is_free_text};
 pub(crate) use needs::Needs;
 

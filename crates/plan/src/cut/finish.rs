@@ -39,6 +39,7 @@ pub(super) fn finish(draft: Draft, graph: Arc<Graph>, sizing: Sizing, facts: &Fa
             let stage = renumbered(&order, draft.taps[tap].stage);
             positions.get(&tap).map_or(Site::Source(stage), |position| Site::Operator(stage, *position))
         }),
+        Spot::Column(table, column) => live.tables[table].then(|| Site::Sample(renumbered(&tables, table), column)),
         Spot::Table(table) => live.tables[table].then(|| Site::Table(renumbered(&tables, table))),
     };
     let sites = draft.spots.iter().filter_map(|(subject, spot)| Some((*subject, site(*spot)?)));

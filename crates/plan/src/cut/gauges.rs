@@ -3,15 +3,14 @@
 use std::collections::BTreeMap;
 
 use super::{Cutter, draft::TapId};
-use crate::{
-    Gauge, NodeId, Plan, Relation, Scope, Site, TableId, analysis::Facts, gauge::Subject, layout::Move,
-};
+use crate::{Gauge, NodeId, Plan, Relation, Scope, Site, TableId, analysis::Facts, gauge::Subject, layout::Move};
 
 /// Where rows are, in the draft.
 #[derive(Clone, Copy)]
 pub(super) enum Spot {
     Tap(TapId),
     Table(TableId),
+    Column(TableId, usize),
 }
 
 impl Cutter<'_> {
@@ -31,6 +30,12 @@ impl Cutter<'_> {
         self.draft.spots.extend(spot.map(|spot| (Subject::Output(node), spot)));
     }
 
+    /// Notes a table that has a handover's rows, with its columns at these positions.
+    pub(super) fn gauge_keys(&mut self, handover: NodeId, table: TableId, position: impl Fn(usize) -> Option<usize>) {
+        let spot = |column: &usize| Some((Subject::Key(handover, *column), Spot::Column(table, position(*column)?)));
+        self.draft.spots.extend(self.facts.keys[handover].iter().flat_map(|key| &key.columns).filter_map(spot));
+    }
+
     /// Notes where the rows of a node's input at position `side` arrive. If they are hashed, that shows how evenly.
     pub(super) fn gauge_arrival(&mut self, node: NodeId, side: usize, spot: Spot) {
         if self.scope(node) == Scope::EachVersion && matches!(self.layout[node].method.moves[side], Move::Hash(_)) {
@@ -43,15 +48,15 @@ impl Cutter<'_> {
 pub(super) fn gauges(plan: &Plan, facts: &Facts, sites: impl Iterator<Item = (Subject, Site)>) -> Vec<Gauge> {
     let is_in_loop = |(_, site): &(Subject, Site)| match *site {
         Site::Source(_) | Site::Operator(..) => true,
-        Site::Table(table) => plan.tables_read_in_loop().any(|read| read == table),
+        Site::Table(table) | Site::Sample(table, _) => plan.tables_read_in_loop().any(|read| read == table),
     };
     let gauge = |(subject, site): (Subject, Site)| {
         let placement = match site {
             Site::Source(stage) | Site::Operator(stage, _) => plan.stages[stage].placement,
-            Site::Table(table) => plan.tables[table].placement,
+            Site::Table(table) | Site::Sample(table, _) => plan.tables[table].placement,
         };
         let node = match subject {
-            Subject::Output(node) | Subject::Prepared(node) => node,
+            Subject::Output(node) | Subject::Prepared(node) | Subject::Key(node, _) => node,
             Subject::Hashed(node, side) => facts.graph().nodes[node].relation.inputs()[side],
         };
         Gauge {

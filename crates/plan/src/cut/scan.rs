@@ -66,6 +66,7 @@ impl Cutter<'_> {
         let how = &self.layout[handover].method.moves[0];
         let stored = self.draft.store(&flow, &self.facts.needs.outputs[handover], how, &self.owner(handover));
         self.draft.spots.push((Subject::Output(handover), Spot::Table(stored.table)));
+        self.gauge_keys(handover, stored.table, |column| stored.columns[column]);
         stored
     }
 
@@ -84,6 +85,7 @@ impl Cutter<'_> {
         let stored = self.draft.store(&flow, &self.facts.needs.inputs[join][side], how, &self.owner(handover));
         self.gauge_arrival(join, side, Spot::Table(stored.table));
         self.draft.spots.push((Subject::Prepared(handover), Spot::Table(stored.table)));
+        self.gauge_keys(handover, stored.table, |column| stored.columns[picked.iter().position(|at| *at == column)?]);
         Some(stored)
     }
 }

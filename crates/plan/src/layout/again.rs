@@ -6,7 +6,10 @@
 use std::collections::BTreeMap;
 
 use super::{Choice, Method, Move, Search, Skews, Spread, choices, cost};
-use crate::{NodeId, Relation, Scope, Sizing, analysis::{Facts, Name}};
+use crate::{
+    NodeId, Relation, Scope, Sizing,
+    analysis::{Facts, Name},
+};
 
 /// The best layout that was found, and what the rest of the run costs by it.
 pub(crate) struct Proposal {
@@ -92,6 +95,17 @@ impl Search<'_> {
     /// Whether the node has to stay as it is: it has run already, or nothing is known of its rows.
     pub(super) fn is_fixed(&self, node: NodeId) -> bool {
         self.underway.is_some() && (self.facts.scoped.scopes[node] == Scope::Once || self.is_idle(node))
+    }
+
+    /// Whether a choice has prepared rows moved, whose handover is pinned to a sharding. To move them always looks cheap,
+    /// so without a word against it no search would see what that sharding is good for.
+    pub(super) fn undoes_pin(&self, node: NodeId, choice: &Choice, pinned: &[Option<Method>]) -> bool {
+        let mut readers = self.underway.iter().flat_map(|underway| &underway.readers);
+        readers.any(|&(reader, side, handover)| {
+            reader == node
+                && choice.method.moves[side] != Move::Stay
+                && pinned[handover].as_ref().is_some_and(|method| matches!(method.moves[0], Move::Hash(_)))
+        })
     }
 
     fn is_idle(&self, node: NodeId) -> bool {

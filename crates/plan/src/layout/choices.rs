@@ -121,7 +121,7 @@ impl Chooser<'_> {
             let key: Vec<Expr> = columns.iter().map(|column| self.facts.graph().column(prepared, *column)).collect();
             if !from.is_hashed_by(&key) {
                 let how = Move::Hash(key);
-                choices.push(choice(how.clone(), self.after(prepared, &how)));
+                choices.push(choice(how.clone(), self.after(self.node, &how)));
             }
         }
         choices

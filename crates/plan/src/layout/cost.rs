@@ -173,5 +173,10 @@ pub(super) fn hottest(estimate: &Estimate, keys: &[Expr]) -> f64 {
     let values = estimate.groups(keys);
     let of_category = |key: &Expr| HOT_SHARE + (1.0 - HOT_SHARE) / estimate.groups([key]).sqrt();
     let is_crowded = estimate.rows > 2.0 * values && estimate.rows * estimate.batches > values * CROWDED_ROWS_PER_KEY;
-    if is_crowded { keys.iter().map(of_category).product() } else { 1.0 / values }
+    let sampled = |key: &Expr| estimate.commonest(key).map(|share| share.max(1.0 / estimate.groups([key])));
+    match keys.iter().map(sampled).product::<Option<f64>>() {
+        Some(share) => share.max(1.0 / values),
+        None if is_crowded => keys.iter().map(|key| sampled(key).unwrap_or_else(|| of_category(key))).product(),
+        None => 1.0 / values,
+    }
 }

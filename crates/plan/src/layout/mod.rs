@@ -122,7 +122,8 @@ impl<'a> Search<'a> {
     /// Places the remaining nodes: each as it is pinned, if that is still on offer, and else in the cheapest way.
     fn with_pins(&self, placed: Vec<Choice>, pinned: &[Option<Method>]) -> Vec<Choice> {
         self.complete(placed, |node, choices| {
-            cheapest(choices, |choice| (pinned[node].as_ref() != Some(&choice.method), choice.cost))
+            let is_unpinned = |choice: &Choice| pinned[node].as_ref() != Some(&choice.method);
+            cheapest(choices, |choice| ((is_unpinned(choice), self.undoes_pin(node, choice, pinned)), choice.cost))
         })
     }
 
@@ -154,7 +155,7 @@ impl<'a> Search<'a> {
 }
 
 /// The position of the first choice with the least `rank`.
-fn cheapest(choices: &[Choice], rank: impl Fn(&Choice) -> (bool, f64)) -> usize {
+fn cheapest<T: Ord>(choices: &[Choice], rank: impl Fn(&Choice) -> (T, f64)) -> usize {
     let ranks = choices.iter().map(rank).enumerate();
     ranks.min_by(|(_, a), (_, b)| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).expect("every node can run somehow").0
 }

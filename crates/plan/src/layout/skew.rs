@@ -6,7 +6,11 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::{Choice, Move, Spread, spread::Sharding};
-use crate::{Expr, NodeId, analysis::{Facts, Name}, gauge::Subject};
+use crate::{
+    Expr, NodeId,
+    analysis::{Facts, Name},
+    gauge::Subject,
+};
 
 /// Shares are kept as so many parts of this.
 const WHOLE: f64 = u16::MAX as f64;
@@ -22,7 +26,7 @@ impl Skews {
     pub fn learn(&mut self, facts: &Facts, layout: &[Choice], subject: Subject, hottest: f64) {
         let (node, spread) = match subject {
             Subject::Output(node) => (node, layout[node].spread.clone()),
-            Subject::Prepared(_) => return,
+            Subject::Prepared(_) | Subject::Key(..) => return,
             Subject::Hashed(node, side) => {
                 let Move::Hash(keys) = &layout[node].method.moves[side] else { return };
                 (facts.graph().nodes[node].relation.inputs()[side], Spread::hashed(keys, hottest))

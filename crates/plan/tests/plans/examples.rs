@@ -62,7 +62,8 @@ fn calibrate_on_a_fleet_sends_keys_and_broadcasts_nothing_in_the_loop() {
 
 #[test]
 fn on_ten_billion_claims_no_example_broadcasts_rows_in_the_loop() {
-    for (name, workers) in ["calibrate", "rings", "daily", "offices"].into_iter().flat_map(|it| [(it, 400), (it, 1000)]) {
+    for (name, workers) in ["calibrate", "rings", "daily", "offices"].into_iter().flat_map(|it| [(it, 400), (it, 1000)])
+    {
         let sizing = Sizing { shards: 8000, threads: 1, quiet_bytes: Some(16 << 10), ..sizing(workers) };
         let plan = plan(compile(&example(name), 10_000_000_000), sizing);
         assert!(!exchanges(&plan).contains(&&Route::Broadcast), "{plan}");

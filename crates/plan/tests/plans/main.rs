@@ -1,6 +1,7 @@
 //! What plans look like. That they give the right rows is tested on real runs, under each [`Strategy`].
 
 mod examples;
+mod reviews;
 mod rewrites;
 
 use std::sync::Arc;

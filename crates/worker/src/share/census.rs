@@ -4,12 +4,17 @@
 
 use std::collections::BTreeMap;
 
+use baton_columns::{Selection, hash_rows};
 use baton_operators::OperatorStats;
 use baton_plan::{Count, Placement, Site, StageId};
 use baton_protocol::{BEFORE_LOOP, Version, replans::stretch_of};
 use parking_lot::Mutex;
 
 use super::Share;
+use crate::memory::Parts;
+
+/// Enough to tell a key with a hundredth of the rows from one with next to none.
+const SAMPLED_ROWS: usize = 2048;
 
 #[derive(Default)]
 pub(super) struct Census(Mutex<State>);
@@ -56,7 +61,14 @@ impl Share {
 
     /// By gauge, this worker's mean in a stretch of versions.
     pub(super) fn census(&self, stretch: u32) -> Vec<Count> {
-        self.census.0.lock().stretches.get(&stretch).map(|(_, means)| means.clone()).unwrap_or_default()
+        let means = self.census.0.lock().stretches.get(&stretch).map(|(_, means)| means.clone());
+        let mut counts = means.unwrap_or_else(|| self.no_counts());
+        for (gauge, site) in self.sites() {
+            if let Site::Sample(table, column) = site {
+                counts[gauge] = sample(&self.tables.peek(table, self.start.first), column);
+            }
+        }
+        counts
     }
 
     fn no_counts(&self) -> Vec<Count> {
@@ -66,6 +78,25 @@ impl Share {
     /// The gauges that this worker reads, by their positions.
     fn sites(&self) -> impl Iterator<Item = (usize, Site)> {
         let gauges = self.plan.gauges.iter().enumerate();
-        gauges.filter(|(_, gauge)| gauge.placement != Placement::Replicated || self.loop_end.is_some()).map(|(at, gauge)| (at, gauge.site))
+        gauges
+            .filter(|(_, gauge)| gauge.placement != Placement::Replicated || self.loop_end.is_some())
+            .map(|(at, gauge)| (at, gauge.site))
     }
+}
+
+/// Takes rows at even steps, as the table may be in the order of this very column. Those on disk are left out.
+fn sample(parts: &Parts, column: usize) -> Count {
+    let step = parts.iter().map(|part| part.rows()).sum::<usize>().div_ceil(SAMPLED_ROWS).max(1);
+    let (mut hashes, mut next) = (Vec::new(), 0);
+    for stash in parts.iter().flat_map(|part| &part.stashes) {
+        let positions: Vec<_> = (next..stash.rows).step_by(step).map(|row| row as u32).collect();
+        next = next + positions.len() * step - stash.rows;
+        if let Some(batch) = stash.batch().filter(|_| !positions.is_empty()) {
+            let taken = batch.project(&[column]).take(&Selection::new(positions));
+            hashes.extend(hash_rows(taken.columns(), taken.rows()));
+        }
+    }
+    hashes.sort_unstable();
+    let most_rows = hashes.chunk_by(u64::eq).map(<[_]>::len).max();
+    most_rows.map_or(Count::default(), |most| Count { rows: hashes.len() as f64, most_rows: most as f64, parts: 1.0 })
 }
