@@ -7,6 +7,7 @@
 
 mod algebra;
 mod compile;
+mod dialects;
 mod file;
 mod lower;
 mod predicate;

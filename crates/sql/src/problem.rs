@@ -52,7 +52,10 @@ impl Problem {
     pub fn unknown_aggregate(function: &str) -> Self {
         let hint =
             "build it from count, sum, avg, min, max, bool_and and bool_or, which do not depend on the rows' order";
-        Self::new(format!("the aggregate `{function}` is not supported"), hint)
+        Self::new(
+            format!("the aggregate `{function}` is not supported"),
+            crate::dialects::instead_of(function).unwrap_or(hint),
+        )
     }
 
     pub fn unordered_limit() -> Self {
@@ -103,6 +106,13 @@ impl From<&DataFusionError> for Problem {
     fn from(error: &DataFusionError) -> Self {
         let mut problem = match error.find_root() {
             DataFusionError::SchemaError(error, _) => from_schema_error(error),
+            DataFusionError::NotImplemented(what) if what.starts_with("Unsupported interval argument") => {
+                Self::new("an INTERVAL must be a constant", "to add days to a date, write `date + days`")
+                    .near("interval")
+            }
+            DataFusionError::NotImplemented(what) if what.starts_with("Operator DIV ") => {
+                Self::new("there is no operator `//` or DIV", "write `/`, which truncates when both sides are integers")
+            }
             DataFusionError::NotImplemented(what) => {
                 Self { cause: format!("this is not supported: {}", shorten(what)), ..Self::unsupported("") }
             }
