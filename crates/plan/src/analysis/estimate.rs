@@ -26,7 +26,7 @@ const QUOTA: f64 = 500.0;
 /// The items of a list.
 const LIST_ITEMS: f64 = 3.0;
 /// The different scores that a rule set gives.
-const SCORES: f64 = 1000.0;
+pub(super) const SCORES: f64 = 1000.0;
 /// Keeps chains of cross joins finite.
 const MOST_ROWS: f64 = 1e18;
 
@@ -86,7 +86,7 @@ impl Estimate {
 }
 
 /// The size of a numeric constant, if it is at least one.
-fn number(expr: &Expr) -> Option<f64> {
+pub(super) fn number(expr: &Expr) -> Option<f64> {
     let ExprKind::Literal(value) = &expr.kind else { return None };
     let ScalarValue::Float64(value) = value.cast_to(&DataType::Float64).ok()? else { return None };
     value.map(f64::abs).filter(|value| *value >= 1.0)

@@ -7,6 +7,7 @@ mod footprint;
 mod keys;
 mod needs;
 mod shortlist;
+mod variety;
 
 use std::collections::BTreeSet;
 

@@ -35,6 +35,17 @@ impl Builder<'_> {
         self.widen(node, Relation::Project(*node, exprs), fields)
     }
 
+    /// Gives a column for each of these values. Those that are none yet are appended.
+    pub fn as_columns(&mut self, node: &mut NodeId, values: Vec<(&str, Expr)>) -> Vec<Expr> {
+        let computed = values.iter().filter(|(_, value)| value.as_column().is_none());
+        let mut added =
+            self.append(node, computed.map(|(name, value)| ((*name).into(), value.clone())).collect()).into_iter();
+        values
+            .into_iter()
+            .filter_map(|(_, value)| if value.as_column().is_some() { Some(value) } else { added.next() })
+            .collect()
+    }
+
     /// As [`Builder::append`], for these calls over the partitions and the order of `shape`.
     pub fn window(&mut self, node: &mut NodeId, shape: Window, calls: Vec<(String, WindowCall)>) -> Vec<Expr> {
         let fields = calls.iter().map(|(name, call)| (name.clone(), call.data_type.clone())).collect();

@@ -119,6 +119,18 @@ fn a_hot_key_is_split_for_running_sums_neighbours_and_dense_ranks() {
 }
 
 #[test]
+fn an_order_with_few_values_is_counted_unless_a_call_tells_peers_apart() {
+    let counts = |call: &str, order: &str| {
+        let over = format!("OVER (PARTITION BY confirmed_fraud ORDER BY {order})");
+        with_steps(&[&format!("out: SELECT {call} {over} AS x FROM claims")]).to_string().contains("window total")
+    };
+    let few = "(claim_id + $iteration) % 100";
+    assert!(counts("cume_dist()", few) && counts("dense_rank()", few));
+    assert!(counts("avg(day)", &format!("{few} RANGE 7 PRECEDING")));
+    assert!(!counts("row_number()", few) && !counts("rank()", "amount_cents + $iteration"));
+}
+
+#[test]
 fn a_band_is_settled_only_if_no_reader_needs_the_very_place() {
     let settles = |out: &str| {
         let ranked = "ranked: SELECT region, percent_rank() OVER (ORDER BY amount_cents + $iteration) AS p FROM claims";

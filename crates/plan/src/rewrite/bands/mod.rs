@@ -3,14 +3,18 @@
 //! A window sorts each partition in one lane, so a hot key, or no `PARTITION BY` at all, leaves the others idle. Here a
 //! partition is cut into **bands** of its first `ORDER BY` value, and each band is sorted by itself. Peers are never
 //! parted. What a call needs from the other bands is little, and comes in one of the [`Way`]s.
+//!
+//! Often no row need be sorted at all, or only a few: see [`peers`] and [`settling`].
 
 mod function;
 mod neighbours;
+mod peers;
 mod places;
 mod running;
 mod settling;
 mod split;
 
+use datafusion_common::ScalarValue;
 use datafusion_expr::{WindowFrameBound as Bound, WindowFrameUnits};
 pub use function::{BAND_FUNCTION, band};
 
@@ -29,6 +33,17 @@ const LEAST_LANES_TO_SORT_AGAIN: usize = 32;
 /// Each doubling of the values gets a band for every 2^this rows of the average partition. Those of a hot key should
 /// still fit the cache.
 const BAND_ROWS_BITS: i32 = 12;
+
+/// Peers are counted only if each lane is likely to see each group many times, and their table is small.
+const LEAST_PEERS: f64 = 64.0;
+const MOST_GROUPS: f64 = 500_000.0;
+
+/// What takes a window's place.
+enum Method {
+    /// Counting its peers, for the calls at these positions.
+    Count(Vec<usize>),
+    Cut(Banding),
+}
 
 /// How a call's result is had from that within its band.
 enum Way {
@@ -53,14 +68,17 @@ struct Banding {
 
 /// Cuts windows into bands wherever that is likely to pay; or, to test it, wherever it can be done.
 pub(crate) fn cut_into_bands(facts: Facts, sizing: Sizing) -> Facts {
-    let bandings: Vec<_> = (0..facts.graph().nodes.len()).map(|node| Banding::of(&facts, node, sizing)).collect();
-    if bandings.iter().all(Option::is_none) {
+    let methods: Vec<_> = (0..facts.graph().nodes.len()).map(|node| Method::of(&facts, node, sizing)).collect();
+    if methods.iter().all(Option::is_none) {
         return facts;
     }
     let (mut scopes, mut names) = (Vec::new(), Vec::new());
     let graph = rebuild(facts.scoped.graph, |graph, old, node| {
-        let new = match (&node.relation, &bandings[old]) {
-            (Relation::Window(input, window), Some(banding)) => {
+        let new = match (&node.relation, &methods[old]) {
+            (Relation::Window(input, window), Some(Method::Count(needed))) => {
+                peers::count_peers(Builder { graph, owner: &node }, *input, window, needed)
+            }
+            (Relation::Window(input, window), Some(Method::Cut(banding))) => {
                 split::split(Builder { graph, owner: &node }, *input, window, banding)
             }
             _ => graph.add(node),
@@ -73,35 +91,52 @@ pub(crate) fn cut_into_bands(facts: Facts, sizing: Sizing) -> Facts {
     Facts { names, ..Facts::of(Scoped { graph, scopes }) }
 }
 
-impl Banding {
+impl Method {
     fn of(facts: &Facts, node: NodeId, sizing: Sizing) -> Option<Self> {
         let Relation::Window(input, window) = &facts.graph().nodes[node].relation else { return None };
-        let first = &window.order_by.first()?.value.data_type;
-        if !function::has_bands(first) || facts.scoped.scopes[node] == Scope::Until {
+        let width = facts.graph().width(*input);
+        let needed: Vec<usize> = facts.needs.outputs[node].range(width..).map(|column| column - width).collect();
+        if window.order_by.is_empty() || needed.is_empty() || facts.scoped.scopes[node] == Scope::Until {
             return None;
         }
-        let width = facts.graph().width(*input);
-        let needed = facts.needs.outputs[node].range(width..).map(|column| column - width);
-        let ways: Vec<_> = needed.map(|at| Some((at, Way::of(&window.calls[at])?))).collect::<Option<_>>()?;
+        let (must_count, must_cut) = match sizing.strategy {
+            Strategy::Cheapest => (false, false),
+            Strategy::Shuffle => (false, true),
+            Strategy::Random(seed) => (seed % 4 == 3, seed % 2 == 1),
+        };
+        let estimate = &facts.estimates[*input];
+        // Of a ranking that is cut short, few rows are sent at all.
+        let is_large = estimate.rows >= LEAST_ROWS && facts.limits[node].is_none();
+
+        let keys = || window.partition_by.iter().chain(window.order_by.iter().map(|key| &key.value));
+        let has_few_groups = facts.most_groups(*input, keys()) <= MOST_GROUPS.min(estimate.rows / LEAST_PEERS);
+        if (must_count || (is_large && has_few_groups))
+            && needed.iter().all(|at| peers::can_count(&window.calls[*at]))
+            && keys().all(|key| !key.data_type.is_nested())
+        {
+            return Some(Self::Count(needed));
+        }
+
+        let ways: Vec<_> =
+            needed.into_iter().map(|at| Some((at, Way::of(&window.calls[at])?))).collect::<Option<_>>()?;
         let are_places = ways.iter().all(|(_, way)| matches!(way, Way::Place));
         let settling = are_places.then(|| Settling::of(facts, node, window)).flatten();
-
-        let estimate = &facts.estimates[*input];
         let partition_rows = estimate.rows / estimate.groups(&window.partition_by);
-        let is_large = estimate.rows >= LEAST_ROWS && partition_rows >= LEAST_PARTITION_ROWS;
         let beats_prepared = settling.is_some()
             || sizing.workers * sizing.threads >= LEAST_LANES_TO_SORT_AGAIN
             || !has_prepared_order(facts, *input, window);
-        // Of a ranking that is cut short, few rows are sent at all.
-        let pays = is_large && beats_prepared && facts.limits[node].is_none();
-        let is_forced = match sizing.strategy {
-            Strategy::Cheapest => false,
-            Strategy::Shuffle => true,
-            Strategy::Random(seed) => seed % 2 == 1,
-        };
+        let pays = is_large && partition_rows >= LEAST_PARTITION_ROWS && beats_prepared;
         let bits = (partition_rows.log2() as i32 - BAND_ROWS_BITS).clamp(3, 12);
-        (!ways.is_empty() && (pays || is_forced)).then_some(Self { bits, ways, settling })
+        let is_possible = function::has_bands(&window.order_by[0].value.data_type);
+        (is_possible && (pays || must_cut)).then_some(Self::Cut(Banding { bits, ways, settling }))
     }
+}
+
+/// The window's columns over its `input`, with NULL for each call until it is given a result.
+fn outputs(builder: &Builder, input: NodeId, window: &Window) -> Vec<Expr> {
+    let null =
+        |call: &WindowCall| Expr::literal(ScalarValue::try_new_null(&call.data_type).expect("any column can be NULL"));
+    builder.graph.columns(input).into_iter().chain(window.calls.iter().map(null)).collect()
 }
 
 /// Whether the partitions, and the first value of the order, are columns of a prepared table that can be kept so.

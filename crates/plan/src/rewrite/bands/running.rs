@@ -15,7 +15,7 @@ use crate::{
 /// An aggregate of each band, and the one that combines those of the bands before.
 pub(super) struct Measure {
     name: &'static str,
-    of_band: AggregateCall,
+    pub of_band: AggregateCall,
     combined_by: AggregateFunction,
     combined_type: DataType,
 }
@@ -24,6 +24,11 @@ impl Measure {
     /// One whose whole numbers are added.
     pub fn counting(name: &'static str, of_band: AggregateCall) -> Self {
         Self { name, of_band, combined_by: Sum, combined_type: DataType::Int64 }
+    }
+
+    /// The aggregate that combines those of some bands, which are in this column.
+    pub fn combined(&self, column: usize) -> AggregateCall {
+        aggregate(self.combined_by, Expr::column(column, self.of_band.data_type.clone()), &self.combined_type)
     }
 }
 
@@ -54,9 +59,9 @@ pub(super) fn measure_bands(
     let of_bands = measures.iter().map(|measure| (format!("band_{}", measure.name), measure.of_band.clone()));
     let mut table = builder.aggregate(rows, keys, of_bands.collect());
     let mut partition_by = builder.graph.columns(table);
-    let own = partition_by.split_off(keys.len());
+    partition_by.truncate(keys.len());
     let order_by = vec![SortKey { value: partition_by.pop().expect("there is a band"), ..*order }];
-    let combined = |at: usize| aggregate(measures[at].combined_by, own[at].clone(), &measures[at].combined_type);
+    let combined = |at: usize| measures[at].combined(keys.len() + at);
     let mut calls = vec![(format!("partition_{}", measures[0].name), over_rows(combined(0), None, None))];
     for (at, measure) in measures.iter().enumerate() {
         calls.push((format!("earlier_{}", measure.name), over_rows(combined(at), None, Some(-1))));
@@ -70,7 +75,7 @@ pub(super) fn measure_bands(
         }
     }
     let mut fields = fields_of(&builder.graph.nodes[table].schema);
-    fields.drain(keys.len() + 1..keys.len() + own.len());
+    fields.drain(keys.len() + 1..keys.len() + measures.len());
     let exprs = [&builder.graph.columns(table)[..=keys.len()], &combined].concat();
     builder.add(Relation::Project(table, exprs), fields)
 }

@@ -1,7 +1,6 @@
 //! Puts the nodes of one banded window together.
 
 use arrow::datatypes::DataType;
-use datafusion_common::ScalarValue;
 use datafusion_expr::Operator::Plus;
 
 use super::{
@@ -11,7 +10,7 @@ use super::{
     running::{self, Measure, Measured, measure_bands},
 };
 use crate::{
-    AggregateFunction, Expr, NodeId, Relation, Window, WindowFunction,
+    AggregateFunction, NodeId, Relation, Window, WindowFunction,
     rewrite::builder::{Builder, aggregate, binary, count, numbering},
 };
 
@@ -19,15 +18,9 @@ use crate::{
 pub(super) fn split(mut builder: Builder, mut rows: NodeId, window: &Window, banding: &Banding) -> NodeId {
     let (ways, first) = (&banding.ways, &window.order_by[0]);
     let (schema, width) = (builder.owner.schema.clone(), builder.graph.width(rows));
-    let unneeded = window.calls.iter().map(|call| null(&call.data_type));
-    let mut outputs: Vec<Expr> = builder.graph.columns(rows).into_iter().chain(unneeded).collect();
-
-    let computed =
-        window.partition_by.iter().filter(|key| key.as_column().is_none()).map(|key| ("key".into(), key.clone()));
-    let computed = computed.chain([("band".into(), first.value.band(banding.bits))]).collect();
-    let mut computed = builder.append(&mut rows, computed).into_iter();
-    let column = |key: Option<&Expr>| key.filter(|key| key.as_column().is_some()).cloned().or_else(|| computed.next());
-    let keys: Vec<Expr> = window.partition_by.iter().map(Some).chain([None]).filter_map(column).collect();
+    let mut outputs = super::outputs(&builder, rows, window);
+    let partition = window.partition_by.iter().map(|key| ("key", key.clone()));
+    let keys = builder.as_columns(&mut rows, partition.chain([("band", first.value.band(banding.bits))]).collect());
 
     let (measures, firsts) = measures(ways);
     let is_measured = ways.iter().any(|(_, way)| matches!(way, Way::Place | Way::Running(_)));
@@ -99,8 +92,4 @@ fn measures(ways: &[(usize, Way)]) -> (Vec<Measure>, Vec<usize>) {
         }
     }
     (measures, firsts)
-}
-
-fn null(data_type: &DataType) -> Expr {
-    Expr::literal(ScalarValue::try_new_null(data_type).expect("any column can be NULL"))
 }
