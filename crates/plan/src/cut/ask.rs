@@ -11,7 +11,7 @@ use super::{
     flow::{Flow, Stored},
 };
 use crate::{
-    Aggregation, Expr, Join, JoinKind, NodeId, Operator, Placement, Role, Route, Source, Target,
+    Aggregation, Expr, Join, JoinKind, NodeId, Operator, Placement, Relation, Role, Route, Source, Target,
     graph_tools::{fields_of, schema_of},
 };
 
@@ -41,19 +41,25 @@ impl Cutter<'_> {
         let asking = self.draft.attach(probe.tap, own_keys, schema_of(fields.clone()), &owner);
 
         fields.push(("asker".into(), DataType::Int32));
-        let asked = self.draft.add_stage(scope, Placement::Sharded, Source::Edges, schema_of(fields.clone()));
+        let mut asked = self.draft.add_stage(scope, Placement::Sharded, Source::Edges, schema_of(fields.clone()));
         let to = Target::Stage(self.draft.taps[asked].stage);
         self.draft.send(asking, Route::Ask(question.sharded_by.to_vec()), to, &owner);
 
-        // Several lanes of one worker may have asked for a key, and it must get each row once.
         let columns: Vec<Expr> =
             fields.iter().enumerate().map(|(at, field)| Expr::column(at, field.1.clone())).collect();
-        let distinct = Operator::Aggregate(Aggregation { keys: columns.clone(), calls: vec![] });
-        let asked = self.draft.attach(asked, distinct, schema_of(fields.clone()), &owner);
-
         let lookup = Flow { tap: asked, columns: sharded.columns.clone() };
         let keys = columns.iter().cloned().zip(question.lookup_keys.iter().map(|key| lookup.bind(key))).collect();
         let join = Join { kind: JoinKind::Inner, keys, nulls_match: question.nulls_match, condition: None };
+        // Where the question is only whether a key is on a list, most are not, and to find that out costs less than the
+        // next step.
+        if matches!(&self.graph.nodes[node].relation, Relation::Join(_, _, join) if !join.kind.gives_right_columns()) {
+            let listed = Operator::Join(sharded.table, Join { kind: JoinKind::Semi, ..join.clone() });
+            asked = self.draft.attach(asked, listed, schema_of(fields.clone()), &owner);
+        }
+        // Several lanes of one worker may have asked for a key, and it must get each row once.
+        let distinct = Operator::Aggregate(Aggregation { keys: columns.clone(), calls: vec![] });
+        let asked = self.draft.attach(asked, distinct, schema_of(fields.clone()), &owner);
+
         fields.extend(fields_of(&self.draft.tables[sharded.table].schema));
         let found = self.draft.attach(asked, Operator::Join(sharded.table, join), schema_of(fields), &owner);
 
