@@ -35,13 +35,13 @@ pub(crate) struct Top {
 
 enum Rows {
     All(Waiting),
-    Best(Shortlist),
+    Best(Box<Shortlist>),
 }
 
 impl Top {
     pub fn new(spec: Arc<TopSpec>) -> Self {
         let rows = match spec.end {
-            Some(_) => Rows::Best(Shortlist::new(spec.order.clone())),
+            Some(_) => Rows::Best(Shortlist::new(spec.order.clone()).into()),
             None => Rows::All(Waiting::default()),
         };
         Self { spec, rows }

@@ -2,11 +2,14 @@
 //!
 //! All but `LIKE` go by bytes, and so decline a batch in which they meet anything but ASCII.
 
-use arrow::{buffer::BooleanBuffer, datatypes::DataType};
+use arrow::{array::StringViewArray, buffer::BooleanBuffer, datatypes::DataType};
 use memchr::memmem::Finder;
 
 use super::text::Texts;
-use crate::{Column, Ints, column::constant_int};
+use crate::{
+    Column, Ints,
+    column::{constant_int, width::most_bytes},
+};
 
 /// The function of this name, if its arguments but the first are constants.
 pub(super) fn function(name: &str, column: &Column, others: &[Column], data_type: &DataType) -> Option<Column> {
@@ -71,18 +74,25 @@ fn counted(column: &Column, data_type: &DataType, count: impl Fn(&[u8]) -> Optio
 }
 
 fn recased(column: &Column, change: impl Fn(&mut [u8])) -> Option<Column> {
-    let texts = column.text()?;
-    let mut changed = Texts::with_room(column.rows(), texts.total_buffer_bytes_used());
+    let (texts, bytes) = fit_to_copy(column)?;
+    let mut changed = Texts::with_room(column.rows(), bytes);
     for text in texts.bytes_iter() {
         changed.push_ascii(text, &change)?;
     }
     Some(Column::new(DataType::Utf8, changed.finish(), column.nulls().cloned()))
 }
 
+/// The texts and their bytes, unless those are too many. One long text may be in every row.
+fn fit_to_copy(column: &Column) -> Option<(StringViewArray, usize)> {
+    let texts = column.text()?;
+    let bytes = texts.total_buffer_bytes_used();
+    (bytes <= most_bytes(column.rows())).then_some((texts, bytes))
+}
+
 /// At most `count` letters, after the first `skipped`.
 fn part(column: &Column, skipped: usize, count: usize) -> Option<Column> {
     let mut parts = Texts::with_room(column.rows(), 0);
-    for text in column.text()?.bytes_iter() {
+    for text in fit_to_copy(column)?.0.bytes_iter() {
         let (before, wanted) = text[..skipped.saturating_add(count).min(text.len())].split_at(skipped.min(text.len()));
         before.is_ascii().then(|| parts.push_ascii(wanted, |_| {}))??;
     }
