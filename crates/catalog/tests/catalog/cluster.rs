@@ -22,7 +22,8 @@ fn node() {
     let (dir, listen, members) = serde_json::from_str(&settings).unwrap();
     // SAFETY: the call takes no pointer. It leaves no node behind if the tests are killed.
     unsafe { libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL) };
-    tracing_subscriber::fmt().with_ansi(false).with_writer(std::io::stderr).init();
+    // As in `baton catalog`, a log that cannot be written must not stop the node.
+    tracing_subscriber::fmt().with_ansi(false).log_internal_errors(false).with_writer(std::io::stderr).init();
     baton_catalog::serve(Options { dir, listen, members, listener: None, credentials: None }).unwrap();
 }
 
