@@ -100,8 +100,8 @@ pub(crate) fn foretell(node: &Arc<Node>, request: &Submit, definition: &Definiti
     let sizing = sharding::sizing(node, &sharding::layout(node, rows, 0, &crew), &crew, false);
     let (owner, id, definition) = (request.owner.clone(), request.id.clone(), definition.clone());
     let forecast = Arc::new(Request::Expect(Box::new(Forecast { owner, id, definition, sizing })));
-    for member in crew.iter().cloned() {
-        let (this, forecast) = (node.clone(), forecast.clone());
+    for member in crew.iter() {
+        let (this, member, forecast) = (node.clone(), member.clone(), forecast.clone());
         node.host.spawn(async move { _ = this.fleet.call(&member, &forecast).await });
     }
 }

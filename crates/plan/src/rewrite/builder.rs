@@ -6,7 +6,7 @@ use datafusion_expr::{Operator, WindowFrame, WindowFrameBound as Bound, WindowFr
 
 use crate::{
     AggregateCall, AggregateFunction, Aggregation, Expr, ExprKind, Graph, Join, JoinKind, Node, NodeId, Relation,
-    Window, WindowCall, WindowFunction,
+    SortKey, Window, WindowCall, WindowFunction,
     graph_tools::{fields_of, schema_of},
 };
 
@@ -87,6 +87,11 @@ impl Builder<'_> {
 
 pub(super) fn aggregate(function: AggregateFunction, argument: Expr, data_type: &DataType) -> AggregateCall {
     AggregateCall { function, argument: Some(argument), distinct: false, data_type: data_type.clone() }
+}
+
+/// A window without calls, whose order leaves no tie that matters.
+pub(super) fn ordered(partition_by: Vec<Expr>, order_by: Vec<SortKey>) -> Window {
+    Window { partition_by, order_by, tie_breakers: Vec::new(), pruned: None, calls: Vec::new() }
 }
 
 /// `count(*)`.

@@ -8,6 +8,7 @@
 //! has a current state or a current version: the only way to an operator is through that task.
 //!
 //! - The way of a row: `stage`, `lane`, `topology`, `outlet`, `inlet`; and into `tables` by `fill` and `arrange`.
+//!   A stream's rows may begin it early, in `ahead`.
 //! - From one version to the next: `carried`; and on the lead, `feedback` and `until`.
 //! - In a grid: `relay` and `hub`.
 //! - Beside the loop: `succession` watches the lead, `allowance` keeps the run within its means, `effort` and

@@ -42,7 +42,7 @@ const MOST_GROUPS: f64 = 500_000.0;
 enum Method {
     /// Counting its peers, for the calls at these positions.
     Count(Vec<usize>),
-    Cut(Banding),
+    Cut(Box<Banding>),
 }
 
 /// How a call's result is had from that within its band.
@@ -128,7 +128,7 @@ impl Method {
         let pays = is_large && partition_rows >= LEAST_PARTITION_ROWS && beats_prepared;
         let bits = (partition_rows.log2() as i32 - BAND_ROWS_BITS).clamp(3, 12);
         let is_possible = function::has_bands(&window.order_by[0].value.data_type);
-        (is_possible && (pays || must_cut)).then_some(Self::Cut(Banding { bits, ways, settling }))
+        (is_possible && (pays || must_cut)).then_some(Self::Cut(Banding { bits, ways, settling }.into()))
     }
 }
 

@@ -7,7 +7,7 @@ use arrow::datatypes::DataType;
 use datafusion_common::ScalarValue;
 use datafusion_expr::{Operator::*, WindowFrameBound as Bound, WindowFrameUnits};
 
-use crate::rewrite::builder::{Builder, binary, count, integer, not, numbering, over_rows};
+use crate::rewrite::builder::{Builder, binary, count, integer, not, numbering, ordered, over_rows};
 use crate::{Expr, NodeId, Relation, SortKey, Window, WindowCall, WindowFunction};
 
 /// With a longer reach, too much of each band is near an end.
@@ -88,13 +88,7 @@ pub(super) fn mend_ends(builder: &mut Builder, banded: Banded, window: &Window, 
         SortKey { value: band.clone(), ..window.order_by[0] },
         SortKey { value: distances[0].clone(), descending: false, nulls_first: false },
     ];
-    let shape = Window {
-        partition_by: partition_by.to_vec(),
-        order_by,
-        tie_breakers: Vec::new(),
-        pruned: None,
-        calls: Vec::new(),
-    };
+    let shape = ordered(partition_by.to_vec(), order_by);
     let width = outputs.len() - window.calls.len();
     let name = |at: usize| builder.owner.schema.field(width + at).name().clone();
     let is_near_end = not(&has_room(back, ahead));

@@ -9,7 +9,9 @@ use datafusion_expr::Operator::{Divide, Minus, Plus};
 use super::{places, running};
 use crate::{
     AggregateCall, AggregateFunction, Expr, NodeId, Relation, SortKey, Window, WindowCall, WindowFunction,
-    rewrite::builder::{Builder, aggregate, binary, cast, count, either, integer, is_null, numbering, over_rows},
+    rewrite::builder::{
+        Builder, aggregate, binary, cast, count, either, integer, is_null, numbering, ordered, over_rows,
+    },
 };
 
 /// Whether the call's result follows from aggregates of the groups.
@@ -44,13 +46,7 @@ pub(super) fn count_peers(mut builder: Builder, mut rows: NodeId, window: &Windo
     let (partition_by, order) = columns.split_at(window.partition_by.len());
     let order_by =
         window.order_by.iter().zip(order).map(|(key, value)| SortKey { value: value.clone(), ..*key }).collect();
-    let shape = Window {
-        partition_by: partition_by.to_vec(),
-        order_by,
-        tie_breakers: Vec::new(),
-        pruned: None,
-        calls: Vec::new(),
-    };
+    let shape = ordered(partition_by.to_vec(), order_by);
     let totals =
         builder.window(&mut groups, shape, table.calls.into_iter().map(|call| ("total".into(), call)).collect());
 

@@ -4,11 +4,11 @@ use arrow::datatypes::DataType;
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
-use crate::rewrite::builder::{Builder, aggregate, binary, count, either, is_null, over_rows};
+use crate::rewrite::builder::{Builder, aggregate, binary, count, either, is_null, ordered, over_rows};
 use crate::{
     AggregateCall,
     AggregateFunction::{self, *},
-    Expr, NodeId, Relation, SortKey, Window, WindowCall, WindowFunction,
+    Expr, NodeId, Relation, SortKey, WindowCall, WindowFunction,
     graph_tools::fields_of,
 };
 
@@ -66,7 +66,7 @@ pub(super) fn measure_bands(
     for (at, measure) in measures.iter().enumerate() {
         calls.push((format!("earlier_{}", measure.name), over_rows(combined(at), None, Some(-1))));
     }
-    let shape = Window { partition_by, order_by, tie_breakers: Vec::new(), pruned: None, calls: Vec::new() };
+    let shape = ordered(partition_by, order_by);
     let mut combined = builder.window(&mut table, shape, calls);
     for (earlier, measure) in combined[1..].iter_mut().zip(measures) {
         if measure.combined_by == Sum && earlier.data_type.is_numeric() {
