@@ -53,3 +53,11 @@ or a file, and the catalog was wiped in the same cut. Removals had never needed 
 the story waits until a power cut could not bring a trace back, where it had waited only until none was to be seen.
 That failed 3 of 1,500: files that were removed just after the record had been forgotten missed the fsync.
 Then 1 of 4,000: an old disk had a damaged record, which nothing removed.
+
+## Two losses, any time apart
+
+Copies were made only by those who had one. So when all three keepers of a finished run lost their disks, nothing made
+the spare submission or the witnesses' records again until someone read the run, and a later loss of the catalog ended it
+for good. An independent check found that. The simulator had not, as no seed loses both workers' disks and the catalog.
+Now a run's first two keepers that answer take the spare from the catalog (`cluster/spares.rs`), and the simulator
+wants it on two machines at the end of every seed.
