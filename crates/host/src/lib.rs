@@ -94,6 +94,8 @@ pub trait Runtime: Send + Sync {
     }
     /// Called by a job: for how long it has had its thread, not counting the time for which it gave way.
     fn job_time(&self) -> Duration;
+    /// Times a piece of work that is the same on every machine, and takes about a tenth of a millisecond.
+    fn lap(&self) -> Duration;
     /// How many compute threads there are.
     fn threads(&self) -> usize;
     /// How much memory the process really has, if the system tells.

@@ -14,6 +14,9 @@ use tokio::{net::TcpListener, runtime::Handle, sync::mpsc};
 
 use crate::{Host, Runtime, Socket, Turn, disk::Folder, pool::Pool, resident, tcp::Tcp};
 
+/// A lap is to sort so many.
+const LAP_NUMBERS: u32 = 12_000;
+
 impl Host {
     /// This machine, with tasks on the current tokio runtime, files in `dir` and `threads` compute threads.
     ///
@@ -61,6 +64,15 @@ impl Runtime for Threads {
 
     fn job_time(&self) -> Duration {
         Pool::job_time()
+    }
+
+    fn lap(&self) -> Duration {
+        let began = std::time::Instant::now();
+        let mut numbers =
+            Vec::from_iter((0..std::hint::black_box(LAP_NUMBERS)).map(|n| (n * n).wrapping_mul(0x9E37_79B9)));
+        numbers.sort_unstable();
+        std::hint::black_box(numbers);
+        began.elapsed()
     }
 
     fn threads(&self) -> usize {

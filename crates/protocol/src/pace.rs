@@ -33,6 +33,8 @@ pub struct Outlook {
     pub iterations: u64,
     /// How long one takes now.
     pub iteration: Duration,
+    /// How many runs share the workers' threads.
+    pub runs: usize,
     /// The run must end this much sooner for any move to be made.
     pub least_gain: Duration,
     /// No worker has room for more.
@@ -76,7 +78,9 @@ pub fn moves(mut crew: Vec<Pace>, outlook: Outlook) -> Vec<Move> {
         moves.push(Move { shard, from, to });
     };
 
-    let (gain, iteration) = (before - after, outlook.iteration.as_secs_f64());
+    // Among other runs a second on the slowest worker's thread is several on the clock.
+    let iteration = outlook.iteration.as_secs_f64();
+    let gain = (before - after) * (iteration / before).clamp(1.0, outlook.runs.max(1) as f64);
     let net_gain = gain * (outlook.iterations as f64 - COPY_ITERATIONS) - iteration * REGROUP_ITERATIONS;
     if gain >= iteration * LEAST_GAIN && net_gain > outlook.least_gain.as_secs_f64() { moves } else { Vec::new() }
 }
@@ -93,7 +97,8 @@ mod tests {
             movable: (1..16).map(|nth| nth * 10 + rank).collect(),
         };
         let (iteration, least_gain) = (Duration::from_secs_f64(seconds[1]), Duration::from_secs(1));
-        let moves = moves((0..10).map(pace).collect(), Outlook { iterations, iteration, least_gain, most_shards: 24 });
+        let moves =
+            moves((0..10).map(pace).collect(), Outlook { iterations, iteration, runs: 1, least_gain, most_shards: 24 });
         assert!(moves.iter().all(|moved| moved.from == 0 && moved.shard % 10 == 0));
         assert!(moves.iter().all(|moved| moves.iter().filter(|other| other.to == moved.to).count() == 1));
         moves.len()

@@ -82,6 +82,10 @@ impl Node {
                 self.desk.leave(&self, &run, epoch);
                 Reply::Yes
             }
+            Request::Lap(worker, lap) => {
+                self.desk.note_lap(worker, lap);
+                Reply::Yes
+            }
             Request::Queue(id) => Reply::Queue(self.desk.queue(id.as_deref())),
             Request::Lead(..) if self.fleet.is_draining() => Reply::No,
             Request::Lead(id, offer) => {

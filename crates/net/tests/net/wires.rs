@@ -141,6 +141,10 @@ impl Runtime for Machine {
 
     fn give_way(&self) {}
 
+    fn lap(&self) -> std::time::Duration {
+        unreachable!("the network computes nothing")
+    }
+
     fn job_time(&self) -> std::time::Duration {
         unreachable!("the network computes nothing")
     }

@@ -2,15 +2,22 @@
 
 use std::collections::BTreeSet;
 
-use super::{Demand, Lineup, Team};
+use super::{Demand, Lineup, Policy, Team};
 use crate::{Digest, copies::Member};
 
 /// Beside the tables that it shares, a run is taken to need this part of their size for itself; and so much at least,
 /// so that the number of runs on a worker has a bound.
 const WORKING_DIVISOR: u64 = 8;
 const LEAST_WORKING_BYTES: u64 = 1 << 20;
-/// How busy a worker counts as, for each run of the size that is being seated.
+// How busy a worker counts as, for the run that is being placed and for each other of its size.
 const RUN_WEIGHT: usize = 8;
+/// A small run's lead does most of its work.
+const FOLLOWER_WEIGHT: usize = 4;
+/// A large run gives way on the threads, but its bytes do not; and before its loop it moves a great many.
+const LARGE_WEIGHT: usize = 4;
+const PREPARING_WEIGHT: usize = 16;
+/// A small run has made its tables before another would have got out of its way.
+const SMALL_COLD_WEIGHT: usize = 1;
 
 /// Stands for a run's tables on one crew, which is given in the order of its names.
 pub(super) fn tables_on(demand: &Demand, crew: &[String]) -> Digest {
@@ -34,6 +41,7 @@ pub(super) struct Floor<'a> {
     /// By name.
     members: &'a [Member],
     workers: Vec<Worker>,
+    is_small: bool,
     slots: usize,
     /// The analysts who have a slot.
     served: BTreeSet<String>,
@@ -47,24 +55,36 @@ struct Worker {
     taken_bytes: u64,
     taken_slots: usize,
     runs: usize,
-    /// How much a small run should shun it for the sake of large ones.
+    leads: usize,
+    slowness: usize,
+    /// How much a small run should shun it, for the large ones that it has.
     large_weight: usize,
 }
 
 impl<'a> Floor<'a> {
-    /// `members` are by name. Each has so many slots, and so many quarters of its memory, for these runs.
-    pub fn new(members: &'a [Member], absent: &BTreeSet<String>, slots: usize, quarters: u64) -> Self {
-        let worker = |member: &'a Member| Worker {
+    /// For the small runs, which have a quarter of the memory, or for the large. `members` are by name.
+    pub fn new(
+        members: &'a [Member],
+        absent: &BTreeSet<String>,
+        slowness: &[usize],
+        policy: &Policy,
+        is_small: bool,
+    ) -> Self {
+        let (slots, quarters) = if is_small { (policy.small_slots, 1) } else { (policy.large_slots, 3) };
+        let worker = |(member, &slowness): (&Member, &usize)| Worker {
             is_available: !member.draining && !absent.contains(&member.name),
             room_bytes: member.table_bytes / 4 * quarters,
             taken_bytes: 0,
             taken_slots: 0,
             runs: 0,
+            leads: 0,
+            slowness,
             large_weight: 0,
         };
         Self {
             members,
-            workers: members.iter().map(worker).collect(),
+            workers: members.iter().zip(slowness).map(worker).collect(),
+            is_small,
             slots,
             served: BTreeSet::new(),
             counted: BTreeSet::new(),
@@ -72,7 +92,7 @@ impl<'a> Floor<'a> {
     }
 
     /// Counts a run against its crew.
-    pub fn seat(&mut self, demand: &Demand, crew: &[String], takes_a_slot: bool) {
+    pub fn seat(&mut self, demand: &Demand, crew: &[String], lead: &str, takes_a_slot: bool) {
         let is_shared = !self.counted.insert(tables_on(demand, crew));
         self.served.extend(takes_a_slot.then(|| demand.analyst.clone()));
         for name in crew {
@@ -81,6 +101,7 @@ impl<'a> Floor<'a> {
                 worker.taken_bytes += bytes_each(demand, crew.len(), is_shared);
                 worker.taken_slots += usize::from(takes_a_slot);
                 worker.runs += 1;
+                worker.leads += usize::from(name == lead);
             }
         }
     }
@@ -90,11 +111,9 @@ impl<'a> Floor<'a> {
         self.served.contains(analyst)
     }
 
-    /// Has small runs shun the crew of a large one, and the more so the wider it is, as all of it would wait for them.
-    /// But they go ahead of it on the threads, so even that is better than to share with another small run.
-    pub fn note_large(&mut self, crew: &[String]) {
-        // An usher that knew of no available worker has left the whole choice to the lead.
-        let weight = (crew.len().max(1).ilog2() as usize + 2).min(RUN_WEIGHT - 1);
+    /// Has small runs shun the crew of a large one.
+    pub fn note_large(&mut self, crew: &[String], is_prepared: bool) {
+        let weight = if is_prepared { LARGE_WEIGHT } else { PREPARING_WEIGHT };
         for name in crew {
             if let Ok(position) = self.members.binary_search_by(|member| member.name.cmp(name)) {
                 let worker = &mut self.workers[position];
@@ -108,15 +127,9 @@ impl<'a> Floor<'a> {
         self.workers.iter().filter(|worker| worker.is_available).count()
     }
 
-    /// The least busy team that has room. One that has the run's tables, or is making them, may be busier by
-    /// `warmth`.
-    pub fn choose(
-        &self,
-        demand: &Demand,
-        is_crowded: bool,
-        is_small: bool,
-        prepared: impl Fn(Digest) -> bool,
-    ) -> Choice {
+    /// The team that has room and would be quickest. For a large run, one that has its tables or is making them may be
+    /// busier by one run.
+    pub fn choose(&self, demand: &Demand, is_crowded: bool, prepared: impl Fn(Digest) -> bool) -> Choice {
         let slots = self.slots - if self.has_a_slot(&demand.analyst) { self.slots / 3 } else { 0 };
         let (lineup, is_available) =
             (Lineup::new(self.members, demand.data), |it: usize| self.workers[it].is_available);
@@ -128,8 +141,10 @@ impl<'a> Floor<'a> {
         if teams.is_empty() {
             teams = lineup.teams(demand.workers, is_available);
         }
-        // A small run has made its tables before another would have got out of its way.
-        let cold_weight = if is_small { RUN_WEIGHT / 4 } else { RUN_WEIGHT };
+        if self.is_small {
+            teams.extend(lineup.cheapest(demand.workers, is_available, |worker| self.cost(worker, 0)));
+        }
+        let cold_weight = if self.is_small { SMALL_COLD_WEIGHT } else { RUN_WEIGHT };
         let rate = |team: Vec<usize>| {
             let crew: Vec<_> = team.iter().map(|&worker| self.members[worker].name.clone()).collect();
             let workers = || team.iter().map(|&worker| &self.workers[worker]);
@@ -137,13 +152,29 @@ impl<'a> Floor<'a> {
             let bytes = bytes_each(demand, team.len(), self.counted.contains(&tables));
             let lack = workers().map(|worker| worker.lack(bytes, slots)).max().flatten();
             let is_cold = !self.counted.contains(&tables) && !prepared(tables);
-            let weight =
-                |worker: &Worker| worker.runs * RUN_WEIGHT + worker.large_weight + usize::from(is_cold) * cold_weight;
-            ((lack, workers().map(weight).sum::<usize>(), is_cold), crew)
+            let cost: usize = team.iter().map(|&worker| self.cost(worker, usize::from(is_cold) * cold_weight)).sum();
+            ((lack, cost, is_cold), crew)
         };
         let best = teams.into_iter().map(rate).min_by_key(|(rating, _)| *rating);
         let (lack, workers) = best.map_or((None, Vec::new()), |((lack, ..), crew)| (lack, crew));
         Choice { team: Team { workers, is_lean }, lack }
+    }
+
+    /// The quickest of a crew; among equals the one that leads the fewest runs, and then the applicant.
+    pub fn lead_for(&self, crew: &[String], applicant: &str) -> String {
+        let burden = |name: &&String| {
+            let worker = self.members.binary_search_by(|member| member.name.cmp(name)).expect("it is a member");
+            (self.cost(worker, 0), self.workers[worker].leads, *name != applicant)
+        };
+        crew.iter().min_by_key(burden).map_or(applicant, String::as_str).into()
+    }
+
+    /// Stands for the time that one more run would take on this worker.
+    fn cost(&self, worker: usize, more_weight: usize) -> usize {
+        let Worker { runs, leads, slowness, large_weight, .. } = self.workers[worker];
+        let others =
+            if self.is_small { leads * RUN_WEIGHT + (runs - leads) * FOLLOWER_WEIGHT } else { runs * RUN_WEIGHT };
+        (RUN_WEIGHT + others + large_weight + more_weight) * slowness
     }
 }
 

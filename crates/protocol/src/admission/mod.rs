@@ -7,6 +7,7 @@
 //! else.
 
 mod floor;
+mod laps;
 mod queue;
 mod teams;
 #[cfg(test)]
@@ -22,6 +23,9 @@ use crate::{Digest, Epoch, checkpoint::RunKey};
 
 /// Applicants and leads repeat themselves at least this often.
 pub const RENEWAL_GAP: Duration = Duration::from_secs(1);
+
+/// From this size on, a fleet has workers enough to keep some for small runs, and to pass over slow ones.
+pub const CHOOSY_FROM_WORKERS: usize = 16;
 
 /// What a run needs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +79,8 @@ pub enum Standing {
         team: Team,
         /// Whether its tables are made.
         is_prepared: bool,
+        /// Whether at its pace it is within a few turns of its end.
+        ends_soon: bool,
     },
 }
 
@@ -119,7 +125,7 @@ pub struct Policy {
     pub small_slots: usize,
     /// How many large ones. A few fill each other's waits; more only make all of them end late.
     pub large_slots: usize,
-    /// After this long a run holds no slot, and must give its memory to one that has waited as long.
+    /// After this long a run holds no slot, unless it ends soon; and must give its memory to one that has waited as long.
     pub turn: Duration,
 }
 

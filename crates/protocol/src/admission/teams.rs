@@ -8,12 +8,11 @@
 
 use std::collections::BTreeSet;
 
+use super::CHOOSY_FROM_WORKERS;
 use crate::{Digest, copies::Member};
 
 /// One in so many workers is an express worker.
 const EXPRESS_ONE_IN: usize = 4;
-/// A smaller fleet cannot spare any.
-const EXPRESS_FROM_WORKERS: usize = 16;
 
 /// The fleet in the order of one set of data. Workers are given by their positions in `members`.
 pub struct Lineup<'a> {
@@ -42,6 +41,19 @@ impl<'a> Lineup<'a> {
     /// Teams of so many workers, which between them have all the fleet.
     pub(super) fn teams(&self, width: usize, is_available: impl Fn(usize) -> bool) -> Vec<Vec<usize>> {
         self.cut(&self.order(), width, is_available)
+    }
+
+    /// A team of the workers that cost least, whatever their places.
+    pub(super) fn cheapest(
+        &self,
+        width: usize,
+        is_available: impl Fn(usize) -> bool,
+        cost: impl Fn(usize) -> usize,
+    ) -> Option<Vec<usize>> {
+        let mut order = self.order();
+        order.sort_by_cached_key(|&worker| (!is_available(worker), cost(worker)));
+        order.truncate(width);
+        self.cut(&order, width, is_available).pop()
     }
 
     /// Teams of at least so many and at most `most`, which share out the workers that are not express; or none.
@@ -99,6 +111,6 @@ impl<'a> Lineup<'a> {
     }
 
     fn is_express(&self, worker: usize) -> bool {
-        self.members.len() >= EXPRESS_FROM_WORKERS && worker % EXPRESS_ONE_IN == EXPRESS_ONE_IN - 1
+        self.members.len() >= CHOOSY_FROM_WORKERS && worker % EXPRESS_ONE_IN == EXPRESS_ONE_IN - 1
     }
 }

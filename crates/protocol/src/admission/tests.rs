@@ -103,7 +103,9 @@ impl Hall {
         self.usher.admit(self.now, &self.members, &self.absent);
         for (application, since) in self.runs.values_mut() {
             match self.usher.verdict(application) {
-                Verdict::Go { team, .. } => application.standing = Standing::Running { team, is_prepared: false },
+                Verdict::Go { team, .. } => {
+                    application.standing = Standing::Running { team, is_prepared: false, ends_soon: false }
+                }
                 Verdict::Stay { must_yield: true, .. } => {
                     (application.standing, *since) = (Standing::Waiting(Duration::ZERO), self.now);
                     application.epoch += 1;

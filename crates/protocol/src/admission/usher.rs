@@ -8,6 +8,7 @@ use std::{
 use super::{
     Application, Demand, Place, Policy, RENEWAL_GAP, Standing, Team, Verdict,
     floor::{Choice, Floor, Lack, bytes_each, tables_on},
+    laps::Laps,
     queue::{Obstacle, in_turn},
 };
 use crate::{Digest, Epoch, checkpoint::RunKey, copies::Member};
@@ -20,6 +21,8 @@ const HUSH: Duration = RENEWAL_GAP.saturating_add(Duration::from_millis(200));
 const WORTH_PREPARING: u32 = 4;
 /// A run yields only once it has saved something. One that has not, after so many turns, is no longer waited for.
 const TURNS_TO_OVERSTAY: u32 = 10;
+/// The large runs' queue may be long, so it is gone through no more often than this, unless one of them has news.
+const LARGE_GAP: Duration = Duration::from_millis(200);
 const MAX_PREPARED: usize = 4096;
 /// The fleet is crowded if the large runs, seated or not, would like each worker more than so many times over.
 const CROWDED: usize = 2;
@@ -36,6 +39,8 @@ pub struct Usher {
     /// When it last went from having no runs to having one.
     woke_at: Duration,
     hushed_until: Duration,
+    large_due_at: Duration,
+    laps: Laps,
 }
 
 #[derive(Debug)]
@@ -61,14 +66,17 @@ struct Seat {
     tables: Digest,
     since: Duration,
     prepared_at: Option<Duration>,
+    /// Whether it had to make its tables.
+    is_cold: bool,
+    ends_soon: bool,
     must_yield: bool,
 }
 
 impl Usher {
     /// One that knows of no run.
     pub fn new(policy: Policy) -> Self {
-        let (runs, served, prepared, woke_at, hushed_until) = Default::default();
-        Self { policy, runs, served, prepared, woke_at, hushed_until }
+        let (runs, served, prepared, woke_at, hushed_until, large_due_at, laps) = Default::default();
+        Self { policy, runs, served, prepared, woke_at, hushed_until, large_due_at, laps }
     }
 
     /// Gives whether it is news, so that [`Usher::admit`] may now decide otherwise.
@@ -90,17 +98,22 @@ impl Usher {
             (Standing::Waiting(waited), _) => {
                 (State::Waiting { arrived: now.saturating_sub(waited), place: None }, true)
             }
-            (Standing::Running { team, is_prepared }, known) => {
+            (Standing::Running { team, is_prepared, ends_soon }, known) => {
                 let old = if let Some((_, State::Seated(seat))) = known { Some(seat) } else { None };
                 let mut seat = Seat::new(now, &demand, team, from.clone());
                 if let Some(old) = old {
                     (seat.since, seat.prepared_at, seat.must_yield) = (old.since, old.prepared_at, old.must_yield);
+                    seat.is_cold = old.is_cold || old.tables != seat.tables;
                 }
                 seat.prepared_at = seat.prepared_at.or(is_prepared.then_some(now));
+                seat.ends_soon = ends_soon;
                 let is_news = is_prepared && self.note_prepared(now, seat.tables);
                 (State::Seated(seat), is_news)
             }
         };
+        if is_news && demand.bytes > self.policy.small_bytes {
+            self.large_due_at = now;
+        }
         self.runs.insert(run, Run { epoch, from, demand, heard_at: now, is_reported_silent: false, state });
         is_news
     }
@@ -108,8 +121,16 @@ impl Usher {
     /// The run has ended or is paused, or its applicant has given up.
     pub fn leave(&mut self, run: &RunKey, epoch: Epoch) {
         if self.runs.get(run).is_some_and(|known| known.epoch <= epoch) {
-            self.runs.remove(run);
+            let left = self.runs.remove(run).expect("it is known");
+            if left.demand.bytes > self.policy.small_bytes {
+                self.large_due_at = Duration::ZERO;
+            }
         }
+    }
+
+    /// Takes note of how long the standard piece of work has lately taken a worker.
+    pub fn note_lap(&mut self, worker: String, lap: Duration) {
+        self.laps.note(worker, lap);
     }
 
     /// Forgets the runs that are long silent. Gives the ids of those that have just fallen silent.
@@ -131,10 +152,16 @@ impl Usher {
 
     /// Seats every run that can begin. `members` are by name.
     pub fn admit(&mut self, now: Duration, members: &[Member], absent: &BTreeSet<String>) {
-        self.admit_size(now, false, Floor::new(members, absent, self.policy.large_slots, 3));
-        let mut floor = Floor::new(members, absent, self.policy.small_slots, 1);
+        let slowness = self.laps.slowness(members);
+        if now >= self.large_due_at {
+            self.large_due_at = now + LARGE_GAP;
+            self.admit_size(now, false, Floor::new(members, absent, &slowness, &self.policy, false));
+        }
+        let mut floor = Floor::new(members, absent, &slowness, &self.policy, true);
         let large = self.runs.values().filter(|run| run.demand.bytes > self.policy.small_bytes);
-        large.filter_map(Run::seat).for_each(|seat| floor.note_large(&seat.team.workers));
+        large
+            .filter_map(Run::seat)
+            .for_each(|seat| floor.note_large(&seat.team.workers, !seat.is_cold || seat.prepared_at.is_some()));
         self.admit_size(now, true, floor);
     }
 
@@ -184,9 +211,11 @@ impl Usher {
         for run in self.runs.values_mut().filter(|run| is_of_size(run)) {
             if let State::Seated(seat) = &mut run.state {
                 // It comes back at its full width.
-                seat.must_yield = seat.team.is_lean && wanted <= available && seat.has_had_its_turn(now, turn);
+                seat.must_yield =
+                    seat.team.is_lean && !seat.ends_soon && wanted <= available && seat.has_had_its_turn(now, turn);
                 if seat.prepared_at.is_some() || now < seat.since + TURNS_TO_OVERSTAY * turn {
-                    floor.seat(&run.demand, &seat.team.workers, now < seat.since + turn);
+                    let turns = if seat.ends_soon { TURNS_TO_OVERSTAY } else { 1 };
+                    floor.seat(&run.demand, &seat.team.workers, &seat.lead, now < seat.since + turns * turn);
                 }
             }
         }
@@ -198,9 +227,9 @@ impl Usher {
         for key in order {
             let run = &self.runs[&key];
             let (demand, arrived) = (run.demand.clone(), run.arrived().expect("it waits"));
-            let Choice { team, lack } =
-                floor.choose(&demand, is_crowded, is_small, |tables| self.prepared.contains_key(&tables));
+            let Choice { team, lack } = floor.choose(&demand, is_crowded, |tables| self.prepared.contains_key(&tables));
             let crew = &team.workers;
+            let lead = floor.lead_for(crew, &run.from);
             let obstacle = match lack {
                 _ if now < self.hushed_until && !is_small => Some(Obstacle::NewUsher),
                 Some(Lack::Slots) => Some(Obstacle::Slots),
@@ -215,7 +244,7 @@ impl Usher {
                 || (may_reserve
                     && (!std::mem::replace(&mut has_reserved, true) || (team.is_lean && now >= arrived + turn)))
             {
-                floor.seat(&demand, crew, true);
+                floor.seat(&demand, crew, &lead, true);
                 if lack == Some(Lack::Memory) && now >= arrived + turn {
                     self.ask_to_yield(now, crew, is_of_size);
                 }
@@ -227,8 +256,8 @@ impl Usher {
                 }
                 None => {
                     self.served.insert((is_small, demand.analyst.clone()), now);
-                    let lead = self.lead_for(crew, &self.runs[&key].from);
-                    State::Seated(Seat::new(now, &demand, team, lead))
+                    let seat = Seat::new(now, &demand, team, lead);
+                    State::Seated(Seat { is_cold: !self.prepared.contains_key(&seat.tables), ..seat })
                 }
             };
             self.runs.get_mut(&key).expect("it waits").state = state;
@@ -258,13 +287,6 @@ impl Usher {
         }
     }
 
-    /// The worker that leads the fewest runs; the applicant, if that does as well.
-    fn lead_for(&self, crew: &[String], applicant: &str) -> String {
-        let leads: Vec<_> = self.runs.values().filter_map(Run::seat).map(|seat| &seat.lead).collect();
-        let burden = |name: &&String| (leads.iter().filter(|lead| *lead == name).count(), *name != applicant);
-        crew.iter().min_by_key(burden).map_or(applicant, String::as_str).into()
-    }
-
     /// Gives whether that is news.
     fn note_prepared(&mut self, now: Duration, tables: Digest) -> bool {
         if self.prepared.len() == MAX_PREPARED {
@@ -287,7 +309,16 @@ impl Run {
 
 impl Seat {
     fn new(now: Duration, demand: &Demand, team: Team, lead: String) -> Self {
-        Self { tables: tables_on(demand, &team.workers), team, lead, since: now, prepared_at: None, must_yield: false }
+        Self {
+            tables: tables_on(demand, &team.workers),
+            team,
+            lead,
+            since: now,
+            prepared_at: None,
+            is_cold: true,
+            ends_soon: false,
+            must_yield: false,
+        }
     }
 
     fn has_had_its_turn(&self, now: Duration, turn: Duration) -> bool {

@@ -68,6 +68,10 @@ impl Runtime for Process {
         *self.job_time.lock()
     }
 
+    fn lap(&self) -> Duration {
+        self.world.chance.millis(1..=3)
+    }
+
     fn threads(&self) -> usize {
         self.threads
     }

@@ -47,6 +47,10 @@ impl Desk {
         self.admit(node);
     }
 
+    pub fn note_lap(&self, worker: String, lap: Duration) {
+        self.usher.update(|usher| usher.note_lap(worker, lap));
+    }
+
     pub fn queue(&self, id: Option<&str>) -> Vec<Place> {
         self.usher.peek(|usher| usher.queue().filter(|place| id.is_none_or(|id| place.id == id)).collect())
     }

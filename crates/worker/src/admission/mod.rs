@@ -6,6 +6,7 @@
 mod demand;
 mod desk;
 mod seat;
+mod stopwatch;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -24,6 +25,7 @@ pub(crate) use self::{
     demand::{demand, prepared_tables, with_room, workers},
     desk::{Desk, attend},
     seat::{Seat, queue_up},
+    stopwatch::report_laps,
 };
 use crate::{
     message::{Reply, Request},

@@ -20,6 +20,10 @@ use crate::{
 
 /// After an usher that does not answer, and before the next.
 const RETRY: Duration = Duration::from_millis(10);
+/// A run keeps its slot beyond its turn if it will end within so many more. With others let in, all would end late.
+const TURNS_TO_END: f64 = 6.0;
+/// And for so many in all, while it has saved nothing to tell that by.
+const TURNS_TO_PREPARE: u32 = 2;
 
 /// Waits for the run's turn. Gives its team and who should lead; or nothing if the record has moved on.
 pub(crate) async fn queue_up(
@@ -66,7 +70,7 @@ struct Lease {
 impl Seat {
     /// Keeps the seat for the epoch that `record` is about to be followed by.
     pub fn keep(node: &Arc<Node>, record: &RunRecord, demand: &Demand, team: Team) -> Self {
-        let standing = Standing::Running { team, is_prepared: false };
+        let standing = Standing::Running { team, is_prepared: false, ends_soon: false };
         let application = application(node, record, record.epoch + 1, demand, standing);
         let lease = Arc::new(Shared::new(Lease { application, is_given_back: false, seated: 1, must_yield: false }));
         node.host.spawn(renew(node.clone(), lease.clone()));
@@ -77,7 +81,7 @@ impl Seat {
     pub fn begin(&self, epoch: Epoch, team: Team) {
         self.0.update(|lease| {
             lease.application.epoch = epoch;
-            lease.application.standing = Standing::Running { team, is_prepared: false };
+            lease.application.standing = Standing::Running { team, is_prepared: false, ends_soon: false };
         });
     }
 
@@ -86,6 +90,20 @@ impl Seat {
         self.0.update(|lease| {
             if let Standing::Running { is_prepared, .. } = &mut lease.application.standing {
                 *is_prepared = true;
+            }
+        });
+    }
+
+    /// Tells the usher, if it matters yet, whether the run is near its end: in so long it has saved `done` versions.
+    pub fn note_progress(&self, age: Duration, done: u64, left: u64, turn: Duration) {
+        let is_near = match done {
+            _ if age < turn / 2 => false,
+            0 => age < TURNS_TO_PREPARE * turn,
+            _ => age.as_secs_f64() * left as f64 / (done as f64) < TURNS_TO_END * turn.as_secs_f64(),
+        };
+        self.0.update(|lease| {
+            if let Standing::Running { ends_soon, .. } = &mut lease.application.standing {
+                *ends_soon = is_near;
             }
         });
     }

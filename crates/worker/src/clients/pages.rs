@@ -127,7 +127,11 @@ impl Worker {
         let (node, id) = (&self.0, &record.run.id);
         let hear_from_lead = async {
             let watch = Request::Watch(id.clone(), record.sequence);
-            let Some(lead) = &record.lead else { return sleep(POLL).await };
+            let Some(lead) = &record.lead else {
+                // A run may stand in the queue for minutes, and most of its followers ask the worker that stands for it.
+                node.duties.until_laid_down(id).await;
+                return sleep(POLL).await;
+            };
             if !matches!(node.fleet.call_at(&lead.name, &lead.address, &watch).await, Ok(Reply::Yes | Reply::No)) {
                 sleep(POLL).await;
             }

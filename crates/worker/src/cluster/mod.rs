@@ -28,6 +28,7 @@ use crate::node::Node;
 pub(crate) fn start_chores(node: &Arc<Node>) {
     node.host.spawn(patrol::run(node.clone()));
     node.host.spawn(crate::admission::attend(node.clone()));
+    node.host.spawn(crate::admission::report_laps(node.clone()));
     node.host.spawn(upkeep::run(node.clone()));
     node.host.spawn(spares::run(node.clone()));
     node.host.spawn(crate::memory::rest_when_idle(node.clone()));

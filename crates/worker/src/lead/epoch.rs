@@ -160,8 +160,12 @@ impl Leading<'_> {
 
     async fn renew(&self) -> Result<Infallible, Outcome> {
         let node = &self.tenure.node;
+        let (began, before) = (Instant::now(), self.tenure.record().saved_version());
         loop {
-            let sequence = self.tenure.record().sequence;
+            let record = self.tenure.record();
+            let (sequence, saved) = (record.sequence, record.saved_version());
+            let (done, left) = (saved.saturating_sub(before), record.facts.iterations.saturating_sub(saved));
+            self.tenure.seat.note_progress(began.elapsed(), done, left, node.config.tuning.admission.turn);
             sleep(RENEWAL_GAP).await;
             // The lead's share ends itself if its link to itself breaks, and is ended by a newer epoch.
             let has_left = self.loop_end.has_begun() && !node.shares.lock().contains_key(&self.tenure.fence);

@@ -59,6 +59,7 @@ pub(super) async fn even_out(tenure: &Tenure, loop_end: &LoopEnd, start: &Start)
         let outlook = Outlook {
             iterations: record.facts.iterations.saturating_sub(saved),
             iteration: (*now - *then) / (newest[start.lead].versions - older[start.lead].versions).max(1) as u32,
+            runs: node.shares.lock().len(),
             least_gain: start.tuning.pace_time,
             most_shards: shards_each + shards_each / 2,
         };

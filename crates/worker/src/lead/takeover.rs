@@ -4,7 +4,6 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_catalog::Unavailable;
 use baton_protocol::{Epoch, admission::Team, record::RunRecord};
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Offer;
@@ -12,6 +11,7 @@ use crate::{
     cluster::Entry,
     message::{Reply, Request},
     node::Node,
+    shared::Shared,
 };
 
 /// A lead that neither answers nor writes to its record for this long is replaced.
@@ -22,7 +22,7 @@ const LOOK_GAP: Duration = Duration::from_millis(200);
 
 /// The runs that this worker leads, or is thinking of leading.
 #[derive(Default)]
-pub(crate) struct Duties(Mutex<BTreeMap<String, Duty>>);
+pub(crate) struct Duties(Shared<BTreeMap<String, Duty>>);
 
 #[derive(Default)]
 struct Duty {
@@ -34,33 +34,40 @@ struct Duty {
 
 impl Duties {
     pub fn is_leading(&self, id: &str) -> bool {
-        self.0.lock().get(id).is_some_and(|duty| duty.is_leading)
+        self.0.peek(|duties| duties.get(id).is_some_and(|duty| duty.is_leading))
+    }
+
+    /// Waits for as long as this worker sees to the run, and so reads its record now and then.
+    pub async fn until_laid_down(&self, id: &str) {
+        self.0.until(|duties| !duties.contains_key(id)).await;
     }
 
     fn set_leading(&self, id: &str, is_leading: bool) {
-        self.0.lock().get_mut(id).expect("only its own task lays a duty down").is_leading = is_leading;
+        self.0.update(|duties| duties.get_mut(id).expect("only its own task lays a duty down").is_leading = is_leading);
     }
 
     /// Gives whether a task must be started for it.
     fn take_up(&self, id: &str, offer: Option<Offer>) -> bool {
-        let mut duties = self.0.lock();
-        let is_known = duties.contains_key(id);
-        let duty = duties.entry(id.into()).or_default();
-        (duty.is_asked_again, duty.offer) = (is_known, offer.or(duty.offer.take()));
-        !is_known
+        self.0.update(|duties| {
+            let is_known = duties.contains_key(id);
+            let duty = duties.entry(id.into()).or_default();
+            (duty.is_asked_again, duty.offer) = (is_known, offer.or(duty.offer.take()));
+            !is_known
+        })
     }
 
     /// The team that this worker has been offered for the run, as its record was in `epoch`.
     pub(super) fn take_offer(&self, id: &str, epoch: Epoch) -> Option<Team> {
-        let offer = self.0.lock().get_mut(id)?.offer.take()?;
+        let offer = self.0.update(|duties| duties.get_mut(id)?.offer.take())?;
         (offer.epoch == epoch).then_some(offer.team)
     }
 
     /// Gives whether the task may end.
     fn lay_down(&self, id: &str) -> bool {
-        let mut duties = self.0.lock();
-        let is_asked_again = duties.get_mut(id).is_some_and(|duty| std::mem::take(&mut duty.is_asked_again));
-        !is_asked_again && duties.remove(id).is_some()
+        self.0.update(|duties| {
+            let is_asked_again = duties.get_mut(id).is_some_and(|duty| std::mem::take(&mut duty.is_asked_again));
+            !is_asked_again && duties.remove(id).is_some()
+        })
     }
 }
 

@@ -41,6 +41,8 @@ pub(crate) enum Request {
     Apply(Box<Application>, usize),
     /// To the usher: this epoch needs no seat. Gets [`Reply::Yes`].
     Leave(RunKey, Epoch),
+    /// To the usher: the standard piece of work has lately taken this worker so long. Gets [`Reply::Yes`].
+    Lap(String, Duration),
     /// To the usher: where the run with this id stands, or all that wait. Gets [`Reply::Queue`].
     Queue(Option<String>),
     /// Lead the run with this id, if no one does. Gets [`Reply::Yes`] if the worker will try.
