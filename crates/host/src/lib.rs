@@ -76,6 +76,9 @@ pub struct Turn {
     pub run: u64,
     /// On how many workers the run is. It is taken to use as much time on each of them as here.
     pub workers: u32,
+    /// Whether someone expects it to be over in moments. It then goes ahead of all that are not, and does not even wait
+    /// for them to give way; unless its analyst has had most of the threads' time.
+    pub is_brief: bool,
     /// Among one run's jobs, the lowest goes first.
     pub rank: u64,
 }

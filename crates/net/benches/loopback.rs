@@ -53,7 +53,10 @@ fn measure(credentials: Option<Arc<Credentials>>) {
     on_a_node(credentials, async |host, peers, _| {
         let count = async || peers.call(address, Traffic::Control, Bytes::new()).await.unwrap();
         latency("call", async || drop(count().await)).await;
-        latency("compute", async || host.compute(Turn { analyst: 0, run: 0, workers: 1, rank: 0 }, || ()).await).await;
+        latency("compute", async || {
+            host.compute(Turn { analyst: 0, run: 0, workers: 1, is_brief: false, rank: 0 }, || ()).await
+        })
+        .await;
         let mut sent = 0;
         for (bytes, messages) in [(64, 1_000_000), (64 << 10, 8000), (128 << 20, 4)] {
             let (link, message, began) = (peers.link(address), [Bytes::from(vec![1; bytes])], Instant::now());

@@ -1,6 +1,7 @@
 //! The compute threads.
 //!
 //! Only so many jobs run at once. One that gives way keeps its thread, asleep, and another thread takes its place.
+//! Some jobs cannot give way for a second or more, so a brief one begins beside them, and they stop when they can.
 
 mod queue;
 
@@ -52,6 +53,8 @@ struct Shared {
 struct State {
     queue: FairQueue<Waiting>,
     running: usize,
+    /// How many of those are brief.
+    running_brief: usize,
     /// The threads that have no job. The last to fall asleep is woken first, as its caches are the warmest.
     sleepers: Vec<Arc<Bell>>,
     stopped: bool,
@@ -77,7 +80,13 @@ enum Order {
 
 impl Pool {
     pub fn start(threads: usize) -> Pool {
-        let state = Mutex::new(State { queue: FairQueue::new(), running: 0, sleepers: Vec::new(), stopped: false });
+        let state = Mutex::new(State {
+            queue: FairQueue::new(),
+            running: 0,
+            running_brief: 0,
+            sleepers: Vec::new(),
+            stopped: false,
+        });
         Pool { shared: Arc::new(Shared { state, has_waiting: false.into(), threads, started: Instant::now() }) }
     }
 
@@ -87,6 +96,7 @@ impl Pool {
 
     pub fn push(&self, turn: Turn, job: Job) {
         let mut state = self.shared.state.lock();
+        let turn = state.queue.granted(turn, self.shared.threads, self.shared.started.elapsed());
         state.queue.push(turn, Waiting::New(job));
         self.shared.dispatch(state);
     }
@@ -97,11 +107,13 @@ impl Pool {
         // It will ask again soon.
         let Some(mut state) = self.has_waiting_jobs().then(|| self.shared.state.try_lock()).flatten() else { return };
         let now = self.shared.started.elapsed();
-        if state.queue.is_outranked(turn, now) {
-            state.queue.end(turn, now);
-            state.running -= 1;
+        let granted = state.queue.granted(turn, self.shared.threads, now);
+        let is_in_the_way = !turn.is_brief && state.running > self.shared.threads;
+        if is_in_the_way || granted != turn || state.queue.is_outranked(turn, now) {
+            state.end(turn, now);
+            CURRENT.set(Some((granted, bell.clone())));
             // It goes ahead of its run's other jobs, so that no more of them are half done than there are threads.
-            state.queue.push(Turn { rank: 0, ..turn }, Waiting::GaveWay(bell.clone()));
+            state.queue.push(Turn { rank: 0, ..granted }, Waiting::GaveWay(bell.clone()));
             self.shared.dispatch(state);
             let had = Self::job_time();
             bell.wait();
@@ -127,20 +139,35 @@ impl Drop for Pool {
     }
 }
 
+impl State {
+    /// The next job, if there is room for it.
+    fn begin(&mut self, threads: usize, now: Duration) -> Option<(Turn, Waiting)> {
+        let kinds = [(true, self.running_brief), (false, self.running)].into_iter();
+        let mut with_room = kinds.filter(|(_, running)| *running < threads);
+        let (turn, waiting) = with_room.find_map(|(is_brief, _)| self.queue.begin(is_brief, now))?;
+        self.running += 1;
+        self.running_brief += usize::from(turn.is_brief);
+        Some((turn, waiting))
+    }
+
+    fn end(&mut self, turn: Turn, now: Duration) {
+        self.queue.end(turn, now);
+        self.running -= 1;
+        self.running_brief -= usize::from(turn.is_brief);
+    }
+}
+
 impl Shared {
     /// Waking a thread is a system call, in which the caller may lose its processor. So the lock is given up first.
     fn dispatch(self: &Arc<Self>, mut state: MutexGuard<State>) {
         let mut orders = Vec::new();
-        while state.running < self.threads
-            && let Some((turn, waiting)) = state.queue.begin(self.started.elapsed())
-        {
-            state.running += 1;
+        while let Some((turn, waiting)) = state.begin(self.threads, self.started.elapsed()) {
             orders.push(match waiting {
                 Waiting::GaveWay(bell) => (Some(bell), Order::Continue),
                 Waiting::New(job) => (state.sleepers.pop(), Order::Run(turn, job)),
             });
         }
-        self.has_waiting.store(!state.queue.is_empty(), Relaxed);
+        self.has_waiting.store(!state.queue.is_empty() || state.running > self.threads, Relaxed);
         drop(state);
         orders.into_iter().for_each(|(bell, order)| bell.unwrap_or_else(|| self.spawn()).ring(order));
     }
@@ -175,8 +202,8 @@ impl Shared {
                 std::process::abort();
             }
             let mut state = self.state.lock();
-            state.queue.end(turn, self.started.elapsed());
-            state.running -= 1;
+            let (turn, _) = CURRENT.take().expect("it was set");
+            state.end(turn, self.started.elapsed());
             if state.stopped || state.sleepers.len() >= self.threads + SPARE_THREADS {
                 bell.ring(Order::Continue);
             } else {
@@ -226,12 +253,22 @@ mod tests {
             for rank in 0..4 {
                 let (barrier, done) = (barrier.clone(), done.clone());
                 pool.push(
-                    Turn { analyst: 1, run: 1, workers: 1, rank },
+                    Turn { analyst: 1, run: 1, workers: 1, is_brief: false, rank },
                     Box::new(move || done.send(barrier.wait()).unwrap()),
                 );
             }
             assert_eq!(finished.iter().take(4).count(), 4);
         }
+    }
+
+    #[test]
+    fn a_brief_job_does_not_wait_for_one_that_cannot_give_way() {
+        let pool = Pool::start(1);
+        let ((stop, stopped), (done, finished)) = (mpsc::channel(), mpsc::channel());
+        let turn = |analyst, is_brief| Turn { analyst, run: 1, workers: 1, is_brief, rank: 0 };
+        pool.push(turn(1, false), Box::new(move || done.send(stopped.recv()).unwrap()));
+        pool.push(turn(2, true), Box::new(move || stop.send(()).unwrap()));
+        finished.recv().unwrap().unwrap();
     }
 
     #[test]
@@ -244,8 +281,11 @@ mod tests {
             }
             done.send(()).unwrap();
         };
-        pool.push(Turn { analyst: 1, run: 1, workers: 1, rank: 0 }, Box::new(endless));
-        pool.push(Turn { analyst: 2, run: 2, workers: 1, rank: 0 }, Box::new(move || stop.send(()).unwrap()));
+        pool.push(Turn { analyst: 1, run: 1, workers: 1, is_brief: false, rank: 0 }, Box::new(endless));
+        pool.push(
+            Turn { analyst: 2, run: 2, workers: 1, is_brief: false, rank: 0 },
+            Box::new(move || stop.send(()).unwrap()),
+        );
         finished.recv().unwrap();
     }
 }

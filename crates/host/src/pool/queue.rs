@@ -1,5 +1,5 @@
 //! Which job is next: of the analyst who has lately had the least time, the run that has; and of that run the lowest
-//! rank.
+//! rank. Brief jobs come before all others.
 //!
 //! Light users go first, and are found by their time on all workers: on any one, a run that is spread thinly over the
 //! fleet looks smaller than one that is on two. The others are compared by their time here: by the whole, an endless
@@ -17,6 +17,8 @@ const LIGHT_SECONDS: f64 = 2.0;
 /// A job is interrupted only for one that is behind by this much, so that equals do not take the thread from each
 /// other.
 const MARGIN_SECONDS: f64 = 0.01;
+/// An analyst who has lately had more than this part of the threads' time here has no brief jobs.
+const BRIEF_PART: f64 = 0.6;
 const SWEEP_GAP: Duration = Duration::from_secs(1);
 
 /// An analyst, and one of their runs.
@@ -25,8 +27,8 @@ type RunId = (u64, u64);
 type Place = (u64, u64);
 
 pub(super) struct FairQueue<Job> {
-    /// For each run that has any.
-    waiting: BTreeMap<RunId, BTreeMap<Place, (Turn, Job)>>,
+    /// The other jobs and the brief ones, for each run that has any.
+    waiting: [BTreeMap<RunId, BTreeMap<Place, (Turn, Job)>>; 2],
     /// Of each analyst, and of each run.
     accounts: BTreeMap<(u64, Option<u64>), Account>,
     arrivals: u64,
@@ -67,21 +69,29 @@ impl Account {
 
 impl<Job> FairQueue<Job> {
     pub fn new() -> Self {
-        FairQueue { waiting: BTreeMap::new(), accounts: BTreeMap::new(), arrivals: 0, swept_at: Duration::ZERO }
+        FairQueue { waiting: Default::default(), accounts: BTreeMap::new(), arrivals: 0, swept_at: Duration::ZERO }
     }
 
     pub fn push(&mut self, turn: Turn, job: Job) {
-        self.waiting.entry((turn.analyst, turn.run)).or_default().insert((turn.rank, self.arrivals), (turn, job));
+        let waiting = &mut self.waiting[usize::from(turn.is_brief)];
+        waiting.entry((turn.analyst, turn.run)).or_default().insert((turn.rank, self.arrivals), (turn, job));
         self.arrivals += 1;
     }
 
-    /// Takes the next job, whose run pays until `end`.
-    pub fn begin(&mut self, now: Duration) -> Option<(Turn, Job)> {
-        let run = self.next(now)?;
-        let jobs = self.waiting.get_mut(&run)?;
+    /// The turn, but not brief if its analyst has had too much of so many threads.
+    pub fn granted(&self, turn: Turn, threads: usize, now: Duration) -> Turn {
+        let seconds = || self.accounts.get(&(turn.analyst, None)).map_or(0.0, |it| it.as_of(now).here.seconds);
+        Turn { is_brief: turn.is_brief && seconds() < BRIEF_PART * MEMORY_SECONDS * threads as f64, ..turn }
+    }
+
+    /// Takes the next of the brief jobs, or of the others. Its run pays until `end`.
+    pub fn begin(&mut self, is_brief: bool, now: Duration) -> Option<(Turn, Job)> {
+        let run = self.next(is_brief, now)?;
+        let waiting = &mut self.waiting[usize::from(is_brief)];
+        let jobs = waiting.get_mut(&run)?;
         let (_, (turn, job)) = jobs.pop_first()?;
         if jobs.is_empty() {
-            self.waiting.remove(&run);
+            waiting.remove(&run);
         }
         self.charge(turn, now, 1);
         Some((turn, job))
@@ -97,19 +107,19 @@ impl<Job> FairQueue<Job> {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
+        self.waiting.iter().all(BTreeMap::is_empty)
     }
 
-    /// Whether a job that is running should let the next one have its thread.
+    /// Whether a job that is running should let the next one of its kind have its thread.
     pub fn is_outranked(&self, turn: Turn, now: Duration) -> bool {
-        let Some((analyst, run)) = self.next(now) else { return false };
+        let Some((analyst, run)) = self.next(turn.is_brief, now) else { return false };
         let (theirs, ours) = (self.standings((analyst, run), now), self.standings((turn.analyst, turn.run), now));
         if analyst == turn.analyst { theirs.1 + MARGIN_SECONDS < ours.1 } else { theirs.0 + MARGIN_SECONDS < ours.0 }
     }
 
-    fn next(&self, now: Duration) -> Option<RunId> {
-        let runs = self.waiting.keys().copied();
-        if self.waiting.len() == 1 {
+    fn next(&self, is_brief: bool, now: Duration) -> Option<RunId> {
+        let runs = self.waiting[usize::from(is_brief)].keys().copied();
+        if runs.len() == 1 {
             return runs.last();
         }
         let rated = runs.map(|run| (self.standings(run, now), run));
@@ -143,7 +153,7 @@ mod tests {
     fn run_for(seconds: u64, queue: &mut FairQueue<u64>, now: &mut Duration) -> Vec<u64> {
         let (until, mut shares) = (*now + Duration::from_secs(seconds), BTreeMap::<_, u64>::new());
         while *now < until {
-            let (turn, length) = queue.begin(*now).unwrap();
+            let (turn, length) = queue.begin(false, *now).unwrap();
             *now += Duration::from_millis(length);
             queue.end(turn, *now);
             queue.push(turn, length);
@@ -153,7 +163,7 @@ mod tests {
     }
 
     fn turn(analyst: u64, run: u64) -> Turn {
-        Turn { analyst, run, workers: 1, rank: 0 }
+        Turn { analyst, run, workers: 1, is_brief: false, rank: 0 }
     }
 
     #[test]
@@ -189,12 +199,23 @@ mod tests {
     }
 
     #[test]
+    fn a_heavy_user_has_no_brief_jobs() {
+        let (mut queue, mut now) = (FairQueue::new(), Duration::ZERO);
+        let brief = Turn { is_brief: true, ..turn(1, 2) };
+        queue.push(turn(1, 1), 1);
+        run_for(2, &mut queue, &mut now);
+        assert!(queue.granted(brief, 1, now).is_brief);
+        run_for(3, &mut queue, &mut now);
+        assert!(!queue.granted(brief, 1, now).is_brief);
+    }
+
+    #[test]
     fn one_runs_jobs_go_by_rank_and_then_by_arrival() {
         let mut queue = FairQueue::new();
         for (rank, job) in [(7, 'c'), (3, 'a'), (7, 'd'), (3, 'b')] {
             queue.push(Turn { rank, ..turn(1, 1) }, job);
         }
-        let order: String = std::iter::from_fn(|| queue.begin(Duration::ZERO)).map(|(_, job)| job).collect();
+        let order: String = std::iter::from_fn(|| queue.begin(false, Duration::ZERO)).map(|(_, job)| job).collect();
         assert_eq!(order, "abcd");
     }
 }

@@ -14,7 +14,7 @@ const RUN_WEIGHT: usize = 8;
 /// A small run's lead does most of its work.
 const FOLLOWER_WEIGHT: usize = 4;
 /// A large run gives way on the threads, but its bytes do not; and before its loop it moves a great many.
-const LARGE_WEIGHT: usize = 4;
+const LARGE_WEIGHT: usize = 6;
 const PREPARING_WEIGHT: usize = 16;
 /// A small run has made its tables before another would have got out of its way.
 const SMALL_COLD_WEIGHT: usize = 1;

@@ -125,7 +125,7 @@ impl Hall {
     }
 
     fn queue(&self) -> String {
-        let queue: BTreeMap<_, _> = self.usher.queue().map(|place| (place.place, place.id)).collect();
+        let queue: BTreeMap<_, _> = self.usher.queue(None).map(|place| (place.place, place.id)).collect();
         Vec::from_iter(queue.into_values()).join(" ")
     }
 }
@@ -136,7 +136,7 @@ fn runs_over_the_same_data_share_a_team_and_one_of_them_prepares() {
     hall.prepares_at_once = false;
     hall.submit("a", 1, 200, 5);
     hall.submit("b", 1, 200, 5);
-    assert!(hall.usher.queue().next().unwrap().reason.contains("run a is preparing"));
+    assert!(hall.usher.queue(None).next().unwrap().reason.contains("run a is preparing"));
     hall.prepares_at_once = true;
     hall.wait(1);
     assert_eq!(hall.crew("a"), hall.crew("b"), "twice 200 MiB fit, as the tables count once");
@@ -187,6 +187,34 @@ fn small_runs_go_where_no_lean_run_does() {
     assert_eq!(taken.len(), 15);
     hall.submit("s", 2, 1, 2);
     assert!(hall.crew("s").unwrap().iter().all(|worker| !taken.contains(worker)));
+}
+
+#[test]
+fn a_small_run_shuns_slow_workers() {
+    let mut hall = Hall::new(20);
+    let is_fast = |name: &str| name.ends_with(['0', '1', '2', '3']);
+    for member in &hall.members {
+        hall.usher.note_lap(member.name.clone(), Duration::from_micros(if is_fast(&member.name) { 100 } else { 200 }));
+    }
+    for id in ["a", "b", "c", "d"] {
+        hall.submit(id, 1, 1, 2);
+        assert!(hall.crew(id).unwrap().iter().all(|worker| is_fast(worker)));
+    }
+}
+
+#[test]
+fn a_run_that_ends_soon_keeps_its_slot() {
+    let mut hall = Hall::new(2);
+    ["a", "b", "c", "d"].into_iter().for_each(|id| hall.submit(id, 1, 40, 2));
+    for (application, _) in hall.runs.values_mut() {
+        if let Standing::Running { ends_soon, .. } = &mut application.standing {
+            *ends_soon = true;
+        }
+    }
+    hall.wait(200);
+    assert_eq!(hall.running(), "a b c");
+    hall.wait(100);
+    assert_eq!(hall.running(), "a b c d", "but not for ever, whatever it says");
 }
 
 #[test]

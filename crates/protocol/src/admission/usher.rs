@@ -6,7 +6,7 @@ use std::{
 };
 
 use super::{
-    Application, Demand, Place, Policy, RENEWAL_GAP, Standing, Team, Verdict,
+    Application, CHOOSY_FROM_WORKERS, Demand, Place, Policy, RENEWAL_GAP, Standing, Team, Verdict,
     floor::{Choice, Floor, Lack, bytes_each, tables_on},
     laps::Laps,
     queue::{Obstacle, in_turn},
@@ -26,6 +26,8 @@ const LARGE_GAP: Duration = Duration::from_millis(200);
 const MAX_PREPARED: usize = 4096;
 /// The fleet is crowded if the large runs, seated or not, would like each worker more than so many times over.
 const CROWDED: usize = 2;
+/// Also if small runs are on this part of it, as a run on all workers would be forever waiting for one of those.
+const ASTIR_DIVISOR: usize = 4;
 
 /// See [the module](super).
 #[derive(Debug)]
@@ -178,13 +180,15 @@ impl Usher {
         }
     }
 
-    /// The runs that wait.
-    pub fn queue(&self) -> impl Iterator<Item = Place> {
-        self.runs.iter().filter_map(|(key, run)| match &run.state {
-            State::Waiting { place: Some((place, obstacle)), .. } => {
-                Some(Place { id: key.id.clone(), place: *place, reason: obstacle.describe(*place) })
+    /// The runs that wait, or the one with this id.
+    pub fn queue(&self, id: Option<&str>) -> impl Iterator<Item = Place> {
+        self.runs.iter().filter(move |(key, _)| id.is_none_or(|id| key.id == id)).filter_map(|(key, run)| {
+            match &run.state {
+                State::Waiting { place: Some((place, obstacle)), .. } => {
+                    Some(Place { id: key.id.clone(), place: *place, reason: obstacle.describe(*place) })
+                }
+                _ => None,
             }
-            _ => None,
         })
     }
 
@@ -207,12 +211,18 @@ impl Usher {
         let available = floor.available();
         let wanted: usize =
             self.runs.values().filter(|run| is_of_size(run)).map(|run| run.demand.workers.min(available)).sum();
-        let is_crowded = !is_small && wanted > CROWDED * available;
+        let small = self.runs.values().filter(|run| !is_of_size(run)).filter_map(Run::seat);
+        let with_small_runs: usize = small.map(|seat| seat.team.workers.len()).sum();
+        let is_astir = available >= CHOOSY_FROM_WORKERS && with_small_runs >= available / ASTIR_DIVISOR;
+        let is_crowded = !is_small && (wanted > CROWDED * available || is_astir);
         for run in self.runs.values_mut().filter(|run| is_of_size(run)) {
             if let State::Seated(seat) = &mut run.state {
                 // It comes back at its full width.
-                seat.must_yield =
-                    seat.team.is_lean && !seat.ends_soon && wanted <= available && seat.has_had_its_turn(now, turn);
+                seat.must_yield = seat.team.is_lean
+                    && !seat.ends_soon
+                    && wanted <= available
+                    && !is_astir
+                    && seat.has_had_its_turn(now, turn);
                 if seat.prepared_at.is_some() || now < seat.since + TURNS_TO_OVERSTAY * turn {
                     let turns = if seat.ends_soon { TURNS_TO_OVERSTAY } else { 1 };
                     floor.seat(&run.demand, &seat.team.workers, &seat.lead, now < seat.since + turns * turn);

@@ -52,7 +52,7 @@ impl Desk {
     }
 
     pub fn queue(&self, id: Option<&str>) -> Vec<Place> {
-        self.usher.peek(|usher| usher.queue().filter(|place| id.is_none_or(|id| place.id == id)).collect())
+        self.usher.peek(|usher| usher.queue(id).collect())
     }
 
     fn admit(&self, node: &Node) {

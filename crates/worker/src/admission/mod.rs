@@ -38,7 +38,7 @@ const PLACE_PATIENCE: Duration = Duration::from_millis(500);
 /// A place in the queue for the compute threads, for a job of this analyst's run that only this worker does.
 pub(crate) fn turn(analyst: &str, id: &str) -> Turn {
     let number = |name: &str| Digest::of(name.as_bytes()).0 as u64;
-    Turn { analyst: number(analyst), run: number(id), workers: 1, rank: 0 }
+    Turn { analyst: number(analyst), run: number(id), workers: 1, is_brief: true, rank: 0 }
 }
 
 /// The places of the runs that wait, or of the one with this id; none if the usher does not answer.

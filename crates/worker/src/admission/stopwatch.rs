@@ -34,6 +34,7 @@ pub(crate) async fn report_laps(node: Arc<Node>) {
         let mean = laps.iter().sum::<Duration>() / laps.len() as u32;
         let lap = (mean + lately.unwrap_or(mean)) / 2;
         lately = Some(lap);
+        tracing::debug!(?lap, "a lap has lately taken so long");
         ask_usher(&node, &Request::Lap(node.config.name.clone(), lap)).await;
     }
 }

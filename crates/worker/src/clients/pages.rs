@@ -56,6 +56,12 @@ impl Worker {
         let node = &self.0;
         let deadline = Instant::now() + Duration::from_millis(read.wait_ms).min(MAX_WAIT);
         let mut search_began = None;
+        // A follower has just had all that there is, and the catalog need not be asked to say so again.
+        let is_awaited =
+            |seen: &RunRecord| seen.lead.is_some() && !seen.phase.has_ended() && read.from > Some(seen.saved_version());
+        if let Some(seen) = node.witness.recall(id).await.filter(is_awaited).filter(|_| read.wait_ms > 0) {
+            let _ = timeout_at(deadline, self.await_change(&seen)).await;
+        }
         loop {
             let entry = node.registry.get(id).await.map_err(unavailable)?;
             let record = existing(&entry, id)?;

@@ -142,7 +142,12 @@ pub(crate) struct Start {
 impl Start {
     /// A place in the queue for the compute threads. Of this run's jobs, the one with the least `rank` goes first.
     pub fn turn(&self, rank: u64) -> Turn {
-        Turn { workers: self.crew.len() as u32, rank, ..admission::turn(&self.demand.analyst, &self.run.id) }
+        Turn {
+            workers: self.crew.len() as u32,
+            is_brief: self.demand.bytes <= self.tuning.admission.small_bytes,
+            rank,
+            ..admission::turn(&self.demand.analyst, &self.run.id)
+        }
     }
 }
 

@@ -35,13 +35,17 @@ mod topology;
 mod until;
 mod version;
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use baton_net::Link;
 use baton_operators::Program;
 use baton_plan::{Plan, StageId};
 use baton_protocol::{BEFORE_LOOP, Digest, Rank, Version, codec};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::until::evaluate_until;
@@ -62,6 +66,9 @@ use crate::{
 
 /// A run's rules remember their rows in at most this part of a worker's memory.
 const RULE_MEMORY_PART: u64 = 32;
+
+/// A small run's jobs count as brief for so long.
+const BRIEF_TIME: Duration = Duration::from_secs(10);
 
 pub(crate) struct Share {
     pub node: Arc<Node>,
@@ -89,6 +96,7 @@ pub(crate) struct Share {
     /// By rank. A link is dialled when it is first used, and is never replaced: a new one could have missed a frame.
     links: Vec<OnceLock<Link>>,
     timesheet: Timesheet,
+    joined_at: Instant,
     census: Census,
     silent_checks: Mutex<u32>,
     allowance: Allowance,
@@ -128,6 +136,7 @@ impl Share {
             rules: Arc::new(baton_columns::RuleCache::new(&plan.graph).with_room(rule_room)),
             timesheet: Timesheet::new(node.host.runtime.threads()),
             census: Census::default(),
+            joined_at: Instant::now(),
             silent_checks: Mutex::new(0),
             allowance: Allowance::default(),
             ahead: ReadAhead::default(),
@@ -251,7 +260,9 @@ impl Share {
         let rank = version * (stages as u64 + 1) + stage.map_or(0, |stage| stages - stage) as u64;
         let (meter, runtime) = (self.meter.clone(), self.node.host.runtime.clone());
         let job = move || (meter.time(version, stage, work), runtime.job_time());
-        let (result, on_a_thread) = self.node.host.compute(self.start.turn(rank), job).await;
+        let mut turn = self.start.turn(rank);
+        turn.is_brief &= self.joined_at.elapsed() < BRIEF_TIME;
+        let (result, on_a_thread) = self.node.host.compute(turn, job).await;
         self.timesheet.add_job(on_a_thread);
         result
     }
