@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Demand, Lineup, Policy, Team};
+use super::{CHOOSY_FROM_WORKERS, Demand, Lineup, Policy, Team};
 use crate::{Digest, copies::Member};
 
 /// Beside the tables that it shares, a run is taken to need this part of their size for itself; and so much at least,
@@ -141,7 +141,7 @@ impl<'a> Floor<'a> {
         if teams.is_empty() {
             teams = lineup.teams(demand.workers, is_available);
         }
-        if self.is_small {
+        if self.is_small && self.members.len() >= CHOOSY_FROM_WORKERS {
             teams.extend(lineup.cheapest(demand.workers, is_available, |worker| self.cost(worker, 0)));
         }
         let cold_weight = if self.is_small { SMALL_COLD_WEIGHT } else { RUN_WEIGHT };

@@ -53,7 +53,7 @@ impl<'a> Lineup<'a> {
         let mut order = self.order();
         order.sort_by_cached_key(|&worker| (!is_available(worker), cost(worker)));
         order.truncate(width);
-        self.cut(&order, width, is_available).pop()
+        self.cut(&order, width, is_available).into_iter().next()
     }
 
     /// Teams of at least so many and at most `most`, which share out the workers that are not express; or none.
