@@ -44,7 +44,7 @@ pub(crate) struct Pool {
 
 struct Shared {
     state: Mutex<State>,
-    /// Whether the queue has a job. A running job asks often, and must not wait for the lock to hear that it has none.
+    /// Whether a job is queued, or runs beside the others. Each asks often, and must not wait for the lock to hear a no.
     has_waiting: AtomicBool,
     threads: usize,
     started: Instant,

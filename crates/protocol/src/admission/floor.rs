@@ -9,7 +9,7 @@ use crate::{Digest, copies::Member};
 /// so that the number of runs on a worker has a bound.
 const WORKING_DIVISOR: u64 = 8;
 const LEAST_WORKING_BYTES: u64 = 1 << 20;
-// How busy a worker counts as, for the run that is being placed and for each other of its size.
+/// How busy a worker counts as, for the run that is being placed and for each other of its size.
 const RUN_WEIGHT: usize = 8;
 /// A small run's lead does most of its work.
 const FOLLOWER_WEIGHT: usize = 4;

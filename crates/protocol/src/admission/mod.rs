@@ -9,6 +9,7 @@
 mod floor;
 mod laps;
 mod queue;
+mod run;
 mod teams;
 #[cfg(test)]
 mod tests;

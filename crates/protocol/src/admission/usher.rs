@@ -6,10 +6,11 @@ use std::{
 };
 
 use super::{
-    Application, CHOOSY_FROM_WORKERS, Demand, Place, Policy, RENEWAL_GAP, Standing, Team, Verdict,
+    Application, CHOOSY_FROM_WORKERS, Place, Policy, RENEWAL_GAP, Standing, Verdict,
     floor::{Choice, Floor, Lack, bytes_each, tables_on},
     laps::Laps,
     queue::{Obstacle, in_turn},
+    run::{Run, Seat, State},
 };
 use crate::{Digest, Epoch, checkpoint::RunKey, copies::Member};
 
@@ -17,8 +18,6 @@ use crate::{Digest, Epoch, checkpoint::RunKey, copies::Member};
 const LEASE: Duration = RENEWAL_GAP.saturating_mul(3);
 /// A new usher has heard from every lead by then. Small runs do not wait for that, as a few too many do no harm.
 const HUSH: Duration = RENEWAL_GAP.saturating_add(Duration::from_millis(200));
-/// A run need not yield until it has run this many times as long as it prepared, as it may have to prepare again.
-const WORTH_PREPARING: u32 = 4;
 /// A run yields only once it has saved something. One that has not, after so many turns, is no longer waited for.
 const TURNS_TO_OVERSTAY: u32 = 10;
 /// The large runs' queue may be long, so it is gone through no more often than this, unless one of them has news.
@@ -43,35 +42,6 @@ pub struct Usher {
     hushed_until: Duration,
     large_due_at: Duration,
     laps: Laps,
-}
-
-#[derive(Debug)]
-struct Run {
-    epoch: Epoch,
-    from: String,
-    demand: Demand,
-    heard_at: Duration,
-    is_reported_silent: bool,
-    state: State,
-}
-
-#[derive(Debug)]
-enum State {
-    Waiting { arrived: Duration, place: Option<(usize, Obstacle)> },
-    Seated(Seat),
-}
-
-#[derive(Debug)]
-struct Seat {
-    team: Team,
-    lead: String,
-    tables: Digest,
-    since: Duration,
-    prepared_at: Option<Duration>,
-    /// Whether it had to make its tables.
-    is_cold: bool,
-    ends_soon: bool,
-    must_yield: bool,
 }
 
 impl Usher {
@@ -204,7 +174,7 @@ impl Usher {
     }
 
     /// Goes through one queue. The first run that has no room is counted as if it were seated, so that those behind it
-    /// take only what it will not need.
+    /// take only what it will not need. So is any lean run that has waited for a turn, as it holds only one team of many.
     fn admit_size(&mut self, now: Duration, is_small: bool, mut floor: Floor) {
         let Policy { small_bytes, turn, .. } = self.policy;
         let is_of_size = |run: &Run| (run.demand.bytes <= small_bytes) == is_small;
@@ -215,14 +185,11 @@ impl Usher {
         let with_small_runs: usize = small.map(|seat| seat.team.workers.len()).sum();
         let is_astir = available >= CHOOSY_FROM_WORKERS && with_small_runs >= available / ASTIR_DIVISOR;
         let is_crowded = !is_small && (wanted > CROWDED * available || is_astir);
+        let has_room = wanted <= available && !is_astir;
         for run in self.runs.values_mut().filter(|run| is_of_size(run)) {
             if let State::Seated(seat) = &mut run.state {
                 // It comes back at its full width.
-                seat.must_yield = seat.team.is_lean
-                    && !seat.ends_soon
-                    && wanted <= available
-                    && !is_astir
-                    && seat.has_had_its_turn(now, turn);
+                seat.must_yield = has_room && seat.team.is_lean && !seat.ends_soon && seat.has_had_its_turn(now, turn);
                 if seat.prepared_at.is_some() || now < seat.since + TURNS_TO_OVERSTAY * turn {
                     let turns = if seat.ends_soon { TURNS_TO_OVERSTAY } else { 1 };
                     floor.seat(&run.demand, &seat.team.workers, &seat.lead, now < seat.since + turns * turn);
@@ -250,10 +217,8 @@ impl Usher {
             };
             // One that only waits for the tables keeps its room, or all that want them would choose this one team.
             let may_reserve = lack == Some(Lack::Memory) || !floor.has_a_slot(&demand.analyst);
-            if lack.is_none()
-                || (may_reserve
-                    && (!std::mem::replace(&mut has_reserved, true) || (team.is_lean && now >= arrived + turn)))
-            {
+            let is_overdue = team.is_lean && now >= arrived + turn;
+            if lack.is_none() || (may_reserve && (!std::mem::replace(&mut has_reserved, true) || is_overdue)) {
                 floor.seat(&demand, crew, &lead, true);
                 if lack == Some(Lack::Memory) && now >= arrived + turn {
                     self.ask_to_yield(now, crew, is_of_size);
@@ -304,34 +269,5 @@ impl Usher {
             self.prepared.remove(&oldest.expect("it is full"));
         }
         self.prepared.insert(tables, now).is_none()
-    }
-}
-
-impl Run {
-    fn seat(&self) -> Option<&Seat> {
-        if let State::Seated(seat) = &self.state { Some(seat) } else { None }
-    }
-
-    fn arrived(&self) -> Option<Duration> {
-        if let State::Waiting { arrived, .. } = self.state { Some(arrived) } else { None }
-    }
-}
-
-impl Seat {
-    fn new(now: Duration, demand: &Demand, team: Team, lead: String) -> Self {
-        Self {
-            tables: tables_on(demand, &team.workers),
-            team,
-            lead,
-            since: now,
-            prepared_at: None,
-            is_cold: true,
-            ends_soon: false,
-            must_yield: false,
-        }
-    }
-
-    fn has_had_its_turn(&self, now: Duration, turn: Duration) -> bool {
-        self.prepared_at.is_some_and(|at| now >= at + turn.max(WORTH_PREPARING * (at - self.since)))
     }
 }

@@ -62,11 +62,12 @@ impl Desk {
         self.usher.update(|usher| usher.admit(self.now(), &members, &absent));
     }
 
-    /// A lead that does without a worker of its team has probably found it dead. A call makes it a suspect here too.
+    /// A lead that does without a worker of its team has probably found it dead. It is passed over until it answers.
     fn inquire_after_absentees(&self, node: &Arc<Node>, application: &Application) {
         let Standing::Running { team, .. } = &application.standing else { return };
         let absentees = self.usher.peek(|usher| usher.dropped_from(&application.run, &team.workers));
         for member in node.fleet.known().iter().filter(|member| absentees.contains(&member.name)) {
+            node.fleet.suspect(&member.name);
             let (this, member) = (node.clone(), member.clone());
             node.host.spawn(async move { _ = this.fleet.is_available(&member).await });
         }

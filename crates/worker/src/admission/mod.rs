@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, time::Duration};
 use baton_host::Turn;
 use baton_protocol::{
     Digest,
-    admission::Place,
+    admission::{CHOOSY_FROM_WORKERS, Demand, Place},
     copies::Member,
     record::RunRecord,
     view::{Phase, RunStatus},
@@ -34,6 +34,15 @@ use crate::{
 
 /// A status does not wait longer for its place in the queue.
 const PLACE_PATIENCE: Duration = Duration::from_millis(500);
+/// A small run may be over before a dead worker is known for dead, so it waits no longer than this for one.
+const SMALL_RUN_PATIENCE: Duration = Duration::from_millis(400);
+
+/// How long a run waits for a worker of its team before it takes another, if there are plenty.
+pub(crate) fn patience(node: &Node, demand: &Demand) -> Duration {
+    let has_plenty = node.fleet.known().len() >= CHOOSY_FROM_WORKERS.max(demand.workers.saturating_mul(4));
+    let is_small = demand.bytes <= node.config.tuning.admission.small_bytes;
+    if has_plenty && is_small { SMALL_RUN_PATIENCE } else { Duration::MAX }
+}
 
 /// A place in the queue for the compute threads, for a job of this analyst's run that only this worker does.
 pub(crate) fn turn(analyst: &str, id: &str) -> Turn {

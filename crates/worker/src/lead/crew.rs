@@ -9,9 +9,10 @@ use baton_protocol::{
     rifts::outcasts,
 };
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::{
+    admission,
     cluster::{machines, rifts},
     message::Setback,
     node::Node,
@@ -105,11 +106,15 @@ pub(super) async fn gather(
     let mut has_rift = !node.rifts.names().is_empty();
     let (root, mut unable) = (&submission.definition.data, Vec::new());
     untried.retain(|member| strikes.against(&member.name) < STRIKES_TO_SHUN);
+    let mut patience = admission::patience(node, &submission.demand);
     while crew.len() < wanted && !untried.is_empty() {
         let asked: Vec<_> = untried.drain(..untried.len().min(wanted - crew.len())).collect();
-        let answers = join_all(asked.iter().map(|member| fleet.enlist(member)).collect::<Vec<_>>()).await;
+        let answers = asked.iter().map(|member| timeout(patience, fleet.enlist(member)));
+        let answers = join_all(answers.collect::<Vec<_>>()).await;
+        // If the next are as slow, the fault may well be this worker's.
+        patience = Duration::MAX;
         for (member, answer) in asked.into_iter().zip(answers) {
-            let Some((rifts, outages)) = answer else { continue };
+            let Ok(Some((rifts, outages))) = answer else { continue };
             reports.insert(member.name.clone(), rifts);
             if outages.contains(root) { &mut unable } else { &mut crew }.push(member.clone());
         }

@@ -10,11 +10,11 @@ use baton_protocol::{
     record::RunRecord,
 };
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::accept;
 use crate::{
-    admission::queue_up,
+    admission::{patience, queue_up},
     message::{Reply, Request},
     node::Node,
 };
@@ -42,7 +42,9 @@ pub(super) async fn await_turn(
     let Some(lead) = members.iter().find(|member| member.name == lead && member.name != node.config.name) else {
         return Ok(Some(offer.team));
     };
-    if !matches!(node.fleet.call(lead, &Request::Lead(id.clone(), Some(offer.clone()))).await, Ok(Reply::Yes)) {
+    let request = Request::Lead(id.clone(), Some(offer.clone()));
+    let reply = timeout(patience(node, demand), node.fleet.call(lead, &request)).await;
+    if !matches!(reply.inspect_err(|_| node.fleet.suspect(&lead.name)), Ok(Ok(Reply::Yes))) {
         return Ok(Some(offer.team));
     }
     let this = node.clone();
