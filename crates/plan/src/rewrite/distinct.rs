@@ -5,7 +5,7 @@
 
 use super::rebuild;
 use crate::{
-    AggregateCall, Aggregation, Expr, Graph, Join, JoinKind, Node, NodeId, Relation,
+    AggregateCall, AggregateFunction, Aggregation, Expr, ExprKind, Graph, Join, JoinKind, Node, NodeId, Relation,
     graph_tools::{fields_of, schema_of},
 };
 
@@ -59,16 +59,26 @@ fn aggregate(
     let mut calls: Vec<_> =
         chosen.iter().map(|call| AggregateCall { distinct: false, ..aggregation.calls[*call].clone() }).collect();
     if let Some(value) = distinct {
-        let schema = schema_of(key_fields.iter().cloned().chain([("value".into(), value.data_type.clone())]));
-        keys.push(value);
+        let fields = counted_fields(&value, &calls);
+        let values = fields.unwrap_or(std::slice::from_ref(&value));
+        let value_fields = values.iter().map(|value| ("value".into(), value.data_type.clone()));
+        let schema = schema_of(key_fields.iter().cloned().chain(value_fields));
+        keys.extend_from_slice(values);
         let relation = Relation::Aggregate(input, Aggregation { keys, calls: vec![] });
         input = graph.add(Node { relation, schema, ..node.clone() });
         keys = graph.columns(input);
-        let value = keys.pop();
+        let value = keys.split_off(key_fields.len()).pop().filter(|_| fields.is_none());
         calls.iter_mut().for_each(|call| call.argument = value.clone());
     }
     let schema = schema_of(key_fields.iter().chain(chosen.iter().map(|call| &call_fields[*call])).cloned());
     graph.add(Node { relation: Relation::Aggregate(input, Aggregation { keys, calls }), schema, ..node.clone() })
+}
+
+/// The fields of `(a, b)`, if it is only counted. They are far quicker to compare than the whole, which is never NULL.
+fn counted_fields<'a>(value: &'a Expr, calls: &[AggregateCall]) -> Option<&'a [Expr]> {
+    let ExprKind::Function(function, fields) = &value.kind else { return None };
+    let is_counted = calls.iter().all(|call| call.function == AggregateFunction::Count);
+    (function.name() == "struct" && is_counted && !fields.is_empty()).then_some(fields)
 }
 
 fn join_on_keys(graph: &mut Graph, node: &Node, left: NodeId, right: NodeId, key_count: usize) -> NodeId {
