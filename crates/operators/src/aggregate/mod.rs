@@ -46,6 +46,8 @@ struct Aggregate {
     calls: Vec<Call>,
     /// Once there is one, it has all groups, and those two have none.
     pile: Option<Pile>,
+    /// Whether the latest rows met the table in no order.
+    is_scattered: bool,
     /// How many rows went into these groups.
     rows: usize,
     /// How many more rows a partial aggregate will pass on as they are.
@@ -58,7 +60,16 @@ impl Aggregate {
     fn new(spec: Arc<AggregateSpec>) -> Self {
         let groups = KeyTable::new(spec.aggregation.keys.iter().map(|key| &key.data_type), spec.kernels);
         let pile = spec.starts_with_a_pile().then(|| Pile::new(&spec, spec.latest_groups().max(BATCH_ROWS)));
-        Self { calls: spec.calls(groups.len()), spec, groups, pile, rows: 0, passing_rows: 0, long_bytes: 0 }
+        Self {
+            calls: spec.calls(groups.len()),
+            spec,
+            groups,
+            pile,
+            is_scattered: false,
+            rows: 0,
+            passing_rows: 0,
+            long_bytes: 0,
+        }
     }
 
     /// Each row as a partial group of its own, given its keys and then its arguments or states.
@@ -74,8 +85,8 @@ impl Aggregate {
         Ok(Batch::new(columns, values.rows()))
     }
 
-    /// Takes each row to its group in the table. Says whether that was like the row before.
-    fn update(&mut self, values: &Batch) -> Result<bool> {
+    /// Takes each row to its group in the table.
+    fn update(&mut self, values: &Batch) -> Result<()> {
         let (keys, rest) = values.columns().split_at(self.spec.aggregation.keys.len());
         let expected = self.spec.latest_groups();
         // Only a lane that is given a large batch is likely to be given more.
@@ -93,7 +104,8 @@ impl Aggregate {
                 call.update(&grouping, self.groups.len(), argument)?;
             }
         }
-        Ok(!matches!(grouping, Grouping::Ids(_)) || self.groups.is_in_order())
+        self.is_scattered = matches!(grouping, Grouping::Ids(_)) && !self.groups.is_in_order();
+        Ok(())
     }
 
     /// Empties the table.
@@ -109,7 +121,7 @@ impl Aggregate {
     fn flush(&mut self, next: &mut Downstream) -> Result<()> {
         let (spec, rows) = (self.spec.clone(), std::mem::take(&mut self.rows));
         let Some(pile) = self.pile.take() else {
-            spec.remember(self.groups.len(), rows, false);
+            spec.remember(self.groups.len(), rows, self.is_scattered);
             return give(&spec, self.take_groups()?, next);
         };
         let mut count = 0;
@@ -149,14 +161,14 @@ impl Operation for Aggregate {
             self.passing_rows = self.passing_rows.saturating_sub(rows);
             return next.emit(self.partials(values)?);
         }
-        let (groups, is_scattered) = match self.pile.take() {
+        let groups = match self.pile.take() {
             Some(mut pile) => {
                 pile.add(&self.partials(values)?)?;
-                (self.pile.insert(pile).settle(&self.spec)?, false)
+                self.pile.insert(pile).settle(&self.spec)?
             }
             None => {
-                let is_in_order = self.update(&values)?;
-                (Some(self.groups.len()), !is_in_order)
+                self.update(&values)?;
+                Some(self.groups.len())
             }
         };
         self.rows += rows;
@@ -164,7 +176,7 @@ impl Operation for Aggregate {
         if let Some(passing_rows) = self.spec.verdict(groups, self.rows) {
             self.flush(next)?;
             self.passing_rows = passing_rows;
-        } else if is_scattered && self.spec.suits_a_pile(groups) {
+        } else if self.pile.is_none() && self.is_scattered && self.spec.suits_a_pile(groups) {
             let mut pile = Pile::new(&self.spec, groups);
             pile.add(&self.take_groups()?.into_partials()?)?;
             self.pile = Some(pile);

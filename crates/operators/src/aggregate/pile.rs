@@ -18,18 +18,21 @@ const MOST_BUCKETS: usize = 1 << 12;
 /// Rows are split so many at a time, or so many for each bucket, as each piece has a fixed cost.
 const SPLIT_ROWS: usize = 2 * BATCH_ROWS;
 const PIECE_ROWS: usize = 256;
-/// With so many rows for each group, a pile is about as large as a table would be.
-const ROWS_PER_GROUP: usize = 8;
+/// A pile is full when it has this much for each group, which is about what a table would take; but not before it has
+/// grown so many times since its rows were last grouped.
+const GROUP_BYTES: usize = 128;
+const GROWTH: usize = 4;
 
 pub(super) struct Pile {
-    /// For each column of the key that is not an integer, the ids that stand for its values.
+    /// For each column of the key that is not an integer, the ids that stand for its values. Not for a key's only
+    /// column, whose ids would be the very table that is too large.
     ids: Vec<Option<ColumnIds>>,
     ids_bytes: usize,
-    /// The key, as integers, and then the state of each call.
+    /// The key, with those ids, and then the state of each call.
     batches: Vec<Batch>,
-    rows: usize,
+    /// With the words that the keys will become.
     bytes: usize,
-    most_rows: usize,
+    most_bytes: usize,
 }
 
 /// The groups of one bucket.
@@ -43,8 +46,9 @@ impl Pile {
     /// For about so many groups.
     pub fn new(spec: &AggregateSpec, groups: usize) -> Self {
         let types = spec.aggregation.keys.iter().map(|key| &key.data_type);
-        let ids = types.map(|of| (!is_stored_as_ints(of)).then(|| ColumnIds::new(of, spec.kernels))).collect();
-        Self { ids, ids_bytes: 0, batches: Vec::new(), rows: 0, bytes: 0, most_rows: ROWS_PER_GROUP * groups }
+        let has_ids = |of| spec.aggregation.keys.len() > 1 && !is_stored_as_ints(of);
+        let ids = types.map(|of| has_ids(of).then(|| ColumnIds::new(of, spec.kernels))).collect();
+        Self { ids, ids_bytes: 0, batches: Vec::new(), bytes: 0, most_bytes: GROUP_BYTES * groups }
     }
 
     /// Takes partial groups: their keys, and then their states.
@@ -63,26 +67,26 @@ impl Pile {
 
     fn keep(&mut self, batch: Batch) {
         let batch = batch.materialise();
-        (self.rows, self.bytes) = (self.rows + batch.rows(), self.bytes + batch.bytes());
+        self.bytes += batch.bytes() + size_of::<i64>() * batch.rows();
         self.batches.push(batch);
     }
 
-    /// With the words that its keys will become.
     pub fn held_bytes(&self) -> usize {
-        self.bytes + 8 * self.rows + self.ids_bytes
+        self.bytes + self.ids_bytes
     }
 
     /// If it is full, leaves one row for each group, and gives their number.
     pub fn settle(&mut self, spec: &AggregateSpec) -> Result<Option<usize>> {
-        if self.rows < self.most_rows {
+        if self.bytes < self.most_bytes {
             return Ok(None);
         }
-        (self.rows, self.bytes) = (0, 0);
+        self.bytes = 0;
         for groups in grouped(spec, std::mem::take(&mut self.batches)) {
             self.keep(groups?.into_partials()?);
         }
-        self.most_rows = self.most_rows.max(ROWS_PER_GROUP * self.rows);
-        Ok(Some(self.rows))
+        let groups = self.batches.iter().map(Batch::rows).sum();
+        self.most_bytes = (GROUP_BYTES * groups).max(GROWTH * self.bytes).max(self.most_bytes);
+        Ok(Some(groups))
     }
 
     /// All its groups, a bucket at a time.

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use arrow::datatypes::DataType;
-use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels, is_stored_as_ints};
+use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels};
 use baton_plan::{AggregateCall, AggregateFunction, Aggregation, Expr};
 
 use super::{
@@ -67,15 +67,15 @@ impl AggregateSpec {
 
     /// Whether so many groups, whose rows come in no order, had better be in a pile.
     pub(super) fn suits_a_pile(&self, groups: usize) -> bool {
-        let Aggregation { keys, calls } = &self.aggregation;
-        let least = if self.phase == Phase::Partial { TRIAL_GROUPS } else { MANY_GROUPS };
+        groups >= (if self.phase == Phase::Partial { TRIAL_GROUPS } else { MANY_GROUPS }) && self.can_pile()
+    }
+
+    fn can_pile(&self) -> bool {
         let is_small = |value: &Expr| value.data_type.is_primitive() || value.data_type == DataType::Boolean;
         let has_a_small_state = |call: &AggregateCall| {
             !call.distinct && (call.function == AggregateFunction::Count || call.argument.iter().all(is_small))
         };
-        // A pile numbers texts, and where one is the whole key that is all the work.
-        let saves_work = || keys.len() > 1 || keys.iter().all(|key| is_stored_as_ints(&key.data_type));
-        groups >= least && self.kernels == Kernels::Fast && saves_work() && calls.iter().all(has_a_small_state)
+        self.kernels == Kernels::Fast && self.aggregation.calls.iter().all(has_a_small_state)
     }
 
     pub(super) fn latest_groups(&self) -> usize {
@@ -88,9 +88,13 @@ impl AggregateSpec {
 
     /// Notes that a lane has made so many groups of so many rows.
     pub(super) fn remember(&self, groups: usize, rows: usize, were_scattered: bool) {
-        let was_worth_it = self.phase != Phase::Partial || pays(groups, rows);
+        let suits = match self.phase {
+            Phase::Partial => self.suits_a_pile(groups) && pays(groups, rows),
+            // A new key costs a table several times what a known one does.
+            _ => self.suits_a_pile(if 2 * groups > rows { 4 * groups } else { groups }),
+        };
         self.latest_groups.store(groups, Relaxed);
-        self.starts_with_a_pile.store(were_scattered && was_worth_it && self.suits_a_pile(groups), Relaxed);
+        self.starts_with_a_pile.store(were_scattered && suits, Relaxed);
     }
 
     /// See [`Trials::verdict`]. Only a partial half ever starts afresh.

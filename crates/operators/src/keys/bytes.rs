@@ -67,6 +67,11 @@ impl BytesIds {
         &bytes[..view as u32 as usize]
     }
 
+    /// The view of each id, if all strings are short.
+    pub fn short_views(&self) -> Option<Vec<u128>> {
+        self.long.is_empty().then(|| self.views.iter().copied().map(u128::from_le_bytes).collect())
+    }
+
     /// Makes room for this many strings in all.
     pub fn expect(&mut self, strings: usize) {
         let slots = (strings.max(16) * if strings <= CACHED_SLOTS { 4 } else { 2 }).next_power_of_two();

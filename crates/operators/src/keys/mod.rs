@@ -90,10 +90,10 @@ impl KeyTable {
 
     /// Whether the keys have come in the order of their first column, so that only the latest are ever looked at.
     pub fn is_in_order(&self) -> bool {
-        match self.others.last() {
-            Some((_, pairs)) => pairs.is_in_order(),
-            None => self.first.as_ref().is_none_or(ColumnIds::is_in_order),
-        }
+        let Some(first) = &self.first else { return true };
+        // The ids of values that are nearly all new ascend too, in whatever order those come.
+        let has_runs = |(_, pairs): &(Seconds, PairIds)| pairs.is_in_order() && 2 * first.len() <= pairs.len();
+        first.is_in_order() || self.others.last().is_some_and(has_runs)
     }
 
     /// How many columns a key has.

@@ -51,9 +51,10 @@ impl KeySet {
         self.len
     }
 
-    /// Whether its keys have come in no order, and are too sparse for bits.
+    /// Whether its keys have come in no order, and bits would not spare it a table with about as many entries.
     pub fn is_scattered(&self) -> bool {
-        matches!(&self.pairs, Pairs::Ids(pairs) if !pairs.is_in_order()) && !self.is_dense()
+        let is_sparse = matches!(&self.pairs, Pairs::Ids(pairs) if !pairs.is_in_order()) && !self.is_dense();
+        is_sparse || (2 * self.firsts.len() > self.len && !self.firsts.is_in_order())
     }
 
     /// Whether bits would do for its keys, though they may not have seemed to at first.

@@ -91,6 +91,10 @@ impl TextIds {
     }
 
     pub fn values(&self) -> StringViewArray {
+        if let Some(views) = self.texts.short_views() {
+            // SAFETY: only texts are inserted, and each of these is all in its view.
+            return unsafe { StringViewArray::new_unchecked(views.into(), [].into(), None) };
+        }
         let text = |id| std::str::from_utf8(self.texts.value(id as Id)).expect("only texts are inserted");
         StringViewArray::from_iter_values((0..self.texts.len()).map(text))
     }

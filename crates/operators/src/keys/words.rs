@@ -1,7 +1,7 @@
 //! A key of integers as one word, for rows that are all at hand, so that the bounds of each column are known.
 
 use arrow::{buffer::NullBuffer, datatypes::DataType};
-use baton_columns::{Batch, Column, Int, Ints, simd, with_ints};
+use baton_columns::{Batch, Column, Int, Ints, is_stored_as_ints, simd, with_ints};
 
 use super::Id;
 
@@ -21,23 +21,17 @@ struct Field {
 }
 
 impl Words {
-    /// For the first `width` columns of these batches, which are integers; if they fit.
+    /// For the first `width` columns of these batches, if they are integers and fit.
     pub fn of(batches: &[Batch], width: usize) -> Option<Self> {
         let (mut fields, mut shift) = (Vec::new(), 0);
         for at in 0..width {
             let columns = || batches.iter().map(|batch| batch.column(at));
+            let data_type = columns().next().map(Column::data_type).filter(|of| is_stored_as_ints(of))?.clone();
             let least = columns().map(|column| ints(column).min()).min()?;
             let greatest = columns().map(|column| ints(column).max()).max()?;
             let has_nulls = columns().any(|column| column.nulls().is_some());
             let bits = u64::BITS - greatest.abs_diff(least).checked_add(has_nulls.into())?.leading_zeros();
-            fields.push(Field {
-                data_type: columns().next()?.data_type().clone(),
-                least,
-                greatest,
-                has_nulls,
-                shift,
-                bits,
-            });
+            fields.push(Field { data_type, least, greatest, has_nulls, shift, bits });
             shift += bits;
         }
         (shift < u64::BITS).then_some(Self { fields })

@@ -2,7 +2,7 @@ use arrow::datatypes::DataType;
 use baton_columns::{Batch, Column, Ints, Kernels, Selection, hash_rows};
 use baton_operators::Output;
 use baton_plan::{AggregateCall, AggregateFunction, Aggregation, EvalError, Expr, Operator};
-use rand::{Rng, rngs::StdRng};
+use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::{
     harness::{Chain, KERNELS},
@@ -100,7 +100,7 @@ fn a_partial_aggregate_that_gives_up_changes_no_result() {
 /// Three versions, as the later ones start with what the earlier ones have learnt.
 #[test]
 fn many_groups_in_no_order() {
-    for_seeds(16, |random| {
+    for_seeds(24, |random| {
         let types = any_types(random, 4..5);
         let values = Table::random(random, types, 300);
         let Some(batch) = values.batches(random).into_iter().next() else { return };
@@ -112,10 +112,14 @@ fn many_groups_in_no_order() {
         let key = Ints::new(numbers.iter().map(|number| number * gap - 77).collect::<Vec<_>>());
         let any_rows = Selection::new((0..rows).map(|_| random.random_range(0..batch.rows() as u32)).collect());
         let (keys, arguments) = (batch.project(&[0, 1]).take(&some_rows), batch.project(&[2, 3]).take(&any_rows));
-        let columns = [keys.columns(), arguments.columns(), &[Column::from_ints(DataType::Int64, key, nulls)]].concat();
+        let key = Column::from_ints(DataType::Int64, key, nulls).to_arrow().unwrap();
+        let key_types = [DataType::Int64, DataType::Int64, DataType::Utf8, DataType::Float64];
+        let key_type = key_types.choose(random).unwrap();
+        let key = Column::from_arrow(&arrow::compute::cast(&key, key_type).unwrap());
+        let columns = [keys.columns(), arguments.columns(), &[key]].concat();
         let input = Batch::new(columns, rows);
 
-        let keys = [values.columns(0..random.random_range(0..3)), vec![Expr::column(4, DataType::Int64)]].concat();
+        let keys = [values.columns(0..random.random_range(0..3)), vec![Expr::column(4, key_type.clone())]].concat();
         let arguments = values.columns(random.random_range(2..5)..4).into_iter();
         let calls = arguments.map(|value| model::any_call(random, value, false)).collect();
         let aggregation = Aggregation { keys, calls };
