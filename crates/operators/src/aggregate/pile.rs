@@ -84,7 +84,7 @@ impl Pile {
         for groups in grouped(spec, std::mem::take(&mut self.batches)) {
             self.keep(groups?.into_partials()?);
         }
-        let groups = self.batches.iter().map(Batch::rows).sum();
+        let groups: usize = self.batches.iter().map(Batch::rows).sum();
         self.most_bytes = (GROUP_BYTES * groups).max(GROWTH * self.bytes).max(self.most_bytes);
         Ok(Some(groups))
     }

@@ -243,8 +243,13 @@ impl IntIds {
         let (low, high) = known.clone().fold(bounds, |(low, high), (value, _)| (low.min(value), high.max(value)));
         let span = high.abs_diff(low);
         if is_dense(span, self.expected.max(self.values.len() + rows)) {
-            // Values that keep rising, or falling, must not cost a new array in each batch.
-            let margin = if self.values.is_empty() || rows == 0 { 0 } else { span as i64 / 2 };
+            // Values that keep rising, or falling, must not cost a new array in each batch. Nor must the few that lie
+            // just beyond a first batch in no order.
+            let margin = match () {
+                () if rows == 0 => 0,
+                () if self.values.is_empty() => span as i64 / 64,
+                () => span as i64 / 2,
+            };
             if !self.direct.is_empty() && low >= self.base {
                 return self.direct.resize(high.saturating_add(margin).abs_diff(self.base) as usize + 1, MISSING);
             }
