@@ -2,9 +2,9 @@
 
 use std::{ops::Range, sync::Arc};
 
-use baton_columns::{Batch, Column, Int, Ints, Kernels, Selection, simd, with_ints};
+use baton_columns::{Batch, Column, Int, Ints, Kernels, Selection, is_stored_as_ints, simd, with_ints};
 
-use super::{consecutive::Consecutive, ranks::Ranks};
+use super::{consecutive::Consecutive, ranks::Ranks, screen::Screen};
 use crate::{
     Result,
     keys::{Codes, Id, KeyTable, MISSING},
@@ -21,6 +21,7 @@ pub(crate) struct Index {
     pub keys: Arc<Keys>,
     /// For a consecutive key, the rows at [`Consecutive::places`].
     by_place: Option<Batch>,
+    screen: Screen,
 }
 
 /// The part of an index that depends on the key columns alone.
@@ -71,11 +72,18 @@ impl Index {
     /// An index of rows that have the same keys, in the same order, as those of the index that `keys` is from.
     pub fn with_keys(rows: &Batch, keys: Arc<Keys>) -> Self {
         let by_place = if let Keys::Consecutive(consecutive) = &*keys { Some(consecutive.pad(rows)) } else { None };
-        Self { rows: rows.clone(), keys, by_place }
+        Self { rows: rows.clone(), keys, by_place, screen: Screen::default() }
     }
 
-    /// Looks up the key of each of `rows` rows.
-    pub(super) fn find(&self, key: &[Column], rows: usize, nulls_match: bool, kernels: Kernels) -> Result<Found> {
+    /// Looks up the key of each of `rows` rows. `own_key` computes that of the index's rows.
+    pub(super) fn find(
+        &self,
+        key: &[Column],
+        rows: usize,
+        nulls_match: bool,
+        kernels: Kernels,
+        own_key: impl FnOnce(&Batch) -> Result<Vec<Column>>,
+    ) -> Result<Found> {
         if self.rows.rows() == 0 {
             return Ok(Found::Ids(vec![MISSING; rows]));
         }
@@ -92,6 +100,12 @@ impl Index {
             && let Some(codes) = Codes::of(key, rows)
         {
             return self.find_coded(&codes, nulls_match);
+        }
+        // Hashing a text costs as much as looking it up.
+        let are_ints = !key.is_empty() && key.iter().all(|column| is_stored_as_ints(column.data_type()));
+        if kernels == Kernels::Fast && are_ints && self.keys.has_table() {
+            let key = Batch::new(key.to_vec(), rows);
+            return self.screen.find(&self.keys, &key, nulls_match, || own_key(&self.rows)).map(Found::Ids);
         }
         Ok(Found::Ids(self.keys.find(key, rows, nulls_match)?))
     }
@@ -142,6 +156,10 @@ impl Ids {
 impl Keys {
     pub fn is_unique(&self) -> bool {
         !matches!(self, Self::Repeated(..))
+    }
+
+    fn has_table(&self) -> bool {
+        matches!(self, Self::Extended(..) | Self::Unique(Ids::Table(_)) | Self::Repeated(Ids::Table(_), _))
     }
 
     /// How many different keys there are.

@@ -8,6 +8,7 @@ mod consecutive;
 mod index;
 mod pairs;
 mod ranks;
+mod screen;
 
 use std::sync::Arc;
 
@@ -253,7 +254,9 @@ impl Operation for Join {
         // A right or full join must know which of the right's rows were found, which only ids tell.
         let found = match self.spec.keeps_right() && index.rows.rows() > 0 {
             true => Found::Ids(index.keys.find(&key, left.rows(), nulls_match)?),
-            false => index.find(&key, left.rows(), nulls_match, kernels)?,
+            false => index.find(&key, left.rows(), nulls_match, kernels, |rows| {
+                self.spec.right_key.evaluate(rows, next.iteration)
+            })?,
         };
         let ids = match found {
             Found::One(positions, right) => return self.push_beside(left, &right.take(&positions), next),

@@ -114,6 +114,18 @@ fn many_of_the_keys_in_a_wide_range() {
 }
 
 #[test]
+fn few_of_the_keys_have_a_match() {
+    for_seeds(60, |random| {
+        let mut right = Table::of_ints((0..20).map(|at| [at / 2 * 1_000_003_000, at % 3, at % 5]));
+        let key = |random: &mut StdRng| random.random_range(0..100i64) * 1_000_003_000;
+        let mut left = Table::of_ints((0..1500).map(|at| [key(random), at % 4, at % 5]));
+        right.rows[3][0] = null(&DataType::Int64);
+        left.rows.iter_mut().step_by(50).for_each(|row| row[0] = null(&DataType::Int64));
+        check(random, &left, &right);
+    });
+}
+
+#[test]
 fn a_condition_sees_only_rows_with_equal_keys() {
     let (left, right) = (Table::of_ints([[1, 1], [2, 0]]), Table::of_ints([[1, 1], [3, 0]]));
     let product = binary(left.column(1), Binary::Multiply, Expr::column(3, DataType::Int64), DataType::Int64);
