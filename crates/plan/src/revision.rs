@@ -18,8 +18,11 @@ use crate::{
 
 /// The rest of the run must be priced at no more than this part of what it is now. Prices are rough.
 const MOST_PRICE_RATIO: f64 = 0.75;
-/// And at so many nanoseconds less. A new epoch takes some tens of milliseconds.
-const LEAST_GAIN: f64 = 150e6;
+/// The gain must also pay for a new epoch: so many nanoseconds, and so many more for each worker that the lead calls.
+const EPOCH: f64 = 50e6;
+const EPOCH_PER_WORKER: f64 = 1e6;
+/// And it must be this much in each iteration. Below that, messages decide the time, and their price is the roughest.
+const LEAST_ITERATION_GAIN: f64 = 750e3;
 /// Counts say little about iterations that are further off than this.
 const HORIZON_ITERATIONS: u64 = 200;
 /// A key with a smaller share of the rows than this is not mentioned.
@@ -92,9 +95,11 @@ pub fn review(plan: &Plan, shown: &[Count], iterations: u64, replanning: Replann
     let (Proposal { picks, price }, shaping) = proposals.into_iter().min_by(|a, b| a.0.price.total_cmp(&b.0.price))?;
     let (present_price, shaping) = (going_on.price(), shaping.clone());
 
+    let least_gain =
+        (EPOCH + EPOCH_PER_WORKER * plan.sizing.workers as f64).max(LEAST_ITERATION_GAIN * iterations as f64);
     let pays = match replanning {
         Replanning::Never => false,
-        Replanning::IfItPays => price <= present_price * MOST_PRICE_RATIO && present_price - price >= LEAST_GAIN,
+        Replanning::IfItPays => price <= present_price * MOST_PRICE_RATIO && present_price - price >= least_gain,
         Replanning::Eagerly => price < present_price,
     };
     let percent = 100.0 * price / present_price;
