@@ -4,10 +4,14 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Placement, StageId, TableId};
+use crate::{NodeId, Placement, Plan, StageId, TableId};
 
 /// A value may be in a sample so often, and be no more common than any other.
 const CHANCE_REPEATS: f64 = 5.0;
+/// No way to move so few rows is much dearer than another.
+const FEW_ROWS: f64 = 20_000.0;
+/// A count must change by this factor to be news.
+const LEAST_CHANGE: f64 = 1.5;
 
 /// A place where the rows of one node can be counted, in each version.
 #[derive(Clone, Debug)]
@@ -91,5 +95,24 @@ impl Count {
     pub(crate) fn hottest(self) -> Option<f64> {
         let share = (self.most_rows * self.parts - self.rows) / (self.rows * (self.parts - 1.0));
         (self.rows > 0.0 && self.parts > 1.0).then(|| share.clamp(0.0, 1.0))
+    }
+}
+
+impl Plan {
+    /// Whether what the gauges show is worth a [`crate::review`], which takes some milliseconds. `reviewed` is what they
+    /// showed at the last one of this plan, which found nothing better for more iterations than are left now.
+    pub fn is_news(&self, shown: &[Count], reviewed: Option<&[Count]>) -> bool {
+        let has_moved = |now: f64, then: f64| now.max(then) > LEAST_CHANGE * now.min(then).max(FEW_ROWS);
+        match reviewed {
+            None => {
+                self.gauges.iter().zip(shown).any(|(gauge, now)| now.rows.max(gauge.expected_rows as f64) > FEW_ROWS)
+            }
+            // Where no rows were counted the guess still stood, so the first few are news too.
+            Some(reviewed) => shown.iter().zip(reviewed).any(|(now, then)| {
+                has_moved(now.rows, then.rows)
+                    || has_moved(now.most_rows, then.most_rows)
+                    || (then.rows == 0.0 && now.rows > 0.0)
+            }),
+        }
     }
 }

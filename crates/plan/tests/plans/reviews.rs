@@ -48,6 +48,17 @@ fn a_plan_stays_if_its_guesses_were_right_or_it_has_seen_no_rows() {
 }
 
 #[test]
+fn a_small_run_is_never_reviewed_and_a_steady_one_once() {
+    let small = plan(compile(&example("calibrate"), 5000), sizing(4));
+    assert!(!small.is_news(&shown(&small, 0.0, times(1.0)), None));
+
+    let plan = usual_plan(&example("calibrate"));
+    let [none, usual, nearly, twice] = [0.0, 1.0, 1.2, 2.0].map(|factor| shown(&plan, 0.0, times(factor)));
+    assert!(plan.is_news(&usual, None) && !plan.is_news(&nearly, Some(&usual)));
+    assert!(plan.is_news(&twice, Some(&usual)) && plan.is_news(&shown(&plan, 0.0, |_| 1.0), Some(&none)));
+}
+
+#[test]
 fn claims_are_prepared_anew_only_for_an_even_key_and_enough_iterations() {
     let plan = usual_plan(TRUSTED);
     let after = |share, iterations| revised(&plan, &shown(&plan, share, times(19.0)), iterations, Replanning::IfItPays);

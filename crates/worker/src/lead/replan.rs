@@ -31,20 +31,24 @@ pub(super) async fn improve(tenure: &Tenure, loop_end: &LoopEnd, share: &Arc<Sha
     if !is_allowed || !tenure.record().replans.has_room() {
         return pending().await;
     }
-    let mut reviewed = 0;
+    let (mut stretches, mut reviewed) = (0, None);
     loop {
         let next = |ledger: &Ledger<_, _>| ledger.complete_through() + 1;
-        loop_end.ledger.until(|ledger| stretch_of(next(ledger), start.first) > reviewed).await;
+        loop_end.ledger.until(|ledger| stretch_of(next(ledger), start.first) > stretches).await;
         let next = loop_end.ledger.peek(next);
-        reviewed = stretch_of(next, start.first);
+        stretches = stretch_of(next, start.first);
         let iterations = share.plan.graph.iterations.saturating_sub(next);
         if iterations == 0 {
             return pending().await;
         }
         let mut asked = roll_call::called_by_lead(&start.tuning, start.crew.len(), start.lead);
         asked.push(start.lead);
-        let Some(counts) = roll_call::census(node, start, asked, reviewed - 1, Vec::new()).await else { continue };
+        let Some(counts) = roll_call::census(node, start, asked, stretches - 1, Vec::new()).await else { continue };
         let (plan, replanning) = (share.plan.clone(), start.tuning.replanning);
+        if replanning != Replanning::Eagerly && !plan.is_news(&counts, reviewed.as_deref()) {
+            continue;
+        }
+        reviewed = Some(counts.clone());
         let review = move || baton_plan::review(&plan, &counts, iterations, replanning);
         let Some(better) = node.host.compute(start.turn(0), review).await else { continue };
 
