@@ -18,10 +18,11 @@ use tokio::time::Instant;
 
 use super::{Memory, Stash};
 
-/// The system is asked no more often. Four threads take about 10 MiB in that time.
+/// The system is asked no more often.
 const LOOK_GAP_MICROSECONDS: u64 = 1000;
 /// The line is this part of the budget below it, for what lanes take between two batches.
 const HEADROOM_DIVISOR: u64 = 7;
+const LEAST_HEADROOM_BYTES: u64 = 32 << 20;
 /// Room is made in steps of this part of the budget.
 const STEP_DIVISOR: u64 = 32;
 const LEAST_STEP_BYTES: u64 = 4 << 20;
@@ -46,7 +47,7 @@ impl Pressure {
     pub fn new(runtime: Arc<dyn Runtime>, budget_bytes: u64) -> Self {
         Self {
             runtime,
-            line_bytes: budget_bytes - budget_bytes / HEADROOM_DIVISOR,
+            line_bytes: budget_bytes.saturating_sub((budget_bytes / HEADROOM_DIVISOR).max(LEAST_HEADROOM_BYTES)),
             step_bytes: (budget_bytes / STEP_DIVISOR).max(LEAST_STEP_BYTES),
             started: Instant::now(),
             next_look: 0.into(),
