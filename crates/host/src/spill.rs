@@ -22,7 +22,7 @@ const OPEN_FILES: usize = 4;
 const BLOCK_BYTES: u64 = 4 << 10;
 /// This part of the disk is never spilled to, up to so many bytes.
 const RESERVE_DIVISOR: u128 = 8;
-const MOST_RESERVE_BYTES: u128 = 4 << 30;
+const MOST_RESERVE_BYTES: u128 = 1 << 30;
 
 pub(crate) struct SpillFiles {
     /// The name that a file has while it is being created.
