@@ -7,7 +7,7 @@
 use std::{
     alloc::{GlobalAlloc, Layout},
     cell::UnsafeCell,
-    ffi::{c_int, c_long},
+    ffi::c_long,
     ptr::{self, null_mut},
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
@@ -36,17 +36,13 @@ static MOST_SPARE_BYTES: AtomicUsize = AtomicUsize::new(SPARE_BYTES);
 pub struct Allocator;
 
 impl Allocator {
-    /// A frugal process has no huge pages, keeps few free blocks, and gives freed memory back to the system at once,
-    /// and not after a second. That costs page faults.
+    /// A frugal process has no huge pages, and keeps few free blocks. That costs page faults.
     pub fn set_frugal(is_frugal: bool) {
-        const PURGE_DELAY_OPTION: c_int = 15;
-        let (spare_bytes, delay_ms) = if is_frugal { (FRUGAL_SPARE_BYTES, 10) } else { (SPARE_BYTES, 1000) };
+        let spare_bytes = if is_frugal { FRUGAL_SPARE_BYTES } else { SPARE_BYTES };
         if MOST_SPARE_BYTES.load(Relaxed) == spare_bytes {
             return;
         }
         MOST_SPARE_BYTES.store(spare_bytes, Relaxed);
-        // SAFETY: mimalloc checks the option's number, and may have an option set at any time.
-        unsafe { mi_option_set(PURGE_DELAY_OPTION, delay_ms) };
         // SAFETY: the call takes no pointer, and a failure changes nothing.
         #[cfg(target_os = "linux")]
         unsafe {
@@ -63,7 +59,6 @@ impl Allocator {
 }
 
 unsafe extern "C" {
-    fn mi_option_set(option: c_int, value: c_long);
     fn mi_collect(force: bool);
 }
 
