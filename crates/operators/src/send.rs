@@ -79,7 +79,7 @@ impl SenderSpec {
             _ => None,
         };
         let wanted_bytes = MOST_WAITING_BYTES.max(shards * WAITING_BYTES_EACH);
-        let most_waiting_bytes = (plan.sizing.table_bytes as usize / 32).clamp(FULL_BYTES, wanted_bytes);
+        let most_waiting_bytes = (plan.sizing.table_bytes as usize / 32).clamp(FULL_BYTES / 2, wanted_bytes);
         let is_waiting_room = plan.edges[edge].route == Route::Local
             && matches!(plan.edges[edge].to, Target::Table(table)
                 if (plan.tables[table].scope, plan.tables[table].role) == (Scope::EachVersion, Role::Rows));

@@ -31,8 +31,8 @@ const BASE_BYTES: u64 = 112 << 20;
 const THREAD_BYTES: u64 = 16 << 20;
 /// However full the process is, rows at rest may have this part of the budget, or every small table would go to disk.
 const LEAST_TABLES_DIVISOR: u64 = 16;
-/// A lane that reads an input holds its pages, and rows for every shard. It may take half of this.
-const READER_BYTES: u64 = 32 << 20;
+/// A lane that reads an input holds its pages, and rows for every shard. It may take a third of this.
+const READER_BYTES: u64 = 48 << 20;
 /// A join keeps its table's rows once more, in one piece, and an index.
 const LOOKUP_WEIGHT: u64 = 3;
 
@@ -116,7 +116,7 @@ impl Memory {
 
     /// How many lanes of a stage may read an input at once.
     pub fn readers(&self) -> usize {
-        (self.budget_bytes / READER_BYTES).max(1) as usize
+        (self.budget_bytes / READER_BYTES).max(2) as usize
     }
 
     /// What the budget has for operators, once tables that no run is using have made way for `wanted_bytes`.
