@@ -49,6 +49,8 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [loading-a-wide-run](loading-a-wide-run.md): The loop joins shards into parts, and a wide crew is wary of broadcasts.
 - [slow-machines](slow-machines.md): Shards move off a slow machine, and the fast ones read more.
 - [admission](admission.md): One worker keeps the queue, in memory, and runs over the same data share a team.
+- [a-crowded-fleet](a-crowded-fleet.md): Under load runs get lean teams, and small runs the fast and idle machines.
+- [starting-a-run](starting-a-run.md): The crew plans while the submission is still being checked and saved.
 - [bad-neighbours](bad-neighbours.md): A long job gives way, and a run that outgrows a worker is paused.
 
 ## Around the engine

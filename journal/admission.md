@@ -59,7 +59,8 @@ the rows. calibrate on 5 million claims, alone on one-core machines, three runs 
 | --- | --- | --- | --- | --- |
 | seconds | 2.5, 2.5, 2.2 | 3.4, 2.8, 2.5 | 5.3, 3.9, 4.1 | 3.2, 3.4, 2.3 |
 
-So it could be narrower still. That was not tried under load, and neither was any number of slots but 3.
+So it could be narrower still, and under load it now is: [a-crowded-fleet.md](a-crowded-fleet.md), which also mends most of
+what follows.
 
 ## What 58 machines showed
 

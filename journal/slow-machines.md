@@ -31,8 +31,9 @@ each. `yes > /dev/null` took half of one machine, which was already the slowest 
   three or four times a run, and each new epoch threw away the versions under way: 13% more rows were scored than needed.
   Since ab22c4b those versions are saved first, and a later move needs a look that is three times as long. Runs now move
   shards once or twice. Whether that gains anything on an even fleet was not measured again.
-- With 120 analysts every worker is slow by turns, and shards moved 92 times in 7 minutes. They now stay while the
-  lead's worker has another run, so on a busy fleet a slow machine still sets the pace.
+- With 120 analysts every worker is slow by turns, and shards moved 92 times in 7 minutes. So they stayed while the
+  lead's worker had another run, and on a busy fleet a slow machine set the pace. The mistake was to count a job's wait
+  for a thread. Since adfd1b8 only its time on one counts ([a-crowded-fleet.md](a-crowded-fleet.md)).
 
 **Left.** A slow machine must still take in all its shards before the loop, and run the first dozen versions. Two calm
 runs on 64 machines, and the last run above, each lost an epoch with no fault made. In the one whose log we kept, a
