@@ -20,13 +20,24 @@ should, being `overflowing.yaml`. Its record has 47,278 `status` commands, 14,95
 124,826 versions given to followers and 1,237 changes of the queue.
 Every output was compared, bit for bit, with a run without failures, which was itself compared with DuckDB's.
 
-The last round got through a fifth fewer runs in about the same time. The machines were not the same ones, and the cause
-was not looked for. The five long faults were not repeated, so the mends of findings 1 and 2 have been tried on one host only.
+That round got through a fifth fewer runs than the one before, in the same time. The two records point to slower machines:
+work in which the engine has no part, or next to none, slowed by as much. The two commits were not timed on one fleet, so a
+small loss in the engine is not ruled out. Recovery is not the cause: a run had 1.6 epochs in the mean, and then 1.7.
+
+| median | 8627e5e | 8ea9642 | ratio |
+| --- | --- | --- | --- |
+| from starting a node's Python launcher to the node's first line of log | 71 ms | 91 ms | 1.28 |
+| the recorder, from one line of a follower to the next | 20 µs | 28 µs | 1.4 |
+| `baton status` | 18.6 ms | 25.3 ms | 1.36 |
+| runs in all, for comparison | 462 | 366 | 1.26 |
+
+The five long faults were not repeated at 8ea9642. The second part, with partitions of 22 to 25 s on a secured fleet that
+spills and uses the grid, has run on one host only.
 
 ## What is promised, and what checks it
 
-Names are functions of `tests/faults/promises.py`. None was broken in any round. `test_checker.py` shows that each
-catches a forged history.
+Names are functions of `tests/faults/promises.py` and `access.py`. `test_checker.py` shows that each catches a forged history.
+One was broken, once: see finding 12.
 
 | promise | checked by |
 | --- | --- |
@@ -44,13 +55,22 @@ catches a forged history.
 | PostgreSQL gets each saved version whole, once and in order | `the_queue_gets_each_version_whole_and_once` |
 | A command that fails says why, and none hangs | `commands_fail_with_a_message` |
 | A damaged disk crashes no node; workers can be drained, and join | no node's log has a panic or an exit of its own; both drains succeeded |
+| The output is the same when a run spills, is planned again, moves shards, uses the grid or reads S3 | the first two rows, in [the scenes](#the-scenes-on-one-host) |
+| A damaged spill file, a failing request to S3 and refused credentials cost time only | the same, and `a_submitted_run_ends_well` |
+| An iteration waits for its batch's `_SUCCESS`, and reads the batch whole and once | `no_version_is_saved_before_its_batch`; a file of the next batch is always half written |
+| No token, or a foreign one, gets nothing; only its owner deletes a run; only an admin revokes | `only_those_who_may_are_served` |
+| A revoked token changes nothing, and after a second reads nothing, also if the catalog goes back or is lost | `a_revoked_token_stays_revoked` |
+| A deleted run does not come back | `a_deleted_run_stays_deleted` |
+| No log holds a token or S3's secret | the scenes search the logs |
+| A run that does not move says why; a follower is not left behind | no limit is promised, so the verdict lists each wait of over 8 s with its reason |
 
 What this record cannot show:
 
 - **That a saved version was on two disks, and that lost copies are made again.** Baton computes again what it has lost,
   so a client would see the same rows either way. `test_saving.py` removes the inputs first, and the simulator looks at the disks.
-- **Not tried here:** large data, spilling, too little room, inputs that change or come late, `delete`, five members,
-  48 or more workers, TLS, S3, and clocks that jump.
+- **Tried on one host only:** S3, 48 or more workers, streams that arrive late, shards that move, and new plans.
+- **Not tried under this load:** over a million claims, too little room, inputs that change, five members, a late copy of a
+  submission, the bounds on memory, and fair shares. Other tests have all but the first.
 - The logs of the three machines that were replaced were lost with them.
 
 ## Faults by kind, on 16 machines, at 8ea9642
@@ -169,8 +189,37 @@ Found beside the check:
    members listed and 3 real (`test_large_fleet.py`), a frozen worker was missed after 35 s, and now after 1.5 s. A small run that
    shares only some of its workers with a very wide one may now lose an epoch to a false alarm; that was not measured.
 
+## The scenes, on one host
+
+`python -m faults.ordeal SCENE --folder DIR`; [tests/README.md](../tests/README.md#longer-scenes-on-one-host) says what each has.
+They were written later, by someone else who did not read the engine. The host had 32 cores and a load of 20 to 90, so the times are rough.
+
+TABLE
+
+Findings, numbered on from those above:
+
+8. **One worker that could not reach S3 stalled every run that it was in**, for all 88 s, though four others could. Each new
+   epoch had the same crew, and `status` said `running`, with no reason. F8
+9. With every worker cut from S3, a stream's run said that it was `waiting for _SUCCESS`, which was there. It now says that the data root is slow.
+10. **A queued run that was cancelled or deleted still got a seat**, and held it for 6 s while the cluster stood idle. It was
+    first taken for an effect of partitions, as four such waits came just after one; then it was seen before any fault. With no
+    fault it came in 19 of 24 tries. F10
+11. After the catalog came back empty, every worker brought the same records forward, one by one: 2.5 s for 210 runs, during which
+    no run began. They now take 16 at a time, and each starts elsewhere. The gain was not measured.
+12. **Released rows were lost.** Three of five workers lost their disks, and 15 s later the catalog went back in time. Three finished
+    runs could then never be read: "the catalog has lost the submission". Their spare submissions had been on those three disks, and were
+    not made again unless someone read the run, not even after 70 s. F12
+13. With 56 workers cut in halves, a follower was once 10 s behind the other clients. This was left.
+
+Nothing came of flipping bits in spill files, each of which ended the epoch. Nor of a worker whose clock went 400 days ahead or behind,
+or ahead in four steps of 20 days, before the catalog went back: live runs stayed, and a deleted one stayed deleted. The four steps did carry the
+horizon 40 days into the future. That trial is not among the scenes.
+
 ## What went wrong with the check itself
 
+- Three scenes at first tested less than they seemed to. A stream's run held all of a small memory, so the others sat in the queue
+  through eight faults. No shard moved with two threads a worker, or with iterations of 2 ms. And the spill files were found by the word
+  `spill`, which was in the folder's name too, so the input was damaged; Baton rightly failed the run. A scene now fails unless what it is about happened.
 - The first rehearsal gave each node 700 MB. As no run is deleted, the disks filled within two minutes, and the runs paused
   for good, as they should. The recorder was killed before it had read the runs again, so that round has no verdict.
   It gave finding 3.
