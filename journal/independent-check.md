@@ -11,11 +11,13 @@ were made by the fleet's own controls, and need the like on yours.
 | a39f181 | 7 workers and 3 members on one busy host | 55 | 357 | 0 | 0.19 s, 6.4 s |
 | 8627e5e | 16 machines | 103 | 462 | 0 | 0.61 s, 5.0 s |
 | 8627e5e | the same, five faults of 20 to 25 s | 5 | 47 | 0 | see the findings |
-| 8ea9642 | 16 new machines, after the last change to the engine | 103 | 366 | 0 | 0.48 s, 5.7 s |
+| 8ea9642 | 16 new machines | 103 | 366 | 0 | 0.48 s, 5.7 s |
+| 8ea9642 | the second part, on 16 namespaces of one busy host | 9 | 98 | 0 | 4.66 s, 10.0 s, with waits in the queue |
+| about 1a10149 | 7 workers and 3 members on one busy host | 55 | 294 | 0 | 0.16 s, 3.1 s |
 
 The 16 were virtual machines: 12 workers and 3 etcd members of one core each, and one of four cores for the clients and
 PostgreSQL. Four analysts kept up to four runs going on 100,000 claims, for 12 minutes. Both rounds of 103 had the same faults,
-timetable and seeds, and each was run once. Of the last round's 366 runs, 290 finished, 28 were cancelled, and 48 failed as they
+timetable and seeds, and each was run once. Of the 366 runs at 8ea9642, 290 finished, 28 were cancelled, and 48 failed as they
 should, being `overflowing.yaml`. Its record has 47,278 `status` commands, 14,954 `state`, 7,426 `results`,
 124,826 versions given to followers and 1,237 changes of the queue.
 Every output was compared, bit for bit, with a run without failures, which was itself compared with DuckDB's.
@@ -194,21 +196,46 @@ Found beside the check:
 `python -m faults.ordeal SCENE --folder DIR`; [tests/README.md](../tests/README.md#longer-scenes-on-one-host) says what each has.
 They were written later, by someone else who did not read the engine. The host had 32 cores and a load of 20 to 90, so the times are rough.
 
-TABLE
+Every round that has a verdict is here, but for two of `slow` in which no shard moved. "About" marks a working build near that commit.
+
+| scene | build | faults | runs | broken promises | next saved version: median, worst |
+| --- | --- | --- | --- | --- | --- |
+| `secured` | 8ea9642, with a stream that held all the memory | 16 | 61 | 0 | 28 s, 62 s, in the queue |
+| | 8ea9642 | 16 | 140 | 0 | 2.41 s, 11.2 s |
+| | about 1a10149 | 16 | 120 | 0 | 1.59 s, 4.5 s |
+| `spilling` | 8ea9642 | 7 | 173 | 0 | 1.00 s, 2.9 s |
+| | about 7602ce8 | 7 | 144 | 0 | 1.39 s, 4.1 s |
+| | about 752e818 | 7 | 132 | 0 | 1.11 s, 2.3 s |
+| `s3` | 8ea9642 | 12 | 154 | 0 | 1.77 s, 88 s |
+| | about 7602ce8 | 12 | 120 | 0 | 2.10 s, 36 s |
+| | about 752e818 | 12 | 105 | 0 | 1.44 s, 23 s, with no worker reaching S3 |
+| `wide` | 8ea9642 | 14 | 114 | 0 | 1.61 s, 3.1 s |
+| | about 3035df9 | 14 | 86 | 0 | 1.18 s, 6.4 s |
+| | about f3153df | 14 | 95 | 0 | 0.89 s, 5.1 s |
+| `replanning` | about 6785fba, 315 new plans | 7 | 256 | **3** | 0.32 s, 3.0 s |
+| | about 752e818, 255 new plans | 7 | 200 | 0 | 0.36 s, 3.0 s |
+| `slow` | 8ea9642, 29 moves | 9 | 29 | 0 | 0.14 s, 0.27 s |
+| | about f3153df, 22 moves | 9 | 31 | 0 | 0.16 s, 0.21 s |
+
+A storm, or a series of restarts, counts as one fault, and only the waits that begin in a fault's first 2 s are in the last column. Later in the
+storm of `replanning` runs waited for up to 25 s. A storm can leave no quorum or no two workers together; whether it did for all that time was not checked.
 
 Findings, numbered on from those above:
 
 8. **One worker that could not reach S3 stalled every run that it was in**, for all 88 s, though four others could. Each new
-   epoch had the same crew, and `status` said `running`, with no reason. F8
+   epoch had the same crew, and `status` said `running`, with no reason. After a first mend a run still saved nothing for 50 s of the 88,
+   as every run found that worker out for itself, and took it back after 30 s. Since 1710e1c the worker remembers, and tells every lead.
+   One wait is left, the first: 16 s.
 9. With every worker cut from S3, a stream's run said that it was `waiting for _SUCCESS`, which was there. It now says that the data root is slow.
 10. **A queued run that was cancelled or deleted still got a seat**, and held it for 6 s while the cluster stood idle. It was
     first taken for an effect of partitions, as four such waits came just after one; then it was seen before any fault. With no
-    fault it came in 19 of 24 tries. F10
+    fault it came in 19 of 24 tries. Now it waits 0.03 to 0.13 s, in 12 of 12.
 11. After the catalog came back empty, every worker brought the same records forward, one by one: 2.5 s for 210 runs, during which
     no run began. They now take 16 at a time, and each starts elsewhere. The gain was not measured.
 12. **Released rows were lost.** Three of five workers lost their disks, and 15 s later the catalog went back in time. Three finished
     runs could then never be read: "the catalog has lost the submission". Their spare submissions had been on those three disks, and were
-    not made again unless someone read the run, not even after 70 s. F12
+    not made again unless someone read the run, not even after 70 s. The guarantee assumes that witnesses keep their disks, but these two faults could be any
+    time apart. Since 1710e1c a run's keepers take the spare from the catalog. Three trials, with the faults 15 and 70 s apart, then lost nothing, nor did the scene.
 13. With 56 workers cut in halves, a follower was once 10 s behind the other clients. This was left.
 
 Nothing came of flipping bits in spill files, each of which ended the epoch. Nor of a worker whose clock went 400 days ahead or behind,
@@ -217,6 +244,7 @@ horizon 40 days into the future. That trial is not among the scenes.
 
 ## What went wrong with the check itself
 
+- The host's disk filled during one round of `replanning`, `s3` and `spilling`, and the recorders could not write. That round has no verdict.
 - Three scenes at first tested less than they seemed to. A stream's run held all of a small memory, so the others sat in the queue
   through eight faults. No shard moved with two threads a worker, or with iterations of 2 ms. And the spill files were found by the word
   `spill`, which was in the folder's name too, so the input was damaged; Baton rightly failed the run. A scene now fails unless what it is about happened.
@@ -250,6 +278,10 @@ Three later changes were read, and not run, by someone who wrote none of them.
 | 7c981f6 | Failure B looks when 37, 38 and 39 have each got through with rows, and not when 39 has | The old test was wrong: overlap implies no order, and within one epoch the new one proves as much. **One case was lost:** 38 and 39 work in one epoch, and 37 first in the next, which runs them one by one; `assert moment["epoch"] == firsts[-1]["epoch"]` catches it again, and has been added |
 | d9975bd | The queue's `Hall::wait` steps until no run yields | The old test was wrong: it demanded a seat before the usher had heard of the last yield. **One case was lost:** memory is no longer checked amid a series of yields, so an usher that seats a run before all in its way have left can pass; the property should `check` after every step, and the loop should fail after `runs.len() + 1` rounds, as endless yields would hang it. Both are now done |
 | 8ea9642 | Three listings survive a thread, a process or a temporary folder that goes | Races in the tests. The same processes are found, and "version 4" now means a file outside hidden folders; no limit or assertion is touched |
+
+8323cb3 gave `test_slow_worker.py` another workload. The old test was wrong: the slowed worker had no rows, and so nothing to give up.
+The assertions, the slowdown and the limits are the same. The new one forces a shuffle and has three iterations in flight, which is narrower; someone who
+had not written it ran it without either, once each, and it passed.
 
 ## As a new user
 
