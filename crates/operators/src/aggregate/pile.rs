@@ -128,8 +128,9 @@ fn grouped(spec: &AggregateSpec, batches: Vec<Batch>) -> impl Iterator<Item = Re
                 (ids, words.unpack(&distinct))
             }
             None => {
-                let (table, ids) = KeyTable::of(key, bucket.rows(), spec.kernels)?;
-                (ids, table.into_keys()?)
+                let mut table = KeyTable::new(key.iter().map(Column::data_type), spec.kernels);
+                table.expect(bucket.rows().min(BUCKET_ROWS));
+                (table.insert(key, bucket.rows())?, table.into_keys()?)
             }
         };
         let (mut calls, count) = (spec.calls(0), keys[0].rows());
