@@ -1,12 +1,13 @@
 """Random workflows agree with the oracle. To replay one: `pytest tests/test_random.py --seeds SEED`."""
 
-from generator import Pipelines, random_case
+from generator import Pipelines, Queues, random_case
 from harness import Case
 
 
 def pytest_generate_tests(metafunc):
     first, _, end = metafunc.config.getoption("seeds").partition(":")
-    metafunc.parametrize("seed", range(int(first), int(end or int(first) + 1)))
+    step = 3 if metafunc.function is test_random_queue else 1
+    metafunc.parametrize("seed", range(int(first), int(end or int(first) + 1), step))
 
 
 def test_random_workflow(seed, run_every_way, tmp_path):
@@ -15,6 +16,10 @@ def test_random_workflow(seed, run_every_way, tmp_path):
 
 def test_random_pipeline(seed, run_every_way, tmp_path):
     check(Case.parse(f"pipeline/{seed}", random_case(seed, Pipelines)), seed, run_every_way, tmp_path)
+
+
+def test_random_queue(seed, run_every_way, tmp_path):
+    check(Case.parse(f"queue/{seed}", random_case(seed, Queues)), seed, run_every_way, tmp_path)
 
 
 def check(case, seed, run_every_way, tmp_path):

@@ -1,6 +1,7 @@
 """Random workflows, each a function of its seed. `python tests/generator SEED` prints one as a case file."""
 
 from .pipelines import Pipelines
+from .queues import Queues
 from .workflows import random_case
 
-__all__ = ["Pipelines", "random_case"]
+__all__ = ["Pipelines", "Queues", "random_case"]

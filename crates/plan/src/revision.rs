@@ -13,7 +13,6 @@ use crate::{
     analysis::{Facts, Name, Samples},
     gauge::Subject,
     layout::{self, Outlook, Present, Proposal, Skews},
-    rewrite,
 };
 
 /// The rest of the run must be priced at no more than this part of what it is now. Prices are rough.
@@ -68,7 +67,7 @@ pub struct Improvement {
 
 /// Looks for a better plan for the `iterations` that are left. `shown` has a version's mean at each of the plan's gauges.
 pub fn review(plan: &Plan, shown: &[Count], iterations: u64, replanning: Replanning) -> Option<Improvement> {
-    let guessed = Facts::of(rewrite::rewrite(&plan.graph, plan.sizing.all_rule_columns));
+    let guessed = crate::guess(&plan.graph, plan.sizing);
     let present = crate::settle(guessed.clone(), plan.sizing, &plan.revision.shaping).counted(&plan.revision.counts);
     let layout = layout::lay_out(&present, plan.sizing, &plan.revision.picks);
 

@@ -230,8 +230,9 @@ fn carried_rows(graph: &Graph, carried: usize, all: &[Estimate]) -> f64 {
 }
 
 fn join_rows(left: &Estimate, right: &Estimate, join: &Join, selectivity: f64) -> f64 {
-    let values = left.groups(join.keys.iter().map(|key| &key.0)).max(right.groups(join.keys.iter().map(|key| &key.1)));
-    let mut pairs = left.rows * right.rows / values;
+    let left_values = left.groups(join.keys.iter().map(|key| &key.0));
+    let right_values = right.groups(join.keys.iter().map(|key| &key.1));
+    let mut pairs = left.rows * right.rows / left_values.max(right_values);
     if !join.keys.is_empty() {
         // Nearly always the key is unique on one side. A short list may grow, or name just the busiest keys.
         let larger = left.rows.max(right.rows);
@@ -245,7 +246,8 @@ fn join_rows(left: &Estimate, right: &Estimate, join: &Join, selectivity: f64) -
         JoinKind::Left => pairs.max(left.rows),
         JoinKind::Right => pairs.max(right.rows),
         JoinKind::Full => pairs.max(left.rows).max(right.rows),
-        JoinKind::Semi | JoinKind::Anti => left.rows / 2.0,
+        JoinKind::Semi => left.rows * (right_values / left_values).clamp(LEAST_MATCHED, 0.5),
+        JoinKind::Anti => left.rows / 2.0,
         JoinKind::Mark => left.rows,
     }
 }

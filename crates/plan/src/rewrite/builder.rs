@@ -80,7 +80,7 @@ impl Builder<'_> {
         self.graph.columns(*node).split_off(width)
     }
 
-    fn fields(&self, node: NodeId) -> Vec<(String, DataType)> {
+    pub fn fields(&self, node: NodeId) -> Vec<(String, DataType)> {
         fields_of(&self.graph.nodes[node].schema)
     }
 }

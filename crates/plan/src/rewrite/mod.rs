@@ -7,6 +7,7 @@ mod bands;
 mod builder;
 mod cheap_tests;
 mod constant_keys;
+mod contenders;
 mod descent;
 mod distinct;
 mod fallible;
@@ -25,6 +26,7 @@ mod unions;
 
 pub(crate) use bands::cut_into_bands;
 pub use bands::{BAND_FUNCTION, band};
+pub(crate) use contenders::join_contenders;
 pub(crate) use scopes::Scoped;
 
 use crate::{Graph, Node, NodeId};
@@ -53,17 +55,33 @@ pub(crate) fn rewrite(graph: &Graph, all_rule_columns: bool) -> Scoped {
 ///
 /// `replace` gets the graph so far, a node's old position, and the node, which already reads the new graph. It adds
 /// whatever takes the node's place, and gives the position of that.
-fn rebuild(mut graph: Graph, mut replace: impl FnMut(&mut Graph, NodeId, Node) -> NodeId) -> Graph {
+fn rebuild(graph: Graph, replace: impl FnMut(&mut Graph, NodeId, Node) -> NodeId) -> Graph {
+    drop_unread(replace_nodes(graph, replace))
+}
+
+/// Likewise. What takes a node's place has its scope.
+fn rebuild_scoped(scoped: Scoped, mut replace: impl FnMut(&mut Graph, NodeId, Node) -> NodeId) -> Scoped {
+    let mut scopes = Vec::new();
+    let graph = replace_nodes(scoped.graph, |graph, old, node| {
+        let new = replace(graph, old, node);
+        scopes.resize(graph.nodes.len(), scoped.scopes[old]);
+        new
+    });
+    let scopes = scopes.into_iter().zip(read_nodes(&graph)).filter_map(|(scope, is_read)| is_read.then_some(scope));
+    Scoped { scopes: scopes.collect(), graph: drop_unread(graph) }
+}
+
+fn replace_nodes(mut graph: Graph, mut replace: impl FnMut(&mut Graph, NodeId, Node) -> NodeId) -> Graph {
     let mut moved = Vec::new();
     for (old, mut node) in std::mem::take(&mut graph.nodes).into_iter().enumerate() {
         node.relation.inputs_mut().into_iter().for_each(|input| *input = moved[*input]);
         moved.push(replace(&mut graph, old, node));
     }
     graph.roots_mut().into_iter().for_each(|root| *root = moved[*root]);
-    drop_unread(graph)
+    graph
 }
 
-fn drop_unread(mut graph: Graph) -> Graph {
+fn read_nodes(graph: &Graph) -> Vec<bool> {
     let mut is_read = vec![false; graph.nodes.len()];
     graph.roots().into_iter().for_each(|root| is_read[root] = true);
     for (id, node) in graph.nodes.iter().enumerate().rev() {
@@ -71,7 +89,11 @@ fn drop_unread(mut graph: Graph) -> Graph {
             node.relation.inputs().into_iter().for_each(|input| is_read[input] = true);
         }
     }
-    let mut moved = Vec::new();
+    is_read
+}
+
+fn drop_unread(mut graph: Graph) -> Graph {
+    let (is_read, mut moved) = (read_nodes(&graph), Vec::new());
     for (mut node, is_read) in std::mem::take(&mut graph.nodes).into_iter().zip(is_read) {
         moved.push(graph.nodes.len());
         if is_read {
