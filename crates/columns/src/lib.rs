@@ -26,7 +26,7 @@ pub use batch::Batch;
 pub use column::{Column, Dictionary, Int, IntSlice, Ints, Selection, Values, is_stored_as_ints};
 pub use eval::{Evaluator, Iteration, Kernels};
 pub use hash::{canonical_bits, hash_int, hash_rows, hash_text, shard_of};
-pub use rules::RuleCache;
+pub use rules::{RuleCache, Sieve, Sifted, Sifter};
 pub use wire::DecodeError;
 
 /// The rows of a batch that is large enough to hide the cost of starting each kernel, and still fits the cache.

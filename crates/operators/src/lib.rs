@@ -21,6 +21,7 @@ mod program;
 mod rowwise;
 mod send;
 mod shortlist;
+mod sieved;
 mod sum;
 mod thinning;
 mod top;

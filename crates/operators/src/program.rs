@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use baton_columns::{Batch, Evaluator, Iteration, Kernels};
-use baton_plan::{Operator, Pipe, Plan, StageId, TableId};
+use baton_plan::{Operator, Pipe, Plan, Sieving, StageId, TableId};
 
 use crate::{
     Lane, Part,
@@ -15,6 +15,7 @@ use crate::{
     rowwise::{Filter, Pass, Project, Single},
     send::{Sender, SenderSpec},
     shortlist::{Shortlist, ShortlistSpec},
+    sieved::{Sieved, SievedSpec},
     top::{Top, TopSpec},
     unnest::Unnest,
     window::{Window, WindowSpec},
@@ -59,8 +60,8 @@ impl Program {
 
     /// Compiles every stage. The answers are the same with any kernels.
     pub fn with_kernels(plan: Arc<Plan>, kernels: Kernels) -> Arc<Self> {
-        let stages = plan.stages.iter().map(|stage| {
-            let mut compiler = Compiler { plan: &plan, kernels, operators: 0, lookups: 0 };
+        let stages = plan.stages.iter().enumerate().map(|(id, stage)| {
+            let mut compiler = Compiler { plan: &plan, sievings: plan.sievings(id), kernels, operators: 0, lookups: 0 };
             let readers = compiler.readers(&stage.pipes, true);
             CompiledStage { readers, operators: compiler.operators, lookups: compiler.lookups }
         });
@@ -109,6 +110,7 @@ fn start(readers: &CompiledReaders, lookups: &[Arc<Part>], is_last: bool) -> Rea
 /// Walks one stage, and counts its operators and its joins.
 struct Compiler<'a> {
     plan: &'a Plan,
+    sievings: Vec<Option<Sieving>>,
     kernels: Kernels,
     operators: usize,
     lookups: usize,
@@ -139,6 +141,10 @@ impl Compiler<'_> {
             let spec = Arc::new(AggregateSpec::new(aggregation, phase, kernels));
             Box::new(move |_| aggregate::start(spec.clone()))
         };
+        if let Some(sieving) = self.sievings[self.operators - 1].take().filter(|_| kernels == Kernels::Fast) {
+            let spec = Arc::new(SievedSpec::new(&pipe.operator, &sieving));
+            return Box::new(move |lookups| Box::new(Sieved::new(spec.clone(), lookups)));
+        }
         match &pipe.operator {
             Operator::Project(values) => starter(Evaluator::with_kernels(values, kernels), Project),
             Operator::Filter(condition) => {

@@ -27,6 +27,7 @@ mod lineage;
 mod newest_rules;
 mod revision;
 mod rewrite;
+mod sieving;
 mod stage;
 mod validate;
 
@@ -39,6 +40,7 @@ pub use graph::*;
 pub use layout::FUNNEL_FACTOR;
 pub use revision::{Improvement, Replanning, Revision, review};
 pub use rewrite::{BAND_FUNCTION, band};
+pub use sieving::{Bar, Exception, Sieving};
 pub use stage::*;
 
 /// Plans a workflow. The same arguments give the same plan, in any process.

@@ -60,6 +60,10 @@ impl Iteration {
         _ = self.rules(call.state, &call.scope);
     }
 
+    pub(crate) fn cache(&self) -> &RuleCache {
+        &self.cache
+    }
+
     pub(crate) fn rules(&self, state: usize, scope: &Arc<[ScopeColumn]>) -> Result<Arc<RuleSet>, EvalError> {
         let binding = {
             let mut bindings = self.bindings.lock();

@@ -29,6 +29,9 @@ enum Test {
 }
 
 pub(super) fn order(operator: Operator, left: &Column, right: &Column) -> Option<Column> {
+    if let Some(result) = same_for_whole_table(operator, left, right) {
+        return Some(Column::constant(result.into(), left.rows()));
+    }
     let (test, left, right, is_negated) = match operator {
         Operator::Eq | Operator::NotEq => (Test::Equal, left, right, operator == Operator::NotEq),
         Operator::Gt | Operator::LtEq => (Test::Greater, left, right, operator == Operator::LtEq),
@@ -36,6 +39,20 @@ pub(super) fn order(operator: Operator, left: &Column, right: &Column) -> Option
     };
     let bits = slots(test, left, right)?;
     Some(Column::from_bools(if is_negated { simd::not(&bits) } else { bits }, both_valid(left, right)))
+}
+
+/// Of a constant and a column that is looked up in a small table: the result, if all that table's rows have the same.
+fn same_for_whole_table(operator: Operator, left: &Column, right: &Column) -> Option<bool> {
+    let (operator, value, column) = match left.as_constant() {
+        Some(value) => (operator, value, right),
+        None => (operator.swap()?, right.as_constant()?, left),
+    };
+    let most_rows = column.rows() / 64;
+    let table =
+        column.as_look_up(most_rows).filter(|found| !found.may_miss() && found.table.rows() <= most_rows)?.table;
+    let results = order(operator, &Column::constant(value.clone(), table.rows()), table)?;
+    let bits = results.bools().filter(|_| results.nulls().is_none())?;
+    (bits.has_true() != bits.has_false()).then(|| bits.has_true())
 }
 
 /// `IS DISTINCT FROM`, or its opposite.

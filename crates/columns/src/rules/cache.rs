@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use super::{
     predicate::Predicate,
     set::{RuleSet, Weights},
+    sieve::Findings,
 };
 use crate::plain::conform;
 
@@ -29,7 +30,9 @@ pub struct RuleCache {
     state_names: Vec<String>,
     /// One for each scope in the workflow.
     scopes: Mutex<HashMap<Columns, Arc<Mutex<Parsed>>>>,
-    /// The bytes in which predicates may still remember their rows.
+    /// By sieve.
+    findings: Mutex<HashMap<u64, Arc<Mutex<Findings>>>>,
+    /// The bytes in which predicates and sieves may still remember their rows.
     room: Arc<AtomicUsize>,
 }
 
@@ -53,12 +56,20 @@ impl RuleCache {
 
     /// An empty cache, for state tables of these names.
     pub fn with_parser(parser: Arc<dyn PredicateParser>, state_names: Vec<String>) -> Self {
-        Self { parser, state_names, scopes: Mutex::default(), room: Arc::default() }
+        Self { parser, state_names, scopes: Mutex::default(), findings: Mutex::default(), room: Arc::default() }
     }
 
-    /// Lets the predicates that stand still remember their rows, in at most so many bytes.
+    /// Lets sieves, and the predicates that stand still, remember their rows, in at most so many bytes.
     pub fn with_room(self, bytes: usize) -> Self {
         Self { room: Arc::new(bytes.into()), ..self }
+    }
+
+    pub(super) fn room(&self) -> &Arc<AtomicUsize> {
+        &self.room
+    }
+
+    pub(super) fn findings(&self, sieve: u64) -> Arc<Mutex<Findings>> {
+        self.findings.lock().entry(sieve).or_default().clone()
     }
 
     pub(crate) fn bind(
@@ -95,7 +106,7 @@ impl RuleCache {
         };
         let predicates = order.iter().map(predicate).collect::<Result<Vec<_>, _>>()?;
         let still = parsed.lock().note(version, &predicates);
-        Ok(RuleSet::new(name, order.iter().map(|&row| ids[row]).collect(), weights, &predicates, still))
+        Ok(RuleSet::new(name, order.iter().map(|&row| ids[row]).collect(), weights, predicates, still))
     }
 
     fn parse(

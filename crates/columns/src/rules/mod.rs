@@ -3,12 +3,14 @@
 mod cache;
 mod predicate;
 mod set;
+mod sieve;
 
 use std::sync::Arc;
 
 use baton_plan::{EvalError, RuleCall, RuleFunction, ScopeColumn};
 pub use cache::RuleCache;
 pub(crate) use set::RuleSet;
+pub use sieve::{Sieve, Sifted, Sifter};
 
 use crate::Iteration;
 

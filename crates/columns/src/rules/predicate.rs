@@ -3,7 +3,7 @@
 //! Many rule sets only grow, or change only their weights. Reading a bit costs less than even one comparison.
 
 use std::sync::{
-    Arc,
+    Arc, OnceLock,
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
@@ -12,6 +12,7 @@ use baton_plan::Expr;
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 
+use super::sieve::Bounded;
 use crate::column::Serial;
 
 /// A predicate stands still once it has been in so many versions in a row.
@@ -24,6 +25,7 @@ const ENTRY_BYTES: usize = 192;
 #[derive(Debug)]
 pub(super) struct Predicate {
     pub expression: Expr,
+    bounded: OnceLock<Bounded>,
     /// The bytes that the run may still spend on memories.
     room: Arc<AtomicUsize>,
     history: Mutex<History>,
@@ -41,7 +43,11 @@ struct History {
 
 impl Predicate {
     pub fn new(expression: Expr, room: Arc<AtomicUsize>) -> Self {
-        Self { expression, room, history: Mutex::default() }
+        Self { expression, bounded: OnceLock::new(), room, history: Mutex::default() }
+    }
+
+    pub fn bounded(&self) -> &Bounded {
+        self.bounded.get_or_init(|| Bounded::new(&self.expression))
     }
 
     /// Notes that `version` has it, and says whether it stands still.

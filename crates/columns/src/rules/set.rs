@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use arrow::{buffer::BooleanBuffer, datatypes::DataType};
-use baton_plan::{EvalError, RuleFunction};
+use baton_plan::{EvalError, Expr, RuleFunction};
 
-use super::predicate::Predicate;
+use super::{predicate::Predicate, sieve::Bounded};
 use crate::{
     Batch, Column, Ints, Iteration, Kernels,
     column::{Hits, Serial},
@@ -19,6 +19,7 @@ pub(crate) struct RuleSet {
     name: String,
     ids: Vec<i64>,
     weights: Weights,
+    parsed: Vec<Arc<Predicate>>,
     predicates: Vec<NodeId>,
     /// For each that stands still, its memory and the positions of its columns.
     still: Vec<Option<(Arc<Predicate>, Vec<usize>)>>,
@@ -37,16 +38,43 @@ impl RuleSet {
         name: &str,
         ids: Vec<i64>,
         weights: Weights,
-        predicates: &[Arc<Predicate>],
+        parsed: Vec<Arc<Predicate>>,
         still: Vec<Option<Arc<Predicate>>>,
     ) -> Self {
         let mut builder = DagBuilder::default();
         let predicates: Vec<NodeId> =
-            predicates.iter().map(|predicate| builder.add_predicate(&predicate.expression)).collect();
+            parsed.iter().map(|predicate| builder.add_predicate(&predicate.expression)).collect();
         let columns = builder.renumber_columns();
         let with_columns = |(still, &id): (Option<_>, _)| Some((still?, builder.columns(id)));
         let still = still.into_iter().zip(&predicates).map(with_columns).collect();
-        Self { name: name.into(), ids, weights, predicates, still, dag: builder.finish(), columns }
+        Self { name: name.into(), ids, weights, parsed, predicates, still, dag: builder.finish(), columns }
+    }
+
+    /// The same rules, with other predicates and weights.
+    pub(super) fn with(&self, predicates: Vec<Expr>, weights: Weights) -> Self {
+        let parsed = predicates.into_iter().map(|predicate| Predicate::new(predicate, Arc::default()).into()).collect();
+        Self::new(&self.name, self.ids.clone(), weights, parsed, vec![None; self.ids.len()])
+    }
+
+    pub(super) fn weights(&self) -> &Weights {
+        &self.weights
+    }
+
+    /// The id, the predicate and the weight of each rule.
+    pub(super) fn each(&self) -> impl Iterator<Item = (i64, &Bounded, f64)> {
+        (0..self.ids.len()).map(|at| (self.ids[at], self.parsed[at].bounded(), self.weight(at)))
+    }
+
+    /// The predicate and the weight of one.
+    pub(super) fn get(&self, id: i64) -> Option<(&Bounded, f64)> {
+        self.ids.binary_search(&id).ok().map(|at| (self.parsed[at].bounded(), self.weight(at)))
+    }
+
+    fn weight(&self, at: usize) -> f64 {
+        match &self.weights {
+            Weights::Int(weights) => weights[at] as f64,
+            Weights::Float(weights) => weights[at],
+        }
     }
 
     /// The positions in the scope of the columns that the rules name.

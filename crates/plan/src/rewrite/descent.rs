@@ -53,7 +53,7 @@ pub(super) fn descend(
 }
 
 /// An expression with each column replaced by what it is `made` of.
-pub(super) fn inline(expr: &Expr, made: &[Expr]) -> Expr {
+pub(crate) fn inline(expr: &Expr, made: &[Expr]) -> Expr {
     let mut inlined = expr.clone();
     inlined.visit_mut(&mut |part| {
         if let ExprKind::Column(column) = part.kind {

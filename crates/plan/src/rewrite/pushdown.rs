@@ -157,6 +157,6 @@ fn add_filter(graph: &mut Graph, filter: &Node, input: NodeId, condition: Expr) 
     graph.add(Node { relation: Relation::Filter(input, condition), schema, ..filter.clone() })
 }
 
-pub(super) fn both(first: Expr, second: Expr) -> Expr {
+pub(crate) fn both(first: Expr, second: Expr) -> Expr {
     Expr { data_type: first.data_type.clone(), kind: ExprKind::Binary(Operator::And, first.into(), second.into()) }
 }

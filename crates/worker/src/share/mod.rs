@@ -65,7 +65,7 @@ use crate::{
 };
 
 /// A run's rules remember their rows in at most this part of a worker's memory.
-const RULE_MEMORY_PART: u64 = 32;
+const RULE_MEMORY_PART: u64 = 16;
 
 /// A small run's jobs count as brief for so long.
 const BRIEF_TIME: Duration = Duration::from_secs(10);
