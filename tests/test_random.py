@@ -1,12 +1,12 @@
 """Random workflows agree with the oracle. To replay one: `pytest tests/test_random.py --seeds SEED`."""
 
-from generator import Pipelines, Queues, random_case
+from generator import Pipelines, Queues, random_case, random_scoring
 from harness import Case
 
 
 def pytest_generate_tests(metafunc):
     first, _, end = metafunc.config.getoption("seeds").partition(":")
-    step = 3 if metafunc.function is test_random_queue else 1
+    step = 3 if metafunc.function in (test_random_queue, test_random_scoring) else 1
     metafunc.parametrize("seed", range(int(first), int(end or int(first) + 1), step))
 
 
@@ -20,6 +20,10 @@ def test_random_pipeline(seed, run_every_way, tmp_path):
 
 def test_random_queue(seed, run_every_way, tmp_path):
     check(Case.parse(f"queue/{seed}", random_case(seed, Queues)), seed, run_every_way, tmp_path)
+
+
+def test_random_scoring(seed, run_every_way, tmp_path):
+    check(Case.parse(f"scoring/{seed}", random_scoring(seed)), seed, run_every_way, tmp_path)
 
 
 def check(case, seed, run_every_way, tmp_path):

@@ -2,6 +2,7 @@
 
 from .pipelines import Pipelines
 from .queues import Queues
+from .scorings import random_scoring
 from .workflows import random_case
 
-__all__ = ["Pipelines", "Queues", "random_case"]
+__all__ = ["Pipelines", "Queues", "random_case", "random_scoring"]
