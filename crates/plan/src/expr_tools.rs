@@ -11,7 +11,7 @@ use crate::{Expr, ExprKind};
 pub(crate) type Columns = BTreeSet<usize>;
 
 /// The columns that any of `exprs` reads.
-pub(crate) fn columns_of<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> Columns {
+pub fn columns_of<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> Columns {
     let mut columns = Columns::new();
     for expr in exprs {
         expr.visit(&mut |part| columns.extend(part.as_column()));
@@ -24,7 +24,7 @@ impl Expr {
     pub(crate) const CALL_EFFORT: usize = 4;
 
     /// Its position, if it is a bare column.
-    pub(crate) fn as_column(&self) -> Option<usize> {
+    pub fn as_column(&self) -> Option<usize> {
         if let ExprKind::Column(position) = self.kind { Some(position) } else { None }
     }
 

@@ -35,6 +35,7 @@ use std::sync::Arc;
 
 pub use error::*;
 pub use expr::*;
+pub use expr_tools::columns_of;
 pub use gauge::{Count, Gauge, Site};
 pub use graph::*;
 pub use layout::FUNNEL_FACTOR;

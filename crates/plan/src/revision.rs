@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Count, Gauge, Placement, Plan,
-    analysis::{Facts, Name, Samples},
+    analysis::{Name, Samples},
     gauge::Subject,
     layout::{self, Outlook, Present, Proposal, Skews},
 };

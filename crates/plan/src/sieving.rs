@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// How a projection or a filter can treat the rows whose score is below all of its bars.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Sieving {
     /// The score is this call, whose arguments are bare columns,
     pub call: RuleCall,
@@ -31,7 +31,7 @@ pub struct Sieving {
 }
 
 /// Numbers that a score is compared with.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Bar {
     /// A position in [`crate::Stage::lookups`]. Without one, the bar reads no column.
     pub lookup: Option<usize>,
@@ -40,7 +40,7 @@ pub struct Bar {
 }
 
 /// Rows that are of interest though they reach no bar, such as those that were audited.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Exception {
     /// Over the operator's input. It cannot fail, and is the same in every version.
     pub condition: Expr,

@@ -6,7 +6,7 @@ use arrow::{
     array::{Array, ArrayRef, AsArray, RecordBatch},
     datatypes::{DataType, Float64Type, Int64Type},
 };
-use baton_plan::{EvalError, Graph, PredicateParser, ScopeColumn};
+use baton_plan::{EvalError, Graph, PredicateParser, ScopeColumn, Sieving};
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 
@@ -30,8 +30,7 @@ pub struct RuleCache {
     state_names: Vec<String>,
     /// One for each scope in the workflow.
     scopes: Mutex<HashMap<Columns, Arc<Mutex<Parsed>>>>,
-    /// By sieve.
-    findings: Mutex<HashMap<u64, Arc<Mutex<Findings>>>>,
+    findings: Mutex<HashMap<Arc<Sieving>, Arc<Mutex<Findings>>>>,
     /// The bytes in which predicates and sieves may still remember their rows.
     room: Arc<AtomicUsize>,
 }
@@ -68,8 +67,8 @@ impl RuleCache {
         &self.room
     }
 
-    pub(super) fn findings(&self, sieve: u64) -> Arc<Mutex<Findings>> {
-        self.findings.lock().entry(sieve).or_default().clone()
+    pub(super) fn findings(&self, sieving: &Arc<Sieving>) -> Arc<Mutex<Findings>> {
+        self.findings.lock().entry(sieving.clone()).or_default().clone()
     }
 
     pub(crate) fn bind(

@@ -1,6 +1,6 @@
 //! The examples get the plans that one would write by hand.
 
-use baton_plan::{Operator, Placement, Plan, Route, Scope, Sizing, Source, Strategy, plan};
+use baton_plan::{Edge, Operator, Pipe, Placement, Plan, Route, Scope, Sizing, Source, Strategy, Target, plan};
 
 use super::{compile, example, operators, sizing, stages, usual_plan};
 
@@ -8,6 +8,18 @@ use super::{compile, example, operators, sizing, stages, usual_plan};
 fn exchanges(plan: &Plan) -> Vec<&Route> {
     let in_loop = plan.edges.iter().filter(|edge| plan.stages[edge.from].scope == Scope::EachVersion);
     in_loop.map(|edge| &edge.route).filter(|route| **route != Route::Local).collect()
+}
+
+/// Whether an iteration sends every worker more than the keys of a queue's contenders, or word that they were too few.
+fn broadcasts_rows(plan: &Plan) -> bool {
+    let has_contenders = |pipe: &Pipe| pipe.schema.index_of("early_place").is_ok();
+    let is_small = |edge: &Edge| {
+        let (stage, Target::Table(table)) = (&plan.stages[edge.from], edge.to) else { return false };
+        plan.tables[table].schema.fields().len() <= 1
+            && (stage.placement == Placement::Lead || stage.operators().into_iter().any(has_contenders))
+    };
+    let in_loop = |edge: &&Edge| plan.stages[edge.from].scope == Scope::EachVersion;
+    plan.edges.iter().filter(in_loop).any(|edge| edge.route == Route::Broadcast && !is_small(edge))
 }
 
 /// How many stages of an iteration read a prepared table from end to end.
@@ -46,14 +58,14 @@ fn calibrate_scans_the_claims_once_and_scores_them_in_one_pass() {
 }
 
 #[test]
-fn calibrate_on_a_fleet_sends_keys_and_broadcasts_nothing_in_the_loop() {
+fn calibrate_on_a_fleet_joins_contenders_or_sends_keys_and_broadcasts_no_rows_in_the_loop() {
     let wide = |workers: usize| {
         let sizing = Sizing { shards: 16 * workers, threads: 1, quiet_bytes: Some(16 << 10), ..sizing(workers) };
         plan(compile(&example("calibrate"), 25_000_000 * workers as u64), sizing)
     };
     for plan in [64, 400].map(wide) {
-        let routes = exchanges(&plan);
-        assert!(routes.contains(&&Route::Answer) && !routes.contains(&&Route::Broadcast), "{plan}");
+        assert!(plan.to_string().contains("early_place"), "{plan}");
+        assert!(exchanges(&plan).contains(&&Route::Answer) && !broadcasts_rows(&plan), "{plan}");
     }
     let plan = wide(400);
     let has_policies = |table: &&baton_plan::Table| table.schema.index_of("premium_cents").is_ok();
@@ -66,7 +78,7 @@ fn on_ten_billion_claims_no_example_broadcasts_rows_in_the_loop() {
     {
         let sizing = Sizing { shards: 8000, threads: 1, quiet_bytes: Some(16 << 10), ..sizing(workers) };
         let plan = plan(compile(&example(name), 10_000_000_000), sizing);
-        assert!(!exchanges(&plan).contains(&&Route::Broadcast), "{plan}");
+        assert!(!broadcasts_rows(&plan), "{plan}");
     }
 }
 

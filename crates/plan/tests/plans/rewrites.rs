@@ -200,3 +200,25 @@ fn a_prepared_table_is_sharded_by_all_columns_of_a_fine_key() {
     ]);
     assert!(runs_once(&plan, "by diagnosis_code, day, line_items"));
 }
+
+#[test]
+fn a_score_is_sieved_only_if_it_matters_nowhere_below_a_bar() {
+    let exceptions = |out: &str| {
+        let plan = usual_plan(&format!(
+            "name: test\ninputs: {{claims: claims/}}\nloop: {{iterations: 50}}\nstate:\n  \
+             bar: {{start: 'SELECT 0 AS region, 5 AS cutoff'}}\n  \
+             rules: {{start: \"SELECT 1 AS rule_id, 'day > 3' AS predicate, 9 AS weight\"}}\nsteps:\n  \
+             scored: SELECT *, rule_score(rules) + line_items AS score FROM claims\n  \
+             judged: SELECT s.*, score > cutoff AS is_flagged FROM scored s JOIN bar USING (region)\n  \
+             out: {out}\nsinks:\n  out: {{from: out}}\n"
+        ));
+        let sieving = (0..plan.stages.len()).flat_map(|stage| plan.sievings(stage)).flatten().next()?;
+        Some(Vec::from_iter(sieving.exceptions.iter().map(|exception| exception.needs_score)))
+    };
+    assert_eq!(exceptions("SELECT score FROM judged WHERE is_flagged"), Some(vec![]));
+    assert_eq!(exceptions("SELECT sum(CASE WHEN is_flagged THEN score END) AS total FROM judged"), Some(vec![]));
+    assert_eq!(exceptions("SELECT day FROM judged WHERE is_flagged <> confirmed_fraud"), Some(vec![false]));
+    assert_eq!(exceptions("SELECT score FROM judged WHERE is_flagged <> confirmed_fraud"), Some(vec![true]));
+    assert_eq!(exceptions("SELECT score FROM judged WHERE NOT is_flagged"), None);
+    assert_eq!(exceptions("SELECT is_flagged, avg(score) AS mean FROM judged GROUP BY is_flagged"), None);
+}

@@ -7,6 +7,7 @@
 mod prepared;
 mod pressure;
 mod rest;
+mod rules;
 mod stash;
 
 use std::sync::{
@@ -14,10 +15,12 @@ use std::sync::{
     atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
-use baton_columns::{Allocator, Batch};
+use baton_columns::{Allocator, Batch, RuleCache};
 use baton_host::{Disk, Host, Spilled};
 use baton_operators::Part;
 use baton_plan::{Placement, Plan, Scope, TableId};
+use baton_protocol::checkpoint::RunKey;
+use parking_lot::Mutex;
 
 use self::{prepared::Prepared, pressure::Pressure, stash::Counted};
 pub(crate) use self::{
@@ -82,6 +85,8 @@ pub(crate) struct Memory {
     is_disk_full: AtomicBool,
     /// How many the worker has joined.
     epochs: AtomicU64,
+    /// Of the last one that it left.
+    left_rules: Mutex<Option<(RunKey, Arc<RuleCache>)>>,
 }
 
 impl Memory {
@@ -99,6 +104,7 @@ impl Memory {
             spilled_bytes: 0.into(),
             is_disk_full: false.into(),
             epochs: 0.into(),
+            left_rules: Mutex::default(),
         }
     }
 

@@ -23,6 +23,9 @@ pub(crate) async fn rest_when_idle(node: Arc<Node>) {
         tokio::time::sleep(REST_AFTER).await;
         let now = node.shares.lock().is_empty().then(|| node.memory.epochs.load(Relaxed));
         let has_been_idle = std::mem::replace(&mut idle_at, now) == now && now.is_some();
+        if has_been_idle {
+            node.memory.left_rules.lock().take();
+        }
         let resident_bytes = runtime.resident_bytes().unwrap_or(0);
         rested_bytes = rested_bytes.min(resident_bytes);
         if has_been_idle && resident_bytes > rested_bytes + GROWTH_BYTES {

@@ -64,9 +64,6 @@ use crate::{
     shared::Shared,
 };
 
-/// A run's rules remember their rows in at most this part of a worker's memory.
-const RULE_MEMORY_PART: u64 = 16;
-
 /// A small run's jobs count as brief for so long.
 const BRIEF_TIME: Duration = Duration::from_secs(10);
 
@@ -121,7 +118,6 @@ impl Share {
         let (program, plan) = planning.await.ok_or("the workflow was accepted by another release of Baton")?;
 
         let topology = Topology::new(plan.clone(), rank, &start);
-        let rule_room = if start.is_tight { 0 } else { (node.config.memory_bytes / RULE_MEMORY_PART) as usize };
         let share = Arc::new(Self {
             outlets: (0..plan.edges.len()).map(|edge| Outlet::new(&topology, edge, start.first)).collect(),
             relayed: (0..plan.edges.len()).map(|edge| Relayed::new(&topology, &start.tuning, edge)).collect(),
@@ -133,7 +129,7 @@ impl Share {
             is_prepared: Shared::default(),
             pinned: Mutex::new(node.memory.prepared.pin(&plan, &start.crew)),
             links: start.crew.iter().map(|_| OnceLock::new()).collect(),
-            rules: Arc::new(baton_columns::RuleCache::new(&plan.graph).with_room(rule_room)),
+            rules: node.memory.rules_for(&start, &plan.graph),
             timesheet: Timesheet::new(node.host.runtime.threads()),
             census: Census::default(),
             joined_at: Instant::now(),
@@ -173,7 +169,10 @@ impl Share {
     /// Ends all of the epoch's work on this worker.
     pub fn leave(&self) {
         self.over.cancel();
-        self.node.shares.lock().remove(&self.start.fence);
+        let was_in = self.node.shares.lock().remove(&self.start.fence).is_some();
+        if was_in {
+            self.node.memory.leave_rules(&self.start, &self.rules);
+        }
     }
 
     pub fn receive(self: &Arc<Self>, from: Rank, body: Body) {

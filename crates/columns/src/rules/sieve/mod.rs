@@ -9,13 +9,10 @@ mod bounds;
 mod envelope;
 mod split;
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
-};
+use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use baton_plan::{EvalError, Exception, Expr, ExprKind, Sieving};
+use baton_plan::{EvalError, Exception, Expr, Sieving, columns_of};
 pub(super) use bounds::Bounded;
 use datafusion_common::ScalarValue;
 use hashbrown::HashMap;
@@ -38,7 +35,7 @@ const PATIENCE_FACTOR: u64 = 3;
 /// One score of a plan. What it learns is kept with the run, so several runs can share it.
 #[derive(Debug)]
 pub struct Sieve {
-    id: u64,
+    sieving: Arc<Sieving>,
     site: RuleSite,
     /// The column of each argument.
     arguments: Vec<usize>,
@@ -91,30 +88,21 @@ pub struct Sifted {
 impl Sieve {
     /// Compiles it.
     pub fn new(sieving: &Sieving) -> Self {
-        static NEXT: AtomicU64 = AtomicU64::new(0);
-        fn note_columns(value: &Expr, read: &mut Vec<usize>) {
-            if let ExprKind::Column(position) = value.kind {
-                read.push(position);
-            }
-            value.children().into_iter().for_each(|child| note_columns(child, read));
-        }
         let (bonuses, signs): (Vec<_>, _) = sieving
             .bonuses
             .iter()
             .map(|(bonus, is_subtracted)| (bonus.clone(), if *is_subtracted { -1.0 } else { 1.0 }))
             .unzip();
-        let mut arguments = Vec::new();
-        sieving.call.arguments.iter().flatten().for_each(|argument| note_columns(argument, &mut arguments));
-        let mut read = arguments.clone();
-        bonuses.iter().for_each(|bonus| note_columns(bonus, &mut read));
-        sieving.exceptions.iter().for_each(|exception| note_columns(&exception.condition, &mut read));
+        let arguments = || sieving.call.arguments.iter().flatten();
+        let conditions = sieving.exceptions.iter().map(|exception| &exception.condition);
+        let read = Vec::from_iter(columns_of(arguments().chain(&bonuses).chain(conditions)));
         let compile = |exception: &Exception| {
             (Evaluator::with_kernels(std::slice::from_ref(&exception.condition), Kernels::Fast), exception.needs_score)
         };
         Self {
-            id: NEXT.fetch_add(1, Relaxed),
+            sieving: Arc::new(sieving.clone()),
             site: RuleSite::new(&sieving.call),
-            arguments,
+            arguments: arguments().filter_map(Expr::as_column).collect(),
             read,
             bonuses: Evaluator::with_kernels(&bonuses, Kernels::Fast),
             signs,
@@ -125,7 +113,7 @@ impl Sieve {
 
     /// For a lane that compares the score with nothing but the values in `bars`. `None` if there is no use in it.
     pub fn sifter(self: &Arc<Self>, bars: &[Column], iteration: &Iteration) -> Result<Option<Sifter>, EvalError> {
-        let (rules, findings) = (self.site.bind(iteration)?, iteration.cache().findings(self.id));
+        let (rules, findings) = (self.site.bind(iteration)?, iteration.cache().findings(&self.sieving));
         findings.lock().movements.note(iteration.version(), &rules);
         // Nothing reaches a NULL or a NaN, and `min` skips them.
         let least = |least: f64, bar: &Column| Some(numbers(bar)?.into_iter().fold(least, f64::min));

@@ -1,0 +1,33 @@
+//! What a run's rules have learned of its prepared rows. That is handed from one epoch to the next, as the rows are.
+
+use std::sync::Arc;
+
+use baton_columns::RuleCache;
+use baton_plan::Graph;
+
+use super::Memory;
+use crate::message::Start;
+
+/// A run's rules remember their rows in at most this part of a worker's memory.
+const RULE_MEMORY_PART: u64 = 16;
+
+impl Memory {
+    /// For an epoch that the worker joins.
+    pub fn rules_for(&self, start: &Start, graph: &Graph) -> Arc<RuleCache> {
+        let left = self.left_rules.lock().take_if(|(run, _)| *run == start.run);
+        match left {
+            Some((_, rules)) if !start.is_tight => rules,
+            _ => {
+                let room = if start.is_tight { 0 } else { self.budget_bytes / RULE_MEMORY_PART };
+                Arc::new(RuleCache::new(graph).with_room(room as usize))
+            }
+        }
+    }
+
+    /// An epoch has ended. If its run has another, that is likely to be the next that this worker joins.
+    pub fn leave_rules(&self, start: &Start, rules: &Arc<RuleCache>) {
+        if !start.is_tight {
+            let _before = self.left_rules.lock().replace((start.run.clone(), rules.clone()));
+        }
+    }
+}
