@@ -34,7 +34,9 @@ name: overflow_behind_the_queue
 inputs: {sales: sales/}
 loop: {iterations: 8, in_flight: 3}
 steps:
-  priced: SELECT id, shop, CASE WHEN $iteration = 4 AND shop = 0 THEN -1000000000000000000 ELSE id END AS cents FROM sales
+  priced: >
+    SELECT id, shop, CASE WHEN $iteration = 4 AND shop = 0 THEN -1000000000000000000 ELSE id END AS cents
+    FROM sales
   totals: SELECT shop, sum(cents) AS total FROM priced GROUP BY shop
   queue: SELECT p.id, t.total FROM priced p JOIN totals t ON t.shop = p.shop ORDER BY p.cents DESC, p.id LIMIT 3
 sinks: {queue: {from: queue}}

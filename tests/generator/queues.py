@@ -49,4 +49,5 @@ class Queues(Queries):
         if not function:
             return f"SELECT * FROM {source} ORDER BY {order} LIMIT {limit}"
         partition = self.random.choice(["", *(f"PARTITION BY {name} " for name in own_columns)])
-        return f"SELECT * FROM (SELECT *, {function}() OVER ({partition}ORDER BY {order}) AS w FROM {source}) r WHERE w <= {limit}"
+        ranked = f"SELECT *, {function}() OVER ({partition}ORDER BY {order}) AS w FROM {source}"
+        return f"SELECT * FROM ({ranked}) r WHERE w <= {limit}"

@@ -17,11 +17,18 @@ TESTS = [
     ("a > 990 OR 1000 / (b + 1) > ", 6, 1),
 ]
 BONUSES = ["", " + c / 20", " - b / 30", " + x / 16", " + nullif(a, 500) % 9 + 1", " + $iteration"]
-BARS = ["t.cutoff", "t.cutoff", "t.cutoff - 25", "t.cutoff * 0.875", "CASE WHEN t.k > 2 THEN t.cutoff ELSE 400 END", "250"]
+BARS = [
+    "t.cutoff",
+    "t.cutoff",
+    "t.cutoff - 25",
+    "t.cutoff * 0.875",
+    "CASE WHEN t.k > 2 THEN t.cutoff ELSE 400 END",
+    "250",
+]
 READERS = [
     "SELECT id, score FROM judged WHERE is_flagged",
     "SELECT id, rules_hit(rules) AS reasons FROM judged WHERE is_flagged AND score > 300",
-    "SELECT k, count(*) AS n, count(is_flagged) AS known, sum(CASE WHEN is_flagged THEN score END) AS s FROM judged GROUP BY k",
+    "SELECT k, count(is_flagged) AS n, sum(CASE WHEN is_flagged THEN score END) AS s FROM judged GROUP BY k",
     "SELECT id, score FROM judged WHERE is_flagged <> audit",
     "SELECT id, score FROM judged WHERE audit IS NOT NULL",
     "SELECT id, score FROM judged WHERE is_flagged IS NULL AND id % 50 = 0",
@@ -53,15 +60,17 @@ loop: {{iterations: 24, in_flight: {draw.choice([1, 1, 3])}}}
 state:
   thresholds:
     start: SELECT * FROM (VALUES (0, 260), (1, 300), (2, {draw.choice(["280", "NULL"])}), (3, 340)) v(k, cutoff)
-    next: SELECT k, cutoff + CASE WHEN $iteration = {jump + 6} THEN -120 ELSE {draw.randint(-5, 2)} END AS cutoff FROM thresholds
+    next: >
+      SELECT k, cutoff + CASE WHEN $iteration = {jump + 6} THEN -120 ELSE {draw.randint(-5, 2)} END AS cutoff
+      FROM thresholds
   rules:
     start: >
       SELECT rule_id, test, bound, step, test || CAST(bound AS VARCHAR) AS predicate, base * {scale} AS weight
       FROM (VALUES {rules}) v(rule_id, test, bound, step, base)
     next: >
       SELECT rule_id, test, bound, step, test || CAST(bound AS VARCHAR) AS predicate, weight FROM (
-        SELECT rule_id, test, bound + step * {sway} * CASE WHEN $iteration = {jump} THEN 30 ELSE 1 END / 3 AS bound, step,
-               weight + {draw.randint(0, 6)} * {sway} AS weight
+        SELECT rule_id, test, bound + step * {sway} * CASE WHEN $iteration = {jump} THEN 30 ELSE 1 END / 3 AS bound,
+               step, weight + {draw.randint(0, 6)} * {sway} AS weight
         FROM rules WHERE rule_id < 50 OR $iteration < {joins_at + 4}
         UNION ALL SELECT 50, 'id % 11 < ', 2, 0, {draw.choice([20, 200])} WHERE $iteration = {joins_at}
       ) moved
@@ -72,7 +81,8 @@ steps:
 {sinks}---
 data:
   events/: |
-    SELECT i AS id, i % 5 AS k, CAST(hash(i, {seed}) % 1000 AS BIGINT) AS a, nullif(CAST(hash(i, 1) % 1000 AS BIGINT), 7) AS b,
+    SELECT i AS id, i % 5 AS k, CAST(hash(i, {seed}) % 1000 AS BIGINT) AS a,
+           nullif(CAST(hash(i, 1) % 1000 AS BIGINT), 7) AS b,
            CAST(hash(i, 2) % 1000 AS BIGINT) AS c, 't' || (i % 7) AS tag, hash(i, 3) % 4000 / 4e0 AS x,
            CASE WHEN hash(i, 4) % 60 = 0 THEN hash(i, 5) % 2 = 0 END AS audit
     FROM range(40000) t(i)
