@@ -14,6 +14,7 @@ were made by the fleet's own controls, and need the like on yours.
 | 8ea9642 | 16 new machines | 103 | 366 | 0 | 0.48 s, 5.7 s |
 | 8ea9642 | the second part, on 16 namespaces of one busy host | 9 | 98 | 0 | 4.66 s, 10.0 s, with waits in the queue |
 | about 1a10149 | 7 workers and 3 members on one busy host | 55 | 294 | 0 | 0.16 s, 3.1 s |
+| about f3153df | the second part, on 16 namespaces of one busy host | 9 | 103 | 0 | 4.70 s, 15.8 s, with waits in the queue |
 
 The 16 were virtual machines: 12 workers and 3 etcd members of one core each, and one of four cores for the clients and
 PostgreSQL. Four analysts kept up to four runs going on 100,000 claims, for 12 minutes. Both rounds of 103 had the same faults,
