@@ -37,6 +37,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 
 - [baseline](baseline.md): The first version's commit, and its time.
 - [bottlenecks](bottlenecks.md): Each bottleneck since, in turn.
+- [unseen-workflows](unseen-workflows.md): Eight new workflows, four held out by lot; what the other four showed to be slow.
 - [rule-evaluation](rule-evaluation.md): Vectorised kernels, against compiled code and remembered results.
 - [hot-keys](hot-keys.md): Hot keys are not detected: each operator has a way in which they do not matter.
 - [spilling](spilling.md): Rows at rest spill, and operators do not.

@@ -30,5 +30,6 @@ The kernels are not the fastest in any row, and were kept all the same.
 
 Remembering came back where that trade is good (56a3030, `column/answers.rs`). A column of text keeps the answers to the
 conditions that rules put to it alone, since a search costs far more than a bit and the bit is small beside the text.
+Later it came back for any rule that stands still, bounded to 64 rules: [unseen-workflows.md](unseen-workflows.md).
 
 With AVX2 alone (`BATON_SIMD=avx2`) the kernels took 2.64, 57.9 and 57.4 ns: no slower, on this processor.
