@@ -22,18 +22,19 @@ taken for `sin`, `len` for `ln`, and `median` was to be built from sums. Both ar
 Beside the four there were probes: 20 small workflows of one idiom each, and 74 expressions over claims joined to a state
 table. They are not kept. Figures are processor seconds, user and system, of `baton run FILE --workers 4` on 10 million
 claims and 16 cores, of a host with 32 and a load of 50 to 180. "Off" is the same binary with that one change disabled, in
-turns. Other pairs are single runs of two builds, between which other changes landed too.
+turns. Other pairs are single runs of two builds, between which other changes landed too. Nanoseconds are from
+`--explain`, in one run on 1 million claims.
 
 | what | now | measured |
 | --- | --- | --- |
 | A rule that had not changed was tested again in each version. | After three versions it keeps its bitmap for each prepared batch: at most 64 rules, and a 32nd of the worker's memory (8ac26ef). | `playbook` 13.1 to 13.9 off, 9.0 to 11.1 on. `rulebook` 9.6 to 11.2, and 8.7 to 9.8. `calibrate` 12.5 to 14.0, and 11.8 to 13.6, which is within the noise. |
 | A function of a small table's columns, or of a day, was computed for each claim. | Once for each combination of values, and looked up (8ac26ef). | `DATE '2026-01-01' + (day + t.k)` 196 ns a row, then 34. `strpos(t.s, channel)` 125, then 13. `triage`: within the noise, though its samples in division fell from 1.2 s to 0.4, with a better `%`. |
 | A filter that keeps most rows fetched each by its position. | A register at a time, with AVX-512 (8ac26ef). | `triage` 25.7 to 27.8 off, 23.2 to 24.2 on. |
-| `claim_id NOT IN` a small carried table missed a hash table 500 million times. | A bitmap of hashes comes first, once enough have missed (752e818). | Samples in the look-up: 5.5 s, then 1.1 with the hashing. |
+| `claim_id NOT IN` a small carried table missed a hash table 500 million times. | A bitmap of hashes comes first, once enough have missed (752e818). | Samples in the look-up: 5.5 s, then about 1.1 with the hashing. |
 | `claims CROSS JOIN cutoffs GROUP BY cutoff` listed and gathered every pair. | Each cutoff is a constant, if the pairs are only added up for it (73569b9). | 7.5, then 1.4. |
 | A search of `notes` behind a filter on the state stayed in the loop, so the notes were kept. Beside it, `substr(diagnosis_code, 1, 2)` went row by row, as the dictionary was larger than the filtered batch. | The search is prepared (73569b9). A thread computes a whole dictionary once as many rows have asked (2d3c6de). | 21.2; 8.9 after the first; 5.4 after both. |
 | `unnest(rules_hit(rules))` wrote lists, to take them apart. | It reads the bitmaps (73569b9). | 2.0, then 1.1. |
-| `CASE WHEN n > 0 THEN x / n END` gathered the rows with `n > 0`. | All rows are divided, and a zero is a doubt that the guard clears (8ac26ef). | 25 ns a row, then 23, in one noisy run each: no gain was shown. |
+| `CASE WHEN n > 0 THEN x / n END` gathered the rows with `n > 0`. | All rows are divided, and a zero is a doubt that the guard clears (8ac26ef). | 4.5 and 5.0, then 2.0 and 2.2. |
 
 `sprees` spent 60% of its time indexing its carried tables anew in each version. The index is now extended (3ef6e4f).
 
@@ -52,7 +53,13 @@ the workers what the next version will probably read, and idle threads decode it
 lists the batch again when the version opens, and an error waits for that version. It is not done for S3, where a request
 holds a thread, nor in a grid, nor with one thread or little memory.
 
-AHEAD
+Elapsed seconds, three turns in each of two sittings. The host was so busy that they say little.
+
+| | off | on |
+| --- | --- | --- |
+| `daily` with `in_flight: 1` | 0.91 to 2.80; 2.84 to 3.64 | 1.24 to 1.52; 1.88 to 2.48 |
+| `daily`, with 3 | 1.49 to 1.65; 2.07 to 2.44 | 1.07 to 2.52; 1.44 to 2.57 |
+| `offices`, whose 8 in flight rule it out: this is the noise | 0.70 to 2.17; 1.83 to 3.56 | 0.63 to 1.19; 3.38 to 3.67 |
 
 ## What did not help, and what is left
 
@@ -60,6 +67,8 @@ AHEAD
   seconds of user time with them and 10.4 to 11.4 without; `logistic` 12.5 to 12.9, and 12.0 to 13.0.
 - **A Parquet decoder of our own** was not written. Of 1.7 s for `calibrate`'s load and two iterations, 0.26 are Snappy and
   0.22 the kernel zeroing pages. Unpacking and narrowing, which it would save, are about 0.2.
+- **Longer steps.** A lane keeps its thread for 16 times as many rows if no job waits (68a6364). 20 iterations of `stumps`
+  took 2.5 to 6.9 s off and 2.6 to 4.9 on, six turns each: no gain was shown.
 - Each pass over floats costs about a nanosecond a row, and `stumps` makes a dozen. They are not fused.
 - Still slow, in nanoseconds a row: `%` of floats, and the digits of a number as text, about 200; `LIKE` a pattern that differs
   by row, 150; `tanh` and `log(base, x)`, 80; `DECIMAL`, 50 to 80.
