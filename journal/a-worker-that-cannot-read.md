@@ -10,7 +10,7 @@ All three rows are single runs of `python -m faults.ordeal s3`, on a busy 32-cor
 | --- | --- |
 | nothing | all 88 s |
 | one failed read is enough. The worker's name goes into the record, so that the next lead leaves it out for 30 s | 9, of up to 17 s: each new run found it out for itself, and a long one took the worker back |
-| **also, the worker remembers the data root, tries it in the background, and tells every lead that asks** | 2, of 31 and 15 s, both from the start of the cut |
+| **also, the worker remembers the data root, tries it in the background, and tells every lead that asks** | 2, of 31 and 15 s, both ended by its first timeout |
 
 The record still has the names, as a store may answer the probe and yet refuse one object. If over a third of a crew
 cannot read, the store itself is taken to be down, and the crew stays whole: a crew of the two that had not noticed yet
