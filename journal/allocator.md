@@ -2,8 +2,9 @@
 
 Every kernel allocates its result, and most results live for a microsecond. Baton uses mimalloc, with three changes.
 
-**No huge pages** (aa9c20d, `.cargo/config.toml`). mimalloc asks for them, and each is zeroed whole when first touched.
-Turning them off cut resident memory by 100 to 220 MB a worker, and halved the time in the kernel.
+**No pages of 4 MiB** (aa9c20d, `.cargo/config.toml`). Turning them off cut resident memory by 100 to 220 MB a worker, and
+halved the time in the kernel. We took this for turning off the kernel's huge pages, but mimalloc still asks for those. Only
+a worker that is short of memory, or idle, does without them, and keeps 1 MiB of free blocks a thread in place of 4.
 
 **The block that was freed last comes first** (014b252, `crates/columns/src/allocator.rs`). mimalloc hands out all blocks
 of a page before it reuses one, so temporaries wandered through more memory than the cache holds. Each thread now keeps a
@@ -19,4 +20,4 @@ next size, 40. This, and a join on a consecutive key that no longer keeps a hash
 the peak to 1,380 MiB: from 77 bytes a claim to 58. The two were not measured apart.
 
 Giving freed memory back at once (`MIMALLOC_PURGE_DELAY=0`) lowers a worker's peak by 30 to 40 MiB at 10 million claims, and
-took 15.3 CPU seconds against 12.3 (one run each, a busy host). So only a worker that [spills](spilling.md) does that.
+took 15.3 CPU seconds against 12.3 (one run each, a busy host). So a worker does that only [near its budget](spilling.md).
