@@ -148,7 +148,9 @@ name: large_versions
 inputs: {t: t/}
 loop: {iterations: 9}
 steps:
-  out: SELECT id, repeat('x', 1000) || CAST(id * $iteration AS VARCHAR) AS words FROM t WHERE id < 5 OR $iteration NOT IN (4, 5)
+  out: >
+    SELECT id, repeat('x', 1000) || CAST(id * $iteration AS VARCHAR) AS words
+    FROM t WHERE id < 5 OR $iteration NOT IN (4, 5)
 sinks:
   out: {from: out, order_by: [id]}
 ---
