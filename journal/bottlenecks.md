@@ -43,5 +43,5 @@ where the engine was still slow. Each cause below was found in one of them, so t
 - **A second thread for sockets and files.** `export`, with 7 million rows of output, has 46% of its samples there. With
   two threads it took 1.96 and 2.38 s, against 2.04 and 2.06.
 - **Smaller checkpoints, for that same workflow**: 2.08 and 2.18 s. Our guess is that it waits for the client, which
-  fetches one page at a time. That was not followed up.
+  fetches one page at a time: see [sorting-less.md](sorting-less.md).
 - **Compiling rules** to machine code: [rule-evaluation.md](rule-evaluation.md).

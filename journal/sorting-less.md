@@ -1,0 +1,72 @@
+# Sorting less
+
+`quantiles` was 1.6 times DuckDB's speed and `percentile` 3.3. Both were already spread over all lanes by
+[bands](hot-keys.md). `baton run --explain` showed where a claim's 185 ns in each iteration of `quantiles` went: 99 to the
+window, 29 to sending the row, 20 to adding its band's offset, and 16 to the aggregate that followed. And all of that was
+done to learn which tenth the claim is in.
+
+Figures are processor seconds of the whole `baton run --workers 4`, with 10 million claims on 16 cores, three turns each.
+The 32-core host had a load of 80 to 200, so the times by the clock said little. "Before" is b44b8d8. "After" is 4d22826,
+which has other changes too, to filters, keys and hash tables. The outputs were equal to the bit.
+They are from `time taskset -c 16-31 baton run bench/workflows/NAME.yaml --workers 4`, on data of seed 11.
+
+| workflow | before | after | chiefly by |
+| --- | --- | --- | --- |
+| `quantiles` | 16.1 to 16.7 | 2.9 to 3.6 | settled bands |
+| `percentile` | 11.4 to 13.2 | 2.0 to 2.9 | dropped bands |
+| `velocity` | 16.5 to 17.2 | 8.7 to 10.6 | flat loops, and no sort |
+| `keywords` | 13.3 to 17.3 | 7.4 to 9.2 | text kernels; one search and not two |
+| `backlog` | 24.5 to 28.7 | 11.4 to 11.9 | prose no longer copied; asking drops misses first |
+| `export` | 10.4 to 12.5 | 10.6 to 12.8 | nothing: it waits, and does not compute |
+| `budgets` | 12.3 to 13.6 | **20.3 to 23.0** | it is now spread: see [hot-keys.md](hot-keys.md) |
+
+## Ways to need no order
+
+| option | verdict |
+| --- | --- |
+| A faster sort | Built, below. With the very place needed, `percentile` went only from 10.4 to 9.1 s (one run each): most of the rest is moving rows. |
+| Select each quantile by rounds of counting | Not built. Each round is a trip to the lead, and it serves only `ntile`. |
+| **Count the bands once, and sort only those in which the order shows** | Kept (525e3bd). |
+| **Count each group of peers**, where there are few | Kept (af2548a). |
+
+**Settled bands** (`plan/src/rewrite/bands/settling`). The count of each band was there already, and gives its first and
+last place. The planner follows the rank to all its readers, through comparisons, `floor` and arithmetic with constants,
+and writes two conditions over the table of bands: can any reader tell those two places apart, and can any row pass the
+filters? A threshold in the state counts as the range of its values. In `quantiles` 0.3% of the rows are still sorted, and
+1,019 MiB over the network became 8. In `percentile` 99% are dropped where they lie. A reader that needs the very place
+of every row leaves the plan as it was. So does a threshold that comes from a step.
+
+**Counted peers** (`bands/peers.rs`). A rank, or an aggregate over a `RANGE` frame, is the same for all peers. With few
+groups the window is taken over a `GROUP BY`, and joined back. `cume_dist` of 500 scores in 8 partitions went from 7.1 to
+1.5 s, and a running sum by region and day from 3.1 to 1.5 (one run each). Our first version went by the usual estimates.
+They take a column of which nothing is known to have √n values, so it would have grouped by the amount itself, and ranked those groups on one
+lane; three tests of plans caught that. It now needs evidence (`analysis/variety.rs`).
+
+## The window itself (0d54054)
+
+`velocity` spent 67 ns a row on rows that were already in order, in partitions of nine. Every pass had a loop for each
+partition, and mispredicted its end. Now each row knows its partition's bounds, and a function is one flat loop. Rows are
+first compared with their neighbours, and sorted only if one is out of place. That made it 35 ns. A large tie is sorted by
+radix on its leading bits alone. An integer `RANGE` frame is found by one merge without branches: 6.6 to 6.3 s, one run
+each, which is within the noise, though the search had been a third of the samples.
+
+`tells_peers_apart` had been written twice, and the two differed on a `ROWS` frame that is unbounded at both ends. The
+planner's was right: no aggregate depends on the order of its rows. The operator's only ordered some zeros needlessly, so
+no answer was wrong. `first_value` and `last_value` tell peers apart over any frame, and did in both.
+
+## `ORDER BY ... LIMIT`, and text
+
+A shortlist evaluated every column of the order for every row. It now tests the first against a bar, and rows that tie with
+the bar, as scores do, against a second (2d43d31). In `keywords` that step went from 7 to 3.5 ns a row.
+
+`lower`, `length`, `strpos` and `substr` went through a copy of each batch's texts; they now read them where they lie. And
+a rule's search was made in the first version, thrown away, and made again in the second to be remembered (1a10149).
+
+## Large sinks
+
+`export`'s loop ended after 1.4 s and the command after 2.8. The guess in [bottlenecks.md](bottlenecks.md) was that it waits
+for the client, which fetched one version at a time. The client now asks for up to three large versions ahead (874f26c).
+At a load of 90 that took 2.6 and 5.7 s against 5.2 and 6.8, and at 135, 5.8 to 7.5 against 7.4 to 8.0.
+
+**Not built: senders that sort, and a sink that merges.** The sort is 57 ns of the 300 that a row costs the lead; its digest
+and encoding are 170. All of it overlaps with the next versions. One version's rows must still fit the lead's memory.
