@@ -140,7 +140,8 @@ def test_a_bad_request_gets_a_refusal(method, path, body, status, cluster):
 
 
 def test_large_versions_are_read_ahead_and_come_once_and_in_order(tmp_path):
-    """Versions 4 and 5 are small, so the page that has them also has one that was asked for ahead."""
+    """Versions 4 and 5 are small, so the page that has them also has one that was asked for ahead. The second
+    reader loses its node, most likely with requests open."""
     case = Case.parse(
         "large_versions",
         """
@@ -158,10 +159,15 @@ data: {t/: SELECT i AS id FROM range(9000) r(i)}
 """,
     )
     workflow, data = case.write(tmp_path)
-    with Cluster(tmp_path / "cluster", 2) as cluster:
+    with Cluster(tmp_path / "cluster", 3) as cluster:
         run = cluster.submit(workflow, data)
         cluster.command("results", run, "--follow", "--out", tmp_path / "followed")
-        cluster.command("results", run, "--out", tmp_path / "fetched")
+        workers = cluster.nodes("worker")
+        addresses = ",".join(node["address"] for node in workers)
+        with start("results", run, "--cluster", addresses, "--out", tmp_path / "fetched") as results:
+            wait_for("the first page", (tmp_path / "fetched/.baton/run.json").exists)
+            os.kill(workers[0]["pid"], signal.SIGKILL)
+        assert results.returncode == 0
     want = case.answer(data, tmp_path / "want")
     oracle.compare(want, tmp_path / "followed")
     oracle.compare(want, tmp_path / "fetched")
