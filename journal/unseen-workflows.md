@@ -53,13 +53,14 @@ the workers what the next version will probably read, and idle threads decode it
 lists the batch again when the version opens, and an error waits for that version. It is not done for S3, where a request
 holds a thread, nor in a grid, nor with one thread or little memory.
 
-Elapsed seconds, three turns in each of two sittings. The host was so busy that they say little.
+Elapsed seconds, three turns in each sitting. Only in the first was the host nearly quiet. `baton run` times it again, on
+`examples/daily.yaml` with its `in_flight` changed.
 
 | | off | on |
 | --- | --- | --- |
-| `daily` with `in_flight: 1` | 0.91 to 2.80; 2.84 to 3.64 | 1.24 to 1.52; 1.88 to 2.48 |
-| `daily`, with 3 | 1.49 to 1.65; 2.07 to 2.44 | 1.07 to 2.52; 1.44 to 2.57 |
-| `offices`, whose 8 in flight rule it out: this is the noise | 0.70 to 2.17; 1.83 to 3.56 | 0.63 to 1.19; 3.38 to 3.67 |
+| `daily` with `in_flight: 1` | **0.47 to 0.53**; 0.66 to 1.07; 0.91 to 2.80; 2.84 to 3.64 | **0.30 to 0.41**; 0.44 to 0.90; 1.24 to 1.52; 1.88 to 2.48 |
+| `daily`, with 3: no clear gain | 0.31 to 0.68; 0.69 to 0.76; 1.49 to 1.65; 2.07 to 2.44 | 0.29 to 0.48; 0.50 to 1.22; 1.07 to 2.52; 1.44 to 2.57 |
+| `offices`, whose 8 rule it out: the noise of the last two sittings | 0.70 to 2.17; 1.83 to 3.56 | 0.63 to 1.19; 3.38 to 3.67 |
 
 ## What did not help, and what is left
 
@@ -68,7 +69,8 @@ Elapsed seconds, three turns in each of two sittings. The host was so busy that 
 - **A Parquet decoder of our own** was not written. Of 1.7 s for `calibrate`'s load and two iterations, 0.26 are Snappy and
   0.22 the kernel zeroing pages. Unpacking and narrowing, which it would save, are about 0.2.
 - **Longer steps.** A lane keeps its thread for 16 times as many rows if no job waits (68a6364). 20 iterations of `stumps`
-  took 2.5 to 6.9 s off and 2.6 to 4.9 on, six turns each: no gain was shown.
+  took 2.5 to 6.9 s off and 2.6 to 4.9 on, six turns each. In 15 quieter turns the medians were 0.58 and 0.53 s,
+  from 0.45 to 3.18 and 0.42 to 2.72. It is kept on that weak evidence.
 - Each pass over floats costs about a nanosecond a row, and `stumps` makes a dozen. They are not fused.
 - Still slow, in nanoseconds a row: `%` of floats, and the digits of a number as text, about 200; `LIKE` a pattern that differs
   by row, 150; `tanh` and `log(base, x)`, 80; `DECIMAL`, 50 to 80.
