@@ -39,6 +39,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [bottlenecks](bottlenecks.md): Each bottleneck since, in turn.
 - [unseen-workflows](unseen-workflows.md): Eight new workflows, four held out by lot; what the other four showed to be slow.
 - [rule-evaluation](rule-evaluation.md): Vectorised kernels, against compiled code and remembered results.
+- [many-groups](many-groups.md): Keys in order need no table, and groups in no order are piled up and grouped in the cache.
 - [hot-keys](hot-keys.md): Hot keys are not detected: each operator has a way in which they do not matter.
 - [sorting-less](sorting-less.md): Only the bands in which a reader can see the order are sorted, and few values are counted.
 - [spilling](spilling.md): Rows at rest spill, and operators do not; the process's real size decides when.

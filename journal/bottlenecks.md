@@ -34,7 +34,7 @@ where the engine was still slow. Each cause below was found in one of them, so t
 | a join on `amount BETWEEN lo AND hi`, 64 ranges | every pair was gathered. Now each range is tried as constants | 12.4, 2.3 |
 | `notes LIKE` a pattern from the state | the same, and so a search was compiled for each row | 41, 17 |
 | `CASE` over text columns | dictionaries were merged and sorted for each batch | 13.5, 6.4 |
-| `reach`: four `count(DISTINCT)` over most claims | hash tables out of cache. Little was gained, and it is still so | 72, 52 |
+| `reach`: four `count(DISTINCT)` over most claims | hash tables out of cache. Little was gained then; see [many-groups](many-groups.md) | 72, 52 |
 
 [hot-keys.md](hot-keys.md), [planner.md](planner.md) and [spilling.md](spilling.md) have the others.
 

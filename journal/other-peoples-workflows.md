@@ -48,6 +48,7 @@ is written late changes no error, and works through joins too.
 
 - Several `count(DISTINCT)` in one `GROUP BY` took 13 s where DuckDB took 16, and grouping by a number and a text, with
   millions of groups, 10 against 22 (5 iterations, 8 million claims). The time goes to filling and growing hash tables.
+  Both were mended later: [many-groups](many-groups.md).
 - Two rankings of all rows, one after the other, were gathered on the lead with 40 workers and 8 million claims. That
   ends only at 512 MB an iteration. With 48 MiB a worker and 1 million claims, the same workflow was paused for room.
 - `LIMIT (SELECT size FROM control)` sorts all rows. Only `place <= size` is cut short.

@@ -1,4 +1,4 @@
-//! Keys of several columns against a map, while their order and their ranges change from batch to batch.
+//! Tables of keys against a map, while their order and their ranges change from batch to batch.
 
 use std::collections::HashMap;
 
@@ -6,7 +6,7 @@ use arrow::buffer::NullBuffer;
 use baton_columns::Ints;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
-use super::*;
+use super::{ints::IntIds, *};
 
 type Key = Vec<Option<i64>>;
 
@@ -87,5 +87,38 @@ fn a_table_and_a_set_agree_with_a_map() {
         }
         let arrays = |columns: Vec<Column>| columns.iter().map(|column| column.to_arrow().unwrap()).collect::<Vec<_>>();
         assert_eq!(arrays(table.into_keys().unwrap()), arrays(columns(&in_order, width)), "seed {seed}");
+    }
+}
+
+#[test]
+fn integers_agree_with_a_map_however_the_spread_changes() {
+    let mut random = StdRng::seed_from_u64(1);
+    for _ in 0..100 {
+        let (mut table, mut model) = (IntIds::default(), HashMap::new());
+        let mut centre = [0, i64::MIN, i64::MAX, -70_000][random.random_range(0..4)];
+        let sorted_rounds = random.random_range(0..6);
+        for round in 0..12 {
+            let spread = 1i64 << [3, 10, 16, 18, 18, 62][random.random_range(0..6)];
+            centre = centre.saturating_add(random.random_range(-5000..5000));
+            let mut values: Vec<i64> = (0..random.random_range(0..6000))
+                .map(|_| centre.saturating_add(random.random_range(-spread..spread)))
+                .collect();
+            if round < sorted_rounds {
+                values.iter_mut().for_each(|value| *value = centre.max(*value));
+                values.sort();
+                centre = values.last().map_or(centre, |last| last.saturating_add(5000));
+            }
+            let mut ids = vec![0; values.len()];
+            if random.random() {
+                table.prepare_to_find();
+                table.find(&values, |value| value, &mut ids);
+                assert!(values.iter().zip(&ids).all(|(value, id)| model.get(value).unwrap_or(&MISSING) == id));
+            }
+            table.insert(&values, |value| value, &mut ids);
+            for (value, id) in values.iter().zip(ids) {
+                let next = model.len() as Id;
+                assert_eq!(*model.entry(*value).or_insert(next), id);
+            }
+        }
     }
 }
