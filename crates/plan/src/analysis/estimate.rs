@@ -41,8 +41,6 @@ pub(crate) struct Estimate {
     pub(super) commonest: Vec<Option<f64>>,
     /// Of how many like it this is one: the batches of a stream, for rows that come from one.
     pub batches: f64,
-    /// Whether its rows have been counted, or follow from some that have.
-    pub is_counted: bool,
     /// Whether its rows stand for groups, and not for rows of an input.
     is_grouped: bool,
     /// Whether they have been through a condition inside the loop.
@@ -127,9 +125,7 @@ pub(super) fn estimates(scoped: &Scoped, limits: &[Option<Limit>], outlook: Outl
             relation => relation.inputs().into_iter().map(|input| all[input].batches).fold(1.0, f64::max),
         };
         let is_flagged = has_condition(scoped, id) || is_input_flagged(graph, id, &all);
-        let inputs = graph.nodes[id].relation.inputs();
-        let is_counted = counted.is_some() || (!inputs.is_empty() && inputs.iter().all(|input| all[*input].is_counted));
-        all[id] = Estimate { rows, distinct, commonest: Vec::new(), batches, is_counted, is_grouped, is_flagged };
+        all[id] = Estimate { rows, distinct, commonest: Vec::new(), batches, is_grouped, is_flagged };
     }
     all
 }

@@ -21,7 +21,8 @@ pub(super) struct Chooser<'a> {
     pub placed: &'a [Choice],
     /// The node.
     pub node: NodeId,
-    /// Also lists the ways that are never chosen for rows like these, as the present plan may have taken one for others.
+    /// For pricing the plan that a run has: lists even the ways that are never chosen for such rows, as it may have
+    /// taken one for others, and adds nothing for a risk.
     pub takes_risks: bool,
 }
 

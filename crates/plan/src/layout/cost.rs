@@ -79,7 +79,7 @@ impl Prices {
         Self { most_gathered_bytes, quiet_bytes, byte, workers, threads: sizing.threads.max(1) as f64 }
     }
 
-    /// What to multiply the price of a broadcast by, if its size is a guess. It alone does not get cheaper with more
+    /// What to multiply the price of a broadcast by, whose size may be wrong. It alone does not get cheaper with more
     /// workers, so the wider the crew, the worse it is to have guessed too low.
     pub fn broadcast_risk(&self) -> f64 {
         (self.workers.sqrt() / 2.0).clamp(1.0, 4.0)

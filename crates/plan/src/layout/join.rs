@@ -134,8 +134,8 @@ impl Chooser<'_> {
                     _ => indexing + cost::STAGE,
                 };
             }
-            let is_guessed = !is_prepared && !self.facts.estimates[input].is_counted;
-            if *how == Move::Broadcast && self.facts.scoped.scopes[input] == Scope::EachVersion && is_guessed {
+            let is_risky = !is_prepared && !self.takes_risks;
+            if *how == Move::Broadcast && self.facts.scoped.scopes[input] == Scope::EachVersion && is_risky {
                 effort *= self.prices.broadcast_risk();
             }
             // A prepared side is moved before the loop, and keeps its index.
