@@ -7,7 +7,7 @@ use super::{
     cost::{self, Load, Prices},
     spread::{Move, Spread},
 };
-use crate::{Aggregation, Expr, NodeId, Relation, analysis::Facts, expr_tools::columns_of};
+use crate::{Aggregation, Expr, Limit, NodeId, Relation, analysis::Facts, expr_tools::columns_of};
 
 /// Lists the choices of one node.
 pub(super) struct Chooser<'a> {
@@ -215,6 +215,9 @@ impl Chooser<'_> {
         }
         let choice = |how: Move| {
             let spread = self.after(input, &how);
+            let is_thinned = how == Move::Lead && matches!(self.facts.limits[self.node], Some(Limit::Rows(_)));
+            let load =
+                if is_thinned { self.prices.thinned(load, from, self.facts.estimates[self.node].rows) } else { load };
             let cost =
                 self.prices.moving(load, from, &how, &spread) + self.prices.work(&spread, load.rows * cost::SORT);
             Choice::new(Method::moving(vec![how]), spread, cost)

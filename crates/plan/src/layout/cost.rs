@@ -106,6 +106,14 @@ impl Prices {
         if to.is_one_lane() && bytes > self.most_gathered_bytes { time * 1e6 } else { time }
     }
 
+    /// What the lead gets of a shortlist of so many `kept_rows` from each lane. Relays cut the lists of their rows again.
+    pub fn thinned(&self, load: Load, from: &Spread, kept_rows: f64) -> Load {
+        match self.relayed(load, from, &Move::Lead, &Spread::Lead) {
+            Some(_) => Load { rows: load.rows.min(kept_rows * self.workers.sqrt()), ..load },
+            None => load,
+        }
+    }
+
     /// In a grid every version's markers go along a row and down a column, with rows or without.
     fn markers(&self, from: &Spread, how: &Move) -> f64 {
         let side = self.workers.sqrt();
