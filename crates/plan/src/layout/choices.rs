@@ -176,7 +176,12 @@ impl Chooser<'_> {
             let cost = self.prices.moving(load, from, &how, &to) + aggregating(&to, load.rows, groups);
             let whole = Choice::new(method.clone(), to.projected(&aggregation.keys), cost);
             if how != Move::Stay {
-                let row_bytes = 4.0 * aggregation.keys.len() as f64 + 8.0 * aggregation.calls.len() as f64;
+                // Where partial groups are many they have few rows each, so their integers are narrow. A first
+                // plan does not count on that, as it does not know how many they will be.
+                let integer = if self.skews.is_some() { 3.0 } else { 8.0 };
+                let calls =
+                    aggregation.calls.iter().map(|call| if call.data_type.is_integer() { integer } else { 8.0 });
+                let row_bytes = 4.0 * aggregation.keys.len() as f64 + calls.sum::<f64>();
                 let partials = Load { rows: load.rows.min(groups * self.prices.lanes(from)), row_bytes };
                 let to = match &how {
                     Move::Hash(keys) => {
