@@ -19,7 +19,7 @@ the gain is of both.
 network in 45 iterations, and the run took 106 s. It had guessed that 30% of providers pass a filter (77% did), and that
 5% of claims are flagged (1% are), which made asking for keys look dear. A broadcast is the one move that gets no cheaper
 with more workers, so a guessed one is now priced up to four times higher on a wide crew (45d17da). With that and the
-other changes up to 277a857, the run took 77 s. Planning again from the counted rows would be better, and is not built.
+other changes up to 277a857, the run took 77 s. [Planning again](planning-again.md) from counted rows came later.
 
 While there we saw that each worker plans for itself with the platform's `log2` and `pow`, whose last bits differ between
 processors. The planner now uses `libm`, and each worker compares its plan's digest with the lead's. That check later

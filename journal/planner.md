@@ -21,5 +21,5 @@ Times are for 10 million claims on 16 cores; CPU seconds are from a busy host.
 | Each filter in the loop keeps 5%. | After three, `backlog`'s window seemed to have about a thousand rows, and went to the lead. | Only the first keeps 5%, and later ones half. The run's time did not change: it goes into shuffling `notes` once. |
 | Any column may break a window's tie. | A `row_number()` straight over `claims` read, shuffled and kept `notes`: 1.9 GB a worker, 32 CPU seconds. | Only the first tie breaker is kept if the others include prose: 0.34 GB, 9 seconds. A tie that remains starts a new epoch with all of them. |
 
-Sizes come from Parquet footers and from which columns are joined. Nothing is sampled, and a run never changes its plan
-by what it has seen. That is the largest thing left undone here.
+Sizes come from Parquet footers and from which columns are joined. Once it has counted its rows, a run may
+[plan again](planning-again.md).
