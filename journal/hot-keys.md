@@ -48,9 +48,9 @@ that only lend themselves to a neighbour's frame, was found by `tests/cases/sql/
 first a binary column, which every step copied: 18.2 processor seconds for a running sum over all claims. As a text it
 is a code in a dictionary: 15.6 (one run each).
 
-`budgets` has a running sum, a `lag` and a `dense_rank`, and a third of the claims on one desk. Bands cost it 1.7 times the
-processor time, 20 to 23 s against 12 to 14, and so gain nothing on a host with no idle core: 8.3 to 12.4 s against 8.1 to 8.8
-at a load of 140.
+`budgets` has a running sum, a `lag` and a `dense_rank`, and a third of the claims on one desk. With bands it takes 1.65 to
+1.71 s against 4.07 to 4.29 ([conditions](sorting-less.md)). But they cost 1.6 times the processor time, and so gain nothing
+on a host with no idle core: 8.3 to 12.4 s against 8.1 to 8.8, at a load of 140.
 
 ## Not split
 

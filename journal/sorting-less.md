@@ -5,20 +5,22 @@
 window, 29 to sending the row, 20 to adding its band's offset, and 16 to the aggregate that followed. And all of that was
 done to learn which tenth the claim is in.
 
-Figures are processor seconds of the whole `baton run --workers 4`, with 10 million claims on 16 cores, three turns each.
-The 32-core host had a load of 80 to 200, so the times by the clock said little. "Before" is b44b8d8. "After" is 4d22826,
-which has other changes too, to filters, keys and hash tables. The outputs were equal to the bit.
-They are from `time taskset -c 16-31 baton run bench/workflows/NAME.yaml --workers 4`, on data of seed 11.
+The whole `baton run --workers 4`, with 10 million claims of seed 11 on 16 cores, in three turns. The 32-core host had a load
+of about 20. "Before" is b44b8d8. "After" is 7b92f0f, which has other changes too, to filters, keys and hash tables. The
+outputs were equal to the bit. Each figure is from `time taskset -c 16-31 baton run bench/workflows/NAME.yaml ...`.
 
-| workflow | before | after | chiefly by |
-| --- | --- | --- | --- |
-| `quantiles` | 16.1 to 16.7 | 2.9 to 3.6 | settled bands |
-| `percentile` | 11.4 to 13.2 | 2.0 to 2.9 | dropped bands |
-| `velocity` | 16.5 to 17.2 | 8.7 to 10.6 | flat loops, and no sort |
-| `keywords` | 13.3 to 17.3 | 7.4 to 9.2 | text kernels; one search and not two |
-| `backlog` | 24.5 to 28.7 | 11.4 to 11.9 | prose no longer copied; asking drops misses first |
-| `export` | 10.4 to 12.5 | 10.6 to 12.8 | nothing: it waits, and does not compute |
-| `budgets` | 12.3 to 13.6 | **20.3 to 23.0** | it is now spread: see [hot-keys.md](hot-keys.md) |
+| workflow | before, s | after, s | processor seconds before | after | chiefly by |
+| --- | --- | --- | --- | --- | --- |
+| `quantiles` | 1.60 to 1.61 | 0.31 to 0.37 | 15.3 to 15.9 | 3.0 to 3.1 | settled bands |
+| `percentile` | 1.34 to 1.38 | 0.33 to 0.39 | 10.1 to 10.8 | 1.9 to 2.1 | dropped bands |
+| `velocity` | 1.24 to 1.32 | 0.79 to 0.84 | 15.3 to 16.6 | 9.0 to 9.7 | flat loops, and no sort |
+| `keywords` | 0.77 to 0.98 | 0.45 to 0.50 | 10.3 to 12.0 | 6.0 to 6.3 | text kernels; one search and not two |
+| `backlog` | 2.53 to 3.59 | 0.89 to 0.97 | 21.3 to 35.7 | 8.1 to 8.6 | prose is no longer copied, and the plan is another |
+| `export` | 2.83 to 4.27 | 2.10 to 2.55 | 11.7 to 15.4 | 10.1 to 10.9 | reading ahead |
+| `budgets` | 4.07 to 4.29 | 1.65 to 1.71 | 10.5 to 11.0 | **15.8 to 17.9** | [bands for a hot key](hot-keys.md) |
+
+In the same sitting calibrate, `rings`, `daily` and `offices` were no slower than before. The single runs below are processor
+seconds, from a host with a load of 50 to 110.
 
 ## Ways to need no order
 
@@ -66,7 +68,7 @@ a rule's search was made in the first version, thrown away, and made again in th
 
 `export`'s loop ended after 1.4 s and the command after 2.8. The guess in [bottlenecks.md](bottlenecks.md) was that it waits
 for the client, which fetched one version at a time. The client now asks for up to three large versions ahead (874f26c).
-At a load of 90 that took 2.6 and 5.7 s against 5.2 and 6.8, and at 135, 5.8 to 7.5 against 7.4 to 8.0.
+That gained about a second of three, and it still leaves most cores idle. We did not find out for what it waits now.
 
 **Not built: senders that sort, and a sink that merges.** The sort is 57 ns of the 300 that a row costs the lead; its digest
 and encoding are 170. All of it overlaps with the next versions. One version's rows must still fit the lead's memory.
