@@ -15,7 +15,9 @@ const RUN_WEIGHT: usize = 8;
 const FOLLOWER_WEIGHT: usize = 4;
 /// A large run gives way on the threads, but its bytes do not; and before its loop it moves a great many.
 const LARGE_WEIGHT: usize = 6;
-const PREPARING_WEIGHT: usize = 16;
+const PREPARING_WEIGHT: usize = 12;
+/// Every run waits for the usher, so it is left alone.
+const USHER_WEIGHT: usize = 24;
 /// A small run has made its tables before another would have got out of its way.
 const SMALL_COLD_WEIGHT: usize = 1;
 
@@ -174,7 +176,8 @@ impl<'a> Floor<'a> {
         let Worker { runs, leads, slowness, large_weight, .. } = self.workers[worker];
         let others =
             if self.is_small { leads * RUN_WEIGHT + (runs - leads) * FOLLOWER_WEIGHT } else { runs * RUN_WEIGHT };
-        (RUN_WEIGHT + others + large_weight + more_weight) * slowness
+        let is_usher = self.members.len() >= CHOOSY_FROM_WORKERS && worker == 0;
+        (RUN_WEIGHT + others + large_weight + usize::from(is_usher) * USHER_WEIGHT + more_weight) * slowness
     }
 }
 

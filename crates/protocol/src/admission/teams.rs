@@ -11,8 +11,8 @@ use std::collections::BTreeSet;
 use super::CHOOSY_FROM_WORKERS;
 use crate::{Digest, copies::Member};
 
-/// One in so many workers is an express worker.
-const EXPRESS_ONE_IN: usize = 4;
+/// One in so many workers is an express worker. The first is, as it is mostly the usher and has enough to do.
+const EXPRESS_ONE_IN: usize = 3;
 
 /// The fleet in the order of one set of data. Workers are given by their positions in `members`.
 pub struct Lineup<'a> {
@@ -111,6 +111,6 @@ impl<'a> Lineup<'a> {
     }
 
     fn is_express(&self, worker: usize) -> bool {
-        self.members.len() >= CHOOSY_FROM_WORKERS && worker % EXPRESS_ONE_IN == EXPRESS_ONE_IN - 1
+        self.members.len() >= CHOOSY_FROM_WORKERS && worker.is_multiple_of(EXPRESS_ONE_IN)
     }
 }

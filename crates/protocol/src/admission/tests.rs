@@ -168,10 +168,10 @@ fn a_crowded_fleet_gives_lean_teams_and_a_run_that_outlasts_the_crowd_gets_its_w
     let mut hall = Hall::new(20);
     hall.lean_divisor = 4;
     ["a", "b", "c", "d"].into_iter().for_each(|id| hall.submit(id, 1, 10, 20));
-    assert_eq!(["a", "b", "c", "d"].map(|id| hall.crew(id).unwrap().len()), [20, 20, 5, 5]);
+    assert_eq!(["a", "b", "c", "d"].map(|id| hall.crew(id).unwrap().len()), [20, 20, 6, 6]);
     ["a", "b", "c"].into_iter().for_each(|id| hall.end(id));
     hall.wait(20);
-    assert_eq!(hall.crew("d").unwrap().len(), 5);
+    assert_eq!(hall.crew("d").unwrap().len(), 6);
     hall.wait(20);
     assert_eq!(hall.crew("d").unwrap().len(), 20);
 }
@@ -184,7 +184,7 @@ fn small_runs_go_where_no_lean_run_does() {
     large.into_iter().for_each(|id| hall.submit(id, 1, 10, 20));
     ["a", "b"].into_iter().for_each(|id| hall.end(id));
     let taken = BTreeSet::from_iter(large[2..].iter().flat_map(|id| hall.crew(id).unwrap()));
-    assert_eq!(taken.len(), 15);
+    assert_eq!(taken.len(), 12);
     hall.submit("s", 2, 1, 2);
     assert!(hall.crew("s").unwrap().iter().all(|worker| !taken.contains(worker)));
 }
@@ -192,7 +192,7 @@ fn small_runs_go_where_no_lean_run_does() {
 #[test]
 fn a_small_run_shuns_slow_workers() {
     let mut hall = Hall::new(20);
-    let is_fast = |name: &str| name.ends_with(['0', '1', '2', '3']);
+    let is_fast = |name: &str| name.ends_with(['1', '2', '3', '4']);
     for member in &hall.members {
         hall.usher.note_lap(member.name.clone(), Duration::from_micros(if is_fast(&member.name) { 100 } else { 200 }));
     }

@@ -81,7 +81,8 @@ impl Seat {
     pub fn begin(&self, epoch: Epoch, team: Team) {
         self.0.update(|lease| {
             lease.application.epoch = epoch;
-            lease.application.standing = Standing::Running { team, is_prepared: false, ends_soon: false };
+            let ends_soon = matches!(lease.application.standing, Standing::Running { ends_soon: true, .. });
+            lease.application.standing = Standing::Running { team, is_prepared: false, ends_soon };
         });
     }
 
@@ -94,10 +95,10 @@ impl Seat {
         });
     }
 
-    /// Tells the usher, if it matters yet, whether the run is near its end: in so long it has saved `done` versions.
+    /// Tells the usher, once the epoch is old enough to tell, whether the run is near its end: in so long it has saved `done` versions.
     pub fn note_progress(&self, age: Duration, done: u64, left: u64, turn: Duration) {
         let is_near = match done {
-            _ if age < turn / 2 => false,
+            _ if age < turn / 2 => return,
             0 => age < TURNS_TO_PREPARE * turn,
             _ => age.as_secs_f64() * left as f64 / (done as f64) < TURNS_TO_END * turn.as_secs_f64(),
         };
