@@ -25,10 +25,11 @@ const SWEEP_GAP: Duration = Duration::from_secs(1);
 type RunId = (u64, u64);
 /// A rank, and then the order of arrival.
 type Place = (u64, u64);
+type Line<Job> = BTreeMap<Place, (Turn, Job)>;
 
 pub(super) struct FairQueue<Job> {
     /// The other jobs and the brief ones, for each run that has any.
-    waiting: [BTreeMap<RunId, BTreeMap<Place, (Turn, Job)>>; 2],
+    waiting: [BTreeMap<RunId, Line<Job>>; 2],
     /// Of each analyst, and of each run.
     accounts: BTreeMap<(u64, Option<u64>), Account>,
     arrivals: u64,

@@ -16,7 +16,7 @@ const FOLLOWER_WEIGHT: usize = 4;
 /// A large run gives way on the threads, but its bytes do not; and before its loop it moves a great many.
 const LARGE_WEIGHT: usize = 6;
 const PREPARING_WEIGHT: usize = 12;
-/// Every run waits for the usher, so it is left alone.
+/// Every run waits for the usher, so small runs leave it alone.
 const USHER_WEIGHT: usize = 24;
 /// A small run has made its tables before another would have got out of its way.
 const SMALL_COLD_WEIGHT: usize = 1;
@@ -176,7 +176,7 @@ impl<'a> Floor<'a> {
         let Worker { runs, leads, slowness, large_weight, .. } = self.workers[worker];
         let others =
             if self.is_small { leads * RUN_WEIGHT + (runs - leads) * FOLLOWER_WEIGHT } else { runs * RUN_WEIGHT };
-        let is_usher = self.members.len() >= CHOOSY_FROM_WORKERS && worker == 0;
+        let is_usher = self.is_small && self.members.len() >= CHOOSY_FROM_WORKERS && worker == 0;
         (RUN_WEIGHT + others + large_weight + usize::from(is_usher) * USHER_WEIGHT + more_weight) * slowness
     }
 }

@@ -147,8 +147,10 @@ fn many_small_runs_spread_over_the_fleet() {
     let mut hall = Hall::new(20);
     (0..20).for_each(|number| hall.submit(&format!("a{number}"), 1, 1, 2));
     hall.wait(1);
-    let crews: BTreeSet<_> = (0..20).map(|number| hall.crew(&format!("a{number}")).unwrap()).collect();
-    assert_eq!(crews.len(), 10);
+    let places: Vec<_> = hall.runs.keys().flat_map(|id| hall.crew(id).unwrap()).collect();
+    let runs = |member: &Member| places.iter().filter(|name| **name == member.name).count();
+    assert_eq!(runs(&hall.members[0]), 0, "the usher is spared");
+    assert!(hall.members[1..].iter().all(|member| (2..=3).contains(&runs(member))));
 }
 
 #[test]
