@@ -68,7 +68,7 @@ pub(crate) fn lay_out(facts: &Facts, sizing: Sizing, picks: &[usize]) -> Vec<Cho
     let (search, count) = (Search::new(facts, sizing), facts.graph().nodes.len());
     match sizing.strategy {
         _ if picks.len() == count => search.complete(Vec::new(), |node, choices| picks[node] % choices.len()),
-        Strategy::Cheapest => search.cheapest(vec![None; count]),
+        Strategy::Cheapest => search.with_best_preparation(search.cheapest(vec![None; count])),
         Strategy::Shuffle => search.complete(Vec::new(), |_, choices| {
             let is_hashed = |choice: &Choice| matches!(choice.spread, Spread::Sharded(_));
             cheapest(choices, |choice| (!is_hashed(choice), choice.cost))
@@ -117,6 +117,15 @@ impl<'a> Search<'a> {
             }
         }
         best
+    }
+
+    /// The search may have kept a dear choice before the loop only because a good one in the loop followed from it. So
+    /// the loop is held as it is, and what comes before it is placed afresh.
+    fn with_best_preparation(&self, found: Vec<Choice>) -> Vec<Choice> {
+        let in_loop = |(choice, scope): (&Choice, &Scope)| (*scope != Scope::Once).then(|| choice.method.clone());
+        let pinned: Vec<_> = found.iter().zip(&self.facts.scoped.scopes).map(in_loop).collect();
+        let tried = self.with_pins(Vec::new(), &pinned);
+        if self.total(&tried) < self.total(&found) * 0.999 { tried } else { found }
     }
 
     /// Places the remaining nodes: each as it is pinned, if that is still on offer, and else in the cheapest way.
