@@ -31,4 +31,4 @@ Letting the fast machines read more [did](slow-machines.md).
 
 **Not run: 400 and 1,000 machines.** A fleet of 400 could not be set up. What is there only for that size is tested by
 the simulator and by processes on one host, and not timed on a real network: the larger windows above 64 workers, and the
-cap of 8,000 shards. We expect the next limit to be `providers`, which every worker gets and indexes whole.
+cap of 8,000 shards. Every worker gets and indexes `providers` whole: by arithmetic, 62 MB at 10 billion claims.

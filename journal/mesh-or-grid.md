@@ -88,3 +88,17 @@ flat, with the allocator first at 10%.
 
 **Recovery is no slower.** 600 simulated seeds with the grid forced, and the same with the mesh: 328 recoveries in under
 1 s with each; 20 and 18 of over 4 s; no seed failed.
+
+## On real machines
+
+One fleet of 64 one-core machines, at b44b8d8: `bench/fleet calibrate --claims N --workers W`, first with
+`BATON_ROUTING=mesh` and then with `grid`. Milliseconds an iteration, three runs each, with the same digests. That fleet was
+slow: an empty iteration had taken 8 ms on another.
+
+| workers | 100,000 claims, `--in-flight 1`: mesh | grid | 2 million claims a worker: mesh | grid |
+| --- | --- | --- | --- | --- |
+| 16 | 13, 13, 13 | 14, 14, 14 | 106, 104, 107 | 86, 87, 87 |
+| 32 | 31, 30, 27 | 25, 25, 24 | 120, 130, 146 | 152, 139, 146 |
+| 64 | 61, 65, 46 | 33, 31, 28 | 220, 221, 313 | 151, 175, 160 |
+
+Up to 32 neither wins throughout, and at 64 the grid does. So 48 stays.

@@ -23,3 +23,12 @@ Times are for 10 million claims on 16 cores; CPU seconds are from a busy host.
 
 Sizes come from Parquet footers and from which columns are joined. Once it has counted its rows, a run may
 [plan again](planning-again.md).
+
+## A search that kept a bad start
+
+Timed against b44b8d8, `watchlist` had become slower: 2.05 s against 1.24 s. Its plan joined all claims
+on the lead before the loop. The search had tried that, which left the loop no way to take the table but to shard it; the
+sharding paid, and so both were kept. It now holds the loop as it is at the end, and places what comes before afresh. That
+changed no other plan of `examples/` or `bench/workflows` at 4, 16 or 64 workers. `watchlist` is still a little slower than
+it was (1.11 and 1.17 s against 0.98 and 0.99): it is sharded by provider and specialty, since the planner cannot see that
+the first decides the second.

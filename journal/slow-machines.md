@@ -38,3 +38,8 @@ each. `yes > /dev/null` took half of one machine, which was already the slowest 
 **Left.** A slow machine must still take in all its shards before the loop, and run the first dozen versions. Two calm
 runs on 64 machines, and the last run above, each lost an epoch with no fault made. In the one whose log we kept, a
 machine was silent for longer than the 1.5 s allowed; we do not know why.
+
+**Again, with a loop a third as long** (the [sieve](sieve.md) and [contenders](contenders.md); 64 machines, 1.6 billion claims).
+The slowest machine was busy twice as long as the median. Moving shards still only broke even: a cold run took 45.7 s with
+moves and 45.3 s without, and warm ones 21.2 and 24.4 s against 19.6 and 20.7. The busiest worker's time fell from 17 s to 13,
+but each new epoch emptied the pipeline and sieved every batch again. The sieve's findings now outlast an epoch (73e8bc5).
