@@ -41,6 +41,8 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [unseen-workflows](unseen-workflows.md): Eight new workflows, four held out by lot; what the other four showed to be slow.
 - [rule-evaluation](rule-evaluation.md): Vectorised kernels, against compiled code and remembered results.
 - [many-groups](many-groups.md): Keys in order need no table, and groups in no order are piled up and grouped in the cache.
+- [sieve](sieve.md): Only the rows that could reach the cutoff are scored.
+- [contenders](contenders.md): A queue ranks first, and joins only the rows that are near its top.
 - [hot-keys](hot-keys.md): Hot keys are not detected: each operator has a way in which they do not matter.
 - [sorting-less](sorting-less.md): Only the bands in which a reader can see the order are sorted, and few values are counted.
 - [spilling](spilling.md): Rows at rest spill, and operators do not; the process's real size decides when.
