@@ -19,7 +19,7 @@ minutes, and 58 machines did 8,000 workflows an hour. We had guessed at the thre
 ## What was done
 
 - **Lean teams** (8ee10cd). In a crowded fleet a run gets a sixth of its width: 2 machines for 5 million claims, and 19 for 200
-  million. Narrower crews at all times were the other way, but alone the largest runs would then take about twice as long.
+  million. Narrower crews at all times were the other way, but alone the largest runs would then take longer (not measured).
 - **Express workers** are in no lean team. A wide run stands still whenever a small one has any of its machines, so keeping
   them apart serves both. A share that follows the load was dropped on paper: each change would make the large teams cold.
 - **Each worker times a small sort, and tells the usher** (5bcf9b4). A small run gets the workers that are quickest for it, and
@@ -48,8 +48,8 @@ Of loop-1, the large runs' figure is the 99th percentile and not the worst.
 
 **What we got wrong.**
 
-- Choosing fast machines also made the runs alone faster, 0.47 s for 0.60 at the median. In loop-3 the tail fell from 3.8 s to
-  2.7 s, and its ratio did not move.
+- Choosing fast machines helps the runs alone too: 0.47 s for 0.60 at the median, though on another fleet. So in loop-3 the
+  tail fell from 3.8 s to 2.7 s, and its ratio did not move.
 - One in four express was too few: in the first 20 s, up to five small runs shared one fast machine.
 - The usher was in a lean team, and at 100%. Every run waited for it, and its team most of all.
 - Each new epoch forgot that its run would soon end. One run lost its slot, and was widened to 57 workers at version 98 of 100.
@@ -57,7 +57,8 @@ Of loop-1, the large runs' figure is the 99th percentile and not the worst.
 
 **Left.**
 
-- Without thinking time the 99th percentile is 8.1 times. At first 102 small runs are on 58 machines together.
+- Without thinking time the 99th percentile is 8.1 times. At first 102 small runs are on 58 machines together, and 106 of
+  the 110 that took over 5 times began in the first 20 s. The worst, at 17 times, had three epochs; we do not know why.
 - Express workers idle while only large runs are left: a third of the fleet.
 - Large runs still wait, since 120 analysts ask for more than the fleet can do. Letting them pass the largest runs for good
   would only move the wait there, so after 30 s each holds its place. That was reasoned, not measured.
