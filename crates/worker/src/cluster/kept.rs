@@ -80,6 +80,12 @@ impl KeptRecords {
         Ok(())
     }
 
+    /// Whether the disk has an older record than this. While that is being written to, it is taken not to.
+    pub fn has_older(&self, record: &RunRecord) -> bool {
+        let Some(lock) = self.files.lock().get(&record.run.id).cloned() else { return false };
+        lock.try_lock().is_ok_and(|kept| kept.record.is_some() && is_news(kept.record.as_ref(), record))
+    }
+
     /// Removes an id's files, if `may_go` says so while no write is under way. What a failing disk keeps is found
     /// again after the next start.
     pub async fn remove(&self, id: &str, may_go: impl FnOnce() -> bool) {

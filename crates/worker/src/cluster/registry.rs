@@ -168,7 +168,19 @@ impl Registry {
         let entries: Vec<Entry> = stream::iter(behind).buffer_unordered(RESTORED_AT_ONCE).try_collect().await?;
         records.extend(entries.into_iter().filter_map(|entry| entry.record).map(by_id));
         self.witness.see_all(records.values());
+        self.note_missed_deletes(records.values());
         Ok(records.into_values().collect())
+    }
+
+    /// A witness that was away for a delete still has the run on its disk, and could bring it back after the tombstone.
+    fn note_missed_deletes<'a>(&self, records: impl Iterator<Item = &'a RunRecord>) {
+        for tombstone in records.filter(|record| record.is_deleted() && self.witness.keeps_older(record)) {
+            let (witness, tombstone) = (self.witness.clone(), tombstone.clone());
+            self.host.spawn(async move {
+                witness.keep(tombstone.clone()).await;
+                witness.keep_twice(tombstone).await;
+            });
+        }
     }
 
     /// Replaces what `entry` holds, unless someone else has written since it was read.

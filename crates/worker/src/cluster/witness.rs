@@ -154,6 +154,11 @@ impl Witness {
         self.write(record, true).await;
     }
 
+    /// Whether this worker's disk has missed a change that `record` shows.
+    pub fn keeps_older(&self, record: &RunRecord) -> bool {
+        self.kept.has_older(record)
+    }
+
     async fn write(&self, record: RunRecord, wants_both: bool) -> bool {
         let id = record.run.id.clone();
         if !is_valid_id(&id) {
