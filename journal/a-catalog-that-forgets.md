@@ -53,6 +53,11 @@ or a file, and the catalog was wiped in the same cut. Removals had never needed 
 the story waits until a power cut could not bring a trace back, where it had waited only until none was to be seen.
 That failed 3 of 1,500: files that were removed just after the record had been forgotten missed the fsync.
 Then 1 of 4,000: an old disk had a damaged record, which nothing removed.
+Then seed 282: a witness that was down during a delete kept the live record on its disk for good. Now it writes the
+tombstone when it next reads the records.
+
+**Open.** With the story and the catalog's loss forced in every seed, 1 of 1,200 still fails (134), and loses a cancelled run.
+Both workers' disks had rotted, and a record's files are read back only at a start, not scrubbed as checkpoints are.
 
 ## Two losses, any time apart
 
