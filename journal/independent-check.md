@@ -15,9 +15,12 @@ were made by the fleet's own controls, and need the like on yours.
 | 8ea9642 | the second part, on 16 namespaces of one busy host | 9 | 98 | 0 | 4.66 s, 10.0 s, with waits in the queue |
 | about 1a10149 | 7 workers and 3 members on one busy host | 55 | 294 | 0 | 0.16 s, 3.1 s |
 | about f3153df | the second part, on 16 namespaces of one busy host | 9 | 103 | 0 | 4.70 s, 15.8 s, with waits in the queue |
+| 4f5a783 | 16 new machines | 103 | 467 | 0 | 0.48 s, 4.9 s |
+| 4f5a783 | the second part, on those 16 machines | 9 | 105 | **2** reported, both [an error of the fault log](#what-went-wrong-with-the-check-itself) | 3.60 s, 6.5 s |
+| 4f5a783 | 7 workers and 3 members on one host, beside the scenes and a whole CI run | 55 | 414 | 0 | 0.13 s, 4.0 s |
 
 The 16 were virtual machines: 12 workers and 3 etcd members of one core each, and one of four cores for the clients and
-PostgreSQL. Four analysts kept up to four runs going on 100,000 claims, for 12 minutes. Both rounds of 103 had the same faults,
+PostgreSQL. Four analysts kept up to four runs going on 100,000 claims, for 12 minutes. All three rounds of 103 had the same faults,
 timetable and seeds, and each was run once. Of the 366 runs at 8ea9642, 290 finished, 28 were cancelled, and 48 failed as they
 should, being `overflowing.yaml`. Its record has 47,278 `status` commands, 14,954 `state`, 7,426 `results`,
 124,826 versions given to followers and 1,237 changes of the queue.
@@ -34,8 +37,12 @@ small loss in the engine is not ruled out. Recovery is not the cause: a run had 
 | `baton status` | 18.6 ms | 25.3 ms | 1.36 |
 | runs in all, for comparison | 462 | 366 | 1.26 |
 
-The five long faults were not repeated at 8ea9642. The second part, with partitions of 22 to 25 s on a secured fleet that
-spills and uses the grid, has run on one host only.
+At 4f5a783, 375 of the 467 runs finished, 33 were cancelled and 59 failed as they should, and no wait was over 8 s, outages aside.
+Cutting one worker from the catalog cost 3.9 s, both times; at 8ea9642 it cost 0.1 and 0.4 s. The record was not searched for the cause.
+The engine changed once more after these rounds, in 0a0170d, where a witness that missed a delete writes the tombstone. No round has that change.
+
+The five long faults were not repeated after 8627e5e. The second part takes their place: partitions of 22 to 25 s, on a secured fleet
+that uses the grid and has 4 MiB a worker. It has run once on real machines. How much that round spilled was not kept.
 
 ## What is promised, and what checks it
 
@@ -53,7 +60,7 @@ One was broken, once: see finding 12.
 | Without two machines or a quorum, nothing is saved and the reason is given | `an_outage_saves_nothing_and_says_why`, in three outages of 14 s |
 | A run goes on with no operator; a full or slow disk costs time only | `a_run_goes_on_by_itself`, `a_submitted_run_ends_well` |
 | An error in iteration `i` releases exactly the versions before it, and names the step | `a_submitted_run_ends_well`, on `overflowing.yaml` |
-| A submission is durable, and the same id starts no second run | `a_submitted_run_is_never_forgotten`; `status` listed 462 and 366 runs, each once |
+| A submission is durable, and the same id starts no second run | `a_submitted_run_is_never_forgotten`; `status` listed 462, 366 and 467 runs, each once |
 | `pause` and `cancel` act at a saved version, and are not forgotten | `an_end_is_final_and_a_pause_holds`, `an_answered_order_is_kept` |
 | PostgreSQL gets each saved version whole, once and in order | `the_queue_gets_each_version_whole_and_once` |
 | A command that fails says why, and none hangs | `commands_fail_with_a_message` |
@@ -65,6 +72,8 @@ One was broken, once: see finding 12.
 | A revoked token changes nothing, and after a second reads nothing, also if the catalog goes back or is lost | `a_revoked_token_stays_revoked` |
 | A deleted run does not come back | `a_deleted_run_stays_deleted` |
 | No log holds a token or S3's secret | the scenes search the logs |
+| A worker that cannot read the data root is left out; the reason says `retrying`, or that the data root is slow | no check: the waits of `s3`, with their reasons, are read by hand |
+| A run whose keepers have all lost their disks outlives the catalog's loss too | `replanning` empties three disks and then sets the catalog back, but does not aim at keepers; `test_saving.py` does |
 | A run that does not move says why; a follower is not left behind | no limit is promised, so the verdict lists each wait of over 8 s with its reason |
 
 What this record cannot show:
@@ -72,8 +81,12 @@ What this record cannot show:
 - **That a saved version was on two disks, and that lost copies are made again.** Baton computes again what it has lost,
   so a client would see the same rows either way. `test_saving.py` removes the inputs first, and the simulator looks at the disks.
 - **Tried on one host only:** S3, 48 or more workers, streams that arrive late, shards that move, and new plans.
-- **Not tried under this load:** over a million claims, too little room, inputs that change, five members, a late copy of a
-  submission, the bounds on memory, and fair shares. Other tests have all but the first.
+- **Not tried under this load:** over a million claims, and so the plans that only a larger input gets, such as contenders.
+- **Nor these:** too little room, the disk that spilling leaves for saving, the limits on a value's size, inputs that change,
+  five members, a late copy of a submission or an order, tombstones that go after 30 days, the bounds on memory, fair shares,
+  lean teams and the precedence of small runs, data roots that are not allowed, and what `explain` and `why` say.
+- **Whether a reason is the right one.** Any reason passes: see finding 15.
+- **The waits of a run that a user ever paused** are not in the medians and worsts, and only those of over 8 s are listed.
 - The logs of the three machines that were replaced were lost with them.
 
 ## Faults by kind, on 16 machines, at 8ea9642
@@ -196,6 +209,7 @@ Found beside the check:
 
 `python -m faults.ordeal SCENE --folder DIR`; [tests/README.md](../tests/README.md#longer-scenes-on-one-host) says what each has.
 They were written later, by someone else who did not read the engine. The host had 32 cores and a load of 20 to 90, so the times are rough.
+At 4f5a783 they shared it with a whole CI run.
 
 Every round that has a verdict is here, but for two of `slow` in which no shard moved. "About" marks a working build near that commit.
 
@@ -204,19 +218,25 @@ Every round that has a verdict is here, but for two of `slow` in which no shard 
 | `secured` | 8ea9642, with a stream that held all the memory | 16 | 61 | 0 | 28 s, 62 s, in the queue |
 | | 8ea9642 | 16 | 140 | 0 | 2.41 s, 11.2 s |
 | | about 1a10149 | 16 | 120 | 0 | 1.59 s, 4.5 s |
+| | 4f5a783 | 16 | 149 | 0 | 2.47 s, 8.8 s |
 | `spilling` | 8ea9642 | 7 | 173 | 0 | 1.00 s, 2.9 s |
 | | about 7602ce8 | 7 | 144 | 0 | 1.39 s, 4.1 s |
 | | about 752e818 | 7 | 132 | 0 | 1.11 s, 2.3 s |
+| | 4f5a783 | 7 | 152 | 0 | 0.98 s, 3.2 s |
 | `s3` | 8ea9642 | 12 | 154 | 0 | 1.77 s, 88 s |
 | | about 7602ce8 | 12 | 120 | 0 | 2.10 s, 36 s |
 | | about 752e818 | 12 | 105 | 0 | 1.44 s, 23 s, with no worker reaching S3 |
+| | 4f5a783 | 12 | 156 | 0 | 2.31 s, 23 s, with no worker reaching S3 |
 | `wide` | 8ea9642 | 14 | 114 | 0 | 1.61 s, 3.1 s |
 | | about 3035df9 | 14 | 86 | 0 | 1.18 s, 6.4 s |
 | | about f3153df | 14 | 95 | 0 | 0.89 s, 5.1 s |
+| | 4f5a783 | 14 | 131 | 0 | 0.21 s, 5.7 s; but see finding 14 |
 | `replanning` | about 6785fba, 315 new plans | 7 | 256 | **3** | 0.32 s, 3.0 s |
 | | about 752e818, 255 new plans | 7 | 200 | 0 | 0.36 s, 3.0 s |
+| | 4f5a783, 361 new plans | 7 | 293 | 0 | 0.27 s, 2.5 s |
 | `slow` | 8ea9642, 29 moves | 9 | 29 | 0 | 0.14 s, 0.27 s |
 | | about f3153df, 22 moves | 9 | 31 | 0 | 0.16 s, 0.21 s |
+| | 4f5a783, 32 moves | 9 | 45 | 0 | 0.12 s, 0.25 s |
 
 A storm, or a series of restarts, counts as one fault, and only the waits that begin in a fault's first 2 s are in the last column. Later in the
 storm of `replanning` runs waited for up to 25 s. A storm can leave no quorum or no two workers together; whether it did for all that time was not checked.
@@ -226,7 +246,7 @@ Findings, numbered on from those above:
 8. **One worker that could not reach S3 stalled every run that it was in**, for all 88 s, though four others could. Each new
    epoch had the same crew, and `status` said `running`, with no reason. After a first mend a run still saved nothing for 50 s of the 88,
    as every run found that worker out for itself, and took it back after 30 s. Since 1710e1c the worker remembers, and tells every lead.
-   One wait is left, the first: 16 s.
+   One wait is left, the first: 16 s, and 21 s at 4f5a783.
 9. With every worker cut from S3, a stream's run said that it was `waiting for _SUCCESS`, which was there. It now says that the data root is slow.
 10. **A queued run that was cancelled or deleted still got a seat**, and held it for 6 s while the cluster stood idle. It was
     first taken for an effect of partitions, as four such waits came just after one; then it was seen before any fault. With no
@@ -238,6 +258,13 @@ Findings, numbered on from those above:
     not made again unless someone read the run, not even after 70 s. The guarantee assumes that witnesses keep their disks, but these two faults could be any
     time apart. Since 1710e1c a run's keepers take the spare from the catalog. Three trials, with the faults 15 and 70 s apart, then lost nothing, nor did the scene.
 13. With 56 workers cut in halves, a follower was once 10 s behind the other clients. This was left.
+14. **A follower can still stall until a partition ends**, so finding 1 is not wholly mended. At 4f5a783, with 56 workers cut in halves, a
+    `state --follow` got nothing for 20 s after its run had finished, though it could reach every worker and `results --follow` had every row.
+    On the 16 machines one was 8 s behind, until a one-way partition ended. Both said that a worker "reaches no copy", and missed nothing.
+    In `wide` another was 10 s behind while it met workers without a quorum, and a stream's run saved nothing for 9 s after the cut in halves,
+    mostly as `running` with no reason, and then computed its versions again. Not mended.
+15. With every worker cut from the others, two runs that had not begun went back and forth between `paused` for `too few workers` and `queued`.
+    Of their 728 answers from the outage's tenth second on, 518 said `looking for workers`, 43 named a place in the queue, and 167 gave the cause. Not mended.
 
 Nothing came of flipping bits in spill files, each of which ended the epoch. Nor of a worker whose clock went 400 days ahead or behind,
 or ahead in four steps of 20 days, before the catalog went back: live runs stayed, and a deleted one stayed deleted. The four steps did carry the
@@ -245,6 +272,12 @@ horizon 40 days into the future. That trial is not among the scenes.
 
 ## What went wrong with the check itself
 
+- **The second part's two broken promises at 4f5a783.** `an_outage_saves_nothing_and_says_why` found two runs `running`, and one with a new
+  version, while every worker was cut from the others. That fault log is worked out from the plan, and put the outage's end 0.28 s after the
+  order to mend the network was given. All the answers at fault are from its last 0.08 s, and come after epochs on two machines had begun. Before
+  the order, no version moved, and from the tenth second on all 972 answers of `status` had a reason.
+  The round was not repeated, and the checker not changed. An
+  outage should be logged as ending when its mending begins.
 - The host's disk filled during one round of `replanning`, `s3` and `spilling`, and the recorders could not write. That round has no verdict.
 - Three scenes at first tested less than they seemed to. A stream's run held all of a small memory, so the others sat in the queue
   through eight faults. No shard moved with two threads a worker, or with iterations of 2 ms. And the spill files were found by the word
@@ -283,6 +316,14 @@ Three later changes were read, and not run, by someone who wrote none of them.
 8323cb3 gave `test_slow_worker.py` another workload. The old test was wrong: the slowed worker had no rows, and so nothing to give up.
 The assertions, the slowdown and the limits are the same. The new one forces a shuffle and has three iterations in flight, which is narrower; someone who
 had not written it ran it without either, once each, and it passed.
+
+The changes from b44b8d8 to 4f5a783 were read, and not run, by someone who wrote none of them. No fault test lost a limit, a seed or a case.
+
+| commit | change | verdict |
+| --- | --- | --- |
+| 23c581c | The simulator leaves late copies of submissions and lets months pass. A deleted run may be there if the catalog went back amid other faults | Stricter. The old check never ran in that case, and a deleted run may no longer start anew |
+| 4a54452 | The plain way of `run_every_way` also plans again eagerly | The same comparison, bit for bit. Its first random plan may now last for only part of a run |
+| 73e8bc5 | Two tests of plans allow a broadcast in the loop, of one column, from the lead or from a stage with contenders | **Looser**, as contenders need. But it bounds no rows, and holds for `rings`, `daily` and `offices` too: a large table of keys from the lead would pass. It should be allowed only in a plan with contenders |
 
 ## As a new user
 
