@@ -12,6 +12,8 @@ use super::witness::{is_behind, is_news};
 
 const FOLDER: &str = "records-3";
 const READS_AT_ONCE: usize = 16;
+/// How many records are read back in one round.
+const SCRUB_RECORDS: usize = 16;
 
 pub(super) struct KeptRecords {
     disk: Arc<dyn Disk>,
@@ -78,6 +80,31 @@ impl KeptRecords {
         self.disk.sync(&path).await?;
         *kept = Kept { record: Some(newest), is_in_second_file, is_in_both };
         Ok(())
+    }
+
+    /// Reads back the next few records after the first `position`, and writes again those that the disk has spoilt.
+    /// Otherwise the copies of a run that has ended could rot one after another, unseen.
+    pub async fn scrub(&self, position: &mut usize) {
+        let next: Vec<_> = self.files.lock().values().skip(*position).take(SCRUB_RECORDS).map(Arc::downgrade).collect();
+        *position = if next.len() < SCRUB_RECORDS { 0 } else { *position + SCRUB_RECORDS };
+        for lock in next {
+            let Some(kept) = lock.upgrade().and_then(|lock| lock.try_lock_owned().ok()) else { continue };
+            // A run that is going is soon written again, and its clients should not wait for this.
+            let Some(record) = kept.record.as_ref().filter(|record| record.lead.is_none()) else { continue };
+            let other = kept.is_in_both.then_some(!kept.is_in_second_file);
+            for path in
+                [kept.is_in_second_file].into_iter().chain(other).map(|is_second| path(&record.run.id, is_second))
+            {
+                let is_spoilt = match self.disk.read(&path).await {
+                    Ok(bytes) => codec::unseal::<RunRecord>(&bytes).is_none(),
+                    // After any other error the file may be sound, and a write could tear it.
+                    Err(error) => error.kind() == io::ErrorKind::NotFound,
+                };
+                if is_spoilt && self.disk.write(&path, codec::seal(record)).await.is_ok() {
+                    let _ = self.disk.sync(&path).await;
+                }
+            }
+        }
     }
 
     /// Whether the disk has an older record than this. While that is being written to, it is taken not to.

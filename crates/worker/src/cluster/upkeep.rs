@@ -30,7 +30,7 @@ const SCRUB_FILES: usize = 32;
 
 pub(super) async fn run(node: Arc<Node>) {
     let mut heads = BTreeMap::new();
-    let (mut scrubbed, mut inquired_at) = (0, Instant::now());
+    let (mut scrubbed, mut scrubbed_records, mut inquired_at) = (0, 0, Instant::now());
     let (mut in_catalog, mut era) = (BTreeSet::new(), node.registry.era());
     loop {
         if let Err(error) = node.shelf.discover().await {
@@ -47,6 +47,7 @@ pub(super) async fn run(node: Arc<Node>) {
             node.registry.is_consulted(&run.id) && inventory.iter().any(|(held, _)| held == run)
         });
         scrub(&node, &inventory, &mut scrubbed).await;
+        node.witness.scrub(&mut scrubbed_records).await;
         if !inventory.is_empty() {
             recheck_suspects(&node).await;
         }

@@ -154,6 +154,11 @@ impl Witness {
         self.write(record, true).await;
     }
 
+    /// See [`KeptRecords::scrub`].
+    pub async fn scrub(&self, position: &mut usize) {
+        self.kept.scrub(position).await;
+    }
+
     /// Whether this worker's disk has missed a change that `record` shows.
     pub fn keeps_older(&self, record: &RunRecord) -> bool {
         self.kept.has_older(record)
