@@ -56,8 +56,16 @@ Then 1 of 4,000: an old disk had a damaged record, which nothing removed.
 Then seed 282: a witness that was down during a delete kept the live record on its disk for good. Now it writes the
 tombstone when it next reads the records.
 
-**Open.** With the story and the catalog's loss forced in every seed, 1 of 1,200 still fails (134), and loses a cancelled run.
-Both workers' disks had rotted, and a record's files are read back only at a start, not scrubbed as checkpoints are.
+With the story and the catalog's loss forced in every seed, seed 134 then lost a cancelled run. Both workers' disks had rotted,
+and a record's files were read back only at a start. They are now scrubbed, as checkpoints are.
+
+**Open.** Forced so, 1 of 2,400 seeds still fails (2282). As we read its log, a disk from before the horizon comes back with the
+live record of a deleted run, and the catalog is lost before that worker has heard of the horizon. The run is then listed
+again, paused and without rows, and has to be deleted once more.
+
+**Also open.** Of 5,000 new seeds, 503341 fails. The catalog goes back a millisecond after it has accepted a run, and a second
+copy of the same submission, already under way, is accepted in its place. Nothing had been saved, but the run has another `uid`,
+so a client that follows it stops with an error and has to be started again.
 
 ## Two losses, any time apart
 

@@ -169,6 +169,24 @@ def test_a_finished_run_outlives_the_loss_of_its_keepers_disks_and_then_of_the_c
         run.finish()
 
 
+def test_a_finished_runs_records_are_written_again_when_they_rot(tmp_path):
+    with Fleet(tmp_path, 3) as fleet:
+        run = FedRun(fleet, tmp_path / "run")
+        run.advance(run.last)
+
+        def records():
+            return [file for worker in fleet.workers for file in worker.files() if "records" in file.parent.name]
+
+        wait_for("both files on each worker", lambda: len(records()) == 2 * len(fleet.workers))
+        time.sleep(WATCH_S)
+        for file in records():
+            file.write_bytes(b"rotten")
+        wait_for(
+            "sound records", lambda: sum(file.read_bytes() != b"rotten" for file in records()) >= len(fleet.workers)
+        )
+        run.finish()
+
+
 def test_rows_that_cannot_be_computed_again_are_never_replaced_by_others(tmp_path):
     """Every copy is gone, and a batch has changed since it was read."""
     with Fleet(tmp_path, 3) as fleet:

@@ -13,9 +13,11 @@ fn exchanges(plan: &Plan) -> Vec<&Route> {
 /// Whether an iteration sends every worker more than the keys of a queue's contenders, or word that they were too few.
 fn broadcasts_rows(plan: &Plan) -> bool {
     let has_contenders = |pipe: &Pipe| pipe.schema.index_of("early_place").is_ok();
+    let joins_contenders = plan.stages.iter().flat_map(|stage| stage.operators()).any(has_contenders);
     let is_small = |edge: &Edge| {
         let (stage, Target::Table(table)) = (&plan.stages[edge.from], edge.to) else { return false };
-        plan.tables[table].schema.fields().len() <= 1
+        joins_contenders
+            && plan.tables[table].schema.fields().len() <= 1
             && (stage.placement == Placement::Lead || stage.operators().into_iter().any(has_contenders))
     };
     let in_loop = |edge: &&Edge| plan.stages[edge.from].scope == Scope::EachVersion;
