@@ -51,17 +51,16 @@ pub fn plan(graph: Arc<Graph>, sizing: Sizing) -> Plan {
 
 /// The same, for a run that may have been through a [`review`].
 pub fn revised_plan(graph: Arc<Graph>, sizing: Sizing, revision: Revision) -> Plan {
-    let facts = settle(guess(&graph, sizing), sizing, &revision.shaping).counted(&revision.counts);
+    let mut facts = analysis::Facts::of(rewrite::rewrite(&graph, sizing.all_rule_columns));
+    if revision == Revision::default() {
+        facts = rewrite::join_contenders(facts, sizing);
+    }
+    let facts = settle(facts, sizing, &revision.shaping).counted(&revision.counts);
     let layout = layout::lay_out(&facts, sizing, &revision.picks);
     let mut plan = Plan { revision, ..cut::cut(graph, sizing, &facts, &layout) };
     plan.validate();
     fingerprint::fingerprint_tables(&mut plan);
     plan
-}
-
-/// Makes the rewrites that all plans of a run have in common.
-fn guess(graph: &Graph, sizing: Sizing) -> analysis::Facts {
-    rewrite::join_contenders(analysis::Facts::of(rewrite::rewrite(graph, sizing.all_rule_columns)), sizing.strategy)
 }
 
 /// Makes the rewrites that go by sizes.

@@ -10,9 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Count, Gauge, Placement, Plan,
-    analysis::{Name, Samples},
+    analysis::{Facts, Name, Samples},
     gauge::Subject,
     layout::{self, Outlook, Present, Proposal, Skews},
+    rewrite,
 };
 
 /// The rest of the run must be priced at no more than this part of what it is now. Prices are rough.
@@ -67,7 +68,11 @@ pub struct Improvement {
 
 /// Looks for a better plan for the `iterations` that are left. `shown` has a version's mean at each of the plan's gauges.
 pub fn review(plan: &Plan, shown: &[Count], iterations: u64, replanning: Replanning) -> Option<Improvement> {
-    let guessed = crate::guess(&plan.graph, plan.sizing);
+    let guessed = Facts::of(rewrite::rewrite(&plan.graph, plan.sizing.all_rule_columns));
+    // Most of such a plan is idle in most versions, and its counts have misled the prices. See journal/contenders.md.
+    if plan.revision == Revision::default() && rewrite::has_contenders(&guessed, plan.sizing) {
+        return None;
+    }
     let present = crate::settle(guessed.clone(), plan.sizing, &plan.revision.shaping).counted(&plan.revision.counts);
     let layout = layout::lay_out(&present, plan.sizing, &plan.revision.picks);
 

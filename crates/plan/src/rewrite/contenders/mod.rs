@@ -18,12 +18,22 @@ use super::{
     builder::{Builder, binary, count, integer, numbering},
     rebuild_scoped,
 };
-use crate::{Expr, JoinKind, Node, NodeId, Relation, Strategy, Window, WindowFunction, analysis::Facts};
+use crate::{Expr, JoinKind, Node, NodeId, Relation, Sizing, Strategy, Window, WindowFunction, analysis::Facts};
 
-/// Joins only the contenders wherever that is likely to pay; or, to test it, wherever it can be done.
-pub(crate) fn join_contenders(facts: Facts, strategy: Strategy) -> Facts {
-    let is_forced = matches!(strategy, Strategy::Random(seed) if seed % 4 >= 2);
-    let paths = Path::all(&facts, is_forced);
+/// Whether [`join_contenders`] would change anything.
+pub(crate) fn has_contenders(facts: &Facts, sizing: Sizing) -> bool {
+    paths(facts, sizing).iter().any(Option::is_some)
+}
+
+fn paths(facts: &Facts, sizing: Sizing) -> Vec<Option<Path>> {
+    let is_forced = matches!(sizing.strategy, Strategy::Random(seed) if seed % 4 >= 2);
+    Path::all(facts, (sizing.workers * sizing.threads) as f64, is_forced)
+}
+
+/// Joins only the contenders wherever that is likely to pay; or, to test it, wherever it can be done. No error is lost
+/// or added, so this rewrite may go by the size of the crew.
+pub(crate) fn join_contenders(facts: Facts, sizing: Sizing) -> Facts {
+    let paths = paths(&facts, sizing);
     if paths.iter().all(Option::is_none) {
         return facts;
     }

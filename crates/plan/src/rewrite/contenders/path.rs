@@ -7,9 +7,9 @@ use crate::{
 };
 
 /// A smaller table is joined in less time than the further stages take. See journal/contenders.md.
-const LEAST_JOINED_ROWS: f64 = 300_000.0;
-/// Every lane sends its own contenders, so they must be a very small part of the rows.
-const LEAST_ROWS_PER_CONTENDER: f64 = 200.0;
+const LEAST_JOINED_ROWS: f64 = 100_000.0;
+/// Every lane sends its own contenders, so they must be a very small part of its rows.
+const LEAST_ROWS_PER_CONTENDER: f64 = 100.0;
 /// Besides twice the limit, as chance alone would often leave a very short queue short.
 const SPARE_CONTENDERS: usize = 10;
 
@@ -42,12 +42,12 @@ pub(super) struct Step {
 
 impl Path {
     /// For each ranking, the longest path that begins with a join which is worth avoiding.
-    pub fn all(facts: &Facts, is_forced: bool) -> Vec<Option<Self>> {
+    pub fn all(facts: &Facts, lanes: f64, is_forced: bool) -> Vec<Option<Self>> {
         let readers = facts.graph().reader_counts();
-        (0..readers.len()).map(|ranking| Self::to(ranking, facts, &readers, is_forced)).collect()
+        (0..readers.len()).map(|ranking| Self::to(ranking, facts, &readers, lanes, is_forced)).collect()
     }
 
-    fn to(ranking: NodeId, facts: &Facts, readers: &[usize], is_forced: bool) -> Option<Self> {
+    fn to(ranking: NodeId, facts: &Facts, readers: &[usize], lanes: f64, is_forced: bool) -> Option<Self> {
         let graph = facts.graph();
         let relation = &graph.nodes[ranking].relation;
         let (Limit::Rows(limit), Scope::EachVersion) = (facts.limits[ranking]?, facts.scoped.scopes[ranking]) else {
@@ -72,7 +72,7 @@ impl Path {
             let Some(side) = path.descend(facts, node) else { break };
             path.steps.push(Step { side, totals: Totals::joined_by(node, side, facts, readers) });
             let inputs = graph.nodes[node].relation.inputs();
-            if inputs.len() == 2 && (is_forced || path.pays(facts, inputs[side], inputs[1 - side])) {
+            if inputs.len() == 2 && (is_forced || path.pays(facts, lanes, inputs[side], inputs[1 - side])) {
                 best = Some(path.clone());
             }
             node = inputs[side];
@@ -113,12 +113,12 @@ impl Path {
         self.partition_by.iter_mut().chain(self.order_by.iter_mut().map(|key| &mut key.value))
     }
 
-    fn pays(&self, facts: &Facts, base: NodeId, joined: NodeId) -> bool {
+    fn pays(&self, facts: &Facts, lanes: f64, base: NodeId, joined: NodeId) -> bool {
         let (base, contenders) = (&facts.estimates[base], self.contenders as f64);
         // Peers are contenders together, so there must not be crowds of them.
         let places = base.groups(self.partition_by.iter().chain(self.order_by.iter().map(|key| &key.value)));
         facts.estimates[joined].rows >= LEAST_JOINED_ROWS
-            && base.rows >= base.groups(&self.partition_by) * contenders * LEAST_ROWS_PER_CONTENDER
+            && base.rows / lanes >= base.groups(&self.partition_by) * contenders * LEAST_ROWS_PER_CONTENDER
             && base.rows <= places * contenders
     }
 }
