@@ -32,12 +32,17 @@ At 1.6 billion claims the loop sent 2.3 GiB, where it had sent 21.
 
 **What we got wrong.** We expected a gain at every size above a few million claims, and at first applied it from 500 million. But
 an iteration has 19 stages where it had 8, and each lane sends 110 rows of each region where it sent 50. On one host, at 200
-million claims, it saved three quarters of the bytes and no time. So it is used only if the joined table is guessed at 300,000
-rows or more, which for `calibrate` is a billion claims.
+million claims, it saved three quarters of the bytes and no time. So it is used only if a lane is guessed to have 100 rows for each of its contenders, which for `calibrate` is
+14 million claims a thread. A rule by the size of the input alone had missed 625 million claims on 25 machines: an iteration there
+took 0.57 s without contenders and 0.43 s with (one run each).
+
+It did not go together with [planning again](planning-again.md), which was built at the same time. One of three runs on 64 machines
+changed to a plan that was priced 28% lower, and sent all contenders to the lead. An iteration then took 0.67 s and not 0.28. A plan
+with contenders is now never revised (c1453e9). Why the price was so wrong has not been found, and it may be wrong for other plans too.
 
 The first plan shuffled every flagged row after all, since a semi join was taken to keep half of its rows whatever it was
 joined with. It now goes by the keys of both sides.
 
-**Left.** The choice does not look at the number of workers, so a billion claims on 400 machines probably lose a little. It is
-not taken back if partitions turn out to be short in every version; the join is then done once more than it need be, for
+**Left.** Between 6 and 25 million claims a machine nothing was measured; 10 billion on 1,000 machines lie there, and go without. The
+choice is not taken back if partitions turn out to be short in every version; the join is then done once more than it need be, for
 the contenders.

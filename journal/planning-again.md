@@ -5,7 +5,7 @@
 
 All figures are from a busy 32-core host (load average 30 to 140), at 10 million claims, by
 `bench/guesses NAME --claims 10m --seed 11 [--workers N --threads T]`. Trust CPU seconds and bytes more than times.
-**None of this was measured on a real network.**
+**None of this was measured on a real network.** The one revision seen there later was [for the worse](contenders.md).
 
 ## How wrong the guesses are
 

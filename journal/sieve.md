@@ -49,6 +49,10 @@ The scanning stage then took 4.2 busy seconds, where it had taken about 11.5.
 memory does without. Where rules change too fast a sieve is tried about four times in 100 versions: `rulebook` took 0.69 s
 against 0.67 to 0.70, and `manyrules` (10 iterations) 0.86 to 0.91 s against 0.80.
 
+It may be why `calibrate` now misses its 60 bytes a claim, with 65 at 100 million claims where it had 58; what the rules
+remember is new too, and the two were not measured apart. And a run that spills has no sieve, so it is no slower than it was,
+but now takes 3.3 times as long as one that does not.
+
 **Tests.** `test_random_scoring` draws workflows whose bounds, weights and cutoffs drift and jump. We broke the sieve in
 four ways: an envelope that covers every rule, no allowance for heavier weights, no exceptions, and no look at the cutoff. Of 25
 such workflows, 1, 5, 2 and 5 then gave another answer.
