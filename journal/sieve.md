@@ -49,9 +49,17 @@ The scanning stage then took 4.2 busy seconds, where it had taken about 11.5.
 memory does without. Where rules change too fast a sieve is tried about four times in 100 versions: `rulebook` took 0.69 s
 against 0.67 to 0.70, and `manyrules` (10 iterations) 0.86 to 0.91 s against 0.80.
 
-It may be why `calibrate` now misses its 60 bytes a claim, with 65 at 100 million claims where it had 58; what the rules
-remember is new too, and the two were not measured apart. And a run that spills has no sieve, so it is no slower than it was,
-but now takes 3.3 times as long as one that does not.
+It is why `calibrate` misses its 60 bytes a claim. 100 million claims on a running cluster of 4 workers and 16 cores, at c1453e9 with
+two switches added for the purpose; three turns on another host than that of `docs/performance.md`, with the same digests:
+
+| | seconds | bytes a claim |
+| --- | --- | --- |
+| **as it is** | 6.8, 4.3, 4.4 | 63.0 to 63.3 |
+| no sieve | 7.9, 7.2, 7.5 | 59.7 to 59.8 |
+| no sieve, and no rule remembers its rows | 8.4, 7.2, 7.7 | 57.7 to 57.9 |
+
+We kept the time, which is the number that matters, and gave up the aim. A run that spills has no sieve, so it is no slower than it
+was (13.0 s against 13.7), but now takes 3.3 times as long as one that does not.
 
 **Tests.** `test_random_scoring` draws workflows whose bounds, weights and cutoffs drift and jump. We broke the sieve in
 four ways: an envelope that covers every rule, no allowance for heavier weights, no exceptions, and no look at the cutoff. Of 25
