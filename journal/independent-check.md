@@ -18,9 +18,11 @@ were made by the fleet's own controls, and need the like on yours.
 | 4f5a783 | 16 new machines | 103 | 467 | 0 | 0.48 s, 4.9 s |
 | 4f5a783 | the second part, on those 16 machines | 9 | 105 | **2** reported, both [an error of the fault log](#what-went-wrong-with-the-check-itself) | 3.60 s, 6.5 s |
 | 4f5a783 | 7 workers and 3 members on one host, beside the scenes and a whole CI run | 55 | 414 | 0 | 0.13 s, 4.0 s |
+| c1453e9 | 16 new machines | 103 | 510 | 0 | 0.38 s, 4.0 s |
+| c1453e9 | 7 workers and 3 members on one host, beside the scenes and a whole CI run | 55 | 427 | 0 | 0.11 s, 3.4 s |
 
 The 16 were virtual machines: 12 workers and 3 etcd members of one core each, and one of four cores for the clients and
-PostgreSQL. Four analysts kept up to four runs going on 100,000 claims, for 12 minutes. All three rounds of 103 had the same faults,
+PostgreSQL. Four analysts kept up to four runs going on 100,000 claims, for 12 minutes. All four rounds of 103 had the same faults,
 timetable and seeds, and each was run once. Of the 366 runs at 8ea9642, 290 finished, 28 were cancelled, and 48 failed as they
 should, being `overflowing.yaml`. Its record has 47,278 `status` commands, 14,954 `state`, 7,426 `results`,
 124,826 versions given to followers and 1,237 changes of the queue.
@@ -39,7 +41,10 @@ small loss in the engine is not ruled out. Recovery is not the cause: a run had 
 
 At 4f5a783, 375 of the 467 runs finished, 33 were cancelled and 59 failed as they should, and no wait was over 8 s, outages aside.
 Cutting one worker from the catalog cost 3.9 s, both times; at 8ea9642 it cost 0.1 and 0.4 s. The record was not searched for the cause.
-The engine changed once more after these rounds, in 0a0170d, where a witness that missed a delete writes the tombstone. No round has that change.
+
+The engine then had three more fixes (0a0170d, 7a59584 and c1453e9), so the check was repeated at c1453e9. Of its 510 runs on the 16 machines,
+405 finished, 40 were cancelled and 65 failed as they should, and no wait was over 8 s, outages aside. One fault met no run.
+Cutting one worker from the catalog cost 3.8 s one way, and 0.4 s both ways. The load is too small for contenders, which c1453e9 is about.
 
 The five long faults were not repeated after 8627e5e. The second part takes their place: partitions of 22 to 25 s, on a secured fleet
 that uses the grid and has 4 MiB a worker. It has run once on real machines. How much that round spilled was not kept.
@@ -60,7 +65,7 @@ One was broken, once: see finding 12.
 | Without two machines or a quorum, nothing is saved and the reason is given | `an_outage_saves_nothing_and_says_why`, in three outages of 14 s |
 | A run goes on with no operator; a full or slow disk costs time only | `a_run_goes_on_by_itself`, `a_submitted_run_ends_well` |
 | An error in iteration `i` releases exactly the versions before it, and names the step | `a_submitted_run_ends_well`, on `overflowing.yaml` |
-| A submission is durable, and the same id starts no second run | `a_submitted_run_is_never_forgotten`; `status` listed 462, 366 and 467 runs, each once |
+| A submission is durable, and the same id starts no second run | `a_submitted_run_is_never_forgotten`; `status` listed 462, 366, 467 and 510 runs, each once |
 | `pause` and `cancel` act at a saved version, and are not forgotten | `an_end_is_final_and_a_pause_holds`, `an_answered_order_is_kept` |
 | PostgreSQL gets each saved version whole, once and in order | `the_queue_gets_each_version_whole_and_once` |
 | A command that fails says why, and none hangs | `commands_fail_with_a_message` |
@@ -209,7 +214,7 @@ Found beside the check:
 
 `python -m faults.ordeal SCENE --folder DIR`; [tests/README.md](../tests/README.md#longer-scenes-on-one-host) says what each has.
 They were written later, by someone else who did not read the engine. The host had 32 cores and a load of 20 to 90, so the times are rough.
-At 4f5a783 they shared it with a whole CI run.
+At 4f5a783 and c1453e9 they shared it with a whole CI run.
 
 Every round that has a verdict is here, but for two of `slow` in which no shard moved. "About" marks a working build near that commit.
 
@@ -219,24 +224,30 @@ Every round that has a verdict is here, but for two of `slow` in which no shard 
 | | 8ea9642 | 16 | 140 | 0 | 2.41 s, 11.2 s |
 | | about 1a10149 | 16 | 120 | 0 | 1.59 s, 4.5 s |
 | | 4f5a783 | 16 | 149 | 0 | 2.47 s, 8.8 s |
+| | c1453e9 | 16 | 203 | 0 | 2.27 s, 7.3 s |
 | `spilling` | 8ea9642 | 7 | 173 | 0 | 1.00 s, 2.9 s |
 | | about 7602ce8 | 7 | 144 | 0 | 1.39 s, 4.1 s |
 | | about 752e818 | 7 | 132 | 0 | 1.11 s, 2.3 s |
 | | 4f5a783 | 7 | 152 | 0 | 0.98 s, 3.2 s |
+| | c1453e9 | 7 | 196 | 0 | 1.15 s, 4.7 s |
 | `s3` | 8ea9642 | 12 | 154 | 0 | 1.77 s, 88 s |
 | | about 7602ce8 | 12 | 120 | 0 | 2.10 s, 36 s |
 | | about 752e818 | 12 | 105 | 0 | 1.44 s, 23 s, with no worker reaching S3 |
 | | 4f5a783 | 12 | 156 | 0 | 2.31 s, 23 s, with no worker reaching S3 |
+| | c1453e9 | 12 | 170 | 0 | 1.29 s, 23 s, with no worker reaching S3 |
 | `wide` | 8ea9642 | 14 | 114 | 0 | 1.61 s, 3.1 s |
 | | about 3035df9 | 14 | 86 | 0 | 1.18 s, 6.4 s |
 | | about f3153df | 14 | 95 | 0 | 0.89 s, 5.1 s |
 | | 4f5a783 | 14 | 131 | 0 | 0.21 s, 5.7 s; but see finding 14 |
+| | c1453e9 | 14, of which 3 met no run | 119 | 0 | 1.66 s, 8.5 s; see finding 14 |
 | `replanning` | about 6785fba, 315 new plans | 7 | 256 | **3** | 0.32 s, 3.0 s |
 | | about 752e818, 255 new plans | 7 | 200 | 0 | 0.36 s, 3.0 s |
 | | 4f5a783, 361 new plans | 7 | 293 | 0 | 0.27 s, 2.5 s |
+| | c1453e9, 352 new plans | 7 | 279 | 0 | 0.18 s, 1.7 s |
 | `slow` | 8ea9642, 29 moves | 9 | 29 | 0 | 0.14 s, 0.27 s |
 | | about f3153df, 22 moves | 9 | 31 | 0 | 0.16 s, 0.21 s |
 | | 4f5a783, 32 moves | 9 | 45 | 0 | 0.12 s, 0.25 s |
+| | c1453e9, 28 moves | 9, of which 2 met no run | 32 | 0 | 0.13 s, 0.24 s |
 
 A storm, or a series of restarts, counts as one fault, and only the waits that begin in a fault's first 2 s are in the last column. Later in the
 storm of `replanning` runs waited for up to 25 s. A storm can leave no quorum or no two workers together; whether it did for all that time was not checked.
@@ -263,6 +274,8 @@ Findings, numbered on from those above:
     On the 16 machines one was 8 s behind, until a one-way partition ended. Both said that a worker "reaches no copy", and missed nothing.
     In `wide` another was 10 s behind while it met workers without a quorum, and a stream's run saved nothing for 9 s after the cut in halves,
     mostly as `running` with no reason, and then computed its versions again. Not mended.
+    At c1453e9, with half the workers and a member cut from the rest, a follower waited 10 s in `secured` and one 11 s in `wide`,
+    where a run also saved nothing for 9 s and computed its versions again.
 15. With every worker cut from the others, two runs that had not begun went back and forth between `paused` for `too few workers` and `queued`.
     Of their 728 answers from the outage's tenth second on, 518 said `looking for workers`, 43 named a place in the queue, and 167 gave the cause. Not mended.
 
