@@ -19,6 +19,7 @@ were made by the fleet's own controls, and need the like on yours.
 | 4f5a783 | the second part, on those 16 machines | 9 | 105 | **2** reported, both [an error of the fault log](#what-went-wrong-with-the-check-itself) | 3.60 s, 6.5 s |
 | 4f5a783 | 7 workers and 3 members on one host, beside the scenes and a whole CI run | 55 | 414 | 0 | 0.13 s, 4.0 s |
 | c1453e9 | 16 new machines | 103 | 510 | 0 | 0.38 s, 4.0 s |
+| c1453e9 | the second part, on those 16 machines | 9 | 99 | **1** reported, [the same error of the fault log](#what-went-wrong-with-the-check-itself) | 3.60 s, 9.8 s, with waits in the queue |
 | c1453e9 | 7 workers and 3 members on one host, beside the scenes and a whole CI run | 55 | 427 | 0 | 0.11 s, 3.4 s |
 
 The 16 were virtual machines: 12 workers and 3 etcd members of one core each, and one of four cores for the clients and
@@ -47,7 +48,7 @@ The engine then had three more fixes (0a0170d, 7a59584 and c1453e9), so the chec
 Cutting one worker from the catalog cost 3.8 s one way, and 0.4 s both ways. The load is too small for contenders, which c1453e9 is about.
 
 The five long faults were not repeated after 8627e5e. The second part takes their place: partitions of 22 to 25 s, on a secured fleet
-that uses the grid and has 4 MiB a worker. It has run once on real machines. How much that round spilled was not kept.
+that uses the grid and has 4 MiB a worker. It has run twice on real machines. How much those rounds spilled was not kept.
 
 ## What is promised, and what checks it
 
@@ -291,6 +292,9 @@ horizon 40 days into the future. That trial is not among the scenes.
   the order, no version moved, and from the tenth second on all 972 answers of `status` had a reason.
   The round was not repeated, and the checker not changed. An
   outage should be logged as ending when its mending begins.
+- **The same at c1453e9**, with the checker still unchanged: one run was `running` in two answers, asked for 0.27 and 0.32 s after the order to mend
+  the network. The fault log ends the outage at 0.33 s. Before the order, no version moved, and all 1,040 answers of `status` in the last 12.7 s
+  were `paused` or `queued`, with a reason. Two runs again went back and forth between the two, as in finding 15. This round was not repeated either.
 - The host's disk filled during one round of `replanning`, `s3` and `spilling`, and the recorders could not write. That round has no verdict.
 - Three scenes at first tested less than they seemed to. A stream's run held all of a small memory, so the others sat in the queue
   through eight faults. No shard moved with two threads a worker, or with iterations of 2 ms. And the spill files were found by the word
