@@ -63,7 +63,7 @@ paths:
     post:
       operationId: submit
       summary: "Submits a workflow, and answers once that is durable."
-      description: "If a run has the id already, no second one starts."
+      description: "If a run has the id already, no second one starts. If that run has another workflow or data root, the request is refused as invalid."
       parameters:
         - {name: orders, in: query, schema: {type: integer}, description: "How many orders the id has had: 0 for a new one. With it, a late copy of this request cannot start the run again after a delete."}
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Submit"}}}}

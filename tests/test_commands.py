@@ -89,6 +89,20 @@ def test_the_same_id_starts_no_second_run(cluster, tmp_path):
     cluster.command("cancel", run.id)
 
 
+def test_an_id_is_refused_for_another_workflow_or_data_root(cluster, tmp_path):
+    case = load_case("loop/in_flight_1")
+    (workflow, data), (_, other_data) = case.write(tmp_path / "first"), case.write(tmp_path / "second")
+    edited, _ = load_case("loop/in_flight_3").write(tmp_path / "edited")
+    cluster.submit(workflow, data, "--id", "taken")
+    for file, root in ((edited, data), (workflow, other_data)):
+        for command in (["submit"], ["run", "--out", tmp_path / "refused"]):
+            refused = cluster.command(*command, file, "--data", root, "--id", "taken", check=False)
+            assert refused.returncode != 0
+            assert "another workflow or data root" in refused.output
+    cluster.command("run", workflow, "--data", data, "--id", "taken", "--out", tmp_path / "got")
+    oracle.compare(case.answer(data, tmp_path / "want"), tmp_path / "got")
+
+
 def test_two_runs_never_mix_in_one_folder(cluster, tmp_path):
     first, second = (load_case(name).write(tmp_path / name) for name in ("loop/in_flight_1", "loop/in_flight_3"))
     cluster.run(*first, tmp_path / "got")

@@ -74,6 +74,8 @@ pub struct Facts {
     pub submitted_at_ms: u64,
     /// The digest of the submission: the workflow, the pinned inputs, and a random number.
     pub submission: Digest,
+    /// What was asked for: see [`crate::view::Submit::digest`].
+    pub request: Digest,
     /// The sinks that go to PostgreSQL.
     pub destinations: Vec<Destination>,
 }
@@ -301,7 +303,15 @@ mod tests {
 
     fn led_under(fence: Fence) -> RunRecord {
         let (name, owner, destinations) = Default::default();
-        let facts = Facts { name, owner, iterations: 9, submitted_at_ms: 0, submission: Digest(1), destinations };
+        let facts = Facts {
+            name,
+            owner,
+            iterations: 9,
+            submitted_at_ms: 0,
+            submission: Digest(1),
+            request: Digest(2),
+            destinations,
+        };
         let mut record = RunRecord::new("run".into(), facts, None, &Horizon::default());
         record.claim(Lead { name: "a".into(), address: String::new(), fence }, vec![]);
         record

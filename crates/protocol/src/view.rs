@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Version, delivery::Delivery};
+use crate::{Digest, Epoch, Version, delivery::Delivery};
 
 /// Every answer has this header, with [`API_VERSION`].
 pub const API_HEADER: &str = "baton-api";
@@ -25,6 +25,15 @@ pub struct Submit {
     pub owner: String,
     /// Spreads the run over this many workers, if there are as many. Left out, the size of the input decides.
     pub workers: Option<usize>,
+}
+
+impl Submit {
+    /// Stands for all in the request that decides the run's output. An id can be submitted again only with the same.
+    pub fn digest(&self) -> Digest {
+        // No `..`, so that whoever adds a field must decide whether it changes the output.
+        let Self { workflow, data, id: _, owner: _, workers: _ } = self;
+        Digest::of_parts([workflow, data.trim_end_matches('/')])
+    }
 }
 
 /// Where a run is in its life.

@@ -15,7 +15,7 @@ pub struct Args {
     workflow: WorkflowArgs,
     #[command(flatten)]
     cluster: ClusterArgs,
-    /// Name the run. Submitting the same id again starts no second run
+    /// Name the run. Submitting the same id again starts no second run, and is an error with another workflow or data root
     #[arg(long, value_parser = parse_id)]
     id: Option<String>,
     /// Spread the run over this many workers [default: by the size of the input]

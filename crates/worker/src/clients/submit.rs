@@ -16,8 +16,8 @@ use super::{deliveries, unavailable};
 use crate::{Worker, cluster::Entry, lead, node::Node, submission::Submission};
 
 impl Worker {
-    /// Accepts a run, unless there is one with that id. Returns once the submission is durable. `orders` is how many
-    /// the client thinks that the id has had: see [`Refusal::Outdated`].
+    /// Accepts a run, unless there is one with that id, which must then be of the same request. Returns once the
+    /// submission is durable. `orders` is how many the client thinks that the id has had: see [`Refusal::Outdated`].
     pub async fn submit(&self, request: Submit, orders: Option<u64>) -> Result<RunStatus, Refusal> {
         let (node, id) = (&self.0, &request.id);
         if !is_valid_id(id) {
@@ -33,7 +33,7 @@ impl Worker {
         };
         let (entry, horizon) = found.map_err(unavailable)?;
         if let Some(record) = entry.live() {
-            return Ok(self.show(record).await);
+            return self.show_as_asked(record, &request).await;
         } else if orders.is_some_and(|orders| orders != entry.orders()) {
             return Err(Refusal::Outdated(entry.orders()));
         }
@@ -47,6 +47,7 @@ impl Worker {
             iterations: graph.iterations,
             submitted_at_ms: node.host.now_ms(),
             submission: Digest::of(&bytes),
+            request: request.digest(),
             destinations: deliveries::destinations(node, &request.workflow).await?,
         };
         let record = RunRecord::new(id.clone(), facts, entry.record.as_ref(), &horizon);
@@ -59,7 +60,18 @@ impl Worker {
             Some(_) => lead::consider(node, id),
             None => node.submissions.remove(record.facts.submission).await.map_err(unavailable)?,
         }
-        Ok(self.show(&live?).await)
+        self.show_as_asked(&live?, &request).await
+    }
+
+    /// The status of the run that has the request's id, unless the client would take another's rows for its answer.
+    async fn show_as_asked(&self, record: &RunRecord, request: &Submit) -> Result<RunStatus, Refusal> {
+        if record.facts.request != request.digest() {
+            let id = &request.id;
+            return Err(Refusal::Invalid(format!(
+                "the id {id} is taken by a run of another workflow or data root; choose another id, or delete that run"
+            )));
+        }
+        Ok(self.show(record).await)
     }
 }
 
