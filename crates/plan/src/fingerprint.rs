@@ -1,16 +1,25 @@
 //! Names each prepared table by what is in it, so that runs can share them.
 //!
-//! Rows and columns are hashed apart. A column that is scanned for another reader, or the name of anything, changes
+//! Rows and columns are hashed apart. A column that is scanned for another reader, or the name of a step, changes
 //! neither. So a workflow with other rules or another `start` still finds the tables that the last one made.
+//!
+//! Two tables with one fingerprint and different rows would be a wrong answer. Two rules prevent that:
+//!
+//! - A column is named where it is made, by how it is made and by the rows that it is made for ([`Print::make`]). The
+//!   same recipe at another place is another column: a second `unnest` of one list gives other items, and a division
+//!   can fail before a filter and not after it.
+//! - Nothing is left out by default. Each structure is taken apart without `..`, so a new field does not compile until
+//!   it is hashed here, and an expression goes in by its derived `Hash`.
 
-use std::hash::Hash;
+use std::{any::Any, hash::Hash, mem::discriminant};
 
 use datafusion_common::ScalarValue;
+use datafusion_expr::SimpleScalarUDF;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::{
-    Aggregation, Expr, ExprKind, Join, JoinKind, Operator, Pipe, Plan, Route, Scope, SortKey, Source, StageId, Target,
-    Window,
+    AggregateCall, Aggregation, Constant, Edge, Expr, ExprKind, Input, Join, JoinKind, Operator, Pipe, Plan, Route,
+    Scope, SortKey, Source, Stage, StageId, Table, Target, Top, Window, WindowCall,
 };
 
 /// Stands for some rows.
@@ -25,14 +34,16 @@ struct Print {
 /// Gives each prepared table its fingerprint.
 pub(crate) fn fingerprint_tables(plan: &mut Plan) {
     let mut printer = Printer { plan, sent: vec![None; plan.edges.len()] };
-    for (id, stage) in plan.stages.iter().enumerate().filter(|(_, stage)| stage.scope == Scope::Once) {
-        let source = printer.source(id);
-        printer.pipes(&stage.pipes, &source);
+    for (id, Stage { scope, placement, source, pipes }) in plan.stages.iter().enumerate() {
+        if *scope == Scope::Once {
+            printer.pipes(pipes, &printer.source(id, source).select(placement));
+        }
     }
     let prepared = (0..plan.tables.len()).filter(|table| plan.tables[*table].scope == Scope::Once);
     let prints: Vec<_> = prepared.map(|table| (table, printer.arrived(Target::Table(table)))).collect();
     for (table, print) in prints {
-        plan.tables[table].fingerprint = hash((print, plan.tables[table].placement, plan.tables[table].role));
+        let Table { role, scope, placement, schema, fingerprint } = &mut plan.tables[table];
+        *fingerprint = hash((print, role, scope, placement, each(schema.fields(), |field| hash(field.data_type()))));
     }
 }
 
@@ -43,24 +54,28 @@ struct Printer<'a> {
 }
 
 impl Printer<'_> {
-    fn source(&self, stage: StageId) -> Print {
+    fn source(&self, stage: StageId, source: &Source) -> Print {
         let graph = &self.plan.graph;
-        match &self.plan.stages[stage].source {
+        match source {
             Source::Inputs { inputs, columns } => {
-                let files: Vec<u128> = inputs.iter().map(|input| graph.inputs[*input].fingerprint).collect();
-                let column = |column: &usize| hash((column, graph.inputs[inputs[0]].schema.field(*column).data_type()));
-                Print { rows: hash(("inputs", files)), columns: columns.iter().map(column).collect() }
+                let files = each(inputs, |input| {
+                    // The columns that are read are hashed below. The estimates only choose among plans.
+                    let Input { fingerprint, is_stream, name: _, schema: _, rows: _, variety: _ } =
+                        &graph.inputs[*input];
+                    hash((fingerprint, is_stream))
+                });
+                let fields = |column: usize| each(inputs, |input| hash(graph.inputs[*input].schema.field(column)));
+                Print::new(("inputs", files), columns.iter().map(|column| (column, fields(*column))))
             }
             Source::Table(table) => self.arrived(Target::Table(*table)),
             Source::Edges => self.arrived(Target::Stage(stage)),
             Source::Values(schema, rows) => {
-                let column =
-                    |column: usize| hash((schema.field(column).data_type(), each(rows, |row| constant(&row[column]))));
-                Print { rows: hash(("values", rows.len())), columns: (0..schema.fields().len()).map(column).collect() }
+                let column = |at: usize| (schema.field(at).data_type(), each(rows, |row| constant(&row[at])));
+                Print::new(("values", rows.len()), (0..schema.fields().len()).map(column))
             }
+            // This does not say which run's rows they are, but the table that they go to is never shared.
             Source::Checkpoint(carried) => {
-                let width = graph.carried[*carried].schema.fields().len() + 1;
-                Print { rows: hash(("checkpoint", carried)), columns: (0..width).map(hash).collect() }
+                Print::new(("checkpoint", carried), 0..=graph.carried[*carried].schema.fields().len())
             }
         }
     }
@@ -68,66 +83,98 @@ impl Printer<'_> {
     fn arrived(&self, target: Target) -> Print {
         let edges = self.plan.edges.iter().zip(&self.sent).filter(|(edge, _)| edge.to == target);
         let prints: Vec<&Print> = edges.map(|(_, sent)| sent.as_ref().expect("feeders come first")).collect();
-        let column = |column: usize| hash(each(&prints, |print| print.columns[column]));
-        Print {
-            rows: hash(each(&prints, |print| print.rows)),
-            columns: (0..prints[0].columns.len()).map(column).collect(),
-        }
+        let column = |column: usize| each(&prints, |print| print.columns[column]);
+        Print::new(("arrived", each(&prints, |print| print.rows)), (0..prints[0].columns.len()).map(column))
     }
 
     fn pipes(&mut self, pipes: &[Pipe], input: &Print) {
-        for pipe in pipes {
-            let output = self.operator(&pipe.operator, input);
-            if let Operator::Send(edge) = pipe.operator {
-                self.sent[edge] = Some(output.clone());
+        // The types follow from the operator, and the names are for people.
+        for Pipe { operator, readers, schema: _, origin: _ } in pipes {
+            let output = self.operator(operator, input);
+            if let Operator::Send(edge) = operator {
+                self.sent[*edge] = Some(output.clone());
             }
-            self.pipes(&pipe.readers, &output);
+            self.pipes(readers, &output);
         }
     }
 
     fn operator(&self, operator: &Operator, input: &Print) -> Print {
-        let rows = |what: u128| Print {
-            rows: hash((std::mem::discriminant(operator), input.rows, what)),
-            columns: input.columns.clone(),
-        };
+        let select = |how: u128| input.select((discriminant(operator), how));
         match operator {
-            Operator::Project(exprs) => Print { rows: input.rows, columns: input.exprs(exprs) },
-            Operator::Filter(condition) => rows(input.expr(condition)),
+            Operator::Project(exprs) => {
+                let column = |expr: &Expr| match expr.as_column() {
+                    Some(column) => input.columns[column],
+                    None => input.make(("computed", input.expr(expr))),
+                };
+                Print { rows: input.rows, columns: each(exprs, column) }
+            }
+            Operator::Filter(condition) => select(input.expr(condition)),
             Operator::Join(table, join) => input.join(&self.arrived(Target::Table(*table)), join),
             Operator::Aggregate(aggregation) | Operator::PartialAggregate(aggregation) => {
-                Print { columns: input.aggregation(aggregation), ..rows(hash(input.exprs(&aggregation.keys))) }
+                input.select(discriminant(operator)).aggregate(aggregation)
             }
-            Operator::MergeAggregate(_) | Operator::Single | Operator::UnlessLast => rows(0),
+            // Its expressions are over the input of the partial aggregate, whose columns stand for them.
+            Operator::MergeAggregate(_) | Operator::Single => Print::new(select(0).rows, &input.columns),
+            Operator::UnlessLast => select(0),
             Operator::Window(window) => input.window(window),
             Operator::Shortlist { keys, order_by, limit } => {
-                rows(hash((input.exprs(keys), input.order(order_by), limit)))
+                select(hash((input.exprs(keys), input.order(order_by), limit)))
             }
             Operator::Unnest(lists) => {
-                let mut output = rows(hash(each(lists, |list| input.columns[*list])));
-                lists.iter().for_each(|list| output.columns[*list] = hash(("item", input.columns[*list])));
+                let mut output = select(hash(each(lists, |list| input.columns[*list])));
+                lists.iter().for_each(|list| output.columns[*list] = output.make(("item", input.columns[*list])));
                 output
             }
-            Operator::Top(top) => rows(hash((input.order(&top.order_by), top.skip, top.limit))),
-            Operator::Send(edge) => match &self.plan.edges[*edge].route {
-                Route::Hash(keys) => rows(hash(each(keys, |key| input.columns[*key]))),
-                Route::Local | Route::Broadcast | Route::Lead => input.clone(),
-                Route::Ask(_) | Route::Answer => unreachable!("nothing asks before the loop"),
-            },
+            Operator::Top(Top { order_by, skip, limit }) => select(hash((input.order(order_by), skip, limit))),
+            Operator::Send(edge) => {
+                let Edge { route, from: _, to: _ } = &self.plan.edges[*edge];
+                match route {
+                    Route::Hash(keys) => select(hash(each(keys, |key| input.columns[*key]))),
+                    Route::Local | Route::Broadcast | Route::Lead => select(hash(route)),
+                    Route::Ask(_) | Route::Answer => unreachable!("nothing asks before the loop"),
+                }
+            }
         }
     }
 }
 
 impl Print {
+    /// Rows whose columns are all made here.
+    fn new(rows: impl Hash, recipes: impl IntoIterator<Item = impl Hash>) -> Self {
+        let empty = Self { rows: hash(rows), columns: Vec::new() };
+        Self { columns: recipes.into_iter().map(|recipe| empty.make(recipe)).collect(), ..empty }
+    }
+
+    /// A column that is made for these rows.
+    fn make(&self, recipe: impl Hash) -> u128 {
+        hash((self.rows, recipe))
+    }
+
+    /// The same columns, of rows that are picked from these, repeated or moved.
+    fn select(&self, how: impl Hash) -> Self {
+        Self { rows: hash((self.rows, how)), columns: self.columns.clone() }
+    }
+
+    /// Hashes an expression from its leaves up. Each part gives way to its print, so that the derived `Hash` of the
+    /// part above sees what a column holds, and not where it stands.
     fn expr(&self, expr: &Expr) -> u128 {
-        let own = match &expr.kind {
-            ExprKind::Column(column) => return self.columns[*column],
-            ExprKind::Literal(value) => constant(value),
-            ExprKind::Binary(operator, ..) => hash(operator),
-            ExprKind::InList(_, values) => hash(each(values, constant)),
-            ExprKind::Function(function, _) => hash(function.name()),
-            _ => 0,
-        };
-        hash((std::mem::discriminant(&expr.kind), own, &expr.data_type, self.exprs(expr.children())))
+        let mut print = 0;
+        expr.clone().visit_mut(&mut |part| {
+            print = match &part.kind {
+                ExprKind::Column(column) => self.columns[*column],
+                ExprKind::Literal(value) => constant(value),
+                ExprKind::InList(_, values) => hash((&*part, each(values, constant))),
+                // These hash as an address, which differs between workers. Each is a constant of the program.
+                ExprKind::Function(function, arguments)
+                    if (&**function.inner() as &dyn Any).is::<SimpleScalarUDF>() =>
+                {
+                    hash((function.name(), arguments, &part.data_type))
+                }
+                _ => hash(&*part),
+            };
+            *part = placeholder(print);
+        });
+        print
     }
 
     fn exprs<'a>(&self, exprs: impl IntoIterator<Item = &'a Expr>) -> Vec<u128> {
@@ -135,60 +182,56 @@ impl Print {
     }
 
     fn order(&self, order_by: &[SortKey]) -> Vec<u128> {
-        each(order_by, |key| hash((self.expr(&key.value), key.descending, key.nulls_first)))
+        each(order_by, |SortKey { value, descending, nulls_first }| hash((self.expr(value), descending, nulls_first)))
     }
 
-    fn join(&self, right: &Print, join: &Join) -> Print {
+    fn join(&self, right: &Print, Join { kind, keys, nulls_match, condition }: &Join) -> Print {
         let sides = [("left", self), ("right", right)];
-        let columns =
-            sides.iter().flat_map(|(side, print)| print.columns.iter().map(move |column| hash((side, column))));
-        let mut pair = Print { rows: 0, columns: columns.collect() };
-        let keys = each(&join.keys, |key| hash((self.expr(&key.0), right.expr(&key.1))));
-        pair.rows = hash((self.rows, right.rows, join.kind, join.nulls_match, keys, pair.exprs(&join.condition)));
-        if !join.kind.gives_right_columns() {
-            pair.columns.truncate(self.columns.len());
-            pair.columns.extend((join.kind == JoinKind::Mark).then(|| hash("mark")));
+        let columns = sides.iter().flat_map(|(side, print)| print.columns.iter().map(move |column| (side, column)));
+        let keys = each(keys, |key| hash((self.expr(&key.0), right.expr(&key.1))));
+        let pairs = Print::new(("join", self.rows, right.rows, kind, nulls_match, keys), columns);
+        let mut output = pairs.select(pairs.exprs(condition));
+        if !kind.gives_right_columns() {
+            let mark = (*kind == JoinKind::Mark).then(|| output.make("mark"));
+            output.columns.truncate(self.columns.len());
+            output.columns.extend(mark);
         }
-        pair
+        output
     }
 
-    fn aggregation(&self, aggregation: &Aggregation) -> Vec<u128> {
-        let keys = each(&aggregation.keys, |key| hash(("key", self.expr(key))));
-        let calls = each(&aggregation.calls, |call| {
-            hash((call.function, call.distinct, &call.data_type, self.exprs(&call.argument)))
+    fn aggregate(&self, Aggregation { keys, calls }: &Aggregation) -> Print {
+        let keys = each(keys, |key| hash(("key", self.expr(key))));
+        let calls = each(calls, |AggregateCall { function, argument, distinct, data_type }| {
+            hash((function, self.exprs(argument), distinct, data_type))
         });
-        [keys, calls].concat()
+        Print::new((self.rows, &keys), keys.iter().chain(&calls))
     }
 
-    fn window(&self, window: &Window) -> Print {
-        let ties = each(&window.tie_breakers, |column| self.columns[*column]);
-        let shape = hash((
-            self.rows,
-            self.exprs(&window.partition_by),
-            self.order(&window.order_by),
-            ties,
-            window.pruned.is_some(),
-        ));
-        let calls = each(&window.calls, |call| {
-            let mut function = call.function.clone();
-            let arguments = self.exprs(function.arguments());
-            function.arguments_mut().into_iter().for_each(|argument| *argument = Expr::literal(ScalarValue::Null));
-            hash((shape, function, arguments, &call.frame, &call.data_type))
+    fn window(&self, Window { partition_by, order_by, tie_breakers, pruned, calls }: &Window) -> Print {
+        let ties = each(tie_breakers, |column| self.columns[*column]);
+        let shape = hash((self.exprs(partition_by), self.order(order_by), ties, pruned.is_some()));
+        let calls = each(calls, |WindowCall { function, frame, data_type }| {
+            let mut function = function.clone();
+            function.arguments_mut().into_iter().for_each(|argument| *argument = placeholder(self.expr(argument)));
+            self.make((shape, function, frame, data_type))
         });
         Print { rows: self.rows, columns: [self.columns.clone(), calls].concat() }
     }
 }
 
-/// A value's own hash leaves out its type, and has only 64 bits for a list.
+fn placeholder(print: u128) -> Expr {
+    Expr::literal(ScalarValue::Binary(Some(print.to_le_bytes().into())))
+}
+
 fn constant(value: &ScalarValue) -> u128 {
-    hash((format!("{value:?}"), value.data_type(), value))
+    hash(Constant::new(value))
 }
 
 fn each<T>(items: &[T], print: impl Fn(&T) -> u128) -> Vec<u128> {
     items.iter().map(print).collect()
 }
 
-fn hash(value: impl Hash) -> u128 {
+pub(crate) fn hash(value: impl Hash) -> u128 {
     let mut hasher = Xxh3::new();
     value.hash(&mut hasher);
     hasher.digest128()

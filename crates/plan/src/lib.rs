@@ -13,6 +13,7 @@
 //! Once a run has counted its rows, [`review`] says whether another plan would be better.
 
 mod analysis;
+mod constant;
 mod cut;
 mod error;
 mod explain;
@@ -33,6 +34,7 @@ mod validate;
 
 use std::sync::Arc;
 
+pub use constant::Constant;
 pub use error::*;
 pub use expr::*;
 pub use expr_tools::columns_of;

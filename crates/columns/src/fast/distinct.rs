@@ -5,6 +5,7 @@
 use std::cell::RefCell;
 
 use arrow::{array::Array, buffer::BooleanBuffer, datatypes::DataType};
+use baton_plan::Constant;
 use datafusion_common::ScalarValue;
 use hashbrown::HashMap;
 
@@ -50,21 +51,23 @@ impl Memory {
     }
 }
 
+/// A whole [`Call`] with its arguments. The thread's memory outlives runs, so whatever is left out here would give one
+/// run another's results.
 #[derive(PartialEq, Eq, Hash)]
 struct Question {
     function: Function,
     is_literal: Vec<bool>,
     data_type: DataType,
-    arguments: Vec<Argument>,
+    arguments: Vec<(DataType, Argument)>,
 }
 
 #[derive(PartialEq, Eq, Hash)]
 enum Argument {
-    Constant(ScalarValue),
+    Constant(Constant),
     /// A dictionary's id, and whether a NULL follows its entries.
     Entries(u128, bool),
-    /// So many integers of a type, from zero up.
-    Integers(DataType, usize),
+    /// So many integers, from zero up.
+    Integers(usize),
 }
 
 pub(super) fn apply(call: &Call, arguments: &[Column], rows: usize) -> Option<Column> {
@@ -133,17 +136,19 @@ fn with_null_code(codes: &Ints, valid: &BooleanBuffer, null_code: usize) -> Opti
 /// The function of each of the `size` combinations of its arguments' values, in which the last changes fastest.
 fn results(call: &Call, arguments: &[Column], size: usize, rows: usize) -> Option<Column> {
     let describe = |column: &Column| match column.as_constant() {
-        Some(value) => Some(Argument::Constant(value.clone())),
+        Some(value) => Some(Argument::Constant(Constant::new(value))),
         None if let Values::Dictionary(_, texts) = column.values() => {
             Some(Argument::Entries(texts.id(), column.nulls().is_some()))
         }
-        None => Some(Argument::Integers(column.data_type().clone(), value_count(column)?)),
+        None => Some(Argument::Integers(value_count(column)?)),
     };
+    let typed = |column: &Column| Some((column.data_type().clone(), describe(column)?));
+    let Call { function, is_literal, data_type } = *call;
     let question = Question {
-        function: call.function.clone(),
-        is_literal: call.is_literal.to_vec(),
-        data_type: call.data_type.clone(),
-        arguments: arguments.iter().map(describe).collect::<Option<_>>()?,
+        function: function.clone(),
+        is_literal: is_literal.to_vec(),
+        data_type: data_type.clone(),
+        arguments: arguments.iter().map(typed).collect::<Option<_>>()?,
     };
     if let Some(known) = MEMORY.with_borrow(|memory| memory.results.get(&question).cloned()) {
         return known;
