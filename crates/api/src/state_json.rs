@@ -4,12 +4,15 @@ use std::sync::Arc;
 
 use arrow::{
     array::{Array, AsArray, RecordBatch},
-    datatypes::{DataType, FieldRef, Float32Type, Float64Type},
+    compute::cast,
+    datatypes::{DataType, FieldRef, Float64Type},
     error::ArrowError,
     ipc::reader::StreamReader,
-    json::writer::{Encoder, EncoderFactory, EncoderOptions, JsonArray, NullableEncoder, WriterBuilder},
+    json::writer::{Encoder, EncoderFactory, EncoderOptions, JsonArray, NullableEncoder, WriterBuilder, make_encoder},
+    util::display::ArrayFormatter,
 };
 use baton_protocol::view::SavedVersion;
+use baton_types::{Style, formatter};
 use serde_json::json;
 
 /// `{"version":7,"tables":{"thresholds":[{"region":0,"cutoff":512}]}}`, on one line.
@@ -25,7 +28,7 @@ pub fn state_json(saved: &SavedVersion) -> Result<String, ArrowError> {
 pub(crate) fn rows_json(
     batches: impl IntoIterator<Item = Result<RecordBatch, ArrowError>>,
 ) -> Result<String, ArrowError> {
-    let builder = WriterBuilder::new().with_explicit_nulls(true).with_encoder_factory(Arc::new(ExactFloats));
+    let builder = WriterBuilder::new().with_explicit_nulls(true).with_encoder_factory(Arc::new(Exact));
     let mut writer = builder.build::<_, JsonArray>(Vec::new());
     for batch in batches {
         writer.write(&batch?)?;
@@ -34,26 +37,63 @@ pub(crate) fn rows_json(
     String::from_utf8(writer.into_inner()).map_err(|error| ArrowError::JsonError(error.to_string()))
 }
 
-/// JSON has no NaN and no infinity. Arrow would write them as `null`, which is another value, so we write text.
+/// Encodes the types for which Arrow's own encoder gives another value, an error or a panic.
 #[derive(Debug)]
-struct ExactFloats;
+struct Exact;
 
-impl EncoderFactory for ExactFloats {
+impl EncoderFactory for Exact {
     fn make_default_encoder<'a>(
         &self,
         _field: &'a FieldRef,
         array: &'a dyn Array,
-        _options: &'a EncoderOptions,
+        options: &'a EncoderOptions,
     ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
-        let values = match array.data_type() {
-            DataType::Float64 => array.as_primitive::<Float64Type>().values().to_vec(),
-            DataType::Float32 => array.as_primitive::<Float32Type>().values().iter().map(|&x| x.into()).collect(),
+        let encoder: Box<dyn Encoder> = match array.data_type() {
+            float if float.is_floating() => {
+                Box::new(Floats(cast(array, &DataType::Float64)?.as_primitive::<Float64Type>().values().to_vec()))
+            }
+            temporal if temporal.is_temporal() => Box::new(Texts(formatter(array, Style::Iso)?)),
+            DataType::Map(entries, _) => {
+                let map = array.as_map();
+                let (keys, values) =
+                    (formatter(map.keys(), Style::Iso)?, make_encoder(entries, map.values(), options)?);
+                Box::new(Maps { offsets: map.value_offsets(), keys: Texts(keys), values })
+            }
             _ => return Ok(None),
         };
-        Ok(Some(NullableEncoder::new(Box::new(Floats(values)), array.nulls().cloned())))
+        Ok(Some(NullableEncoder::new(encoder, array.nulls().cloned())))
     }
 }
 
+struct Texts<'a>(ArrayFormatter<'a>);
+
+impl Encoder for Texts<'_> {
+    fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
+        out.extend_from_slice(json!(self.0.value(row).to_string()).to_string().as_bytes());
+    }
+}
+
+/// Objects. Their keys must be text, whatever the type of the map's keys is.
+struct Maps<'a> {
+    offsets: &'a [i32],
+    keys: Texts<'a>,
+    values: NullableEncoder<'a>,
+}
+
+impl Encoder for Maps<'_> {
+    fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
+        out.push(b'{');
+        for (place, entry) in (self.offsets[row] as usize..self.offsets[row + 1] as usize).enumerate() {
+            out.extend((place > 0).then_some(b','));
+            self.keys.encode(entry, out);
+            out.push(b':');
+            if self.values.is_null(entry) { out.extend_from_slice(b"null") } else { self.values.encode(entry, out) }
+        }
+        out.push(b'}');
+    }
+}
+
+/// JSON has no NaN and no infinity. Arrow would write them as `null`, which is another value, so we write text.
 struct Floats(Vec<f64>);
 
 impl Encoder for Floats {

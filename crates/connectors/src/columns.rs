@@ -1,29 +1,13 @@
-//! An input's columns: their types as a plan knows them, and where each is in a file.
+//! An input's columns: where each is in a file.
 
 use std::{collections::HashMap, sync::Arc};
 
 use arrow::{
     array::{ArrayRef, RecordBatch, RecordBatchOptions},
-    datatypes::{DataType, Field, Schema},
+    datatypes::{Field, Schema},
 };
 
 use crate::{InputError, error::Result};
-
-/// The type without the details of how it is stored.
-pub(crate) fn plain(stored: &DataType) -> DataType {
-    use DataType::*;
-    match stored {
-        LargeUtf8 | Utf8View => Utf8,
-        LargeBinary | BinaryView | FixedSizeBinary(_) => Binary,
-        Float16 => Float32,
-        Dictionary(_, value) => plain(value),
-        List(item) | LargeList(item) | FixedSizeList(item, _) => DataType::new_list(plain(item.data_type()), true),
-        Struct(fields) => {
-            Struct(fields.iter().map(|field| Field::new(field.name(), plain(field.data_type()), true)).collect())
-        }
-        other => other.clone(),
-    }
-}
 
 /// For each of an input's columns, its position among those that the file at `path` has. Both must have the same.
 pub(crate) fn positions(path: &str, wanted: &[&str], found: &[&str]) -> Result<Vec<usize>> {

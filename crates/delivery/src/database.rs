@@ -53,7 +53,7 @@ impl Consignment {
         for sink in &self.sinks {
             let schema = read(columns, sink)?.schema();
             let typed = |field: &arrow::datatypes::FieldRef| {
-                format!("{} {}, ", quote(field.name()), rows::column_type(field.data_type()))
+                format!("{} {}, ", quote(field.name()), baton_types::in_postgres(field.data_type()))
             };
             let own: String = schema.fields().iter().map(typed).collect();
             let added = "_run text NOT NULL, _uid text, _version bigint, _row bigint";

@@ -1,4 +1,4 @@
-//! A sink's columns as PostgreSQL's types, and its rows as the text that `COPY` reads.
+//! A sink's rows as the text that `COPY` reads.
 //!
 //! Text, and not the binary form, so that a table which someone has made beforehand may have other types that fit.
 
@@ -9,33 +9,12 @@ use arrow::{
     datatypes::DataType,
     error::ArrowError,
     ipc::reader::StreamReader,
-    util::display::{ArrayFormatter, FormatOptions},
+    util::display::ArrayFormatter,
 };
+use baton_types::{Style, formatter};
 use bytes::Bytes;
 
 pub type Batches = StreamReader<Cursor<Bytes>>;
-
-/// What has no like in PostgreSQL becomes text, as `baton` prints it.
-pub fn column_type(data_type: &DataType) -> String {
-    use DataType::*;
-    let name = match data_type {
-        Boolean => "boolean",
-        Int8 | Int16 | UInt8 => "smallint",
-        Int32 | UInt16 => "integer",
-        Int64 | UInt32 => "bigint",
-        UInt64 | Decimal32(..) | Decimal64(..) | Decimal128(..) | Decimal256(..) => "numeric",
-        Float16 | Float32 => "real",
-        Float64 => "double precision",
-        Binary | FixedSizeBinary(_) => "bytea",
-        Date32 => "date",
-        Time32(_) | Time64(_) => "time",
-        Date64 | Timestamp(_, None) => "timestamp",
-        Timestamp(_, Some(_)) => "timestamptz",
-        List(item) if !item.data_type().is_nested() => return column_type(item.data_type()) + "[]",
-        _ => "text",
-    };
-    name.into()
-}
 
 /// The rows that one version gives one sink, a few at a time.
 pub struct Pieces {
@@ -89,16 +68,13 @@ enum Form<'a> {
 
 impl<'a> Values<'a> {
     fn new(array: &'a dyn Array) -> Result<Self, ArrowError> {
-        const OPTIONS: FormatOptions = FormatOptions::new().with_display_error(false).with_null("NULL");
         let form = match array.data_type() {
             DataType::List(item) if !item.data_type().is_nested() => {
                 let list = array.as_list::<i32>();
                 Form::List(list.value_offsets(), Box::new(Self::new(list.values())?))
             }
-            DataType::Binary | DataType::FixedSizeBinary(_) => {
-                Form::Scalar("\\x", ArrayFormatter::try_new(array, &OPTIONS)?)
-            }
-            _ => Form::Scalar("", ArrayFormatter::try_new(array, &OPTIONS)?),
+            DataType::Binary | DataType::FixedSizeBinary(_) => Form::Scalar("\\x", formatter(array, Style::Postgres)?),
+            _ => Form::Scalar("", formatter(array, Style::Postgres)?),
         };
         Ok(Self { array, form })
     }

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::util::display::{ArrayFormatter, FormatOptions};
 use baton_columns::{Batch, Column, Kernels, Selection};
 use baton_plan::{CarriedTable, EvalError, Expr};
+use baton_types::{Style, formatter};
 
 use crate::{
     Part, Result,
@@ -106,7 +106,7 @@ fn check_keys(key: &[Column], count_distinct: impl FnOnce() -> Result<usize>) ->
     let repeated = ids.iter().zip(0..).position(|(&id, row)| id != row).unwrap_or_default();
     let show = |column: &Column| -> Result<String> {
         let value = column.slice(repeated, 1).to_arrow()?;
-        Ok(ArrayFormatter::try_new(&value, &FormatOptions::default())?.value(0).to_string())
+        Ok(formatter(&value, Style::Iso)?.value(0).to_string())
     };
     let values = key.iter().map(show).collect::<Result<Vec<_>>>()?;
     Err(EvalError::Invalid(format!("two rows have the same key, ({})", values.join(", "))))

@@ -8,6 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use arrow::row::{RowConverter, SortField};
 use baton_protocol::Digest;
+use baton_types::{PLAN_SCHEMA_KEY, convert_for_file, decode_schema};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use serde_json::json;
 use xxhash_rust::xxh3::Xxh3;
@@ -38,14 +39,25 @@ pub fn digest(args: Args, format: Format) -> Result<()> {
     Ok(())
 }
 
-/// Row by row, as where one file ends and the next begins depends on timing.
+/// Row by row, as where one file ends and the next begins depends on timing. Values count in the types that
+/// the run gave them, so the digest does not depend on how a release of Baton writes those types to Parquet.
 fn add_rows(file: &Path, hasher: &mut Xxh3) -> Result<usize> {
     let reader = ParquetRecordBatchReaderBuilder::try_new(File::open(file)?)?;
-    let fields = reader.schema().fields().iter().map(|field| SortField::new(field.data_type().clone()));
+    let mut footer = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
+    let schema = match footer.find(|pair| pair.key == PLAN_SCHEMA_KEY).and_then(|pair| pair.value.as_deref()) {
+        Some(encoded) => decode_schema(encoded).map_err(anyhow::Error::msg)?.into(),
+        None => reader.schema().clone(),
+    };
+    let fields = schema.fields().iter().map(|field| SortField::new(field.data_type().clone()));
     let (converter, mut rows) = (RowConverter::new(fields.collect())?, 0);
     for batch in reader.build()? {
         let batch = batch?;
-        converter.convert_columns(batch.columns())?.iter().for_each(|row| hasher.update(row.data()));
+        let columns = batch.columns().iter().zip(schema.fields());
+        let columns = columns.map(|(column, field)| convert_for_file(column, field.data_type()));
+        converter
+            .convert_columns(&columns.collect::<Result<Vec<_>, _>>()?)?
+            .iter()
+            .for_each(|row| hasher.update(row.data()));
         rows += batch.num_rows();
     }
     Ok(rows)

@@ -1,10 +1,8 @@
 //! Text in columns.
 
 use anyhow::Result;
-use arrow::{
-    array::RecordBatch,
-    util::display::{ArrayFormatter, FormatOptions},
-};
+use arrow::array::RecordBatch;
+use baton_types::{Style, formatter};
 
 /// A heading and rows, lined up. Numbers keep to the right.
 pub fn table(heading: &[&str], rows: Vec<Vec<String>>) -> String {
@@ -28,8 +26,7 @@ pub fn table(heading: &[&str], rows: Vec<Vec<String>>) -> String {
 
 /// The rows of a batch, as a table.
 pub fn rows(batch: &RecordBatch) -> Result<String> {
-    let options = FormatOptions::new().with_null("NULL");
-    let columns = batch.columns().iter().map(|column| ArrayFormatter::try_new(column, &options));
+    let columns = batch.columns().iter().map(|column| formatter(column, Style::Iso));
     let columns = columns.collect::<Result<Vec<_>, _>>()?;
     let rows = (0..batch.num_rows()).map(|row| columns.iter().map(|column| column.value(row).to_string()).collect());
     let heading: Vec<&str> = batch.schema_ref().fields().iter().map(|field| field.name().as_str()).collect();

@@ -10,15 +10,20 @@ use arrow::{
     ipc::reader::{StreamDecoder, StreamReader},
 };
 use baton_protocol::Version;
+use baton_types::{PLAN_SCHEMA_KEY, convert_for_file, in_file};
 use bytes::Bytes;
 use parquet::{
     arrow::{
         ArrowWriter,
         arrow_writer::{ArrowLeafColumn, compute_leaves},
+        encode_arrow_schema,
     },
     basic::Compression,
     errors::ParquetError,
-    file::properties::{EnabledStatistics, WriterProperties},
+    file::{
+        metadata::KeyValue,
+        properties::{EnabledStatistics, WriterProperties},
+    },
 };
 use rayon::prelude::*;
 
@@ -30,7 +35,10 @@ const PARALLEL_ROWS: u64 = 10_000;
 
 /// The rows of one file, with `_version` in front.
 pub struct Rows {
+    /// With the types of the file.
     schema: SchemaRef,
+    /// With the types of the plan.
+    planned: Schema,
     batches: Vec<RecordBatch>,
 }
 
@@ -40,7 +48,12 @@ impl Rows {
         let columns = StreamReader::try_new(columns, None)?.schema();
         let mut fields = vec![Field::new(VERSION, DataType::Int64, true)];
         fields.extend(columns.fields().iter().map(|field| Field::new(field.name(), field.data_type().clone(), true)));
-        Ok(Self { schema: Arc::new(Schema::new(fields)), batches: Vec::new() })
+        let written = |field: &Field| match in_file(field.data_type()) {
+            Ok(data_type) => Ok(field.clone().with_data_type(data_type)),
+            Err(refusal) => Err(ArrowError::SchemaError(format!("the column `{}` has {refusal}", field.name()))),
+        };
+        let schema = Arc::new(Schema::new(fields.iter().map(written).collect::<Result<Vec<_>, _>>()?));
+        Ok(Self { schema, planned: Schema::new(fields), batches: Vec::new() })
     }
 
     /// Adds the rows of an Arrow stream.
@@ -49,7 +62,13 @@ impl Rows {
         let mut decoder = StreamDecoder::new();
         while let Some(batch) = decoder.decode(&mut rest)? {
             let versions: ArrayRef = Arc::new(Int64Array::from_value(version as i64, batch.num_rows()));
-            let columns = [&[versions], batch.columns()].concat();
+            let columns = [&versions].into_iter().chain(batch.columns()).zip(self.schema.fields());
+            let columns = columns.map(|(column, field)| {
+                convert_for_file(column, field.data_type()).map_err(|error| {
+                    ArrowError::CastError(format!("Parquet cannot hold a value of `{}`: {error}", field.name()))
+                })
+            });
+            let columns = columns.collect::<Result<_, _>>()?;
             self.batches.push(RecordBatch::try_new(self.schema.clone(), columns)?);
         }
         decoder.finish()
@@ -63,6 +82,9 @@ impl Rows {
     pub fn write_parquet(self, file: &File) -> Result<(), ParquetError> {
         let writer = ArrowWriter::try_new(file, self.schema.clone(), Some(properties()))?;
         let (mut writer, factory) = writer.into_serialized_writer()?;
+        if self.planned != *self.schema {
+            writer.append_key_value_metadata(KeyValue::new(PLAN_SCHEMA_KEY.into(), encode_arrow_schema(&self.planned)));
+        }
         let groups = self.row_groups();
         let fewest_jobs_each = if self.count() < PARALLEL_ROWS { usize::MAX } else { 1 };
         let mut jobs = Vec::new();

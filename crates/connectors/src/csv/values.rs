@@ -1,30 +1,39 @@
 //! The types of CSV columns, and how text becomes a value of each.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::{
     array::{
-        ArrayRef, BooleanBuilder, Date32Builder, Float64Builder, Int64Builder, StringViewBuilder,
-        TimestampMicrosecondBuilder,
+        ArrayRef, BooleanBuilder, Date32Builder, Decimal128Builder, Float64Builder, Int64Builder, StringViewBuilder,
+        TimestampMicrosecondBuilder, TimestampNanosecondBuilder, timezone::Tz,
     },
-    compute::kernels::cast_utils::Parser,
-    datatypes::{DataType, Date32Type, TimeUnit, TimestampMicrosecondType},
+    compute::kernels::cast_utils::{Parser, string_to_datetime},
+    datatypes::{DataType, Date32Type, TimeUnit},
 };
 
 /// The types that every value of a column so far fits. As an intersection of sets, it does not depend on the order of
 /// the values, or on how they were grouped.
 #[derive(Clone, Copy)]
-pub(super) struct Candidates(u8);
+pub(super) struct Candidates(u16);
 
-const BOOLEAN: u8 = 1;
-const INTEGER: u8 = 2;
-const FLOAT: u8 = 4;
-const DATE: u8 = 8;
-const TIMESTAMP: u8 = 16;
+const BOOLEAN: u16 = 1;
+const INTEGER: u16 = 1 << 1;
+const DECIMAL: u16 = 1 << 2;
+/// A whole number of any length. Such a column is text rather than `DOUBLE`, in which two ids could become one.
+const DIGITS: u16 = 1 << 3;
+const FLOAT: u16 = 1 << 4;
+const DATE: u16 = 1 << 5;
+/// A timestamp fits one or both of these units, and it either has an offset from UTC or has none.
+const MICROSECONDS: u16 = 1 << 6;
+const NANOSECONDS: u16 = 1 << 7;
+const WITH_OFFSET: u16 = 1 << 8;
+const WITHOUT_OFFSET: u16 = 1 << 9;
+
+const DECIMAL_DIGITS: u8 = 38;
 
 impl Candidates {
     /// Before the first value.
-    pub const ANY: Self = Self(u8::MAX);
+    pub const ANY: Self = Self(u16::MAX);
 
     pub fn observe(&mut self, field: &str) {
         if self.0 != 0 && !field.is_empty() {
@@ -39,29 +48,50 @@ impl Candidates {
     /// The narrowest.
     pub fn data_type(self) -> DataType {
         match self.0 {
-            u8::MAX => DataType::Null,
+            u16::MAX => DataType::Null,
             set if set & BOOLEAN != 0 => DataType::Boolean,
             set if set & INTEGER != 0 => DataType::Int64,
+            set if set & DECIMAL != 0 => DataType::Decimal128(DECIMAL_DIGITS, 0),
+            set if set & DIGITS != 0 => DataType::Utf8,
             set if set & FLOAT != 0 => DataType::Float64,
             set if set & DATE != 0 => DataType::Date32,
-            set if set & TIMESTAMP != 0 => DataType::Timestamp(TimeUnit::Microsecond, None),
+            set if set & (MICROSECONDS | NANOSECONDS) != 0 && set & (WITH_OFFSET | WITHOUT_OFFSET) != 0 => {
+                let unit = if set & MICROSECONDS != 0 { TimeUnit::Microsecond } else { TimeUnit::Nanosecond };
+                DataType::Timestamp(unit, (set & WITH_OFFSET != 0).then(|| "UTC".into()))
+            }
             _ => DataType::Utf8,
         }
     }
 }
 
-fn fitting(text: &str) -> u8 {
+fn fitting(text: &str) -> u16 {
+    let unsigned = text.strip_prefix('-').unwrap_or(text).as_bytes();
     // A postcode such as 01234 would lose its zero as a number.
-    let is_number = !matches!(text.as_bytes(), [b'0', b'0'..=b'9', ..] | [b'+', ..]);
+    let is_number = !matches!(unsigned, [b'0', b'0'..=b'9', ..] | [b'+', ..] | []);
     if is_number && text.parse::<i64>().is_ok() {
-        INTEGER | FLOAT
-    } else if is_number && text.parse::<f64>().is_ok() {
+        INTEGER | DECIMAL | DIGITS | FLOAT
+    } else if is_number && unsigned.iter().all(u8::is_ascii_digit) {
+        DIGITS | decimal(text).map_or(0, |_| DECIMAL) | float(text).map_or(0, |_| FLOAT)
+    } else if is_number && float(text).is_some() {
         FLOAT
     } else if boolean(text).is_some() {
         BOOLEAN
+    } else if let Some(timestamp) = Timestamp::parse(text) {
+        let units =
+            timestamp.microseconds.map_or(0, |_| MICROSECONDS) | timestamp.nanoseconds.map_or(0, |_| NANOSECONDS);
+        date(text).map_or(0, |_| DATE) | units | if timestamp.has_offset { WITH_OFFSET } else { WITHOUT_OFFSET }
     } else {
-        date(text).map_or(0, |_| DATE) | timestamp(text).map_or(0, |_| TIMESTAMP)
+        0
     }
+}
+
+fn decimal(text: &str) -> Option<i128> {
+    text.parse().ok().filter(|number: &i128| number.unsigned_abs() < 10_u128.pow(DECIMAL_DIGITS.into()))
+}
+
+/// A code such as 12E345 is not a way to write infinity.
+fn float(text: &str) -> Option<f64> {
+    text.parse().ok().filter(|number: &f64| number.is_finite() || !text.ends_with(|last: char| last.is_ascii_digit()))
 }
 
 fn boolean(text: &str) -> Option<bool> {
@@ -72,17 +102,46 @@ fn date(text: &str) -> Option<i32> {
     matches!(text.as_bytes(), [_, _, _, _, b'-', _, _, b'-', _, _]).then(|| Date32Type::parse(text))?
 }
 
-fn timestamp(text: &str) -> Option<i64> {
-    TimestampMicrosecondType::parse(text)
+/// A timestamp in each unit that holds it exactly.
+struct Timestamp {
+    microseconds: Option<i64>,
+    nanoseconds: Option<i64>,
+    has_offset: bool,
+}
+
+impl Timestamp {
+    fn parse(text: &str) -> Option<Self> {
+        static UTC: LazyLock<Tz> = LazyLock::new(|| "+00:00".parse().expect("it is an offset"));
+        let instant = string_to_datetime(&*UTC, text).ok()?;
+        let time = text.get("2024-01-01T".len()..).unwrap_or_default();
+        Some(Self {
+            microseconds: (instant.timestamp_subsec_nanos() % 1000 == 0).then(|| instant.timestamp_micros()),
+            nanoseconds: instant.timestamp_nanos_opt(),
+            has_offset: !time.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b':' | b'.')),
+        })
+    }
+
+    /// A local time and an instant are different things, so neither fits a column of the other.
+    fn parse_for(text: &str, is_zoned: bool) -> Option<Self> {
+        Self::parse(text).filter(|timestamp| timestamp.has_offset == is_zoned)
+    }
 }
 
 /// A column being filled.
 pub(super) enum Builder {
     Boolean(BooleanBuilder),
     Integer(Int64Builder),
+    Decimal(Decimal128Builder),
     Float(Float64Builder),
     Date(Date32Builder),
-    Timestamp(TimestampMicrosecondBuilder),
+    Microseconds {
+        builder: TimestampMicrosecondBuilder,
+        is_zoned: bool,
+    },
+    Nanoseconds {
+        builder: TimestampNanosecondBuilder,
+        is_zoned: bool,
+    },
     /// Also for the types that only a stream which began with Parquet files has. They are cast afterwards.
     Text(StringViewBuilder),
 }
@@ -94,7 +153,17 @@ impl Builder {
             DataType::Int64 => Self::Integer(Default::default()),
             DataType::Float64 => Self::Float(Default::default()),
             DataType::Date32 => Self::Date(Default::default()),
-            DataType::Timestamp(TimeUnit::Microsecond, None) => Self::Timestamp(Default::default()),
+            DataType::Decimal128(DECIMAL_DIGITS, 0) => {
+                Self::Decimal(Decimal128Builder::new().with_data_type(data_type.clone()))
+            }
+            DataType::Timestamp(TimeUnit::Microsecond, zone) => Self::Microseconds {
+                builder: TimestampMicrosecondBuilder::new().with_timezone_opt(zone.clone()),
+                is_zoned: zone.is_some(),
+            },
+            DataType::Timestamp(TimeUnit::Nanosecond, zone) => Self::Nanoseconds {
+                builder: TimestampNanosecondBuilder::new().with_timezone_opt(zone.clone()),
+                is_zoned: zone.is_some(),
+            },
             _ => Self::Text(Default::default()),
         }
     }
@@ -107,9 +176,15 @@ impl Builder {
         match self {
             Self::Boolean(builder) => builder.append_option(value(field, boolean)?),
             Self::Integer(builder) => builder.append_option(value(field, |text| text.parse().ok())?),
-            Self::Float(builder) => builder.append_option(value(field, |text| text.parse().ok())?),
+            Self::Decimal(builder) => builder.append_option(value(field, decimal)?),
+            Self::Float(builder) => builder.append_option(value(field, float)?),
             Self::Date(builder) => builder.append_option(value(field, date)?),
-            Self::Timestamp(builder) => builder.append_option(value(field, timestamp)?),
+            Self::Microseconds { builder, is_zoned } => {
+                builder.append_option(value(field, |text| Timestamp::parse_for(text, *is_zoned)?.microseconds)?);
+            }
+            Self::Nanoseconds { builder, is_zoned } => {
+                builder.append_option(value(field, |text| Timestamp::parse_for(text, *is_zoned)?.nanoseconds)?);
+            }
             Self::Text(builder) => builder.append_option(Some(field).filter(|text| !text.is_empty())),
         }
         Some(())
@@ -121,7 +196,9 @@ impl Builder {
             Self::Integer(mut builder) => Arc::new(builder.finish()),
             Self::Float(mut builder) => Arc::new(builder.finish()),
             Self::Date(mut builder) => Arc::new(builder.finish()),
-            Self::Timestamp(mut builder) => Arc::new(builder.finish()),
+            Self::Decimal(mut builder) => Arc::new(builder.finish()),
+            Self::Microseconds { mut builder, .. } => Arc::new(builder.finish()),
+            Self::Nanoseconds { mut builder, .. } => Arc::new(builder.finish()),
             Self::Text(mut builder) => Arc::new(builder.finish()),
         }
     }

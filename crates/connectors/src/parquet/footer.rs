@@ -3,15 +3,17 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
-use parquet::{
-    arrow::parquet_to_arrow_schema,
-    file::metadata::{ParquetMetaData, ParquetMetaDataOptions, ParquetMetaDataReader, ParquetStatisticsPolicy},
+use parquet::file::metadata::{
+    ParquetMetaData, ParquetMetaDataOptions, ParquetMetaDataReader, ParquetStatisticsPolicy,
 };
 
-use super::guarded;
+use super::{
+    guarded,
+    types::{self, Columns},
+};
 use crate::{
     File, InputError,
-    columns::{names, plain, positions},
+    columns::{names, positions},
     error::Result,
     file::Layout,
     storage::{OpenFile, Storage},
@@ -22,8 +24,10 @@ const FILES_AT_ONCE: usize = 2048;
 
 pub(super) struct Footer {
     pub metadata: Arc<ParquetMetaData>,
-    /// From the Parquet types alone. What an Arrow writer adds to them would make the answer depend on the writer.
+    /// With a plan's types.
     pub schema: Schema,
+    /// With the types that the Parquet library is asked for.
+    pub decoded: Schema,
     pub rows: u64,
 }
 
@@ -43,10 +47,18 @@ impl Footer {
             .with_column_stats_policy(statistics)
             .with_size_stats_policy(ParquetStatisticsPolicy::SkipAll);
         guarded(&file.path, || {
-            let metadata = ParquetMetaDataReader::decode_metadata_with_options(&encoded, Some(&options));
-            let metadata = Arc::new(metadata.map_err(|error| damaged(&error))?);
+            let decode = |options: &ParquetMetaDataOptions| {
+                ParquetMetaDataReader::decode_metadata_with_options(&encoded, Some(options))
+                    .map_err(|error| damaged(&error))
+            };
+            let declared = decode(&options)?;
+            let Columns { decoded, meant: schema } = types::columns(&file.path, declared.file_metadata())?;
+            let rewritten = types::with_intervals_as_bytes(declared.file_metadata().schema_descr());
+            let metadata = Arc::new(match rewritten.map_err(|error| damaged(&error))? {
+                Some(rewritten) => decode(&options.with_schema(Arc::new(rewritten)))?,
+                None => declared,
+            });
             let whole = metadata.file_metadata();
-            let schema = parquet_to_arrow_schema(whole.schema_descr(), None).map_err(|error| damaged(&error))?;
             let mut groups = metadata.row_groups().iter();
             let rows = groups.try_fold(0_u64, |sum, group| {
                 // A count of rows is all that some queries read, so it must agree with the columns' own counts.
@@ -54,7 +66,7 @@ impl Footer {
                 sum.checked_add(group.num_rows().try_into().ok().filter(|_| fits)?)
             });
             let rows = rows.filter(|&rows| Ok(rows) == whole.num_rows().try_into());
-            Ok(Self { rows: rows.ok_or_else(|| damaged(&"its counts of rows disagree"))?, schema, metadata })
+            Ok(Self { rows: rows.ok_or_else(|| damaged(&"its counts of rows disagree"))?, schema, decoded, metadata })
         })
     }
 
@@ -90,8 +102,8 @@ pub(crate) fn survey(storage: &Storage, files: &mut [File]) -> Result<(Schema, u
 fn merge(path: &str, known: &Schema, found: &Schema) -> Result<Schema> {
     let merged = known.fields().iter().zip(positions(path, &names(known), &names(found))?).map(|(field, position)| {
         let stored = found.field(position).data_type();
-        let data_type = plain(if field.data_type().is_null() { stored } else { field.data_type() });
-        let field = Field::new(field.name(), data_type, true);
+        let data_type = if field.data_type().is_null() { stored } else { field.data_type() };
+        let field = Field::new(field.name(), data_type.clone(), true);
         check_type(path, &field, stored).map(|()| field)
     });
     Ok(Schema::new(merged.collect::<Result<Vec<_>>>()?))
@@ -99,8 +111,8 @@ fn merge(path: &str, known: &Schema, found: &Schema) -> Result<Schema> {
 
 /// Some writers give no type to a column that is NULL throughout a file, and such a column fits any input.
 pub(super) fn check_type(path: &str, wanted: &Field, stored: &DataType) -> Result<()> {
-    match plain(stored) {
-        found if found.is_null() || found == *wanted.data_type() => Ok(()),
+    match stored {
+        found if found.is_null() || types::is_same(found, wanted.data_type()) => Ok(()),
         found => Err(InputError::columns(path, format!("`{}` is {found}, not {}", wanted.name(), wanted.data_type()))),
     }
 }

@@ -3,6 +3,8 @@
 mod chunks;
 mod footer;
 mod rows;
+mod types;
+mod values;
 mod variety;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};

@@ -3,8 +3,7 @@
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use arrow::{
-    array::{ArrayRef, RecordBatch, new_null_array},
-    compute::cast,
+    array::RecordBatch,
     datatypes::{DataType, FieldRef, Schema},
 };
 use parquet::{
@@ -22,6 +21,7 @@ use super::{
     chunks::Chunks,
     footer::{Footer, check_type},
     guarded,
+    values::convert,
 };
 use crate::{
     BATCH_ROWS, columns,
@@ -81,7 +81,7 @@ impl Rows {
                 let batch = batch.ok_or_else(|| chunks.explain("a row group has other rows than the footer says"))?;
                 current.rows_left -= batch.num_rows() as u64;
                 let arrays = self.order.iter().zip(self.wanted.columns.iter()).map(|(&place, &column)| {
-                    conform(batch.column(place), self.wanted.schema.field(column).data_type())
+                    convert(batch.column(place), self.wanted.schema.field(column).data_type())
                 });
                 let arrays = arrays.collect::<Result<_, _>>().map_err(|error| chunks.explain(error))?;
                 return Ok(Some(columns::batch(&self.wanted.schema, &self.wanted.columns, arrays, batch.num_rows())));
@@ -95,7 +95,7 @@ impl Rows {
     fn open(&self, Span { group, rows }: Span) -> Result<Current> {
         let metadata = &self.footer.metadata;
         let leaves = metadata.file_metadata().schema_descr();
-        let mut fields: Vec<FieldRef> = self.footer.schema.fields().to_vec();
+        let mut fields: Vec<FieldRef> = self.footer.decoded.fields().to_vec();
         let mut ranges = Vec::new();
         for (leaf, chunk) in metadata.row_group(group).columns().iter().enumerate() {
             let position = leaves.get_column_root_idx(leaf);
@@ -162,14 +162,5 @@ fn text_type(chunk: &ColumnChunkMetaData) -> DataType {
         DataType::Dictionary(Box::new(DataType::Int32), Box::new(DataType::Utf8))
     } else {
         DataType::Utf8View
-    }
-}
-
-fn conform(array: &ArrayRef, wanted: &DataType) -> Result<ArrayRef, arrow::error::ArrowError> {
-    match array.data_type() {
-        DataType::Utf8View | DataType::Dictionary(..) => Ok(array.clone()),
-        DataType::Null => Ok(new_null_array(wanted, array.len())),
-        stored if stored == wanted => Ok(array.clone()),
-        _ => cast(array, wanted),
     }
 }

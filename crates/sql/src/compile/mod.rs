@@ -11,6 +11,7 @@ use std::{collections::HashMap, rc::Rc};
 use arrow::datatypes::{DataType, SchemaRef};
 use baton_plan::{Expr, Graph, Node, NodeId, Relation};
 use baton_protocol::view::Mistake;
+use baton_types::in_plan;
 
 use self::access::Role;
 use crate::{
@@ -20,7 +21,7 @@ use crate::{
     lower,
     problem::{Problem, suggest},
     query::{Binder, Mention, Query, RuleSetFunction},
-    types::{normalise, storable},
+    types::storable,
 };
 
 pub fn compile(sections: &Sections, facts: &[Option<&InputFacts>]) -> Result<Graph, Vec<Mistake>> {
@@ -155,7 +156,7 @@ impl<'a> Compiler<'a> {
         let ordinal = self.ordinal(position);
         let found = &self.facts[ordinal]?.schema;
         let names: Vec<_> = found.fields().iter().map(|field| field.name().clone()).collect();
-        let types = || found.fields().iter().map(|field| normalise(field.data_type()));
+        let types = || found.fields().iter().map(|field| in_plan(field.data_type()));
         let node = self.leaf(Relation::Input(ordinal), position, &tables::schema(names.iter().zip(types())));
         let schema = tables::schema(tables::distinct_names(&names).iter().zip(types()));
         Some(Table { node, newest: node, start: node, schema, names })

@@ -13,7 +13,7 @@ use crate::{
     algebra::expr::cast,
     file::Text,
     problem::{Problem, suggest},
-    types::{is_writable, type_name},
+    types::type_name,
 };
 
 /// A schema in which any column may be NULL.
@@ -34,13 +34,10 @@ pub fn distinct_names(names: &[String]) -> Vec<String> {
 
 /// Checks the columns of a table that is written to files.
 pub fn check_output(names: &[String], schema: &Schema) -> Result<(), Problem> {
-    if let Some(field) = schema.fields().iter().find(|field| !is_writable(field.data_type())) {
-        let cause = format!(
-            "its column `{}` has the type {}, which a Parquet file cannot hold",
-            field.name(),
-            type_name(field.data_type())
-        );
-        return Err(Problem::new(cause, "cast it to a number or to text"));
+    for field in schema.fields() {
+        baton_types::in_file(field.data_type()).map_err(|unsupported| {
+            Problem::new(format!("its column `{}` has {unsupported}", field.name()), "cast it to a number or to text")
+        })?;
     }
     if names.iter().any(|name| name == "_version") {
         let hint = "the output adds a column of that name; rename this one with AS";

@@ -2,6 +2,7 @@
 
 use arrow::datatypes::DataType;
 use baton_plan::{AggregateCall, AggregateFunction, Expr};
+use baton_types::in_plan;
 use datafusion_expr::{self as df, GroupingSet, utils::grouping_set_to_exprlist};
 
 use super::{Lowered, Lowering, Result, Site};
@@ -9,7 +10,7 @@ use crate::{
     algebra::{Column, Op, Rel, expr::*},
     problem::Problem,
     query::aggregate_named,
-    types::{normalise, storable},
+    types::storable,
 };
 
 const MAX_GROUPING_SETS: usize = 256;
@@ -82,7 +83,7 @@ impl Site<'_, '_> {
         data_type: &DataType,
     ) -> Result<AggregateCall> {
         let function = aggregate_named(name).ok_or_else(|| Problem::unknown_aggregate(name).near(name))?;
-        let data_type = storable(&normalise(data_type));
+        let data_type = storable(&in_plan(data_type));
         let mut argument = match &self.exprs(arguments)?[..] {
             [] => integer(1),
             [only] if only.data_type.is_null() => null(&data_type),

@@ -17,13 +17,13 @@ use std::{collections::HashMap, rc::Rc};
 
 use arrow::datatypes::DataType;
 use baton_plan::{Expr, NodeId, ScopeColumn, SortKey};
+use baton_types::in_plan;
 use datafusion_common::DFSchemaRef;
 use datafusion_expr::LogicalPlan;
 
 use crate::{
     algebra::{Column, Rel, expr::cast},
     problem::Problem,
-    types::normalise,
 };
 
 type Result<T> = std::result::Result<T, Problem>;
@@ -69,7 +69,7 @@ struct Scope {
 impl Scope {
     /// The column at `position`, with the type that DataFusion expects of it.
     fn value(&self, position: usize) -> Expr {
-        cast(self.columns[position].expr(), &normalise(self.schema.field(position).data_type()))
+        cast(self.columns[position].expr(), &in_plan(self.schema.field(position).data_type()))
     }
 
     fn values(&self) -> Vec<Expr> {

@@ -5,15 +5,12 @@ use arrow::{
     datatypes::DataType,
 };
 use baton_plan::{Expr, ExprKind};
+use baton_types::in_plan;
 use datafusion_common::ScalarValue;
 use datafusion_expr::{Operator, binary::BinaryTypeCoercer};
 
 use super::Result;
-use crate::{
-    algebra::expr::*,
-    problem::Problem,
-    types::{normalise, type_name},
-};
+use crate::{algebra::expr::*, problem::Problem, types::type_name};
 
 /// `BETWEEN`, `coalesce` and the like repeat their operand, so nesting them doubles an expression at each level.
 const MAX_REPEATED_SIZE: usize = 50_000;
@@ -49,7 +46,7 @@ pub(super) fn negative(value: Expr) -> Expr {
 
 pub(super) fn binary(left: Expr, operator: Operator, right: Expr) -> Result<Expr> {
     use Operator::*;
-    let data_type = normalise(&BinaryTypeCoercer::new(&left.data_type, &operator, &right.data_type).get_result_type()?);
+    let data_type = in_plan(&BinaryTypeCoercer::new(&left.data_type, &operator, &right.data_type).get_result_type()?);
     match operator {
         Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom => {
             return Ok(test(left, operator, right));

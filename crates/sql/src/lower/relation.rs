@@ -2,6 +2,7 @@
 
 use arrow::datatypes::DataType;
 use baton_plan::{Expr, ExprKind, SortKey, Top};
+use baton_types::in_plan;
 use datafusion_common::{NullHandling, ScalarValue};
 use datafusion_expr::{self as df, Distinct, LogicalPlan, Operator};
 
@@ -9,7 +10,7 @@ use super::{Lowered, Lowering, Result, aggregate::unaliased};
 use crate::{
     algebra::{Column, Op, Rel, expr::*},
     problem::Problem,
-    types::{normalise, storable},
+    types::storable,
 };
 
 impl Lowering<'_> {
@@ -183,7 +184,7 @@ impl Lowering<'_> {
 
 fn new_columns(plan: &LogicalPlan) -> Vec<Column> {
     let fields = plan.schema().fields().iter();
-    fields.map(|field| Column::new(field.name(), storable(&normalise(field.data_type())))).collect()
+    fields.map(|field| Column::new(field.name(), storable(&in_plan(field.data_type())))).collect()
 }
 
 /// Lets the remaining columns decide ties, left to right.

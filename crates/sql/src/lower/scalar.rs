@@ -2,6 +2,7 @@
 
 use arrow::datatypes::DataType;
 use baton_plan::{Expr, ExprKind, RuleCall, SortKey};
+use baton_types::in_plan;
 use datafusion_common::DFSchema;
 use datafusion_expr::{
     self as df, ExprSchemable, Operator, Volatility,
@@ -19,7 +20,6 @@ use crate::{
     algebra::{Column, Rel, expr::*},
     problem::Problem,
     query::{FIRST, RuleSetFunction, SIDE},
-    types::normalise,
 };
 
 /// The functions that DataFusion cannot call, and expects to be rewritten as `CASE` or `CAST`.
@@ -33,8 +33,8 @@ impl Site<'_, '_> {
         Ok(match expr {
             Alias(alias) => self.expr(&alias.expr)?,
             Column(column) => self.column(column)?,
-            OuterReferenceColumn(field, column) => cast(self.outer_column(column)?, &normalise(field.data_type())),
-            Literal(value, _) => cast(Expr::literal(value.clone()), &normalise(&value.data_type())),
+            OuterReferenceColumn(field, column) => cast(self.outer_column(column)?, &in_plan(field.data_type())),
+            Literal(value, _) => cast(Expr::literal(value.clone()), &in_plan(&value.data_type())),
             ScalarVariable(field, _) => {
                 let kind = if *field.data_type() == DataType::Boolean { ExprKind::Last } else { ExprKind::Iteration };
                 Expr { kind, data_type: field.data_type().clone() }
@@ -65,9 +65,9 @@ impl Site<'_, '_> {
             }
             Case(it) => self.case(it)?,
             Cast(it) => self.cast(&it.expr, it.field.data_type())?,
-            TryCast(it) => try_cast(self.expr(&it.expr)?, normalise(it.field.data_type()))?,
+            TryCast(it) => try_cast(self.expr(&it.expr)?, in_plan(it.field.data_type()))?,
             InList(it) => negate(it.negated, in_list(self.expr(&it.expr)?, self.exprs(&it.list)?)?),
-            ScalarFunction(call) => self.function(call, &normalise(&expr.get_type(&self.scope.schema)?))?,
+            ScalarFunction(call) => self.function(call, &in_plan(&expr.get_type(&self.scope.schema)?))?,
             Exists(it) => negate(it.negated, self.exists(&it.subquery)?),
             InSubquery(it) => negate(it.negated, self.in_subquery(it)?),
             SetComparison(it) => self.set_comparison(it)?,
@@ -124,7 +124,7 @@ impl Site<'_, '_> {
     }
 
     fn cast(&mut self, value: &df::Expr, data_type: &DataType) -> Result<Expr> {
-        let (value, data_type) = (self.uncast(value)?, normalise(data_type));
+        let (value, data_type) = (self.uncast(value)?, in_plan(data_type));
         check_cast(&value.data_type, &data_type)?;
         Ok(cast(value, &data_type))
     }

@@ -2,6 +2,7 @@
 
 use arrow::datatypes::DataType;
 use baton_plan::{Expr, Window, WindowCall, WindowFunction};
+use baton_types::in_plan;
 use datafusion_common::ScalarValue;
 use datafusion_expr::{self as df, WindowFunctionDefinition, expr::NullTreatment};
 
@@ -9,7 +10,7 @@ use super::{Lowered, Lowering, Result, Site, aggregate::unaliased};
 use crate::{
     algebra::{Column, Op, Rel, expr::*},
     problem::Problem,
-    types::{normalise, storable},
+    types::storable,
 };
 
 impl Lowering<'_> {
@@ -57,7 +58,7 @@ impl Site<'_, '_> {
     fn window_call(&mut self, written: &df::expr::WindowFunction, data_type: &DataType) -> Result<WindowCall> {
         let (name, params) = (written.fun.name(), &written.params);
         let ignores_nulls = params.null_treatment == Some(NullTreatment::IgnoreNulls);
-        let mut data_type = storable(&normalise(data_type));
+        let mut data_type = storable(&in_plan(data_type));
         let function = if let WindowFunctionDefinition::AggregateUDF(_) = written.fun {
             let filter = params.filter.as_deref();
             WindowFunction::Aggregate(self.aggregate_call(name, &params.args, params.distinct, filter, &data_type)?)

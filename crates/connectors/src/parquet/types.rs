@@ -1,0 +1,210 @@
+//! What a Parquet file's columns mean.
+//!
+//! Parquet's own types come first. They have no name for a time zone and no durations, so Arrow writers leave their
+//! schema in the footer. From that schema we take what changes a value's meaning, and never how the writer happened to
+//! lay it out in memory.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, IntervalUnit, Schema, TimeUnit};
+use baton_types::{Unsupported, check_zone, decode_schema, in_plan, map_leaves};
+use parquet::{
+    arrow::{ARROW_SCHEMA_META_KEY, parquet_to_arrow_schema},
+    basic::{ConvertedType, LogicalType, Type as Physical},
+    errors::ParquetError,
+    file::metadata::FileMetaData,
+    schema::types::{ColumnDescriptor, SchemaDescriptor, Type, TypePtr},
+};
+
+use crate::{InputError, error::Result};
+
+const INTERVAL_BYTES: i32 = 12;
+
+/// A file's columns.
+pub(super) struct Columns {
+    /// With the types that the Parquet library is asked to decode.
+    pub decoded: Schema,
+    /// With a plan's types. [`convert`](super::values::convert) leads from the first to these.
+    pub meant: Schema,
+}
+
+/// The columns of the file at `path`, or an error that names a column and the type for which it is refused.
+pub(super) fn columns(path: &str, file: &FileMetaData) -> Result<Columns> {
+    let parquet = file.schema_descr();
+    let plain = parquet_to_arrow_schema(parquet, None).map_err(|error| InputError::damaged(path, error))?;
+    let written = file.key_value_metadata().into_iter().flatten().find(|pair| pair.key == ARROW_SCHEMA_META_KEY);
+    let written = written.and_then(|pair| pair.value.as_deref()).map(decode_schema).transpose();
+    let written = written.map_err(|cause| {
+        InputError::path(path, format!("has an Arrow schema that is damaged or has an unknown type: {cause}"))
+    })?;
+    let (mut decoded, mut meant, mut leaves) = (Vec::new(), Vec::new(), parquet.columns());
+    for (position, (field, declared)) in plain.fields().iter().zip(parquet.root_schema().get_fields()).enumerate() {
+        let own;
+        (own, leaves) = leaves.split_at(count_leaves(declared));
+        // A tool that rewrites a file may copy the footer's schema although it has changed the columns.
+        let written = written.as_ref().and_then(|schema| {
+            let in_place = schema.fields().get(position).filter(|written| written.name() == field.name());
+            in_place.map(AsRef::as_ref).or_else(|| schema.field_with_name(field.name()).ok())
+        });
+        let (as_decoded, as_meant) = column(field.data_type(), declared, own, written).map_err(|unsupported| {
+            InputError::path(path, format!("cannot be read: its column `{}` has {unsupported}", field.name()))
+        })?;
+        decoded.push(field.as_ref().clone().with_data_type(as_decoded));
+        meant.push(Field::new(field.name(), in_plan(&as_meant), true));
+    }
+    Ok(Columns { decoded: Schema::new(decoded), meant: Schema::new(meant) })
+}
+
+fn count_leaves(declared: &Type) -> usize {
+    if declared.is_primitive() { 1 } else { declared.get_fields().iter().map(|field| count_leaves(field)).sum() }
+}
+
+/// The type to decode, and the type that is meant.
+fn column(
+    plain: &DataType,
+    declared: &Type,
+    leaves: &[Arc<ColumnDescriptor>],
+    written: Option<&Field>,
+) -> Result<(DataType, DataType), Unsupported> {
+    check_annotations(declared)?;
+    let mut hints = Vec::new();
+    written.map_or(Ok(()), |field| collect_hints(field, field.data_type(), &mut hints))?;
+    if hints.len() != leaves.len() {
+        hints = vec![DataType::Null; leaves.len()];
+    }
+    let map = |leaf: fn(&DataType, &ColumnDescriptor, &DataType) -> Result<DataType, Unsupported>, from| {
+        let mut leaves = leaves.iter().zip(&hints);
+        map_leaves(from, &mut |data_type| match leaves.next() {
+            Some((column, hint)) => leaf(data_type, column, hint),
+            None => Err(Unsupported(format!("the type {data_type}, which holds no values"))),
+        })
+    };
+    let decoded = map(decoded_leaf, plain)?;
+    let meant = map(meant_leaf, &decoded)?;
+    Ok((decoded, meant))
+}
+
+/// Refuses the logical types whose bytes would mean nothing in a plan. A new one does not compile until it is listed.
+#[deny(clippy::wildcard_enum_match_arm)]
+fn check_annotations(declared: &Type) -> Result<(), Unsupported> {
+    use LogicalType::*;
+    let refused = match declared.get_basic_info().logical_type_ref() {
+        None | Some(Map | List | Unknown | String | Enum | Json | Bson | Uuid) => None,
+        Some(Integer(_) | Float16 | Decimal(_) | Date | Time(_) | Timestamp(_)) => None,
+        Some(Variant(_)) => Some("VARIANT".into()),
+        Some(Geometry(_)) => Some("GEOMETRY".into()),
+        Some(Geography(_)) => Some("GEOGRAPHY".into()),
+        Some(File) => Some("FILE".into()),
+        Some(_Unknown { field_id }) => Some(format!("number {field_id}")),
+    };
+    match refused {
+        Some(name) => Err(Unsupported(format!("the Parquet type {name}, which is not supported"))),
+        None if declared.is_primitive() => Ok(()),
+        None => declared.get_fields().iter().try_for_each(|field| check_annotations(field)),
+    }
+}
+
+/// Adds the writer's type for each leaf of a field.
+fn collect_hints(field: &Field, data_type: &DataType, hints: &mut Vec<DataType>) -> Result<(), Unsupported> {
+    use DataType::*;
+    match field.extension_type_name() {
+        None | Some("arrow.json") => {}
+        Some("arrow.uuid") => {
+            hints.push(Utf8);
+            return Ok(());
+        }
+        Some("arrow.bool8") => {
+            hints.push(Boolean);
+            return Ok(());
+        }
+        Some(name) => return Err(Unsupported(format!("the extension type `{name:.60}`, which is not supported"))),
+    }
+    let children = match data_type {
+        Dictionary(_, values) => return collect_hints(field, values, hints),
+        List(child) | LargeList(child) | ListView(child) | LargeListView(child) | FixedSizeList(child, _) => {
+            std::slice::from_ref(child)
+        }
+        Map(child, _) | RunEndEncoded(_, child) => std::slice::from_ref(child),
+        Struct(fields) => &fields[..],
+        leaf => {
+            hints.push(leaf.clone());
+            return Ok(());
+        }
+    };
+    children.iter().try_for_each(|child| collect_hints(child, child.data_type(), hints))
+}
+
+fn decoded_leaf(plain: &DataType, column: &ColumnDescriptor, hint: &DataType) -> Result<DataType, Unsupported> {
+    Ok(match (plain, hint) {
+        // The library would drop the months. See `with_intervals_as_bytes`.
+        (DataType::Interval(_), _) => DataType::FixedSizeBinary(INTERVAL_BYTES),
+        (_, DataType::Timestamp(TimeUnit::Nanosecond, _)) => plain.clone(),
+        // Nanoseconds would wrap around outside the years 1677 to 2262, and Spark writes 9999-12-31 in this way.
+        _ if column.physical_type() == Physical::INT96 => DataType::Timestamp(TimeUnit::Microsecond, None),
+        _ => plain.clone(),
+    })
+}
+
+fn meant_leaf(decoded: &DataType, column: &ColumnDescriptor, hint: &DataType) -> Result<DataType, Unsupported> {
+    use DataType::*;
+    let meant = match (decoded, hint) {
+        (FixedSizeBinary(_), _) if column.converted_type() == ConvertedType::INTERVAL => {
+            Interval(IntervalUnit::MonthDayNano)
+        }
+        // SQL has no type for a UUID, and as text it still equals '0b9e...'.
+        (FixedSizeBinary(16), hint) if hint == &Utf8 || column.logical_type_ref() == Some(&LogicalType::Uuid) => Utf8,
+        (FixedSizeBinary(_), _) => Binary,
+        (Binary, _) if column.converted_type() == ConvertedType::ENUM => Utf8,
+        (Float16, _) => Float32,
+        (Int8, Boolean) => Boolean,
+        // The unit is the file's, because a writer converts those that Parquet lacks.
+        (Timestamp(unit, Some(_)), Timestamp(_, Some(zone))) if !zone.is_empty() => {
+            Timestamp(*unit, Some(zone.clone()))
+        }
+        // These are written as plain integers: the first by every writer, and the others by Arrow's Rust library.
+        (Int64, Duration(_) | Date64 | Timestamp(TimeUnit::Second, _)) | (Int32, Time32(TimeUnit::Second)) => {
+            hint.clone()
+        }
+        _ => decoded.clone(),
+    };
+    if let Timestamp(_, Some(zone)) = &meant {
+        check_zone(zone)?;
+    }
+    Ok(meant)
+}
+
+/// The schema with each interval declared as twelve plain bytes, if it has any. The library can decode an interval's
+/// months or its days, and not both.
+pub(super) fn with_intervals_as_bytes(schema: &SchemaDescriptor) -> Result<Option<SchemaDescriptor>, ParquetError> {
+    fn rewrite(declared: &TypePtr) -> Result<TypePtr, ParquetError> {
+        Ok(match declared.as_ref() {
+            Type::GroupType { basic_info, fields } => Arc::new(Type::GroupType {
+                basic_info: basic_info.clone(),
+                fields: fields.iter().map(rewrite).collect::<Result<_, _>>()?,
+            }),
+            Type::PrimitiveType { basic_info, .. } if basic_info.converted_type() == ConvertedType::INTERVAL => {
+                let bytes = Type::primitive_type_builder(basic_info.name(), Physical::FIXED_LEN_BYTE_ARRAY);
+                let id = basic_info.has_id().then(|| basic_info.id());
+                Arc::new(
+                    bytes.with_length(INTERVAL_BYTES).with_repetition(basic_info.repetition()).with_id(id).build()?,
+                )
+            }
+            Type::PrimitiveType { .. } => declared.clone(),
+        })
+    }
+    let has_intervals = schema.columns().iter().any(|column| column.converted_type() == ConvertedType::INTERVAL);
+    has_intervals.then(|| rewrite(&schema.root_schema_ptr()).map(SchemaDescriptor::new)).transpose()
+}
+
+/// Whether two files' types for a column mean the same. Writers have several names for UTC.
+pub(super) fn is_same(first: &DataType, second: &DataType) -> bool {
+    let with_one_utc = |data_type| {
+        map_leaves::<()>(data_type, &mut |leaf| match leaf {
+            DataType::Timestamp(unit, Some(zone)) if ["+00:00", "Etc/UTC"].contains(&&**zone) => {
+                Ok(DataType::Timestamp(*unit, Some("UTC".into())))
+            }
+            other => Ok(other.clone()),
+        })
+    };
+    first == second || with_one_utc(first) == with_one_utc(second)
+}

@@ -1,0 +1,48 @@
+//! From the values that the Parquet library decodes to those of a plan.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, StringArray, make_array, new_null_array},
+    compute::{CastOptions, cast_with_options},
+    datatypes::{DataType, IntervalMonthDayNano},
+    error::ArrowError,
+};
+use baton_types::convert_leaves;
+
+/// A decoded column in the type that it means. Text stays a view or a dictionary, so that it is not copied.
+pub(super) fn convert(array: &ArrayRef, meant: &DataType) -> Result<ArrayRef, ArrowError> {
+    use DataType::*;
+    if matches!(array.data_type(), Utf8View | Dictionary(..)) {
+        return Ok(array.clone());
+    }
+    convert_leaves(array, meant, &|leaf, meant| {
+        Ok(match (leaf.data_type(), meant) {
+            (Null, _) => new_null_array(meant, leaf.len()),
+            (FixedSizeBinary(_), Utf8) => {
+                Arc::new(leaf.as_fixed_size_binary().iter().map(|bytes| bytes.map(uuid)).collect::<StringArray>())
+            }
+            (FixedSizeBinary(_), Interval(_)) => {
+                let intervals = leaf.as_fixed_size_binary().iter().map(|bytes| bytes.map(interval).transpose());
+                Arc::new(intervals.collect::<Result<IntervalMonthDayNanoArray, _>>()?)
+            }
+            // The integers are right as they are. A cast might take them for local times, and shift them.
+            (_, Timestamp(..)) => make_array(leaf.to_data().into_builder().data_type(meant.clone()).build()?),
+            _ => cast_with_options(leaf, meant, &CastOptions { safe: false, ..CastOptions::default() })?,
+        })
+    })
+}
+
+fn uuid(bytes: &[u8]) -> String {
+    let hex = format!("{:032x}", u128::from_be_bytes(bytes.try_into().expect("a UUID has 16 bytes")));
+    [&hex[..8], &hex[8..12], &hex[12..16], &hex[16..20], &hex[20..]].join("-")
+}
+
+/// Parquet has months, days and milliseconds, each in four bytes without a sign.
+fn interval(bytes: &[u8]) -> Result<IntervalMonthDayNano, ArrowError> {
+    let [months, days, ms] = [0, 1, 2].map(|part| u32::from_le_bytes(bytes.as_chunks().0[part]));
+    match (months.try_into(), days.try_into()) {
+        (Ok(months), Ok(days)) => Ok(IntervalMonthDayNano::new(months, days, i64::from(ms) * 1_000_000)),
+        _ => Err(ArrowError::CastError(format!("an interval of {months} months and {days} days is too long"))),
+    }
+}

@@ -1,0 +1,17 @@
+//! What each Arrow type becomes in a plan, in a Parquet file, in PostgreSQL and as text.
+//!
+//! A column keeps its meaning, time zone and unit included, wherever it goes, or its type is refused by name. The
+//! functions in `mapping` decide that, each with a `match` that names every type, so a type that Arrow adds does not
+//! compile until someone has decided what becomes of it. Parquet's own types are matched in the same way where files
+//! are read, in `baton-connectors`.
+
+mod file;
+mod mapping;
+mod nested;
+mod temporal;
+mod text;
+
+pub use file::{PLAN_SCHEMA_KEY, convert_for_file, decode_schema};
+pub use mapping::{Unsupported, check_zone, in_file, in_plan, in_postgres};
+pub use nested::{convert_leaves, map_leaves};
+pub use text::{Style, formatter};

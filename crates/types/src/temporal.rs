@@ -1,0 +1,141 @@
+//! Dates, times, timestamps and durations as text, over the whole range of their integers.
+//!
+//! The calendar library covers 262,000 years either way, and a timestamp in seconds covers 292 billion.
+
+use std::fmt::{self, Write};
+
+use arrow::{
+    array::{Array, AsArray, Int64Array, make_array, timezone::Tz},
+    compute::cast,
+    datatypes::{DataType, TimeUnit},
+    error::ArrowError,
+    util::display::{DisplayIndex, FormatResult},
+};
+use chrono::{DateTime, Datelike, Offset, TimeZone};
+
+use crate::Style;
+
+const SECOND: i128 = 1_000_000_000;
+const DAY: i128 = 86_400 * SECOND;
+/// The Gregorian calendar repeats itself after this many days.
+const DAYS_IN_400_YEARS: i128 = 146_097;
+
+/// A column of one of these types.
+pub(crate) struct Temporal {
+    values: Int64Array,
+    /// How many nanoseconds a value of 1 is.
+    unit: i128,
+    kind: Kind,
+    style: Style,
+}
+
+enum Kind {
+    Date,
+    Time,
+    Timestamp(Option<Tz>),
+    Duration,
+}
+
+impl Temporal {
+    /// Gives `None` for any other type.
+    pub fn new(array: &dyn Array, style: Style) -> Result<Option<Self>, ArrowError> {
+        let nanoseconds = |unit: &TimeUnit| match unit {
+            TimeUnit::Second => SECOND,
+            TimeUnit::Millisecond => 1_000_000,
+            TimeUnit::Microsecond => 1_000,
+            TimeUnit::Nanosecond => 1,
+        };
+        let (kind, unit) = match array.data_type() {
+            DataType::Date32 => (Kind::Date, DAY),
+            DataType::Date64 => (Kind::Date, nanoseconds(&TimeUnit::Millisecond)),
+            DataType::Time32(unit) | DataType::Time64(unit) => (Kind::Time, nanoseconds(unit)),
+            DataType::Timestamp(unit, zone) => {
+                (Kind::Timestamp(zone.as_deref().map(str::parse).transpose()?), nanoseconds(unit))
+            }
+            DataType::Duration(unit) => (Kind::Duration, nanoseconds(unit)),
+            _ => return Ok(None),
+        };
+        let storage = if array.data_type().primitive_width() == Some(4) { DataType::Int32 } else { DataType::Int64 };
+        let integers = make_array(array.to_data().into_builder().data_type(storage).build()?);
+        Ok(Some(Self { values: cast(&integers, &DataType::Int64)?.as_primitive().clone(), unit, kind, style }))
+    }
+
+    /// Writes the day of `instant`, and gives what must end the text.
+    fn date(&self, instant: i128, out: &mut dyn Write) -> Result<&'static str, fmt::Error> {
+        let days = instant.div_euclid(DAY);
+        let date = DateTime::from_timestamp(days.rem_euclid(DAYS_IN_400_YEARS) as i64 * 86_400, 0);
+        let date = date.expect("it is between 1970 and 2370");
+        let year = i128::from(date.year()) + 400 * days.div_euclid(DAYS_IN_400_YEARS);
+        let is_bc = self.style == Style::Postgres && year < 1;
+        match self.style {
+            Style::Iso if !(0..=9999).contains(&year) => write!(out, "{year:+05}")?,
+            _ => write!(out, "{:04}", if is_bc { 1 - year } else { year })?,
+        }
+        write!(out, "-{:02}-{:02}", date.month(), date.day())?;
+        Ok(if is_bc { " BC" } else { "" })
+    }
+
+    /// The zone's offset in seconds, or 0 if the reader could not take it. The text is then in UTC.
+    fn offset(&self, zone: &Tz, instant: i128) -> i32 {
+        // No zone has rules that far from now, so the offset stays as it is beyond.
+        const FAR_SECONDS: i128 = 1 << 40;
+        let near = DateTime::from_timestamp(instant.div_euclid(SECOND).clamp(-FAR_SECONDS, FAR_SECONDS) as i64, 0);
+        let near = near.expect("it is within 35,000 years").naive_utc();
+        let offset = zone.offset_from_utc_datetime(&near).fix().local_minus_utc();
+        let is_too_large = self.style == Style::Postgres && offset.abs() >= 16 * 3600;
+        if offset % 60 != 0 || is_too_large { 0 } else { offset }
+    }
+
+    fn timestamp(&self, zone: Option<&Tz>, instant: i128, out: &mut dyn Write) -> fmt::Result {
+        let offset = zone.map(|zone| self.offset(zone, instant));
+        let local = instant + i128::from(offset.unwrap_or(0)) * SECOND;
+        let era = self.date(local, out)?;
+        out.write_char('T')?;
+        time(local.rem_euclid(DAY), out)?;
+        match offset.map(|offset| (if offset < 0 { '-' } else { '+' }, offset.abs() / 60)) {
+            None => {}
+            Some((_, 0)) => out.write_char('Z')?,
+            Some((sign, minutes)) => write!(out, "{sign}{:02}:{:02}", minutes / 60, minutes % 60)?,
+        }
+        out.write_str(era)
+    }
+
+    fn duration(&self, length: i128, out: &mut dyn Write) -> fmt::Result {
+        let (sign, length) = (if length < 0 { "-" } else { "" }, length.abs());
+        let seconds = format!("{}.{:09}", length / SECOND, length % SECOND);
+        let seconds = seconds.trim_end_matches('0').trim_end_matches('.');
+        match self.style {
+            Style::Iso if length == 0 => out.write_str("P0D"),
+            Style::Iso => write!(out, "{sign}PT{seconds}S"),
+            Style::Postgres => write!(out, "{sign}{seconds} seconds"),
+        }
+    }
+}
+
+/// A time of day. A file may hold `24:00:00`, or any other integer.
+fn time(since_midnight: i128, out: &mut dyn Write) -> fmt::Result {
+    let sign = if since_midnight < 0 { "-" } else { "" };
+    let (seconds, fraction) = (since_midnight.abs() / SECOND, since_midnight.abs() % SECOND);
+    write!(out, "{sign}{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60)?;
+    match fraction {
+        0 => Ok(()),
+        _ if fraction % 1_000_000 == 0 => write!(out, ".{:03}", fraction / 1_000_000),
+        _ if fraction % 1_000 == 0 => write!(out, ".{:06}", fraction / 1_000),
+        _ => write!(out, ".{fraction:09}"),
+    }
+}
+
+impl DisplayIndex for Temporal {
+    fn write(&self, row: usize, out: &mut dyn Write) -> FormatResult {
+        if self.values.is_null(row) {
+            return Ok(out.write_str("NULL")?);
+        }
+        let nanoseconds = i128::from(self.values.value(row)) * self.unit;
+        Ok(match &self.kind {
+            Kind::Date => self.date(nanoseconds, out).and_then(|era| out.write_str(era)),
+            Kind::Time => time(nanoseconds, out),
+            Kind::Timestamp(zone) => self.timestamp(zone.as_ref(), nanoseconds, out),
+            Kind::Duration => self.duration(nanoseconds, out),
+        }?)
+    }
+}
