@@ -62,6 +62,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 ## Around the engine
 
 - [delivering-to-postgresql](delivering-to-postgresql.md): One courier for each connection; the database itself says what has arrived.
+- [types](types.md): A column keeps its unit and time zone from an input to every output, or is refused by name.
 - [security](security.md): TLS below the seam, signed tokens, and links judged after opening.
 - [python-client](python-client.md): The Python client runs the command.
 - [explaining-a-run](explaining-a-run.md): Workers count for themselves, and send nothing until asked.

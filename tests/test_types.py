@@ -55,7 +55,7 @@ def rows_in_duckdb(files):
 
 @pytest.fixture(scope="module")
 def strained(tmp_path_factory):
-    """It shuffles every table, so that each value crosses the wire, and it has so little memory that it spills."""
+    """It shuffles every table, so that each value crosses the wire, and it has little memory."""
     with Cluster(tmp_path_factory.mktemp("strained"), 3, "--memory", "1MiB", BATON_STRATEGY="shuffle") as cluster:
         yield cluster
 
@@ -68,7 +68,7 @@ WAYS_THROUGH = {
     "grouped": "SELECT x FROM (SELECT x FROM t UNION ALL SELECT x FROM kept) GROUP BY x",
     "joined": "SELECT b.x FROM t a LEFT JOIN keyed b ON a.x = b.x",
     "top": "SELECT x FROM t ORDER BY x DESC LIMIT 4",
-    "windowed": "SELECT first_value(x) OVER (PARTITION BY x ORDER BY x) AS x FROM t",
+    "windowed": "SELECT first_value(x) OVER (PARTITION BY x ORDER BY x ROWS CURRENT ROW) AS x FROM t",
     "chosen": "SELECT CASE WHEN $iteration > 0 THEN coalesce(x, x) END AS x FROM t",
 }
 
@@ -92,7 +92,8 @@ def test_a_column_keeps_its_meaning(column, strained, tmp_path):
         # A boolean has only two values, and these two steps give each once.
         is_shorter = want.type == pa.bool_() and table in ("sinks/grouped", "sinks/from_carried")
         assert_same(read(out, table, 2)["x"], want.unique() if is_shorter else want, table)
-    if not column.values and "JSON" not in column.name.upper():
+    # DuckDB has a type of its own for JSON, and cuts every INT96 to microseconds.
+    if not column.values and not any(word in column.name.upper() for word in ("JSON", "INT96")):
         assert rows_in_duckdb(out / "sinks/copied/*.parquet") == rows_in_duckdb(source)
 
     baton("digest", out)
@@ -167,7 +168,7 @@ def test_computed_types_are_written_with_their_meaning_and_keep_their_digest(clu
     types = duckdb.connect().sql(f"DESCRIBE FROM '{tmp_path}/out/sinks/s/*.parquet'").fetchall()
     assert [column[1] for column in types[1:]] == [name for _, _, name in COMPUTED.values()]
     # As the release 05b55ff gave it, which wrote several of these as plain integers.
-    assert baton("digest", tmp_path / "out").stdout.strip() == "DIGEST"
+    assert baton("digest", tmp_path / "out").stdout.strip() == "bd2dd141450b1117d2bebcfff0181c09"
 
 
 @pytest.mark.parametrize(
@@ -272,7 +273,7 @@ def test_types_survive_a_restart_of_every_node(tmp_path):
         columns[f"t{number}"] = column.expected(tmp_path / f"{number}.parquet")
     write_batches(tmp_path / "days", pa.int64(), pa.int64())
     (tmp_path / "days/2/_SUCCESS").unlink()
-    rows = "SELECT row_number() OVER (ORDER BY x) AS k, x FROM {}"
+    rows = "SELECT row_number() OVER (ORDER BY x ROWS CURRENT ROW) AS k, x FROM {}"
     workflow = write_workflow(
         tmp_path,
         inputs={f"in_{name}": f"{name[1:]}.parquet" for name in columns} | {"days": "days/{iteration}/"},

@@ -72,12 +72,9 @@ def decimals(digits, scale):
 
 
 def instants(unit):
-    """A reader must not go by the size of the number, so seconds stay small enough to be milliseconds too."""
-    return (
-        [LEAST // 1000 + 1, 1_577_836_800, GREATEST // 1000]
-        if unit == "s"
-        else [LEAST + 2, 1_577_836_800, GREATEST - 1]
-    )
+    """The range is that of DuckDB, which reads seconds and milliseconds as microseconds."""
+    greatest = (GREATEST - 10**11) // {"s": 10**6, "ms": 10**3}.get(unit, 1)
+    return [-greatest, 1_577_836_800, greatest]
 
 
 TEXTS, BYTES, LISTS = ["", "a text longer than a view", "é"], [b"", b"\0\1", b"\xff"], [[], [1, None], [2]]
@@ -148,6 +145,8 @@ SUPPORTED = [
     panda("UInt64", [0, 1, 2**64 - 1]),
 ]
 
+GEOMETRY = "COPY (SELECT 'POINT(1 1)'::GEOMETRY AS x) TO '{}' (GEOPARQUET_VERSION 'V2')"
+
 # Each with the words by which the refusal names its type.
 REFUSED = [
     (arrow(pa.timestamp("us", "Mars/Olympus"), [1, 2, 3]), "Mars/Olympus"),
@@ -157,7 +156,7 @@ REFUSED = [
     (panda("period[M]", ["2020-01"]), "pandas.period"),
     (panda("interval[float64, right]", [pandas.Interval(0.0, 1.0)]), "pandas.interval"),
     (duck("VARIANT", [1]), "VARIANT"),
-    (duck("GEOMETRY", ["'POINT(1 1)'"]), "GEOMETRY"),
+    (Column("DuckDB GEOMETRY", lambda path: duckdb.connect().sql(GEOMETRY.format(path))), "GEOMETRY"),
     (duck("INTERVAL", ["'1 month'"]), "INTERVAL"),
     (polar(polars.Int128, [1]), "128"),
 ]
