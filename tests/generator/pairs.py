@@ -202,8 +202,13 @@ def _unnest(w, table):
     return f"SELECT {w.choice('distinct', '', 'DISTINCT ')}id, k, {item} AS x, y, s FROM {pairs}"
 
 
+def _unnest_side_by_side(w, table):
+    x, y = (f"unnest([{w.value(name)}, id]) AS {name}" for name in ("x", "y"))
+    return f"SELECT id, k, {x}, {y}, s FROM {table}"
+
+
 _OPERATORS = [_project, _project, _filter, _join, _self_join, _subquery, _scalar]
-_OPERATORS += [_aggregate, _window, _top, _union, _unnest, _unnest]
+_OPERATORS += [_aggregate, _window, _top, _union, _unnest, _unnest, _unnest_side_by_side]
 
 
 def changes(seed):

@@ -1,7 +1,8 @@
 //! Keeps the names that DataFusion makes up for expressions from clashing.
 //!
-//! It finds a computed column again by its name, and refuses two with the same. Its names leave out casts,
-//! parentheses and the text of subqueries, so `sum((a + b) * c)` would clash with `sum(a + b * c)`.
+//! It finds a computed column again by its name. It refuses two aggregates with the same name, and silently takes two
+//! `unnest`s with the same name for one. Its names leave out casts, parentheses and the text of subqueries, so
+//! `sum((a + b) * c)` would clash with `sum(a + b * c)`.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -110,27 +111,69 @@ fn disguise(expr: &mut ast::Expr, ignored: ast::Expr) {
     *expr = call(Ident::with_quote('"', FIRST), vec![argument(take(expr)), argument(ignored)]);
 }
 
-/// The aggregate and window calls of one query whose names could clash.
+/// The aggregate, window and `unnest` calls of one query whose names could clash. Each gets a number that is the same
+/// wherever it is written the same.
 #[derive(Default)]
 pub struct Calls(HashMap<String, usize>);
 
 impl Calls {
-    /// Puts a number into the call that is the same wherever it is written the same.
+    /// Puts the number into the first expression that the call has.
     pub fn tell_apart(&mut self, function: &mut ast::Function) {
-        use ast::Expr::*;
-        let is_left_out = |part: &ast::Expr| match part {
-            Cast { .. } | Nested(_) | Subquery(_) | InSubquery { .. } | Exists { .. } => ControlFlow::Break(()),
-            _ => ControlFlow::Continue(()),
-        };
-        if visit_expressions(function, is_left_out).is_continue() {
-            return;
-        }
-        let count = self.0.len();
-        let own = *self.0.entry(function.to_string()).or_insert(count);
-        if let ast::FunctionArguments::List(list) = &mut function.args
+        let Some(own) = self.number_for(function) else { return };
+        let ast::Function { args, filter, over, .. } = function;
+        let mut parts = Vec::new();
+        if let ast::FunctionArguments::List(list) = args
             && let Some(ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(first))) = list.args.first_mut()
         {
-            disguise(first, number(own));
+            parts.push(first);
         }
+        parts.extend(filter.as_deref_mut());
+        if let Some(ast::WindowType::WindowSpec(window)) = over {
+            parts.extend(window.partition_by.iter_mut().chain(window.order_by.iter_mut().map(|key| &mut key.expr)));
+        }
+        // An `unnest` of an `unnest` must stay one, and the inner has a number already.
+        if let Some(first) = parts.into_iter().next().filter(|first| !is_unnest(first)) {
+            disguise(first, own);
+        }
+    }
+
+    /// The same for one of the lists of an `unnest` in a `FROM`.
+    pub fn tell_list_apart(&mut self, list: &mut ast::Expr) {
+        if let Some(own) = self.number_for(list) {
+            disguise(list, own);
+        }
+    }
+
+    fn number_for(&mut self, syntax: &(impl Visit + ToString)) -> Option<ast::Expr> {
+        let check =
+            |part: &ast::Expr| if shows_in_name(part) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) };
+        visit_expressions(syntax, check).break_value()?;
+        let count = self.0.len();
+        Some(number(*self.0.entry(syntax.to_string()).or_insert(count)))
+    }
+}
+
+/// Whether DataFusion's name is known to say all that this part does, what is below it aside. Calls of such parts alone
+/// need no number, so `sum(x)` and `sum(t.x)` stay one call.
+fn shows_in_name(part: &ast::Expr) -> bool {
+    use ast::Expr::*;
+    match part {
+        Identifier(_) | CompoundIdentifier(_) | Function(_) | BinaryOp { .. } | UnaryOp { .. } | Case { .. } => true,
+        IsNull(_) | IsNotNull(_) | InList { .. } | Between { .. } => true,
+        Value(value) => match &value.value {
+            ast::Value::Number(..) | ast::Value::Boolean(_) | ast::Value::Null => true,
+            // In a name a text stands between double quotes, and its own are not escaped.
+            ast::Value::SingleQuotedString(text) => !text.contains('"'),
+            _ => false,
+        },
+        _ => false,
+    }
+}
+
+fn is_unnest(expr: &ast::Expr) -> bool {
+    match expr {
+        ast::Expr::Nested(inner) => is_unnest(inner),
+        ast::Expr::Function(function) => folded_path(&function.name) == "unnest",
+        _ => false,
     }
 }

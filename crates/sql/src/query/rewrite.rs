@@ -64,6 +64,11 @@ impl VisitorMut for Rewriter {
     }
 
     fn post_visit_table_factor(&mut self, table: &mut ast::TableFactor) -> ControlFlow<Problem> {
+        if let ast::TableFactor::UNNEST { array_exprs: lists, .. } = table
+            && lists.len() > 1
+        {
+            lists.iter_mut().for_each(|list| self.calls.tell_list_apart(list));
+        }
         match table {
             // The alias shows where the `FROM` of the enclosing query begins.
             ast::TableFactor::Derived { alias: alias @ None, .. }
@@ -111,11 +116,15 @@ impl VisitorMut for Rewriter {
                 let name = folded_path(&function.name);
                 if let Some(table) = rule_function_named(&name).and(rule_set_of(function)) {
                     *expr = call(Ident::with_quote('"', RuleSetFunction::name_for(&name, &folded(table))), vec![]);
-                } else if REGISTRY.is_unsigned(&name) {
+                    return ControlFlow::Continue(());
+                }
+                let is_aggregate = REGISTRY.aggregates.contains_key(&name) && name != "grouping";
+                if is_aggregate || function.over.is_some() || name == "unnest" {
+                    self.calls.tell_apart(function);
+                }
+                if REGISTRY.is_unsigned(&name) {
                     let (kind, data_type) = (ast::CastKind::Cast, ast::DataType::BigInt(None));
                     *expr = ast::Expr::Cast { kind, expr: Box::new(take(expr)), data_type, format: None };
-                } else if function.over.is_some() || REGISTRY.aggregates.contains_key(&name) && name != "grouping" {
-                    self.calls.tell_apart(function);
                 }
             }
             _ => {}
