@@ -11,7 +11,7 @@ use baton_host::Turn;
 use baton_operators::Program;
 use baton_plan::{Graph, Plan, Revision, Sizing};
 use baton_protocol::{
-    Digest, codec,
+    Digest,
     view::{Mistake, Submit},
 };
 use parking_lot::Mutex;
@@ -49,7 +49,7 @@ impl Plans {
         if definition.workflow_bytes() > MAX_WORKFLOW_BYTES {
             return Arc::default();
         }
-        let (digest, mut all) = (Digest::of(&codec::encode(definition)), self.0.lock());
+        let (digest, mut all) = (definition.digest(), self.0.lock());
         let known = all.iter().position(|(known, _)| *known == digest).and_then(|position| all.remove(position));
         all.truncate(MAX_REMEMBERED - 1);
         all.push_front(known.unwrap_or((digest, Arc::default())));

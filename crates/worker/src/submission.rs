@@ -6,7 +6,9 @@ use arrow::datatypes::SchemaRef;
 use baton_connectors::{File, InputError, Snapshot};
 use baton_plan::Graph;
 use baton_protocol::{
+    Digest,
     admission::Demand,
+    codec,
     view::{Mistake, NamedTable, Refusal, SavedVersion, Submit},
 };
 use baton_sql::{InputFacts, InputPath, Workflow};
@@ -79,6 +81,11 @@ impl Definition {
         };
         let pinned = parsed.inputs().iter().zip(&mut inputs).map(take_files).collect();
         Ok((Self { workflow: workflow.into(), data: data.into(), inputs }, pinned))
+    }
+
+    /// The key of whatever is made from it.
+    pub fn digest(&self) -> Digest {
+        Digest::of(&codec::encode(self))
     }
 
     pub fn workflow_bytes(&self) -> usize {

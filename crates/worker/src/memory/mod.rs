@@ -19,7 +19,6 @@ use baton_columns::{Allocator, Batch, RuleCache};
 use baton_host::{Disk, Host, Spilled};
 use baton_operators::Part;
 use baton_plan::{Placement, Plan, Scope, TableId};
-use baton_protocol::checkpoint::RunKey;
 use parking_lot::Mutex;
 
 use self::{prepared::Prepared, pressure::Pressure, stash::Counted};
@@ -86,7 +85,7 @@ pub(crate) struct Memory {
     /// How many the worker has joined.
     epochs: AtomicU64,
     /// Of the last one that it left.
-    left_rules: Mutex<Option<(RunKey, Arc<RuleCache>)>>,
+    left_rules: Mutex<Option<(rules::Owner, Arc<RuleCache>)>>,
 }
 
 impl Memory {

@@ -29,11 +29,13 @@ pub(crate) fn is_split_wise(plan: &Plan, table: TableId) -> bool {
 
 /// Names a split of an input within a prepared table.
 pub(crate) fn split_key(plan: &Plan, input: usize, split: &Split) -> Digest {
+    // One file can give other rows as part of another input, whose columns it is read as.
+    let fingerprint = plan.graph.inputs[input].fingerprint;
     // A union may read one input twice, or two inputs may be the same files.
-    let is_twin = |other: &&baton_plan::Input| other.fingerprint == plan.graph.inputs[input].fingerprint;
+    let is_twin = |other: &&baton_plan::Input| other.fingerprint == fingerprint;
     let twins_before = plan.graph.inputs[..input].iter().filter(is_twin).count();
     let mut hasher = Xxh3::new();
-    (twins_before, split).hash(&mut hasher);
+    (fingerprint, twins_before, split).hash(&mut hasher);
     Digest(hasher.digest128())
 }
 
