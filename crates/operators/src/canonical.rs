@@ -6,20 +6,9 @@ use arrow::{
     array::{Array, ArrayRef, AsArray, make_array},
     datatypes::{ArrowPrimitiveType, DataType, Float16Type, Float32Type, Float64Type},
 };
+pub(crate) use baton_plan::has_floats;
 
 type F16 = <Float16Type as ArrowPrimitiveType>::Native;
-
-/// Whether two values of this type can be equal and yet differ in some bit.
-pub(crate) fn has_floats(data_type: &DataType) -> bool {
-    match data_type {
-        DataType::List(item)
-        | DataType::LargeList(item)
-        | DataType::FixedSizeList(item, _)
-        | DataType::Map(item, _) => has_floats(item.data_type()),
-        DataType::Struct(fields) => fields.iter().any(|field| has_floats(field.data_type())),
-        other => other.is_floating(),
-    }
-}
 
 /// At every depth, the positive zero for both zeros, and for every NaN the one that sorts above infinity.
 pub(crate) fn canonical(array: &ArrayRef) -> ArrayRef {

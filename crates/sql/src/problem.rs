@@ -54,7 +54,7 @@ impl Problem {
             "build it from count, sum, avg, min, max, bool_and and bool_or, which do not depend on the rows' order";
         Self::new(
             format!("the aggregate `{function}` is not supported"),
-            crate::dialects::instead_of(function).unwrap_or(hint),
+            crate::dialects::instead_of(function).unwrap_or(hint.into()),
         )
     }
 

@@ -11,7 +11,7 @@ use arrow::{
     compute::cast,
     datatypes::{DataType, Float32Type, Float64Type, UInt8Type, UInt16Type, UInt32Type},
 };
-use baton_plan::EvalError;
+use baton_plan::{EvalError, has_floats};
 use datafusion_common::ScalarValue;
 
 use super::{Column, Dictionary, Int, Ints, Selection, Stored, Values, Width, gather, with_width};
@@ -57,10 +57,7 @@ impl Column {
                 };
                 Arc::new(Float64Array::new(floats.into(), nulls))
             }
-            Values::Arrow(array) if array.data_type() == &DataType::Float32 => {
-                let floats = array.as_primitive::<Float32Type>();
-                Arc::new(floats.unary::<_, Float32Type>(|float| if float.is_nan() { f32::NAN } else { float }))
-            }
+            Values::Arrow(array) => with_one_nan(array),
             Values::Text(text) => Arc::new(utf8(text, nulls)?),
             Values::Dictionary(codes, dictionary) => Arc::new(utf8(&gather::text(dictionary.values(), codes), nulls)?),
             _ => to_stored_arrow(self),
@@ -80,6 +77,22 @@ impl Column {
             return Ok(value);
         }
         Ok(ScalarValue::try_from_array(&self.slice(row, 1).to_arrow()?, 0)?)
+    }
+}
+
+/// The same values, in which every NaN has the same bits, also inside lists and structs.
+fn with_one_nan(array: &ArrayRef) -> ArrayRef {
+    if let Some(floats) = array.as_primitive_opt::<Float64Type>() {
+        Arc::new(floats.unary::<_, Float64Type>(|float| if float.is_nan() { f64::NAN } else { float }))
+    } else if let Some(floats) = array.as_primitive_opt::<Float32Type>() {
+        Arc::new(floats.unary::<_, Float32Type>(|float| if float.is_nan() { f32::NAN } else { float }))
+    } else if array.data_type().is_nested() && has_floats(array.data_type()) {
+        let data = array.to_data();
+        let children = data.child_data().iter().map(|child| with_one_nan(&make_array(child.clone())).to_data());
+        let children = children.collect();
+        make_array(data.into_builder().child_data(children).build().expect("the children keep their shapes"))
+    } else {
+        array.clone()
     }
 }
 

@@ -137,6 +137,7 @@ impl Row<'_> {
         };
         match value {
             ScalarValue::Date32(days) => Some(i128::from(days?) * DAY_NANOSECONDS),
+            ScalarValue::Date64(milliseconds) => Some(i128::from(milliseconds?) * 1_000_000),
             ScalarValue::IntervalMonthDayNano(interval) => {
                 let interval = interval?;
                 let days = 30 * i128::from(interval.months) + i128::from(interval.days);

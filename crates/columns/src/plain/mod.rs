@@ -3,6 +3,7 @@
 
 mod compare;
 mod control;
+mod corrections;
 mod exp_ln;
 mod growth;
 mod math;
@@ -132,18 +133,20 @@ fn scalar_function(
     if let Some(result) = math::apply(function.name(), &args, data_type, rows)? {
         return Ok(ColumnarValue::Array(result));
     }
-    if function.name() == "nullif" && data_type.is_floating() {
+    if function.name() == "nullif" && (data_type.is_floating() || data_type.is_nested()) {
         return Ok(ColumnarValue::Array(compare::null_if(&args[0].to_array(rows)?, &args[1].to_array(rows)?)?));
     }
-    growth::check_result(function.name(), &args, rows)?;
-    let field = |data_type: DataType| Arc::new(Field::new("value", data_type, true));
-    Ok(function.invoke_with_args(ScalarFunctionArgs {
-        arg_fields: args.iter().map(|argument| field(argument.data_type())).collect(),
-        args,
-        number_rows: rows,
-        return_field: field(data_type.clone()),
-        config_options: OPTIONS.clone(),
-    })?)
+    corrections::apply(function.name(), args, data_type, rows, |args, rows| {
+        growth::check_result(function.name(), &args, rows)?;
+        let field = |data_type: DataType| Arc::new(Field::new("value", data_type, true));
+        Ok(function.invoke_with_args(ScalarFunctionArgs {
+            arg_fields: args.iter().map(|argument| field(argument.data_type())).collect(),
+            args,
+            number_rows: rows,
+            return_field: field(data_type.clone()),
+            config_options: OPTIONS.clone(),
+        })?)
+    })
 }
 
 /// Arrow notices only when a decimal outgrows its storage, and not when it outgrows its digits.

@@ -7,7 +7,7 @@ use datafusion_expr::Operator;
 use crate::{AggregateFunction, Expr, ExprKind, Graph, Node, Relation};
 
 /// Functions that have a result for any arguments.
-const TOTAL: [&str; 17] = [
+const TOTAL: [&str; 19] = [
     "strpos",
     "left",
     "right",
@@ -25,6 +25,8 @@ const TOTAL: [&str; 17] = [
     "starts_with",
     "ends_with",
     "contains",
+    "to_bits",
+    "from_bits",
 ];
 /// Functions that have one if it is a floating-point number, which may be NaN or infinite.
 const TOTAL_ON_FLOATS: [&str; 11] =

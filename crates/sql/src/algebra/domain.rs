@@ -3,6 +3,8 @@
 //! The domain is the set of distinct values of the outer columns that the subquery names. It is joined in wherever the
 //! subquery starts to depend on them, and each operator above works within one value of it: an aggregate groups by
 //! it, a window partitions by it. The method is from Neumann and Kemper, "Unnesting Arbitrary Queries" (2015).
+//!
+//! The domain holds each value as its [`exact_key`], so that the subquery sees the outer row's own zero.
 
 use std::sync::{Arc, LazyLock};
 
@@ -16,6 +18,7 @@ use datafusion_expr::{ColumnarValue, Operator, ScalarUDF, Volatility, create_udf
 
 use super::{
     Column, Op, Rel,
+    exact::{exact_key, value_of_key},
     expr::{Substitution, aggregate, coalesce, integer, only_if, substitute, substituted, test},
     joins::Key,
 };
@@ -32,13 +35,14 @@ impl Domain {
         Self { outer: outer.clone(), columns }
     }
 
-    pub fn columns(&self) -> &[Column] {
-        &self.columns
+    /// An outer row's value of the domain.
+    pub fn keys(&self) -> Vec<Expr> {
+        self.columns.iter().map(|column| exact_key(column.expr())).collect()
     }
 
     /// The conjuncts that match an outer row with the rows that [`Self::apply`] made for it.
     pub fn matches(&self, copies: &[Column]) -> Vec<Expr> {
-        same(&self.columns, copies)
+        same(self.keys(), copies)
     }
 
     /// The rows of `rel` for every value of the domain, and the columns that say which value each row is for.
@@ -57,7 +61,7 @@ impl Domain {
             Op::Aggregate(input, keys, calls) if keys.is_empty() => {
                 let (values, (input, copies)) = (self.values(), self.apply(&input));
                 let columns = values.columns.clone();
-                (self.attach_aggregates(values, &columns, input, &copies, &calls), columns)
+                (self.attach_aggregates(values, exprs(&columns), input, &copies, &calls), columns)
             }
             op => self.apply_above_input(op),
         }
@@ -67,24 +71,30 @@ impl Domain {
     pub fn attach_aggregates(
         &self,
         left: Rel,
-        columns: &[Column],
+        left_keys: Vec<Expr>,
         input: Rel,
         copies: &[Column],
         calls: &[(Column, AggregateCall)],
     ) -> Rel {
         let (mut calls, renaming) = (calls.to_vec(), self.renaming(copies));
         calls.iter_mut().filter_map(|(_, call)| call.argument.as_mut()).for_each(|it| substitute(it, &renaming));
-        let pairs: Vec<_> = columns.iter().zip(copies).map(|(column, copy)| (column.expr(), copy.expr())).collect();
+        let pairs: Vec<_> = left_keys.into_iter().zip(exprs(copies)).collect();
         let keys: Vec<_> = pairs.iter().map(|(left, right)| Key { left, right, nulls_match: true }).collect();
         attach_aggregates(left, input, &keys, &calls)
     }
 
     fn values(&self) -> Rel {
-        self.outer.clone().distinct(&self.columns)
+        let keys = self.new_copies().into_iter().zip(self.keys()).collect();
+        Rel::new(Op::Aggregate(self.outer.clone(), keys, vec![]))
+    }
+
+    fn new_copies(&self) -> Vec<Column> {
+        self.columns.iter().zip(self.keys()).map(|(column, key)| Column::new(&column.name, key.data_type)).collect()
     }
 
     fn renaming(&self, copies: &[Column]) -> Substitution {
-        self.columns.iter().zip(copies).map(|(column, copy)| (column.id, copy.expr())).collect()
+        let pairs = self.columns.iter().zip(copies);
+        pairs.map(|(column, copy)| (column.id, value_of_key(copy.expr(), &column.data_type))).collect()
     }
 
     fn apply_above_input(&self, mut op: Op) -> (Rel, Vec<Column>) {
@@ -102,7 +112,7 @@ impl Domain {
         (*input, copies) = self.apply(input);
         let renaming = self.renaming(&copies);
         op.for_each_expr(&mut |expr| substitute(expr, &renaming));
-        let partition_by: Vec<_> = copies.iter().map(Column::expr).collect();
+        let partition_by = exprs(&copies);
         let rel = match op {
             Filter(input, conjuncts) => input.filter(conjuncts),
             Aggregate(input, mut keys, calls) => {
@@ -143,7 +153,8 @@ impl Domain {
             return (left.join(right.clone(), kind, renamed(&left_copies), mark), left_copies);
         }
         let (right, right_copies) = self.apply(right);
-        let joined = left.join(right, kind, [same(&left_copies, &right_copies), renamed(&left_copies)].concat(), mark);
+        let joined =
+            left.join(right, kind, [same(exprs(&left_copies), &right_copies), renamed(&left_copies)].concat(), mark);
         match kind {
             JoinKind::Right => (joined, right_copies),
             JoinKind::Full => {
@@ -161,14 +172,18 @@ impl Domain {
             let values = values.iter().map(|value| substituted(value, &renaming));
             (input, values.chain(copies.iter().map(Column::expr)).collect())
         });
-        let copies: Vec<_> = self.columns.iter().map(Column::twin).collect();
+        let copies = self.new_copies();
         columns.extend(copies.iter().cloned());
         (Rel::new(Op::Union(inputs.collect(), columns)), copies)
     }
 }
 
-fn same(left: &[Column], right: &[Column]) -> Vec<Expr> {
-    left.iter().zip(right).map(|(left, right)| test(left.expr(), Operator::IsNotDistinctFrom, right.expr())).collect()
+fn exprs(columns: &[Column]) -> Vec<Expr> {
+    columns.iter().map(Column::expr).collect()
+}
+
+fn same(left: Vec<Expr>, right: &[Column]) -> Vec<Expr> {
+    left.into_iter().zip(right).map(|(left, right)| test(left, Operator::IsNotDistinctFrom, right.expr())).collect()
 }
 
 /// Adds to each row of `left` the aggregates of the rows of `input` with its keys. A count of no rows is 0.

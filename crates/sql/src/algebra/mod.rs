@@ -5,6 +5,7 @@
 
 mod domain;
 mod emit;
+mod exact;
 pub mod expr;
 mod joins;
 mod rel;

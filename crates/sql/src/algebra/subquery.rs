@@ -110,7 +110,7 @@ impl Rel {
         }
         let domain = Domain::new(&self, &totals);
         let (input, copies) = domain.apply(input);
-        domain.attach_aggregates(self, domain.columns(), input, &copies, calls)
+        domain.attach_aggregates(self, domain.keys(), input, &copies, calls)
     }
 }
 

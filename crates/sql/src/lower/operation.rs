@@ -1,6 +1,7 @@
 //! Operators and casts, applied to operands that are already lowered. Constants are folded where that cannot fail.
 
 use arrow::{
+    array::new_empty_array,
     compute::{can_cast_types, kernels::numeric},
     datatypes::DataType,
 };
@@ -35,13 +36,20 @@ pub(super) fn try_cast(value: Expr, data_type: DataType) -> Result<Expr> {
     })
 }
 
-pub(super) fn negative(value: Expr) -> Expr {
+pub(super) fn negative(value: Expr) -> Result<Expr> {
+    if !value.data_type.is_null() && numeric::neg(&new_empty_array(&value.data_type)).is_err() {
+        return Err(wrong_types(format!("{} cannot be negated", type_name(&value.data_type))));
+    }
     let folded = constant_of(&value).and_then(|known| numeric::neg(&known.to_array().ok()?).ok());
-    match folded.and_then(|negated| ScalarValue::try_from_array(&negated, 0).ok()) {
+    Ok(match folded.and_then(|negated| ScalarValue::try_from_array(&negated, 0).ok()) {
         Some(known) => Expr::literal(known),
         None if value.data_type.is_null() => value,
         None => Expr { data_type: value.data_type.clone(), kind: ExprKind::Negate(Box::new(value)) },
-    }
+    })
+}
+
+fn wrong_types(cause: String) -> Problem {
+    Problem::new(cause, "check the types here; CAST converts a value")
 }
 
 pub(super) fn binary(left: Expr, operator: Operator, right: Expr) -> Result<Expr> {
@@ -52,6 +60,10 @@ pub(super) fn binary(left: Expr, operator: Operator, right: Expr) -> Result<Expr
             return Ok(test(left, operator, right));
         }
         And | Or => return Ok(test(cast(left, &data_type), operator, cast(right, &data_type))),
+        // DataFusion gives these a type, and has no kernel for them.
+        Plus | Minus | Modulo if matches!(left.data_type, DataType::Interval(_)) && right.data_type.is_numeric() => {
+            return Err(wrong_types(format!("there is no `{operator}` of an INTERVAL and a number")));
+        }
         Plus | Minus | Multiply | Divide | Modulo | StringConcat => {}
         RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch => {}
         LikeMatch | ILikeMatch | NotLikeMatch | NotILikeMatch => {}

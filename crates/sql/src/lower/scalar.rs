@@ -57,7 +57,7 @@ impl Site<'_, '_> {
             IsNotTrue(value) => not(is_true(self.condition(value)?)),
             IsFalse(value) => is_true(not(self.condition(value)?)),
             IsNotFalse(value) => not(is_true(not(self.condition(value)?))),
-            Negative(value) => negative(self.expr(value)?),
+            Negative(value) => negative(self.expr(value)?)?,
             Between(it) => {
                 let value = repeatable(self.expr(&it.expr)?, 2)?;
                 let above = test(value.clone(), Operator::GtEq, self.expr(&it.low)?);

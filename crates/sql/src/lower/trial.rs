@@ -14,7 +14,7 @@ use arrow::{
 };
 use baton_plan::Expr;
 use datafusion_common::ScalarValue;
-use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF};
+use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, TypeSignature};
 
 use super::Result;
 use crate::{
@@ -23,8 +23,12 @@ use crate::{
     query::options,
 };
 
-/// Refuses a call that fails whatever the rows are, which shows in its failing both on no row and on one of NULLs.
+/// Refuses a call that fails whatever the rows are.
 pub fn try_call(function: &ScalarUDF, arguments: &[Expr], data_type: &DataType) -> Result<()> {
+    // `to_date` and its kin are declared to take any types. They need no constants, so their types can be tried alone.
+    if function.name().starts_with("to_") && function.signature().type_signature == TypeSignature::VariadicAny {
+        try_without_values(function, arguments, data_type, |_| None)?;
+    }
     let computed: Vec<_> = arguments.iter().filter(|argument| constant_of(argument).is_none()).collect();
     // What names no column reaches the function as one value, and an error in that is the run's to report.
     if computed.is_empty() || computed.iter().any(|argument| columns_of(argument).is_empty()) {
@@ -34,9 +38,19 @@ pub fn try_call(function: &ScalarUDF, arguments: &[Expr], data_type: &DataType) 
     if arguments.iter().filter_map(constant_of).any(|known| matches!(known, ScalarValue::Int64(Some(1_000_000..)))) {
         return Ok(());
     }
+    try_without_values(function, arguments, data_type, constant_of)
+}
+
+/// Refuses a call that fails both on no row and on one of NULLs. `known` gives the arguments that are constants.
+fn try_without_values(
+    function: &ScalarUDF,
+    arguments: &[Expr],
+    data_type: &DataType,
+    known: fn(&Expr) -> Option<&ScalarValue>,
+) -> Result<()> {
     let field = |data_type: &DataType| Arc::new(Field::new("value", data_type.clone(), true));
     let error_on = |rows| {
-        let value = |argument: &Expr| match constant_of(argument) {
+        let value = |argument: &Expr| match known(argument) {
             Some(known) => ColumnarValue::Scalar(known.clone()),
             None => ColumnarValue::Array(new_null_array(&argument.data_type, rows)),
         };

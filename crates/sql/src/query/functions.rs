@@ -13,6 +13,8 @@ use datafusion_expr::{
     planner::ExprPlanner,
 };
 
+use super::series::Series;
+
 /// Marks a reference to one side's `USING` column.
 pub const SIDE: &str = "one side";
 
@@ -38,6 +40,11 @@ impl Registry {
     fn new() -> Self {
         let mut scalars = datafusion_functions::all_default_functions();
         scalars.extend(datafusion_functions_nested::all_default_nested_functions());
+        // Baton's columns have no metadata for it to read.
+        scalars.retain(|function| function.name() != "arrow_metadata");
+        for function in scalars.iter_mut().filter(|function| SERIES.contains(&function.name())) {
+            *function = Arc::new(Series(function.clone()).into());
+        }
         scalars.extend(
             [SIDE, FIRST].map(|name| Arc::new(Mark(name, Signature::variadic_any(Volatility::Immutable)).into())),
         );

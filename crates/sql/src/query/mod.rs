@@ -5,6 +5,7 @@ mod functions;
 mod names;
 mod parse;
 mod rewrite;
+mod series;
 mod steady;
 mod survey;
 mod using;

@@ -208,7 +208,7 @@ impl Surveyor {
             }
         } else if !["unnest", "make_map"].contains(&&*name) && function.args != ast::FunctionArguments::None {
             let hint = Some(suggest(&name, "functions", REGISTRY.names())).filter(|hint| hint.starts_with("did you"));
-            let hint = crate::dialects::instead_of(&name).map(String::from).or(hint);
+            let hint = crate::dialects::instead_of(&name).or(hint);
             let hint = hint.unwrap_or("the functions are those of DataFusion; see docs/workflows.md".into());
             return Err(Problem::new(format!("there is no function `{name}`"), hint));
         }

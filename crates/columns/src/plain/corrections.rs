@@ -1,0 +1,88 @@
+//! Corrects those of DataFusion's functions whose result depends on whether an argument is a constant or a column, or
+//! on the other rows of the batch. `crates/sql/tests/functions` is the sweep that finds them.
+//!
+//! Most go wrong on a row with a NULL: one implementation checks the row's other arguments, and another does not.
+//! So these functions are made strict: they never see such a row.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, BooleanArray, UInt32Array, new_null_array},
+    buffer::NullBuffer,
+    compute,
+    datatypes::{DataType, Int64Type},
+};
+use baton_plan::EvalError;
+use datafusion_common::ScalarValue;
+use datafusion_expr::ColumnarValue;
+
+/// The result of the function `name`, where `invoke` gives DataFusion's for some arguments and a number of rows.
+pub(super) fn apply(
+    name: &str,
+    mut arguments: Vec<ColumnarValue>,
+    data_type: &DataType,
+    rows: usize,
+    invoke: impl FnOnce(Vec<ColumnarValue>, usize) -> Result<ColumnarValue, EvalError>,
+) -> Result<ColumnarValue, EvalError> {
+    match (name, &mut arguments[..]) {
+        ("lpad" | "rpad", [_, length, ..]) => raise_to_zero(length),
+        ("map", [keys, values]) => check_lengths(&keys.to_array(rows)?, &values.to_array(rows)?)?,
+        _ => {}
+    }
+    let strict = strict_arguments(name).iter().filter_map(|&place| arguments.get(place));
+    let valid = strict.fold(None, |valid, argument| NullBuffer::union(valid.as_ref(), nulls(argument, rows).as_ref()));
+    let Some(valid) = valid.filter(|valid| valid.null_count() > 0) else { return invoke(arguments, rows) };
+    let kept = rows - valid.null_count();
+    if kept == 0 {
+        return Ok(ColumnarValue::Array(new_null_array(data_type, rows)));
+    }
+    let mask = BooleanArray::new(valid.inner().clone(), None);
+    for argument in &mut arguments {
+        if let ColumnarValue::Array(array) = argument {
+            *array = compute::filter(array, &mask)?;
+        }
+    }
+    let results = invoke(arguments, kept)?.into_array(kept)?;
+    let mut places = 0..;
+    let places: UInt32Array = valid.iter().map(|is_valid| if is_valid { places.next() } else { None }).collect();
+    Ok(ColumnarValue::Array(compute::take(&results, &places, None)?))
+}
+
+/// The places of the arguments for which NULL gives NULL, whatever the others are.
+fn strict_arguments(name: &str) -> &'static [usize] {
+    match name {
+        "array_position" => &[0],
+        "array_has_any" | "digest" | "map" | "regexp_like" | "regexp_match" => &[0, 1],
+        "lpad" | "rpad" | "split_part" | "regexp_count" | "regexp_instr" | "regexp_replace" => &[0, 1, 2],
+        _ => &[],
+    }
+}
+
+fn nulls(argument: &ColumnarValue, rows: usize) -> Option<NullBuffer> {
+    match argument {
+        ColumnarValue::Array(array) => array.logical_nulls(),
+        ColumnarValue::Scalar(value) => value.is_null().then(|| NullBuffer::new_null(rows)),
+    }
+}
+
+/// A negative length means the same as zero, but DataFusion would set memory aside for it as for a huge one.
+fn raise_to_zero(length: &mut ColumnarValue) {
+    match length {
+        ColumnarValue::Scalar(ScalarValue::Int64(Some(length))) => *length = 0.max(*length),
+        ColumnarValue::Array(lengths) if lengths.data_type() == &DataType::Int64 => {
+            *lengths = Arc::new(lengths.as_primitive::<Int64Type>().unary::<_, Int64Type>(|length| length.max(0)));
+        }
+        _ => {}
+    }
+}
+
+/// DataFusion's `map` compares only the total lengths of a batch, and would give one row's spare values to the next.
+fn check_lengths(keys: &ArrayRef, values: &ArrayRef) -> Result<(), EvalError> {
+    let (Some(keys), Some(values)) = (keys.as_list_opt::<i32>(), values.as_list_opt::<i32>()) else { return Ok(()) };
+    let differs =
+        |row| keys.is_valid(row) && values.is_valid(row) && keys.value_length(row) != values.value_length(row);
+    if (0..keys.len()).any(differs) {
+        return Err(EvalError::Invalid("`map` needs as many values as keys".into()));
+    }
+    Ok(())
+}
