@@ -3,7 +3,7 @@
     cd tests && python -m faults.check HISTORY --data ROOT
 
 ROOT holds the same data as the recorded runs read. To have outages and recovery times judged too, put a
-faults.jsonl in the history (see history.py).
+faults.jsonl in the history (see fault_log.py).
 """
 
 import argparse

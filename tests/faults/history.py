@@ -8,6 +8,8 @@ from pathlib import Path
 
 import pyarrow.parquet as pq
 
+from . import fault_log
+
 ENDED = ("finished", "failed", "cancelled")
 
 
@@ -22,15 +24,11 @@ class Sighting:
 
 
 class History:
-    """faults.jsonl, which is optional, has a line {"kind", "start", "end", "outage"} for each fault.
-
-    Times are the recorder's Unix times. `outage` is true if, from start to end, there were fewer than two machines
-    or no catalog quorum.
-    """
+    """Times are the recorder's Unix times. faults.jsonl is optional, and fault_log.py describes it."""
 
     def __init__(self, folder, share=slice(None)):
         self.folder = Path(folder)
-        self.faults = read_lines(self.folder / "faults.jsonl")
+        self.faults = fault_log.read(self.folder / "faults.jsonl")
         self.access = read_lines(self.folder / "access.jsonl")
         self.arrivals = {line["batch"]: line["at"] for line in read_lines(self.folder / "arrivals.jsonl")}
         self.read_file = lru_cache(2000)(

@@ -56,11 +56,12 @@ class Machine:
                 time.sleep(0.01)
         self._change_disk(action)
         if action != "restart at once":
-            sleep_until(fault["end"])
+            sleep_until(fault["mending"])
         self.dir.with_suffix(".ballast").unlink(missing_ok=True)
         self._signal(signal.SIGCONT)
         self.start()
-        self._note(f"{fault['kind']}, {start - fault['start']:+.2f} s to {time.time() - fault['end']:+.2f} s off plan")
+        late = f"{start - fault['start']:+.2f} s to {time.time() - fault['mending']:+.2f} s"
+        self._note(f"{fault['kind']}, {late} off plan")
 
     def _change_disk(self, action):
         if action == "pause and back up":

@@ -14,6 +14,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -21,7 +22,7 @@ from harness import BATON, claims_data, wait_for
 from harness.data import made_once
 from harness.s3 import SECRET
 
-from . import arrivals, check
+from . import arrivals, check, fault_log
 from .blows import PLANNED_AGAIN, SHARDS_MOVE
 from .fleet import Fleet
 from .history import History
@@ -105,12 +106,9 @@ class Ordeal:
         time.sleep(REST_S)
         for kind, blow, seconds in self.scene.faults:
             trial.lead()
-            start, steps = time.time(), blow(trial)
-            outage = next(steps)
-            with trial.fault(kind, outage, start):
-                time.sleep(seconds)
-            next(steps, None)
-            time.sleep(REST_AFTER_OUTAGE_S if outage else REST_S)
+            steps = blow(trial)
+            fault = fault_log.strike(trial.fault_log, kind, partial(next, steps), seconds, partial(next, steps, None))
+            time.sleep(REST_AFTER_OUTAGE_S if fault["outage"] else REST_S)
         self.evidence = {
             "spilled bytes": int(trial.fleet.metric("baton_spilled_bytes_total")),
             "moves of shards": trial.fleet.logged(SHARDS_MOVE),

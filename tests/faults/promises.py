@@ -117,13 +117,18 @@ def followers_miss_and_repeat_nothing(run, answer):
 
 
 def an_outage_saves_nothing_and_says_why(run, answer):
-    """Promise 5."""
+    """Promise 5. An answer is judged if the outage held from its question to its arrival."""
+
+    def is_during(outage, allowance_s, asked, answered):
+        # The allowance counts from the first order to make the outage, so a slow making does not lengthen it.
+        return max(outage["start"] + allowance_s, outage["made"] or 0) < asked and answered < outage["mending"]
+
     for outage in (fault for fault in run.history.faults if fault["outage"]):
-        reads = [read for read in run.reads() if outage["start"] + LANDING_S < read.start and read.end < outage["end"]]
+        reads = [read for read in run.reads() if is_during(outage, LANDING_S, read.start, read.end)]
         if moved := [read for read in reads if read.version != reads[0].version]:
             yield f"version {moved[0].version} after {reads[0].version}, during {outage['kind']}", moved[0].event
         for event in run.sent("status"):
-            if not (outage["start"] + NOTICING_S < event["start"] and event["end"] < outage["end"]):
+            if not is_during(outage, NOTICING_S, event["start"], event["end"]):
                 continue
             status = event["value"] if event["exit"] == 0 else {"phase": "paused", "reason": event["message"]}
             if status["phase"] == "running" or (status["phase"] not in ENDED and not status["reason"]):
@@ -153,7 +158,7 @@ def a_run_goes_on_by_itself(run, answer):
         return
     for start, end in (gap for gap in run.gaps() if gap[1] - gap[0] > STUCK_S):
         outages = [fault for fault in run.history.faults if fault["outage"]]
-        excused = sum(max(0, min(end, outage["end"]) - max(start, outage["start"])) for outage in outages)
+        excused = sum(max(0, min(end, outage["mending"]) - max(start, outage["start"])) for outage in outages)
         if end - start - excused > STUCK_S:
             yield f"nothing was saved for {end - start:.0f} s from {start:.0f}", run.events[0]
 

@@ -20,13 +20,13 @@ class Wait:
 
 
 def waits(history):
-    """For each fault, the longest wait that it began for any run. After an outage, the wait counts from its end."""
+    """For each fault, the longest wait that it began for any run; for an outage, from when its mending began."""
     gaps = [(run.id, *gap) for run in history.runs if not run.sent("pause") for gap in run.gaps()]
     for fault in history.faults:
-        at = fault["end"] if fault["outage"] else fault["start"]
+        at = fault["mending"] if fault["outage"] else fault["start"]
         begun = [(run, max(at, start), end) for run, start, end in gaps if start < at + MAKING_S and at < end]
         seconds = max((end - start for _, start, end in begun), default=0)
-        needed_the_end = not fault["outage"] and any(end > fault["end"] for *_, end in begun)
+        needed_the_end = not fault["outage"] and any(end > fault["mending"] for *_, end in begun)
         yield Wait(fault, seconds, len({run for run, *_ in begun}), needed_the_end)
 
 
@@ -65,8 +65,8 @@ def stalls(history):
         ]
         for who, gaps in ("clients", run.gaps()), ("the follower", lags):
             for start, end in gaps:
-                met = [fault for fault in history.faults if fault["start"] < end and start < fault["end"]]
-                outage_s = sum(min(end, it["end"]) - max(start, it["start"]) for it in met if it["outage"])
+                met = [fault for fault in history.faults if fault["start"] < end and start < fault["mending"]]
+                outage_s = sum(min(end, it["mending"]) - max(start, it["start"]) for it in met if it["outage"])
                 if (seconds := end - start - outage_s) > STALL_S:
                     told = (event for event in run.answered("status") if start < event["start"] < end)
                     reasons = Counter((event["value"]["reason"] or event["value"]["phase"])[:90] for event in told)

@@ -1,11 +1,16 @@
 """The checker can fail: each promise catches a true history that has been tampered with."""
 
+import json
+import subprocess
+import sys
+
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 
 import oracle
 
-from . import access, promises
+from . import access, fault_log, promises
 from .check import answer_without_failures
 from .fleet import Fleet
 from .history import History
@@ -54,7 +59,7 @@ def skip_a_version(run):
 
 
 def save_during_an_outage(run):
-    run.history.faults = [{"kind": "outage", "start": run.events[0]["start"] - 60, "end": float("inf"), "outage": True}]
+    run.history.faults = [fault_log.entry("outage", True, start=run.events[0]["start"] - 60, mending=float("inf"))]
 
 
 def fail(run):
@@ -145,3 +150,62 @@ def test_every_promise_of_access_catches_its_forgery():
     assert {promise for _, promise in forgeries} == set(access.PROMISES)
     for forged, promise in forgeries:
         assert not list(promise(true)) and list(promise([*true, forged]))
+
+
+# Its making takes from second 100 to 100.5, and its mending from 125 to 125.33.
+PARTITION = fault_log.entry("every worker cut off", True, start=100, made=100.5, mending=125, end=125.33)
+PAUSED = {"phase": "paused", "reason": "too few workers", "saved_version": 7}
+RUNNING = {"phase": "running", "reason": None, "saved_version": 7}
+
+
+def run_with(folder, fault, answers):
+    """A run that was submitted at second 0, and whose `status` gave `answers`: each (asked, answered, value)."""
+    common = {"run": "r", "workflow": "witness", "exit": 0}
+    events = [common | {"op": "status", "start": start, "end": end, "value": value} for start, end, value in answers]
+    events.append(common | {"op": "submit", "start": 0, "end": 0, "value": "r"})
+    (folder / "events.jsonl").write_text("".join(json.dumps(event) + "\n" for event in events))
+    fault_log.append(folder / "faults.jsonl", fault)
+    return History(folder).runs[0]
+
+
+@pytest.mark.parametrize(
+    ("changes", "asked", "answered", "value", "is_breach"),
+    [
+        pytest.param({}, 124.98, 124.99, RUNNING, True, id="running just before the mending"),
+        pytest.param({}, 124.98, 124.99, PAUSED | {"saved_version": 8}, True, id="saved just before the mending"),
+        pytest.param({}, 124.98, 124.99, PAUSED | {"reason": None}, True, id="no reason just before the mending"),
+        pytest.param({}, 110.01, 110.02, RUNNING, True, id="running 10 s after the start"),
+        pytest.param({}, 103.03, 103.04, RUNNING | {"saved_version": 8}, True, id="saved 3 s after the start"),
+        pytest.param({"made": None, "end": None}, 110.01, 110.02, RUNNING, True, id="with only two moments noted"),
+        pytest.param({"made": 112}, 112.01, 112.02, RUNNING, True, id="running just after a slow making"),
+        pytest.param({"made": 112}, 111, 111.1, RUNNING, False, id="running during a slow making"),
+        pytest.param({}, 125.27, 125.29, RUNNING | {"saved_version": 8}, False, id="asked during the mending"),
+        pytest.param({}, 124.9, 125.2, RUNNING, False, id="answered during the mending"),
+    ],
+)
+def test_an_outage_is_judged_for_as_long_as_it_certainly_held(changes, asked, answered, value, is_breach, tmp_path):
+    run = run_with(tmp_path, PARTITION | changes, [(103.01, 103.02, RUNNING), (asked, answered, value)])
+    assert bool(list(promises.an_outage_saves_nothing_and_says_why(run, None))) == is_breach
+
+
+def test_a_slow_mending_does_not_excuse_a_run_that_is_stuck(tmp_path):
+    went_on = 25 + promises.STUCK_S + 1
+    run = run_with(tmp_path, PARTITION | {"end": 140}, [(went_on, went_on, RUNNING)])
+    assert list(promises.a_run_goes_on_by_itself(run, None))
+
+
+@pytest.mark.parametrize("fault", [{"kind": "cut", "outage": True, "start": 1, "end": 9}, PARTITION | {"mending": 126}])
+def test_a_log_that_does_not_say_when_the_mending_began_is_refused(fault, tmp_path):
+    with pytest.raises(ValueError, match="mending"):
+        run_with(tmp_path, fault, [])
+
+
+def test_the_log_puts_making_and_mending_outside_the_time_that_a_fault_held(tmp_path):
+    commands = [
+        f"--{step}=date +%s.%N >> {tmp_path}/times; date +%s.%N >> {tmp_path}/times" for step in ("make", "mend")
+    ]
+    command = [sys.executable, fault_log.__file__, tmp_path / "log", "cut", "--outage", "--seconds=0.01", *commands]
+    subprocess.run(command, check=True)
+    [fault], times = fault_log.read(tmp_path / "log"), list(map(float, (tmp_path / "times").read_text().split()))
+    order = [fault["start"], *times[:2], fault["made"], fault["mending"], *times[2:], fault["end"]]
+    assert fault["outage"] and order == sorted(order)

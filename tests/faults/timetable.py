@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""Draws the faults that the machines of a real fleet do to themselves, and prints them as a fault log (see history.py).
+"""Draws the faults that the machines of a real fleet do to themselves, and prints them as a fault log (fault_log.py).
 
     timetable.py --members c0,c1,c2 --workers w0,w1,w2,w3,w4 --start UNIX_TIME > faults.jsonl
 
 The same arguments give the same faults, so each machine can draw its own copy for machine.py, and the checker another.
+This is a plan, so it has no `made` and no `end`. No machine begins to mend an outage before its `mending`.
 """
 
 import argparse
@@ -56,7 +57,7 @@ def draw(members, workers, start, seed):
         whom = [count(hit_workers, "worker"), count(hit_members, "catalog member")]
         kind = f"{action}: {' and '.join(filter(None, whom))}"
         machines = hit_workers + hit_members
-        yield dict(kind=kind, start=start, end=start + lasts, outage=outage, action=action, machines=machines)
+        yield dict(kind=kind, start=start, mending=start + lasts, outage=outage, action=action, machines=machines)
         start += lasts + (REST_AFTER_OUTAGE_S if outage else REST_S)
 
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from harness import ROOT, wait_for
 
-from . import check
+from . import check, fault_log
 from .history import ENDED, History
 
 HERE = Path(__file__).parent
@@ -52,15 +52,15 @@ class Trial:
 
     def __init__(self, fleet, folder, seed):
         self.fleet, self.folder, self.random = fleet, folder, random.Random(seed)
+        self.fault_log = folder / "faults.jsonl"
         self._statuses, self._read_bytes = {}, 0
 
     @contextlib.contextmanager
-    def fault(self, kind, outage=False, start=None):
-        """Notes in the history that a fault lasts as long as the block."""
-        start = start or time.time()
+    def fault(self, kind, outage=False):
+        """Notes in the history a fault that the block makes. An outage must be mended after the block, not in it."""
+        start = time.time()
         yield
-        with (self.folder / "faults.jsonl").open("a") as faults:
-            faults.write(json.dumps({"kind": kind, "start": start, "end": time.time(), "outage": outage}) + "\n")
+        fault_log.append(self.fault_log, fault_log.entry(kind, outage, start=start, mending=time.time()))
 
     def lead(self):
         """The worker that holds Loop End for a run that is in progress."""
