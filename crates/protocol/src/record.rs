@@ -52,6 +52,8 @@ pub struct RunRecord {
     pub outgrew: Option<u64>,
     /// A saved file that seems to be out of everyone's reach. If it is, the saved versions are computed again.
     pub missing: Option<FileName>,
+    /// Why they could not be computed again. The run waits for a copy of the file, or for a user's order.
+    pub replay_error: Option<String>,
     /// A rule, or a tie in a window, has needed a column that the plan left out.
     pub all_rule_columns: bool,
     /// How it has been planned again, from counted rows.
@@ -120,6 +122,7 @@ impl RunRecord {
             held: false,
             outgrew: None,
             missing: None,
+            replay_error: None,
             all_rule_columns: false,
             replans: Replans::default(),
             deleted_at_ms: None,
@@ -170,6 +173,18 @@ impl RunRecord {
         self.report(Phase::Paused, Some(format!("too little room: {cause}. {remedy}")));
     }
 
+    /// Ends an epoch that could not compute the saved versions again. That says nothing about their copies, which may
+    /// only be away, so the run is paused and not failed. One that is stopped anyway waits for its next reader.
+    pub fn give_up_replay(&mut self, error: &str, reason: String) {
+        self.lead = None;
+        if self.is_stopped() {
+            self.missing = None;
+        } else {
+            self.replay_error = Some(error.into());
+            self.report(Phase::Paused, Some(reason));
+        }
+    }
+
     /// Ends the epoch, so that another run can have its memory.
     pub fn go_back_to_queue(&mut self) {
         self.lead = None;
@@ -185,6 +200,7 @@ impl RunRecord {
     pub fn claim(&mut self, lead: Lead, workers: Vec<String>) {
         self.epoch += 1;
         self.outgrew = None;
+        self.replay_error = None;
         self.lead = Some(lead);
         self.workers = workers;
         self.report(Phase::Running, self.trouble.reason());
@@ -229,13 +245,14 @@ impl RunRecord {
         let (phase, reason) = match control {
             Control::Cancel if self.phase == Phase::Cancelled => return Ok(()),
             _ if self.phase.has_ended() => return Err(Refusal::Invalid(format!("run {} has ended", self.run.id))),
-            Control::Resume if !self.held && self.outgrew.is_none() => return Ok(()),
+            Control::Resume if !self.held && self.outgrew.is_none() && self.replay_error.is_none() => return Ok(()),
             Control::Resume => (Phase::Queued, Some("resumed, and looking for workers".into())),
             Control::Pause => (Phase::Paused, Some("paused by a user; `baton resume` goes on".into())),
             Control::Cancel => (Phase::Cancelled, None),
         };
         (self.phase, self.reason) = (phase, reason);
         (self.held, self.outgrew) = (control == Control::Pause, None);
+        self.replay_error = None;
         // Without its fence, the lead can save nothing from this write on.
         self.lead = None;
         Ok(())
@@ -353,7 +370,17 @@ mod tests {
         record.end(Ending::Finished);
         record.missing = Some(FileName { group: 0, epoch: 1, version: 1, digest: Digest(2) });
         assert!(record.wants_lead());
-        record.end(Ending::Failed("an input has changed".into()));
+        record.give_up_replay("an input has changed", String::new());
         assert!(!record.wants_lead() && record.phase == Phase::Finished);
+    }
+
+    #[test]
+    fn a_run_that_cannot_be_computed_again_waits_and_a_resume_has_it_tried_again() {
+        let mut record = led_under(7);
+        record.missing = Some(FileName { group: 0, epoch: 1, version: 1, digest: Digest(2) });
+        record.give_up_replay("an input is gone", String::new());
+        assert!(record.wants_lead() && record.phase == Phase::Paused && record.replay_error.is_some());
+        record.control(Control::Resume).unwrap();
+        assert!(record.wants_lead() && record.replay_error.is_none());
     }
 }

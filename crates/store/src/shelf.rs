@@ -46,7 +46,7 @@ pub enum Reply {
     Contents(Bytes),
     /// The files that are not there.
     Lacking(Vec<FileName>),
-    /// The file could not be written, or is not there.
+    /// The file could not be written or read.
     Failed(String),
 }
 
@@ -109,9 +109,10 @@ impl Shelf {
                 Ok(()) => Reply::Fsynced(self.machine.clone()),
                 Err(error) => Reply::Failed(error.to_string()),
             },
-            Request::Get(run, name) => match self.get(&run, &name).await {
-                Some(contents) => Reply::Contents(contents),
-                None => Reply::Failed("no such file".into()),
+            Request::Get(run, name) => match self.try_get(&run, &name).await {
+                Ok(Some(contents)) => Reply::Contents(contents),
+                Ok(None) => Reply::Lacking(vec![name]),
+                Err(error) => Reply::Failed(error.to_string()),
             },
             Request::Lacks(run, names) => {
                 let mut lacking = Vec::new();
@@ -127,11 +128,20 @@ impl Shelf {
 
     /// A file's contents. A damaged file is removed, so that its other keepers find it lacking.
     pub async fn get(&self, run: &RunKey, name: &FileName) -> Option<Bytes> {
+        self.try_get(run, name).await.ok()?
+    }
+
+    /// Whether the file is believed to be here. The disk is not asked.
+    pub fn lists(&self, run: &RunKey, name: &FileName) -> bool {
+        self.files.lock().get(run).is_some_and(|files| files.contains_key(name))
+    }
+
+    async fn try_get(&self, run: &RunKey, name: &FileName) -> io::Result<Option<Bytes>> {
         if !is_valid_id(&run.id) {
-            return None;
+            return Ok(None);
         }
         let _turn = self.turns.take(path_of(run, name)).await;
-        self.read(run, name).await.ok()?
+        self.read(run, name).await
     }
 
     /// Removes a file.

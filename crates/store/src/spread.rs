@@ -1,28 +1,21 @@
-//! Writing a file to several machines, finding it again, and replacing lost copies.
+//! Writing a file to several machines, and replacing lost copies.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use baton_host::Host;
 use baton_protocol::{
-    Digest,
     checkpoint::{FileName, RunKey},
-    codec,
     copies::{Copies, DURABLE_COPIES, Member, WANTED_COPIES, keepers},
 };
 use bytes::Bytes;
-use futures::{
-    FutureExt, StreamExt,
-    future::{select_ok, try_join_all},
-    stream::FuturesUnordered,
-};
-use serde::de::DeserializeOwned;
+use futures::{FutureExt, StreamExt, future::select_ok, stream::FuturesUnordered};
 use tokio::{
     sync::oneshot,
     time::{sleep, timeout},
 };
 
-use crate::{Reply, Request, Shelf};
+use crate::{Reply, Request, Shelf, search::Suppliers};
 
 /// After this long without an answer, another machine is asked as well.
 const PATIENCE: Duration = Duration::from_millis(400);
@@ -56,14 +49,15 @@ pub struct NotDurable {
 #[derive(Clone)]
 pub struct Store {
     host: Host,
-    shelf: Arc<Shelf>,
-    shelves: Arc<dyn Shelves>,
+    pub(crate) shelf: Arc<Shelf>,
+    pub(crate) shelves: Arc<dyn Shelves>,
+    pub(crate) suppliers: Arc<Suppliers>,
 }
 
 impl Store {
     /// A store for the worker that has `shelf`.
     pub fn new(host: Host, shelf: Arc<Shelf>, shelves: Arc<dyn Shelves>) -> Self {
-        Self { host, shelf, shelves }
+        Self { host, shelf, shelves, suppliers: Arc::default() }
     }
 
     /// Returns once the file is durable. The spare copy is finished in the background.
@@ -90,36 +84,6 @@ impl Store {
             }
         };
         select_ok([self.put(run, name, contents.clone()).boxed(), here.boxed()]).await.map(drop)
-    }
-
-    /// The file, from whichever member has it. `None` if every member that answers lacks it.
-    pub async fn get(&self, run: &RunKey, name: FileName) -> Option<Bytes> {
-        if let Some(contents) = self.shelf.get(run, &name).await {
-            return Some(contents);
-        }
-        let members = self.shelves.members();
-        let mut untried = self.likely_keepers(&members, run, name.group).into_iter();
-        let mut asked = FuturesUnordered::new();
-        let mut at_once = 1;
-        loop {
-            let ask = |member| self.shelves.ask(member, Request::Get(run.clone(), name));
-            asked.extend(untried.by_ref().take(at_once).map(ask));
-            at_once = match timeout(PATIENCE, asked.next()).await {
-                Ok(Some(Reply::Contents(contents))) if Digest::of(&contents) == name.digest => return Some(contents),
-                Ok(None) => return None,
-                Ok(Some(_)) => 1,
-                // Twice as many each time, as half of a large fleet may be out of reach.
-                Err(_) => asked.len(),
-            };
-        }
-    }
-
-    /// Reads something that was saved in these files, or names one that no member in reach can supply.
-    pub async fn load<T: DeserializeOwned>(&self, run: &RunKey, files: &[FileName]) -> Result<T, FileName> {
-        let parts: Vec<Bytes> =
-            try_join_all(files.iter().map(async |&file| self.get(run, file).await.ok_or(file))).await?;
-        let decoded = if let [only] = &parts[..] { codec::decode(only) } else { codec::decode(&parts.concat()) };
-        decoded.map_err(|_| files[0])
     }
 
     /// Sees to it that the first machines in reach have these files of one group, which this worker has. Gives on how
@@ -192,7 +156,7 @@ impl Store {
     }
 
     /// The keepers in order, but for those that have just failed, which come last.
-    fn likely_keepers<'a>(&self, members: &'a [Member], run: &RunKey, group: usize) -> Vec<&'a Member> {
+    pub(crate) fn likely_keepers<'a>(&self, members: &'a [Member], run: &RunKey, group: usize) -> Vec<&'a Member> {
         let mut order = keepers(members, run, group);
         order.sort_by_cached_key(|member| self.shelves.is_suspect(member));
         order

@@ -9,7 +9,7 @@ use baton_protocol::{
     record::RunRecord,
     view::{NamedTable, Page, Read, Refusal, SavedVersion},
 };
-use baton_store::Store;
+use baton_store::{Missing, Store};
 use futures::future::{join, try_join_all};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -83,7 +83,7 @@ impl Worker {
                     admission::add_places(node, std::slice::from_mut(&mut status)).await;
                     return Ok(Page { status, columns, versions });
                 }
-                Err(file) => {
+                Err(Missing { file, .. }) => {
                     // A newer checkpoint may have replaced the file, or a new member may have it.
                     let _ = node.fleet.refresh().await;
                     if node.misses.is_repeated(file) {
@@ -150,7 +150,7 @@ impl Worker {
     }
 }
 
-async fn versions_from(store: &Store, record: &RunRecord, from: Version) -> Result<Vec<VersionOutput>, FileName> {
+async fn versions_from(store: &Store, record: &RunRecord, from: Version) -> Result<Vec<VersionOutput>, Missing> {
     let mut outputs = Vec::new();
     let Some(saved) = record.saved.filter(|saved| from <= saved.head.version) else { return Ok(outputs) };
     let head: Head = store.load(&record.run, &[saved.head]).await?;

@@ -51,7 +51,7 @@ impl Submissions {
         }
         let bytes = match self.read(digest).await.map_err(|error| error.to_string())? {
             Some(bytes) => Some(bytes),
-            None => self.store.get(&record.run, record.submission_file()).await,
+            None => self.store.get(&record.run, record.submission_file()).await.ok(),
         };
         let bytes = bytes.ok_or("the catalog has lost the submission, and no worker in reach has a copy")?;
         let submission = codec::decode(&bytes).map_err(|_| "it was submitted to another release of Baton")?;
@@ -69,7 +69,7 @@ impl Submissions {
     pub async fn restore(&self, record: &RunRecord) -> Result<(), Unavailable> {
         let digest = record.facts.submission;
         if self.catalog.get(&chunk_key(digest, 0)).await?.is_none()
-            && let Some(spare) = self.store.get(&record.run, record.submission_file()).await
+            && let Ok(spare) = self.store.get(&record.run, record.submission_file()).await
         {
             self.write(digest, &spare).await?;
         }

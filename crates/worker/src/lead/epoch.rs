@@ -15,14 +15,15 @@ use tokio::time::{Instant, sleep};
 use super::{
     LoopEnd,
     crew::{self, Gathered, Strikes},
-    pace, preparation, replan, roll_call,
+    pace, preparation, replan,
+    replay::{Replay, checkpoint_of},
+    roll_call,
     saver::Saver,
     sharding,
     tenure::{Deposed, Tenure},
 };
 use crate::{
     message::{Body, Holdings, Request, Setback, Start},
-    node::Node,
     share::Share,
     submission::Submission,
 };
@@ -86,10 +87,11 @@ pub(super) async fn run(tenure: &Tenure, submission: &Submission, gathered: &Gat
 impl Leading<'_> {
     async fn work(&self, strikes: &Strikes) -> Result<Infallible, Outcome> {
         let (node, record) = (&self.tenure.node, self.tenure.record());
-        let (head, lost) = match checkpoint_of(node, &record).await {
+        let (head, replay) = match checkpoint_of(node, &record).await {
             Ok(head) => (head, None),
-            Err(file) => (Head::default(), Some(file)),
+            Err(missing) => (Head::default(), record.saved.map(|saved| Replay { saved, missing })),
         };
+        let lost = replay.as_ref().map(|replay| replay.missing.file);
         if lost != record.missing {
             self.tenure.write(|record| record.missing = lost).await?;
         }
@@ -118,12 +120,12 @@ impl Leading<'_> {
         let (share, holdings) = self.start_crew(start).await?;
         let (common, own) = preparation::share_out(&share, self.submission, &holdings, &head);
         // What is computed again stops at the saved version, where it must match what clients may have seen.
-        let replay = record.saved.filter(|_| lost.is_some());
+        let stop_after = replay.as_ref().map(|replay| replay.saved.head.version);
         self.loop_end.begin(&share, &head, common, own);
         tokio::select! {
             biased;
-            ended = Saver::new(self.tenure, &self.loop_end, head, replay).run() => ended?,
-            never = self.loop_end.run(&share, self.submission, replay.map(|saved| saved.head.version)) => match never {},
+            ended = Saver::new(self.tenure, &self.loop_end, head, replay.as_ref()).run() => ended?,
+            never = self.loop_end.run(&share, self.submission, stop_after) => match never {},
             reviewed = self.review(strikes, lost) => reviewed?,
             moved = pace::even_out(self.tenure, &self.loop_end, &share.start), if lost.is_none() => moved?,
             planned = replan::improve(self.tenure, &self.loop_end, &share), if lost.is_none() => planned?,
@@ -219,15 +221,5 @@ impl Leading<'_> {
                 }
             }
         }
-    }
-}
-
-/// The head of the run's checkpoint; or a file of it that no one in reach has, of those that have been missed so far.
-async fn checkpoint_of(node: &Node, record: &RunRecord) -> Result<Head, FileName> {
-    let Some(saved) = record.saved else { return Ok(Head::default()) };
-    let head: Head = node.store.load(&record.run, &[saved.head]).await?;
-    match record.missing.filter(|file| head.files().contains(file)) {
-        Some(file) if node.store.get(&record.run, file).await.is_none() => Err(file),
-        _ => Ok(head),
     }
 }

@@ -101,9 +101,10 @@ impl LoopEnd {
     /// A worker cannot finish a version.
     pub fn fault(&self, reporter: Rank, version: Version, fault: Fault) {
         match fault {
-            Fault::Invalid(cause) if version == BEFORE_LOOP => self.ledger.update(|ledger| ledger.fail(version, cause)),
-            Fault::Invalid(cause) => {
-                self.ledger.update(|ledger| ledger.fail(version, format!("iteration {version}: {cause}")));
+            Fault::Invalid(error) => {
+                let cause =
+                    if version == BEFORE_LOOP { error.to_string() } else { format!("iteration {version}: {error}") };
+                self.ledger.update(|ledger| ledger.fail(version, cause));
             }
             Fault::Setback(setback) => self.setback.update(|first| {
                 first.get_or_insert((reporter.min(self.workers - 1), setback));
@@ -117,12 +118,14 @@ impl LoopEnd {
 
     /// Tells the user what the run is waiting for.
     pub(super) fn report(&self, record: &mut RunRecord) {
-        let recomputing =
-            self.is_replaying.lock().then(|| "saved versions are out of reach, and are being computed again".into());
         match self.obstacle.lock().clone() {
             Some(obstacle) => record.report(Phase::Paused, Some(obstacle)),
             None => {
-                let reason = self.awaited.lock().clone().or(record.trouble.reason()).or(recomputing);
+                let mut reason = self.awaited.lock().clone().or(record.trouble.reason());
+                if *self.is_replaying.lock() {
+                    let detail = reason.map(|reason| format!("; {reason}")).unwrap_or_default();
+                    reason = Some(format!("saved versions are out of reach, and are being computed again{detail}"));
+                }
                 record.report(Phase::Running, reason);
             }
         }

@@ -11,6 +11,7 @@ mod offer;
 mod pace;
 mod preparation;
 mod replan;
+mod replay;
 pub(crate) mod roll_call;
 mod saver;
 pub(crate) mod sharding;
@@ -63,6 +64,9 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
             return Ok(());
         } else if node.fleet.is_draining() || strikes.should_resign(&node.config.name) {
             return step_down(node, &entry, record, None).await;
+        }
+        if let Some(reason) = replay::reason_to_wait(node, &record).await {
+            return step_down(node, &entry, record, Some(reason)).await;
         }
         let submission = match node.submissions.load(&record).await {
             Ok(submission) => submission,

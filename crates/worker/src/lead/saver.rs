@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     LoopEnd,
+    replay::Replay,
     tenure::{Deposed, Tenure},
 };
 use crate::node::trace;
@@ -39,14 +40,14 @@ pub(super) struct Saver<'a> {
     history: Digest,
     /// The versions of the head's last segment, while it is small.
     tail: Vec<VersionOutput>,
-    /// Set if saved versions are being computed again: what they must come to.
-    replay: Option<Saved>,
+    /// Set if saved versions are being computed again.
+    replay: Option<&'a Replay>,
     /// What the head names, and is not durable yet.
     unwritten: Vec<(FileName, Bytes)>,
 }
 
 impl<'a> Saver<'a> {
-    pub fn new(tenure: &'a Tenure, loop_end: &'a LoopEnd, head: Head, replay: Option<Saved>) -> Self {
+    pub fn new(tenure: &'a Tenure, loop_end: &'a LoopEnd, head: Head, replay: Option<&'a Replay>) -> Self {
         let history = tenure.record().saved.filter(|_| replay.is_none()).map(|saved| saved.history).unwrap_or_default();
         let file_bytes = tenure.node.config.tuning.file_bytes;
         Self { tenure, loop_end, file_bytes, head, history, tail: Vec::new(), replay, unwritten: Vec::new() }
@@ -63,8 +64,8 @@ impl<'a> Saver<'a> {
             let ending = cut.ending.clone();
             let saved = if cut.versions.is_empty() { None } else { Some(self.write(cut).await) };
             if let Some(replay) = self.replay {
-                if ending.is_some() || self.head.version == replay.head.version {
-                    return self.end_replay(replay, saved, ending).await;
+                if ending.is_some() || self.head.version == replay.saved.head.version {
+                    return replay.end(self.tenure, saved, ending).await;
                 }
             } else {
                 self.commit(saved, ending.as_ref()).await?;
@@ -88,23 +89,6 @@ impl<'a> Saver<'a> {
         self.tenure.write(change).await?;
         self.trace("committed", before + 1);
         Ok(())
-    }
-
-    async fn end_replay(&self, replay: Saved, saved: Option<Saved>, ending: Option<Ending>) -> Result<(), Deposed> {
-        let same = saved.filter(|saved| (saved.head.version, saved.history) == (replay.head.version, replay.history));
-        let cause = match ending {
-            Some(Ending::Failed(cause)) => cause,
-            _ => "they came out differently, so an input has changed".into(),
-        };
-        let change = |record: &mut RunRecord| match same {
-            Some(saved) => {
-                record.commit(saved);
-                record.missing = None;
-                record.lead.take_if(|_| record.held || record.phase.has_ended());
-            }
-            None => record.end(Ending::Failed(format!("saved versions were lost and cannot be made again: {cause}"))),
-        };
-        self.tenure.write(change).await
     }
 
     /// Makes a checkpoint of the cut, and returns once all of it is durable.

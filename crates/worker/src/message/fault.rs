@@ -10,9 +10,21 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Fault {
     /// The workflow or its data is at fault, and always will be. The run fails.
-    Invalid(String),
+    Invalid(RunError),
     /// Another epoch may do better.
     Setback(Setback),
+}
+
+/// An error that the run would also meet on a healthy fleet. It is the only thing that fails a run, and only this file
+/// can make one, from the errors of evaluation and of inputs. So every other error, and any new one, has to become a
+/// [`Setback`], which costs time and no more.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RunError(String);
+
+impl std::fmt::Display for RunError {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.0.fmt(f)
+    }
 }
 
 /// Why an epoch has to end.
@@ -45,14 +57,14 @@ impl Fault {
     /// An error in reading the input with this name.
     pub fn of_input(name: &str, error: &InputError) -> Self {
         let cause = format!("input `{name}`: {error}");
-        if error.is_transient() { Self::Setback(Setback::Unreadable(cause)) } else { Self::Invalid(cause) }
+        if error.is_transient() { Self::Setback(Setback::Unreadable(cause)) } else { Self::Invalid(RunError(cause)) }
     }
 }
 
 impl From<EvalError> for Fault {
     fn from(error: EvalError) -> Self {
         match error {
-            EvalError::Invalid(cause) => Self::Invalid(cause),
+            EvalError::Invalid(cause) => Self::Invalid(RunError(cause)),
             EvalError::NoRoom(cause) => Self::Setback(Setback::NoRoom(cause)),
             EvalError::PrunedColumn(_) => Self::Setback(Setback::PrunedColumn),
         }

@@ -145,7 +145,7 @@ async fn store(opened: &Opened, batches: Vec<CarriedBatch>) -> Vec<CarriedRows> 
 /// One table's rows in a file of the checkpoint, each with the version that wrote it.
 pub(super) async fn read_saved(share: &Share, table: usize, file: FileName) -> Result<Feed, Fault> {
     let loaded = share.node.store.load::<Vec<CarriedBatch>>(&share.start.run, &[file]).await;
-    let batches = loaded.map_err(|file| Fault::Setback(Setback::Missing(file)))?;
+    let batches = loaded.map_err(|missing| Fault::Setback(Setback::Missing(missing.file)))?;
     let with_version = |saved: CarriedBatch| {
         let batch = Batch::decode(saved.rows).map_err(Fault::garbled)?;
         let version = Column::constant(ScalarValue::Int64(Some(saved.version as i64)), batch.rows());

@@ -1,7 +1,7 @@
 //! The end of a version's way on the lead: the tables that Loop End takes, and those that it gives.
 
 use arrow::{array::RecordBatch, datatypes::SchemaRef};
-use baton_plan::{Graph, Role};
+use baton_plan::{EvalError, Graph, Role};
 use baton_protocol::{BEFORE_LOOP, Digest, checkpoint::VersionOutput};
 use bytes::Bytes;
 use futures::future::{join_all, try_join};
@@ -61,10 +61,10 @@ async fn collect_state(opened: &Opened, role: fn(usize) -> Role) -> Result<Vec<B
 
 fn too_large(graph: &Graph, table: &str) -> Fault {
     let limit = graph.max_state_bytes;
-    Fault::Invalid(format!(
+    Fault::from(EvalError::Invalid(format!(
         "state `{table}`: one version of the state may take {limit} bytes, and this takes more; \
          a large table belongs under `carry`"
-    ))
+    )))
 }
 
 /// What clients will get of this version, and the digest of its rows.

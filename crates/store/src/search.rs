@@ -1,0 +1,116 @@
+//! Finding a file on the fleet's shelves.
+//!
+//! No one records where a file is, and any member may be silent. So a search is hedged: it asks the likeliest member
+//! first, and more and more of the others while the earlier ones may still answer. A copy that is in reach is then
+//! found in a time that does not depend on how many members are silent, and a slow member is never given up on.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    fmt,
+    time::Duration,
+};
+
+use baton_protocol::{
+    Digest,
+    checkpoint::{FileName, RunKey},
+    codec,
+};
+use bytes::Bytes;
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, timeout_at};
+
+use crate::{Reply, Request, Store};
+
+/// The time that the likeliest member has for itself. A large file is mostly sent within it, and so only once.
+const FIRST_HEDGE_DELAY: Duration = Duration::from_millis(300);
+/// From then on, a wave of further members is asked this often.
+const WAVE_GAP: Duration = Duration::from_millis(100);
+/// Each wave is this many times as large as the one before, so five of them cover 1,000 members.
+const WAVE_GROWTH: usize = 4;
+const REMEMBERED_SUPPLIERS: usize = 256;
+/// A reason names so many of the members that were not heard.
+const NAMED_MEMBERS: usize = 3;
+
+/// A search has found no copy of a file. That never proves the file lost: a member that is silent may have it, and so
+/// may one that has started before its disk was mounted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Missing {
+    /// The file.
+    pub file: FileName,
+    /// The members that did not answer, or could not read their disks.
+    pub unheard: BTreeSet<String>,
+}
+
+impl fmt::Display for Missing {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let named = Vec::from_iter(self.unheard.iter().take(NAMED_MEMBERS).map(String::as_str)).join(", ");
+        match self.unheard.len() {
+            0 => write!(f, "every worker has answered, and none has a copy"),
+            1..=NAMED_MEMBERS => write!(f, "no answer from {named}, which may have a copy"),
+            all => write!(f, "no answer from {named} and {} more, which may have a copy", all - NAMED_MEMBERS),
+        }
+    }
+}
+
+/// For the groups of files that were read lately, the member that supplied the last one. A reader needs many files of
+/// a group, and should have to get past the silent members only once.
+#[derive(Default)]
+pub(crate) struct Suppliers(Mutex<VecDeque<(RunKey, usize, String)>>);
+
+impl Suppliers {
+    fn of(&self, run: &RunKey, group: usize) -> Option<String> {
+        self.0.lock().iter().find(|known| (&known.0, known.1) == (run, group)).map(|(.., name)| name.clone())
+    }
+
+    fn note(&self, run: &RunKey, group: usize, name: &str) {
+        let mut suppliers = self.0.lock();
+        suppliers.retain(|known| (&known.0, known.1) != (run, group));
+        suppliers.truncate(REMEMBERED_SUPPLIERS - 1);
+        suppliers.push_front((run.clone(), group, name.into()));
+    }
+}
+
+impl Store {
+    /// The file, from whichever member has it.
+    pub async fn get(&self, run: &RunKey, name: FileName) -> Result<Bytes, Missing> {
+        if let Some(contents) = self.shelf.get(run, &name).await {
+            return Ok(contents);
+        }
+        let (members, supplier) = (self.shelves.members(), self.suppliers.of(run, name.group));
+        let mut order = self.likely_keepers(&members, run, name.group);
+        order.sort_by_key(|member| Some(&member.name) != supplier.as_ref() || self.shelves.is_suspect(member));
+
+        let ask = async |member| (member, self.shelves.ask(member, Request::Get(run.clone(), name)).await);
+        let (mut untried, mut asked, mut unheard) = (order.into_iter(), FuturesUnordered::new(), BTreeSet::new());
+        let (mut wave, mut next_wave_at) = (1, Instant::now() + FIRST_HEDGE_DELAY);
+        asked.extend(untried.next().map(ask));
+        loop {
+            match timeout_at(next_wave_at, asked.next()).await {
+                Ok(Some((member, Reply::Contents(contents)))) if Digest::of(&contents) == name.digest => {
+                    self.suppliers.note(run, name.group, &member.name);
+                    return Ok(contents);
+                }
+                Ok(Some((member, reply))) => {
+                    if !matches!(reply, Reply::Lacking(_)) {
+                        unheard.insert(member.name.clone());
+                    }
+                    asked.extend(untried.next().map(ask));
+                }
+                Ok(None) => return Err(Missing { file: name, unheard }),
+                Err(_) => {
+                    (wave, next_wave_at) = (members.len().min(wave * WAVE_GROWTH), Instant::now() + WAVE_GAP);
+                    asked.extend(untried.by_ref().take(wave).map(ask));
+                }
+            }
+        }
+    }
+
+    /// Reads something that was saved in these files, or names one that no member in reach can supply.
+    pub async fn load<T: DeserializeOwned>(&self, run: &RunKey, files: &[FileName]) -> Result<T, Missing> {
+        let parts: Vec<Bytes> = try_join_all(files.iter().map(|&file| self.get(run, file))).await?;
+        let decoded = if let [only] = &parts[..] { codec::decode(only) } else { codec::decode(&parts.concat()) };
+        decoded.map_err(|_| Missing { file: files[0], unheard: BTreeSet::new() })
+    }
+}
