@@ -126,6 +126,15 @@ paths:
       responses:
         "200": {description: Done., content: {application/x-postcard: {}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/runs/{id}/role:
+    get:
+      operationId: role
+      summary: What this worker has to do with the run. A client whose request is slow uses it to choose whom else to ask.
+      parameters:
+        - $ref: "#/components/parameters/id"
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {type: string, enum: [none, replica, worker, lead]}}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/runs/{id}/explain:
     get:
       operationId: explain

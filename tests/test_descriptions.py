@@ -80,7 +80,7 @@ def test_every_answer_is_as_described(secured, claims):
     submission = {"id": "a", "workflow": (ROOT / "examples/calibrate.yaml").read_text(), "data": str(claims)}
     ask("submit", submission)
     secured.wait_for_phase("a", "finished")
-    for name in ("status", "explain"):
+    for name in ("status", "explain", "role"):
         ask(name, id="a")
     assert ask("state", id="a", from_=1, wait_ms=10)["versions"]
     ask("page", id="a", from_=1, wait_ms=10, sinks="true")

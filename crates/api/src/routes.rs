@@ -17,7 +17,8 @@ use baton_protocol::{
     Version, codec,
     explanation::Explanation,
     view::{
-        API_HEADER, API_VERSION, Control, Page, Read, Refusal, Revoke, RunStatus, Submit, Whereabouts, WorkerStatus,
+        API_HEADER, API_VERSION, Control, Page, Read, Refusal, Revoke, Role, RunStatus, Submit, Whereabouts,
+        WorkerStatus,
     },
 };
 use baton_worker::{Terms, Worker};
@@ -47,6 +48,7 @@ pub fn router(worker: Worker, audience: Audience) -> Router {
         .route("/v1/runs/{id}", get(status).delete(delete))
         .route("/v1/runs/{id}/state", get(state))
         .route("/v1/runs/{id}/explain", get(explain))
+        .route("/v1/runs/{id}/role", get(role))
         .route("/v1/runs/{id}/page", get(page))
         .route("/v1/runs/{id}/{control}", post(control))
         .route("/v1/whereabouts", get(whereabouts))
@@ -109,6 +111,10 @@ async fn runs(State(worker): State<Worker>) -> Answer<Json<Vec<RunStatus>>> {
 
 async fn status(State(worker): State<Worker>, Path(id): Path<String>) -> Answer<Json<RunStatus>> {
     Ok(Json(worker.status(&id).await?))
+}
+
+async fn role(State(worker): State<Worker>, Path(id): Path<String>) -> Json<Role> {
+    Json(worker.role(&id).await)
 }
 
 /// See [`RunStatus::orders`].

@@ -1,6 +1,6 @@
-//! The API's calls, each tried on one node after another.
+//! The API's calls, each repeated until some node carries it out.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use baton_protocol::{
     Version,
@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Access, Error,
+    hedge::Hedged,
     nodes::Nodes,
     transport::{Request, Transport, stranger},
 };
@@ -22,7 +23,10 @@ use crate::{
 /// How long to go on trying when no address has anything listening. That is seldom a passing state.
 const GIVE_UP_WHEN_DOWN: Duration = Duration::from_secs(3);
 
-const SECOND_OPINION_AFTER: Duration = Duration::from_millis(500);
+/// How long a node has a question about a run for itself, before others are asked too.
+const STATUS_HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// The same for a page. A node may hold a follower's request for a second, and a large page takes a while to make.
+const PAGE_HEDGE_DELAY: Duration = Duration::from_millis(1500);
 
 /// A cluster. Every call is safe to repeat, and is repeated until a node carries it out or time is up.
 #[derive(Clone)]
@@ -66,26 +70,7 @@ impl Client {
     /// A run's status. It is `unconfirmed` only if a second node can do no better than the first.
     pub async fn status(&self, id: &str) -> Result<RunStatus, Error> {
         let request = Request::new(Method::GET, &["v1", "runs", id]);
-        let mut first = pin!(self.persist(|failures| self.attempt_json::<RunStatus>(&request, failures)));
-        // A node that is cut off from the catalog takes seconds to say so. The second is asked meanwhile.
-        let mut second = pin!(async {
-            sleep(SECOND_OPINION_AFTER).await;
-            self.move_on().then_some(())?;
-            self.attempt_json::<RunStatus>(&request, 1).await.ok()
-        });
-        let (status, other) = tokio::select! {
-            biased;
-            status = &mut first => match status? {
-                status if status.unconfirmed => (status, second.await),
-                status => return Ok(status),
-            },
-            other = &mut second => match other {
-                Some(other) if !other.unconfirmed => return Ok(other),
-                other => (first.await?, other),
-            },
-        };
-        let worth = |status: &RunStatus| (!status.unconfirmed, status.saved_version);
-        Ok(other.filter(|other| worth(other) > worth(&status)).unwrap_or(status))
+        self.persist(|failures| self.attempt_status(id, &request, failures)).await
     }
 
     /// A run's plan, with what each part of it has done.
@@ -157,7 +142,52 @@ impl Client {
         request.query = vec![("sinks", read.sinks.to_string()), ("wait_ms", read.wait_ms.to_string())];
         request.query.extend(read.from.map(|from| ("from", from.to_string())));
         request.limit *= failures.min(10) + 1;
-        self.attempt(&request, failures, |body| postcard::from_bytes(body).ok()).await
+        let addresses = self.back_off(failures).await;
+        let mut hedged = Hedged::new(&self.transport, &addresses, (id, &request), PAGE_HEDGE_DELAY, patience(failures));
+        let mut outage = None;
+        while let Some((address, body)) = hedged.next().await {
+            match self.settle(address, body, |body| postcard::from_bytes(body).ok()) {
+                Err(error) if error.is_outage() => outage = Some(most_telling(outage, error)),
+                outcome => return outcome,
+            }
+        }
+        Err(self.outage(outage, &addresses, failures).await)
+    }
+
+    async fn attempt_status(&self, id: &str, request: &Request, failures: u32) -> Result<RunStatus, Error> {
+        let addresses = self.back_off(failures).await;
+        let mut hedged =
+            Hedged::new(&self.transport, &addresses, (id, request), STATUS_HEDGE_DELAY, patience(failures));
+        let (mut unconfirmed, mut outage) = (None::<RunStatus>, None);
+        while let Some((address, body)) = hedged.next().await {
+            match self.settle(address, body, |body| serde_json::from_slice::<RunStatus>(body).ok()) {
+                Ok(status) if status.unconfirmed => match unconfirmed {
+                    Some(first) => return Ok(std::cmp::max_by_key(status, first, |status| status.saved_version)),
+                    None => unconfirmed = Some(status),
+                },
+                Err(error) if error.is_outage() => outage = Some(most_telling(outage, error)),
+                outcome => return outcome,
+            }
+        }
+        match unconfirmed {
+            Some(status) => Ok(status),
+            None => Err(self.outage(outage, &addresses, failures).await),
+        }
+    }
+
+    /// The error for a hedged request of which every attempt has failed.
+    async fn outage(&self, most_telling: Option<Error>, addresses: &[String], failures: u32) -> Error {
+        match most_telling.expect("a hedged request makes at least one attempt") {
+            // A client gives up early if nothing listens anywhere, so that must not be concluded from a few nodes.
+            Error::Down(address) => match self.transport.first_alive(addresses, patience(failures)).await {
+                Ok(alive) => {
+                    self.nodes.lock().prefer(alive);
+                    Error::Unreachable(format!("no worker is running at {address}"))
+                }
+                Err(error) => error,
+            },
+            error => error,
+        }
     }
 
     /// Keeps up with the cluster's members, for ever, so that a follower outlives the nodes that it was told of.
@@ -173,12 +203,11 @@ impl Client {
         }
     }
 
-    /// Asks another node next, and tells whether there is one.
-    pub(crate) fn move_on(&self) -> bool {
+    /// Asks another node next.
+    pub(crate) fn move_on(&self) {
         let mut nodes = self.nodes.lock();
         let current = nodes.addresses()[0].clone();
         nodes.avoid(&current);
-        nodes.addresses().len() > 1
     }
 
     /// Repeats `attempt`, which is told how often it has failed, through an outage of bounded length.
@@ -198,11 +227,7 @@ impl Client {
             if !matches!(error, Error::Down(_)) {
                 limit = self.give_up_after;
             }
-            // A node's own words say more than another's silence.
-            let error = match explanation.take() {
-                Some(said @ Error::Refused(_)) if !matches!(error, Error::Refused(_)) => said,
-                _ => error,
-            };
+            let error = most_telling(explanation.take(), error);
             if started.elapsed() >= limit {
                 return Err(error);
             }
@@ -228,29 +253,51 @@ impl Client {
     }
 
     async fn attempt_json<T: DeserializeOwned>(&self, request: &Request, failures: u32) -> Result<T, Error> {
-        self.attempt(request, failures, |body| serde_json::from_slice(body).ok()).await
+        let (addresses, patience) = (self.back_off(failures).await, patience(failures));
+        // A change is never sent blind: a frozen node would carry it out on waking, long after we had moved on.
+        let address = if failures == 0 && request.method == Method::GET {
+            &addresses[0]
+        } else {
+            self.transport.first_alive(&addresses, patience).await?
+        };
+        let body = self.transport.send(address, request, patience, || ()).await;
+        self.settle(address, body, |body| serde_json::from_slice(body).ok())
     }
 
-    async fn attempt<T>(&self, request: &Request, failures: u32, decode: fn(&[u8]) -> Option<T>) -> Result<T, Error> {
+    /// Waits before an attempt that follows several failures. Gives the addresses, best first.
+    async fn back_off(&self, failures: u32) -> Vec<String> {
         if failures > 1 {
             sleep(Duration::from_millis(5 << failures.min(6))).await;
             self.nodes.lock().reread();
         }
-        // If every node seems silent they may only be busy, so each failure buys the next attempt more time.
-        let patience = Duration::from_millis(1000 + 500 * u64::from(failures.min(10)));
-        // A change is never sent blind: a frozen node would carry it out on waking, long after we had moved on.
-        let address = if failures == 0 && request.method == Method::GET {
-            self.nodes.lock().addresses()[0].clone()
-        } else {
-            let addresses = self.nodes.lock().addresses().to_vec();
-            self.transport.first_alive(&addresses, patience).await?.to_owned()
-        };
-        let body = self.transport.send(&address, request, patience).await;
-        let outcome = body.and_then(|body| decode(&body).ok_or_else(|| stranger(&address)));
+        self.nodes.lock().addresses().to_vec()
+    }
+
+    /// Decodes a node's answer, and notes whether to ask that node again.
+    fn settle<T>(
+        &self,
+        address: &str,
+        body: Result<Vec<u8>, Error>,
+        decode: fn(&[u8]) -> Option<T>,
+    ) -> Result<T, Error> {
+        let outcome = body.and_then(|body| decode(&body).ok_or_else(|| stranger(address)));
         match &outcome {
-            Err(error) if error.is_outage() => self.nodes.lock().avoid(&address),
-            _ => self.nodes.lock().prefer(&address),
+            Err(error) if error.is_outage() => self.nodes.lock().avoid(address),
+            _ => self.nodes.lock().prefer(address),
         }
         outcome
+    }
+}
+
+/// How long a node may be silent. If every node seems silent they may only be busy, so each failure buys more time.
+fn patience(failures: u32) -> Duration {
+    Duration::from_millis(1000 + 500 * u64::from(failures.min(10)))
+}
+
+/// Of two outages, the one to report. A node's own words say more than another's silence.
+fn most_telling(earlier: Option<Error>, later: Error) -> Error {
+    match earlier {
+        Some(said @ Error::Refused(_)) if !matches!(later, Error::Refused(_)) => said,
+        _ => later,
     }
 }

@@ -1,12 +1,14 @@
 //! A client of the HTTP API that moves to another node when one fails.
 //!
-//! From the bottom: `nodes` knows whom to ask, `transport` makes one attempt and notices silence, `client` retries,
-//! `versions` reads a run's saved versions in order, and `download` writes them to an `output` folder.
+//! From the bottom: `nodes` knows whom to ask, `transport` makes one attempt and notices silence, `hedge` asks further
+//! nodes while one is slow, `client` retries, `versions` reads a run's saved versions in order, and `download` writes
+//! them to an `output` folder.
 
 mod access;
 mod client;
 mod download;
 mod error;
+mod hedge;
 mod nodes;
 mod output;
 mod read_ahead;

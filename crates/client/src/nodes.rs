@@ -80,8 +80,9 @@ impl Nodes {
 
     /// Asks every other node before this one.
     pub fn avoid(&mut self, address: &str) {
-        self.prefer(address);
-        self.addresses.rotate_left(1);
+        if let Some(place) = self.addresses.iter().position(|known| known == address) {
+            self.addresses[place..].rotate_left(1);
+        }
     }
 
     /// Adds those of `addresses` that are new.

@@ -87,9 +87,18 @@ impl Transport {
     }
 
     async fn get(&self, address: &str, path: &str, patience: Duration) -> Result<(), Error> {
-        let request = Request::new(Method::GET, &[path]);
-        let answer = timeout(patience, self.exchange(address, &request, &Mutex::new(Instant::now()))).await;
-        answer.map_err(|_| silent(address, patience))?.map(drop)
+        self.send_briefly(address, &Request::new(Method::GET, &[path]), patience).await.map(drop)
+    }
+
+    /// The body of the answer, if all of it comes within `patience`.
+    pub(crate) async fn send_briefly(
+        &self,
+        address: &str,
+        request: &Request,
+        patience: Duration,
+    ) -> Result<Vec<u8>, Error> {
+        let answer = timeout(patience, self.exchange(address, request, || ())).await;
+        answer.map_err(|_| silent(address, patience))?
     }
 
     /// The first of `addresses` to answer a probe, with the earlier ones favoured.
@@ -111,9 +120,19 @@ impl Transport {
         }
     }
 
-    /// The body of the answer, unless the node falls silent for `patience`.
-    pub(crate) async fn send(&self, address: &str, request: &Request, patience: Duration) -> Result<Vec<u8>, Error> {
+    /// The body of the answer, unless the node falls silent for `patience`. Each piece of it is told to `on_bytes`.
+    pub(crate) async fn send(
+        &self,
+        address: &str,
+        request: &Request,
+        patience: Duration,
+        on_bytes: impl Fn(),
+    ) -> Result<Vec<u8>, Error> {
         let heard = Mutex::new(Instant::now());
+        let hear = || {
+            *heard.lock() = Instant::now();
+            on_bytes();
+        };
         let watch = async {
             loop {
                 sleep(PROBE_EVERY).await;
@@ -127,12 +146,12 @@ impl Transport {
         };
         tokio::select! {
             biased;
-            answer = self.exchange(address, request, &heard) => answer,
+            answer = self.exchange(address, request, hear) => answer,
             error = watch => Err(error),
         }
     }
 
-    async fn exchange(&self, address: &str, request: &Request, heard: &Mutex<Instant>) -> Result<Vec<u8>, Error> {
+    async fn exchange(&self, address: &str, request: &Request, on_bytes: impl Fn()) -> Result<Vec<u8>, Error> {
         let mut builder = self.http.request(request.method.clone(), request.url(self.scheme, address)?);
         if let Some(json) = &request.json {
             builder = builder.json(json);
@@ -148,7 +167,7 @@ impl Transport {
         let mut body = Vec::with_capacity(response.content_length().unwrap_or(0).min(1 << 28) as usize);
         while let Some(chunk) = response.chunk().await.map_err(|error| broken(address, &error))? {
             body.extend_from_slice(&chunk);
-            *heard.lock() = Instant::now();
+            on_bytes();
         }
         if response.status().is_success() {
             return Ok(body);

@@ -153,6 +153,21 @@ impl WorkerStatus {
     }
 }
 
+/// What one worker has to do with a run, as far as it knows without asking anyone. It only tells a client whom to ask:
+/// the later in this list, the likelier the worker is to reach the run's newest saved versions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Nothing.
+    None,
+    /// It has a copy of the newest checkpoint that it has heard of.
+    Replica,
+    /// It works on the run, and hears from its lead.
+    Worker,
+    /// It leads the run.
+    Lead,
+}
+
 /// What a user can do to a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

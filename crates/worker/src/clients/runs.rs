@@ -2,7 +2,7 @@
 
 use baton_protocol::{
     record::RunRecord,
-    view::{Control, Phase, Refusal, RunStatus},
+    view::{Control, Phase, Refusal, Role, RunStatus},
 };
 
 use super::{deliveries, existing, unavailable};
@@ -40,6 +40,16 @@ impl Worker {
                 Ok(status)
             }
         }
+    }
+
+    /// What this worker has to do with a run. It calls no one, so it answers at once even if it is cut off.
+    pub async fn role(&self, id: &str) -> Role {
+        let node = &self.0;
+        let has_head = |record: RunRecord| record.saved.is_some_and(|saved| node.shelf.lists(&record.run, &saved.head));
+        let at_rest = if node.witness.recall(id).await.is_some_and(has_head) { Role::Replica } else { Role::None };
+        let shares = node.shares.lock();
+        let own = shares.values().filter(|share| share.start.run.id == id && !share.doubts_lead());
+        own.map(|share| if share.loop_end.is_some() { Role::Lead } else { Role::Worker }).max().unwrap_or(at_rest)
     }
 
     /// Every run, by id.

@@ -24,6 +24,11 @@ impl Share {
         self.hub.hear_lead();
     }
 
+    /// Whether the lead has been silent for a while. The epoch may then be over without this worker's knowing.
+    pub fn doubts_lead(&self) -> bool {
+        *self.silent_checks.lock() >= SILENT_CHECKS_TO_DOUBT
+    }
+
     pub(super) async fn watch_lead(self: Arc<Self>) {
         // The link breaks at once if the lead's process dies.
         if !self.has_grid() || self.ahead_in_line() < WATCHING_SUCCESSORS {

@@ -1,0 +1,165 @@
+//! Hedged reads: while one node is slow to answer a question about a run, others are asked too.
+//!
+//! A node that is cut off from the catalog or from the run's replicas takes seconds to say so, and half of a fleet may
+//! be in that state. Trying them in turn would take minutes, and sending every one the whole request would swamp a
+//! fleet that is only busy. So the others are first asked for their [`Role`] in the run, which they answer from memory,
+//! and the request is repeated at a few of the best placed. No attempt is cut short, so a slow node can still win.
+
+use std::{cmp::Reverse, sync::Arc, time::Duration};
+
+use baton_protocol::view::Role;
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use reqwest::Method;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use crate::{
+    Error,
+    transport::{Request, Transport},
+};
+
+/// The request goes to at most so many nodes besides the first.
+const MAX_HEDGES: u32 = 3;
+/// The time between the first hedge and the second. It doubles after each.
+const HEDGE_GAP: Duration = Duration::from_millis(500);
+/// Nodes are asked for their roles in waves, each twice as large as the one before.
+const WAVE_GAP: Duration = Duration::from_millis(100);
+const FIRST_WAVE: usize = 4;
+const LARGEST_WAVE: usize = 128;
+/// Once every node has been asked, those that have not answered are waited for only this long.
+const LAST_WAVE_TIME: Duration = Duration::from_millis(300);
+
+/// A node's address, and the body of its answer.
+type Attempt<'a> = (&'a str, Result<Vec<u8>, Error>);
+
+/// One request that may be under way at several nodes. Dropping it ends them all.
+pub(crate) struct Hedged<'a> {
+    transport: &'a Transport,
+    request: &'a Request,
+    patience: Duration,
+    attempts: FuturesUnordered<BoxFuture<'a, Attempt<'a>>>,
+    hedges: u32,
+    /// It is put off while an answer is arriving, as a second copy would only share the line with it.
+    next_hedge_at: Arc<Mutex<Instant>>,
+    survey: Survey<'a>,
+}
+
+impl<'a> Hedged<'a> {
+    /// Asks the first of `addresses` about the run `id`, and others too if no answer has come after `delay`.
+    pub fn new(
+        transport: &'a Transport,
+        addresses: &'a [String],
+        (id, request): (&'a str, &'a Request),
+        delay: Duration,
+        patience: Duration,
+    ) -> Self {
+        let survey = Survey::new(transport, id, &addresses[1..], patience);
+        let (attempts, next_hedge_at) = (FuturesUnordered::new(), Arc::new(Mutex::new(Instant::now() + delay)));
+        let mut hedged = Self { transport, request, patience, attempts, hedges: 0, next_hedge_at, survey };
+        hedged.send(&addresses[0]);
+        hedged
+    }
+
+    /// The next attempt to end, or `None` if all have and no more will be made. A caller that asks again was not
+    /// content with the last, so the next hedge is then due at once.
+    pub async fn next(&mut self) -> Option<Attempt<'a>> {
+        loop {
+            // Any node with a role will nearly always do. But it may be cut off, and the lead of a run that saves is not.
+            let wanted = if self.hedges == 0 { Role::Replica } else { Role::Lead };
+            let hedge = async {
+                let due = || *self.next_hedge_at.lock();
+                while Instant::now() < due() {
+                    self.survey.listen_until(due()).await;
+                }
+                self.survey.take_best(wanted).await
+            };
+            tokio::select! {
+                biased;
+                Some(attempt) = self.attempts.next() => {
+                    *self.next_hedge_at.lock() = Instant::now();
+                    return Some(attempt);
+                }
+                Some(address) = hedge, if self.hedges < MAX_HEDGES => {
+                    *self.next_hedge_at.lock() = Instant::now() + HEDGE_GAP * (1 << self.hedges);
+                    self.hedges += 1;
+                    self.send(address);
+                }
+                else => return None,
+            }
+        }
+    }
+
+    fn send(&mut self, address: &'a str) {
+        let next_hedge_at = self.next_hedge_at.clone();
+        let put_off_hedge = move || {
+            let mut due = next_hedge_at.lock();
+            *due = (Instant::now() + HEDGE_GAP).max(*due);
+        };
+        let answer = self.transport.send(address, self.request, self.patience, put_off_hedge);
+        self.attempts.push(answer.map(move |answer| (address, answer)).boxed());
+    }
+}
+
+/// Finds out the nodes' roles in a run, and asks no more of them than it has to.
+struct Survey<'a> {
+    transport: &'a Transport,
+    id: &'a str,
+    patience: Duration,
+    unasked: &'a [String],
+    asked: FuturesUnordered<BoxFuture<'a, Option<(Role, &'a str)>>>,
+    answered: Vec<(Role, &'a str)>,
+    wave: usize,
+    wave_ends_at: Instant,
+}
+
+impl<'a> Survey<'a> {
+    fn new(transport: &'a Transport, id: &'a str, unasked: &'a [String], patience: Duration) -> Self {
+        let (asked, answered) = Default::default();
+        Self { transport, id, patience, unasked, asked, answered, wave: FIRST_WAVE, wave_ends_at: Instant::now() }
+    }
+
+    /// Takes in the answers of those that have been asked, and asks no others.
+    async fn listen_until(&mut self, end: Instant) {
+        while let Ok(Some(answer)) = timeout_at(end, self.asked.next()).await {
+            self.answered.extend(answer);
+        }
+        sleep_until(end).await;
+    }
+
+    /// A node with the `wanted` role or a better one; failing that, the best that answers. None is given twice.
+    async fn take_best(&mut self, wanted: Role) -> Option<&'a str> {
+        while self.answered.iter().all(|(role, _)| *role < wanted) {
+            // With no one to fall back on, a late answer is better than none.
+            let is_last_hope = self.unasked.is_empty() && self.answered.is_empty();
+            tokio::select! {
+                biased;
+                answer = self.asked.next() => match answer {
+                    Some(answer) => self.answered.extend(answer),
+                    None if self.unasked.is_empty() => break,
+                    None => self.ask_more(),
+                },
+                () = sleep_until(self.wave_ends_at), if !is_last_hope => match self.unasked {
+                    [] => break,
+                    _ => self.ask_more(),
+                },
+            }
+        }
+        let (best, _) = self.answered.iter().enumerate().min_by_key(|(_, (role, _))| Reverse(*role))?;
+        Some(self.answered.remove(best).1)
+    }
+
+    fn ask_more(&mut self) {
+        let (transport, id, patience) = (self.transport, self.id, self.patience);
+        let (wave, rest) = self.unasked.split_at(self.wave.min(self.unasked.len()));
+        for address in wave {
+            let ask = async move {
+                let request = Request::new(Method::GET, &["v1", "runs", id, "role"]);
+                let body = transport.send_briefly(address, &request, patience).await.ok()?;
+                Some((serde_json::from_slice(&body).ok()?, address.as_str()))
+            };
+            self.asked.push(ask.boxed());
+        }
+        (self.unasked, self.wave) = (rest, LARGEST_WAVE.min(2 * self.wave));
+        self.wave_ends_at = Instant::now() + if rest.is_empty() { LAST_WAVE_TIME } else { WAVE_GAP };
+    }
+}

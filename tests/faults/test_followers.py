@@ -1,0 +1,51 @@
+"""A follower finds the workers that can answer it without trying the others one by one.
+
+`bench/followers` measures how long that takes. Here it is counted, which gives the same on a slow machine.
+"""
+
+import re
+import subprocess
+import time
+
+import pytest
+
+from harness import wait_for
+
+from .fleet import Fleet
+from .followers import EndlessRun, Follower
+
+WORKERS = 20
+# A worker refuses a request within this time, even if its client has left.
+TIME_TO_REFUSE_S = 5
+
+
+def count_refusing(fleet, workers):
+    """How many of these workers have told a client that they are unavailable."""
+    curl = [*fleet.network.enter(), "curl", "--silent", "--noproxy", "*"]
+    pages = subprocess.run([*curl, *(f"http://{it.address}/metrics" for it in workers)], capture_output=True, text=True)
+    return len(re.findall(r'^baton_http_responses_total\{code="503"\}', pages.stdout, re.MULTILINE))
+
+
+@pytest.mark.parametrize(
+    ("commands", "loses_catalog"),
+    [(["state", "results"], False), (["status"], True)],
+    ids=["cut from the replicas", "cut from the catalog too"],
+)
+def test_a_follower_whose_list_begins_with_the_wrong_half(commands, loses_catalog, claims, namespaces, tmp_path):
+    with Fleet(tmp_path, WORKERS, members=1, threads=1, network=namespaces) as fleet:
+        fleet.width = 2
+        near, far = fleet.workers[: WORKERS // 2], fleet.workers[WORKERS // 2 :]
+        everyone, fleet.addresses = fleet.addresses, ",".join(worker.address for worker in near)
+        fleet.cut(far, fleet.others(far) if loses_catalog else near)
+        run = EndlessRun(fleet, claims)
+        if fleet.worker(fleet.wait_for_version(run.id, 20)["lead"]) in far:
+            near, far = far, near
+        fleet.addresses = everyone
+        assert count_refusing(fleet, far) == 0
+
+        followers = [Follower(run, command, far + near, tmp_path / command) for command in commands]
+        for follower in followers:
+            wait_for("the follower to get something", follower.progress)
+            follower.stop()
+        time.sleep(TIME_TO_REFUSE_S)
+        assert 1 <= count_refusing(fleet, far) < len(far) / 2
