@@ -56,6 +56,15 @@ impl Arriving {
         self.link(&format!("days/{day}"))
     }
 
+    /// Delivers the batch of `day` under the number of another.
+    pub fn deliver_as(&self, day: u64, other: u64) -> io::Result<()> {
+        symlink(COMPLETE.join(format!("days/{day}")), self.root.join(format!("days/{other}")))
+    }
+
+    pub fn remove(&self, day: u64) -> io::Result<()> {
+        fs::remove_file(self.root.join(format!("days/{day}")))
+    }
+
     fn link(&self, path: &str) -> io::Result<()> {
         symlink(COMPLETE.join(path), self.root.join(path))
     }

@@ -18,6 +18,7 @@ use crate::{
     long_after,
     office::Office,
     run::Run,
+    stories,
     tuning::{tuning, with_many_shards},
     workflows::{Answer, WORKFLOWS, Workflow},
     world::{Chance, Owner, Pace, World},
@@ -58,7 +59,11 @@ pub fn simulate(seed: u64) -> Outcome {
         tuning.replanning = Replanning::Eagerly;
     }
     tracing::info!(seed, network, compute, disk, catalog, ?tuning);
-    enact(chance, Pace { network, compute, disk, catalog }, tuning, |cluster| stormy_story(cluster, seed))
+    let pace = Pace { network, compute, disk, catalog };
+    match stories::of_seed(seed) {
+        Some(story) => enact(chance, pace, tuning, |cluster| story(cluster, seed)),
+        None => enact(chance, pace, tuning, |cluster| stormy_story(cluster, seed)),
+    }
 }
 
 fn is_uneven(seed: u64) -> bool {
@@ -252,7 +257,7 @@ async fn settle(cluster: &Cluster) {
     world.report(check());
 }
 
-async fn in_time<T>(cluster: &Cluster, what: &str, work: impl Future<Output = T>) -> T {
+pub async fn in_time<T>(cluster: &Cluster, what: &str, work: impl Future<Output = T>) -> T {
     match timeout(DEADLINE, work).await {
         Ok(result) => result,
         Err(_) => {

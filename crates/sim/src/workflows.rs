@@ -41,3 +41,7 @@ pub static WORKFLOWS: [Workflow; 7] = [
     workflow!("widens", in_flight: 2, Finished after 10),
     workflow!("marathon", in_flight: 40, Finished after 270),
 ];
+
+pub fn named(name: &str) -> &'static Workflow {
+    WORKFLOWS.iter().find(|workflow| workflow.name == name).expect("there is such a workflow")
+}

@@ -1,0 +1,45 @@
+//! Histories that random faults seldom bring about, one to a file.
+//!
+//! A story fixes the order of events, and its seed decides the rest. Each story has a range of seeds to itself, so it
+//! is swept and replayed like any other seed.
+
+mod absent_replicas;
+mod half_cut_off;
+
+use std::sync::Arc;
+
+use futures::{
+    FutureExt,
+    future::{BoxFuture, join_all},
+};
+
+use crate::cluster::Cluster;
+
+const FIRST_STORY_SEED: u64 = 3_000_000_000;
+const SEEDS_PER_STORY: u64 = 1_000_000;
+
+type Story = fn(Arc<Cluster>, u64) -> BoxFuture<'static, ()>;
+
+/// A new story goes at the end, so that the others keep their seeds.
+const STORIES: &[(&str, Story)] = &[
+    ("absent_replicas", |cluster, seed| absent_replicas::story(cluster, seed).boxed()),
+    ("half_cut_off", |cluster, seed| half_cut_off::story(cluster, seed).boxed()),
+];
+
+/// The first seed of the story with this name.
+pub fn first_seed_of(story: &str) -> u64 {
+    let place = STORIES.iter().position(|(name, _)| *name == story).expect("there is such a story");
+    FIRST_STORY_SEED + place as u64 * SEEDS_PER_STORY
+}
+
+/// The story that this seed belongs to, if any.
+pub(crate) fn of_seed(seed: u64) -> Option<Story> {
+    STORIES.get((seed.checked_sub(FIRST_STORY_SEED)? / SEEDS_PER_STORY) as usize).map(|(_, story)| *story)
+}
+
+/// Starts one worker on each of so many machines, and waits until all have joined.
+async fn start_machines(cluster: &Cluster, machines: usize) {
+    let nodes = Vec::from_iter((0..machines).map(|machine| cluster.add(machine)));
+    join_all(nodes.into_iter().map(|node| cluster.request(node, |worker| async move { worker.ready().await }.boxed())))
+        .await;
+}
