@@ -58,6 +58,20 @@ new release of either library adds is a compile error. docs/workflows.md has the
 
 None of the alternatives was built or timed, because they differ in meaning and not in speed.
 
+## What keeping the zone broke
+
+A first version kept zones and passed the whole matrix of types. Trying date arithmetic on its columns then showed that
+`filed - INTERVAL '1 day'` failed with "Timestamp out of range" whenever a result fell in the hour that New York's clocks
+skip. Arrow refuses such a time, and one that the clocks repeat. While every zone was read as UTC this could not happen,
+so the fix would have turned a wrong answer into a failed run for any large table. `types/src/zoned.rs` now does that
+arithmetic, and a test compares every half hour of a year with DuckDB. Its first rule for a repeated time was to
+take the later one. That differed from DuckDB in 2 of New York's 17,568 rows, and DuckDB is the oracle, so its rule was taken.
+
+The same trials found two older defects. Casting an extreme constant timestamp to text or to a date panicked while
+the workflow was compiled, and stopped the worker. And comparing 9999-12-31 with a constant failed, because DataFusion
+casts both sides to nanoseconds. Such a comparison is now made in the column's own unit. Other expressions that
+DataFusion computes in nanoseconds, such as `CAST(x AS TIMESTAMP)`, still give an error after the year 2262.
+
 ## How it is checked
 
 `scripts/test tests/test_types.py` writes each type with pyarrow, DuckDB, Polars or pandas, with extreme values. Each

@@ -8,6 +8,8 @@ import sys
 import duckdb
 import nbclient
 import nbformat
+import pandas
+import polars
 import pytest
 import yaml
 
@@ -57,6 +59,17 @@ def test_values_and_columns_survive(cluster, tmp_path):
     assert (frame.id[0], frame.text[0], list(frame["list"][0])) == (9007199254740993, '🦀: #"\n', [1, 2])
     assert frame.iloc[1, 1:].isna().all()
     assert run.results("none").to_polars().columns == ["_version", "id", "text", "list"]
+
+
+def test_zones_and_units_survive(cluster, tmp_path):
+    filed = pandas.Series([pandas.Timestamp("2019-12-31 19:00", tz="America/New_York"), None])
+    frame = pandas.DataFrame({"filed": filed, "wait": pandas.Series([5, None], dtype="timedelta64[ms]")})
+    frame.to_parquet(tmp_path / "t.parquet")
+    workflow = {"inputs": {"t": "t.parquet"}, "loop": {"iterations": 1}, "sinks": {"t": {"from": "t"}}}
+    run = baton.Cluster(cluster.file).submit(workflow, tmp_path)
+    run.wait(progress=False)
+    pandas.testing.assert_frame_equal(run.results("t").to_pandas().drop(columns="_version"), frame)
+    assert run.results("t").to_polars().drop("_version").equals(polars.read_parquet(tmp_path / "t.parquet"))
 
 
 def test_failures_are_exceptions_that_say_what_to_do(cluster, tmp_path):

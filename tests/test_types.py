@@ -1,7 +1,9 @@
 """Every type goes in and comes out with its meaning, as pyarrow and DuckDB read it, or is refused by name."""
 
 import json
+import re
 import subprocess
+import urllib.request
 from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
 
@@ -12,6 +14,7 @@ import pytest
 import yaml
 
 from harness import BATON, Cluster, baton, wait_for
+from harness.command import PATIENCE_S
 from harness.postgres import Postgres
 from harness.types import GREATEST, LEAST, NEW_YORK, REFUSED, SUPPORTED, ZONED, duck
 
@@ -130,6 +133,32 @@ def test_keys_of_other_units_and_zones_are_compared_as_instants(strained, tmp_pa
     assert answer(strained, tmp_path, **sections).to_pylist() == [{"pairs": 24}]
 
 
+@pytest.mark.parametrize("zone", [NEW_YORK, "Australia/Lord_Howe", "+05:30"])
+def test_calendar_arithmetic_goes_past_a_change_of_the_clocks(zone, cluster, tmp_path):
+    """Every half hour of a year, so some sums land on a time that the clocks skip, and some on one that they repeat."""
+    seconds = [1_577_836_800 + 1800 * step for step in range(366 * 48)]
+    pq.write_table(pa.table({"x": pa.array(seconds, pa.timestamp("s", zone))}), tmp_path / "t.parquet")
+    query = """
+        SELECT x, x + INTERVAL '1 day' AS a, x - INTERVAL '30 days' AS b, INTERVAL '1 month' + x AS c,
+               x - INTERVAL '90 minutes' AS d, count(*) OVER (ORDER BY x RANGE INTERVAL '2 days' PRECEDING) AS recent
+        FROM t ORDER BY x"""
+    got = answer(cluster, tmp_path, **copy_of("t.parquet", query))
+    db = duckdb.connect()
+    db.sql(f"SET TimeZone = '{'Asia/Kolkata' if zone == '+05:30' else zone}'")
+    db.read_parquet(str(tmp_path / "t.parquet")).create_view("t")
+    assert got.equals(db.sql(query).to_arrow_table().cast(got.schema))
+
+
+def test_a_far_timestamp_can_be_compared_with_a_constant(cluster, tmp_path):
+    ends = [datetime(1, 1, 1), datetime(2020, 1, 1), datetime(9999, 12, 31)]
+    pq.write_table(pa.table({"x": ends}), tmp_path / "t.parquet")
+    query = """
+        SELECT x, x > DATE '2020-01-01' AS a, '2020-01-01' <= x AS b,
+               x BETWEEN TIMESTAMP '2019-01-01' AND TIMESTAMP '2020-01-01' AS c FROM t"""
+    got = answer(cluster, tmp_path, **copy_of("t.parquet", query)).drop_columns("x").to_pydict()
+    assert got == {"a": [False, False, True], "b": [False, True, True], "c": [False, True, False]}
+
+
 def test_an_interval_keeps_its_months(cluster, tmp_path):
     duck("INTERVAL", ["'1 month 2 days 3 seconds'"]).write(tmp_path / "t.parquet")
     query = "SELECT TIMESTAMP '2024-01-01' + x AS due FROM t WHERE x IS NOT NULL"
@@ -244,6 +273,7 @@ EXTREMES = {
     "listed": (f"[{ODD}]", ["+262143-01-01T22:59:59+23:00"]),
     "keyed": (f"map([1], [{ODD}])", {"1": "+262143-01-01T22:59:59+23:00"}),
     "latest": (f"arrow_cast({GREATEST}, 'Timestamp(Second, None)')", "+292277026596-12-04T15:30:07"),
+    "text": (f"CAST({ODD} AS VARCHAR)", "+262143-01-01T22:59:59+23:00"),
     "day": ("arrow_cast(CAST(2147483647 AS INT), 'Date32')", "+5881580-07-11"),
     "wait": (f"arrow_cast({LEAST + 1}, 'Duration(Second)')", f"-PT{GREATEST}S"),
 }
@@ -264,6 +294,35 @@ def test_extreme_values_are_shown(cluster, tmp_path):
 def test_an_error_can_quote_an_extreme_key(cluster, tmp_path):
     carry = {"c": {"key": ["x"], "start": f"SELECT {ODD} AS x FROM generate_series(1, 2)"}}
     assert "+262143-01-01" in refusal(cluster, tmp_path, carry=carry, sinks={"c": {"from": "c"}})
+
+
+def test_a_cast_that_arrow_panics_on_fails_only_its_run(tmp_path):
+    """The panic is caught but still logged, so this uses `baton run` on a cluster of its own."""
+    workflow = write_workflow(tmp_path, steps={"s": f"SELECT CAST({ODD} AS DATE) AS x"}, sinks={"s": {"from": "s"}})
+    command = [BATON, "run", workflow, "--data", tmp_path, "--out", tmp_path / "out"]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
+    assert done.returncode == 1 and "failed: step `s`" in done.stderr and "out of range" in done.stderr
+
+
+def spilled_bytes(cluster):
+    pages = (urllib.request.urlopen(f"http://{node['address']}/metrics").read() for node in cluster.nodes("worker"))
+    return sum(float(re.search(rb"^baton_spilled_bytes_total (\S+)", page, re.MULTILINE)[1]) for page in pages)
+
+
+def test_types_survive_spilling(strained, tmp_path):
+    rows, columns = 20_000, {}
+    for column in SUPPORTED:
+        column.write(tmp_path / "t.parquet")
+        values = column.expected(tmp_path / "t.parquet")
+        columns[str(values.type)] = values.take([row % 4 for row in range(rows)])
+    want = pa.table({"id": range(rows)} | {f"c{number}": values for number, values in enumerate(columns.values())})
+    pq.write_table(want, tmp_path / "t.parquet", row_group_size=1000)
+    query = "SELECT DISTINCT b.* FROM t a JOIN t b ON a.id = b.id"
+    before = spilled_bytes(strained)
+    got = answer(strained, tmp_path, **copy_of("t.parquet", query))
+    assert spilled_bytes(strained) > before
+    for name, got_column, want_column in zip(["id", *columns], got.columns, want.columns, strict=True):
+        assert_same(got_column, want_column.combine_chunks(), name)
 
 
 def test_types_survive_a_restart_of_every_node(tmp_path):

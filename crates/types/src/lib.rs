@@ -10,8 +10,10 @@ mod mapping;
 mod nested;
 mod temporal;
 mod text;
+mod zoned;
 
 pub use file::{PLAN_SCHEMA_KEY, convert_for_file, decode_schema};
 pub use mapping::{Unsupported, check_zone, in_file, in_plan, in_postgres};
 pub use nested::{convert_leaves, map_leaves};
-pub use text::{Style, formatter};
+pub use text::{Style, cast_to_text, formatter};
+pub use zoned::{add_intervals, is_zoned_sum};

@@ -15,10 +15,20 @@ use chrono::{DateTime, Datelike, Offset, TimeZone};
 
 use crate::Style;
 
-const SECOND: i128 = 1_000_000_000;
+pub(crate) const SECOND: i128 = 1_000_000_000;
 const DAY: i128 = 86_400 * SECOND;
 /// The Gregorian calendar repeats itself after this many days.
 const DAYS_IN_400_YEARS: i128 = 146_097;
+
+/// How many nanoseconds the unit has.
+pub(crate) fn nanoseconds(unit: &TimeUnit) -> i128 {
+    match unit {
+        TimeUnit::Second => SECOND,
+        TimeUnit::Millisecond => 1_000_000,
+        TimeUnit::Microsecond => 1_000,
+        TimeUnit::Nanosecond => 1,
+    }
+}
 
 /// A column of one of these types.
 pub(crate) struct Temporal {
@@ -39,12 +49,6 @@ enum Kind {
 impl Temporal {
     /// Gives `None` for any other type.
     pub fn new(array: &dyn Array, style: Style) -> Result<Option<Self>, ArrowError> {
-        let nanoseconds = |unit: &TimeUnit| match unit {
-            TimeUnit::Second => SECOND,
-            TimeUnit::Millisecond => 1_000_000,
-            TimeUnit::Microsecond => 1_000,
-            TimeUnit::Nanosecond => 1,
-        };
         let (kind, unit) = match array.data_type() {
             DataType::Date32 => (Kind::Date, DAY),
             DataType::Date64 => (Kind::Date, nanoseconds(&TimeUnit::Millisecond)),

@@ -1,7 +1,9 @@
 //! Values as text. Every value has one: use this, and not Arrow's formatter, which panics on some timestamps.
 
+use std::sync::Arc;
+
 use arrow::{
-    array::Array,
+    array::{Array, ArrayRef, StringArray},
     datatypes::Field,
     error::ArrowError,
     util::display::{ArrayFormatter, ArrayFormatterFactory, FormatOptions},
@@ -28,6 +30,13 @@ pub fn formatter(array: &dyn Array, style: Style) -> Result<ArrayFormatter<'_>, 
     }
 }
 
+/// What `CAST(... AS VARCHAR)` gives for dates and timestamps.
+pub fn cast_to_text(array: &dyn Array) -> Result<ArrayRef, ArrowError> {
+    let formatter = formatter(array, Style::Iso)?;
+    let texts = (0..array.len()).map(|row| array.is_valid(row).then(|| formatter.value(row).to_string()));
+    Ok(Arc::new(texts.collect::<StringArray>()))
+}
+
 impl ArrayFormatterFactory for Style {
     fn create_array_formatter<'a>(
         &self,
@@ -41,10 +50,8 @@ impl ArrayFormatterFactory for Style {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use arrow::{
-        array::{ArrayRef, Int64Array, StructArray},
+        array::{Int64Array, StructArray},
         compute::cast,
         datatypes::DataType,
     };

@@ -19,6 +19,7 @@ use arrow::{
     datatypes::{DataType, Decimal128Type, Decimal256Type, Field, Schema},
 };
 use baton_plan::EvalError;
+use baton_types::{add_intervals, cast_to_text, is_zoned_sum};
 pub(crate) use compare::comparable;
 pub(crate) use control::{choose, logic, rows_equal_to};
 use datafusion_common::config::ConfigOptions;
@@ -65,6 +66,12 @@ impl Call<'_> {
         let array: ArrayRef = match self.function {
             Function::Binary(operator) => return binary(*operator, arguments, rows),
             Function::Scalar(function) => return scalar_function(function, arguments, self.data_type, rows),
+            Function::Cast | Function::TryCast
+                if let (DataType::Date32 | DataType::Timestamp(..), DataType::Utf8) =
+                    (arguments[0].data_type(), self.data_type) =>
+            {
+                cast_to_text(&array()?)?
+            }
             Function::Cast => return Ok(arguments[0].cast_to(self.data_type, None)?),
             Function::TryCast => compute::cast(&array()?, self.data_type)?,
             Function::Not => Arc::new(compute::not(conform(array()?, &DataType::Boolean)?.as_boolean())?),
@@ -105,6 +112,13 @@ fn binary(operator: Operator, mut arguments: Vec<ColumnarValue>, rows: usize) ->
     use Operator::*;
     if matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom) {
         arguments = arguments.into_iter().map(compare::comparable_value).collect::<Result<_, _>>()?;
+    }
+    if operator == Plus && is_zoned_sum(&arguments[1].data_type(), &arguments[0].data_type()) {
+        arguments.swap(0, 1);
+    }
+    if matches!(operator, Plus | Minus) && is_zoned_sum(&arguments[0].data_type(), &arguments[1].data_type()) {
+        let (timestamps, intervals) = (arguments[0].to_array(rows)?, arguments[1].to_array(rows)?);
+        return Ok(ColumnarValue::Array(add_intervals(&timestamps, &intervals, operator == Minus)?));
     }
     let (mut fields, mut arrays) = (Vec::new(), Vec::new());
     let mut operand = |value: &ColumnarValue| -> Arc<dyn PhysicalExpr> {

@@ -10,6 +10,7 @@ use arrow::{
 };
 use baton_columns::{Column, Ints, Kernels, simd};
 use baton_plan::EvalError;
+use baton_types::{add_intervals, is_zoned_sum};
 use datafusion_common::ScalarValue;
 use datafusion_expr::{WindowFrame, WindowFrameBound, WindowFrameUnits};
 
@@ -201,6 +202,10 @@ fn shifted(values: &ArrayRef, offset: &ArrayRef, adds: bool) -> Result<(ArrayRef
         let offset = if adds { offset } else { offset.wrapping_neg() };
         let targets = values.as_primitive::<Decimal256Type>().unary::<_, Decimal256Type>(|v| v.wrapping_add(offset));
         return Ok((values, std::sync::Arc::new(targets.with_data_type(wide))));
+    }
+    if is_zoned_sum(data_type, offset.data_type()) {
+        let offsets = ScalarValue::try_from_array(offset, 0)?.to_array_of_size(values.len())?;
+        return Ok((values.clone(), add_intervals(values, &offsets, !adds)?));
     }
     // A date less some hours is not a date, so dates are measured as the instants at which they begin.
     let values = match data_type {

@@ -1,6 +1,9 @@
 //! Making and inspecting scalar expressions.
 
-use std::collections::HashMap;
+use std::{
+    collections::HashMap,
+    panic::{AssertUnwindSafe, catch_unwind},
+};
 
 use arrow::datatypes::DataType;
 use baton_plan::{AggregateCall, AggregateFunction, Expr, ExprKind, SortKey};
@@ -31,10 +34,26 @@ pub fn stored(value: Expr) -> Expr {
 
 /// A comparison, `AND` or `OR`.
 pub fn test(left: Expr, operator: Operator, right: Expr) -> Expr {
+    let (left, right) = in_own_unit(&left, &right)
+        .or_else(|| in_own_unit(&right, &left).map(|(right, left)| (left, right)))
+        .unwrap_or((left, right));
     Expr {
         kind: ExprKind::Binary(operator, Box::new(stored(left)), Box::new(stored(right))),
         data_type: DataType::Boolean,
     }
+}
+
+/// DataFusion compares a timestamp with a constant in nanoseconds, and that cast fails for a year after 2262. This gives
+/// the two in the timestamp's own unit, if the constant is exact in it.
+fn in_own_unit(timestamp: &Expr, constant: &Expr) -> Option<(Expr, Expr)> {
+    let (ExprKind::Cast(own), ExprKind::Literal(known)) = (&timestamp.kind, &constant.kind) else { return None };
+    let (DataType::Timestamp(unit, zone), DataType::Timestamp(finer_unit, same_zone)) =
+        (&own.data_type, &timestamp.data_type)
+    else {
+        return None;
+    };
+    let converted = (unit < finer_unit && zone == same_zone).then(|| known.cast_to(&own.data_type).ok())??;
+    (converted.cast_to(&constant.data_type).ok()? == *known).then(|| ((**own).clone(), Expr::literal(converted)))
 }
 
 pub fn not(value: Expr) -> Expr {
@@ -84,8 +103,10 @@ pub fn cast(value: Expr, data_type: &DataType) -> Expr {
     if value.data_type.is_null() || data_type.is_null() {
         return null(data_type);
     }
+    // Arrow panics on a timestamp whose local time is beyond its calendar. As text, the engine has its own answer.
     if let ExprKind::Literal(known) = &value.kind
-        && let Ok(converted) = known.cast_to(data_type)
+        && !matches!((&value.data_type, data_type), (DataType::Timestamp(_, Some(_)), DataType::Utf8))
+        && let Ok(Ok(converted)) = catch_unwind(AssertUnwindSafe(|| known.cast_to(data_type)))
     {
         return Expr::literal(converted);
     }
