@@ -168,6 +168,19 @@ def test_a_run_that_spills_without_end_leaves_room_for_others_to_save(namespaces
         assert fleet.status(run.id)["epoch"] == 1
 
 
+def test_a_run_that_must_spill_does_without_a_worker_whose_disk_is_full(namespaces, tmp_path):
+    fleet = Fleet(tmp_path, 3, members=1, network=namespaces)
+    disk = fleet.network.mount_small_disk(fleet.workers[1].dir, 16)
+    for worker in fleet.workers:
+        worker.arguments += ["--memory", "256MiB"]
+    (tmp_path / "hog.yaml").write_text(HOG)
+    with fleet, full(disk):
+        run = fleet.submit(tmp_path / "hog.yaml", "synthetic:claims=500000")
+        status = fleet.wait_for_status(run, "a halt", lambda status: status["phase"] in ("paused", "finished"))
+        assert status["phase"] == "finished", status["reason"]
+        assert fleet.logged("CannotSpill")
+
+
 def test_a_pause_names_full_disks_and_not_only_a_worker_that_is_down(cuttable_fleet, tmp_path):
     fleet = cuttable_fleet
     disks = [fleet.network.mount_small_disk(worker.dir, 16) for worker in fleet.workers]

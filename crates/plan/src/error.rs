@@ -1,5 +1,8 @@
 //! Why a query could not be evaluated.
 
+use arrow::error::ArrowError;
+use datafusion_common::DataFusionError;
+
 /// A failure that the workflow or its data caused. It is the same on every attempt, so it is never retried.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum EvalError {
@@ -26,14 +29,59 @@ impl EvalError {
     }
 }
 
-impl From<arrow::error::ArrowError> for EvalError {
-    fn from(error: arrow::error::ArrowError) -> Self {
-        Self::Invalid(error.to_string())
+impl From<ArrowError> for EvalError {
+    fn from(error: ArrowError) -> Self {
+        if is_lack_of_room(&error) { Self::NoRoom(error.to_string()) } else { Self::Invalid(error.to_string()) }
     }
 }
 
-impl From<datafusion_common::DataFusionError> for EvalError {
-    fn from(error: datafusion_common::DataFusionError) -> Self {
-        Self::Invalid(error.strip_backtrace())
+impl From<DataFusionError> for EvalError {
+    fn from(error: DataFusionError) -> Self {
+        let is_lack_of_room = match error.find_root() {
+            DataFusionError::ArrowError(error, _) => is_lack_of_room(error),
+            root => matches!(root, DataFusionError::ResourcesExhausted(_) | DataFusionError::IoError(_)),
+        };
+        if is_lack_of_room { Self::NoRoom(error.strip_backtrace()) } else { Self::Invalid(error.strip_backtrace()) }
+    }
+}
+
+/// Whether the error comes from the machine or from the size of a batch, and not from a row. Every kind is named, so
+/// that one which a new release of Arrow adds cannot fail runs before someone has looked at it.
+fn is_lack_of_room(error: &ArrowError) -> bool {
+    use ArrowError::*;
+    match error {
+        MemoryError(_)
+        | IoError(..)
+        | OffsetOverflowError(_)
+        | DictionaryKeyOverflowError
+        | RunEndIndexOverflowError => true,
+        NotYetImplemented(_)
+        | ExternalError(_)
+        | CastError(_)
+        | ParseError(_)
+        | SchemaError(_)
+        | ComputeError(_)
+        | DivideByZero
+        | ArithmeticOverflow(_)
+        | CsvError(_)
+        | JsonError(_)
+        | AvroError(_)
+        | IpcError(_)
+        | InvalidArgumentError(_)
+        | ParquetError(_)
+        | CDataInterface(_) => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_that_is_too_large_is_no_error_of_the_run() {
+        let overflow = || ArrowError::OffsetOverflowError(1 << 31);
+        assert!(matches!(overflow().into(), EvalError::NoRoom(_)));
+        assert!(matches!(DataFusionError::from(overflow()).context("concat").into(), EvalError::NoRoom(_)));
+        assert!(matches!(DataFusionError::from(ArrowError::DivideByZero).into(), EvalError::Invalid(_)));
     }
 }

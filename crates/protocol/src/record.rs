@@ -169,6 +169,7 @@ impl RunRecord {
     pub fn outgrow(&mut self, members: &[Member], cause: &str) {
         self.lead = None;
         self.outgrew = Some(table_bytes(members));
+        self.trouble = Trouble::default();
         let remedy = "It goes on when the cluster has more memory, or after `baton resume`";
         self.report(Phase::Paused, Some(format!("too little room: {cause}. {remedy}")));
     }

@@ -10,12 +10,18 @@ const MAX_UNABLE: usize = 4;
 pub struct Trouble {
     /// Why the last epoch ended, if that was a worker's own trouble.
     pub cause: Option<String>,
-    /// The workers that last failed to read an input. Others are tried in their place.
+    /// The workers that last failed to read an input, or to spill. Others are tried in their place.
     pub unable: Vec<String>,
 }
 
 impl Trouble {
-    /// A worker could not read an input.
+    /// Whether the run may do better without this worker: it is not the second time that it is unable, and only a few
+    /// others have been.
+    pub fn is_worth_replacing(&self, worker: &str) -> bool {
+        self.unable.len() < MAX_UNABLE && self.unable.iter().all(|other| other != worker)
+    }
+
+    /// A worker could not read an input, or could not spill.
     pub fn note_unable(&mut self, worker: &str, cause: &str) {
         self.cause = Some(format!("{worker}: {cause}"));
         self.unable.retain(|other| other != worker);

@@ -42,7 +42,7 @@ impl Strikes {
             }
             Setback::Local(_) | Setback::DamagedSpill => blamed.push(&crew[reporter]),
             // The reporter has already tried for many seconds.
-            Setback::Unreadable(_) => self.shun(&crew[reporter].name),
+            Setback::Unreadable(_) | Setback::CannotSpill(_) => self.shun(&crew[reporter].name),
             Setback::Missing(_) | Setback::NoRoom(_) | Setback::PrunedColumn | Setback::Regroup => {}
         }
         for member in blamed {

@@ -101,6 +101,9 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
             Some(Setback::NoRoom(ref cause)) => claimed.replans.give_up(epoch, record.saved_version(), cause),
             Some(Setback::Missing(file)) => claimed.missing = Some(file),
             Some(Setback::Local(ref cause)) if steps > 1 => claimed.trouble.cause = Some(cause.clone()),
+            Some(Setback::DamagedSpill) if steps > 1 => {
+                claimed.trouble.cause = Some("a worker cannot read back the rows that it has spilled".into());
+            }
             _ => {}
         }
         claimed.claim(Lead { name, address, fence: node.host.runtime.random() }, crew::names(crew));
@@ -122,6 +125,13 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
             return Ok(());
         };
         tracing::warn!(run = id, epoch, reporter = crew[reporter].name, ?cause, "the epoch ends early");
+        let cause = match cause {
+            // Other workers have been tried, so it is the run that fills disks.
+            Setback::CannotSpill(cause) if !tenure.record().trouble.is_worth_replacing(&crew[reporter].name) => {
+                Setback::NoRoom(cause)
+            }
+            cause => cause,
+        };
         if let Setback::NoRoom(cause) = &cause
             && !record.is_stopped()
             && tenure.record().replans.revision().is_none()
@@ -129,7 +139,7 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
             let _ = tenure.write(|record| record.outgrow(&node.fleet.known(), cause)).await;
             return Ok(());
         }
-        if let Setback::Unreadable(cause) = &cause
+        if let Setback::Unreadable(cause) | Setback::CannotSpill(cause) = &cause
             && unreadable::note(&tenure, crew, &crew[reporter], cause).await.is_break()
         {
             return Ok(());

@@ -1,4 +1,5 @@
 //! What a lead does about a worker that cannot read an input, perhaps because it alone is cut off from the store.
+//! One that cannot spill is treated in the same way.
 //!
 //! The worker's name goes into the record, as it may be the lead itself, and the next lead must know whom to leave out.
 

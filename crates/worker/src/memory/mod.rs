@@ -131,9 +131,14 @@ impl Memory {
         room()
     }
 
+    /// Whether the last attempt to spill has failed.
+    pub fn is_disk_full(&self) -> bool {
+        self.is_disk_full.load(Relaxed)
+    }
+
     /// Whether rows at rest have filled both the memory and what they may have of the disk.
     pub fn is_exhausted(&self) -> bool {
-        self.is_disk_full.load(Relaxed) && self.pressure.is_over(0)
+        self.is_disk_full() && self.pressure.is_over(0)
     }
 
     /// The rows at rest that are in memory.

@@ -40,6 +40,8 @@ pub(crate) enum Setback {
     DamagedSpill,
     /// The run needs more memory or disk than the reporter has.
     NoRoom(String),
+    /// The same, while the reporter cannot spill. Its disk may be full or broken through no fault of the run's.
+    CannotSpill(String),
     /// Other workers should run it, or another plan.
     Regroup,
     /// The reporter cannot read an input just now. Another worker may.

@@ -209,8 +209,11 @@ impl Share {
         self.link(to).send(&[codec::encode(&message)]);
     }
 
-    fn report(self: &Arc<Self>, version: Version, fault: Fault) {
-        match fault {
+    fn report(self: &Arc<Self>, version: Version, mut fault: Fault) {
+        match &fault {
+            Fault::Setback(Setback::NoRoom(cause)) if self.node.memory.is_disk_full() => {
+                fault = Fault::Setback(Setback::CannotSpill(cause.clone()));
+            }
             Fault::Setback(Setback::DamagedSpill) => self.node.memory.prepared.clear(),
             Fault::Setback(Setback::Unreadable(_)) => outages::note(&self.node, &self.start.definition.data),
             _ => {}
