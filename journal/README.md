@@ -17,6 +17,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [lost-shards](lost-shards.md): A lost shard is scanned again. A spare copy was quicker, and not worth its memory.
 - [peer-connections](peer-connections.md): No heartbeats between pairs: a sign of life is owed only while something is outstanding.
 - [a-worker-that-cannot-read](a-worker-that-cannot-read.md): It remembers the data root, and every lead leaves it out until that answers.
+- [a-machine-that-keeps-failing](a-machine-that-keeps-failing.md): It is left out for twice as long each time, and a run grows only when that pays.
 - [following-a-run](following-a-run.md): The client keeps the position, and its files' names are the record.
 
 ## The catalog

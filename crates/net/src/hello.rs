@@ -10,7 +10,7 @@ use tokio::io::AsyncReadExt;
 
 const MAGIC: [u8; 6] = [PEER_BYTE, b'b', b'a', b't', b'o', b'n'];
 /// Goes up with any change to what nodes send each other, also inside messages.
-const PROTOCOL_VERSION: u16 = 3;
+const PROTOCOL_VERSION: u16 = 4;
 
 pub(crate) fn encode(address: &str) -> Vec<u8> {
     let mut hello = MAGIC.to_vec();

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, checkpoint::RunKey};
+use crate::{Digest, backoff::Failures, checkpoint::RunKey};
 
 /// A file is durable once this many machines have fsynced it.
 pub const DURABLE_COPIES: usize = 2;
@@ -30,6 +30,9 @@ pub struct Member {
     pub table_bytes: u64,
     /// Whether it is handing over its work and its copies.
     pub draining: bool,
+    /// How often its machine has failed.
+    #[serde(default)]
+    pub failures: Failures,
 }
 
 /// All members, in the order in which they are asked to keep a group of a run's files; those that drain come last.
@@ -106,6 +109,7 @@ mod tests {
             threads: 1,
             table_bytes: 0,
             draining: false,
+            failures: Failures::default(),
         };
         machines.chars().enumerate().map(member).collect()
     }

@@ -8,6 +8,7 @@
 
 pub mod admission;
 pub mod align;
+pub mod backoff;
 pub mod balance;
 pub mod checkpoint;
 pub mod codec;
@@ -27,6 +28,7 @@ pub mod relay;
 pub mod replans;
 pub mod review;
 pub mod rifts;
+pub mod scale_out;
 pub mod trouble;
 pub mod view;
 

@@ -8,7 +8,7 @@ const MAX_UNABLE: usize = 4;
 /// It stays in the run's record until a version is saved.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Trouble {
-    /// Why the last epoch ended, if that was a worker's own trouble.
+    /// Why the last epoch ended, if that was a worker's own trouble or its loss.
     pub cause: Option<String>,
     /// The workers that last failed to read an input, or to spill. Others are tried in their place.
     pub unable: Vec<String>,
@@ -27,6 +27,13 @@ impl Trouble {
         self.unable.retain(|other| other != worker);
         self.unable.insert(0, worker.into());
         self.unable.truncate(MAX_UNABLE);
+    }
+
+    /// A worker of the last epoch has failed. An input that cannot be read stays the more useful thing to tell.
+    pub fn note_lost(&mut self, worker: &str) {
+        if self.unable.is_empty() {
+            self.cause = Some(format!("{worker} was lost, so the run goes on from what is saved"));
+        }
     }
 
     /// What a run's status says of it.

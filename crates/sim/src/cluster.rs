@@ -12,6 +12,8 @@ pub struct Cluster {
     pub world: Arc<World>,
     tuning: Tuning,
     nodes: Mutex<Vec<Node>>,
+    /// A worker's budget is drawn by chance each time that it starts, but is no less than this.
+    pub least_memory_bytes: Mutex<u64>,
 }
 
 struct Node {
@@ -40,7 +42,7 @@ fn address(node: NodeId) -> String {
 
 impl Cluster {
     pub fn new(world: Arc<World>, tuning: Tuning) -> Arc<Self> {
-        Arc::new(Self { world, tuning, nodes: Mutex::default() })
+        Arc::new(Self { world, tuning, nodes: Mutex::default(), least_memory_bytes: Mutex::default() })
     }
 
     /// Starts a node with an empty disk.
@@ -68,7 +70,7 @@ impl Cluster {
             machine,
             address: address(node),
             // With the smaller budget nearly every table is spilled.
-            memory_bytes: self.world.chance.pick(&[64 << 10, 1 << 30, 1 << 30]),
+            memory_bytes: self.world.chance.pick(&[64 << 10, 1 << 30, 1 << 30]).max(*self.least_memory_bytes.lock()),
             connections: Vec::new(),
             trace: true,
             tuning: self.tuning,

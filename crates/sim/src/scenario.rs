@@ -15,6 +15,7 @@ use crate::{
     cluster::{Cluster, Role},
     data,
     faults::{Fault, SLOWEST_START, Saboteur},
+    flapping::{self, FIRST_FLAPPING_SEED},
     long_after,
     office::Office,
     run::Run,
@@ -51,6 +52,9 @@ pub struct Outcome {
 pub fn simulate(seed: u64) -> Outcome {
     if let Some(failed) = WORKFLOWS.iter().find_map(learn_answer) {
         return failed;
+    }
+    if (FIRST_FLAPPING_SEED..FIRST_FLAPPING_SEED + 1_000_000_000).contains(&seed) {
+        return flapping::simulate(seed);
     }
     let chance = Chance::new(seed);
     let [network, compute, disk, catalog] = [10, 60, 30, 30].map(|most_ms| 1 + chance.any_scale(most_ms));
@@ -92,7 +96,7 @@ fn learn_answer(workflow: &'static Workflow) -> Option<Outcome> {
     outcome.violation.is_some().then_some(outcome)
 }
 
-fn enact<F>(chance: Chance, pace: Pace, tuning: Tuning, story: impl FnOnce(Arc<Cluster>) -> F) -> Outcome
+pub(crate) fn enact<F>(chance: Chance, pace: Pace, tuning: Tuning, story: impl FnOnce(Arc<Cluster>) -> F) -> Outcome
 where
     F: Future<Output = ()> + Send + 'static,
 {

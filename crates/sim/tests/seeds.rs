@@ -1,6 +1,6 @@
 //! The seeds that every change must pass.
 
-use baton_sim::{FIRST_REPLANNING_SEED, FIRST_UNEVEN_SEED, simulate, sweep};
+use baton_sim::{FIRST_FLAPPING_SEED, FIRST_REPLANNING_SEED, FIRST_UNEVEN_SEED, simulate, sweep};
 
 #[test]
 fn three_hundred_seeds_keep_every_promise() {
@@ -34,6 +34,14 @@ fn runs_change_their_plans_among_the_faults_and_every_promise_is_kept() {
         assert!(summary.counts.get(what).is_some_and(|&count| count >= 10), "too few {what}:\n{summary}");
     }
     assert_eq!(simulate(FIRST_REPLANNING_SEED), simulate(FIRST_REPLANNING_SEED));
+}
+
+#[test]
+fn a_machine_that_keeps_failing_at_most_doubles_a_runs_time() {
+    let summary = sweep(FIRST_FLAPPING_SEED..FIRST_FLAPPING_SEED + 40, None);
+    assert!(summary.failures.is_empty(), "{summary}");
+    let restarts = summary.counts.get("epochs: from the start again");
+    assert!(restarts.is_some_and(|&count| count >= 20), "too few failures hit the work before the loop:\n{summary}");
 }
 
 #[test]

@@ -95,6 +95,7 @@ impl Worker {
                 threads: host.runtime.threads(),
                 table_bytes: memory.table_bytes(),
                 draining: false,
+                failures: Default::default(),
             };
             let peers = Peers::start(host.clone(), me.address.clone(), Arc::new(Door(node.clone())));
             let fleet = Arc::new(Fleet::new(me, peers, catalog.clone()));

@@ -76,7 +76,11 @@ impl Default for Tuning {
 impl Tuning {
     /// The grid of such a crew, if it has one.
     pub(crate) fn grid(&self, workers: usize, lead: Rank) -> Option<Grid> {
-        (workers >= self.grid_from_workers).then(|| Grid::new(workers, lead))
+        self.has_grid(workers).then(|| Grid::new(workers, lead))
+    }
+
+    fn has_grid(&self, workers: usize) -> bool {
+        workers >= self.grid_from_workers.max(2)
     }
 
     /// The same, with no more credit than suits a worker with this budget.
@@ -87,7 +91,7 @@ impl Tuning {
 
     /// What a channel of such a crew may send through a relay in one version, if it has relays.
     pub fn relayed_bytes(&self, workers: usize) -> Option<usize> {
-        (workers >= self.grid_from_workers).then_some(self.quiet_bytes)
+        self.has_grid(workers).then_some(self.quiet_bytes)
     }
 
     /// The defaults, but for what tests and benchmarks set:

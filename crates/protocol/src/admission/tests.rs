@@ -36,6 +36,7 @@ impl Hall {
             threads: 1,
             table_bytes: TABLE_BYTES,
             draining: false,
+            failures: Default::default(),
         };
         Self {
             usher: Usher::new(Policy::default()),

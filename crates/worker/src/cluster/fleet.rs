@@ -12,10 +12,14 @@ use std::{
 use async_trait::async_trait;
 use baton_catalog::{Catalog, Revision, Unavailable};
 use baton_net::{NetError, Peers, Traffic};
-use baton_protocol::{codec, copies::Member};
+use baton_protocol::{
+    backoff::{BackedOff, Backoff},
+    codec,
+    copies::Member,
+};
 use baton_store::Shelves;
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::leniency::Leniency;
 use crate::message::{Reply, Request};
@@ -39,6 +43,9 @@ pub(crate) struct Fleet {
     /// The [`Member::life`] of each worker when it was last in a crew with this one.
     lives: Mutex<BTreeMap<String, u64>>,
     suspects: Mutex<BTreeSet<String>>,
+    backoff: Mutex<Backoff>,
+    /// Where the back-off's clock begins.
+    started: Instant,
     is_listed: AtomicBool,
     /// It stays set: once this worker has said that it may be stopped, an old list must not make it take files again.
     is_draining: AtomicBool,
@@ -60,6 +67,8 @@ impl Fleet {
             roster: Mutex::default(),
             lives: Mutex::default(),
             suspects: Mutex::default(),
+            backoff: Mutex::default(),
+            started: Instant::now(),
             is_listed: false.into(),
             is_draining: false.into(),
         }
@@ -116,13 +125,36 @@ impl Fleet {
         Ok(())
     }
 
+    /// Lists `member`, and keeps the failures that its entry has. It is one more if the entry is of an earlier process,
+    /// unless that was drained.
     async fn register(&self, member: &Member) -> Result<(), Unavailable> {
-        let key = format!("{PREFIX}{}", member.name);
-        let value = serde_json::to_vec(member).expect("a member is plain data");
+        let entry = |listed: Option<Member>| {
+            let failures = match listed {
+                Some(listed) if listed.life != member.life && !listed.draining => listed.failures.down().up(),
+                listed => listed.map(|listed| listed.failures).unwrap_or_default(),
+            };
+            Member { failures: failures.merge(member.failures), ..member.clone() }
+        };
+        self.rewrite(&member.name, entry).await
+    }
+
+    /// Adds the failures in `member` to its entry, and leaves the rest of that as it is.
+    pub async fn list_failures(&self, member: &Member) -> Result<(), Unavailable> {
+        let entry = |listed: Option<Member>| {
+            let listed = listed.unwrap_or_else(|| member.clone());
+            Member { failures: listed.failures.merge(member.failures), ..listed }
+        };
+        self.rewrite(&member.name, entry).await
+    }
+
+    async fn rewrite(&self, name: &str, change: impl Fn(Option<Member>) -> Member) -> Result<(), Unavailable> {
+        let key = format!("{PREFIX}{name}");
         loop {
             let entry = self.catalog.get(&key).await?;
+            let member = change(entry.as_ref().and_then(|entry| serde_json::from_slice(&entry.value).ok()));
+            let value = serde_json::to_vec(&member).expect("a member is plain data");
             if entry.as_ref().is_some_and(|entry| entry.value == value)
-                || self.catalog.swap(&key, entry.map(|entry| entry.revision), value.clone().into()).await?.is_some()
+                || self.catalog.swap(&key, entry.map(|entry| entry.revision), value.into()).await?.is_some()
             {
                 break;
             }
@@ -138,10 +170,13 @@ impl Fleet {
         Ok(entry.and_then(|entry| serde_json::from_slice(&entry.value).ok()))
     }
 
-    /// Lists this worker again if the catalog has lost it, and keeps a request to drain.
+    /// Lists this worker again if the catalog has lost it, and keeps a request to drain. The entry also follows the
+    /// failures of the whole machine, so that the next one is counted on from them, whichever worker has it.
     pub async fn stay_registered(&self) -> Result<(), Unavailable> {
         let listed = self.listing().await?;
+        self.observe_failures(&listed);
         let me = Member {
+            failures: self.backoff.lock().to_list(self.started.elapsed(), &self.me.machine),
             draining: self.is_draining() || listed.as_ref().is_some_and(|listed| listed.draining),
             ..self.me.clone()
         };
@@ -154,6 +189,15 @@ impl Fleet {
 
     pub fn is_draining(&self) -> bool {
         self.is_draining.load(Relaxed)
+    }
+
+    pub fn observe_failures<'a>(&self, members: impl IntoIterator<Item = &'a Member>) {
+        let (mut backoff, now) = (self.backoff.lock(), self.started.elapsed());
+        members.into_iter().for_each(|member| backoff.observe(now, &member.machine, member.failures));
+    }
+
+    pub fn backed_off(&self) -> BackedOff {
+        self.backoff.lock().backed_off(self.started.elapsed())
     }
 
     pub fn suspect(&self, name: &str) {
@@ -194,6 +238,7 @@ impl Fleet {
         let mut members = self.members.lock();
         let by_name: BTreeMap<_, _> = list(&members).into_iter().map(|member| (member.name.clone(), member)).collect();
         *members = by_name.into_values().collect();
+        self.observe_failures(members.iter());
         members.clone()
     }
 }

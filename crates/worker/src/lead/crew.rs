@@ -1,6 +1,9 @@
 //! Picks the workers of an epoch.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use baton_protocol::{
     Rank,
@@ -84,10 +87,26 @@ pub(super) struct Gathered {
     pub worth_growing_to: usize,
     /// Whether the lead is the only one of it that cannot read the run's inputs.
     pub needs_another_lead: bool,
+    /// The workers that were asked and did not answer, as they were listed before that.
+    pub absent: Vec<Member>,
+    /// What to tell the user, if there are too few workers and some machines were left out for their failures.
+    pub left_out: Option<String>,
+    /// Who should rather lead, if this worker's machine keeps failing.
+    pub successor: Option<Member>,
+}
+
+/// Why an epoch has fewer workers than it wants.
+#[derive(Clone)]
+pub(super) enum Shortage {
+    /// Machines that keep failing are left out.
+    LeftOut(String),
+    /// No other machine answers, so the epoch can work but not save.
+    OneMachine(String),
 }
 
 /// This worker and others that answer and have no rift, in the order of their names; or why there are too few. Those of
 /// `team`, which is in order, come first: the usher has chosen them, or they have the last epoch's prepared tables.
+/// Machines that are in their back-off come last, and are used only if most machines are.
 pub(super) async fn gather(
     node: &Node,
     team: &[String],
@@ -106,15 +125,32 @@ pub(super) async fn gather(
     let mut has_rift = !node.rifts.names().is_empty();
     let (root, mut unable) = (&submission.definition.data, Vec::new());
     untried.retain(|member| strikes.against(&member.name) < STRIKES_TO_SHUN);
+    let backed_off = fleet.backed_off();
+    let failures = |member: &Member| backed_off.failures(&member.machine);
+    // The run depends on this machine anyway, for as long as this worker leads it.
+    let is_failing = |member: &Member| member.machine != fleet.me.machine && failures(member) > 0;
+    let mut failing = Vec::from_iter(untried.extract_if(.., |member| is_failing(member)));
+    let (mut absent, mut tolerated) = (Vec::new(), None);
     let mut patience = admission::patience(node, &submission.demand);
-    while crew.len() < wanted && !untried.is_empty() {
+    while crew.len() < wanted {
+        if untried.is_empty() && tolerated.is_none() {
+            let most = backed_off.tolerated(labels(crew.iter().chain(failing.iter().copied())));
+            untried.extend(failing.extract_if(.., |member| failures(member) <= most));
+            tolerated = Some(most);
+        }
+        if untried.is_empty() {
+            break;
+        }
         let asked: Vec<_> = untried.drain(..untried.len().min(wanted - crew.len())).collect();
         let answers = asked.iter().map(|member| timeout(patience, fleet.enlist(member)));
         let answers = join_all(answers.collect::<Vec<_>>()).await;
         // If the next are as slow, the fault may well be this worker's.
         patience = Duration::MAX;
         for (member, answer) in asked.into_iter().zip(answers) {
-            let Ok(Some((rifts, outages))) = answer else { continue };
+            let Ok(Some((rifts, outages))) = answer else {
+                absent.push(member.clone());
+                continue;
+            };
             reports.insert(member.name.clone(), rifts);
             if outages.contains(root) { &mut unable } else { &mut crew }.push(member.clone());
         }
@@ -134,21 +170,36 @@ pub(super) async fn gather(
     // With a second machine in the crew, its loss is noticed at once, and so is the lead's.
     if machines(&crew) < DURABLE_COPIES {
         others.retain(|member| member.machine != fleet.me.machine);
-        let fewest_strikes = others.iter().map(|member| strikes.against(&member.name)).min().unwrap_or(0);
-        let (likely, unlikely) = others.iter().partition(|member| strikes.against(&member.name) == fewest_strikes);
+        let blame = |member: &Member| (failures(member), strikes.against(&member.name));
+        let least_blame = others.iter().map(|member| blame(member)).min();
+        let (likely, unlikely) = others.iter().partition(|member| Some(blame(member)) == least_blame);
         let second = match first_available(node, likely).await {
             None => first_available(node, unlikely).await,
             found => found,
         };
-        crew.push(second.ok_or("too few workers: a run needs two machines to be saved, and only one is in reach")?);
+        let second = second.ok_or("too few workers: a run needs two machines to be saved, and only one is in reach")?;
+        // One that keeps failing still holds the second copy of what is saved. But it gets none of the work, or each of
+        // its failures would end an epoch.
+        if failures(&second) <= failures(&fleet.me) {
+            failing.retain(|member| member.machine != second.machine);
+            crew.push(second);
+        }
     }
+    let left_out = backed_off.reason(&Vec::from_iter(labels(failing))).filter(|_| crew.len() < wanted);
+    let steadiest = crew.iter().min_by_key(|member| failures(member));
+    let successor = steadiest.filter(|member| failures(member) < failures(&fleet.me)).cloned();
     crew.sort_by(|a, b| a.name.cmp(&b.name));
     // Word of a rift outlasts it by a second or so, and that must not cost a run a worker for good.
     let least_gain = if has_rift || !unable.is_empty() { 1 } else { crew.len().div_ceil(4) };
-    Ok(Gathered { worth_growing_to: crew.len() + least_gain, needs_another_lead, crew })
+    Ok(Gathered { worth_growing_to: crew.len() + least_gain, needs_another_lead, absent, left_out, successor, crew })
 }
 
-async fn first_available(node: &Node, members: Vec<&Member>) -> Option<Member> {
+/// The machines that these workers are on.
+fn labels<'a>(members: impl IntoIterator<Item = &'a Member>) -> BTreeSet<&'a str> {
+    members.into_iter().map(|member| member.machine.as_str()).collect()
+}
+
+pub(super) async fn first_available(node: &Node, members: Vec<&Member>) -> Option<Member> {
     let mut asked = FuturesUnordered::new();
     for member in members {
         asked.push(async move { node.fleet.is_available(member).await.then(|| member.clone()) });

@@ -14,11 +14,12 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     LoopEnd,
-    crew::{self, Gathered, Strikes},
+    crew::{Gathered, Shortage, Strikes},
     pace, preparation, replan,
     replay::{Replay, checkpoint_of},
     roll_call,
     saver::Saver,
+    scale_out::{self, PreparationTime},
     sharding,
     tenure::{Deposed, Tenure},
 };
@@ -32,10 +33,8 @@ const BEAT_GAP: Duration = Duration::from_millis(250);
 /// The record is written this often even if nothing is saved. That shows the lead alive, and shows it a pause or a
 /// cancel.
 const RENEWAL_GAP: Duration = Duration::from_millis(400);
-/// How often a crew that is smaller than wanted looks for more workers, and a lost file is looked for again.
+/// How often a lost file is looked for again.
 const REVIEW_GAP: Duration = Duration::from_secs(1);
-/// A larger crew has to load data, and a worker that keeps coming and going must not keep the run from its work.
-const MIN_AGE_TO_GROW: Duration = Duration::from_secs(5);
 
 pub(super) enum Outcome {
     /// The run has ended, or is no longer this worker's to lead.
@@ -54,23 +53,28 @@ struct Leading<'a> {
     tenure: &'a Tenure,
     submission: &'a Submission,
     crew: &'a [Member],
-    worth_growing_to: usize,
     rank: Rank,
     loop_end: Arc<LoopEnd>,
 }
 
-pub(super) async fn run(tenure: &Tenure, submission: &Submission, gathered: &Gathered, strikes: &Strikes) -> Outcome {
-    let Gathered { ref crew, worth_growing_to, needs_another_lead } = *gathered;
+pub(super) async fn run(
+    tenure: &Tenure,
+    submission: &Submission,
+    gathered: &Gathered,
+    strikes: &Strikes,
+    preparation: &PreparationTime,
+) -> Outcome {
+    let Gathered { ref crew, needs_another_lead, .. } = *gathered;
     let rank = crew.iter().position(|member| member.name == tenure.node.config.name).expect("the lead is in its crew");
     if needs_another_lead {
         return Outcome::Setback(rank, Setback::Unreadable("the data root does not answer".into()));
     }
-    let leading =
-        Leading { tenure, submission, crew, worth_growing_to, rank, loop_end: Arc::new(LoopEnd::new(crew.len())) };
+    let leading = Leading { tenure, submission, crew, rank, loop_end: Arc::new(LoopEnd::new(crew.len())) };
+    *leading.loop_end.shortage.lock() = gathered.left_out.clone().map(Shortage::LeftOut);
     let beats = try_join_all(leading.called().into_iter().map(|other| leading.beat(other)).collect::<Vec<_>>());
     let outcome = tokio::select! {
         biased;
-        Err(outcome) = leading.work(strikes) => outcome,
+        Err(outcome) = leading.work(gathered, strikes, preparation) => outcome,
         (reporter, setback) = leading.loop_end.setback() => Outcome::Setback(reporter, setback),
         Err(setback) = beats => Outcome::Setback(rank, setback),
         Err(outcome) = leading.renew() => outcome,
@@ -85,7 +89,12 @@ pub(super) async fn run(tenure: &Tenure, submission: &Submission, gathered: &Gat
 }
 
 impl Leading<'_> {
-    async fn work(&self, strikes: &Strikes) -> Result<Infallible, Outcome> {
+    async fn work(
+        &self,
+        gathered: &Gathered,
+        strikes: &Strikes,
+        preparation: &PreparationTime,
+    ) -> Result<Infallible, Outcome> {
         let (node, record) = (&self.tenure.node, self.tenure.record());
         let (head, replay) = match checkpoint_of(node, &record).await {
             Ok(head) => (head, None),
@@ -122,11 +131,14 @@ impl Leading<'_> {
         // What is computed again stops at the saved version, where it must match what clients may have seen.
         let stop_after = replay.as_ref().map(|replay| replay.saved.head.version);
         self.loop_end.begin(&share, &head, common, own);
+        let more_workers =
+            scale_out::look_for_workers(self.tenure, &self.loop_end, self.submission, gathered, strikes, preparation);
         tokio::select! {
             biased;
             ended = Saver::new(self.tenure, &self.loop_end, head, replay.as_ref()).run() => ended?,
             never = self.loop_end.run(&share, self.submission, stop_after) => match never {},
-            reviewed = self.review(strikes, lost) => reviewed?,
+            reviewed = self.review(lost) => reviewed?,
+            () = more_workers, if lost.is_none() => {}
             moved = pace::even_out(self.tenure, &self.loop_end, &share.start), if lost.is_none() => moved?,
             planned = replan::improve(self.tenure, &self.loop_end, &share), if lost.is_none() => planned?,
         }
@@ -197,9 +209,9 @@ impl Leading<'_> {
         }
     }
 
-    /// Returns when a new epoch would do better than this one.
-    async fn review(&self, strikes: &Strikes, lost: Option<FileName>) -> Result<(), Deposed> {
-        let (node, began) = (&self.tenure.node, Instant::now());
+    /// Returns when a file of the checkpoint has gone missing, or has been found again.
+    async fn review(&self, lost: Option<FileName>) -> Result<(), Deposed> {
+        let node = &self.tenure.node;
         loop {
             sleep(REVIEW_GAP).await;
             let record = self.tenure.record();
@@ -209,14 +221,6 @@ impl Leading<'_> {
                     self.tenure.write(|record| record.missing = None).await?;
                 }
                 if is_whole == lost.is_some() {
-                    return Ok(());
-                }
-            }
-            let wanted = record.lean_width.unwrap_or(self.submission.demand.workers);
-            let may_grow = wanted.min(node.fleet.known().len()) >= self.worth_growing_to;
-            if may_grow && lost.is_none() && began.elapsed() > MIN_AGE_TO_GROW {
-                let gathered = crew::gather(node, &record.workers, wanted, self.submission, strikes).await;
-                if gathered.is_ok_and(|gathered| gathered.crew.len() >= self.worth_growing_to) {
                     return Ok(());
                 }
             }

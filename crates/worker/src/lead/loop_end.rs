@@ -3,7 +3,7 @@
 //! This is all the control that an iteration needs. It never waits for the catalog, and waits for saving only at the
 //! ledger's bound on unsaved versions.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use baton_protocol::{
     BEFORE_LOOP, Digest, Rank, Version,
@@ -14,10 +14,13 @@ use baton_protocol::{
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::time::sleep;
 
 use super::{
+    crew::Shortage,
     leftovers::Leftovers,
     streams::{announce_batches, await_batches, share_out_batches},
+    tenure::Tenure,
 };
 use crate::{
     cluster::outages,
@@ -26,6 +29,8 @@ use crate::{
     shared::Shared,
     submission::Submission,
 };
+
+const SAVED_POLL: Duration = Duration::from_millis(10);
 
 pub(crate) struct LoopEnd {
     /// A state is an Arrow IPC stream for each table. An output comes with the digest of its rows.
@@ -39,6 +44,7 @@ pub(crate) struct LoopEnd {
     setback: Shared<Option<(Rank, Setback)>>,
     /// Why nothing can be saved, if that is so.
     pub(super) obstacle: Mutex<Option<String>>,
+    pub(super) shortage: Mutex<Option<Shortage>>,
     /// The batch of a stream that the next version waits for.
     awaited: Mutex<Option<String>>,
 }
@@ -54,6 +60,7 @@ impl LoopEnd {
             is_replaying,
             setback,
             obstacle,
+            shortage: Mutex::default(),
             awaited,
         }
     }
@@ -98,6 +105,14 @@ impl LoopEnd {
         }
     }
 
+    /// Opens no further version, and waits until those under way are saved, so that the next epoch has none to do again.
+    pub(super) async fn wind_down(&self, tenure: &Tenure) {
+        let newest = self.ledger.update(Ledger::wind_down);
+        while tenure.record().saved_version() < newest {
+            sleep(SAVED_POLL).await;
+        }
+    }
+
     /// A worker cannot finish a version.
     pub fn fault(&self, reporter: Rank, version: Version, fault: Fault) {
         match fault {
@@ -118,7 +133,12 @@ impl LoopEnd {
 
     /// Tells the user what the run is waiting for.
     pub(super) fn report(&self, record: &mut RunRecord) {
-        match self.obstacle.lock().clone() {
+        let (left_out, one_machine) = match self.shortage.lock().clone() {
+            Some(Shortage::LeftOut(reason)) => (Some(reason), None),
+            Some(Shortage::OneMachine(reason)) => (None, Some(reason)),
+            None => (None, None),
+        };
+        match self.obstacle.lock().clone().or(one_machine) {
             Some(obstacle) => record.report(Phase::Paused, Some(obstacle)),
             None => {
                 let mut reason = self.awaited.lock().clone().or(record.trouble.reason());
@@ -126,6 +146,10 @@ impl LoopEnd {
                     let detail = reason.map(|reason| format!("; {reason}")).unwrap_or_default();
                     reason = Some(format!("saved versions are out of reach, and are being computed again{detail}"));
                 }
+                let reason = match (reason, left_out) {
+                    (Some(reason), Some(left_out)) => Some(format!("{reason}; {left_out}")),
+                    (reason, left_out) => reason.or(left_out),
+                };
                 record.report(Phase::Running, reason);
             }
         }

@@ -5,6 +5,7 @@
 
 mod crew;
 mod epoch;
+mod failures;
 mod leftovers;
 mod loop_end;
 mod offer;
@@ -14,6 +15,7 @@ mod replan;
 mod replay;
 pub(crate) mod roll_call;
 mod saver;
+mod scale_out;
 pub(crate) mod sharding;
 mod streams;
 mod takeover;
@@ -31,7 +33,7 @@ use baton_protocol::{
 };
 use tokio::time::sleep;
 
-use self::{crew::Strikes, epoch::Outcome, tenure::Tenure};
+use self::{crew::Strikes, epoch::Outcome, scale_out::PreparationTime, tenure::Tenure};
 pub(crate) use self::{
     loop_end::LoopEnd,
     offer::Offer,
@@ -49,14 +51,24 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
     let mut setback = None;
     let mut steps = 0;
     let (mut seat, mut team) = (None, None);
+    let (preparation, mut has_handed_over) = (PreparationTime::default(), false);
     loop {
         let entry = match fresh.take() {
             Some(entry) => entry,
             None => node.registry.get(id).await?,
         };
-        let Some(record) = entry.record.clone().filter(|record| record.epoch == epoch && record.wants_lead()) else {
+        let Some(mut record) = entry.record.clone().filter(|record| record.epoch == epoch && record.wants_lead())
+        else {
             return Ok(());
         };
+        let blamed = match setback {
+            Some(Setback::Lost { worker, .. }) => record.workers.get(worker),
+            None => record.lead.as_ref().map(|lead| &lead.name),
+            _ => None,
+        };
+        if let Some(worker) = blamed {
+            record.trouble.note_lost(worker);
+        }
         if setback.is_none() {
             record.trouble.unable.iter().for_each(|name| strikes.shun(name));
         }
@@ -72,7 +84,7 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
             Ok(submission) => submission,
             Err(reason) => return step_down(node, &entry, record, Some(reason)).await,
         };
-        if seat.is_none() && record.needs_admission() {
+        if seat.is_none() && team.is_none() && record.needs_admission() {
             let offered = node.duties.take_offer(id, epoch);
             team =
                 if offered.is_some() { offered } else { offer::await_turn(node, &record, &submission.demand).await? };
@@ -90,6 +102,17 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
             Err(reason) => return step_down(node, &entry, record, Some(reason)).await,
         };
         let crew = &gathered.crew;
+        // Only once: if the other does not take the run, it is better led from here than not at all.
+        if let Some(successor) = gathered.successor.as_ref().filter(|_| !has_handed_over) {
+            (has_handed_over, seat) = (true, None);
+            step_down(node, &entry, record.clone(), None).await?;
+            failures::hand_over(node, &record, team.clone(), successor).await;
+            continue;
+        }
+        // No one has reported the loss of the last lead, or of any who failed with it.
+        let is_takeover = setback.is_none() && record.lead.is_some();
+        let lost = gathered.absent.iter().filter(|member| is_takeover && record.workers.contains(&member.name));
+        let lost = Vec::from_iter(lost.cloned());
 
         let (name, address) = (node.config.name.clone(), node.config.address.clone());
         let mut claimed = record.clone();
@@ -113,6 +136,8 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
             claimed.replans.forget();
         }
         let Some(entry) = node.registry.swap(&entry, claimed).await? else { continue };
+        // Only now, as a worker that is itself cut off finds all others absent, and never gets this far.
+        failures::report(node, lost);
         let seated = Team { workers: crew::names(crew), is_lean: lean_width.is_some() };
         let seat = seat.get_or_insert_with(|| Arc::new(Seat::keep(node, &record, &submission.demand, seated.clone())));
         let tenure = Tenure::new(node.clone(), entry, seat.clone());
@@ -120,7 +145,9 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
         seat.begin(epoch, seated);
         tracing::info!(run = id, epoch, workers = crew.len(), saved = record.saved_version(), "an epoch begins");
 
-        let Outcome::Setback(reporter, cause) = epoch::run(&tenure, &submission, &gathered, &strikes).await else {
+        let Outcome::Setback(reporter, cause) =
+            epoch::run(&tenure, &submission, &gathered, &strikes, &preparation).await
+        else {
             crate::meter::archive(node, id);
             return Ok(());
         };
@@ -145,6 +172,7 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
             return Ok(());
         }
         strikes.note(node, crew, reporter, &cause);
+        failures::diagnose(node, crew, &cause).await;
         crew::look_for_rifts(node, crew, reporter, &cause).await;
         setback = Some(cause);
         let has_saved = tenure.record().saved_version() > record.saved_version();

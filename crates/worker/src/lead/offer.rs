@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// A worker that has agreed to lead may be unable to, for want of the catalog. It gets this long.
-const TIME_TO_CLAIM: Duration = Duration::from_secs(2);
+pub(super) const TIME_TO_CLAIM: Duration = Duration::from_secs(2);
 
 /// Leave to begin a run without asking the usher again.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,10 +3,7 @@
 
 use std::{collections::BTreeSet, future::pending, time::Duration};
 
-use baton_protocol::{
-    ledger::Ledger,
-    pace::{Move, Outlook, Pace, moves},
-};
+use baton_protocol::pace::{Move, Outlook, Pace, moves};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -25,7 +22,6 @@ const LEAST_SHARDS_EACH: usize = 4;
 const FIRST_STRETCH_VERSIONS: u64 = 4;
 /// Once shards have moved, what is left of the unevenness is mostly passing, and only a longer look can tell.
 const LATER_STRETCH_VERSIONS: u64 = 12;
-const SAVED_POLL: Duration = Duration::from_millis(10);
 
 /// Returns once shards have moved.
 pub(super) async fn even_out(tenure: &Tenure, loop_end: &LoopEnd, start: &Start) -> Result<(), Deposed> {
@@ -69,11 +65,7 @@ pub(super) async fn even_out(tenure: &Tenure, loop_end: &LoopEnd, start: &Start)
             let from = BTreeSet::from_iter(copied.iter().map(|moved| &start.crew[moved.from].name));
             tracing::info!(run = start.run.id, shards = copied.len(), ?from, "shards move away from slow workers");
             tenure.write(|record| record.layout.apply(&copied, &record.workers)).await?;
-            // The versions that are under way are finished and saved, so that the new epoch has none to do again.
-            let newest = loop_end.ledger.update(Ledger::wind_down);
-            while tenure.record().saved_version() < newest {
-                sleep(SAVED_POLL).await;
-            }
+            loop_end.wind_down(tenure).await;
             return Ok(());
         }
         readings.drain(..readings.len() - 2);

@@ -1,0 +1,56 @@
+//! Whether a run that has fewer workers than it wants should end its epoch to take in more.
+//!
+//! New workers need their share of the prepared tables, and making that reads all input again. So a run takes them only
+//! if the iterations that it has left will repay that.
+
+use std::time::Duration;
+
+/// The gain must be this many times the cost, as the cost is paid again if the new workers fail.
+const MARGIN: f64 = 2.0;
+
+/// How far an epoch has come.
+#[derive(Clone, Copy, Debug)]
+pub enum Progress {
+    /// It has saved nothing, so ending it would throw away the work before the loop.
+    Preparing,
+    /// It saves versions.
+    Iterating {
+        /// How long the work before the loop takes.
+        preparation: Duration,
+        /// How long a version has taken since.
+        iteration: Duration,
+        /// How many may still come.
+        iterations_left: u64,
+    },
+}
+
+/// Whether to go from `workers` to `available`.
+pub fn is_worthwhile(progress: Progress, workers: usize, available: usize) -> bool {
+    match progress {
+        // The run began while most of the fleet was away, as after a power cut, and might take hours to prepare.
+        Progress::Preparing => available > 2 * workers,
+        Progress::Iterating { preparation, iteration, iterations_left } => {
+            let part_saved = 1.0 - workers as f64 / available as f64;
+            iteration.as_secs_f64() * iterations_left as f64 * part_saved > MARGIN * preparation.as_secs_f64()
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_return_of_a_few_workers_does_not_interrupt_preparation() {
+        assert!(!is_worthwhile(Progress::Preparing, 3, 4) && !is_worthwhile(Progress::Preparing, 8, 16));
+        assert!(is_worthwhile(Progress::Preparing, 2, 400));
+    }
+
+    #[test]
+    fn a_run_grows_only_if_enough_is_left_to_repay_it() {
+        let (preparation, iteration) = (Duration::from_secs(10), Duration::from_secs(1));
+        let with = |iterations_left| Progress::Iterating { preparation, iteration, iterations_left };
+        assert!(!is_worthwhile(with(79), 3, 4) && is_worthwhile(with(81), 3, 4));
+        assert!(!is_worthwhile(with(9999), 4, 3));
+    }
+}

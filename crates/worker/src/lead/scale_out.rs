@@ -1,0 +1,86 @@
+//! An epoch that has fewer workers than it wants looks for more, and says in the run's status why it lacks them. The
+//! policy is in [`baton_protocol::scale_out`].
+
+use std::time::Duration;
+
+use baton_protocol::{
+    Version,
+    copies::DURABLE_COPIES,
+    scale_out::{Progress, is_worthwhile},
+};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::{
+    LoopEnd,
+    crew::{self, Gathered, Shortage, Strikes},
+    tenure::Tenure,
+};
+use crate::{cluster::machines, submission::Submission};
+
+const LOOK_GAP: Duration = Duration::from_secs(1);
+/// A younger epoch is left alone: most runs have ended by then, and the pace of the others is not known yet.
+const MIN_AGE: Duration = Duration::from_secs(5);
+
+/// The longest that the work before the loop has taken in this coordinator's epochs of a run. The current epoch alone
+/// would mislead, as it may have found all its tables made.
+#[derive(Default)]
+pub(super) struct PreparationTime(Mutex<Duration>);
+
+/// Returns once the epoch should end for a larger one, and has saved every version that it has begun.
+pub(super) async fn look_for_workers(
+    tenure: &Tenure,
+    loop_end: &LoopEnd,
+    submission: &Submission,
+    gathered: &Gathered,
+    strikes: &Strikes,
+    preparation: &PreparationTime,
+) {
+    let (node, began, before) = (&tenure.node, Instant::now(), tenure.record().saved_version());
+    let first_saved = Mutex::new(None::<(Instant, Version)>);
+    let time_preparation = async {
+        loop_end.ledger.until(|ledger| ledger.saved_through() > before).await;
+        *first_saved.lock() = Some((Instant::now(), tenure.record().saved_version()));
+        let mut longest = preparation.0.lock();
+        *longest = longest.max(began.elapsed());
+    };
+    let progress = || {
+        let (record, first_saved) = (tenure.record(), *first_saved.lock());
+        first_saved.map_or(Progress::Preparing, |(then, first)| Progress::Iterating {
+            preparation: *preparation.0.lock(),
+            iteration: then.elapsed() / (record.saved_version() - first + 1) as u32,
+            iterations_left: record.facts.iterations.saturating_sub(record.saved_version()),
+        })
+    };
+    let look = async {
+        // Such an epoch would not otherwise notice that no second machine is left to save to.
+        let is_on_one_machine = machines(&gathered.crew) < DURABLE_COPIES;
+        sleep(MIN_AGE).await;
+        loop {
+            sleep(LOOK_GAP).await;
+            let record = tenure.record();
+            let wanted = record.lean_width.unwrap_or(submission.demand.workers);
+            let may_grow = wanted.min(node.fleet.known().len()) >= gathered.worth_growing_to;
+            if !(may_grow || is_on_one_machine || loop_end.shortage.lock().is_some()) {
+                continue;
+            }
+            let now = crew::gather(node, &record.workers, wanted, submission, strikes).await;
+            *loop_end.shortage.lock() = match &now {
+                Ok(now) => now.left_out.clone().filter(|_| gathered.crew.len() < wanted).map(Shortage::LeftOut),
+                Err(reason) => is_on_one_machine.then(|| Shortage::OneMachine(reason.clone())),
+            };
+            let available = now.map_or(0, |now| now.crew.len());
+            if available >= gathered.worth_growing_to && is_worthwhile(progress(), gathered.crew.len(), available) {
+                return;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = futures::future::join(time_preparation, std::future::pending::<()>()) => {}
+        () = look => {}
+    }
+    if matches!(progress(), Progress::Iterating { .. }) {
+        loop_end.wind_down(tenure).await;
+    }
+}
