@@ -21,6 +21,18 @@ steps:
 sinks:
   out: {from: out}
 """
+# Over 2 million claims, `pairs` is 200 million floats: 500 MiB on each of three workers.
+SPILLING = """
+name: spilling
+inputs: {claims: claims/}
+loop: {iterations: 2}
+steps:
+  pairs: >
+    SELECT sqrt(a.claim_id) * b.amount_cents AS a FROM claims a JOIN claims b ON a.claim_id / 100 = b.claim_id / 100
+  out: SELECT count(*) AS n FROM pairs WHERE a / $iteration < 1e6
+sinks:
+  out: {from: out}
+"""
 
 
 def come_back_spoilt(trial, node, how):
@@ -169,13 +181,13 @@ def test_a_run_that_spills_without_end_leaves_room_for_others_to_save(namespaces
 
 
 def test_a_run_that_must_spill_does_without_a_worker_whose_disk_is_full(namespaces, tmp_path):
-    fleet = Fleet(tmp_path, 3, members=1, network=namespaces)
+    fleet = Fleet(tmp_path, 3, members=1, network=namespaces, BATON_STRATEGY="shuffle")
     disk = fleet.network.mount_small_disk(fleet.workers[1].dir, 16)
     for worker in fleet.workers:
         worker.arguments += ["--memory", "256MiB"]
-    (tmp_path / "hog.yaml").write_text(HOG)
+    (tmp_path / "spilling.yaml").write_text(SPILLING)
     with fleet, full(disk):
-        run = fleet.submit(tmp_path / "hog.yaml", "synthetic:claims=500000")
+        run = fleet.submit(tmp_path / "spilling.yaml", "synthetic:claims=2000000")
         status = fleet.wait_for_status(run, "a halt", lambda status: status["phase"] in ("paused", "finished"))
         assert status["phase"] == "finished", status["reason"]
         assert fleet.logged("CannotSpill")
