@@ -68,7 +68,7 @@ arithmetic, and a test compares every half hour of a year with DuckDB. Its first
 take the later one. That differed from DuckDB in 2 of New York's 17,568 rows, and DuckDB is the oracle, so its rule was taken.
 
 The same trials found two older defects. Casting an extreme constant timestamp to text or to a date panicked while
-the workflow was compiled, and stopped the worker. And comparing 9999-12-31 with a constant failed, because DataFusion
+the workflow was compiled, and stopped the worker, as did a list of such constants when its plan was described. And comparing 9999-12-31 with a constant failed, because DataFusion
 casts both sides to nanoseconds. Such a comparison is now made in the column's own unit. Other expressions that
 DataFusion computes in nanoseconds, such as `CAST(x AS TIMESTAMP)`, still give an error after the year 2262.
 

@@ -291,6 +291,16 @@ def test_extreme_values_are_shown(cluster, tmp_path):
     cluster.command("explain", run)
 
 
+def test_a_plan_can_show_an_extreme_constant(cluster, tmp_path):
+    zoned = 'Timestamp(s, "+23:00")'
+    query = f"""
+        SELECT value FROM generate_series(1, 2)
+        WHERE NOT array_has(arrow_cast(8210266876799, 'List({zoned})'), arrow_cast(value, '{zoned}'))"""
+    run = cluster.submit(write_workflow(tmp_path, steps={"s": query}, sinks={"s": {"from": "s"}}), tmp_path)
+    cluster.wait_for_phase(run, "finished")
+    assert "[+262143-01-01" in cluster.command("explain", run).stdout
+
+
 def test_an_error_can_quote_an_extreme_key(cluster, tmp_path):
     carry = {"c": {"key": ["x"], "start": f"SELECT {ODD} AS x FROM generate_series(1, 2)"}}
     assert "+262143-01-01" in refusal(cluster, tmp_path, carry=carry, sinks={"c": {"from": "c"}})

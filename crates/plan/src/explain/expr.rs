@@ -1,6 +1,7 @@
 //! An expression as SQL. Casts are left out, since most were never written.
 
 use arrow::datatypes::Schema;
+use baton_types::{Style, formatter};
 use datafusion_common::ScalarValue;
 
 use super::list;
@@ -58,5 +59,13 @@ fn is_compound(expr: &Expr) -> bool {
 }
 
 fn constant(value: &ScalarValue) -> String {
-    if let ScalarValue::Utf8(Some(text)) = value { format!("'{text}'") } else { value.to_string() }
+    match value {
+        ScalarValue::Utf8(Some(text)) => format!("'{text}'"),
+        // DataFusion shows these with Arrow's formatter, which panics on some timestamps.
+        nested if nested.data_type().is_nested() => {
+            let text = |array| Some(formatter(&array, Style::Iso).ok()?.value(0).to_string());
+            nested.to_array().ok().and_then(text).unwrap_or_else(|| nested.data_type().to_string())
+        }
+        other => other.to_string(),
+    }
 }
