@@ -3,12 +3,16 @@
 use arrow::error::ArrowError;
 use datafusion_common::DataFusionError;
 
-/// A failure that the workflow or its data caused. It is the same on every attempt, so it is never retried.
+/// Why an operator stopped. Whether that fails the run is decided by a plan that tracks errors: see
+/// [`crate::Sizing::tracks_errors`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum EvalError {
     /// An overflow, a division by zero, a bad cast, a bad predicate, a repeated key.
     #[error("{0}")]
     Invalid(String),
+    /// Such an error from an earlier operator, which was carried as a value. It already names its query.
+    #[error("{0}")]
+    Carried(String),
     /// A rule, or a tie in a window, needs a column that the plan left out.
     /// The run is planned again, with [`crate::Sizing::all_rule_columns`].
     #[error("the plan left out the column `{0}`, which is needed after all")]
@@ -24,8 +28,13 @@ impl EvalError {
         match self {
             Self::Invalid(cause) => Self::Invalid(format!("{origin}: {cause}")),
             Self::NoRoom(cause) => Self::NoRoom(format!("{origin}: {cause}")),
-            pruned => pruned,
+            other => other,
         }
+    }
+
+    /// Whether it is the workflow's or its data's, and not the plan's or the worker's.
+    pub fn is_of_workflow(&self) -> bool {
+        matches!(self, Self::Invalid(_) | Self::Carried(_))
     }
 }
 

@@ -54,6 +54,12 @@ pub enum ExprKind {
     Function(Arc<ScalarUDF>, Vec<Expr>),
     /// `rule_score` or `rules_hit`.
     Rules(RuleCall),
+    /// The value, or NULL where it is an error. This and the next two occur only in a plan that tracks errors.
+    Try(Box<Expr>),
+    /// The message where the value is an error, and else NULL. A new error is blamed on the query with this name.
+    ErrorOf(Box<Expr>, Arc<str>),
+    /// The first expression, but an error with the second as its message wherever that is not NULL.
+    Raise(Box<Expr>, Box<Expr>),
 }
 
 /// A rule set applied to the current row.
@@ -113,7 +119,8 @@ impl Expr {
         use ExprKind::*;
         match &self.kind {
             Column(_) | Literal(_) | Iteration | Last => vec![],
-            Binary(_, left, right) => vec![left, right],
+            Binary(_, left, right) | Raise(left, right) => vec![left, right],
+            Try(x) | ErrorOf(x, _) => vec![x],
             Not(x) | Negate(x) | IsNull(x) | Cast(x) | TryCast(x) | InList(x, _) => vec![x],
             Case(arms, otherwise) => arms.iter().flat_map(|(when, then)| [when, then]).chain([&**otherwise]).collect(),
             Function(_, arguments) => arguments.iter().collect(),
@@ -126,7 +133,8 @@ impl Expr {
         use ExprKind::*;
         match &mut self.kind {
             Column(_) | Literal(_) | Iteration | Last => vec![],
-            Binary(_, left, right) => vec![left, right],
+            Binary(_, left, right) | Raise(left, right) => vec![left, right],
+            Try(x) | ErrorOf(x, _) => vec![x],
             Not(x) | Negate(x) | IsNull(x) | Cast(x) | TryCast(x) | InList(x, _) => vec![x],
             Case(arms, otherwise) => {
                 arms.iter_mut().flat_map(|(when, then)| [when, then]).chain([&mut **otherwise]).collect()

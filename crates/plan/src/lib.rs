@@ -53,7 +53,7 @@ pub fn plan(graph: Arc<Graph>, sizing: Sizing) -> Plan {
 
 /// The same, for a run that may have been through a [`review`].
 pub fn revised_plan(graph: Arc<Graph>, sizing: Sizing, revision: Revision) -> Plan {
-    let mut facts = analysis::Facts::of(rewrite::rewrite(&graph, sizing.all_rule_columns));
+    let mut facts = analysis::Facts::of(rewrite::rewrite(&graph, sizing.all_rule_columns, sizing.tracks_errors));
     if revision == Revision::default() {
         facts = rewrite::join_contenders(facts, sizing);
     }
@@ -72,5 +72,5 @@ fn settle(guessed: analysis::Facts, sizing: Sizing, counts: &revision::Counts) -
 
 /// About the most memory that one of the workflow's operators needs, in all its shards together.
 pub fn footprint_bytes(graph: &Graph) -> u64 {
-    analysis::Facts::of(rewrite::rewrite(graph, false)).footprint_bytes() as u64
+    analysis::Facts::of(rewrite::rewrite(graph, false, false)).footprint_bytes() as u64
 }

@@ -33,7 +33,8 @@ pub(crate) type Counts = BTreeMap<Name, u64>;
 
 /// What a run has learned, and how it has chosen to go on. The default is a first plan's: nothing.
 ///
-/// It holds for any [`crate::Sizing`] with the same `all_rule_columns`. With any other it gives a plan that is only slow.
+/// It holds for any [`crate::Sizing`] with the same `all_rule_columns` and `tracks_errors`.
+/// With any other it gives a plan that is only slow.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revision {
     pub(crate) counts: Counts,
@@ -68,7 +69,7 @@ pub struct Improvement {
 
 /// Looks for a better plan for the `iterations` that are left. `shown` has a version's mean at each of the plan's gauges.
 pub fn review(plan: &Plan, shown: &[Count], iterations: u64, replanning: Replanning) -> Option<Improvement> {
-    let guessed = Facts::of(rewrite::rewrite(&plan.graph, plan.sizing.all_rule_columns));
+    let guessed = Facts::of(rewrite::rewrite(&plan.graph, plan.sizing.all_rule_columns, plan.sizing.tracks_errors));
     // Most of such a plan is idle in most versions, and its counts have misled the prices. See journal/contenders.md.
     if plan.revision == Revision::default() && rewrite::has_contenders(&guessed, plan.sizing) {
         return None;

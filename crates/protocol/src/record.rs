@@ -56,6 +56,8 @@ pub struct RunRecord {
     pub replay_error: Option<String>,
     /// A rule, or a tie in a window, has needed a column that the plan left out.
     pub all_rule_columns: bool,
+    /// An expression has failed for some row, so the run needs a plan that finds out whether that matters.
+    pub tracks_errors: bool,
     /// How it has been planned again, from counted rows.
     pub replans: Replans,
     /// When it was deleted, in milliseconds since 1970. The record then stays as a **tombstone**, to tell workers that
@@ -124,6 +126,7 @@ impl RunRecord {
             missing: None,
             replay_error: None,
             all_rule_columns: false,
+            tracks_errors: false,
             replans: Replans::default(),
             deleted_at_ms: None,
         }

@@ -97,7 +97,7 @@ pub(crate) fn foretell(node: &Arc<Node>, request: &Submit, definition: &Definiti
     if !takes_all || crew.len() >= tuning.grid_from_workers || definition.workflow_bytes() > MAX_WORKFLOW_BYTES {
         return;
     }
-    let sizing = sharding::sizing(node, &sharding::layout(node, rows, 0, &crew), &crew, false);
+    let sizing = sharding::sizing(node, &sharding::layout(node, rows, 0, &crew), &crew);
     let (owner, id, definition) = (request.owner.clone(), request.id.clone(), definition.clone());
     let forecast = Arc::new(Request::Expect(Box::new(Forecast { owner, id, definition, sizing })));
     for member in crew.iter() {

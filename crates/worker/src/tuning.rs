@@ -14,6 +14,8 @@ pub struct Tuning {
     pub strategy: Strategy,
     /// When a run changes its plan, having counted its rows.
     pub replanning: Replanning,
+    /// Whether a run tracks errors from the start, and not only once an expression has failed.
+    pub always_tracks_errors: bool,
     /// A crew of at least so many sends markers and small frames through the grid, and a smaller one sends all direct.
     pub grid_from_workers: usize,
     /// In the grid, a channel with more than this in a version sends it direct. A relayed byte crosses the network
@@ -54,6 +56,7 @@ impl Default for Tuning {
         Self {
             strategy: Strategy::default(),
             replanning: Replanning::default(),
+            always_tracks_errors: false,
             grid_from_workers: 48,
             quiet_bytes: 16 << 10,
             credit_bytes: 20 << 20,
@@ -98,6 +101,7 @@ impl Tuning {
     ///
     /// - `BATON_STRATEGY` runs small data by the plans that large data gets.
     /// - `BATON_REPLAN` is `never` or `eagerly`.
+    /// - `BATON_TRACK_ERRORS=true` starts every run with the plan that tracks errors.
     /// - `BATON_ROUTING` is `mesh` or `grid`, for crews of any size.
     /// - `BATON_QUIET_BYTES`, `BATON_CREDIT_BYTES` and `BATON_PACE_MS` set the fields that they are named after.
     /// - `BATON_LARGE_RUNS` is how many large runs a worker takes at once.
@@ -113,6 +117,7 @@ impl Tuning {
                 Some("eagerly") => Replanning::Eagerly,
                 _ => defaults.replanning,
             },
+            always_tracks_errors: setting("BATON_TRACK_ERRORS").unwrap_or(defaults.always_tracks_errors),
             grid_from_workers: match setting::<String>("BATON_ROUTING").as_deref() {
                 Some("grid") => 0,
                 Some("mesh") => usize::MAX,

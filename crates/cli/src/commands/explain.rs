@@ -64,6 +64,7 @@ fn explain_file(workflow: WorkflowArgs, workers: usize, threads: usize, format: 
         is_loopback: workers <= resources::cores(),
         quiet_bytes: Tuning::default().relayed_bytes(workers),
         all_rule_columns: false,
+        tracks_errors: false,
         table_bytes: 2 << 30,
         strategy: Strategy::default(),
     };

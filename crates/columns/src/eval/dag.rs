@@ -55,6 +55,9 @@ pub(super) enum Step {
     /// The arguments are those columns of the scope that the plan has kept.
     Rules(RuleSite),
     Apply(Function),
+    Try,
+    ErrorOf(Arc<str>),
+    Raise,
 }
 
 /// A step that needs all its arguments, for every row.
@@ -79,6 +82,10 @@ impl Function {
 }
 
 impl Dag {
+    pub(super) fn catches_errors(&self) -> bool {
+        self.nodes.iter().any(|node| matches!(node.form.step, Step::Try | Step::ErrorOf(_)))
+    }
+
     pub(super) fn rule_sites(&self) -> impl Iterator<Item = &RuleSite> {
         self.nodes.iter().filter_map(|node| if let Step::Rules(site) = &node.form.step { Some(site) } else { None })
     }
@@ -196,5 +203,8 @@ fn step(expression: &Expr) -> Step {
         ExprKind::InList(_, list) => Step::Apply(Function::InList(list[..].into())),
         ExprKind::Function(function, _) => Step::Apply(Function::Scalar(function.clone())),
         ExprKind::Rules(call) => Step::Rules(RuleSite::new(call)),
+        ExprKind::Try(_) => Step::Try,
+        ExprKind::ErrorOf(_, origin) => Step::ErrorOf(origin.clone()),
+        ExprKind::Raise(..) => Step::Raise,
     }
 }

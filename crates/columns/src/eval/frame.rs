@@ -13,6 +13,7 @@ use baton_plan::EvalError;
 
 use super::{
     Dag, Function, Iteration, Kernels, NodeId,
+    attempt::{Attempt, Attempter},
     dag::{Form, Step},
     effort::Effort,
 };
@@ -35,6 +36,8 @@ pub(crate) struct Frame<'a> {
     doubts: Option<BooleanBuffer>,
     /// The values of shared nodes, each with the doubts that there were by then.
     known: Vec<Option<(Column, Option<Box<BooleanBuffer>>)>>,
+    /// The nodes that have failed for some rows. A value and its error are asked for one after the other.
+    attempts: Vec<(NodeId, Attempt)>,
 }
 
 /// Why a node has no value.
@@ -52,7 +55,8 @@ impl From<EvalError> for Stop {
 
 impl<'a> Frame<'a> {
     pub fn new(dag: &'a Dag, batch: &'a Batch, iteration: &'a Iteration, kernels: Kernels) -> Self {
-        Self { dag, batch, iteration, kernels, is_speculating: false, doubts: None, known: vec![None; dag.nodes.len()] }
+        let known = vec![None; dag.nodes.len()];
+        Self { dag, batch, iteration, kernels, is_speculating: false, doubts: None, known, attempts: Vec::new() }
     }
 
     /// The value of `id` for every row.
@@ -146,7 +150,28 @@ impl<'a> Frame<'a> {
             Step::Case => self.case(form),
             Step::Rules(site) => self.rules(site, form),
             Step::Apply(function) => self.apply(function, form),
+            Step::Try => Ok(self.attempt(form.arguments[0])?.values),
+            Step::ErrorOf(origin) => Ok(self.attempt(form.arguments[0])?.messages(origin)),
+            Step::Raise => {
+                Ok(Attempt::carried(self.node(form.arguments[0])?, &self.node(form.arguments[1])?)?.or_fail()?)
+            }
         }
+    }
+
+    /// The outcome of `id` for each row, whether or not it fails for some.
+    fn attempt(&mut self, id: NodeId) -> Result<Attempt, Stop> {
+        self.stop_speculating()?;
+        if let Some((_, known)) = self.attempts.iter().find(|(node, _)| *node == id) {
+            return Ok(known.clone());
+        }
+        match self.node(id) {
+            Err(Stop::Failed(error)) if error.is_of_workflow() => {}
+            values => return values.map(Attempt::clean),
+        }
+        let attempter = Attempter { dag: self.dag, iteration: self.iteration, kernels: self.kernels };
+        let attempt = attempter.after_failure(id, self.batch)?;
+        self.attempts.push((id, attempt.clone()));
+        Ok(attempt)
     }
 
     fn apply(&mut self, function: &Function, form: &Form) -> Result<Column, Stop> {

@@ -1,5 +1,6 @@
 //! Evaluates expressions over batches.
 
+mod attempt;
 mod dag;
 mod effort;
 mod frame;
@@ -53,9 +54,12 @@ impl Evaluator {
         Self { dag: builder.finish(), roots, kernels }
     }
 
-    /// Checks the rule sets that the expressions use. A lane calls this as it starts, so that a bad rule fails its
-    /// iteration even if no row reaches it.
+    /// Compiles the rule sets that the expressions use, as a lane starts. Where errors are tracked a bad one is an
+    /// error only for the rows that it is applied to, so there this does nothing.
     pub fn bind(&self, iteration: &Iteration) -> Result<(), EvalError> {
+        if self.dag.catches_errors() {
+            return Ok(());
+        }
         self.dag.rule_sites().try_for_each(|site| site.bind(iteration).map(drop))
     }
 

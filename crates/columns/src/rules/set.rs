@@ -90,8 +90,28 @@ impl RuleSet {
         iteration: &Iteration,
         kernels: Kernels,
     ) -> Result<Column, EvalError> {
-        let hits = self.hits(batch, iteration, kernels)?;
-        let (rows, is_fast) = (batch.rows(), kernels == Kernels::Fast);
+        self.combine(function, self.hits(batch, iteration, kernels)?, batch.rows(), kernels)
+    }
+
+    /// The graph of the predicates, and the node of each.
+    pub fn predicates(&self) -> (&Dag, &[NodeId]) {
+        (&self.dag, &self.predicates)
+    }
+
+    /// Names the rule at this position in an error of its predicate.
+    pub fn blame(&self, rule: usize, error: EvalError) -> EvalError {
+        error.within(&format!("{}: rule {}", self.name, self.ids[rule]))
+    }
+
+    /// The result of a call, from the rows of which each rule is true.
+    pub fn combine(
+        &self,
+        function: RuleFunction,
+        hits: Vec<BooleanBuffer>,
+        rows: usize,
+        kernels: Kernels,
+    ) -> Result<Column, EvalError> {
+        let is_fast = kernels == Kernels::Fast;
         match (function, &self.weights) {
             (RuleFunction::Hit, _) => self.lists(hits, rows),
             (_, Weights::Int(weights)) if is_fast && let Some(scores) = fast::score::ints(&hits, weights, rows) => {
@@ -116,8 +136,7 @@ impl RuleSet {
             if let Some(known) = memory.as_ref().and_then(|(predicate, columns)| predicate.recall(columns)) {
                 return Ok(known);
             }
-            let within = |error: EvalError| error.within(&format!("{}: rule {}", self.name, self.ids[rule]));
-            let hits = frame.value(self.predicates[rule]).map_err(within)?.true_rows();
+            let hits = frame.value(self.predicates[rule]).map_err(|error| self.blame(rule, error))?.true_rows();
             memory.into_iter().for_each(|(predicate, columns)| predicate.remember(columns, &hits));
             Ok(hits)
         };

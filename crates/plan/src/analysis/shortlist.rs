@@ -5,7 +5,8 @@ use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
 use crate::{
-    Expr, ExprKind, Graph, JoinKind, Limit, Node, NodeId, Relation, Scope, Window, WindowFunction, rewrite::Scoped,
+    Expr, ExprKind, Graph, JoinKind, Limit, Node, NodeId, Relation, Scope, Window, WindowFunction, columns_of,
+    rewrite::Scoped,
 };
 
 /// For each window and top, how many rows from the start of each partition matter, if not all do.
@@ -44,19 +45,24 @@ fn window_limit(
     let places = window.calls.iter().enumerate().filter(|(_, call)| call.function != DenseRank);
     let mut places: Vec<usize> = places.map(|(call, _)| first_call + call).collect();
     // A row past the limit may get a wrong place, but still one past the limit.
-    let has_state = scoped.scopes[node] == Scope::EachVersion;
+    let mut has_state = scoped.scopes[node] == Scope::EachVersion;
+    let mut fallible: Vec<usize> = Vec::new();
     loop {
         let ranked = node;
         node = only_reader[node]?;
+        let may_fail = |expr: &Expr| expr.can_fail() || columns_of([expr]).iter().any(|at| fallible.contains(at));
         let condition = match &graph.nodes[node].relation {
             Relation::Project(_, exprs) => {
+                fallible = (0..exprs.len()).filter(|column| may_fail(&exprs[*column])).collect();
                 places = (0..exprs.len()).filter(|column| is_place(&exprs[*column], &places)).collect();
                 None
             }
             Relation::Filter(_, condition) => Some(condition),
             Relation::Join(left, _, join) if join.kind == JoinKind::Inner => {
                 let ahead = if *left == ranked { 0 } else { graph.width(*left) };
-                places.iter_mut().for_each(|place| *place += ahead);
+                // A row whose key is an error gets an error for its quota too, so no quota drops it.
+                has_state &= !join.keys.iter().any(|(own, other)| may_fail(if *left == ranked { own } else { other }));
+                places.iter_mut().chain(&mut fallible).for_each(|column| *column += ahead);
                 join.condition.as_ref()
             }
             _ => return None,

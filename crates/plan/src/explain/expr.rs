@@ -38,6 +38,9 @@ pub(super) fn sql(graph: &Graph, expr: &Expr, columns: &Schema) -> String {
         ExprKind::Function(function, arguments) => {
             format!("{}({})", function.name(), list(arguments.iter().map(plain)))
         }
+        ExprKind::Try(value) => format!("try({})", plain(value)),
+        ExprKind::ErrorOf(value, _) => format!("error_of({})", plain(value)),
+        ExprKind::Raise(value, error) => format!("unless_error({}, {})", plain(value), plain(error)),
         ExprKind::Rules(call) => {
             let function = if call.function == RuleFunction::Score { "rule_score" } else { "rules_hit" };
             format!("{function}({})", graph.state[call.state].name)

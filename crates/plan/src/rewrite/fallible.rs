@@ -33,10 +33,14 @@ const TOTAL_ON_FLOATS: [&str; 11] =
     ["abs", "floor", "ceil", "exp", "ln", "log2", "log10", "sin", "cos", "atan", "tanh"];
 
 impl Expr {
-    /// Whether there may be a row for which it is an error. Such an expression must not be moved to where it meets
-    /// more rows.
+    /// Whether there may be a row for which it is an error.
     pub fn can_fail(&self) -> bool {
-        self.any(&|part| !is_total(part))
+        !self.catches_errors() && (!is_total(self) || self.children().into_iter().any(Expr::can_fail))
+    }
+
+    /// Whether it turns the errors below it into values. No part that can fail may be taken out of it.
+    pub(crate) fn catches_errors(&self) -> bool {
+        matches!(self.kind, ExprKind::Try(_) | ExprKind::ErrorOf(..))
     }
 }
 
@@ -71,7 +75,8 @@ fn is_total(expr: &Expr) -> bool {
             TOTAL.contains(&function.name())
                 || (expr.data_type.is_floating() && TOTAL_ON_FLOATS.contains(&function.name()))
         }
-        Rules(_) => false,
+        Try(_) | ErrorOf(..) => true,
+        Rules(_) | Raise(..) => false,
     }
 }
 

@@ -86,7 +86,7 @@ impl Hoister {
         // Only the first operand of these is evaluated for every row, and a rule's argument perhaps for none.
         let certain_children = match expr.kind {
             ExprKind::Case(..) | ExprKind::Binary(Operator::And | Operator::Or, ..) => 1,
-            ExprKind::Rules(_) => 0,
+            ExprKind::Rules(_) | ExprKind::Try(_) | ExprKind::ErrorOf(..) => 0,
             _ => usize::MAX,
         };
         let mut has_changed = false;

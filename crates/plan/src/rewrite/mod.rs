@@ -1,7 +1,7 @@
 //! Rewrites of the graph. Each gives a graph with the same answer.
 //!
-//! None may add an error: an expression that can fail never sees a row that it would not have seen. None looks at the
-//! number of workers, so whether a run fails does not depend on it.
+//! A rewrite may make an expression fail for a row that it need not have seen. That costs the run a second plan, and
+//! never changes its outcome. [`errors`] says what a rewrite must preserve.
 
 mod bands;
 mod builder;
@@ -10,6 +10,7 @@ mod constant_keys;
 mod contenders;
 mod descent;
 mod distinct;
+mod errors;
 mod fallible;
 mod gates;
 mod hoist;
@@ -34,13 +35,14 @@ pub(crate) use scopes::Scoped;
 use crate::{Graph, Node, NodeId};
 
 /// Applies every rewrite, and decides how often each node runs.
-pub(crate) fn rewrite(graph: &Graph, all_rule_columns: bool) -> Scoped {
+pub(crate) fn rewrite(graph: &Graph, all_rule_columns: bool, tracks_errors: bool) -> Scoped {
     let mut graph = merge::merge_equal_nodes(graph.clone());
     if !all_rule_columns {
         rule_columns::prune_rule_columns(&mut graph);
         tie_breakers::prune_tie_breakers(&mut graph);
     }
     names::pass_names_back(&mut graph);
+    let graph = if tracks_errors { errors::track_errors(graph) } else { graph };
     let graph = partition_totals::join_partition_totals(graph);
     let graph = constant_keys::lift_constant_keys(graph);
     let graph = unions::flatten_unions(graph);

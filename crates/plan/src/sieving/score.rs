@@ -7,6 +7,9 @@ use crate::{Expr, ExprKind, RuleCall, RuleFunction};
 
 /// The largest sum around the first call of `rule_score`.
 pub(super) fn first_score(expr: &Expr) -> Option<&Expr> {
+    if expr.catches_errors() {
+        return None;
+    }
     terms(expr).map(|_| expr).or_else(|| expr.children().into_iter().find_map(first_score))
 }
 

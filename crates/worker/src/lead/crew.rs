@@ -46,7 +46,11 @@ impl Strikes {
             Setback::Local(_) | Setback::DamagedSpill => blamed.push(&crew[reporter]),
             // The reporter has already tried for many seconds.
             Setback::Unreadable(_) | Setback::CannotSpill(_) => self.shun(&crew[reporter].name),
-            Setback::Missing(_) | Setback::NoRoom(_) | Setback::PrunedColumn | Setback::Regroup => {}
+            Setback::Missing(_)
+            | Setback::NoRoom(_)
+            | Setback::PrunedColumn
+            | Setback::UntrackedError
+            | Setback::Regroup => {}
         }
         for member in blamed {
             self.0.insert(member.name.clone(), (self.against(&member.name) + 1, Instant::now()));

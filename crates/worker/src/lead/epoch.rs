@@ -69,7 +69,9 @@ pub(super) async fn run(
     if needs_another_lead {
         return Outcome::Setback(rank, Setback::Unreadable("the data root does not answer".into()));
     }
-    let leading = Leading { tenure, submission, crew, rank, loop_end: Arc::new(LoopEnd::new(crew.len())) };
+    let tracks_errors = tenure.record().tracks_errors || tenure.node.config.tuning.always_tracks_errors;
+    let loop_end = Arc::new(LoopEnd::new(crew.len(), tracks_errors));
+    let leading = Leading { tenure, submission, crew, rank, loop_end };
     *leading.loop_end.shortage.lock() = gathered.left_out.clone().map(Shortage::LeftOut);
     let beats = try_join_all(leading.called().into_iter().map(|other| leading.beat(other)).collect::<Vec<_>>());
     let outcome = tokio::select! {
@@ -109,6 +111,9 @@ impl Leading<'_> {
             return Err(Outcome::Done);
         }
 
+        let mut sizing = sharding::sizing(node, &record.layout, self.crew);
+        sizing.all_rule_columns = record.all_rule_columns;
+        sizing.tracks_errors = self.loop_end.tracks_errors;
         let start = Start {
             run: record.run.clone(),
             epoch: record.epoch,
@@ -117,7 +122,7 @@ impl Leading<'_> {
             lead: self.rank,
             definition: self.submission.definition.clone(),
             demand: self.submission.demand.clone(),
-            sizing: sharding::sizing(node, &record.layout, self.crew, record.all_rule_columns),
+            sizing,
             revision: replan::revision(&record),
             is_tight: sharding::overflow(node, self.submission, self.crew) > 0,
             capacities: record.layout.capacities(&record.workers),

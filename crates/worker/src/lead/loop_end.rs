@@ -36,6 +36,8 @@ pub(crate) struct LoopEnd {
     /// A state is an Arrow IPC stream for each table. An output comes with the digest of its rows.
     pub ledger: Shared<Ledger<Vec<Bytes>, (VersionOutput, Digest)>>,
     pub leftovers: Leftovers,
+    /// Whether the epoch's plan carries errors as values. Only then does a failed expression fail the run.
+    pub(super) tracks_errors: bool,
     workers: usize,
     has_begun: Mutex<bool>,
     /// Whether the epoch computes saved versions again. A reader's word that a file is missing does not make it so.
@@ -50,11 +52,12 @@ pub(crate) struct LoopEnd {
 }
 
 impl LoopEnd {
-    pub(super) fn new(workers: usize) -> Self {
+    pub(super) fn new(workers: usize, tracks_errors: bool) -> Self {
         let (leftovers, has_begun, is_replaying, setback, obstacle, awaited) = Default::default();
         Self {
             ledger: Shared::new(Ledger::new(workers, 1, 0)),
             leftovers,
+            tracks_errors,
             workers,
             has_begun,
             is_replaying,
@@ -116,6 +119,8 @@ impl LoopEnd {
     /// A worker cannot finish a version.
     pub fn fault(&self, reporter: Rank, version: Version, fault: Fault) {
         match fault {
+            Fault::Evaluation(cause) if self.tracks_errors => self.fault(reporter, version, Fault::Invalid(cause)),
+            Fault::Evaluation(_) => self.fault(reporter, version, Fault::Setback(Setback::UntrackedError)),
             Fault::Invalid(error) => {
                 let cause =
                     if version == BEFORE_LOOP { error.to_string() } else { format!("iteration {version}: {error}") };

@@ -121,6 +121,10 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
                 claimed.all_rule_columns = true;
                 claimed.replans.forget();
             }
+            Some(Setback::UntrackedError) => {
+                claimed.tracks_errors = true;
+                claimed.replans.forget();
+            }
             Some(Setback::NoRoom(ref cause)) => claimed.replans.give_up(epoch, record.saved_version(), cause),
             Some(Setback::Missing(file)) => claimed.missing = Some(file),
             Some(Setback::Local(ref cause)) if steps > 1 => claimed.trouble.cause = Some(cause.clone()),

@@ -33,15 +33,16 @@ pub(crate) fn layout(node: &Node, rows: u64, footprint_bytes: u64, crew: &[Membe
     Layout { homes: names(crew), shards: crew.len() * shards_each.max(to_fit), moved: BTreeMap::new() }
 }
 
-/// What the planner is told.
-pub(crate) fn sizing(node: &Node, layout: &Layout, crew: &[Member], all_rule_columns: bool) -> Sizing {
+/// What the planner is told for a run's first plan.
+pub(crate) fn sizing(node: &Node, layout: &Layout, crew: &[Member]) -> Sizing {
     Sizing {
         workers: layout.homes.len(),
         shards: layout.shards,
         threads: threads(crew).min(layout.shards / layout.homes.len()),
         is_loopback: crew.iter().all(|member| member.address.starts_with("127.")),
         quiet_bytes: node.config.tuning.relayed_bytes(layout.homes.len()),
-        all_rule_columns,
+        all_rule_columns: false,
+        tracks_errors: node.config.tuning.always_tracks_errors,
         table_bytes: node.memory.table_bytes(),
         strategy: node.config.tuning.strategy,
     }

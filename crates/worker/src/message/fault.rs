@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 pub(crate) enum Fault {
     /// The workflow or its data is at fault, and always will be. The run fails.
     Invalid(RunError),
+    /// An operator has failed on some row. That is [`Fault::Invalid`] only if the plan tracks errors: any other plan
+    /// may evaluate what the run does not need.
+    Evaluation(RunError),
     /// Another epoch may do better.
     Setback(Setback),
 }
@@ -36,6 +39,8 @@ pub(crate) enum Setback {
     Missing(FileName),
     /// A rule names a column that the plan left out.
     PrunedColumn,
+    /// An operator has failed in a plan that does not track errors.
+    UntrackedError,
     /// Rows that the reporter had spilled could not be read back.
     DamagedSpill,
     /// The run needs more memory or disk than the reporter has.
@@ -66,7 +71,7 @@ impl Fault {
 impl From<EvalError> for Fault {
     fn from(error: EvalError) -> Self {
         match error {
-            EvalError::Invalid(cause) => Self::Invalid(RunError(cause)),
+            EvalError::Invalid(cause) | EvalError::Carried(cause) => Self::Evaluation(RunError(cause)),
             EvalError::NoRoom(cause) => Self::Setback(Setback::NoRoom(cause)),
             EvalError::PrunedColumn(_) => Self::Setback(Setback::PrunedColumn),
         }

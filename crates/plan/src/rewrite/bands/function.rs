@@ -63,7 +63,7 @@ impl Expr {
     }
 
     /// The same condition, which is known to be true of about this share of the rows.
-    pub(super) fn with_share(self, share: f64) -> Self {
+    pub(crate) fn with_share(self, share: f64) -> Self {
         let kind = ExprKind::Function(LIKELY.clone(), vec![self, Self::literal(share.into())]);
         Self { kind, data_type: DataType::Boolean }
     }
