@@ -32,8 +32,8 @@ def cluster(tmp_path_factory):
 
 
 @pytest.fixture(scope="session")
-def run_every_way(cluster, tmp_path_factory):
-    """Runs a workflow as usual, then in ways that must give the same bits, and returns the first output.
+def other_ways(tmp_path_factory):
+    """Clusters that run a workflow by other plans, and must give the same bits.
 
     Left to itself the planner never shuffles a small table. A number makes it choose at random, from that seed.
     """
@@ -43,16 +43,22 @@ def run_every_way(cluster, tmp_path_factory):
         Cluster(tmp_path_factory.mktemp("spilling"), 2, "--memory", "1MiB", BATON_STRATEGY="2") as spilling,
         Cluster(tmp_path_factory.mktemp("plain"), 2, BATON_STRATEGY="1", **PLAIN) as plain,
     ):
+        yield {"shuffling": shuffling, "grid": grid, "spilling": spilling, "plain": plain}
 
-        def run(workflow, data):
-            usual = workflow.parent / "usual"
-            cluster.run(workflow, data, usual)
-            for name, other in {"shuffling": shuffling, "grid": grid, "spilling": spilling, "plain": plain}.items():
-                other.run(workflow, data, workflow.parent / name)
-                oracle.compare(usual, workflow.parent / name, exact=True)
-            return usual
 
-        yield run
+@pytest.fixture(scope="session")
+def run_every_way(cluster, other_ways):
+    """Runs a workflow as usual, then in the other ways, and returns the first output."""
+
+    def run(workflow, data):
+        usual = workflow.parent / "usual"
+        cluster.run(workflow, data, usual)
+        for name, other in other_ways.items():
+            other.run(workflow, data, workflow.parent / name)
+            oracle.compare(usual, workflow.parent / name, exact=True)
+        return usual
+
+    return run
 
 
 @pytest.fixture(scope="session")

@@ -1,8 +1,10 @@
 """Random workflows, each a function of its seed. `python tests/generator SEED` prints one as a case file."""
 
+from .hazards import Hazardous
 from .pipelines import Pipelines
+from .queries import Queries
 from .queues import Queues
 from .scorings import random_scoring
 from .workflows import random_case
 
-__all__ = ["Pipelines", "Queues", "random_case", "random_scoring"]
+__all__ = ["Hazardous", "Pipelines", "Queries", "Queues", "random_case", "random_scoring"]

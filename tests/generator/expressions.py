@@ -1,6 +1,7 @@
 """Random typed expressions that have one right value.
 
-Integers stay far from overflow and are never divided by zero. Floats are small multiples of a power of two, so
+Integers stay far from overflow and are never divided by zero, except where `hazards.py` sees to that.
+ Floats are small multiples of a power of two, so
 that arithmetic on them is exact in any order and they can serve as keys.
 """
 
@@ -54,7 +55,9 @@ def expression(random, columns, kind, depth=2):
     """An expression of `kind` over `columns`, a dict from a column's SQL to its kind."""
     if depth == 0 or random.random() < 0.2:
         names = [name for name in columns if columns[name] == kind]
-        return random.choice(names) if names and random.random() < 0.85 else _literal(random, kind)
+        if not names or random.random() >= 0.85:
+            return _literal(random, kind)
+        return random.endanger(random.choice(names)) if kind == "int" else random.choice(names)
 
     class Operands(dict):
         def __missing__(self, wanted):

@@ -168,7 +168,8 @@ class Queries:
         return f" WHERE {expression(self.random, scope, 'bool')}{escape}"
 
     def _column(self, scope, kind):
-        return self.random.choice([name for name in scope if scope[name] == kind])
+        name = self.random.choice([name for name in scope if scope[name] == kind])
+        return self.random.endanger(name) if kind == "int" else name
 
     def _equality(self, left, right):
         kind = self.random.choice([kind for kind in left.columns.values() if kind in right.columns.values()])

@@ -1,24 +1,23 @@
 """Puts random queries into a loop: inputs, a stream, state that is fed back, a rule set and a carried table."""
 
-from random import Random
-
 import yaml
 
 from .expressions import WORDS, expression
+from .hazards import Safe
 from .queries import Queries, Table
 
 INPUT_COLUMNS = {"id": "int", "k": "int", "n": "int", "x": "float", "s": "text", "f": "bool"}
 
 
-def random_case(seed, queries=Queries):
-    """The text of a case file, whose steps are made by an instance of `queries`."""
-    documents = _Builder(seed, queries).build()
+def random_case(seed, queries=Queries, choices=Safe):
+    """The text of a case file, whose steps are made by an instance of `queries`. See hazards.py for `choices`."""
+    documents = _Builder(seed, queries, choices).build()
     return "---\n".join(yaml.safe_dump(part, sort_keys=False, width=110, allow_unicode=True) for part in documents)
 
 
 class _Builder:
-    def __init__(self, seed, queries):
-        self.random = Random(seed)
+    def __init__(self, seed, queries, choices):
+        self.random = choices(seed)
         self.tables = []
         self.queries = queries(self.random, self.tables)
         loop = {"iterations": self.random.randint(2, 7), "in_flight": self.random.choice([1, 1, 2, 3])}
@@ -28,7 +27,7 @@ class _Builder:
 
     def build(self):
         chance = self.random.random
-        first = self._add_input("one", self.random.choice([30, 300, 3000]))
+        first = self._add_input("one", self.random.choice(self.random.input_rows))
         self._add_input("two", self.random.choice([0, 1, 12, 12, 100]))
         self.tables.append(Table("levels", {"k": "int", "level": "int"}, 50))
         has_carry, has_rules = chance() < 0.4, chance() < 0.4
@@ -37,7 +36,9 @@ class _Builder:
         if chance() < 0.4:
             self._add_input("today", 200, is_stream=True)
         if has_rules:
+            self.random.in_steps = False
             self._add_rules(first)
+            self.random.in_steps = True
         for _ in range(self.random.randint(2, 7)):
             query = self.queries.any()
             self._add_step(query.sql, query.kinds, query.rows, query.oracle_sql)

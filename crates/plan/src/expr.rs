@@ -4,7 +4,8 @@
 //! dictionaries are ways to store a column, and never appear in a plan.
 //!
 //! Whether an expression fails depends on the row alone, never on the batch that it is in: the right side of `AND`
-//! or `OR`, and a branch of `CASE`, can fail only for a row whose result is still open when it is reached.
+//! or `OR`, and a branch of `CASE`, can fail only for a row whose result is still open when it is reached. Inside
+//! [`ExprKind::Try`] and [`ExprKind::ErrorOf`] the right side can also make up for an error on the left.
 
 use std::{fmt::Debug, sync::Arc};
 

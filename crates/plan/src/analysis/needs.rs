@@ -1,4 +1,4 @@
-//! Which columns matter. Any other is never read, computed, kept or sent, and so cannot fail either.
+//! Which columns matter. Any other is never read, computed, kept or sent. An error in it would reach no result.
 
 use crate::{
     Graph, NodeId, Relation,

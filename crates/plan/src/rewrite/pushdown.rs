@@ -1,7 +1,8 @@
 //! Moves filters, and joins with fixed tables, toward the inputs. Below whatever depends on the version they run once.
 //!
-//! Both drop rows, and a dropped row cannot fail. Within one query SQL leaves that open. But the sequential program
-//! evaluates a whole step before its readers, so nothing moves past another step's node that can fail.
+//! An error in a row that is dropped does not count, so either may pass a node that can fail. A filter that can fail
+//! moves too, but not past a condition that was written before it. That is often its guard, and to fail for a row that
+//! the guard drops would cost the run a second plan.
 
 use datafusion_expr::Operator;
 
@@ -54,18 +55,16 @@ impl Pusher {
 
     /// Whether `mover` may take rows away from `node`.
     pub fn may_pass(&self, graph: &Graph, mover: &Node, node: NodeId) -> bool {
-        let passed = &graph.nodes[node];
-        !self.is_shared[node] && (passed.origin == mover.origin || (!passed.can_fail() && !mover.is_feedback))
+        // The last iteration evaluates the steps, but no feedback.
+        !self.is_shared[node] && (graph.nodes[node].origin == mover.origin || !mover.is_feedback)
     }
 
     fn filter(&mut self, graph: &mut Graph, filter: &Node, mut input: NodeId, condition: &Expr) -> Option<NodeId> {
         let mut staying: Vec<Expr> = Vec::new();
         for conjunct in condition.conjuncts() {
-            // One that can fail must not see more rows; but it may still run once, if all before it do.
-            let runs_once = !self.varies[input] && staying.is_empty() && !conjunct.depends_on_version();
-            input = match self.sink_filter(graph, filter, input, conjunct) {
+            let may_move = !conjunct.can_fail() || (staying.is_empty() && !conjunct.depends_on_version());
+            input = match may_move.then(|| self.sink_filter(graph, filter, input, conjunct)).flatten() {
                 Some(filtered) => filtered,
-                None if runs_once => add_filter(graph, filter, input, conjunct.clone()),
                 None => {
                     staying.push(conjunct.clone());
                     input
@@ -78,9 +77,6 @@ impl Pusher {
 
     /// The rows of `node` of which `condition` is true, if that can be tested earlier than just above it.
     fn sink_filter(&self, graph: &mut Graph, filter: &Node, node: NodeId, condition: &Expr) -> Option<NodeId> {
-        if condition.can_fail() {
-            return None;
-        }
         let is_fixed = !condition.depends_on_version();
         let Some(Descent { side, input, exprs }) = self.filter_descent(graph, filter, node, condition) else {
             return (is_fixed && !self.varies[node]).then(|| add_filter(graph, filter, node, condition.clone()));
@@ -95,6 +91,13 @@ impl Pusher {
     fn filter_descent(&self, graph: &Graph, filter: &Node, node: NodeId, condition: &Expr) -> Option<Descent> {
         // A test that varies would take into the loop what now runs once.
         if !self.may_pass(graph, filter, node) || (condition.depends_on_version() && !self.varies[node]) {
+            return None;
+        }
+        let has_condition = matches!(
+            graph.nodes[node].relation,
+            Relation::Filter(..) | Relation::Join(_, _, Join { condition: Some(_), .. })
+        );
+        if has_condition && condition.can_fail() {
             return None;
         }
         if let Relation::Unnest(input, lists) = &graph.nodes[node].relation {

@@ -98,13 +98,12 @@ impl Rel {
         if let Some(lifted) = lift(input, &self) {
             let mut calls = calls.clone();
             let mut arguments = calls.iter_mut().filter_map(|(_, call)| call.argument.as_mut());
-            // This way also computes groups that no outer row asks for, so nothing in them may fail.
-            let is_harmless = arguments.all(|argument| {
+            let is_uncorrelated = arguments.all(|argument| {
                 *argument = substituted(argument, &lifted.values);
-                !self.feeds(argument) && !argument.can_fail()
+                !self.feeds(argument)
             });
             let keys: Option<Vec<_>> = lifted.conjuncts.iter().map(|it| Key::of(it, &self, &lifted.rel)).collect();
-            if let Some(keys) = keys.filter(|_| is_harmless) {
+            if let Some(keys) = keys.filter(|_| is_uncorrelated) {
                 return attach_aggregates(self, lifted.rel.clone(), &keys, &calls);
             }
         }

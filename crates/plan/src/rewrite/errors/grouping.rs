@@ -67,7 +67,10 @@ impl Builder<'_> {
         }
 
         let (mut node, keys) = (input.node, partitions.keys.clone());
-        let shape = Window { partition_by: keys.clone(), order_by, ..window.clone() };
+        let mut shape = Window { partition_by: keys.clone(), order_by, ..window.clone() };
+        // An error breaks ties as NULL does, and then the errors themselves tell such rows apart.
+        let tied = window.tie_breakers.iter().filter(|_| window.pruned.is_none());
+        shape.tie_breakers.extend(tied.filter_map(|column| self.error_of(&input.columns[*column])?.as_column()));
         let results = self.window(&mut node, shape, calls);
         let first_total = self.graph.width(node);
         if !partitions.calls.is_empty() {
