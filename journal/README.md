@@ -31,6 +31,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [lowering-sql](lowering-sql.md): DataFusion parses and types a query. Its optimizer is not run.
 - [planner](planner.md): Our own planner prices the whole run, and takes out of the loop what it can.
 - [planning-again](planning-again.md): A run counts its rows, and ends its epoch if another plan is clearly cheaper.
+- [errors-as-values](errors-as-values.md): An error fails a run only if it reaches a result, and a second plan finds out whether it does.
 - [exact-sums](exact-sums.md): A float sum is exact, and rounded once.
 - [reading-inputs](reading-inputs.md): How a changed file is noticed, where files are cut, and how CSV is typed.
 - [reading-from-s3](reading-from-s3.md): Versions are pinned, the decoders are the same, and no row group is cut.

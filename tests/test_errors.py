@@ -5,11 +5,12 @@ To replay a random workflow: `pytest tests/test_errors.py --seeds SEED`.
 
 import re
 
+import pyarrow.parquet as pq
 import pytest
 
 import oracle
 from generator import Hazardous, Pipelines, Queries, Queues, random_case
-from harness import Case, Cluster, load_cases
+from harness import Case, Cluster, load_case, load_cases
 
 SHAPES = [Queries, Pipelines, Queries, Queues]
 
@@ -51,6 +52,26 @@ def test_random_workflow_with_failing_rows(seed, check_every_way):
     case = Case.parse(f"hazardous/{seed}", random_case(seed, SHAPES[seed % len(SHAPES)], Hazardous))
     print(case.workflow)
     check_every_way(case, files=1 + seed % 5)
+
+
+def damage(file, column):
+    """Overwrites the start of a column's data, and leaves the footer as it is."""
+    metadata = pq.read_metadata(file)
+    chunk = metadata.row_group(0).column(metadata.schema.names.index(column))
+    with file.open("r+b") as opened:
+        opened.seek(chunk.dictionary_page_offset or chunk.data_page_offset)
+        opened.write(b"\xff" * 24)
+
+
+@pytest.mark.parametrize(("column", "saved"), [("shop", 20), ("items", 12)])
+def test_a_damaged_column_fails_the_first_iteration_that_reads_it(column, saved, cluster, other_ways, tmp_path):
+    """Nothing ever reads `shop`. A rule names `items` from version 13 on."""
+    case = load_case("errors/column_that_a_new_plan_reads")
+    workflow, data = case.write(tmp_path, files=1)
+    damage(data / "claims/part-000.parquet", column)
+    for way in (cluster, *other_ways.values()):
+        status = way.wait_for_phase(way.submit(workflow, data), "finished" if saved == 20 else "failed")
+        assert status["saved_version"] == saved, status
 
 
 @pytest.fixture(scope="module")

@@ -55,12 +55,12 @@ impl Evaluator {
     }
 
     /// Compiles the rule sets that the expressions use, as a lane starts. Where errors are tracked a bad one is an
-    /// error only for the rows that it is applied to, so there this does nothing.
+    /// error only for the rows that it is applied to, and so not yet here.
     pub fn bind(&self, iteration: &Iteration) -> Result<(), EvalError> {
-        if self.dag.catches_errors() {
-            return Ok(());
-        }
-        self.dag.rule_sites().try_for_each(|site| site.bind(iteration).map(drop))
+        self.dag.rule_sites().try_for_each(|site| match site.bind(iteration) {
+            Err(error) if error.is_of_workflow() && self.dag.catches_errors() => Ok(()),
+            bound => bound.map(drop),
+        })
     }
 
     /// One column for each expression. One that only names a column gives that column, unread.

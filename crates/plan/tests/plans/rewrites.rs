@@ -29,12 +29,22 @@ fn a_fixed_join_moves_below_one_with_the_state() {
 }
 
 #[test]
-fn a_fixed_filter_passes_another_step_only_if_that_cannot_fail() {
+fn a_fixed_filter_passes_another_step_even_if_that_can_fail() {
     let filtered = "out: SELECT * FROM judged WHERE day = 7";
     let compared = "judged: SELECT day, amount_cents > cutoff AS x FROM claims CROSS JOIN bar";
     let divided = "judged: SELECT day, amount_cents / cutoff AS x FROM claims CROSS JOIN bar";
     assert!(runs_once(&with_steps(&[compared, filtered]), "day = 7"));
-    assert!(!runs_once(&with_steps(&[divided, filtered]), "day = 7"));
+    assert!(runs_once(&with_steps(&[divided, filtered]), "day = 7"));
+}
+
+#[test]
+fn a_filter_that_can_fail_goes_below_a_join_but_not_ahead_of_its_guard() {
+    let part = "amount_cents / line_items";
+    let plan = |condition: &str| {
+        with_steps(&[&format!("out: SELECT day FROM claims JOIN bar USING (region) WHERE {condition}")])
+    };
+    assert!(runs_once(&plan(&format!("{part} > 5")), part));
+    assert!(!runs_once(&plan(&format!("line_items > cutoff AND {part} > 5")), part));
 }
 
 #[test]

@@ -44,6 +44,8 @@ pub(crate) struct LoopEnd {
     is_replaying: Mutex<bool>,
     /// The first that was reported.
     setback: Shared<Option<(Rank, Setback)>>,
+    /// The earliest version that needs a column which the plan left out, and who reported it.
+    outgrown_at: Mutex<Option<(Version, Rank)>>,
     /// Why nothing can be saved, if that is so.
     pub(super) obstacle: Mutex<Option<String>>,
     pub(super) shortage: Mutex<Option<Shortage>>,
@@ -57,6 +59,7 @@ impl LoopEnd {
         Self {
             ledger: Shared::new(Ledger::new(workers, 1, 0)),
             leftovers,
+            outgrown_at: Mutex::default(),
             tracks_errors,
             workers,
             has_begun,
@@ -126,14 +129,27 @@ impl LoopEnd {
                     if version == BEFORE_LOOP { error.to_string() } else { format!("iteration {version}: {error}") };
                 self.ledger.update(|ledger| ledger.fail(version, cause));
             }
+            Fault::Setback(Setback::PrunedColumn) => self.ledger.update(|ledger| {
+                ledger.wind_down();
+                let (mut earliest, reported) = (self.outgrown_at.lock(), (version, reporter.min(self.workers - 1)));
+                *earliest = Some(earliest.map_or(reported, |earliest| earliest.min(reported)));
+            }),
             Fault::Setback(setback) => self.setback.update(|first| {
                 first.get_or_insert((reporter.min(self.workers - 1), setback));
             }),
         }
     }
 
+    /// Waits for a reason to end the epoch. A missing column is one only once all earlier versions are saved: the next
+    /// plan reads more of the inputs, and if that is damaged, the run must fail in the same iteration every time.
     pub(super) async fn setback(&self) -> (Rank, Setback) {
-        self.setback.wait(|setback| setback.clone()).await
+        let is_due =
+            |ledger: &mut Ledger<_, _>| self.outgrown_at.lock().filter(|(at, _)| *at <= ledger.saved_through() + 1);
+        tokio::select! {
+            biased;
+            first = self.setback.wait(|setback| setback.clone()) => first,
+            (_, reporter) = self.ledger.wait(is_due) => (reporter, Setback::PrunedColumn),
+        }
     }
 
     /// Tells the user what the run is waiting for.
