@@ -53,4 +53,8 @@ def test_same_error_when_only_contenders_are_joined(strategy, joins_contenders, 
         status = cluster.wait_for_phase(run, "failed")
         assert status["saved_version"] == 3
         assert "totals" in status["reason"] and "overflow" in status["reason"].lower()
+        # The failed run has changed its plan since. One that stops short of the error shows the first plan.
+        workflow.write_text(workflow.read_text().replace("$iteration = 4", "$iteration = 9"))
+        run = cluster.submit(workflow, data)
+        cluster.wait_for_phase(run, "finished")
         assert ("early_place" in cluster.command("explain", run).output) == joins_contenders
