@@ -190,6 +190,13 @@ def _top(w, table):
     )
 
 
+def _top_of_groups(w, table):
+    """The order is by an expression of the keys that is much like a selected key."""
+    x, order = w.value("x"), f"{w.value('order')} DESC, id, x, y, k, s"
+    groups = f"SELECT id, k, {x} AS z, y, s FROM {table} GROUP BY id, k, x, y, s, {x} ORDER BY {order} LIMIT 40"
+    return f"SELECT id, k, z AS x, y, s FROM ({groups}) q"
+
+
 def _union(w, table):
     other = f"SELECT id, k, {w.detail('columns', 'x, y', 'y, x')}, s FROM {w.detail('input', 'a', 'b')}"
     return f"SELECT * FROM {table} {w.detail('all', 'UNION ALL', 'UNION', 'EXCEPT', 'INTERSECT')} {other}"
@@ -208,7 +215,7 @@ def _unnest_side_by_side(w, table):
 
 
 _OPERATORS = [_project, _project, _filter, _join, _self_join, _subquery, _scalar]
-_OPERATORS += [_aggregate, _window, _top, _union, _unnest, _unnest, _unnest_side_by_side]
+_OPERATORS += [_aggregate, _window, _top, _top_of_groups, _union, _unnest, _unnest, _unnest_side_by_side]
 
 
 def changes(seed):

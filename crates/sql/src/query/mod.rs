@@ -6,6 +6,7 @@ mod names;
 mod parse;
 mod rewrite;
 mod series;
+mod sort_keys;
 mod steady;
 mod survey;
 mod using;

@@ -107,7 +107,8 @@ impl Visitor for ItemSurvey {
     }
 }
 
-fn disguise(expr: &mut ast::Expr, ignored: ast::Expr) {
+/// Gives `expr` another name, and leaves its value as it is.
+pub fn disguise(expr: &mut ast::Expr, ignored: ast::Expr) {
     *expr = call(Ident::with_quote('"', FIRST), vec![argument(take(expr)), argument(ignored)]);
 }
 
@@ -155,7 +156,7 @@ impl Calls {
 
 /// Whether DataFusion's name is known to say all that this part does, what is below it aside. Calls of such parts alone
 /// need no number, so `sum(x)` and `sum(t.x)` stay one call.
-fn shows_in_name(part: &ast::Expr) -> bool {
+pub fn shows_in_name(part: &ast::Expr) -> bool {
     use ast::Expr::*;
     match part {
         Identifier(_) | CompoundIdentifier(_) | Function(_) | BinaryOp { .. } | UnaryOp { .. } | Case { .. } => true,

@@ -9,6 +9,7 @@ use super::{
     functions::{REGISTRY, RuleSetFunction, SERIES, rule_function_named},
     names::{Calls, lift_above_unnest, name_items, order_by_names},
     number,
+    sort_keys::hide_group_keys,
     survey::rule_set_of,
     take, using,
 };
@@ -36,9 +37,10 @@ impl VisitorMut for Rewriter {
             };
             query.limit_clause = Some(ast::LimitClause::LimitOffset { limit, offset, limit_by: vec![] });
         }
-        if let (ast::SetExpr::Select(select), Some(order_by)) = (&*query.body, &mut query.order_by) {
+        if let (ast::SetExpr::Select(select), Some(order_by)) = (&mut *query.body, &mut query.order_by) {
             using::mark_order_by(select, order_by);
             order_by_names(&select.projection, order_by);
+            hide_group_keys(select, order_by);
         }
         ControlFlow::Continue(())
     }
