@@ -29,9 +29,8 @@ pub(super) fn apply(
         ("map", [keys, values]) => check_lengths(&keys.to_array(rows)?, &values.to_array(rows)?)?,
         _ => {}
     }
-    let strict = strict_arguments(name).iter().filter_map(|&place| arguments.get(place));
-    let valid = strict.fold(None, |valid, argument| NullBuffer::union(valid.as_ref(), nulls(argument, rows).as_ref()));
-    let Some(valid) = valid.filter(|valid| valid.null_count() > 0) else { return invoke(arguments, rows) };
+    let valid = rows_to_compute(name, &arguments, rows).filter(|valid| valid.null_count() > 0);
+    let Some(valid) = valid else { return invoke(arguments, rows) };
     let kept = rows - valid.null_count();
     if kept == 0 {
         return Ok(ColumnarValue::Array(new_null_array(data_type, rows)));
@@ -46,6 +45,16 @@ pub(super) fn apply(
     let mut places = 0..;
     let places: UInt32Array = valid.iter().map(|is_valid| if is_valid { places.next() } else { None }).collect();
     Ok(ColumnarValue::Array(compute::take(&results, &places, None)?))
+}
+
+/// The rows whose result is not NULL for their NULLs alone. `None` stands for all.
+fn rows_to_compute(name: &str, arguments: &[ColumnarValue], rows: usize) -> Option<NullBuffer> {
+    if name == "array_concat" {
+        let valid: Vec<_> = arguments.iter().map(|argument| nulls(argument, rows)).collect::<Option<_>>()?;
+        return valid.into_iter().reduce(|a, b| NullBuffer::new(a.inner() | b.inner()));
+    }
+    let strict = strict_arguments(name).iter().filter_map(|&place| arguments.get(place));
+    strict.fold(None, |valid, argument| NullBuffer::union(valid.as_ref(), nulls(argument, rows).as_ref()))
 }
 
 /// The places of the arguments for which NULL gives NULL, whatever the others are.

@@ -90,6 +90,9 @@ impl Site<'_, '_> {
             [only] => only.clone(),
             _ => return Err(Problem::unsupported(&format!("`{name}` of several arguments")).near(name)),
         };
+        if function == AggregateFunction::Sum && matches!(data_type, DataType::Interval(_)) {
+            return Err(Problem::unsupported("`sum` of an INTERVAL").near(name));
+        }
         // SQL gives such an aggregate to the outer query, and DataFusion to this one.
         if !columns_of(&argument).is_empty() && !self.rel.feeds(&argument) {
             let cause = format!("this `{name}` in a subquery names only columns of the outer query");

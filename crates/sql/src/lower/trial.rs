@@ -29,16 +29,20 @@ pub fn try_call(function: &ScalarUDF, arguments: &[Expr], data_type: &DataType) 
     if function.name().starts_with("to_") && function.signature().type_signature == TypeSignature::VariadicAny {
         try_without_values(function, arguments, data_type, |_| None)?;
     }
-    let computed: Vec<_> = arguments.iter().filter(|argument| constant_of(argument).is_none()).collect();
-    // What names no column reaches the function as one value, and an error in that is the run's to report.
-    if computed.is_empty() || computed.iter().any(|argument| columns_of(argument).is_empty()) {
+    // No function needs a list, a struct or a map to be constant, so those are always tried as columns.
+    let is_column = |argument: &Expr| argument.data_type.is_nested() || !columns_of(argument).is_empty();
+    // Anything else that names no column reaches the function as one value, which only the run knows.
+    let is_unknown = |argument: &Expr| !is_column(argument) && constant_of(argument).is_none();
+    if !arguments.iter().any(is_column) || arguments.iter().any(is_unknown) {
         return Ok(());
     }
     // It might be a length, for which the function would set memory aside.
     if arguments.iter().filter_map(constant_of).any(|known| matches!(known, ScalarValue::Int64(Some(1_000_000..)))) {
         return Ok(());
     }
-    try_without_values(function, arguments, data_type, constant_of)
+    try_without_values(function, arguments, data_type, |argument| {
+        constant_of(argument).filter(|_| !argument.data_type.is_nested())
+    })
 }
 
 /// Refuses a call that fails both on no row and on one of NULLs. `known` gives the arguments that are constants.

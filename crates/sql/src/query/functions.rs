@@ -40,8 +40,8 @@ impl Registry {
     fn new() -> Self {
         let mut scalars = datafusion_functions::all_default_functions();
         scalars.extend(datafusion_functions_nested::all_default_nested_functions());
-        // Baton's columns have no metadata for it to read.
-        scalars.retain(|function| function.name() != "arrow_metadata");
+        // Baton's columns have no metadata for these to read.
+        scalars.retain(|function| !["arrow_field", "arrow_metadata"].contains(&function.name()));
         for function in scalars.iter_mut().filter(|function| SERIES.contains(&function.name())) {
             *function = Arc::new(Series(function.clone()).into());
         }

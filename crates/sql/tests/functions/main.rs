@@ -75,7 +75,8 @@ fn list_functions() {
 
 #[test]
 fn operators_and_casts() {
-    let casts = KINDS.iter().flat_map(|to| ["CAST", "TRY_CAST"].map(|cast| format!("{cast}(#0 AS {})", to.sql_type)));
+    let casts = KINDS.iter().map(|to| to.maker.replace('#', "#0"));
+    let casts = casts.flat_map(|cast| [cast.replace("CAST", "TRY_CAST").replace("arrow_cast", "arrow_try_cast"), cast]);
     let unary = casts.chain(["-#0", "NOT #0", "#0 IS NULL", "#0 IS TRUE"].map(String::from));
     let binary = OPERATORS.iter().map(|operator| format!("#0 {operator} #1"));
     let binary = binary.chain(["#0 IN (#1, #1, #1, #1)", "#0[#1]", "CASE #0 WHEN #1 THEN 1 END"].map(String::from));
@@ -180,6 +181,6 @@ impl Form {
     }
 
     fn types(&self) -> Vec<&str> {
-        self.kinds.iter().map(|kind| kind.sql_type).collect()
+        self.kinds.iter().map(|kind| kind.name).collect()
     }
 }

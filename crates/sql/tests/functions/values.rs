@@ -8,7 +8,9 @@ use baton_columns::Column;
 use crate::engine::constant;
 
 pub struct Kind {
-    pub sql_type: &'static str,
+    pub name: &'static str,
+    /// The SQL that makes a value of this type from `#`.
+    pub maker: String,
     pub data_type: DataType,
     pub values: Vec<Value>,
 }
@@ -22,7 +24,7 @@ pub struct Value {
 impl Kind {
     /// These are tried first, and are the only ones in calls with many arguments.
     pub fn is_common(&self) -> bool {
-        ["BIGINT", "DOUBLE", "VARCHAR", "TIMESTAMP", "BIGINT[]", "VARCHAR[]"].contains(&self.sql_type)
+        ["BIGINT", "DOUBLE", "VARCHAR", "TIMESTAMP", "BIGINT[]", "VARCHAR[]"].contains(&self.name)
     }
 }
 
@@ -46,14 +48,29 @@ const VALUES: [(&str, &str); 16] = [
     ("VARCHAR[]", "[];['a'];['', NULL, 'a', 'a'];['12', 'i']"),
 ];
 
+/// The types that `CAST` cannot name: what each is called here, the SQL that makes one of `#`, and the values.
+const MADE_VALUES: [(&str, &str, &str); 5] = [
+    (
+        "zoned timestamp",
+        r#"arrow_cast(#, 'Timestamp(us, "America/New_York")')"#,
+        "'1970-01-01T00:00:00Z';'2024-03-09T07:30:00Z';'2024-11-03T05:30:00.5Z';'9999-12-31T00:00:00Z'",
+    ),
+    ("duration", "arrow_cast(#, 'Duration(ms)')", "0;-1500;86400000"),
+    ("list of lists", "CAST(# AS BIGINT[][])", "[[1], [1, NULL]];[[2, 3], NULL];[[]]"),
+    ("struct", "CASE WHEN # IS NOT NULL THEN named_struct('a', CAST(# AS DOUBLE)) END", "0.0;-0.0;2.5"),
+    ("map", "CASE WHEN # IS NOT NULL THEN map(['a', 'i'], [CAST(# AS BIGINT), 1]) END", "0;1"),
+];
+
 pub static KINDS: LazyLock<Vec<Kind>> = LazyLock::new(|| {
-    let kind = |(sql_type, values): (&'static str, &str)| {
-        let value = |value| {
-            let sql = format!("CAST({value} AS {sql_type})");
-            Value { column: constant(&sql), sql }
-        };
-        let values: Vec<_> = values.split(';').chain(["NULL"]).map(value).collect();
-        Kind { sql_type, data_type: values[0].column.data_type().clone(), values }
-    };
-    VALUES.map(kind).into()
+    let cast = VALUES.map(|(name, values)| kind(name, format!("CAST(# AS {name})"), values));
+    cast.into_iter().chain(MADE_VALUES.map(|(name, maker, values)| kind(name, maker.into(), values))).collect()
 });
+
+fn kind(name: &'static str, maker: String, values: &str) -> Kind {
+    let value = |value| {
+        let sql = format!("({})", maker.replace('#', value));
+        Value { column: constant(&sql), sql }
+    };
+    let values: Vec<_> = values.split(';').chain(["NULL"]).map(value).collect();
+    Kind { name, maker, data_type: values[0].column.data_type().clone(), values }
+}
