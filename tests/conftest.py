@@ -13,6 +13,7 @@ GRID = {"BATON_ROUTING": "grid", "BATON_QUIET_BYTES": "200"}
 
 def pytest_addoption(parser):
     parser.addoption("--seeds", default="0:150", help="which random workflows to run: SEED or FIRST:END")
+    parser.addoption("--tpc-scale", type=float, help="the scale of TPC-H and TPC-DS, in place of a small one")
 
 
 def pytest_xdist_auto_num_workers():
