@@ -29,6 +29,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 ## SQL and inputs
 
 - [lowering-sql](lowering-sql.md): DataFusion parses and types a query. Its optimizer is not run.
+- [sweeping-functions](sweeping-functions.md): Every function is called with constants and with columns, every hint is run, and `-0.0` keeps its sign.
 - [planner](planner.md): Our own planner prices the whole run, and takes out of the loop what it can.
 - [planning-again](planning-again.md): A run counts its rows, and ends its epoch if another plan is clearly cheaper.
 - [errors-as-values](errors-as-values.md): An error fails a run only if it reaches a result, and a second plan finds out whether it does.
@@ -74,4 +75,6 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 
 - [simulator](simulator.md): The real worker on simulated machines: what that found, and the planted bugs.
 - [independent-check](independent-check.md): Every promise, checked from the documents alone, on real machines.
+- [fault-log](fault-log.md): The log of a fault test says when an outage certainly held, and when it only may have.
+- [outside-suites](outside-suites.md): TPC-H, TPC-DS and a sample of sqllogictest run in CI, against DuckDB.
 - [other-peoples-workflows](other-peoples-workflows.md): 38 workflows by another hand found a plan that differed between workers, and seven slow wordings.
