@@ -295,6 +295,7 @@ horizon 40 days into the future. That trial is not among the scenes.
 - **The same at c1453e9**, with the checker still unchanged: one run was `running` in two answers, asked for 0.27 and 0.32 s after the order to mend
   the network. The fault log ends the outage at 0.33 s. Before the order, no version moved, and all 1,040 answers of `status` in the last 12.7 s
   were `paused` or `queued`, with a reason. Two runs again went back and forth between the two, as in finding 15. This round was not repeated either.
+  The log [has since been mended](fault-log.md).
 - The host's disk filled during one round of `replanning`, `s3` and `spilling`, and the recorders could not write. That round has no verdict.
 - Three scenes at first tested less than they seemed to. A stream's run held all of a small memory, so the others sat in the queue
   through eight faults. No shard moved with two threads a worker, or with iterations of 2 ms. And the spill files were found by the word
