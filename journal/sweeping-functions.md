@@ -40,6 +40,9 @@ One option was to pass every argument as a column. That leaves one implementatio
 the defects of `map` and `lpad`. We did not build it. Instead `plain/corrections.rs` keeps rows with a NULL away from these functions, and checks
 the two lengths.
 
+One difference is left, and the sweep allows it by name. Comparing a timestamp after 2262 with a column of nanoseconds is an error, though comparing it with a
+constant is not. It never gives a wrong value.
+
 The series of dates and timestamps were replaced whole (`query/series.rs`). Reading DataFusion's code for the two known faults showed a third,
 which is silent: `range` from 1 to 10 January by 2 days ended on the 7th. The sweep cannot see such a defect, since a constant and a column
 are equally wrong. **Most functions are still compared only with themselves, and not with DuckDB.**

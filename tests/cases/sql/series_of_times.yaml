@@ -11,6 +11,10 @@ steps:
   months: SELECT id, unnest(range(first, final, INTERVAL '1' MONTH)) AS day FROM spans
   backwards: SELECT id, unnest(generate_series(final, first, INTERVAL '-7' DAY)) AS day FROM spans
   shifts: SELECT id, unnest(range(first, final, INTERVAL '100' HOUR)) AS shift FROM spans
+  clocks_change: |
+    SELECT date_part('day', value) AS day, date_part('hour', value) AS hour
+    FROM range(TIMESTAMP '2024-03-09 02:30:00' AT TIME ZONE 'America/New_York',
+               TIMESTAMP '2024-03-12 00:00:00' AT TIME ZONE 'America/New_York', INTERVAL '1' DAY)
   last_instant: |
     SELECT count(*) AS instants
     FROM generate_series(TIMESTAMP '2262-04-11T23:47:16.854775807', TIMESTAMP '2262-04-11T23:47:16.854775807',
@@ -22,6 +26,7 @@ sinks:
   months: {from: months}
   backwards: {from: backwards}
   shifts: {from: shifts}
+  clocks_change: {from: clocks_change}
   last_instant: {from: last_instant}
 ---
 data:
@@ -36,4 +41,5 @@ oracle_steps:
   days: SELECT id, CAST(unnest(range(first, final, INTERVAL '2' DAY)) AS DATE) AS day FROM spans
   months: SELECT id, CAST(unnest(range(first, final, INTERVAL '1' MONTH)) AS DATE) AS day FROM spans
   backwards: SELECT id, CAST(unnest(generate_series(final, first, INTERVAL '-7' DAY)) AS DATE) AS day FROM spans
+  clocks_change: SELECT * FROM (VALUES (9, 2), (10, 3), (11, 3)) t(day, hour)
   last_instant: SELECT 1 AS instants

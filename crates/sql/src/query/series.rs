@@ -14,6 +14,7 @@ use arrow::{
         TimestampNanosecondType,
     },
 };
+use baton_types::add_intervals;
 use datafusion_common::{Result, ScalarValue, exec_err, internal_err};
 use datafusion_expr::{ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature};
 
@@ -96,11 +97,9 @@ impl Series {
         while let Some(item) = next.filter(is_within) {
             items.push(item);
             next = calendar.add(item, step);
-            if next.is_none() && Calendar::utc()?.add(item, step).is_some_and(|next| is_within(&next)) {
-                return exec_err!(
-                    "`{}` reaches a local time that a change of the clocks skips or repeats",
-                    self.name()
-                );
+            // Samoa skipped a whole day, so a step back over it goes nowhere.
+            if next.is_some_and(|next| if ascends { next <= item } else { next >= item }) {
+                return exec_err!("the step of `{}` cannot get past a change of the clocks", self.name());
             }
         }
         Ok(())
@@ -111,29 +110,28 @@ impl Series {
 enum Calendar {
     /// Items are days since 1970.
     Dates,
-    /// Items are nanoseconds since 1970, and days and months are those of this time zone.
-    Timestamps(Tz),
+    /// Items are nanoseconds since 1970, and days and months are those of this time zone, which has this name.
+    Timestamps(Tz, Arc<str>),
 }
 
 impl Calendar {
     fn of(item: &DataType) -> Result<Self> {
-        match item {
-            DataType::Timestamp(_, Some(zone)) => Ok(Self::Timestamps(zone.parse()?)),
-            DataType::Timestamp(_, None) => Self::utc(),
-            _ => Ok(Self::Dates),
-        }
-    }
-
-    fn utc() -> Result<Self> {
-        Ok(Self::Timestamps("+00".parse()?))
+        let DataType::Timestamp(_, zone) = item else { return Ok(Self::Dates) };
+        let name = zone.clone().unwrap_or("+00".into());
+        Ok(Self::Timestamps(name.parse()?, name))
     }
 
     /// `None` if the type has no such value.
     fn add(&self, item: i64, step: IntervalMonthDayNano) -> Option<i64> {
-        match self {
-            Self::Dates => Date32Type::add_month_day_nano_opt(item.try_into().ok()?, step).map(i64::from),
-            Self::Timestamps(zone) => TimestampNanosecondType::add_month_day_nano(item, step, *zone),
-        }
+        let Self::Timestamps(zone, name) = self else {
+            return Date32Type::add_month_day_nano_opt(item.try_into().ok()?, step).map(i64::from);
+        };
+        // Arrow's sum is the quicker, but has no result for a local time that the clocks skip or repeat.
+        TimestampNanosecondType::add_month_day_nano(item, step, *zone).or_else(|| {
+            let item = ScalarValue::TimestampNanosecond(Some(item), Some(name.clone())).to_array().ok()?;
+            let sum = add_intervals(&item, &ScalarValue::IntervalMonthDayNano(Some(step)).to_array().ok()?, false);
+            Some(sum.ok()?.as_primitive::<TimestampNanosecondType>().value(0))
+        })
     }
 }
 
