@@ -34,7 +34,8 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [planning-again](planning-again.md): A run counts its rows, and ends its epoch if another plan is clearly cheaper.
 - [errors-as-values](errors-as-values.md): An error fails a run only if it reaches a result, and a second plan finds out whether it does.
 - [exact-sums](exact-sums.md): A float sum is exact, and rounded once.
-- [reading-inputs](reading-inputs.md): How a changed file is noticed, where files are cut, and how CSV is typed.
+- [inputs-by-content](inputs-by-content.md): Files are known by digests of their blocks, and no one machine's view of them is believed.
+- [reading-inputs](reading-inputs.md): Where files are cut, and how CSV is typed.
 - [reading-from-s3](reading-from-s3.md): Versions are pinned, the decoders are the same, and no row group is cut.
 
 ## Speed on one machine

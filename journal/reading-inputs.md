@@ -1,28 +1,10 @@
 # Reading inputs
 
-Three questions: how to know that a file has not changed, where to cut files, and how to type CSV. Every figure is from
+Two questions: where to cut files, and how to type CSV. How a changed file is noticed is in
+[inputs-by-content.md](inputs-by-content.md), which came later and added to the cost of pinning and reading. Every figure is from
 `cargo run --release -p baton-connectors --example scan -- ROOT PATH THREADS SPLIT_BYTES COLUMN...`, the median of five,
 from the page cache, on a 32-core machine that was busy with other builds (load 17 to 28). The Parquet files were written
 by DuckDB: 10 million claims in 20 files, Snappy, row groups of 122,880. Ten columns were read.
-
-## Has a file changed?
-
-A changed input must be an error, never another answer. But a fleet without shared storage holds one copy on each
-machine, all equal and all with different modification times.
-
-| option | verdict |
-| --- | --- |
-| size and modification time | Refuses every copy but the one that was pinned. |
-| a hash of all the contents | Sound, but one worker would read 3 TB before a submission is accepted. Not built. |
-| if the time differs, a hash of the footer | Not sound: a value changed within its chunk's range can leave the footer as it was. |
-| if the time differs, require another machine, a copy whose `ctime` is before the pin, and the same size and last 16 KiB | Chosen. |
-
-The promise is about changes *since submission*, and `ctime` witnesses exactly those: no program can set it back. It is
-consulted only when the modification time differs, because `chmod` or a new hard link moves it too.
-
-What remains open: copies that differed from the start, only in the middle and not in size; a writer that restores size,
-end and modification time; and a change within the difference between two machines' clocks. A stream's batch is pinned
-without opening its files, so its copies are compared by size alone, and a stream that arrives during a run needs shared storage.
 
 ## Where to cut
 

@@ -202,6 +202,23 @@ def test_a_submission_outlasts_an_outage_and_says_what_else_is_wrong(s3, proxy, 
     wait_for("the run to finish", lambda: cluster.status(run)["phase"] == "finished")
 
 
+def test_a_folder_is_never_read_in_part(s3, proxy, tmp_path):
+    bucket, (workflow, data) = s3.new_bucket(), load_case("loop/carry_in_flight").write(tmp_path)
+    s3.upload(data, bucket, "data")
+    for key, cause in {
+        "sales/_delta_log/0.json": "is a Delta table",
+        "sales/metadata/v1.metadata.json": "is an Iceberg table",
+        ".hoodie/hoodie.properties": "which is a Hudi table",
+        "sales/year=2025/a.parquet": "the partition folder `year=2025`",
+        "days/1/more/a.parquet": "the folder `more`",
+        "days/1/a.json": "`a.json`, which is neither",
+    }.items():
+        s3.client.put_object(Bucket=bucket, Key=f"data/{key}", Body=b"x")
+        environment = Processes(**proxy.environment).env
+        assert cause in baton("check", workflow, "--data", f"s3://{bucket}/data", env=environment, check=False).output
+        s3.client.delete_object(Bucket=bucket, Key=f"data/{key}")
+
+
 def test_tls_is_checked_and_plain_http_must_be_asked_for(s3, proxy, tmp_path):
     bucket, (workflow, data) = s3.new_bucket(), load_case("loop/carry_in_flight").write(tmp_path)
     s3.upload(data, bucket, "data")

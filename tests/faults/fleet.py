@@ -28,7 +28,7 @@ class Node:
         self.address = f"{self.host}:{PORT}"
         self.dir = fleet.folder / name
         self.dir.mkdir()
-        self.arguments, self.variables, self.process = [], {}, None
+        self.arguments, self.variables, self.process, self.cwd = [], {}, None, None
         self._stall_flag = fleet.folder / f"{name}.stalled"
 
     def start(self):
@@ -38,7 +38,9 @@ class Node:
         command += ["--listen", self.address, *self.fleet.protection(self)]
         environment = self.fleet.processes.env | self.variables | {"STALL_FSYNC_WHILE": str(self._stall_flag)}
         with (self.fleet.folder / "logs" / f"{self.name}.log").open("a") as log:
-            self.process = subprocess.Popen(command, stdout=log, stderr=log, env=environment, start_new_session=True)
+            self.process = subprocess.Popen(
+                command, stdout=log, stderr=log, env=environment, cwd=self.cwd, start_new_session=True
+            )
 
     def signal(self, number):
         with contextlib.suppress(ProcessLookupError):

@@ -25,13 +25,16 @@ WORKLOADS = [
 
 
 @contextlib.contextmanager
-def under_load(fleet, data, cache, seed=1):
-    """Yields a `Trial`. The script must leave the fleet able to finish its runs."""
+def under_load(fleet, data, cache, seed=1, root=None):
+    """Yields a `Trial`. The script must leave the fleet able to finish its runs.
+
+    `root` is the path at which the workers see `data`, if that is another.
+    """
     # In any order, so that tests which start together each make another answer.
     for workflow in random.sample(WORKLOADS, len(WORKLOADS)):
         check.answer_without_failures(workflow, data, cache)
     folder = fleet.folder / "history"
-    options = ["--nodes", fleet.addresses, "--data", data, "--history", folder, "--baton", fleet.binary]
+    options = ["--nodes", fleet.addresses, "--data", root or data, "--history", folder, "--baton", fleet.binary]
     command = [sys.executable, HERE / "record.py", *options, "--seed", str(seed), *WORKLOADS]
     with fleet:
         recorder = subprocess.Popen(command, env=fleet.processes.env)

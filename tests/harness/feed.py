@@ -8,9 +8,12 @@ from .cases import load_case
 
 
 class FedRun:
-    """Submits a case with one stream, of which only the first batch is there. `last` is its last version."""
+    """Submits a case with one stream, of which only the first batch is there. `last` is its last version.
 
-    def __init__(self, cluster, folder, *submit_options, case="loop/carry_in_flight"):
+    `root` is the path at which the workers see the data, if that is another.
+    """
+
+    def __init__(self, cluster, folder, *submit_options, case="loop/carry_in_flight", root=None):
         self.cluster, self.folder, self.case = cluster, folder, load_case(case) if isinstance(case, str) else case
         self.workflow, self.data = self.case.write(folder)
         self.want = self.case.answer(self.data, folder / "want")
@@ -22,7 +25,7 @@ class FedRun:
         self.batches.mkdir()
         self._fed = 0
         self.feed(1)
-        self.id = cluster.submit(self.workflow, self.data, *submit_options)
+        self.id = cluster.submit(self.workflow, root or self.data, *submit_options)
 
     def feed(self, through):
         for batch in range(self._fed + 1, through + 1):

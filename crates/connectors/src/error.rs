@@ -2,8 +2,10 @@
 
 use std::{fmt::Display, io};
 
+use serde::{Deserialize, Serialize};
+
 /// An input cannot be read. Paths are relative to the data root.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 pub enum InputError {
     /// The data root or a path in it is wrong, or does not hold what it should.
     #[error("`{path}` {problem}")]
@@ -13,11 +15,21 @@ pub enum InputError {
         /// What is wrong with it, as the rest of a sentence.
         problem: String,
     },
+    /// This machine sees nothing there. Its mount may be missing, so that says nothing certain about the data.
+    #[error("`{path}` {problem}")]
+    Missing {
+        /// The file or folder.
+        path: String,
+        /// What is missing, as the rest of a sentence.
+        problem: String,
+    },
     /// A file is not as it was when it was pinned.
     #[error("`{path}` has changed since it became part of the run: {how}")]
     Changed {
         /// The file.
         path: String,
+        /// Where in it.
+        offset: u64,
         /// What gave it away.
         how: String,
     },
@@ -63,12 +75,26 @@ impl InputError {
         matches!(self, Self::Io { transient: true, .. } | Self::Denied { .. })
     }
 
+    /// Whether this machine could not look at the data. Otherwise it has looked, and found something wrong with its copy.
+    pub fn is_local(&self) -> bool {
+        matches!(self, Self::Missing { .. } | Self::Io { .. } | Self::Denied { .. })
+    }
+
+    /// The input is changing, or its copies disagree. It may be in order a moment later.
+    pub fn unsettled(path: &str, cause: impl Display) -> Self {
+        Self::Io { path: path.into(), cause: cause.to_string(), transient: true }
+    }
+
+    pub(crate) fn missing(path: &str, problem: impl Display) -> Self {
+        Self::Missing { path: path.into(), problem: problem.to_string() }
+    }
+
     pub(crate) fn path(path: &str, problem: impl Display) -> Self {
         Self::Path { path: path.into(), problem: problem.to_string() }
     }
 
-    pub(crate) fn changed(path: &str, how: impl Display) -> Self {
-        Self::Changed { path: path.into(), how: how.to_string() }
+    pub(crate) fn changed(path: &str, offset: u64, how: impl Display) -> Self {
+        Self::Changed { path: path.into(), offset, how: how.to_string() }
     }
 
     pub(crate) fn damaged(path: &str, cause: impl Display) -> Self {
@@ -85,8 +111,14 @@ impl InputError {
 
     pub(crate) fn io(path: &str, error: io::Error) -> Self {
         use libc::{EACCES, EINVAL, EISDIR, ELOOP, ENAMETOOLONG, ENOENT, ENOTDIR, EPERM};
-        let lasting = [EACCES, EINVAL, EISDIR, ELOOP, ENAMETOOLONG, ENOENT, ENOTDIR, EPERM];
-        let transient = error.raw_os_error().is_some_and(|code| !lasting.contains(&code));
+        let transient = match error.raw_os_error() {
+            // These come from how the files are laid out, as does a link that leads out of the allowed roots.
+            Some(EINVAL | EISDIR | ELOOP | ENAMETOOLONG | ENOTDIR) | None => {
+                return Self::path(path, format!("cannot be read: {error}"));
+            }
+            Some(EACCES | ENOENT | EPERM) => false,
+            Some(_) => true,
+        };
         Self::Io { path: path.into(), cause: error.to_string(), transient }
     }
 }

@@ -1,13 +1,13 @@
-//! What is known about a pinned file.
+//! What is known about a file of an input.
 
-use std::{
-    cmp::Ordering,
-    hash::{Hash, Hasher},
-};
+use std::{fs::Metadata, os::unix::fs::MetadataExt};
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3;
 
-/// A file as it was when it was pinned. Two pins of an unchanged file are equal, though they serialise differently.
+use crate::digests::Digests;
+
+/// A file as it was listed or pinned. Two pins of files with the same path and contents are equal.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct File {
     /// Its path in the data root.
@@ -15,11 +15,7 @@ pub struct File {
     /// Its size.
     pub bytes: u64,
     pub(crate) revision: Revision,
-    /// A hash of its end, which in Parquet holds every column chunk's size and range of values. Files of a stream's
-    /// batch are pinned unopened, and have none.
-    pub(crate) tail_hash: Option<u64>,
     pub(crate) layout: Layout,
-    pub(crate) witness: Witness,
 }
 
 impl File {
@@ -28,15 +24,64 @@ impl File {
     pub(crate) fn is_object(&self) -> bool {
         matches!(self.revision, Revision::Object { .. })
     }
+
+    /// Whether it has only been listed, and cannot be read before it has been through [`crate::digest`].
+    pub fn needs_digest(&self) -> bool {
+        matches!(self.revision, Revision::Listed(_))
+    }
+}
+
+/// A digest of the files' paths and sizes, and of their contents as far as those have been pinned. It is the same on
+/// every machine that has a true copy.
+pub fn identity(files: &[File]) -> u128 {
+    let mut hasher = Xxh3::new();
+    for file in files {
+        let contents = match &file.revision {
+            Revision::Contents(digests) => digests.as_bytes(),
+            Revision::Object { tag, .. } => tag.as_bytes(),
+            Revision::Listed(_) | Revision::Synthetic => &[],
+        };
+        for part in [file.path.as_bytes(), &file.bytes.to_le_bytes(), contents] {
+            hasher.update(&(part.len() as u64).to_le_bytes());
+            hasher.update(part);
+        }
+    }
+    hasher.digest128()
 }
 
 /// What tells one write of a file from another.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Revision {
-    /// In a folder: when it was last written, in nanoseconds since 1970.
-    Modified(i64),
+    /// In a folder, between listing and pinning.
+    Listed(Stamp),
+    /// In a folder, once it is pinned.
+    Contents(Digests),
     /// In a bucket: its ETag, and its version if the bucket keeps them.
     Object { tag: String, version: Option<String> },
+    /// Its data root says all there is to say.
+    Synthetic,
+}
+
+/// What the file system says about a file's last change. Stamps are only ever compared for equality, and never with a
+/// clock. The device is left out, as each machine numbers a shared file system in its own way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    inode: u64,
+    bytes: u64,
+    modified: (i64, i64),
+    /// The `ctime`, in seconds and nanoseconds. Every write moves it, and no program can set it.
+    pub changed: (i64, i64),
+}
+
+impl Stamp {
+    pub fn of(metadata: &Metadata) -> Self {
+        Self {
+            inode: metadata.ino(),
+            bytes: metadata.len(),
+            modified: (metadata.mtime(), metadata.mtime_nsec()),
+            changed: (metadata.ctime(), metadata.ctime_nsec()),
+        }
+    }
 }
 
 /// A file's format, and where it is best cut.
@@ -48,35 +93,4 @@ pub(crate) enum Layout {
     Csv { cuts: Vec<u64> },
     /// It can be cut at any row.
     Synthetic,
-}
-
-/// Who pinned a file, and when. This says nothing about the contents, so it takes no part in comparisons.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Witness {
-    pub machine: u64,
-    pub time_ns: i64,
-}
-
-impl PartialEq for Witness {
-    fn eq(&self, _: &Self) -> bool {
-        true
-    }
-}
-
-impl Eq for Witness {}
-
-impl PartialOrd for Witness {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-impl Ord for Witness {
-    fn cmp(&self, _: &Self) -> Ordering {
-        Ordering::Equal
-    }
-}
-
-impl Hash for Witness {
-    fn hash<H: Hasher>(&self, _: &mut H) {}
 }

@@ -1,19 +1,24 @@
 //! Reads a run's inputs: Parquet and CSV files in a folder or in S3, streams of them, and made-up claims.
 //!
-//! An input is first *pinned* ([`pin`], [`pin_batch`]), which fixes its files. They are cut into splits ([`split`]),
-//! and any worker can [`read`] any split. A file that is no longer as it was pinned gives an error, never other rows.
+//! An input is first *pinned*, which fixes its files and their contents. That has three steps, so that a fleet can share
+//! the second: [`list`], [`digest`] and [`survey`]. [`pin`] does all three. The pinned files are cut into splits
+//! ([`split`]), and any worker can [`read`] any split. It gets the pinned bytes or an error, never other rows.
 //!
 //! Everything here blocks, so it belongs on a compute thread.
 
 mod columns;
 mod confine;
 mod csv;
+mod digest_cache;
+mod digests;
 mod error;
 mod file;
 mod folder;
+mod local_file;
 mod names;
 mod parallel;
 mod parquet;
+mod probe;
 mod reader;
 mod root;
 mod s3;
@@ -23,11 +28,14 @@ mod storage;
 mod synthetic;
 
 pub use confine::AllowedRoots;
+pub use digest_cache::DigestCache;
+pub use digests::{block_bytes, digest};
 pub use error::InputError;
-pub use file::File;
+pub use file::{File, identity};
+pub use probe::Probe;
 pub use reader::{Reader, read};
-pub use root::{answers, poll_gap, resolve_root};
-pub use snapshot::{Snapshot, pin, pin_batch};
+pub use root::{answers, is_folder, poll_gap, resolve_root};
+pub use snapshot::{Snapshot, list, list_batch, pin, survey};
 pub use split::{Split, split};
 
 /// The most rows in a batch.

@@ -1,19 +1,33 @@
-//! Which of the names in a folder are an input's files.
+//! Which of the names in a folder are an input's files. A folder is read whole or refused: each name in it is a data
+//! file, or is known to hold no rows, or is the reason for a refusal.
 
 use crate::{InputError, error::Result, file::Layout};
 
-/// The paths of the data files among the `names` in the folder `path`, in order.
-pub(crate) fn data_files(path: &str, mut names: Vec<String>) -> Result<Vec<(String, Layout)>> {
-    // Names that begin with `_` or `.` are, by custom, not data.
-    names.retain(|name| !name.starts_with(['_', '.']));
-    names.sort_unstable();
-    let mut files = Vec::new();
-    for name in &names {
-        let file = join(path, name);
-        files.extend(layout_of(&file)?.map(|layout| (file, layout)));
+/// Folders that hold a table format's log, which alone says which of the table's files count; with what they show.
+pub(crate) const LOGS: [(&str, &str); 3] = [
+    ("_delta_log", "a Delta table"),
+    (".hoodie", "a Hudi table"),
+    ("_spark_metadata", "the output of a Spark streaming query"),
+];
+pub(crate) const ICEBERG: &str = "an Iceberg table";
+
+/// A name in a folder. A symbolic link counts as what it leads to.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Entry {
+    pub name: String,
+    pub is_folder: bool,
+}
+
+/// The paths of the data files among the `entries` of the folder `path`, in order.
+pub(crate) fn data_files(path: &str, mut entries: Vec<Entry>) -> Result<Vec<(String, Layout)>> {
+    entries.sort_unstable();
+    if let Some((table, sign)) = entries.iter().find_map(|entry| Some((table_format(entry)?, &entry.name))) {
+        return Err(table_refusal(path, &format!("is {table}, as its `{sign}` shows")));
     }
-    if let ([], [other, ..]) = (&files[..], &names[..]) {
-        return Err(InputError::path(path, format!("holds no .parquet or .csv file, only others, such as `{other}`")));
+    let mut files = Vec::new();
+    for entry in &entries {
+        let layout = layout_of_entry(entry).map_err(|why| InputError::path(path, format!("holds {why}")))?;
+        files.extend(layout.map(|layout| (join(path, &entry.name), layout)));
     }
     if files.iter().any(|(_, layout)| *layout != files[0].1) {
         return Err(InputError::path(path, "holds both Parquet and CSV files; keep one kind in a folder"));
@@ -21,9 +35,18 @@ pub(crate) fn data_files(path: &str, mut names: Vec<String>) -> Result<Vec<(Stri
     Ok(files)
 }
 
+/// `what` says that `path` is a table of some format, or a part of one.
+pub(crate) fn table_refusal(path: &str, what: &str) -> InputError {
+    let why = "Baton cannot read its log yet, and its files alone would include deleted rows";
+    InputError::path(path, format!("{what}. {why}; export the table to a folder of plain Parquet files"))
+}
+
 /// The format of a file that a workflow names by itself.
 pub(crate) fn layout_of_single(path: &str) -> Result<Layout> {
-    layout_of(path)?.ok_or_else(|| InputError::path(path, "is neither a .parquet file nor a .csv file"))
+    layout_of(path).ok_or_else(|| match is_compressed(path) {
+        true => InputError::path(path, "is compressed as a whole, which Baton cannot read; unpack it"),
+        false => InputError::path(path, "is neither a .parquet file nor a .csv file"),
+    })
 }
 
 /// Either part may be empty.
@@ -31,14 +54,57 @@ pub(crate) fn join(folder: &str, name: &str) -> String {
     if folder.is_empty() || name.is_empty() { format!("{folder}{name}") } else { format!("{folder}/{name}") }
 }
 
-fn layout_of(path: &str) -> Result<Option<Layout>> {
-    match path.to_ascii_lowercase().rsplit('.').take(2).collect::<Vec<_>>()[..] {
-        ["parquet" | "parq" | "pq", _] => Ok(Some(Layout::Parquet { row_groups: None })),
-        ["csv", _] => Ok(Some(Layout::Csv { cuts: Vec::new() })),
-        // To pass over these, like a stray README, would lose rows without a word.
-        ["gz" | "zst" | "bz2" | "xz" | "zip", "csv" | "parquet"] => {
-            Err(InputError::path(path, "is compressed as a whole, which Baton cannot read; unpack it"))
-        }
-        _ => Ok(None),
+fn table_format(Entry { name, is_folder }: &Entry) -> Option<&'static str> {
+    match name.as_str() {
+        "metadata" if *is_folder => Some(ICEBERG),
+        name if name.starts_with("_committed_") => Some("a table under Databricks' commit protocol"),
+        name => LOGS.iter().find(|(log, _)| *log == name).map(|(_, table)| *table),
     }
+}
+
+/// `None` for what holds no rows. An error completes the sentence "the folder holds ...".
+fn layout_of_entry(Entry { name, is_folder }: &Entry) -> Result<Option<Layout>, String> {
+    // macOS keeps a file's attributes in `._NAME`.
+    let (layout, is_hidden) = (layout_of(name).filter(|_| !name.starts_with("._")), name.starts_with(['_', '.']));
+    let refusal = match name {
+        // Such as `.snapshot` and `.ipynb_checkpoints`, which file systems and editors make.
+        _ if *is_folder && name.starts_with('.') => return Ok(None),
+        _ if *is_folder && name.contains('=') => {
+            "the partition folder `{}`, and Baton cannot read those yet; give one partition, or export the table to \
+             one folder with its partition columns in the files"
+        }
+        _ if *is_folder && name == "_temporary" => {
+            "`{}`, so a job is still writing it or has failed; wait, or remove it"
+        }
+        _ if *is_folder => {
+            "the folder `{}`, and folders inside an input are not read; move its files up, or move it out"
+        }
+        // Spark and pyarrow would pass over it, and DuckDB would read it.
+        _ if is_hidden && layout.is_some() => {
+            "`{}`, which is hidden and yet looks like data; rename it, or move it out"
+        }
+        _ if layout.is_some() => return Ok(layout),
+        _ if is_compressed(name) && !name.starts_with("._") => "`{}`, which is compressed as a whole; unpack it",
+        _ if is_hidden || is_documentation(name) => return Ok(None),
+        _ => "`{}`, which is neither a .parquet file nor a .csv file; move it out, or begin its name with `_`",
+    };
+    Err(refusal.replace("{}", name))
+}
+
+fn layout_of(name: &str) -> Option<Layout> {
+    match name.to_ascii_lowercase().rsplit_once('.')?.1 {
+        "parquet" | "parq" | "pq" => Some(Layout::Parquet { row_groups: None }),
+        "csv" => Some(Layout::Csv { cuts: Vec::new() }),
+        _ => None,
+    }
+}
+
+fn is_compressed(name: &str) -> bool {
+    let name = name.to_ascii_lowercase();
+    matches!(name.rsplit_once('.'), Some((rest, "gz" | "zst" | "bz2" | "xz" | "zip")) if layout_of(rest).is_some())
+}
+
+fn is_documentation(name: &str) -> bool {
+    let name = name.to_ascii_lowercase();
+    matches!(name.split('.').next(), Some("readme" | "license")) || name.ends_with(".md") || name.ends_with(".crc")
 }

@@ -16,13 +16,11 @@ use crate::{
 };
 
 /// The batches of a split. None is empty, and nothing follows an error.
-///
-/// A file is checked for changes once more after its last batch, so what was read counts only once the end is reached.
 pub struct Reader {
     root: Root,
     wanted: Wanted,
     pieces: vec::IntoIter<Piece>,
-    current: Option<Current>,
+    current: Option<Box<dyn Decoder>>,
 }
 
 /// The columns to read: positions in the input's schema.
@@ -35,11 +33,6 @@ pub(crate) struct Wanted {
 /// Turns one piece into batches.
 pub(crate) trait Decoder: Send {
     fn next_batch(&mut self) -> Result<Option<RecordBatch>>;
-}
-
-struct Current {
-    decoder: Box<dyn Decoder>,
-    file: Option<Arc<OpenFile>>,
 }
 
 /// Reads the `columns` of `schema`, in that order, from a split. Every file must have exactly the columns of `schema`.
@@ -64,15 +57,10 @@ impl Iterator for Reader {
 impl Reader {
     fn advance(&mut self) -> Result<Option<RecordBatch>> {
         loop {
-            if let Some(Current { decoder, file }) = &mut self.current {
-                let next = decoder.next_batch();
-                // A change also explains an error better than the decoder can.
-                if let (Ok(None) | Err(_), Some(file)) = (&next, file) {
-                    file.check_unchanged()?;
-                }
-                if let Some(batch) = next? {
-                    return Ok(Some(batch));
-                }
+            if let Some(decoder) = &mut self.current
+                && let Some(batch) = decoder.next_batch()?
+            {
+                return Ok(Some(batch));
             }
             self.current = None;
             let Some(piece) = self.pieces.next() else { return Ok(None) };
@@ -80,20 +68,17 @@ impl Reader {
         }
     }
 
-    fn open(&self, piece: &Piece) -> Result<Current> {
+    fn open(&self, piece: &Piece) -> Result<Box<dyn Decoder>> {
         inside(&piece.file.path)?;
         let wanted = self.wanted.clone();
         let storage = match &self.root {
             Root::Files(storage) => storage,
-            Root::Synthetic(spec) => {
-                return Ok(Current { decoder: Box::new(synthetic::Rows::new(spec, piece, wanted)?), file: None });
-            }
+            Root::Synthetic(spec) => return Ok(Box::new(synthetic::Rows::new(spec, piece, wanted)?)),
         };
         let file = Arc::new(OpenFile::open(storage, &piece.file)?);
-        let decoder: Box<dyn Decoder> = match piece.file.layout {
-            Layout::Csv { .. } => Box::new(csv::Rows::new(file.clone(), piece, wanted)?),
-            _ => Box::new(parquet::Rows::new(file.clone(), piece, wanted)?),
-        };
-        Ok(Current { decoder, file: Some(file) })
+        Ok(match piece.file.layout {
+            Layout::Csv { .. } => Box::new(csv::Rows::new(file, piece, wanted)?),
+            _ => Box::new(parquet::Rows::new(file, piece, wanted)?),
+        })
     }
 }

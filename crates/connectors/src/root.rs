@@ -31,6 +31,12 @@ impl Root {
     }
 }
 
+/// Whether the root is a folder, of which each machine may have its own view. It is an error if it is no data root, or
+/// not one that this process may read.
+pub fn is_folder(root: &str) -> Result<bool, InputError> {
+    Ok(matches!(Root::parse(root)?, Root::Files(Storage::Folder(_))))
+}
+
 /// How long to wait before looking again for a stream's batch. In S3 each look is paid for, and holds up a thread.
 pub fn poll_gap(root: &str) -> Duration {
     Duration::from_millis(if root.starts_with("s3://") { 250 } else { 20 })

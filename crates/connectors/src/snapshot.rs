@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::{
-    File, InputError, csv,
+    File, InputError, block_bytes, csv, digest,
     error::Result,
     file::Layout,
     parquet,
@@ -26,7 +26,7 @@ pub struct Snapshot {
     pub rows: u64,
     /// For each column, about the most different values that it has, if the files show that. It may be empty.
     pub variety: Vec<Option<u64>>,
-    /// Tells these files from any others. It stays the same for as long as they do.
+    /// Tells these files from any others, by their paths and contents.
     pub fingerprint: u128,
     #[serde(with = "as_flatbuffer")]
     schema: SchemaRef,
@@ -39,25 +39,52 @@ impl Snapshot {
     }
 }
 
-/// Pins the input at `path`, or its first batch if it is a stream. Every Parquet footer is read, and all of a CSV file.
+/// Pins the input at `path`, or its first batch if it is a stream, on this machine alone.
 pub fn pin(root: &str, path: &str) -> Result<Snapshot, InputError> {
+    let listed = list(root, path)?;
+    survey(root, path, digest(root, &listed, block_bytes(&listed))?)
+}
+
+/// The files of the input at `path`, or of its first batch if it is a stream. There is at least one.
+pub fn list(root: &str, path: &str) -> Result<Vec<File>, InputError> {
+    let Root::Files(storage) = Root::parse(root)? else { return Ok(survey(root, path, Vec::new())?.files) };
+    let first = path.replace(ITERATION, "1");
+    let files = if path.contains(ITERATION) {
+        let missing = "has no _SUCCESS file; a stream's first batch must be there at submission";
+        list_batch(root, path, 1)?.ok_or_else(|| InputError::missing(&first, missing))?
+    } else {
+        storage.list(&inside(path)?)?
+    };
+    let place = inside(&first)?;
+    match files.first() {
+        None => return Err(InputError::missing(&first, "holds no .parquet or .csv file to take the columns from")),
+        // Whoever names one file means that file, wherever it is.
+        Some(file) if file.path == place => {}
+        Some(_) => storage.check_outside_tables(&place)?,
+    }
+    Ok(files)
+}
+
+/// The files that a stream has for `iteration`, or `None` if its `_SUCCESS` file is not there yet. A later batch is
+/// not surveyed, so one with other columns is found out when it is read.
+pub fn list_batch(root: &str, path: &str, iteration: u64) -> Result<Option<Vec<File>>, InputError> {
+    let Root::Files(storage) = Root::parse(root)? else {
+        return Err(InputError::path(path, "is a stream, and synthetic data has none"));
+    };
+    let batch = inside(&path.replace(ITERATION, &iteration.to_string()))?;
+    storage.is_complete(&batch)?.then(|| storage.list(&batch)).transpose()
+}
+
+/// Finds the columns and rows of an input whose `files` have their digests. Every Parquet footer is read, and all of a
+/// CSV file.
+pub fn survey(root: &str, path: &str, mut files: Vec<File>) -> Result<Snapshot, InputError> {
     let mut variety = Vec::new();
     let (files, schema, rows) = match Root::parse(root)? {
         Root::Synthetic(spec) => synthetic::pin(&spec, &inside(path)?)?,
         Root::Files(storage) => {
-            let first = path.replace(ITERATION, "1");
-            let mut files = if path.contains(ITERATION) {
-                let missing = "has no _SUCCESS file; a stream's first batch must be there at submission";
-                pin_batch(root, path, 1)?.ok_or_else(|| InputError::path(&first, missing))?
-            } else {
-                storage.list(&inside(path)?)?
-            };
             let (schema, rows) = match files.first().map(|file| &file.layout) {
-                None => {
-                    return Err(InputError::path(&first, "holds no .parquet or .csv file to take the columns from"));
-                }
                 Some(Layout::Csv { .. }) => csv::survey(&storage, &mut files)?,
-                Some(_) => {
+                _ => {
                     let (schema, rows) = parquet::survey(&storage, &mut files)?;
                     variety = parquet::variety(&storage, &files, &schema);
                     (schema, rows)
@@ -75,16 +102,6 @@ pub fn pin(root: &str, path: &str) -> Result<Snapshot, InputError> {
     let mut hasher = Xxh3::new();
     (root, path.contains(ITERATION).then_some(path), &files).hash(&mut hasher);
     Ok(Snapshot { files, rows, variety, fingerprint: hasher.digest128(), schema })
-}
-
-/// Pins the batch that a stream has for `iteration`, or gives `None` if its `_SUCCESS` file is not there yet. No file
-/// is opened, so a batch with other columns is found out when it is read.
-pub fn pin_batch(root: &str, path: &str, iteration: u64) -> Result<Option<Vec<File>>, InputError> {
-    let Root::Files(storage) = Root::parse(root)? else {
-        return Err(InputError::path(path, "is a stream, and synthetic data has none"));
-    };
-    let batch = inside(&path.replace(ITERATION, &iteration.to_string()))?;
-    storage.is_complete(&batch)?.then(|| storage.list(&batch)).transpose()
 }
 
 /// A schema in Arrow's own encoding, which holds any type.

@@ -68,7 +68,7 @@ fn cut(file: &File, target_bytes: u64) -> Vec<Piece> {
         Layout::Csv { .. } => Layout::Csv { cuts: Vec::new() },
         other => other.clone(),
     };
-    let file = File { path: file.path.clone(), revision: file.revision.clone(), layout, ..*file };
+    let file = File { path: file.path.clone(), bytes: file.bytes, revision: file.revision.clone(), layout };
     let ends = starts.iter().skip(1).chain([&file.bytes]);
     starts
         .iter()

@@ -3,17 +3,11 @@
 use std::{ops::Range, path::PathBuf};
 
 use bytes::Bytes;
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{
-    File, InputError,
-    error::Result,
-    folder::{self, LocalFile},
-    parallel, s3,
-};
+use crate::{File, InputError, error::Result, folder, local_file::LocalFile, names, parallel, s3};
 
 /// Enough for the footer of most Parquet files.
-const TAIL_BYTES: u64 = 16 << 10;
+pub(crate) const TAIL_BYTES: u64 = 16 << 10;
 
 /// A data root that has files.
 pub(crate) enum Storage {
@@ -24,7 +18,7 @@ pub(crate) enum Storage {
 }
 
 impl Storage {
-    /// The file at `path`, or the data files directly in that folder, by name.
+    /// The file at `path`, or the data files of that folder, by name.
     pub fn list(&self, path: &str) -> Result<Vec<File>> {
         match self {
             Self::Folder(root) => folder::list(root, path),
@@ -35,8 +29,36 @@ impl Storage {
     /// Whether the writer of a stream's batch has finished it.
     pub fn is_complete(&self, batch: &str) -> Result<bool> {
         match self {
-            Self::Folder(root) => folder::is_complete(root, batch),
+            Self::Folder(root) => folder::exists(root, &names::join(batch, "_SUCCESS")),
             Self::S3(prefix) => prefix.is_complete(batch),
+        }
+    }
+
+    /// Refuses a folder that lies inside a table with a log, such as one of its partitions. It may hold dead files too.
+    pub fn check_outside_tables(&self, path: &str) -> Result<()> {
+        let mut inner = path;
+        while !inner.is_empty() {
+            let (outer, name) = inner.rsplit_once('/').unwrap_or(("", inner));
+            let refusal = |table| names::table_refusal(path, &format!("is inside `{outer}/`, which is {table}"));
+            for (log, table) in names::LOGS {
+                if !self.some_names_in(&names::join(outer, log))?.is_empty() {
+                    return Err(refusal(table));
+                }
+            }
+            let is_icebergs = |name: &String| name.ends_with(".metadata.json") || name.ends_with(".avro");
+            if name == "data" && self.some_names_in(&names::join(outer, "metadata"))?.iter().any(is_icebergs) {
+                return Err(refusal(names::ICEBERG));
+            }
+            inner = outer;
+        }
+        Ok(())
+    }
+
+    /// Of a folder that need not exist. A bucket gives only its first few.
+    fn some_names_in(&self, path: &str) -> Result<Vec<String>> {
+        match self {
+            Self::Folder(root) => folder::names_in(root, path),
+            Self::S3(prefix) => prefix.some_names_in(path),
         }
     }
 
@@ -64,28 +86,27 @@ enum Handle {
 }
 
 impl OpenFile {
-    /// Opens a file, if it is still as it was pinned.
+    /// Opens a file. Every read gives the pinned bytes, or an error.
     pub fn open(storage: &Storage, file: &File) -> Result<Self> {
-        let handle = match storage {
-            Storage::Folder(root) => Handle::Local(LocalFile::open(root, file)?),
-            Storage::S3(prefix) => Handle::S3(prefix.open(file)?),
+        let tail_start = file.bytes.saturating_sub(TAIL_BYTES);
+        let (tail, handle) = match storage {
+            Storage::Folder(root) => {
+                let local = LocalFile::open(root, file)?;
+                (local.read_tail(tail_start)?, Handle::Local(local))
+            }
+            Storage::S3(prefix) => {
+                let object = prefix.open(file)?;
+                let tail = if file.bytes == 0 { Bytes::new() } else { object.read(tail_start..file.bytes)? };
+                (tail, Handle::S3(object))
+            }
         };
-        let mut open = Self { path: file.path.clone(), bytes: file.bytes, tail: Bytes::new(), handle };
-        open.tail = open.read(file.bytes.saturating_sub(TAIL_BYTES), file.bytes.min(TAIL_BYTES))?;
-        if file.tail_hash.is_some_and(|hash| hash != open.tail_hash()) {
-            return Err(InputError::changed(&file.path, "its contents differ"));
-        }
-        Ok(open)
-    }
-
-    pub fn tail_hash(&self) -> u64 {
-        xxh3_64(&self.tail)
+        Ok(Self { path: file.path.clone(), bytes: file.bytes, tail, handle })
     }
 
     /// Reading this much more costs about as much as another read.
     pub fn gap_bytes(&self) -> u64 {
-        match self.handle {
-            Handle::Local(_) => 4096,
+        match &self.handle {
+            Handle::Local(file) => file.block_bytes(),
             Handle::S3(_) => 256 << 10,
         }
     }
@@ -110,15 +131,6 @@ impl OpenFile {
                 object.fetch(ranges.to_vec())
             }
             _ => ranges.iter().map(|range| self.read(range.start, range.end - range.start)).collect(),
-        }
-    }
-
-    /// Checks that nothing has written to the file since it was opened.
-    pub fn check_unchanged(&self) -> Result<()> {
-        match &self.handle {
-            Handle::Local(file) => file.check_unchanged(),
-            // Every request names the version.
-            Handle::S3(_) => Ok(()),
         }
     }
 

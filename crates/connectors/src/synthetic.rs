@@ -8,7 +8,7 @@ use baton_datagen::{Spec, Table};
 use crate::{
     BATCH_ROWS, File, InputError,
     error::Result,
-    file::{Layout, Revision, Witness},
+    file::{Layout, Revision},
     reader::{Decoder, Wanted},
     split::{Piece, share},
 };
@@ -33,12 +33,8 @@ pub(crate) fn pin(spec: &Spec, path: &str) -> Result<(Vec<File>, Schema, u64)> {
     let table = table_at(path)?;
     let rows = table.row_count(spec);
     let bytes = rows * if table == Table::Claims { 54 } else { 12 };
-    let (layout, witness) = (Layout::Synthetic, Witness::default());
-    Ok((
-        vec![File { path: path.into(), bytes, revision: Revision::Modified(0), tail_hash: None, layout, witness }],
-        table.schema(),
-        rows,
-    ))
+    let file = File { path: path.into(), bytes, revision: Revision::Synthetic, layout: Layout::Synthetic };
+    Ok((vec![file], table.schema(), rows))
 }
 
 fn table_at(path: &str) -> Result<Table> {

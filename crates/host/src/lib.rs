@@ -105,6 +105,11 @@ pub trait Runtime: Send + Sync {
     fn resident_bytes(&self) -> Option<u64>;
     /// Stops holding on to the program's code. What is needed again comes back from the system's cache, or the disk.
     fn release_program(&self) {}
+    /// Where this machine really has a data root. Inputs are real files even in the simulator, which shows a machine
+    /// another folder to simulate a missing mount or a stale copy.
+    fn locate(&self, data_root: &str) -> String {
+        data_root.into()
+    }
     /// A random number.
     fn random(&self) -> u64;
     /// The time of day. It is shown to people, and decides only when tombstones go.

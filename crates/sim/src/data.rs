@@ -1,6 +1,6 @@
 //! The workflows' inputs. They are real files, as connectors do not go through the simulated disk.
 //!
-//! Paths and modification times become part of a run, and so of its history. They are therefore the same in every
+//! Paths become part of a run, and so of its history. They are therefore the same in every
 //! replay: the files are kept in one place, and a seed's own folder is locked while it is in use.
 
 use std::{
@@ -8,7 +8,6 @@ use std::{
     os::unix::fs::symlink,
     path::{Path, PathBuf},
     sync::LazyLock,
-    time::{Duration, SystemTime},
 };
 
 use crate::world::Chance;
@@ -19,12 +18,34 @@ pub const DAYS: u64 = 36;
 const ACCOUNTS: usize = 40;
 const EMPTY_DAY: u64 = 7;
 
-static COMPLETE: LazyLock<PathBuf> = LazyLock::new(|| {
+static COMPLETE: LazyLock<PathBuf> = LazyLock::new(|| data_root("all", None));
+static BAD_MOUNTS: LazyLock<[PathBuf; 3]> =
+    LazyLock::new(|| BadMount::ALL.map(|mount| data_root(&format!("{mount:?}"), Some(mount))));
+
+/// What a machine may have in place of the data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BadMount {
+    Empty,
+    /// Some files of the fixed inputs and of the batches are missing.
+    Partial,
+    /// Those files have the right sizes, and other rows.
+    Stale,
+}
+
+impl BadMount {
+    pub const ALL: [Self; 3] = [Self::Empty, Self::Partial, Self::Stale];
+}
+
+pub fn bad_mount(mount: BadMount) -> String {
+    BAD_MOUNTS[mount as usize].display().to_string()
+}
+
+fn data_root(name: &str, mount: Option<BadMount>) -> PathBuf {
     // SAFETY: `getuid` has no preconditions.
-    let root = PathBuf::from(format!("{HOME}-{:010}/all", unsafe { libc::getuid() }));
-    create(&root).unwrap_or_else(|error| panic!("cannot write {}: {error}", root.display()));
+    let root = PathBuf::from(format!("{HOME}-{:010}/{name}", unsafe { libc::getuid() }));
+    create(&root, mount).unwrap_or_else(|error| panic!("cannot write {}: {error}", root.display()));
     root
-});
+}
 
 /// A data root in which every batch of the stream is there.
 pub fn complete() -> String {
@@ -81,9 +102,14 @@ fn lock(root: &Path) -> io::Result<fs::File> {
     file.lock().map(|()| file)
 }
 
-fn create(root: &Path) -> io::Result<()> {
+fn create(root: &Path, mount: Option<BadMount>) -> io::Result<()> {
     fs::create_dir_all(root)?;
     let _lock = lock(root)?;
+    let write = |path: &Path, contents: &str| match (mount, path.ends_with("1.csv")) {
+        (Some(BadMount::Empty), _) | (Some(BadMount::Partial), true) => Ok(()),
+        (Some(BadMount::Stale), true) => write(path, &contents.replace('1', "2")),
+        _ => write(path, contents),
+    };
     let chance = Chance::new(0);
     let mut next_id = 0;
     let mut events = |count| {
@@ -113,6 +139,5 @@ fn write(path: &Path, contents: &str) -> io::Result<()> {
         return Ok(());
     }
     path.parent().map_or(Ok(()), fs::create_dir_all)?;
-    fs::write(path, contents)?;
-    fs::File::open(path)?.set_modified(SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_000))
+    fs::write(path, contents)
 }

@@ -18,3 +18,8 @@ fn a_run_waits_for_its_replicas() {
 fn the_workers_of_a_run_serve_it_while_half_the_fleet_is_cut_off() {
     check("half_cut_off", 5, ("pages served during a cut", 10));
 }
+
+#[test]
+fn one_machines_bad_mount_costs_only_time() {
+    check("bad_mounts", 60, ("bad mounts", 60));
+}

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use crate::{
     cluster::rifts,
-    lead,
+    inputs, lead,
     message::{Message, Reply, Request},
     meter,
     node::Node,
@@ -76,6 +76,7 @@ impl Node {
                 }
                 None => Reply::No,
             },
+            Request::Input(root, question) => Reply::Input(Box::new(inputs::answer(&self, &root, *question).await)),
             Request::Survey(survey) => Reply::Reading(meter::gather(&self, survey).await.map(Box::new)),
             Request::Apply(application, members) => Reply::Verdict(self.desk.apply(&self, *application, members).await),
             Request::Leave(run, epoch) => {

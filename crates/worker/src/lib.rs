@@ -10,6 +10,7 @@ mod admission;
 mod clients;
 mod cluster;
 mod door;
+mod inputs;
 mod ipc;
 mod lead;
 mod memory;

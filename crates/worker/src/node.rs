@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use baton_catalog::Catalog;
+use baton_connectors::DigestCache;
 use baton_host::Host;
 use baton_net::Peers;
 use baton_protocol::{Fence, copies::Member};
@@ -56,6 +57,7 @@ pub(crate) struct Node {
     pub fleet: Arc<Fleet>,
     pub rifts: Rifts,
     pub outages: Outages,
+    pub digests: DigestCache,
     pub registry: Registry,
     pub witness: Arc<Witness>,
     pub submissions: Submissions,
@@ -115,6 +117,7 @@ impl Worker {
                 misses: Misses::default(),
                 rifts: Rifts::default(),
                 outages: Outages::default(),
+                digests: DigestCache::default(),
                 shares: Mutex::default(),
                 is_registered: Shared::default(),
                 config,

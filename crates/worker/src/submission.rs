@@ -12,14 +12,24 @@ use baton_protocol::{
     view::{Mistake, NamedTable, Refusal, SavedVersion, Submit},
 };
 use baton_sql::{InputFacts, InputPath, Workflow};
-use futures::future::join;
+use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
 
-use crate::{admission, ipc, node::Node, plans};
+use crate::{
+    admission,
+    inputs::{self, DataRoot},
+    ipc,
+    node::Node,
+    plans,
+};
+
+const INPUTS_AT_ONCE: usize = 8;
 
 /// Checks a workflow against the inputs under the data root, as a submission would.
 pub fn check(workflow: &str, data: &str) -> Result<Arc<Graph>, Refusal> {
-    let (definition, _) = Definition::pin(workflow, data)?;
+    let parsed = Workflow::parse(workflow).map_err(Refusal::Mistakes)?;
+    let pins = parsed.inputs().iter().map(|input| baton_connectors::pin(data, &input.path)).collect();
+    let (definition, _) = Definition::new(workflow, data, pins)?;
     definition.compile().map_err(Refusal::Mistakes)
 }
 
@@ -55,14 +65,17 @@ pub(crate) struct Submission {
 }
 
 impl Definition {
-    fn pin(workflow: &str, data: &str) -> Result<(Self, Vec<PinnedInput>), Refusal> {
+    /// `pins` are those of the workflow's inputs, in order.
+    fn new(
+        workflow: &str,
+        data: &str,
+        pins: Vec<Result<Snapshot, InputError>>,
+    ) -> Result<(Self, Vec<PinnedInput>), Refusal> {
         let parsed = Workflow::parse(workflow).map_err(Refusal::Mistakes)?;
-        let pin = |input: &InputPath| match baton_connectors::pin(data, &input.path) {
-            // That is no mistake, and the client should try again.
-            Err(outage @ InputError::Io { transient: true, .. }) => Err(Refusal::Unavailable(outage.to_string())),
-            pin => Ok(pin),
-        };
-        let pins: Vec<_> = parsed.inputs().iter().map(pin).collect::<Result<_, _>>()?;
+        // That is no mistake, and the client should try again.
+        if let Some(Err(outage)) = pins.iter().find(|pin| matches!(pin, Err(InputError::Io { transient: true, .. }))) {
+            return Err(Refusal::Unavailable(outage.to_string()));
+        }
         let mistake = |(input, pin): (&InputPath, &Result<Snapshot, InputError>)| {
             let cause = format!("input `{}`: {}", input.name, pin.as_ref().err()?);
             let hint = format!("give a Parquet or CSV file, or a folder of them, relative to the data root {data}");
@@ -86,6 +99,17 @@ impl Definition {
     /// The key of whatever is made from it.
     pub fn digest(&self) -> Digest {
         Digest::of(&codec::encode(self))
+    }
+
+    /// The name of a worker's outage if its copy of these inputs is not the pinned one.
+    pub fn outage_scope(&self) -> String {
+        let inputs = Digest::of_parts(self.inputs.iter().map(|input| input.fingerprint.to_le_bytes()));
+        format!("{} ({inputs})", self.data)
+    }
+
+    /// Whether a worker with these outages cannot read the inputs.
+    pub fn is_among(&self, outages: &[String]) -> bool {
+        !outages.is_empty() && (outages.contains(&self.data) || outages.contains(&self.outage_scope()))
     }
 
     pub fn workflow_bytes(&self) -> usize {
@@ -115,8 +139,17 @@ impl Submission {
     /// Pins the inputs and checks the workflow. This reads files.
     pub async fn new(node: &Arc<Node>, request: &Submit) -> Result<(Self, Arc<Graph>), Refusal> {
         let (host, tuning, turn) = (&node.host, node.config.tuning, admission::turn(&request.owner, &request.id));
+        let workflow = request.workflow.clone();
+        let paths =
+            move || Workflow::parse(&workflow).map(|it| Vec::from_iter(it.inputs().iter().map(|it| it.path.clone())));
+        let paths = host.compute(turn, paths).await.map_err(Refusal::Mistakes)?;
+        let root = DataRoot { node, name: &request.data, turn };
+        let mut pins = Vec::new();
+        for paths in paths.chunks(INPUTS_AT_ONCE) {
+            pins.extend(join_all(Vec::from_iter(paths.iter().map(|path| inputs::pin_input(root, path)))).await);
+        }
         let (workflow, data) = (request.workflow.clone(), request.data.clone());
-        let (definition, inputs) = host.compute(turn, move || Definition::pin(&workflow, &data)).await?;
+        let (definition, inputs) = host.compute(turn, move || Definition::new(&workflow, &data, pins)).await?;
         plans::foretell(node, request, &definition);
         let graph = plans::graph(node, turn, &definition).await.map_err(Refusal::Mistakes)?;
         let empty = |name: &str, schema: &SchemaRef| NamedTable {

@@ -47,6 +47,9 @@ pub struct Tuning {
     pub file_bytes: usize,
     /// However small a worker's budget, its operators may hold this much before a run is paused.
     pub least_operator_bytes: u64,
+    /// Whether a large file whose inode, size and times are the same as when it was last read is taken to be unchanged.
+    /// Each worker goes by its own.
+    pub caches_digests: bool,
     /// How many runs go at once. The usher's counts.
     pub admission: Policy,
 }
@@ -71,6 +74,7 @@ impl Default for Tuning {
             inline_carried_bytes: 2 << 20,
             file_bytes: 8 << 20,
             least_operator_bytes: 512 << 20,
+            caches_digests: true,
             admission: Policy::default(),
         }
     }
@@ -105,6 +109,7 @@ impl Tuning {
     /// - `BATON_ROUTING` is `mesh` or `grid`, for crews of any size.
     /// - `BATON_QUIET_BYTES`, `BATON_CREDIT_BYTES` and `BATON_PACE_MS` set the fields that they are named after.
     /// - `BATON_LARGE_RUNS` is how many large runs a worker takes at once.
+    /// - `BATON_CACHE_DIGESTS=false` has every submission read all of its inputs.
     pub fn from_env() -> Self {
         fn setting<T: std::str::FromStr>(name: &str) -> Option<T> {
             std::env::var(name).ok()?.parse().ok()
@@ -126,6 +131,7 @@ impl Tuning {
             quiet_bytes: setting("BATON_QUIET_BYTES").unwrap_or(defaults.quiet_bytes),
             credit_bytes: setting("BATON_CREDIT_BYTES").unwrap_or(defaults.credit_bytes),
             pace_time: setting("BATON_PACE_MS").map_or(defaults.pace_time, Duration::from_millis),
+            caches_digests: setting("BATON_CACHE_DIGESTS").unwrap_or(defaults.caches_digests),
             admission: Policy {
                 large_slots: setting("BATON_LARGE_RUNS")
                     .filter(|&runs| runs > 0)

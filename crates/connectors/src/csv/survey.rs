@@ -25,7 +25,6 @@ const MAX_BLOCKS_PER_FILE: u64 = 1024;
 /// What the records that begin in a block are like.
 struct Survey {
     header: Vec<String>,
-    tail_hash: u64,
     /// From the start of the first to the end of the last.
     bytes: Range<u64>,
     rows: u64,
@@ -67,7 +66,6 @@ pub(crate) fn survey(storage: &Storage, files: &mut [File]) -> Result<(Schema, u
         if let (Layout::Csv { cuts }, true) = (&mut file.layout, block.start > 0 && survey.rows > 0) {
             cuts.push(survey.bytes.start);
         }
-        file.tail_hash = Some(survey.tail_hash);
         (rows, reached) = (rows + survey.rows, survey.bytes.end);
     }
     let fields = names.iter().zip(types).map(|(name, candidates)| Field::new(name, candidates.data_type(), true));
@@ -81,8 +79,7 @@ fn blocks(storage: &Storage, file: &File) -> impl Iterator<Item = Range<u64>> {
 }
 
 fn scan(storage: &Storage, file: &File, start: Start, end: u64) -> Result<Survey> {
-    let open = Arc::new(OpenFile::open(storage, file)?);
-    let (header, mut records) = Records::open(open.clone())?;
+    let (header, mut records) = Records::open(Arc::new(OpenFile::open(storage, file)?))?;
     match start {
         Start::Known(offset) => records.skip_to(offset),
         Start::FirstLineFrom(offset) => {
@@ -95,6 +92,5 @@ fn scan(storage: &Storage, file: &File, start: Start, end: u64) -> Result<Survey
         types.iter_mut().zip(records.fields()?).for_each(|(candidates, field)| candidates.observe(field));
         rows += 1;
     }
-    open.check_unchanged()?;
-    Ok(Survey { header, tail_hash: open.tail_hash(), bytes: first..records.offset(), rows, types })
+    Ok(Survey { header, bytes: first..records.offset(), rows, types })
 }

@@ -85,11 +85,11 @@ pub(crate) fn survey(storage: &Storage, files: &mut [File]) -> Result<(Schema, u
         let surveys = storage.map(files, 32, |file| {
             let open = OpenFile::open(storage, file)?;
             let footer = Footer::read(&open)?;
-            Ok((open.tail_hash(), footer.full_row_groups(), footer.rows, footer.schema))
+            Ok((footer.full_row_groups(), footer.rows, footer.schema))
         });
         for (file, survey) in files.iter_mut().zip(surveys) {
-            let (tail_hash, row_groups, file_rows, schema): (_, _, _, Schema) = survey?;
-            (file.tail_hash, file.layout) = (Some(tail_hash), Layout::Parquet { row_groups: Some(row_groups) });
+            let (row_groups, file_rows, schema): (_, _, Schema) = survey?;
+            file.layout = Layout::Parquet { row_groups: Some(row_groups) };
             rows = rows.saturating_add(file_rows);
             if common.as_ref() != Some(&schema) {
                 common = Some(merge(&file.path, common.as_ref().unwrap_or(&schema), &schema)?);

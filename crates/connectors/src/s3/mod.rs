@@ -24,8 +24,8 @@ pub(crate) use self::object::Object;
 use crate::{
     File, InputError,
     error::Result,
-    file::{Layout, Revision, Witness},
-    names,
+    file::{Layout, Revision},
+    names::{self, Entry},
 };
 
 /// For one listing, one survey or one row group.
@@ -69,19 +69,34 @@ impl Prefix {
         });
         let listing = listing.map_err(|error| match error {
             Error::NotFound { .. } => {
-                InputError::path(path, format!("does not exist: there is no bucket {}", self.bucket))
+                InputError::missing(path, format!("does not exist: there is no bucket {}", self.bucket))
             }
             error => trouble(path, &error),
         })?;
-        let keys = Vec::from_iter(listing.objects.into_iter().map(|it| it.location).chain(listing.common_prefixes));
+        let files = listing.objects.into_iter().map(|object| (object.location, false));
+        let keys = Vec::from_iter(files.chain(listing.common_prefixes.into_iter().map(|prefix| (prefix, true))));
         if keys.is_empty() {
-            let missing = || InputError::path(path, format!("does not exist in s3://{}/{}", self.bucket, self.prefix));
+            let missing =
+                || InputError::missing(path, format!("does not exist in s3://{}/{}", self.bucket, self.prefix));
             let object = if folder.is_root() { None } else { self.head(path)? }.ok_or_else(missing)?;
             return Ok(vec![pinned(path.into(), names::layout_of_single(path)?, object)?]);
         }
         // Some tools mark a folder with an empty object of the folder's own name.
-        let names = keys.iter().filter(|key| **key != folder).filter_map(Path::filename).map(String::from);
-        self.pin(names::data_files(path, names.collect())?)
+        let entry =
+            |(key, is_folder): &(Path, bool)| Some(Entry { name: key.filename()?.into(), is_folder: *is_folder });
+        self.pin(names::data_files(path, keys.iter().filter(|(key, _)| *key != folder).filter_map(entry).collect())?)
+    }
+
+    /// The first few names below a prefix. Credentials may be good for an input alone, and then there are none.
+    pub fn some_names_in(&self, path: &str) -> Result<Vec<String>> {
+        let (store, folder) = (self.store()?, self.key(path)?);
+        match wait(store.list(Some(&folder)).take(16).try_collect::<Vec<_>>()).map_err(|error| trouble(path, &error)) {
+            Ok(objects) => {
+                Ok(objects.iter().filter_map(|object| object.location.filename()).map(String::from).collect())
+            }
+            Err(InputError::Denied { .. }) => Ok(Vec::new()),
+            Err(error) => Err(error),
+        }
     }
 
     pub fn open(&self, file: &File) -> Result<Object> {
@@ -96,9 +111,7 @@ impl Prefix {
             requests.push(async move {
                 match store.head(&key).await {
                     Ok(object) => pinned(path, layout, object),
-                    Err(Error::NotFound { .. }) => {
-                        Err(InputError::path(&path, "is not a file; folders inside an input's folder are not read"))
-                    }
+                    Err(Error::NotFound { .. }) => Err(InputError::unsettled(&path, "it was removed just now")),
                     Err(error) => Err(trouble(&path, &error)),
                 }
             });
@@ -140,7 +153,7 @@ impl Prefix {
 fn pinned(path: String, layout: Layout, object: ObjectMeta) -> Result<File> {
     let tag = object.e_tag.ok_or_else(|| InputError::path(&path, "has no ETag, so a change to it would not show"))?;
     let revision = Revision::Object { tag, version: object.version };
-    Ok(File { path, bytes: object.size, revision, tail_hash: None, layout, witness: Witness::default() })
+    Ok(File { path, bytes: object.size, revision, layout })
 }
 
 /// A failure that says nothing about the data.

@@ -37,7 +37,7 @@ struct Pin {
 impl Object {
     pub fn new(store: Arc<AmazonS3>, key: Path, file: &File) -> Result<Self> {
         let Revision::Object { tag, version } = file.revision.clone() else {
-            return Err(InputError::changed(&file.path, "it was not pinned in a bucket"));
+            return Err(InputError::changed(&file.path, 0, "it was not pinned in a bucket"));
         };
         let pin = Pin { store, key, path: file.path.clone(), bytes: file.bytes, tag, version };
         Ok(Self { pin: Arc::new(pin), windows: Mutex::default() })
@@ -73,9 +73,9 @@ impl Pin {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
-        let overwritten = || InputError::changed(&self.path, "it has been written again");
+        let overwritten = || InputError::changed(&self.path, 0, "it has been written again");
         let explain = |error| match error {
-            Error::NotFound { .. } => InputError::changed(&self.path, "it is no longer in the bucket"),
+            Error::NotFound { .. } => InputError::changed(&self.path, 0, "it is no longer in the bucket"),
             Error::Precondition { .. } => overwritten(),
             error => trouble(&self.path, &error),
         };

@@ -1,4 +1,4 @@
-use baton_connectors::{pin_batch, split};
+use baton_connectors::split;
 
 use crate::*;
 

@@ -1,13 +1,11 @@
-use std::time::{Duration, SystemTime};
-
-use baton_connectors::{pin_batch, resolve_root};
+use baton_connectors::resolve_root;
 
 use crate::*;
 
 #[test]
 fn a_folder_is_its_data_files() {
     let data = Data::new();
-    for name in ["b.csv", "a.CSV", "_tmp.csv", ".hidden.csv", "README", "c.csv.tmp"] {
+    for name in ["b.csv", "a.CSV", "_SUCCESS", ".a.CSV.crc", "._b.csv", "README", ".snapshot/b.csv"] {
         data.write(&format!("t/{name}"), format!("name\n{name}\n"));
     }
     assert_eq!(data.rows("./t//", 1000).unwrap(), ["a.CSV", "b.csv"]);
@@ -57,30 +55,59 @@ fn a_batch_counts_once_it_has_its_success_file() {
 }
 
 #[test]
-fn a_file_that_changed_after_it_was_pinned_is_an_error() {
-    let data = Data::new();
-    let set_time = |path: &PathBuf, seconds| {
-        let time = SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
-        fs::File::options().write(true).open(path).unwrap().set_modified(time).unwrap();
-    };
-    let path = data.write("t.csv", "a\n1\n");
-    set_time(&path, 100);
-    let snapshot = data.pin("t.csv").unwrap();
-    let read_again = || rows(data.root(), &snapshot.files, &snapshot.schema(), 100);
-    assert_eq!(data.pin("t.csv").unwrap(), snapshot);
+fn a_folder_is_never_read_in_part() {
+    for (other, cause) in [
+        ("_delta_log/0.json", "a Delta table"),
+        ("metadata/v1.metadata.json", "an Iceberg table"),
+        (".hoodie/hoodie.properties", "a Hudi table"),
+        ("_spark_metadata/0", "Spark streaming"),
+        ("_committed_123", "Databricks"),
+        ("year=2025/b.csv", "partition folder `year=2025`"),
+        ("_year=2025/b.csv", "partition folder `_year=2025`"),
+        ("more/b.csv", "the folder `more`"),
+        ("b.csv/c.csv", "the folder `b.csv`"),
+        ("_temporary/0/b.csv", "still writing"),
+        ("_b.csv", "`_b.csv`, which is hidden"),
+        (".b.csv", "`.b.csv`, which is hidden"),
+        ("b.json", "`b.json`, which is neither"),
+        ("000000_0", "`000000_0`, which is neither"),
+        ("b.csv.tmp", "`b.csv.tmp`, which is neither"),
+    ] {
+        let data = Data::new();
+        for name in ["a.csv", "_SUCCESS", other] {
+            data.write(&format!("t/2/{name}"), "a\n1\n");
+        }
+        assert_fails(data.pin("t/2"), &[cause]);
+        assert_fails(pin_batch(data.root(), "t/{iteration}", 2), &[cause]);
+    }
+}
 
-    let mut begun = read(data.root(), &split(&snapshot.files, 100)[0], &snapshot.schema(), &[0]).unwrap();
-    begun.next().unwrap().unwrap();
-    data.write("t.csv", "a\n2\n");
-    assert_fails(begun.next().unwrap(), &["t.csv", "while it was being read"]);
-    assert_fails(read_again(), &["t.csv", "written again"]);
-    assert_ne!(data.pin("t.csv").unwrap().fingerprint, snapshot.fingerprint);
-    set_time(&path, 100);
-    assert_fails(read_again(), &["contents differ"]);
-    data.write("t.csv", "a\n12\n");
-    assert_fails(read_again(), &["now has 5"]);
-    fs::remove_file(path).unwrap();
-    assert_fails(read_again(), &["no longer"]);
+#[test]
+fn a_folder_inside_a_table_is_refused_but_a_named_file_is_not() {
+    let data = Data::new();
+    for path in ["d/_delta_log/0.json", "d/y=1/m=2/a.csv", "i/metadata/v1.metadata.json", "i/data/a.csv"] {
+        data.write(path, "a\n1\n");
+    }
+    assert_fails(data.pin("d/y=1/m=2/"), &["inside `d/`", "Delta"]);
+    assert_fails(data.pin("i/data"), &["inside `i/`", "Iceberg"]);
+    assert_eq!(data.rows("i/data/a.csv", 100).unwrap(), ["1"]);
+}
+
+#[test]
+fn a_symbolic_link_counts_as_what_it_leads_to() {
+    let data = Data::new();
+    data.write("elsewhere/b.csv", "a\n2\n");
+    for (link, target, cause) in
+        [("b.csv", "b.csv", None), ("more", ".", Some("the folder `more`")), ("c.csv", "gone.csv", Some("t/c.csv"))]
+    {
+        let link = data.write("t/a.csv", "a\n1\n").with_file_name(link);
+        std::os::unix::fs::symlink(format!("../elsewhere/{target}"), &link).unwrap();
+        match cause {
+            Some(cause) => assert_fails(data.pin("t"), &[cause]),
+            None => assert_eq!(data.rows("t", 100).unwrap(), ["1", "2"]),
+        }
+        fs::remove_file(link).unwrap();
+    }
 }
 
 #[test]

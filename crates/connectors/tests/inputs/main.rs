@@ -1,5 +1,6 @@
 //! Pins, splits and reads real files.
 
+mod changes;
 mod csv;
 mod folders;
 mod parquet;
@@ -13,7 +14,7 @@ use arrow::{
     datatypes::SchemaRef,
     util::display::{ArrayFormatter, FormatOptions},
 };
-use baton_connectors::{File, InputError, Snapshot, pin, read, split};
+use baton_connectors::{File, InputError, Snapshot, block_bytes, digest, list_batch, pin, read, split};
 
 /// A data root that lasts for one test.
 struct Data(tempfile::TempDir);
@@ -42,6 +43,10 @@ impl Data {
         let snapshot = self.pin(path)?;
         rows(self.root(), &snapshot.files, &snapshot.schema(), target_bytes)
     }
+}
+
+fn pin_batch(root: &str, path: &str, iteration: u64) -> Result<Option<Vec<File>>, InputError> {
+    list_batch(root, path, iteration)?.map(|listed| digest(root, &listed, block_bytes(&listed))).transpose()
 }
 
 /// Every row, as its values joined by `|`.

@@ -6,7 +6,6 @@ use arrow::{
     },
     datatypes::{DataType, Int8Type, Int32Type},
 };
-use baton_connectors::pin_batch;
 
 use crate::*;
 

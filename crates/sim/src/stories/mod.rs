@@ -4,6 +4,7 @@
 //! is swept and replayed like any other seed.
 
 mod absent_replicas;
+mod bad_mounts;
 mod half_cut_off;
 
 use std::sync::Arc;
@@ -24,6 +25,7 @@ type Story = fn(Arc<Cluster>, u64) -> BoxFuture<'static, ()>;
 const STORIES: &[(&str, Story)] = &[
     ("absent_replicas", |cluster, seed| absent_replicas::story(cluster, seed).boxed()),
     ("half_cut_off", |cluster, seed| half_cut_off::story(cluster, seed).boxed()),
+    ("bad_mounts", |cluster, seed| bad_mounts::story(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

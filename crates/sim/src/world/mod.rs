@@ -40,6 +40,8 @@ pub struct World {
     pub wires: Mutex<Wires>,
     /// By node.
     pub drives: Mutex<Vec<Drive>>,
+    /// The machines that see another folder in place of the data root.
+    pub mounts: Mutex<BTreeMap<MachineId, String>>,
     pub catalog: Mutex<catalog::Server>,
     pub auditor: Mutex<Auditor>,
     /// How often each thing worth counting has happened, to show what the seeds cover.
@@ -94,6 +96,7 @@ impl World {
             scheduler,
             wires,
             drives,
+            mounts: Mutex::default(),
             catalog,
             auditor,
             counts,

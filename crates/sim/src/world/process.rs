@@ -80,6 +80,10 @@ impl Runtime for Process {
         None
     }
 
+    fn locate(&self, data_root: &str) -> String {
+        self.world.mounts.lock().get(&self.machine).map_or(data_root, String::as_str).into()
+    }
+
     fn random(&self) -> u64 {
         self.world.chance.bits()
     }

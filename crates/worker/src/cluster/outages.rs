@@ -1,12 +1,14 @@
-//! The data roots that this worker cannot read just now. Leads ask, so that no other run has to find that out again,
-//! which takes it many seconds.
+//! The data that this worker cannot read just now. Leads ask, so that no other run has to find that out again, which
+//! takes it many seconds. An outage is of a whole data root, or only of one set of pinned inputs if the worker's copy
+//! of those differs.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use baton_connectors::Probe;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::node::Node;
+use crate::{admission, inputs::DataRoot, node::Node};
 
 const PROBE_GAP: Duration = Duration::from_secs(1);
 /// After this the root is tried by a run again, if any still wants it.
@@ -25,17 +27,38 @@ impl Outages {
 
 /// A read under `root` has failed, for no fault of the data. That is remembered until the root answers again.
 pub(crate) fn note(node: &Arc<Node>, root: &str) {
-    let mut roots = node.outages.0.lock();
-    if roots.len() == MAX_ROOTS || !roots.insert(root.into()) {
+    let probed = root.to_owned();
+    watch(node, root.into(), move || answers(probed.clone()));
+}
+
+/// This read has failed. Without a `scope` the worker could not look at the file, and the outage is the whole root's
+/// until it can. With one its copy differs, and the outage has that name until the read succeeds.
+pub(crate) fn note_failed(node: &Arc<Node>, root: &str, probe: Probe, scope: Option<String>) {
+    let (this, root, is_whole_root) = (node.clone(), root.to_owned(), scope.is_none());
+    watch(node, scope.unwrap_or_else(|| root.clone()), move || {
+        let (node, name, probe) = (this.clone(), root.clone(), probe.clone());
+        async move {
+            let root = DataRoot { node: &node, name: &name, turn: admission::turn(&name, "") };
+            root.with(move |root| probe.check(root)).await.err().is_none_or(|error| is_whole_root && !error.is_local())
+        }
+    });
+}
+
+fn watch<F>(node: &Arc<Node>, name: String, is_over: impl Fn() -> F + Send + 'static)
+where
+    F: Future<Output = bool> + Send,
+{
+    let mut outages = node.outages.0.lock();
+    if outages.len() == MAX_ROOTS || !outages.insert(name.clone()) {
         return;
     }
-    let (this, root) = (node.clone(), root.to_owned());
+    let this = node.clone();
     node.host.spawn(async move {
         let began = Instant::now();
-        while began.elapsed() < LONGEST_OUTAGE && !answers(root.clone()).await {
+        while began.elapsed() < LONGEST_OUTAGE && !is_over().await {
             sleep(PROBE_GAP).await;
         }
-        this.outages.0.lock().remove(&root);
+        this.outages.0.lock().remove(&name);
     });
 }
 

@@ -127,7 +127,7 @@ pub(super) async fn gather(
     let mut crew = vec![fleet.me.clone()];
     let (mut untried, mut reports) = (others.clone(), BTreeMap::new());
     let mut has_rift = !node.rifts.names().is_empty();
-    let (root, mut unable) = (&submission.definition.data, Vec::new());
+    let (definition, mut unable) = (&submission.definition, Vec::new());
     untried.retain(|member| strikes.against(&member.name) < STRIKES_TO_SHUN);
     let backed_off = fleet.backed_off();
     let failures = |member: &Member| backed_off.failures(&member.machine);
@@ -156,7 +156,7 @@ pub(super) async fn gather(
                 continue;
             };
             reports.insert(member.name.clone(), rifts);
-            if outages.contains(root) { &mut unable } else { &mut crew }.push(member.clone());
+            if definition.is_among(&outages) { &mut unable } else { &mut crew }.push(member.clone());
         }
         let outcasts = outcasts(&reports);
         has_rift |= !outcasts.is_empty();
@@ -165,11 +165,18 @@ pub(super) async fn gather(
         unable.retain(|member| !outcasts.contains(&member.name));
     }
     // If so many cannot read, the store itself is down. The run waits for it with the crew that has its tables.
-    let is_store_down = unable.len() > crew.len() / 2;
+    // Mounts fail machine by machine, so a run over a folder goes on for as long as two machines can read it.
+    let is_store_down = match baton_connectors::is_folder(&definition.data) {
+        Ok(true) => {
+            let is_unable = definition.is_among(&node.outages.roots());
+            machines(crew.iter().filter(|member| !is_unable || member.name != fleet.me.name)) < DURABLE_COPIES
+        }
+        _ => unable.len() > crew.len() / 2,
+    };
     if is_store_down {
         crew.extend(unable.drain(..).take(wanted.saturating_sub(crew.len())));
     }
-    let needs_another_lead = !is_store_down && crew.len() > 1 && node.outages.roots().contains(root);
+    let needs_another_lead = !is_store_down && crew.len() > 1 && definition.is_among(&node.outages.roots());
 
     // With a second machine in the crew, its loss is noticed at once, and so is the lead's.
     if machines(&crew) < DURABLE_COPIES {

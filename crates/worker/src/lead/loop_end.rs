@@ -3,7 +3,7 @@
 //! This is all the control that an iteration needs. It never waits for the catalog, and waits for saving only at the
 //! ledger's bound on unsaved versions.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use baton_protocol::{
     BEFORE_LOOP, Digest, Rank, Version,
@@ -13,17 +13,19 @@ use baton_protocol::{
     view::Phase,
 };
 use bytes::Bytes;
+use futures::future::join;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::{
     crew::Shortage,
     leftovers::Leftovers,
-    streams::{announce_batches, await_batches, share_out_batches},
+    streams::{Batches, announce_batches, await_batches, share_out_batches},
     tenure::Tenure,
 };
 use crate::{
     cluster::outages,
+    inputs::{self, Doubt, Verdict},
     message::{Fault, Open, Setback, Work},
     share::{Share, evaluate_until},
     shared::Shared,
@@ -38,6 +40,7 @@ pub(crate) struct LoopEnd {
     pub leftovers: Leftovers,
     /// Whether the epoch's plan carries errors as values. Only then does a failed expression fail the run.
     pub(super) tracks_errors: bool,
+    pub batches: Batches,
     workers: usize,
     has_begun: Mutex<bool>,
     /// Whether the epoch computes saved versions again. A reader's word that a file is missing does not make it so.
@@ -46,6 +49,8 @@ pub(crate) struct LoopEnd {
     setback: Shared<Option<(Rank, Setback)>>,
     /// The earliest version that needs a column which the plan left out, and who reported it.
     outgrown_at: Mutex<Option<(Version, Rank)>>,
+    /// For each version, the first read that has failed and has not been looked into, and who reported it.
+    doubts: Shared<BTreeMap<Version, (Rank, Doubt)>>,
     /// Why nothing can be saved, if that is so.
     pub(super) obstacle: Mutex<Option<String>>,
     pub(super) shortage: Mutex<Option<Shortage>>,
@@ -61,6 +66,8 @@ impl LoopEnd {
             leftovers,
             outgrown_at: Mutex::default(),
             tracks_errors,
+            batches: Batches::default(),
+            doubts: Shared::default(),
             workers,
             has_begun,
             is_replaying,
@@ -96,6 +103,32 @@ impl LoopEnd {
         stop_after: Option<Version>,
     ) -> Infallible {
         *self.is_replaying.lock() = stop_after.is_some();
+        join(self.open_versions(share, submission, stop_after), self.settle_doubts(share)).await.0
+    }
+
+    /// Turns each failed read into the run's error or a setback, as the other workers' tries at it show.
+    async fn settle_doubts(&self, share: &Share) -> Infallible {
+        loop {
+            let first = |doubts: &mut BTreeMap<Version, (Rank, Doubt)>| {
+                doubts.first_key_value().map(|(v, it)| (*v, it.clone()))
+            };
+            let (version, (reporter, Doubt { input, error, probe })) = self.doubts.wait(first).await;
+            let scope = share.start.definition.outage_scope();
+            let fault = match inputs::inquire(share.data_root(), &share.start.crew, &probe, scope).await {
+                Verdict::Certain(error) => Fault::of_input(&input, &error),
+                Verdict::Local => Fault::Setback(Setback::Unreadable(format!("input `{input}`: {error}"))),
+            };
+            self.fault(reporter, version, fault);
+            self.doubts.update(|doubts| doubts.remove(&version));
+        }
+    }
+
+    async fn open_versions(
+        &self,
+        share: &Arc<Share>,
+        submission: &Submission,
+        stop_after: Option<Version>,
+    ) -> Infallible {
         loop {
             let openable = |ledger: &mut Ledger<_, _>| {
                 ledger.openable().filter(|(version, _)| stop_after.is_none_or(|last| *version <= last))
@@ -133,6 +166,9 @@ impl LoopEnd {
                 ledger.wind_down();
                 let (mut earliest, reported) = (self.outgrown_at.lock(), (version, reporter.min(self.workers - 1)));
                 *earliest = Some(earliest.map_or(reported, |earliest| earliest.min(reported)));
+            }),
+            Fault::Doubt(doubt) => self.doubts.update(|doubts| {
+                doubts.entry(version).or_insert((reporter, *doubt));
             }),
             Fault::Setback(setback) => self.setback.update(|first| {
                 first.get_or_insert((reporter.min(self.workers - 1), setback));
@@ -186,7 +222,7 @@ impl LoopEnd {
         let graph = &share.plan.graph;
         let may_settle = graph.until.is_some() && version > graph.in_flight;
         let last = version == graph.iterations || (may_settle && evaluate_until(share, version, state).await?);
-        let batches = await_batches(share, submission, version, &self.awaited).await?;
+        let batches = await_batches(share, submission, &self.batches, version, &self.awaited).await?;
         self.ledger.update(|ledger| ledger.open(version, last));
         let open = Open { version, last, state: state.to_vec(), work: Work::default() };
         share.open_everywhere(&open, share_out_batches(share, version, &batches));

@@ -1,18 +1,20 @@
 //! Streams: the inputs that have a batch of files for each version.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 use baton_connectors::File;
 use baton_plan::{Scope, Source};
 use baton_protocol::{
-    Version,
+    Digest, Version,
     balance::{Job, balance},
 };
+use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::preparation::MAX_SPLIT_BYTES;
 use crate::{
+    inputs::{self, Asking},
     message::{Body, Fault, Piece, Work},
     share::Share,
     submission::Submission,
@@ -20,14 +22,39 @@ use crate::{
 
 /// After this the run's status says that it is the data root that is waited for, and not the batch's writer.
 const SLOW_LISTING: Duration = Duration::from_secs(3);
+/// How often the lead asks others about a batch that it does not see, in case its own mount is missing or stale.
+const ASKING_GAP: Duration = Duration::from_millis(500);
 /// With more versions in flight, the later ones are reading while the first ends.
 const MOST_IN_FLIGHT_TO_READ_AHEAD: u64 = 3;
 
-/// For each input, the files that this version reads. Only the lead lists them, so all workers agree.
+/// What the lead knows of the batches of the versions in flight.
+#[derive(Default)]
+pub(crate) struct Batches {
+    /// Those that were pinned before their version could open.
+    early: Mutex<BTreeMap<Version, Vec<Vec<File>>>>,
+    digests: Mutex<BTreeMap<Version, Digest>>,
+}
+
+impl Batches {
+    /// The digest of what an open version reads. It is saved with the digest of the version's rows, so a version that
+    /// is computed again from another batch is found out, even if the difference has only reached a carried table.
+    pub fn take_digest(&self, version: Version) -> Digest {
+        self.digests.lock().remove(&version).expect("a version has its batches before it opens")
+    }
+
+    fn take_early(&self, version: Version) -> Option<Vec<Vec<File>>> {
+        let mut early = self.early.lock();
+        early.retain(|&pinned, _| pinned >= version);
+        early.remove(&version)
+    }
+}
+
+/// For each input, the files that this version reads. Only the lead pins them, so all workers agree.
 /// Meanwhile `reason` says which batch is awaited.
 pub(super) async fn await_batches(
     share: &Share,
     submission: &Submission,
+    known: &Batches,
     version: Version,
     reason: &Mutex<Option<String>>,
 ) -> Result<Vec<Vec<File>>, Fault> {
@@ -36,13 +63,16 @@ pub(super) async fn await_batches(
     let mut awaited: Vec<usize> = (0..inputs.len()).filter(|&input| inputs[input].is_stream).collect();
     if version == 1 {
         awaited.drain(..).for_each(|input| batches[input] = submission.inputs[input].files.clone());
+    } else if let Some(early) = known.take_early(version) {
+        (batches, awaited) = (early, Vec::new());
     }
+    let mut ask_at = Instant::now();
     while !awaited.is_empty() {
-        let root = submission.definition.data.clone();
-        let paths: Vec<_> = awaited.iter().map(|&input| submission.inputs[input].path.clone()).collect();
-        let list = move || Vec::from_iter(paths.iter().map(|path| baton_connectors::pin_batch(&root, path, version)));
+        let asking = if Instant::now() >= ask_at { Asking::Always } else { Asking::OnceSeenHere };
+        let (root, crew) = (share.data_root(), &share.start.crew);
+        let pin = |&input: &usize| inputs::pin_batch(root, crew, &submission.inputs[input].path, version, asking);
         let folder = |&input: &usize| submission.inputs[input].path.replace("{iteration}", &version.to_string());
-        let mut listing = pin!(share.node.host.compute(share.start.turn(0), list));
+        let mut listing = pin!(join_all(Vec::from_iter(awaited.iter().map(pin))));
         let listed = match timeout(SLOW_LISTING, &mut listing).await {
             Ok(listed) => listed,
             Err(_) => {
@@ -50,6 +80,9 @@ pub(super) async fn await_batches(
                 listing.await
             }
         };
+        if asking == Asking::Always {
+            ask_at = Instant::now() + ASKING_GAP;
+        }
         for (input, files) in std::mem::take(&mut awaited).into_iter().zip(listed) {
             match files.map_err(|error| Fault::of_input(&inputs[input].name, &error))? {
                 Some(files) => batches[input] = files,
@@ -61,6 +94,8 @@ pub(super) async fn await_batches(
             sleep(baton_connectors::poll_gap(&submission.definition.data)).await;
         }
     }
+    let digest = Digest::of_parts(batches.iter().map(|files| baton_connectors::identity(files).to_le_bytes()));
+    known.digests.lock().insert(version, digest);
     Ok(batches)
 }
 
@@ -75,18 +110,22 @@ pub(super) fn announce_batches(share: &Arc<Share>, submission: &Submission, open
     if !is_worthwhile || version > graph.iterations || paths.iter().all(Option::is_none) {
         return;
     }
-    let list = move || {
-        let files = |path: &String| baton_connectors::pin_batch(&root, path, version).ok()?;
-        paths.iter().map(|path| path.as_ref().map_or(Some(Vec::new()), files)).collect::<Option<Vec<_>>>()
-    };
     let lead = share.clone();
     share.spawn(async move {
-        let Some(batches) = lead.node.host.compute(lead.start.turn(0), list).await else { return };
+        let mut batches = vec![Vec::new(); paths.len()];
+        for (batch, path) in batches.iter_mut().zip(&paths) {
+            let Some(path) = path else { continue };
+            let pinned = inputs::pin_batch(lead.data_root(), &lead.start.crew, path, version, Asking::OnceSeenHere);
+            let Ok(Some(files)) = pinned.await else { return };
+            *batch = files;
+        }
         for (rank, work) in share_out_batches(&lead, version, &batches).into_iter().enumerate() {
             if !work.stages.is_empty() {
                 lead.send(rank, Body::ReadAhead(version, work));
             }
         }
+        let loop_end = lead.loop_end.as_ref().expect("only the lead announces batches");
+        loop_end.batches.early.lock().insert(version, batches);
     });
 }
 

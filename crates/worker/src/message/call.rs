@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Piece, Setback};
 use crate::{
-    Tuning, admission,
+    Tuning, admission, inputs,
     lead::Offer,
     meter::{Reading, Survey},
     plans::Forecast,
@@ -72,6 +72,8 @@ pub(crate) enum Request {
         from_batch: usize,
     },
     Shelf(baton_store::Request),
+    /// About the files below this data root. Gets [`Reply::Input`].
+    Input(String, Box<inputs::Question>),
     /// What these workers have done in an epoch. Gets [`Reply::Reading`].
     Survey(Survey),
     /// How many rows this stretch of the epoch has had. Gets [`Reply::Counts`].
@@ -99,6 +101,7 @@ pub(crate) enum Reply {
     Queue(Vec<Place>),
     Record(Option<Box<RunRecord>>),
     Shelf(baton_store::Reply),
+    Input(Box<inputs::Answer>),
     Reading(Option<Box<Reading>>),
     Failed(String),
     /// By gauge of the plan: its own, and if it is a hub, added to those of its row.

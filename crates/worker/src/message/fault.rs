@@ -1,10 +1,12 @@
 //! What can go wrong in an epoch, and whether the workflow is to blame.
 
 use arrow::error::ArrowError;
-use baton_connectors::InputError;
+use baton_connectors::{InputError, Probe, Split};
 use baton_plan::EvalError;
 use baton_protocol::{Rank, checkpoint::FileName};
 use serde::{Deserialize, Serialize};
+
+use crate::inputs::Doubt;
 
 /// Why a version cannot be finished.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -16,6 +18,8 @@ pub(crate) enum Fault {
     Evaluation(RunError),
     /// Another epoch may do better.
     Setback(Setback),
+    /// A read has failed. It is one or the other, and the lead finds out which.
+    Doubt(Box<Doubt>),
 }
 
 /// An error that the run would also meet on a healthy fleet. It is the only thing that fails a run, and only this file
@@ -61,10 +65,18 @@ impl Fault {
         Self::Setback(Setback::Local(error.to_string()))
     }
 
-    /// An error in reading the input with this name.
+    /// An error in reading a split of the input with this name.
+    pub fn of_read(name: &str, split: &Split, error: InputError) -> Self {
+        match Probe::of(split, &error) {
+            Some(probe) => Self::Doubt(Box::new(Doubt { input: name.into(), error, probe })),
+            None => Self::of_input(name, &error),
+        }
+    }
+
+    /// An error about the input with this name that needs no second opinion, or has had one.
     pub fn of_input(name: &str, error: &InputError) -> Self {
         let cause = format!("input `{name}`: {error}");
-        if error.is_transient() { Self::Setback(Setback::Unreadable(cause)) } else { Self::Invalid(RunError(cause)) }
+        if error.is_local() { Self::Setback(Setback::Unreadable(cause)) } else { Self::Invalid(RunError(cause)) }
     }
 }
 

@@ -15,7 +15,7 @@ pub(super) async fn run(opened: &Opened) -> Result<(), Fault> {
     let in_flight = share.plan.graph.in_flight;
     if version != BEFORE_LOOP {
         let (_, (output, digest)) = try_join(make_next_state(opened, loop_end), collect_output(opened)).await?;
-        let bytes = output.bytes();
+        let (bytes, digest) = (output.bytes(), digest.then(loop_end.batches.take_digest(version)));
         loop_end.ledger.update(|ledger| ledger.set_output(version, (output, digest), bytes));
     } else if share.start.first == 1 {
         let state = collect_state(opened, Role::StartState).await?;

@@ -55,6 +55,7 @@ use self::{
 };
 use crate::{
     cluster::{Forbearance, outages},
+    inputs::DataRoot,
     lead::LoopEnd,
     memory::Pinned,
     message::{Body, Fault, Holdings, Message, Setback, Start},
@@ -160,6 +161,10 @@ impl Share {
 
     pub fn plan_digest(&self) -> Digest {
         Digest::of(self.plan.to_string().as_bytes())
+    }
+
+    pub fn data_root(&self) -> DataRoot<'_> {
+        DataRoot { node: &self.node, name: &self.start.definition.data, turn: self.start.turn(0) }
     }
 
     pub fn has_grid(&self) -> bool {

@@ -188,12 +188,13 @@ pub(super) fn read_split(share: &Share, piece: Piece, columns: &[usize]) -> Feed
     let Piece::Split(input, split) = piece else { return Box::new(std::iter::empty()) };
     let input = &share.plan.graph.inputs[input];
     let name = input.name.clone();
-    match baton_connectors::read(&share.start.definition.data, &split, &input.schema, columns) {
+    let root = share.node.host.runtime.locate(&share.start.definition.data);
+    match baton_connectors::read(&root, &split, &input.schema, columns) {
         Ok(reader) => Box::new(reader.map(move |rows| match rows {
             Ok(rows) => Ok(Batch::from_arrow(&rows)),
-            Err(error) => Err(Fault::of_input(&name, &error)),
+            Err(error) => Err(Fault::of_read(&name, &split, error)),
         })),
-        Err(error) => Box::new(std::iter::once(Err(Fault::of_input(&name, &error)))),
+        Err(error) => Box::new(std::iter::once(Err(Fault::of_read(&name, &split, error)))),
     }
 }
 

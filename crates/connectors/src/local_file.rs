@@ -1,0 +1,91 @@
+//! Reads a pinned file in a folder. No byte is handed on before its block has matched the pinned digest, so a reader
+//! gets the pinned contents or an error, whatever the file's times say and whichever machine's copy it is.
+
+use std::{collections::VecDeque, fs, io::ErrorKind, ops::Range, os::unix::fs::FileExt, path::Path};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::{File, InputError, confine, digests::Digests, error::Result, file::Revision, folder};
+
+/// A large row group is read a page at a time, at one place for each column.
+const MAX_WINDOWS: usize = 16;
+
+/// A pinned file, open for reading.
+pub(crate) struct LocalFile {
+    path: String,
+    bytes: u64,
+    digests: Digests,
+    handle: fs::File,
+    /// The blocks of the latest short reads, with their offsets, as the next read is likely to be in them too.
+    windows: Mutex<VecDeque<(u64, Bytes)>>,
+}
+
+impl LocalFile {
+    /// Opens a file, if it has the pinned size.
+    pub fn open(root: &Path, file: &File) -> Result<Self> {
+        let path = &file.path;
+        let Revision::Contents(digests) = file.revision.clone() else {
+            return Err(InputError::path(path, "was not pinned in a folder"));
+        };
+        let handle = confine::with(root.join(path), fs::File::open).map_err(|error| match error.kind() {
+            ErrorKind::NotFound => folder::absence(root, path),
+            _ => InputError::io(path, error),
+        })?;
+        let bytes = handle.metadata().map_err(|error| InputError::io(path, error))?.len();
+        if bytes != file.bytes {
+            return Err(InputError::changed(path, 0, format!("it had {} bytes, and now has {bytes}", file.bytes)));
+        }
+        Ok(Self { path: path.clone(), bytes, digests, handle, windows: Mutex::default() })
+    }
+
+    pub fn block_bytes(&self) -> u64 {
+        self.digests.block_bytes()
+    }
+
+    /// The file from `offset` on, which must be where its tail begins.
+    pub fn read_tail(&self, offset: u64) -> Result<Bytes> {
+        let tail = self.read_unchecked(offset..self.bytes)?;
+        if self.digests.has_tail(&tail) { Ok(tail) } else { Err(self.differs(offset)) }
+    }
+
+    /// Exactly `length` bytes, which must lie within the file.
+    pub fn read(&self, offset: u64, length: u64) -> Result<Bytes> {
+        let mut windows = self.windows.lock();
+        let covers = |(start, bytes): &(u64, Bytes)| *start <= offset && offset + length <= start + bytes.len() as u64;
+        let (start, bytes) = match windows.iter().position(covers).and_then(|at| windows.remove(at)) {
+            Some(window) => window,
+            None => self.read_blocks(offset..offset + length)?,
+        };
+        if length <= self.digests.block_bytes() {
+            windows.truncate(MAX_WINDOWS - 1);
+            windows.push_front((start, bytes.clone()));
+        }
+        Ok(bytes.slice((offset - start) as usize..(offset - start + length) as usize))
+    }
+
+    /// The whole blocks that cover `range`, and where they begin.
+    fn read_blocks(&self, range: Range<u64>) -> Result<(u64, Bytes)> {
+        let size = self.digests.block_bytes();
+        let start = range.start / size * size;
+        let bytes = self.read_unchecked(start..range.end.next_multiple_of(size).min(self.bytes))?;
+        let mut blocks = (start..).step_by(size as usize).zip(bytes.chunks(size as usize));
+        match blocks.find(|(offset, block)| !self.digests.has_block(*offset, block)) {
+            Some((offset, _)) => Err(self.differs(offset)),
+            None => Ok((start, bytes)),
+        }
+    }
+
+    fn read_unchecked(&self, range: Range<u64>) -> Result<Bytes> {
+        let mut buffer = vec![0; (range.end - range.start) as usize];
+        self.handle.read_exact_at(&mut buffer, range.start).map_err(|error| match error.kind() {
+            ErrorKind::UnexpectedEof => InputError::changed(&self.path, range.start, "it has been cut short"),
+            _ => InputError::io(&self.path, error),
+        })?;
+        Ok(buffer.into())
+    }
+
+    fn differs(&self, offset: u64) -> InputError {
+        InputError::changed(&self.path, offset, "its contents differ")
+    }
+}

@@ -1,0 +1,45 @@
+//! Lets one machine repeat a read that has failed on another, to learn whether the fault lies with the data.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    File, InputError, Split,
+    root::{Root, inside},
+    storage::OpenFile,
+};
+
+/// A place in a pinned file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Probe {
+    file: File,
+    offset: u64,
+}
+
+impl Probe {
+    /// For an error that reading `split` gave. There is none if the decoder refused the pinned bytes, as it would
+    /// anywhere, or if a bucket did not answer, which takes too long to find out again.
+    pub fn of(split: &Split, error: &InputError) -> Option<Self> {
+        let (path, offset) = match error {
+            InputError::Damaged { .. } | InputError::Columns { .. } | InputError::Denied { .. } => return None,
+            InputError::Changed { path, offset, .. } => (path, *offset),
+            InputError::Path { path, .. } | InputError::Missing { path, .. } | InputError::Io { path, .. } => (path, 0),
+        };
+        let mut files = split.pieces.iter().map(|piece| &piece.file);
+        // An error about the data root names none of the files.
+        let file = files.clone().find(|file| file.path == *path).or(files.next())?;
+        (!(file.is_object() && error.is_local())).then(|| Self { file: file.clone(), offset })
+    }
+
+    /// The file's path in the data root.
+    pub fn path(&self) -> &str {
+        &self.file.path
+    }
+
+    /// Succeeds if this machine has the pinned bytes at that place.
+    pub fn check(&self, root: &str) -> Result<(), InputError> {
+        inside(&self.file.path)?;
+        let Root::Files(storage) = Root::parse(root)? else { return Ok(()) };
+        let offset = self.offset.min(self.file.bytes);
+        OpenFile::open(&storage, &self.file)?.read(offset, 1.min(self.file.bytes - offset)).map(drop)
+    }
+}

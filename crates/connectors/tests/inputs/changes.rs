@@ -1,0 +1,81 @@
+//! A pinned file is known by its contents, and by nothing else.
+
+use std::os::unix::fs::FileExt;
+
+use baton_connectors::{DigestCache, Probe, list};
+
+use crate::*;
+
+/// Changes one bit in place, and keeps the file's size and modification time.
+fn flip(path: &PathBuf, offset: u64) {
+    let file = fs::File::options().read(true).write(true).open(path).unwrap();
+    let (modified, mut byte) = (file.metadata().unwrap().modified().unwrap(), [0]);
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
+    file.set_modified(modified).unwrap();
+}
+
+#[test]
+fn a_change_anywhere_is_an_error_and_gives_another_fingerprint() {
+    let plain = WriterProperties::builder().set_dictionary_enabled(false).set_max_row_group_row_count(Some(9000));
+    let parquet = encode(&[("a", longs(0..30_000))], Some(plain.build()));
+    let csv = format!("a\n{}", "123456\n".repeat(30_000)).into_bytes();
+    for (name, contents) in [("t.parquet", parquet), ("t.csv", csv)] {
+        let data = Data::new();
+        let path = data.write(name, &contents);
+        let snapshot = data.pin(name).unwrap();
+        for offset in (100..contents.len() as u64).step_by(9973) {
+            flip(&path, offset);
+            assert_fails(rows(data.root(), &snapshot.files, &snapshot.schema(), 50_000), &[name, "contents differ"]);
+            assert!(data.pin(name).ok().is_none_or(|other| other.fingerprint != snapshot.fingerprint));
+            flip(&path, offset);
+        }
+        assert_eq!(data.pin(name).unwrap(), snapshot);
+    }
+}
+
+#[test]
+fn a_true_copy_is_read_whatever_its_times() {
+    let (data, copy) = (Data::new(), Data::new());
+    data.write("t.csv", "a\n1\n");
+    let snapshot = data.pin("t.csv").unwrap();
+    copy.write("t.csv", "a\n1\n");
+    assert_eq!(rows(copy.root(), &snapshot.files, &snapshot.schema(), 100).unwrap(), ["1"]);
+}
+
+#[test]
+fn a_removed_file_is_told_from_a_missing_mount_and_another_machine_can_repeat_the_read() {
+    let (data, other) = (Data::new(), Data::new());
+    let contents = format!("a\n{}", "1\n".repeat(100_000));
+    data.write("t/a.csv", &contents);
+    let snapshot = data.pin("t").unwrap();
+    let assert_error = |words, is_local| {
+        let error = rows(other.root(), &snapshot.files, &snapshot.schema(), 1 << 20).unwrap_err();
+        assert!(error.to_string().contains(words) && error.is_local() == is_local, "{error}");
+        let probe = Probe::of(&split(&snapshot.files, 1 << 20)[0], &error).unwrap();
+        assert_eq!((probe.check(data.root()), probe.check(other.root())), (Ok(()), Err(error)));
+    };
+    assert_error("is it mounted?", true);
+    fs::create_dir(other.0.path().join("t")).unwrap();
+    assert_error("is it mounted?", true);
+    other.write("t/b.csv", "a\n");
+    assert_error("no longer", false);
+    other.write("t/a.csv", "a\n1\n");
+    assert_error("now has 4", false);
+    flip(&other.write("t/a.csv", &contents), 150_000);
+    assert_error("contents differ", false);
+}
+
+#[test]
+fn a_cached_digest_does_not_outlive_a_write_that_keeps_the_modification_time() {
+    let (data, cache) = (Data::new(), DigestCache::default());
+    let path = data.write("t.csv", "a\n1\n");
+    let listed = list(data.root(), "t.csv").unwrap();
+    std::thread::sleep(DigestCache::settling_time(&listed));
+    let pinned = digest(data.root(), &listed, block_bytes(&listed)).unwrap().remove(0);
+    cache.insert(data.root(), &listed[0], &pinned);
+    let cached = || cache.get(data.root(), &list(data.root(), "t.csv").unwrap()[0], block_bytes(&listed));
+    assert_eq!(cached(), Some(pinned));
+    flip(&path, 2);
+    assert_eq!(cached(), None);
+}

@@ -1,0 +1,95 @@
+# Inputs are known by their contents
+
+A run must read the same bytes every time that it reads an input: after a crash, on another machine, and when a later
+run reuses its prepared tables. This entry is about how Baton knows that, and about who is believed when machines
+disagree. [docs/guarantees.md](../docs/guarantees.md#inputs) states the result and what it assumes.
+
+## The problem
+
+Until 05b55ff a file was known by its size, its modification time and a hash of its last 16 KiB. If the time differed,
+the file was still accepted on another host whose copy had a `ctime` before the moment of submission. An independent
+check that read this code got wrong answers from it, and lost runs:
+
+- A file replaced with `cp -p` gave a new run the old answer, out of the prepared tables.
+- An input that changed between a crash and the recovery gave mixed output, in three ways: a folder swapped in with
+  `mv`, which leaves its files' `ctime` alone; a submitting worker whose clock was two minutes fast; and a kept time.
+- A Delta table was read with its deleted rows, and subfolders beside a Parquet file were dropped without a word.
+- A worker that restarted before its mount was there took "not found" for a change, and failed its runs for good.
+
+## Why the tests missed it
+
+The test of a changed file changed it in the ways that the code looked for. Its file had four bytes, so the "tail" was
+the whole file, and no test changed a byte outside a tail. The holes were even listed in the journal as "what remains
+open", while the documents promised that a change is always an error, and nobody compared the two. The test of folders
+asserted that unknown files are passed over, so it confirmed the defect. Every test and the simulator gave all workers
+one folder on one host with one clock, so one machine's view could never differ from another's. The simulator's faults
+could not reach inputs at all, because connectors did not go through `Host`.
+
+## What identifies a file
+
+| option | verdict |
+| --- | --- |
+| Times, inodes and the tail, more carefully | Cannot tell a true copy from a changed file, and every read of every run rests on it. |
+| The Parquet footer | It has each column chunk's size, least and greatest value. A value between those can change and leave the footer as it was; the test does so. Page checksums are optional, and are in the pages, so they change with them. |
+| A digest of each range when it is first read, saved before anything made from it is released | Reads only the needed columns, and prevents mixed answers. But it cannot see a change between submission and the first read, which for a queued run is minutes. A warm run reads nothing, so it would still rest on times. Not built, so not measured. |
+| A digest of each whole file at submission | A reader would have to read all columns to check one. Not built. |
+| Digests of blocks at submission, every time | Assumes nothing of the file system. A warm run reads everything. It is `BATON_CACHE_DIGESTS=false`. |
+| The same, cached by inode, size, `mtime` and `ctime` | **Chosen.** Only the cache trusts the file system, and if it is wrong, a run still cannot mix two contents. |
+
+To promise anything about the bytes at submission, someone has to read them then. So the price of the choice is one
+reading of all columns, the first time that a file is submitted to a worker process that has not seen it. That reading
+is spread over the fleet by rendezvous hashing of the paths, so any submitting worker finds the same caches, and a dead
+worker costs only its own files. A worker helps only if it sees the very file that was listed, so a stale copy cannot
+slip its contents in. One file is digested by one worker. S3 needs none of this: the ETag and version came with the listing.
+
+The cache has the race that Git calls "racily clean": a write in the same clock tick as the one before leaves `ctime` as
+it was. Git compares with a clock. Baton instead waits out one tick (20 ms, or 2.1 s where times are whole seconds)
+between listing and reading. Inputs of up to 64 MiB are read every time, as that is no slower than the wait.
+
+Blocks have 64 KiB, and grow so that an input has at most 524,288 of them. By arithmetic, 10 billion claims in 540 GB of
+Parquet have blocks of 1 MiB and 4 MB of digests in the submission, and each of 320 workers reads 1.7 GB for them. A
+reader then reads on average 1 MiB more than it needs for each run of adjacent column chunks. Digests for each column
+chunk would avoid that, for twice the bytes in the catalog and a Parquet parser in the first pass. Nothing was measured
+at that size.
+
+The split's key and the input's fingerprint are hashes of the pinned files, so prepared tables are now named by content
+without any change of their own. That is what keeping them on disk will need.
+
+## Streams
+
+A later batch was pinned without being opened. Now the lead gets its digests in the same way, before the version opens
+and, where it can, while the version before is running. Reading the code for this showed another hole. When saved
+versions are computed again they are compared by their state and their sinks' rows, but not by their carried tables. A
+changed batch whose effect had only reached a carried table passed, and gave mixed output later. The digest of the batch
+is now part of what is compared.
+
+## Whose view counts
+
+| option | verdict |
+| --- | --- |
+| The first worker that sees a change fails the run | The old rule. One bad mount loses runs. |
+| No read ever fails a run | A changed input would wait for ever, where it should be an error. |
+| The other workers try the same read | **Chosen.** One that succeeds proves the trouble local. |
+
+The run fails if no worker succeeds and half of the machines find the file changed or removed. Asking for all machines
+would let one dead machine keep the error from ever being reported. A file counts as removed only if the nearest folder
+above it has something else in it, since a mount point with nothing mounted is empty. The price is that a run whose
+folder was really emptied waits, with that reason, until it is cancelled.
+
+Listing has the same problem, and there a partial copy would give a wrong answer and no error. So a submission or a
+batch is compared with two other machines' listings, which on shared storage costs one round trip, and a disagreement
+goes to a vote. A lead that does not see a batch asks others twice a second, or its missing mount would look like a late writer.
+
+## Folders
+
+The old rule read what it recognised and passed over the rest. The new one passes over only what is known to hold no
+rows, and refuses the rest by name. A hidden file such as `_a.parquet` is refused because readers disagree about it:
+Spark and pyarrow skip it, and a glob takes it. A folder inside a Delta, Hudi or Iceberg table is refused too, as far as
+the table's own folder is within the data root.
+
+## What is left
+
+- A mount that hangs blocks the threads that touch it, and nothing times that out.
+- Large copies are compared by names and sizes at submission, and a lone bad copy is believed while no one else answers.
+- Permission errors and `EIO` take the same path as an empty mount, but no test provokes them: root ignores permissions.
+- The cache is in memory, so a restarted worker reads its part again.

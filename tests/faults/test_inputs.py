@@ -1,0 +1,215 @@
+"""Inputs that change fail a run, and inputs that one machine cannot see do not.
+
+To give each worker a view of its own without privileges, the data root is `/proc/self/cwd/mount`. Each worker runs in a
+folder of its own, where `mount` is a symbolic link that the test can point elsewhere.
+"""
+
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import oracle
+from harness import Case
+from harness.client import Client
+from harness.data import made_once
+from harness.feed import FedRun
+
+from .fleet import Fleet, kill, start
+
+ROOT = "/proc/self/cwd/mount"
+# Every version depends on all of `amounts`, and the stream shows in the sink only two versions later.
+WORKFLOW = """
+inputs: {amounts: amounts/, today: "days/{iteration}/"}
+loop: {iterations: 8}
+carry:
+  seen:
+    key: [day]
+    start: SELECT 0 AS day, 0 AS cents
+    update: SELECT $iteration AS day, sum(cents) AS cents FROM today
+steps:
+  total: SELECT sum(amount) AS total FROM amounts WHERE id >= $iteration - 9
+  earlier: SELECT * FROM seen WHERE day < $iteration - 1
+sinks: {total: {from: total}, earlier: {from: earlier}}
+"""
+AMOUNTS = "id,amount\n" + "".join(f"{row},100\n" for row in range(5000))
+DAYS = "SELECT 1 + i % 8 AS batch, i AS cents FROM range(240) t(i)"
+CASE = Case("inputs", WORKFLOW, {"days/{iteration}/": DAYS} | {f"amounts/{n}.csv": {"text": AMOUNTS} for n in range(3)})
+
+
+def rewrite(file, old=b"\n7,100\n", new=b"\n7,900\n", keep_time=True):
+    """Changes one value in place. The file keeps its size, its inode and its last 16 KiB."""
+    before = file.stat()
+    with file.open("r+b") as opened:
+        opened.seek(file.read_bytes().index(old))
+        opened.write(new)
+    if keep_time:
+        os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+def mount(worker, folder):
+    worker.cwd = worker.dir.with_suffix(".view")
+    worker.cwd.mkdir(exist_ok=True)
+    (worker.cwd / "next").symlink_to(folder)
+    (worker.cwd / "next").rename(worker.cwd / "mount")
+
+
+def mounted_fleet(tmp_path, workers):
+    fleet = Fleet(tmp_path, workers, members=1)
+    for worker in fleet.workers:
+        mount(worker, tmp_path / "run/data")
+    (tmp_path / "empty").mkdir()
+    return fleet
+
+
+def bad_copy(kind, tmp_path):
+    if kind in ("empty", "missing"):
+        return tmp_path / kind
+    _, copy = CASE.write(tmp_path / kind)
+    if kind == "stale":
+        for file in copy.glob("amounts/*"):
+            rewrite(file)
+    elif kind == "partial":
+        for file in [copy / "amounts/0.csv", *copy.glob("days/*/part-000.parquet")]:
+            file.unlink()
+    else:
+        # An error of the system that, unlike a lack of permission, even root gets.
+        shutil.rmtree(copy / "amounts")
+        (copy / "amounts").symlink_to("amounts")
+    return copy
+
+
+@pytest.mark.parametrize(
+    ("kind", "count"), [("empty", 3), ("missing", 1), ("partial", 1), ("stale", 1), ("looping", 1)]
+)
+def test_workers_that_restart_with_a_bad_mount_cost_only_time(kind, count, tmp_path):
+    with mounted_fleet(tmp_path, 5) as fleet:
+        run = FedRun(fleet, tmp_path / "run", case=CASE, root=ROOT)
+        lead = fleet.worker(run.advance(3)["lead"])
+        kill(fleet.workers)
+        copy = bad_copy(kind, tmp_path)
+        for worker in sorted(fleet.workers, key=lambda worker: worker is not lead)[:count]:
+            mount(worker, copy)
+        start(fleet.workers)
+        fleet.wait_for_workers()
+        run.finish()
+        Client(lead.address, fleet.width).run(run.workflow, ROOT, tmp_path / "again")
+        oracle.compare(run.want, tmp_path / "again")
+
+
+def test_a_lead_that_loses_its_mount_does_not_wait_for_a_batch_that_others_see(tmp_path):
+    with mounted_fleet(tmp_path, 3) as fleet:
+        run = FedRun(fleet, tmp_path / "run", case=CASE, root=ROOT)
+        mount(fleet.worker(run.advance(3)["lead"]), tmp_path / "empty")
+        run.finish()
+
+
+def test_a_run_waits_and_says_why_while_no_machine_has_its_mount(tmp_path):
+    with mounted_fleet(tmp_path, 3) as fleet:
+        run = FedRun(fleet, tmp_path / "run", case=CASE, root=ROOT)
+        run.advance(3)
+        kill(fleet.workers)
+        for worker in fleet.workers:
+            mount(worker, tmp_path / "empty")
+        start(fleet.workers)
+        epoch = fleet.wait_for_status(run.id, "a reason", lambda it: "is it mounted?" in (it["reason"] or ""))["epoch"]
+        fleet.wait_for_status(run.id, "more attempts", lambda it: it["epoch"] > epoch + 2)
+        for worker in fleet.workers:
+            mount(worker, run.data)
+        run.finish()
+
+
+def test_a_mount_that_comes_and_goes_under_load(load, claims, tmp_path):
+    fleet = Fleet(tmp_path)
+    (tmp_path / "empty").mkdir()
+    for worker in fleet.workers:
+        mount(worker, claims)
+    with load(fleet, root=ROOT) as trial:
+        for restarts in (True, False):
+            worker = trial.lead()
+            with trial.fault("missing mount"):
+                kill([worker] if restarts else [])
+                mount(worker, tmp_path / "empty")
+                worker.start()
+                trial.outlast()
+                mount(worker, claims)
+
+
+def on_host(cache, name, clock_ahead_s=0):
+    def compile_into(folder):
+        folder.mkdir()
+        source = Path(__file__).with_name("other_host.c")
+        subprocess.run(["cc", "-shared", "-fPIC", source, "-o", folder / "other_host.so"], check=True)
+
+    library = made_once(cache / "other-host", compile_into) / "other_host.so"
+    return {"LD_PRELOAD": str(library), "FAKE_HOST_NAME": name, "FAKE_CLOCK_AHEAD_S": str(clock_ahead_s)}
+
+
+@pytest.mark.parametrize("how", ["swapped_folder", "fast_clock", "kept_time", "removed"])
+def test_an_input_that_changes_before_the_recovery_is_an_error(how, cache, tmp_path):
+    _, other = CASE.write(tmp_path / "other")
+    rewrite(other / "amounts/1.csv", keep_time=False)
+    fleet = Fleet(tmp_path, 3, members=1)
+    for worker in fleet.workers:
+        worker.variables = on_host(cache, "first", 120 * (how == "fast_clock"))
+    with fleet:
+        run = FedRun(fleet, tmp_path / "run", case=CASE)
+        run.advance(3)
+        kill(fleet.workers)
+        if how == "swapped_folder":
+            (run.data / "amounts").rename(tmp_path / "old")
+            (other / "amounts").rename(run.data / "amounts")
+        elif how == "removed":
+            (run.data / "amounts/1.csv").unlink()
+        else:
+            rewrite(run.data / "amounts/1.csv", keep_time=how == "kept_time")
+        # One machine stays down, and the verdict does not wait for it.
+        for worker in fleet.workers[1:]:
+            worker.variables = on_host(cache, "first" if how == "kept_time" else "second")
+            worker.start()
+        run.feed(run.last)
+        status = fleet.wait_for_phase(run.id, "failed")
+        assert "`amounts/1.csv` has changed" in status["reason"] and status["saved_version"] == 3
+
+
+def test_a_changed_batch_is_found_out_though_it_has_only_reached_a_carried_table(tmp_path):
+    with Fleet(tmp_path, 3, members=1) as fleet:
+        run = FedRun(fleet, tmp_path / "run", case=CASE)
+        run.advance(4)
+        kill(fleet.workers)
+        for worker in fleet.workers:
+            worker.wipe()
+        shutil.rmtree(run.batches / "4")
+        shutil.copytree(run.batches / "2", run.batches / "4")
+        start(fleet.workers)
+        run.feed(run.last)
+        status = fleet.wait_for_status(run.id, "a halt", lambda it: "has changed" in (it["reason"] or ""))
+        assert status["saved_version"] == 4
+
+
+@pytest.mark.parametrize("rows", [5000, 1_500_000], ids=["small", "large_enough_to_be_cached"])
+def test_a_file_that_keeps_its_size_time_and_footer_gives_a_new_run_the_new_answer(rows, tmp_path):
+    workflow, data = tmp_path / "workflow.yaml", tmp_path / "data"
+    workflow.write_text(
+        "inputs: {amounts: amounts/}\nloop: {iterations: 2}\nsinks: {total: {from: total}}\n"
+        "steps: {total: SELECT sum(amount) AS total FROM amounts WHERE amount >= $iteration - 9}\n"
+    )
+    (data / "amounts").mkdir(parents=True)
+    amounts = pa.table({"amount": pa.array(range(rows), pa.int64())})
+    for part in range(6):
+        pq.write_table(amounts, data / f"amounts/{part}.parquet", compression="none", use_dictionary=False)
+
+    def total(name):
+        fleet.run(workflow, data, tmp_path / name)
+        return oracle.read_output(tmp_path / name)["sinks/total"]["total"][0].as_py()
+
+    with Fleet(tmp_path, 3, members=1) as fleet:
+        before = total("cold")
+        assert total("warm") == before
+        rewrite(data / "amounts/4.parquet", *(value.to_bytes(8, "little") for value in (777, 778)))
+        assert total("after") == before + 1
+    shutil.rmtree(data)
