@@ -46,7 +46,13 @@ impl Worker {
     pub async fn role(&self, id: &str) -> Role {
         let node = &self.0;
         let has_head = |record: RunRecord| record.saved.is_some_and(|saved| node.shelf.lists(&record.run, &saved.head));
-        let at_rest = if node.witness.recall(id).await.is_some_and(has_head) { Role::Replica } else { Role::None };
+        let record = node.witness.recall(id).await;
+        // Between two of its epochs, as when a run is planned again, a lead has no share.
+        let lead = record.as_ref().and_then(|record| record.lead.as_ref());
+        if node.duties.is_leading(id) && lead.is_some_and(|lead| lead.name == node.config.name) {
+            return Role::Lead;
+        }
+        let at_rest = if record.is_some_and(has_head) { Role::Replica } else { Role::None };
         let shares = node.shares.lock();
         let own = shares.values().filter(|share| share.start.run.id == id && !share.doubts_lead());
         own.map(|share| if share.loop_end.is_some() { Role::Lead } else { Role::Worker }).max().unwrap_or(at_rest)
