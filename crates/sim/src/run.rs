@@ -24,6 +24,8 @@ const NEWEST: Read = Read { from: None, sinks: false, wait_ms: 0 };
 const LOST_SUBMISSION: &str = "lost the submission";
 /// How long a client waits for its first attempt at an order. It is short, so that frozen nodes are left with copies.
 const ORDER_PATIENCE: Duration = Duration::from_secs(1);
+/// A client whose reads have been refused for so long asks for the status, which is where a lost submission shows.
+const READ_PATIENCE: Duration = Duration::from_secs(60);
 const LATEST_COPY_MS: u64 = 10_000;
 
 /// One run, and everything that its clients have been told.
@@ -146,7 +148,10 @@ impl Run {
         let chance = &self.cluster.world.chance;
         loop {
             let status = match chance.one_in(2) {
-                true => self.read(NEWEST).await.status,
+                true => match timeout(READ_PATIENCE, self.read(NEWEST)).await {
+                    Ok(page) => page.status,
+                    Err(_) => self.status().await,
+                },
                 false => self.status().await,
             };
             if status.phase.has_ended() {
