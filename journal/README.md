@@ -33,6 +33,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [planner](planner.md): Our own planner prices the whole run, and takes out of the loop what it can.
 - [planning-again](planning-again.md): A run counts its rows, and ends its epoch if another plan is clearly cheaper.
 - [errors-as-values](errors-as-values.md): An error fails a run only if it reaches a result, and a second plan finds out whether it does.
+- [cache-keys](cache-keys.md): Every cache with its key; the wrong answers that came of incomplete keys, and how they are tested for.
 - [exact-sums](exact-sums.md): A float sum is exact, and rounded once.
 - [inputs-by-content](inputs-by-content.md): Files are known by digests of their blocks, and no one machine's view of them is believed.
 - [reading-inputs](reading-inputs.md): Where files are cut, and how CSV is typed.

@@ -1,0 +1,118 @@
+# Cache keys
+
+**Problem.** Baton reuses work in many places: a table that one run prepared is offered to the next, a thread remembers
+a function's results, and the planner computes equal expressions once. Each of these has a key, and if two different
+things get one key, the answer is silently wrong. An independent check found three such defects by reading the code.
+We fixed them, read every other cache in the same way, and found five more.
+
+| what went wrong | what the key left out | how we knew |
+| --- | --- | --- |
+| Two `unnest`s of one list gave the same items, in a second run or after a pause. | A table's fingerprint named an item by its list, and not by which `unnest` made it. | the independent check |
+| One instant had the same hour in two time zones, even across runs. | DataFusion's `ScalarValue` compares timestamps without their zones. | the independent check |
+| An edited workflow under an old id returned the old results. | The id was the whole key. | the independent check |
+| A workflow that divides by zero failed on a fresh cluster, and succeeded on a used one (before [errors were values](errors-as-values.md)). | The fingerprint did not say whether a division came before a filter or after it. | reading, then a test |
+| A union of a folder and one of its files had wrong rows in a second run, if the file had its columns in another order. | The key of a split had the file, and not the input that it was read as. | reading, then a test |
+| `unnest([(a + b) * c])` and `unnest([a + b * c])` gave the same column, in a first run. | DataFusion finds an expression by its name, which leaves out brackets, casts and subqueries. | running pairs of similar expressions together and alone |
+| With the group key `CAST(f AS INT)` selected, `ORDER BY f` sorted by the cast. | The same names. | the same |
+| A run could be given the rule cache of another workflow, and panic on it. | A run's key is its id and its day, which an emptied catalog can give out again. | reading only; no test shows it |
+
+**Why the tests missed them.** The random workflows do share one cluster, but each has its own data folder, and the
+folder was part of every fingerprint. So no table of one was ever offered to another. The tests that share tables on
+purpose check that sharing happens, and none tried a workflow that is nearly the same and must not share. Two random
+expressions are almost never alike in all but one detail, and the generator had no time zones. The test of ids submitted
+the same file twice.
+
+## What we chose
+
+**A column is named by the rows that it is made for.** In `plan/src/fingerprint.rs` every column that an operator makes
+is hashed together with the fingerprint of the rows at that place. This one rule mends both the `unnest` and the hidden
+error. The file takes each structure of a plan apart without `..`, so a new field does not compile until someone decides
+what it means for the key, and expressions go in by their derived `Hash`.
+
+**A constant is a key only together with its type.** `baton_plan::Constant` has exact equality, and hashes every item of
+a list, where DataFusion gives a list 64 bits.
+
+**An id is bound to its request.** A run's record has a digest of the workflow's text and the data root. The owner and
+the number of workers are not in it, because they do not change the output. Even an edited comment makes another
+workflow. Comparing with the stored submission would need no new field, but the submission can be out of reach when the
+record is not.
+
+**DataFusion's names are trusted only for listed syntax.** There was a list of what its names leave out, and it applied
+to aggregates and windows. Now there is a list of what they are known to show, and any other aggregate, window or
+`unnest` gets a number in its name (`sql/src/query/names.rs`). A selected group key that an `ORDER BY` could be mistaken
+for is wrapped, so that DataFusion does not match it (`sort_keys.rs`).
+
+We considered these too, and built none of them:
+
+- *Hashing the whole stage, as a derived `Hash` would.* It cannot forget anything. But a scan's other readers and the
+  positions of its columns would change the key, so a second run with other rules would prepare everything again.
+- *`Constant` in place of `ScalarValue` throughout the plan.* An `Expr` already has its type beside its literal, and
+  constant rows are compared together with their schema, so those keys were exact.
+- *Wrapping every cast and bracket, so that all of DataFusion's names are exact.* `SELECT (a + b) ... GROUP BY a + b`
+  would then be refused.
+
+**Wrong guesses.** We expected `coalesce` inside a scalar subquery and outside it to have one fingerprint. They did
+not, because a join always lies between the two. Our first tests of the hidden error and of the split both passed on the
+old binary: the planner had moved the filter below the division, and the two splits had gone to different workers.
+
+## Every cache, and its key
+
+"Exact" means that the key holds all that the value depends on. "Speed only" means that a wrong entry can change which
+way is taken, and not the rows.
+
+| cache | lives for | key | verdict |
+| --- | --- | --- | --- |
+| prepared tables (`worker/src/memory/prepared.rs`) | the process | fingerprint, and the shard and shard count, the split, or the crew and the build | **fixed**, in the fingerprint and in the split |
+| results of a function (`columns/src/fast/distinct.rs`) | a thread | the call, and each argument's type and values | **fixed** |
+| a run by its id (`worker/src/clients/submit.rs`) | the catalog | id, checked against the request's digest | **fixed** |
+| rule cache between epochs (`worker/src/memory/rules.rs`) | a run | the run, and the digest of its workflow and inputs | **fixed** |
+| DataFusion's computed columns | a query | their names | **fixed**, but see below |
+| graphs and plans (`worker/src/plans.rs`) | the process | digest of the serialized workflow and inputs; the whole `Sizing`; a revised plan is not kept | exact |
+| submissions (`worker/src/cluster/submissions.rs`), checkpoint files | the process, the disk | digest of their bytes | exact |
+| equal operators (`sql/src/algebra/emit.rs`, `plan/src/rewrite/merge.rs`, `cut/draft.rs`) | a plan | the whole operator with its inputs and types, by derived equality | exact |
+| equal expressions (`columns/src/eval/dag.rs`, `plan/src/rewrite/hoist.rs`) | a plan | the whole expression with its type; floats compare by their bits | exact |
+| join indexes (`operators/src/part.rs`) | the table's part | the key's expressions, none of which depends on the version, and the kernels | exact |
+| parsed predicates, and bound rule sets (`columns/src/rules/cache.rs`, `eval/iteration.rs`) | a run, a version | the text or the state table, and the names and types of the columns in scope | exact |
+| rows of an unchanged rule (`rules/predicate.rs`) | a run | the predicate, and its columns' serial numbers, which are never reused; a predicate cannot read `$iteration` | exact |
+| answers of a text column (`column/answers.rs`) | the column | the whole condition; its 64-bit hash only makes the comparison quick | exact |
+| sieve findings and envelopes (`rules/sieve/`) | a run | the whole `Sieving`, and serial numbers; each version proves again that a finding holds | exact |
+| dictionary translations (`operators/src/keys/text.rs`, `column/concat.rs`) | a key table | 128-bit digest of the texts and their lengths; look-ups are forgotten when keys are added | exact |
+| composed selections (`column/selection.rs`), a column's tally and size | the object | the object itself, whose address a weak reference keeps from reuse | exact |
+| a stream's next batch (`worker/src/share/ahead.rs`) | an epoch | version, stage and the whole split | exact |
+| `--out` folders (`client/src/output/`) | the folder | the run's uid, which is the digest of its submission, with a random number in it | exact |
+| the console's tables, the Python client's runs | a page, an object | the uid | exact |
+| S3 clients and read-ahead (`connectors/src/s3/`) | the process, an open object | the bucket; an offset in one pinned version | exact |
+| group counts, trials and join screens (`operators/src/aggregate/`, `join/screen.rs`), the order of a prepared shard | a plan, an index | the operator | speed only |
+| row counts and skews (`plan/src/revision.rs`) | a run | the node, and 64 bits of the key | speed only |
+| which runs prepare the same tables (`worker/src/admission/demand.rs`) | the queue | digest of the fingerprints | speed only |
+| `why` | | It keeps nothing, and reads the saved versions each time. | |
+
+Fingerprints and digests have 128 bits of XXH3, which guards against accidents and not against an attacker. The
+fingerprint of an input's files, on which all prepared tables rest, is in [reading-inputs](reading-inputs.md).
+
+**Still open.** Two `GROUP BY` keys, or two named windows, that differ only in brackets, casts or subqueries are refused
+as duplicates. That is an error at submission, and not a wrong answer.
+
+## The test
+
+`tests/test_pairs.py` writes a workflow from named random choices, and a twin in which one choice differs: a constant,
+its type, a time zone, a column, an operator, a join's kind, an order, a position, a rule or an input. It takes a choice
+that changes the oracle's answer. Both run on a fresh cluster, then one after the other on a cluster that has run all
+the earlier pairs, then paused halfway and resumed, and last as two halves of one workflow. `tests/test_caches.py` has a
+direct test for each defect of a fingerprint, a memo or a name.
+
+| command | result |
+| --- | --- |
+| `pytest tests/test_pairs.py`, with `BATON` naming a build of 05b55ff | 3 of 50 pairs fail. Seed 18 shows the time zones, and seed 108 the two `unnest`s. |
+| `pytest tests/test_caches.py`, with that build | All 11 tests fail. |
+| both, with the fixes | All pass. |
+| `pytest tests/test_pairs.py --seeds 3000:3900`, with the fixes | All 300 pairs pass. |
+
+The random pairs found nothing that reading had not. The generator learned the two defects of names only after they were
+known, so it guards against their return, and did not discover them. Its tables have 120 rows, which is too few for the
+sieve.
+
+**Cost.** We ran `baton run examples/calibrate.yaml --data synthetic:claims=10000000,seed=1 --out DIR --workers 2` three
+times with each binary, in turns, on a host with a load of about 100. The processor time was 8.7, 7.9 and 7.4 s before the
+fixes to the fingerprint and the memo, and 8.5, 8.1 and 9.5 s after, with the same digest. That is too noisy to show a
+small cost. The fixes add no work for each row: the memo's key has one more type for each argument of a call in a batch.
