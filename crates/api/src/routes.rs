@@ -54,6 +54,7 @@ pub fn router(worker: Worker, audience: Audience) -> Router {
         .route("/v1/whereabouts", get(whereabouts))
         .route("/v1/workers", get(workers))
         .route("/v1/workers/{name}/drain", post(drain))
+        .route("/v1/workers/{name}/forget", post(forget))
         .route("/v1/whoami", get(whoami))
         .route("/v1/tokens/revoke", post(revoke).with_state(guard))
         .merge(crate::review::routes())
@@ -177,6 +178,15 @@ async fn drain(
 ) -> Answer<Json<()>> {
     caller.must_be_admin("drain a worker")?;
     Ok(Json(worker.drain(&name).await?))
+}
+
+async fn forget(
+    State(worker): State<Worker>,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+) -> Answer<Json<()>> {
+    caller.must_be_admin("declare a worker gone")?;
+    Ok(Json(worker.forget(&name).await?))
 }
 
 async fn whoami(Extension(caller): Extension<Caller>) -> Json<Value> {

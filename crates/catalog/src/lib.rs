@@ -15,6 +15,7 @@ use anyhow::Context;
 use async_trait::async_trait;
 use baton_security::Credentials;
 use bytes::Bytes;
+pub use era::Era;
 
 /// Tells one write of a key from another. Revisions can only be compared for equality. They are drawn at random, so
 /// none comes round again when a catalog loses its disks or goes back in time.
@@ -31,10 +32,18 @@ pub struct Entry {
     pub revision: Revision,
 }
 
-/// No quorum answered in time. A write that ends so may still take effect, even later.
+/// The catalog cannot be used for now, mostly as no quorum answered in time. A write that ends so may still take
+/// effect, even later.
 #[derive(Clone, Debug, thiserror::Error)]
-#[error("no catalog quorum: {0}")]
+#[error("{0}")]
 pub struct Unavailable(pub String);
+
+impl Unavailable {
+    /// No quorum answered, for this reason.
+    pub fn no_quorum(reason: String) -> Self {
+        Self(format!("no catalog quorum: {reason}"))
+    }
+}
 
 /// Every call is linearizable, and ends within a few seconds.
 #[async_trait]
@@ -50,8 +59,9 @@ pub trait Catalog: Send + Sync {
     async fn remove(&self, key: &str) -> Result<(), Unavailable>;
     /// Removes `key` if it is at this revision.
     async fn remove_at(&self, key: &str, revision: Revision) -> Result<(), Unavailable>;
-    /// Changes when a read shows that the catalog may have started again, and so perhaps from older disks.
-    fn era(&self) -> u64;
+    /// Which incarnation of the catalog gave the latest answer. If it is the same before and after a read, or a swap
+    /// that wrote, that incarnation gave the answer.
+    fn era(&self) -> Era;
 }
 
 /// A catalog's address is not understood.

@@ -73,6 +73,8 @@ enum Command {
     Down(up::DownArgs),
     /// Move work and copies off a worker, so that it can be stopped
     Drain(control::DrainArgs),
+    /// Declare a dead worker gone for good, so that runs do not wait for it when the catalog restarts
+    Forget(control::ForgetArgs),
     /// Make a fleet's authority, and the certificates of its machines
     Certs(trust::CertsArgs),
     /// Print a new token for an analyst or an admin
@@ -116,6 +118,7 @@ fn dispatch(command: Command, format: Format) -> Result<()> {
         Command::Delete(args) => block_on(control::delete(args, format)),
         Command::Up(args) => block_on(up::up(args, format)),
         Command::Down(args) => up::down(args, format),
+        Command::Forget(args) => block_on(control::forget(args, format)),
         Command::Drain(args) => block_on(control::drain(args, format)),
         Command::Certs(args) => trust::certs(args, format),
         Command::Token(args) => trust::token(args, format),

@@ -130,6 +130,11 @@ impl Client {
         self.call(Request::new(Method::POST, &["v1", "workers", worker, "drain"])).await
     }
 
+    /// Declares that a worker and its disk are gone for good.
+    pub async fn forget(&self, worker: &str) -> Result<(), Error> {
+        self.call(Request::new(Method::POST, &["v1", "workers", worker, "forget"])).await
+    }
+
     /// Revokes the tokens that were made for `name` up to a moment.
     pub async fn revoke(&self, name: &str, up_to_ms: u64) -> Result<(), Error> {
         let json = Some(serde_json::json!(Revoke { name: name.into(), up_to_ms }));

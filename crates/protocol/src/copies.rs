@@ -33,6 +33,9 @@ pub struct Member {
     /// How often its machine has failed.
     #[serde(default)]
     pub failures: Failures,
+    /// Whether it has done so, or an operator has declared it gone. No [recovery](crate::recovery) then waits for it.
+    #[serde(default)]
+    pub gone: bool,
 }
 
 /// All members, in the order in which they are asked to keep a group of a run's files; those that drain come last.
@@ -96,10 +99,10 @@ impl<'a> Copies<'a> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
 
-    fn members(machines: &str) -> Vec<Member> {
+    pub fn members(machines: &str) -> Vec<Member> {
         let member = |(number, machine): (usize, char)| Member {
             name: number.to_string(),
             machine: machine.into(),
@@ -110,6 +113,7 @@ mod tests {
             table_bytes: 0,
             draining: false,
             failures: Failures::default(),
+            gone: false,
         };
         machines.chars().enumerate().map(member).collect()
     }

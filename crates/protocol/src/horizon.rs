@@ -38,6 +38,22 @@ impl Horizon {
         deleted.map_or(today_ms, |old| today_ms.max(old.generation + 1))
     }
 
+    /// Where the sequence numbers of a new record begin: above those of any tombstone that is gone, which a witness
+    /// may still have.
+    pub fn first_sequence(&self) -> u64 {
+        self.turns_ms[1]
+    }
+
+    /// The horizon itself.
+    pub fn moment_ms(&self) -> u64 {
+        self.turns_ms[0]
+    }
+
+    /// When the last turn was made.
+    pub fn last_turn_ms(&self) -> u64 {
+        self.turns_ms[2]
+    }
+
     /// Whether this run must have been deleted, if the catalog does not have it.
     pub fn has_passed(&self, run: &RunKey) -> bool {
         run.generation < self.turns_ms[0]

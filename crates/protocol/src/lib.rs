@@ -4,7 +4,8 @@
 //! Loop End opens it ([`ledger`]); its markers and rows go down channels ([`frame`], [`credit`]) and meet again at each
 //! fan-in ([`align`]); its checkpoint ([`checkpoint`]) is copied to several machines ([`copies`]); and one write to the
 //! run's [`record`] makes it saved. On a wide crew, markers are merged on their way ([`grid`], [`relay`]).
-//! Before all that, a run waits for its turn ([`admission`]).
+//! Before all that, a run waits for its turn ([`admission`]). A catalog that has restarted is believed again after its
+//! [`recovery`].
 
 pub mod admission;
 pub mod align;
@@ -24,6 +25,7 @@ pub mod layout;
 pub mod ledger;
 pub mod pace;
 pub mod record;
+pub mod recovery;
 pub mod relay;
 pub mod replans;
 pub mod review;

@@ -12,6 +12,7 @@ use crate::{
     horizon::Horizon,
     layout::Layout,
     ledger::Ending,
+    recovery::TermNumber,
     replans::Replans,
     trouble::Trouble,
     view::{Control, Phase, Refusal, RunStatus},
@@ -24,6 +25,8 @@ pub struct RunRecord {
     pub run: RunKey,
     /// What never changes.
     pub facts: Facts,
+    /// The [term](crate::recovery) in which this was written.
+    pub term: TermNumber,
     /// Counts the writes to this id. It shows that the lead is alive, and that the catalog has not gone back in time.
     pub sequence: u64,
     /// Counts what users have asked of this id. See [`RunStatus::orders`].
@@ -110,7 +113,8 @@ impl RunRecord {
         Self {
             run: RunKey { id, generation: horizon.generation(facts.submitted_at_ms, deleted.map(|old| &old.run)) },
             facts,
-            sequence: deleted.map_or(0, |old| old.sequence),
+            term: 0,
+            sequence: deleted.map_or(horizon.first_sequence(), |old| old.sequence),
             orders: deleted.map_or(1, |old| old.orders + 1),
             phase: Phase::Queued,
             reason: None,
@@ -273,22 +277,25 @@ impl RunRecord {
     }
 
     /// Orders the records that one id has had.
-    pub fn age(&self) -> impl Ord + use<> {
-        (self.run.generation, self.is_deleted(), self.saved_version(), self.sequence)
+    pub fn age(&self) -> (TermNumber, u64) {
+        (self.term, self.sequence)
     }
 
-    /// What to write to a catalog that has gone back in time to `found`, if this record was once read from it.
-    pub fn brought_forward(&self, found: Option<&RunRecord>) -> Self {
-        let (epoch, sequence) = found.map_or((0, 0), |found| (found.epoch, found.sequence));
-        let mut record =
-            Self { epoch: self.epoch.max(epoch), sequence: self.sequence.max(sequence), lead: None, ..self.clone() };
-        // A user may have given an order since the catalog went back, and been told that it holds.
-        let is_ordered_since = |found: &&Self| found.facts == self.facts && found.orders > self.orders;
-        if let Some(found) = found.filter(is_ordered_since).filter(|_| !self.phase.has_ended()) {
-            (record.orders, record.held) = (found.orders, found.held);
-            (record.phase, record.reason) = (found.phase, found.reason.clone());
-        }
-        record
+    /// Whether the two agree in all that a client must never see taken back. A new epoch or reason is not among that.
+    pub fn has_gist_of(&self, other: &Self) -> bool {
+        let gist = |it: &Self| {
+            let ending = it.phase.has_ended().then_some(it.phase);
+            (it.term, it.facts.submission, it.orders, it.held, it.is_deleted(), it.saved, ending)
+        };
+        gist(self) == gist(other)
+    }
+
+    /// Whether a witness that has this record must write it to a catalog that has `found`.
+    ///
+    /// A worker learns that the catalog has gone back only from the answer to a write, so that one write may land. No
+    /// one is ever told of it. It is one step past the old record, and so at most as new as anything that was lost.
+    pub fn supersedes(&self, found: Option<&Self>) -> bool {
+        found.is_none_or(|found| found.age() < self.age() || (found.age() == self.age() && !found.has_gist_of(self)))
     }
 
     /// The run as clients see it.
@@ -359,13 +366,14 @@ mod tests {
     }
 
     #[test]
-    fn bringing_the_catalog_forward_keeps_an_order_that_it_has_taken_since() {
-        let (mut witnessed, mut found) = (led_under(7), led_under(7));
+    fn an_order_supersedes_a_commit_that_landed_in_its_place_but_nothing_of_a_later_term() {
+        let (mut cancelled, mut committed) = (led_under(7), led_under(7));
         let head = FileName { group: 0, epoch: 1, version: 3, digest: Digest(2) };
-        witnessed.commit(Saved { head, history: Digest(3) });
-        found.take_order(None).and_then(|()| found.control(Control::Pause)).unwrap();
-        let forward = witnessed.brought_forward(Some(&found));
-        assert_eq!((forward.saved_version(), forward.held, forward.phase), (3, true, Phase::Paused));
+        committed.commit(Saved { head, history: Digest(3) });
+        cancelled.take_order(None).and_then(|()| cancelled.control(Control::Cancel)).unwrap();
+        assert!(cancelled.supersedes(Some(&committed)) && !cancelled.supersedes(Some(&cancelled)));
+        (cancelled.sequence, committed.term) = (9, 1);
+        assert!(!cancelled.supersedes(Some(&committed)));
     }
 
     #[test]

@@ -13,8 +13,8 @@ use bytes::Bytes;
 use tokio::time::timeout;
 
 use crate::{
-    cluster::rifts,
     inputs, lead,
+    cluster::{enrolment, rifts},
     message::{Message, Reply, Request},
     meter,
     node::Node,
@@ -94,7 +94,17 @@ impl Node {
                 Reply::Yes
             }
             Request::Leads(id) => yes_or_no(self.duties.is_leading(&id)),
-            Request::Witness(record) => yes_or_no(self.witness.keep(*record).await),
+            Request::Witness(record) => self.witness.acknowledge(*record).await,
+            Request::Enrol(member) => match enrolment::sponsor(&self, member).await {
+                true => Reply::Fsynced(self.config.machine.clone()),
+                false => Reply::No,
+            },
+            Request::Recover => self.recovery.coordinate().await.map_or(Reply::No, Reply::Awaited),
+            Request::Inquire => Reply::State(self.config.name.clone(), Box::new(self.witness.state.get().await)),
+            Request::Promise(term) => match self.registry.promise(&term).await {
+                Ok(is_durable) => Reply::Promised { name: self.config.name.clone(), is_durable },
+                Err(error) => Reply::Failed(error.to_string()),
+            },
             Request::Canvass(_, members) if !self.witness.has_seen_all() || self.fleet.known().len() > members => {
                 Reply::No
             }
@@ -133,7 +143,7 @@ impl Node {
 
     fn alive(&self) -> Reply {
         let draining = self.fleet.is_draining();
-        let idle = draining && self.shares.lock().is_empty() && self.shelf.is_empty();
+        let idle = self.fleet.has_retired() && self.shares.lock().is_empty() && self.shelf.is_empty();
         Reply::Alive { draining, idle, rifts: self.rifts.names(), outages: self.outages.roots() }
     }
 

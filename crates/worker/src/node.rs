@@ -14,7 +14,7 @@ use crate::{
     Tuning,
     admission::Desk,
     clients::Misses,
-    cluster::{self, Fleet, Registry, Submissions, Witness, outages::Outages, rifts::Rifts},
+    cluster::{self, Fleet, Recovery, Registry, Submissions, Witness, outages::Outages, rifts::Rifts},
     door::Door,
     lead::Duties,
     memory::Memory,
@@ -58,6 +58,7 @@ pub(crate) struct Node {
     pub rifts: Rifts,
     pub outages: Outages,
     pub digests: DigestCache,
+    pub recovery: Arc<Recovery>,
     pub registry: Registry,
     pub witness: Arc<Witness>,
     pub submissions: Submissions,
@@ -98,16 +99,25 @@ impl Worker {
                 table_bytes: memory.table_bytes(),
                 draining: false,
                 failures: Default::default(),
+                gone: false,
             };
             let peers = Peers::start(host.clone(), me.address.clone(), Arc::new(Door(node.clone())));
             let fleet = Arc::new(Fleet::new(me, peers, catalog.clone()));
             let shelf = Arc::new(Shelf::new(host.clone(), config.machine.clone()));
             let store = Store::new(host.clone(), shelf.clone(), fleet.clone());
             let witness = Arc::new(Witness::new(host.clone(), fleet.clone()));
+            let recovery = Recovery::new(host.clone(), catalog.clone(), fleet.clone(), witness.clone());
             Node {
                 catalog: catalog.clone(),
                 meters: Meters::default(),
-                registry: Registry::new(host.clone(), catalog.clone(), fleet.clone(), witness.clone()),
+                registry: Registry::new(
+                    host.clone(),
+                    catalog.clone(),
+                    fleet.clone(),
+                    witness.clone(),
+                    recovery.clone(),
+                ),
+                recovery,
                 witness,
                 submissions: Submissions::new(catalog, store.clone()),
                 plans: Plans::default(),

@@ -5,12 +5,12 @@ mod table;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub(crate) use self::server::serve;
 use crate::{
-    Catalog, Entry, Revision, Unavailable,
-    era::{Era, Sign},
+    Catalog, Entry, Era, Revision, Unavailable,
     http::{self, Address, Http},
 };
 
@@ -30,16 +30,16 @@ enum Request {
 pub(crate) struct Client {
     http: Http,
     address: Address,
-    era: Era,
+    era: Mutex<Era>,
 }
 
 impl Client {
     pub fn new(http: Http, address: Address) -> Client {
-        Client { http, address, era: Era::default() }
+        Client { http, address, era: Mutex::default() }
     }
 
     async fn ask<T: DeserializeOwned>(&self, request: Request) -> Result<T, Unavailable> {
-        let unavailable = |cause: &str| Unavailable(format!("{}: {cause:.200}", self.address));
+        let unavailable = |cause: &str| Unavailable::no_quorum(format!("{}: {cause:.200}", self.address));
         let body = postcard::to_stdvec(&request).expect("a request is plain data");
         let exchange = async {
             let response = self.http.client.post(self.http.url(&self.address, PATH)).body(body).send().await?;
@@ -50,7 +50,7 @@ impl Client {
             return Err(unavailable(&format!("{status} {}", String::from_utf8_lossy(&body))));
         }
         let (life, answer) = postcard::from_bytes(&body).map_err(|_| unavailable("this is not an embedded catalog"))?;
-        self.era.note(None, Sign { life, writes: 0 });
+        self.era.lock().note(life);
         Ok(answer)
     }
 }
@@ -77,7 +77,7 @@ impl Catalog for Client {
         self.ask(Request::RemoveAt { key: key.into(), revision }).await
     }
 
-    fn era(&self) -> u64 {
-        self.era.number()
+    fn era(&self) -> Era {
+        *self.era.lock()
     }
 }

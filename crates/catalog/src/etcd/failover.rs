@@ -67,7 +67,7 @@ impl Members {
                     Err(Failure { reason: latest, in_doubt }) => {
                         any_lost |= in_doubt;
                         if begun >= count && attempts.is_empty() && !any_lost {
-                            return Err(Unavailable(latest));
+                            return Err(Unavailable::no_quorum(latest));
                         }
                         reason = if attempts.is_empty() { latest } else { reason };
                         // Straight on to the next member, with a rest after each round.
@@ -76,7 +76,7 @@ impl Members {
                         }
                     }
                 },
-                () = sleep_until(deadline) => return Err(Unavailable(reason)),
+                () = sleep_until(deadline) => return Err(Unavailable::no_quorum(reason)),
                 () = is_due => {
                     let index = (first + begun) % count;
                     let outcome = attempt(&self.gateways[index]);

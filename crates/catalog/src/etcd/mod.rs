@@ -2,6 +2,7 @@
 
 mod failover;
 pub(crate) mod gateway;
+pub(crate) mod incarnation;
 pub(crate) mod record;
 
 use std::time::Duration;
@@ -9,17 +10,18 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout_at};
 
 use self::{
     failover::Members,
     gateway::{Gateway, decode, encode, items},
+    incarnation::{Sighting, read_stamp},
     record::{REVISIONS, VALUES, seal, unseal},
 };
 use crate::{
-    Catalog, Entry, Revision, Unavailable,
-    era::{Era, Sign},
+    Catalog, Entry, Era, Revision, Unavailable,
     http::{Address, CALL_WITHIN, Http},
 };
 
@@ -28,22 +30,21 @@ const LATE_ANSWERS_WITHIN: Duration = Duration::from_millis(500);
 
 pub(crate) struct Client {
     members: Members,
-    era: Era,
+    era: Mutex<Era>,
 }
 
 impl Client {
     pub fn new(http: &Http, addresses: &[Address]) -> Client {
         let gateways = addresses.iter().map(|address| Gateway { http: http.clone(), address: address.clone() });
-        Client { members: Members::new(gateways.collect()), era: Era::default() }
+        Client { members: Members::new(gateways.collect()), era: Mutex::default() }
     }
 
     async fn range(&self, range: Value) -> Result<Vec<Entry>, Unavailable> {
-        let before = self.era.newest();
-        let answer = self.members.ask(Instant::now() + CALL_WITHIN, |member| member.call("kv/range", &range)).await?;
-        let number = |field| answer.value["header"][field].as_str().and_then(|text| text.parse().ok()).unwrap_or(0);
-        // A cluster that starts again holds an election, and so has another term than its disks had.
-        self.era.note(before, Sign { life: number("raft_term"), writes: number("revision") });
-        items(&answer.value["kvs"]).iter().map(|pair| entry(VALUES, pair)).collect()
+        let transaction = json!({ "success": [{ "request_range": range }, read_stamp()] });
+        let read = self.members.ask(Instant::now() + CALL_WITHIN, |member| member.read_stamped(&transaction));
+        let (answer, incarnation) = read.await?.value;
+        self.era.lock().note(incarnation);
+        items(&answer["responses"][0]["response_range"]["kvs"]).iter().map(|pair| entry(VALUES, pair)).collect()
     }
 
     /// For a write that could take effect twice if it were sent twice: a late copy of a removal would remove the
@@ -52,8 +53,9 @@ impl Client {
         let deadline = Instant::now() + CALL_WITHIN;
         let member = self.members.ask(deadline, Gateway::probe).await?.from;
         let answer = timeout_at(deadline, member.call("kv/txn", transaction)).await;
-        let answer = answer.map_err(|_| Unavailable(format!("{} did not answer in time", member.address)))?;
-        answer.map_err(|failure| Unavailable(failure.reason))
+        let answer =
+            answer.map_err(|_| Unavailable::no_quorum(format!("{} did not answer in time", member.address)))?;
+        answer.map_err(|failure| Unavailable::no_quorum(failure.reason))
     }
 
     /// For a swap from one revision to another. The old one never returns, so at most one copy takes effect.
@@ -62,7 +64,7 @@ impl Client {
         let mut answer = self.members.ask(deadline, |member| member.call("kv/txn", transaction)).await?;
         // One copy may have succeeded, and have been overwritten since. So it is a refusal only if all were refused.
         let deadline = deadline.min(Instant::now() + LATE_ANSWERS_WITHIN);
-        let in_doubt = || Unavailable("a member stopped answering in the middle of a write".into());
+        let in_doubt = || Unavailable::no_quorum("a member stopped answering in the middle of a write".into());
         while !has_written(&answer.value, revision)? {
             match timeout_at(deadline, answer.others.next()).await.map_err(|_| in_doubt())? {
                 Some(Ok(value)) => answer.value = value,
@@ -71,7 +73,17 @@ impl Client {
                 None => return Ok(false),
             }
         }
+        self.note_writer(&answer.value).await?;
         Ok(true)
+    }
+
+    /// Notes which incarnation has taken a write. Just after an election only a later read can tell.
+    async fn note_writer(&self, answer: &Value) -> Result<(), Unavailable> {
+        match Sighting::of(answer).current() {
+            Some(stamp) => self.era.lock().note(stamp.incarnation),
+            None => drop(self.range(json!({ "key": encode(VALUES) })).await?),
+        }
+        Ok(())
     }
 }
 
@@ -101,12 +113,16 @@ impl Catalog for Client {
         let put = |key: &str, value: &[u8]| json!({ "request_put": { "key": encode(key), "value": encode(seal(key, revision, value)) } });
         let transaction = json!({
             "compare": [is_at(key, expected)],
-            "success": [put(&value_key, &value), put(&revision_key, &[])],
-            "failure": [{ "request_range": { "key": encode(&revision_key) } }],
+            "success": [put(&value_key, &value), put(&revision_key, &[]), read_stamp()],
+            "failure": [{ "request_range": { "key": encode(&revision_key) } }, read_stamp()],
         });
         let written = match expected {
             Some(_) => self.replace(&transaction, revision).await?,
-            None => self.send_once(&transaction).await?["succeeded"] == true,
+            None => {
+                let answer = self.send_once(&transaction).await?;
+                self.note_writer(&answer).await?;
+                answer["succeeded"] == true
+            }
         };
         Ok(written.then_some(revision))
     }
@@ -119,8 +135,8 @@ impl Catalog for Client {
         self.send_once(&json!({ "compare": [is_at(key, Some(revision))], "success": removal(key) })).await.map(drop)
     }
 
-    fn era(&self) -> u64 {
-        self.era.number()
+    fn era(&self) -> Era {
+        *self.era.lock()
     }
 }
 
@@ -143,5 +159,5 @@ fn entry(family: &str, pair: &Value) -> Result<Entry, Unavailable> {
         let (revision, value) = unseal(key.as_bytes(), &decode(&pair["value"])?)?;
         Some(Entry { key: key.strip_prefix(family)?.into(), value, revision })
     };
-    entry().ok_or_else(|| Unavailable("a member gave a damaged record".into()))
+    entry().ok_or_else(|| Unavailable::no_quorum("a member gave a damaged record".into()))
 }

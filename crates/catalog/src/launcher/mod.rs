@@ -13,6 +13,7 @@ mod process;
 mod rejoin;
 mod report;
 mod roster;
+mod stamping;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
@@ -43,10 +44,19 @@ pub(crate) async fn serve(options: &Options) -> anyhow::Result<()> {
     process::check_installed().await?;
     let listener = http::listen(&roster.address(roster.me, Port::Launchers).to_string()).await?;
     let disk = Disk { root: options.dir.clone() };
-    let report = Arc::new(Mutex::new(Report { stage: Stage::Waiting, log: disk.inspect(), exit: None }));
+    let report =
+        Arc::new(Mutex::new(Report { stage: Stage::Waiting, log: disk.inspect(), exit: None, incarnation: None }));
     let (router, bound) = (roster.router(report.clone()), listener.local_addr()?);
-    let mut launcher =
-        Launcher { roster, bound, disk, report, most_present: 0, waiting_since: Instant::now(), setbacks: 0 };
+    let mut launcher = Launcher {
+        roster,
+        bound,
+        disk,
+        report,
+        most_present: 0,
+        waiting_since: Instant::now(),
+        setbacks: 0,
+        has_started_from_disk: false,
+    };
     tokio::select! {
         outcome = http::serve(listener, options.credentials.clone(), router) => outcome,
         outcome = launcher.run() => outcome,
@@ -63,6 +73,8 @@ struct Launcher {
     waiting_since: Instant,
     /// The steps that have failed since this member was last part of a quorum.
     setbacks: u32,
+    /// Whether etcd was started without a quorum to learn from, and no new incarnation has begun since.
+    has_started_from_disk: bool,
 }
 
 impl Launcher {
@@ -78,6 +90,7 @@ impl Launcher {
                 continue;
             }
             let outcome = self.take(step).await;
+            self.update(|report| report.incarnation = None);
             // The disk first: an empty member that waits is one that the others may do without.
             let log = self.on_disk(Disk::inspect).await;
             self.update(|report| (report.stage, report.log) = (Stage::Waiting, log));
@@ -106,6 +119,7 @@ impl Launcher {
 
     /// Returns when etcd is no longer running.
     async fn take(&mut self, step: Step) -> anyhow::Result<()> {
+        self.has_started_from_disk = !matches!(step, Step::Rejoin(_));
         let start = match step {
             Step::Wait(_) => return Ok(()),
             Step::Yield => return Ok(self.on_disk(Disk::set_aside).await?),
@@ -156,7 +170,7 @@ impl Launcher {
         let own = self.roster.gateway(self.roster.me);
         let (mut quorum_at, mut left_out_since) = (Instant::now(), None);
         loop {
-            if let Ok(Ok(())) = timeout(PROBE_WITHIN, own.probe()).await {
+            if let Ok(Ok(())) = timeout(PROBE_WITHIN, self.probe_and_stamp()).await {
                 if self.report.lock().stage != Stage::Serving {
                     self.on_disk(|disk| disk.mark_learner(false)).await?;
                     tracing::info!("etcd member {}: part of a quorum", own.address);

@@ -11,6 +11,8 @@ pub(super) struct Report {
     pub log: Option<Position>,
     /// How etcd last ended by itself, unless it has been part of a quorum since.
     pub exit: Option<Exit>,
+    /// The incarnation that etcd was last seen to be part of, if it has been running ever since.
+    pub incarnation: Option<u64>,
 }
 
 impl Report {

@@ -1,4 +1,4 @@
-//! `pause`, `resume`, `cancel`, `delete` and `drain`.
+//! `pause`, `resume`, `cancel`, `delete`, `drain` and `forget`.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -34,6 +34,15 @@ pub struct DrainArgs {
     no_wait: bool,
 }
 
+#[derive(clap::Args)]
+pub struct ForgetArgs {
+    /// The workers' names, as `baton status --workers` shows them
+    #[arg(required = true, value_name = "WORKER")]
+    workers: Vec<String>,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
 pub async fn control(args: RunArgs, control: Control, format: Format) -> Result<()> {
     let status = args.cluster.client()?.control(&args.id, control).await?;
     format.answer(&status, format_args!("{}: {}", status.id, show::standing(&status)));
@@ -64,6 +73,15 @@ pub async fn drain(args: DrainArgs, format: Format) -> Result<()> {
         }
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
+}
+
+pub async fn forget(args: ForgetArgs, format: Format) -> Result<()> {
+    let client = args.cluster.client()?;
+    for name in &args.workers {
+        client.forget(name).await?;
+        format.answer(json!({ "name": name, "gone": true }), format_args!("{name} is no longer waited for"));
+    }
+    Ok(())
 }
 
 /// What keeps `leaver` from handing over, if anything, as the end of a sentence.

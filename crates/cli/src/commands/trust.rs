@@ -35,7 +35,7 @@ pub struct TokenArgs {
     /// The folder that `baton certs` made, or DIR/security of `baton up --secure`
     #[arg(long)]
     dir: PathBuf,
-    /// Let them steer anyone's runs, drain workers and revoke tokens
+    /// Let them steer anyone's runs, drain or forget workers, and revoke tokens
     #[arg(long)]
     admin: bool,
     /// How long it lasts

@@ -37,6 +37,7 @@ impl Hall {
             table_bytes: TABLE_BYTES,
             draining: false,
             failures: Default::default(),
+            gone: false,
         };
         Self {
             usher: Usher::new(Policy::default()),

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use async_trait::async_trait;
-use baton_catalog::{Catalog, Entry, Revision, Unavailable};
+use baton_catalog::{Catalog, Entry, Era, Revision, Unavailable};
 use bytes::Bytes;
 use tokio::time::{sleep, timeout};
 
@@ -82,11 +82,15 @@ impl Process {
             (!is_unlucky() && world.wires.lock().is_open(CATALOG, machine)).then_some(answer)
         });
         match timeout(PATIENCE, answer).await {
-            Ok(Some(Some(answer))) => return Ok(answer),
+            Ok(Some(Some(answer))) => {
+                // As with a real catalog, a process learns of a restart only from an answer.
+                self.era.lock().note(restarts + 1);
+                return Ok(answer);
+            }
             Ok(_) => sleep(self.world.chance.pick(&[Duration::from_millis(1), PATIENCE / 10, PATIENCE])).await,
             Err(_) => {}
         }
-        Err(Unavailable("no answer".into()))
+        Err(Unavailable::no_quorum("no answer".into()))
     }
 }
 
@@ -136,7 +140,7 @@ impl Catalog for Process {
         self.call(remove).await
     }
 
-    fn era(&self) -> u64 {
-        self.world.catalog.lock().restarts
+    fn era(&self) -> Era {
+        *self.era.lock()
     }
 }

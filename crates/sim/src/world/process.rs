@@ -5,6 +5,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use baton_catalog::Era;
 use baton_host::{Host, Runtime, Socket, Turn};
 use futures::future::BoxFuture;
 use tokio::sync::{Mutex, mpsc};
@@ -24,6 +25,7 @@ pub struct Process {
     pub(super) world: Arc<World>,
     pub(super) machine: MachineId,
     pub(super) incoming: Mutex<mpsc::Receiver<Socket>>,
+    pub(super) era: parking_lot::Mutex<Era>,
     threads: usize,
     /// How long the job that is running now was made to wait, which stands for its time on a thread.
     job_time: Arc<parking_lot::Mutex<Duration>>,
@@ -36,7 +38,16 @@ impl Process {
     pub fn start(world: &Arc<World>, id: ProcessId, machine: MachineId, address: &str) -> Arc<Self> {
         let incoming = Mutex::new(world.wires.lock().listen(address, machine));
         let (threads, clock_skew) = (1 + world.chance.below(3), world.chance.millis(0..=3_600_000));
-        Arc::new(Self { id, world: world.clone(), machine, incoming, threads, job_time: Arc::default(), clock_skew })
+        Arc::new(Self {
+            id,
+            world: world.clone(),
+            machine,
+            incoming,
+            era: Default::default(),
+            threads,
+            job_time: Arc::default(),
+            clock_skew,
+        })
     }
 
     pub fn host(self: &Arc<Self>) -> Host {

@@ -12,10 +12,14 @@ use baton_catalog::Unavailable;
 use baton_protocol::{record::RunRecord, view::Refusal};
 
 pub use self::{runs::Terms, vitals::Vitals};
-use crate::cluster::Entry;
+use crate::{cluster::Entry, node::Node};
 pub(crate) use pages::Misses;
 
-pub(crate) fn existing<'a>(entry: &'a Entry, id: &str) -> Result<&'a RunRecord, Refusal> {
+/// The run's record. A client may take "there is no run" for the answer to its delete, so that must be confirmed too.
+pub(crate) async fn existing<'a>(node: &Node, entry: &'a Entry, id: &str) -> Result<&'a RunRecord, Refusal> {
+    if let Some(tombstone) = entry.record.as_ref().filter(|record| record.is_deleted()) {
+        node.registry.confirm(tombstone).await.map_err(unavailable)?;
+    }
     entry.live().ok_or_else(|| Refusal::NotFound(format!("there is no run {id}")))
 }
 

@@ -17,7 +17,7 @@ impl Worker {
     pub async fn tables(&self, id: &str) -> Result<Tables, Refusal> {
         let node = &self.0;
         let entry = node.registry.get(id).await.map_err(unavailable)?;
-        let record = existing(&entry, id)?;
+        let record = existing(node, &entry, id).await?;
         let submission = node.submissions.load(record).await.map_err(Refusal::Unavailable)?;
         let turn = admission::turn(&record.facts.owner, id);
         let graph = node.host.compute(turn, move || submission.definition.compile()).await;

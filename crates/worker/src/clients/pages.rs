@@ -64,7 +64,7 @@ impl Worker {
         }
         loop {
             let entry = node.registry.get(id).await.map_err(unavailable)?;
-            let record = existing(&entry, id)?;
+            let record = existing(node, &entry, id).await?;
             let from = read.from.unwrap_or(record.saved_version()).max(1);
             if from > record.saved_version() && !record.phase.has_ended() && Instant::now() < deadline {
                 let _ = timeout_at(deadline, self.await_change(record)).await;
@@ -73,7 +73,9 @@ impl Worker {
 
             let submission = node.submissions.load(record).await.map_err(Refusal::Unavailable)?;
             let search_began = *search_began.get_or_insert_with(Instant::now);
-            let (outputs, ()) = join(versions_from(&node.store, record, from), node.witness.vouch(record)).await;
+            let confirmed = node.registry.confirm_if_possible(record);
+            let (outputs, confirmed) = join(versions_from(&node.store, record, from), confirmed).await;
+            confirmed.map_err(unavailable)?;
             match outputs {
                 Ok(outputs) => {
                     let columns = submission.columns.clone();

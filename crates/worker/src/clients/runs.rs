@@ -22,7 +22,9 @@ impl Worker {
     pub async fn status(&self, id: &str) -> Result<RunStatus, Refusal> {
         match self.0.registry.get(id).await {
             Ok(entry) => {
-                let mut status = self.show(existing(&entry, id)?).await;
+                let record = existing(&self.0, &entry, id).await?;
+                self.0.registry.confirm_if_possible(record).await.map_err(unavailable)?;
+                let mut status = record.status();
                 deliveries::describe(&self.0, std::slice::from_mut(&mut status)).await;
                 admission::add_places(&self.0, std::slice::from_mut(&mut status)).await;
                 // This may last, if workers cannot reach each other. A follower is spared it, as it seldom does.
@@ -34,6 +36,7 @@ impl Worker {
             Err(no_quorum) => {
                 let remembered = self.0.witness.canvass(id).await.filter(|record| !record.is_deleted());
                 let mut record = remembered.ok_or_else(|| unavailable(no_quorum.clone()))?;
+                self.0.registry.confirm_if_possible(&record).await.map_err(|_| unavailable(no_quorum.clone()))?;
                 record.report(Phase::Paused, Some(no_quorum.to_string()));
                 let mut status = RunStatus { unconfirmed: true, ..record.status() };
                 status.deliveries.iter_mut().for_each(|delivery| delivery.reason = Some(no_quorum.to_string()));
@@ -76,13 +79,14 @@ impl Worker {
             // A run that was paused has no lead to do it.
             meter::archive(&self.0, id);
         }
-        Ok(self.show(&record).await)
+        self.0.registry.confirm(&record).await.map_err(unavailable)?;
+        Ok(record.status())
     }
 
     /// Ends a run if it is going, and has its output removed. Only by `force` do versions go that PostgreSQL lacks.
     pub async fn delete(&self, id: &str, terms: Terms, force: bool) -> Result<(), Refusal> {
         let entry = self.0.registry.get(id).await.map_err(unavailable)?;
-        let reports = deliveries::reports(&self.0, existing(&entry, id)?).await.map_err(unavailable)?;
+        let reports = deliveries::reports(&self.0, existing(&self.0, &entry, id).await?).await.map_err(unavailable)?;
         let delete = |record: &mut RunRecord| {
             // Judged on the very record that is swapped, as a version may be saved at any moment.
             if !force {
@@ -92,7 +96,7 @@ impl Worker {
             Ok(())
         };
         let record = self.change(id, terms, delete).await?;
-        self.0.witness.vouch(&record).await;
+        self.0.registry.confirm(&record).await.map_err(unavailable)?;
         if let Err(error) = self.0.submissions.remove(record.facts.submission).await {
             tracing::warn!(run = id, %error, "the run is deleted, but its submission stays in the catalog");
         }
@@ -102,11 +106,6 @@ impl Worker {
         Ok(())
     }
 
-    pub(super) async fn show(&self, record: &RunRecord) -> RunStatus {
-        self.0.witness.vouch(record).await;
-        record.status()
-    }
-
     async fn change(
         &self,
         id: &str,
@@ -114,8 +113,9 @@ impl Worker {
         change: impl Fn(&mut RunRecord) -> Result<(), Refusal>,
     ) -> Result<RunRecord, Refusal> {
         loop {
-            let entry = self.0.registry.get_for_order(id).await.map_err(unavailable)?;
-            let mut record = existing(&entry, id)?.clone();
+            let entry = self.0.registry.get(id).await.map_err(unavailable)?;
+            let before = existing(&self.0, &entry, id).await?;
+            let mut record = before.clone();
             // Judged on the very record that is swapped, as the id may pass to another owner at any moment.
             if owner.as_ref().is_some_and(|owner| *owner != record.facts.owner) {
                 let owner = &record.facts.owner;
@@ -127,7 +127,7 @@ impl Worker {
             if let Some(written) = self.0.registry.swap(&entry, record).await.map_err(unavailable)? {
                 let written = written.record.expect("a record was written");
                 if !written.wants_lead() {
-                    admission::withdraw(&self.0, existing(&entry, id)?).await;
+                    admission::withdraw(&self.0, before).await;
                 }
                 return Ok(written);
             }

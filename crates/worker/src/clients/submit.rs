@@ -24,7 +24,7 @@ impl Worker {
             return Err(Refusal::Invalid(ID_RULE.into()));
         }
         let mut checked = pin!(maybe_done(Submission::new(node, &request)));
-        let mut found = pin!(try_join(node.registry.get(id), node.registry.read_horizon()));
+        let mut found = pin!(try_join(node.registry.get(id), node.registry.horizon.read()));
         // The check goes on meanwhile, but a run that exists does not wait for it: its inputs may be gone by now.
         let found = tokio::select! {
             biased;
@@ -71,7 +71,8 @@ impl Worker {
                 "the id {id} is taken by a run of another workflow or data root; choose another id, or delete that run"
             )));
         }
-        Ok(self.show(record).await)
+        self.0.registry.confirm(record).await.map_err(unavailable)?;
+        Ok(record.status())
     }
 }
 

@@ -66,4 +66,25 @@ impl Worker {
         let _ = fleet.call(member, &Request::Refresh).await;
         Ok(())
     }
+
+    /// Takes an operator's word that a worker and its disk are gone for good, so that no recovery of the catalog waits
+    /// for it.
+    pub async fn forget(&self, name: &str) -> Result<(), Refusal> {
+        let fleet = &self.0.fleet;
+        let members = fleet.refresh().await.map_err(unavailable)?;
+        let member = members.iter().find(|member| member.name == name);
+        if let Some(member) = member {
+            if matches!(fleet.call(member, &Request::Ping).await, Ok(Reply::Alive { .. })) {
+                return Err(Refusal::Invalid(format!(
+                    "{name} answers, so it is not gone; `baton drain` takes it away"
+                )));
+            }
+            fleet.forget(member).await.map_err(unavailable)?;
+        }
+        // During a recovery, only other workers may remember it.
+        if !self.0.recovery.excuse(name).await.map_err(unavailable)? && member.is_none() {
+            return Err(Refusal::NotFound(format!("there is no worker {name}")));
+        }
+        Ok(())
+    }
 }

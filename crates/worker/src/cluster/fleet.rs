@@ -49,6 +49,8 @@ pub(crate) struct Fleet {
     is_listed: AtomicBool,
     /// It stays set: once this worker has said that it may be stopped, an old list must not make it take files again.
     is_draining: AtomicBool,
+    /// Whether it has drained, and the catalog has listed it as gone.
+    has_retired: AtomicBool,
 }
 
 /// On how many machines these workers are.
@@ -71,6 +73,7 @@ impl Fleet {
             started: Instant::now(),
             is_listed: false.into(),
             is_draining: false.into(),
+            has_retired: false.into(),
         }
     }
 
@@ -115,6 +118,11 @@ impl Fleet {
                 self.peers.hang_up(&member.address);
             }
         }
+        self.remember(members);
+    }
+
+    /// Adds those of these members that are not known yet.
+    pub fn remember(&self, members: &[Member]) {
         self.merge(|known| [members, known].concat());
     }
 
@@ -165,7 +173,7 @@ impl Fleet {
     }
 
     /// This worker, as the catalog lists it.
-    pub async fn listing(&self) -> Result<Option<Member>, Unavailable> {
+    async fn listing(&self) -> Result<Option<Member>, Unavailable> {
         let entry = self.catalog.get(&format!("{PREFIX}{}", self.me.name)).await?;
         Ok(entry.and_then(|entry| serde_json::from_slice(&entry.value).ok()))
     }
@@ -178,6 +186,7 @@ impl Fleet {
         let me = Member {
             failures: self.backoff.lock().to_list(self.started.elapsed(), &self.me.machine),
             draining: self.is_draining() || listed.as_ref().is_some_and(|listed| listed.draining),
+            gone: self.has_retired(),
             ..self.me.clone()
         };
         if listed.as_ref() == Some(&me) { Ok(()) } else { self.register(&me).await }
@@ -185,6 +194,22 @@ impl Fleet {
 
     pub async fn drain(&self, member: &Member) -> Result<(), Unavailable> {
         self.register(&Member { draining: true, ..member.clone() }).await
+    }
+
+    /// Lists a worker as gone for good. If it is running after all, it soon undoes that.
+    pub async fn forget(&self, member: &Member) -> Result<(), Unavailable> {
+        self.register(&Member { gone: true, ..member.clone() }).await
+    }
+
+    /// Lists this worker as gone, now that it has handed everything over.
+    pub async fn retire(&self) -> Result<(), Unavailable> {
+        self.register(&Member { draining: true, gone: true, ..self.me.clone() }).await?;
+        self.has_retired.store(true, Relaxed);
+        Ok(())
+    }
+
+    pub fn has_retired(&self) -> bool {
+        self.has_retired.load(Relaxed)
     }
 
     pub fn is_draining(&self) -> bool {

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use super::witness::{is_behind, is_news};
 
-const FOLDER: &str = "records-3";
+const FOLDER: &str = "records-4";
 const READS_AT_ONCE: usize = 16;
 /// How many records are read back in one round.
 const SCRUB_RECORDS: usize = 16;
@@ -121,17 +121,24 @@ impl KeptRecords {
         if !may_go() {
             return;
         }
-        for is_second in [false, true] {
-            let _ = self.disk.remove(&path(id, is_second)).await;
+        // The older file goes first, and for good. It may have the live record of a run whose tombstone is in the
+        // other, and if it were left alone together with an empty catalog, the run would come back.
+        for is_second in [!kept.is_in_second_file, kept.is_in_second_file] {
+            if self.disk.remove(&path(id, is_second)).await.is_err() || self.disk.sync_removals().await.is_err() {
+                break;
+            }
         }
-        // If they came back together with an empty catalog, so would the run.
-        let _ = self.disk.sync_removals().await;
         *kept = Kept::default();
         let mut files = self.files.lock();
         // Unless a write is waiting for this lock, only the map and this function have it.
         if Arc::strong_count(&lock) == 2 {
             files.remove(id);
         }
+    }
+
+    /// The ids that it has a record of, or is writing one of.
+    pub fn ids(&self) -> Vec<String> {
+        self.files.lock().keys().cloned().collect()
     }
 
     fn of(&self, id: &str) -> Arc<tokio::sync::Mutex<Kept>> {

@@ -1,24 +1,27 @@
 //! A worker as a member of the cluster: whom and which runs it knows, and its chores in the background.
 
-mod amnesia;
 mod chronicle;
+pub(crate) mod enrolment;
 mod fleet;
 mod horizon;
 mod kept;
 mod leniency;
 pub(crate) mod outages;
 mod patrol;
+mod recovery;
 mod registry;
 pub(crate) mod rifts;
 mod spares;
 mod submissions;
 mod upkeep;
 mod witness;
+mod witness_state;
 
 use std::sync::Arc;
 
 pub(crate) use fleet::{Fleet, machines};
 pub(crate) use leniency::Forbearance;
+pub(crate) use recovery::Recovery;
 pub(crate) use registry::{Entry, Registry};
 pub(crate) use submissions::Submissions;
 pub(crate) use witness::Witness;
@@ -29,6 +32,7 @@ pub(crate) fn start_chores(node: &Arc<Node>) {
     node.host.spawn(patrol::run(node.clone()));
     node.host.spawn(crate::admission::attend(node.clone()));
     node.host.spawn(crate::admission::report_laps(node.clone()));
+    node.host.spawn(enrolment::run(node.clone()));
     node.host.spawn(upkeep::run(node.clone()));
     node.host.spawn(spares::run(node.clone()));
     node.host.spawn(crate::memory::rest_when_idle(node.clone()));

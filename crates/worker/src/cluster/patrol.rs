@@ -26,7 +26,7 @@ const WARNING_GAP: Duration = Duration::from_secs(12);
 pub(super) async fn run(node: Arc<Node>) {
     let mut retry = Duration::from_millis(2);
     let mut warn_at = Instant::now() + WARNING_GAP / 6;
-    while let Err(error) = node.registry.amnesia.join().await {
+    while let Err(error) = node.fleet.join().await {
         if Instant::now() > warn_at {
             tracing::warn!("this worker has not joined the cluster yet: {error}");
             warn_at = Instant::now() + WARNING_GAP;
@@ -52,8 +52,8 @@ struct Rounds {
 
 impl Rounds {
     async fn make(&mut self, node: &Arc<Node>) -> Result<(), Unavailable> {
-        node.registry.checked(node.fleet.stay_registered().await)?;
-        let members = node.registry.checked(node.fleet.refresh().await)?;
+        node.fleet.stay_registered().await?;
+        let members = node.fleet.refresh().await?;
         let after = |entries: usize| Instant::now() + up_to(node, PAUSE_PER_ENTRY * (entries * members.len()) as u32);
         // After a power cut all start at once, and none knows yet how many records there are.
         let may_begin =
@@ -70,7 +70,7 @@ impl Rounds {
 
 /// Gives how many entries it has read.
 async fn patrol(node: &Arc<Node>) -> Result<usize, Unavailable> {
-    let members = node.registry.checked(node.fleet.read_all().await)?;
+    let members = node.fleet.read_all().await?;
     let (mut entries, mut sequences, mut tombstones) = (members.len(), BTreeMap::new(), Vec::new());
     for is_first in [true, false] {
         let mut records = node.registry.list().await?;

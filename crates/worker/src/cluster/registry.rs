@@ -1,36 +1,41 @@
 //! The runs' records in the catalog.
 //!
-//! A catalog that lost most of its disks may come back older than it was. Whoever reads something older from it than a
-//! [`Witness`] remembers writes the newer back, and never hands the older on. But a run that the catalog lacks,
-//! and that its [`Horizon`] has passed, was deleted, and is forgotten.
+//! Nothing is handed on from a catalog that awaits its [`Recovery`], and nothing is written to it but what a [`Witness`]
+//! remembers. Afterwards each record is written again, in the new term, before it is used. It then supersedes whatever a
+//! witness that was absent may have. A run that the catalog lacks, and that its [`Horizon`] has passed, was deleted.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use baton_catalog::{Catalog, Revision, Unavailable};
+use baton_catalog::{Catalog, Era, Revision, Unavailable};
 use baton_host::Host;
-use baton_protocol::{copies::DURABLE_COPIES, horizon::Horizon, record::RunRecord};
-use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
-
-use super::{
-    Fleet, Witness,
-    amnesia::Amnesia,
-    chronicle::Chronicle,
-    horizon::StoredHorizon,
-    witness::{is_behind, is_news},
+use baton_protocol::{
+    horizon::Horizon,
+    record::RunRecord,
+    recovery::{Term, TermNumber},
 };
+use futures::{StreamExt, TryStreamExt, future::join, stream};
+use serde::de::DeserializeOwned;
+use tokio::time::timeout;
+
+use super::{Fleet, Recovery, Witness, chronicle::Chronicle, horizon::StoredHorizon, witness::Shortfall};
 
 const PREFIX: &str = "runs/";
 /// So that a patrol is not kept from its other work for long.
 const MAX_SWEPT: usize = 256;
 const RESTORED_AT_ONCE: usize = 16;
+/// In a larger fleet, a recovery would take long if every worker read every record.
+const MAX_LISTING_MEMBERS: usize = 64;
+/// How long a reader waits for the witnesses, and how long if they are known to be out of reach.
+const READ_PATIENCE: Duration = Duration::from_secs(2);
+const LONE_READ_PATIENCE: Duration = Duration::from_millis(100);
 
 /// What the catalog has under one id.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Entry {
     pub record: Option<RunRecord>,
     revision: Option<Revision>,
+    /// The term in which it was read.
+    term: TermNumber,
 }
 
 impl Entry {
@@ -51,113 +56,150 @@ pub(crate) struct Registry {
     catalog: Arc<dyn Catalog>,
     fleet: Arc<Fleet>,
     witness: Arc<Witness>,
-    pub amnesia: Amnesia,
+    recovery: Arc<Recovery>,
     pub horizon: StoredHorizon,
-    /// The runs whose witnesses have been asked since the catalog last failed to answer, and in which of its eras.
-    consulted: Mutex<BTreeMap<String, u64>>,
 }
 
 impl Registry {
-    pub fn new(host: Host, catalog: Arc<dyn Catalog>, fleet: Arc<Fleet>, witness: Arc<Witness>) -> Self {
-        Self {
-            chronicle: Chronicle::default(),
-            amnesia: Amnesia::new(host.clone(), fleet.clone()),
-            horizon: StoredHorizon::new(catalog.clone()),
-            host,
-            catalog,
-            fleet,
-            witness,
-            consulted: Mutex::default(),
-        }
+    pub fn new(
+        host: Host,
+        catalog: Arc<dyn Catalog>,
+        fleet: Arc<Fleet>,
+        witness: Arc<Witness>,
+        recovery: Arc<Recovery>,
+    ) -> Self {
+        let (chronicle, horizon) = (Chronicle::default(), StoredHorizon::new(catalog.clone()));
+        Self { chronicle, host, catalog, fleet, witness, recovery, horizon }
     }
 
-    /// A linearizable read.
+    /// A linearizable read. Before a client is told of it, see [`Registry::confirm`].
     pub async fn get(&self, id: &str) -> Result<Entry, Unavailable> {
         loop {
-            let (era, was_consulted) = (self.catalog.era(), self.is_consulted(id));
-            if !was_consulted {
-                self.consult(id, era).await?;
+            let trust = self.recovery.trust().await?;
+            let entry = self.restore(id, &trust.term).await?;
+            if self.catalog.era() != trust.era {
+                continue;
             }
+            match &entry.record {
+                Some(record) if record.term > entry.term => self.recovery.doubt(),
+                Some(record) if record.term < entry.term => drop(self.swap(&entry, record.clone()).await?),
+                record => {
+                    record.iter().for_each(|record| self.witness.see(record.clone()));
+                    return Ok(entry);
+                }
+            }
+        }
+    }
+
+    /// Returns once two machines have fsynced `record`, after which no restart of the catalog can take it back.
+    pub async fn confirm(&self, record: &RunRecord) -> Result<(), Unavailable> {
+        // One machine will do only if there is no other, and another may just have joined.
+        if self.witness.is_alone() {
+            self.fleet.refresh().await?;
+        }
+        self.witness.vouch(record).await.map_err(|shortfall| self.refuse(shortfall))
+    }
+
+    /// The same, for a client that only reads. If no two machines take the record, it is shown all the same: a run must
+    /// be able to say why it has paused, and what is saved must be readable from the last machine.
+    pub async fn confirm_if_possible(&self, record: &RunRecord) -> Result<(), Unavailable> {
+        let patience = if self.witness.is_alone() { LONE_READ_PATIENCE } else { READ_PATIENCE };
+        match timeout(patience, self.witness.vouch(record)).await {
+            Ok(Err(Shortfall::Outdated)) => Err(self.refuse(Shortfall::Outdated)),
+            _ => Ok(()),
+        }
+    }
+
+    fn refuse(&self, shortfall: Shortfall) -> Unavailable {
+        match shortfall {
+            Shortfall::TooFewMachines => {
+                Unavailable("too few workers: two machines must have a change on disk before it is acknowledged".into())
+            }
+            Shortfall::Outdated => {
+                self.recovery.doubt();
+                restarted()
+            }
+        }
+    }
+
+    /// This worker's part in a recovery: it refuses earlier terms from now on, and writes to the catalog whatever that
+    /// lacks. Gives whether the promise is on disk.
+    pub async fn promise(&self, term: &Term) -> Result<bool, Unavailable> {
+        let state = &self.witness.state;
+        if state.peek(|state| state.promised).await > term.number {
+            return Err(restarted());
+        }
+        state.raise_promise(term.number);
+        let restore_all = async {
+            let ids = match self.fleet.known().len() <= MAX_LISTING_MEMBERS {
+                true => self.compare().await?.1,
+                false => self.witness.kept_ids().await,
+            };
+            let restores = Vec::from_iter(ids.iter().map(|id| self.restore(id, term)));
+            stream::iter(restores).buffer_unordered(RESTORED_AT_ONCE).try_for_each(async |_| Ok(())).await
+        };
+        let (written, restored) = join(state.update(|_| {}), restore_all).await;
+        restored.map(|()| written.is_ok())
+    }
+
+    /// Reads a record, having first put this worker's in its place if that supersedes it.
+    async fn restore(&self, id: &str, term: &Term) -> Result<Entry, Unavailable> {
+        let key = format!("{PREFIX}{id}");
+        loop {
             // Only what was seen before the read began proves anything about the catalog.
-            let seen = self.witness.recall(id).await;
-            let found = self.checked(self.catalog.get(&format!("{PREFIX}{id}")).await)?;
-            let horizon =
-                if found.is_none() && seen.is_some() { self.read_horizon().await? } else { Horizon::default() };
+            let (seen, era) = (self.witness.recall(id).await, self.catalog.era());
+            let found = self.catalog.get(&key).await?;
+            let record = found.as_ref().map(parse).transpose()?;
+            let entry = Entry { record, revision: found.map(|found| found.revision), term: term.number };
+            let Some(seen) = seen.filter(|seen| seen.supersedes(entry.record.as_ref())) else { return Ok(entry) };
+            let is_long_gone = entry.record.is_none()
+                && (self.horizon.read().await?.has_passed(&seen.run)
+                    || self.witness.state.peek(|state| state.is_too_old_for(&seen.run, term)).await);
             if self.catalog.era() != era {
                 continue;
-            }
-            if seen.as_ref().is_some_and(|seen| horizon.has_passed(&seen.run)) {
-                self.forget(id, &horizon).await;
-                return Ok(Entry::default());
-            }
-            let record = found.as_ref().map(parse).transpose()?;
-            let entry = Entry { record, revision: found.map(|found| found.revision) };
-            let Some(newer) = seen.filter(|seen| is_behind(entry.record.as_ref(), seen)) else {
-                entry.record.iter().for_each(|record| self.witness.see(record.clone()));
-                // "There is no such run" must not be taken back either.
-                if let Some(tombstone) = entry.record.as_ref().filter(|record| record.is_deleted()) {
-                    self.witness.vouch(tombstone).await;
-                }
+            } else if era.incarnation != term.incarnation {
                 return Ok(entry);
-            };
-            if was_consulted {
-                // What this worker remembers may be old too.
-                self.consulted.lock().remove(id);
-                continue;
+            } else if is_long_gone {
+                self.witness.forget(&seen.run).await;
+                return Ok(entry);
             }
             tracing::warn!(run = id, "the catalog has gone back in time; bringing it forward");
-            self.swap(&entry, newer.brought_forward(entry.record.as_ref())).await?;
+            // Its lead may have saved more than this, and must not build on that.
+            self.write(entry.revision, &RunRecord { lead: None, ..seen }).await?;
         }
-    }
-
-    /// The same, before a user's order. A version that only one witness has heard of may still come to light, and would
-    /// then seem to have been saved after a pause or a cancel. So this makes do without none of them.
-    pub async fn get_for_order(&self, id: &str) -> Result<Entry, Unavailable> {
-        let entry = self.get(id).await?;
-        if !self.amnesia.has_just_returned() {
-            return Ok(entry);
-        }
-        self.await_witnesses(id, 0).await?;
-        self.witness.consult(id).await;
-        self.get(id).await
-    }
-
-    async fn consult(&self, id: &str, era: u64) -> Result<(), Unavailable> {
-        self.amnesia.check().await?;
-        self.checked(self.fleet.refresh().await)?;
-        // One of the others then has what was vouched for.
-        self.await_witnesses(id, DURABLE_COPIES - 1).await?;
-        if self.witness.consult(id).await.is_some() {
-            self.consulted.lock().insert(id.into(), era);
-        }
-        Ok(())
-    }
-
-    /// Fails if this worker has just returned, and more than so many of the run's witnesses have not.
-    async fn await_witnesses(&self, id: &str, most_absent: usize) -> Result<(), Unavailable> {
-        if self.amnesia.has_just_returned() && self.witness.count_absent(id).await > most_absent {
-            return Err(Unavailable("it may be out of date, and the workers that could tell are not back yet".into()));
-        }
-        Ok(())
     }
 
     /// All records, those of deleted runs too.
     pub async fn list(&self) -> Result<Vec<RunRecord>, Unavailable> {
-        self.amnesia.check().await?;
-        let (era, seen) = (self.catalog.era(), self.witness.recall_all().await);
-        let found = self.checked(self.catalog.list(PREFIX).await)?;
-        let is_listed = |id: &str| found.binary_search_by_key(&id, |found| &found.key[PREFIX.len()..]).is_ok();
-        let by_id = |record: RunRecord| (record.run.id.clone(), record);
-        let mut records: BTreeMap<_, _> = found.iter().filter_map(|found| parse(found).ok()).map(by_id).collect();
+        let (mut records, behind) = loop {
+            let trust = self.recovery.trust().await?;
+            let compared = self.compare().await?;
+            if self.catalog.era() == trust.era {
+                break compared;
+            }
+        };
+        let gets = Vec::from_iter(behind.iter().map(|id| self.get(id)));
+        let entries: Vec<Entry> = stream::iter(gets).buffer_unordered(RESTORED_AT_ONCE).try_collect().await?;
+        records.extend(entries.into_iter().filter_map(|entry| entry.record).map(by_id));
+        self.witness.see_all(records.values());
+        Ok(records.into_values().collect())
+    }
+
+    /// The catalog's records, and the ids of which this worker has seen something that supersedes them.
+    async fn compare(&self) -> Result<(BTreeMap<String, RunRecord>, Vec<String>), Unavailable> {
+        let (mut seen, era) = (self.witness.recall_all().await, self.catalog.era());
+        let found = self.catalog.list(PREFIX).await?;
+        let records: BTreeMap<_, _> = found.iter().filter_map(|found| parse(found).ok()).map(by_id).collect();
+        seen.retain(|id, seen| seen.supersedes(records.get(id)));
         // A turn lets many tombstones go, and one read settles them all.
-        let lacks_any = seen.keys().any(|id| !is_listed(id));
-        let horizon = if lacks_any { self.read_horizon().await? } else { Horizon::default() };
+        let is_listed = |id: &str| found.binary_search_by_key(&id, |found| &found.key[PREFIX.len()..]).is_ok();
+        let horizon = if seen.is_empty() { Horizon::default() } else { self.horizon.read().await? };
         let mut behind = Vec::new();
-        for (id, seen) in &seen {
-            if !is_listed(id) && horizon.has_passed(&seen.run) && self.catalog.era() == era {
-                self.forget(id, &horizon).await;
-            } else if is_behind(records.get(id), seen) {
-                behind.push(self.get(id));
+        for (id, seen) in seen {
+            if !is_listed(&id) && horizon.has_passed(&seen.run) && self.catalog.era() == era {
+                self.witness.forget(&seen.run).await;
+            } else {
+                behind.push(id);
             }
         }
         // After a loss of the catalog every worker is here. Each begins elsewhere, so that they share the writes.
@@ -165,81 +207,87 @@ impl Registry {
             let first = self.host.runtime.random() as usize % behind.len();
             behind.rotate_left(first);
         }
-        let entries: Vec<Entry> = stream::iter(behind).buffer_unordered(RESTORED_AT_ONCE).try_collect().await?;
-        records.extend(entries.into_iter().filter_map(|entry| entry.record).map(by_id));
-        self.witness.see_all(records.values());
-        self.note_missed_deletes(records.values());
-        Ok(records.into_values().collect())
-    }
-
-    /// A witness that was away for a delete still has the run on its disk, and could bring it back after the tombstone.
-    fn note_missed_deletes<'a>(&self, records: impl Iterator<Item = &'a RunRecord>) {
-        for tombstone in records.filter(|record| record.is_deleted() && self.witness.keeps_older(record)) {
-            let (witness, tombstone) = (self.witness.clone(), tombstone.clone());
-            self.host.spawn(async move {
-                witness.keep(tombstone.clone()).await;
-                witness.keep_twice(tombstone).await;
-            });
-        }
+        Ok((records, behind))
     }
 
     /// Replaces what `entry` holds, unless someone else has written since it was read.
     pub async fn swap(&self, entry: &Entry, mut record: RunRecord) -> Result<Option<Entry>, Unavailable> {
-        record.sequence += 1;
-        let value = serde_json::to_vec(&record).expect("a record is plain data");
-        let written = self.catalog.swap(&format!("{PREFIX}{}", record.run.id), entry.revision, value.into()).await;
-        let Some(revision) = self.checked(written)? else { return Ok(None) };
+        let trust = self.recovery.trust().await?;
+        if trust.term.number != entry.term {
+            return Ok(None);
+        }
+        (record.term, record.sequence) = (entry.term, record.sequence + 1);
+        let Some(revision) = self.write(entry.revision, &record).await? else { return Ok(None) };
+        if self.catalog.era() != trust.era {
+            return Err(restarted());
+        }
         self.chronicle.note(entry.record.as_ref(), &record);
         self.witness.see(record.clone());
-        // So that the witnesses have it by the time that a client asks, or if none does.
-        if is_news(entry.record.as_ref(), &record) {
+        // So that the witnesses have it by the time that a client asks, or if none does. What a lead is about to save
+        // waits for them too.
+        if entry.record.as_ref().is_none_or(|old| !old.has_gist_of(&record) || old.epoch != record.epoch) {
             let (witness, record) = (self.witness.clone(), record.clone());
-            self.host.spawn(async move { witness.vouch(&record).await });
+            self.host.spawn(async move { _ = witness.vouch(&record).await });
         }
-        Ok(Some(Entry { record: Some(record), revision: Some(revision) }))
+        Ok(Some(Entry { record: Some(record), revision: Some(revision), term: entry.term }))
     }
 
-    /// A linearizable read.
-    pub async fn read_horizon(&self) -> Result<Horizon, Unavailable> {
-        self.checked(self.horizon.read().await)
+    async fn write(&self, revision: Option<Revision>, record: &RunRecord) -> Result<Option<Revision>, Unavailable> {
+        let value = serde_json::to_vec(record).expect("a record is plain data");
+        self.catalog.swap(&format!("{PREFIX}{}", record.run.id), revision, value.into()).await
     }
 
-    /// Moves the horizon if that is due, and removes some of the tombstones that it has passed.
-    pub async fn sweep(&self, records: &[RunRecord]) -> Result<(), Unavailable> {
-        let era = self.catalog.era();
-        let horizon = self.checked(self.horizon.turn(self.host.now_ms()).await)?;
-        for tombstone in records.iter().filter(|record| horizon.replaces(record)).take(MAX_SWEPT) {
+    /// Moves the horizon if that is due, and removes some of the tombstones that it has passed. These are all the
+    /// tombstones, as just listed.
+    pub async fn sweep(&self, tombstones: &[RunRecord]) -> Result<(), Unavailable> {
+        let era = self.recovery.trust().await?.era;
+        let horizon = self.horizon.turn(self.host.now_ms()).await?;
+        self.note_deletes(tombstones, horizon);
+        for tombstone in tombstones.iter().filter(|record| horizon.replaces(record)).take(MAX_SWEPT) {
             let key = format!("{PREFIX}{}", tombstone.run.id);
             // The id may have been used again since it was listed.
-            if let Some(found) = self.checked(self.catalog.get(&key).await)?
+            if let Some(found) = self.catalog.get(&key).await?
                 && horizon.replaces(&parse(&found)?)
                 && self.catalog.era() == era
             {
-                self.checked(self.catalog.remove_at(&key, found.revision).await)?;
+                self.catalog.remove_at(&key, found.revision).await?;
             }
         }
         Ok(())
     }
 
-    async fn forget(&self, id: &str, horizon: &Horizon) {
-        self.witness.forget(id, horizon).await;
-        self.consulted.lock().remove(id);
+    /// A witness that was away for a delete still has the run on its disk, and could bring it back after the tombstone.
+    fn note_deletes(&self, tombstones: &[RunRecord], horizon: Horizon) {
+        let missed = Vec::from_iter(tombstones.iter().filter(|record| self.witness.keeps_older(record)).cloned());
+        let witness = self.witness.clone();
+        self.host.spawn(async move {
+            for tombstone in missed {
+                if !witness.keep(tombstone.clone()).await {
+                    return;
+                }
+                witness.keep_twice(tombstone).await;
+            }
+            witness.state.note_horizon(&horizon).await;
+        });
     }
 
-    /// Whether the run's witnesses have been asked since the catalog last failed to answer, or started again.
-    pub fn is_consulted(&self, id: &str) -> bool {
-        self.consulted.lock().get(id) == Some(&self.catalog.era())
+    /// The term that this worker goes by, unless it knows that the catalog has restarted since.
+    pub fn term(&self) -> Option<TermNumber> {
+        self.recovery.trusted().map(|trust| trust.term.number)
     }
 
     /// See [`Catalog::era`].
-    pub fn era(&self) -> u64 {
+    pub fn era(&self) -> Era {
         self.catalog.era()
     }
+}
 
-    /// Notes the outcome of a call to the catalog. One that was away may have come back older.
-    pub fn checked<T>(&self, outcome: Result<T, Unavailable>) -> Result<T, Unavailable> {
-        outcome.inspect_err(|_| self.consulted.lock().clear())
-    }
+fn by_id(record: RunRecord) -> (String, RunRecord) {
+    (record.run.id.clone(), record)
+}
+
+fn restarted() -> Unavailable {
+    Unavailable("the catalog has just restarted; ask again".into())
 }
 
 pub(super) fn parse<T: DeserializeOwned>(entry: &baton_catalog::Entry) -> Result<T, Unavailable> {

@@ -17,6 +17,7 @@ use baton_store::{Request, Shelves};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
+use super::enrolment;
 use crate::node::Node;
 
 const PAUSE: Duration = Duration::from_secs(1);
@@ -39,13 +40,10 @@ pub(super) async fn run(node: Arc<Node>) {
         sleep(PAUSE).await;
         let inventory = node.shelf.inventory();
         heads.retain(|run, _| inventory.iter().any(|(held, _)| held == run));
-        // After a short outage, another task may have asked the witnesses again before this one looks.
         if std::mem::replace(&mut era, node.registry.era()) != era {
             in_catalog.clear();
         }
-        in_catalog.retain(|run: &RunKey| {
-            node.registry.is_consulted(&run.id) && inventory.iter().any(|(held, _)| held == run)
-        });
+        in_catalog.retain(|run: &RunKey| inventory.iter().any(|(held, _)| held == run));
         scrub(&node, &inventory, &mut scrubbed).await;
         node.witness.scrub(&mut scrubbed_records).await;
         if !inventory.is_empty() {
@@ -54,6 +52,9 @@ pub(super) async fn run(node: Arc<Node>) {
         if inquired_at.elapsed() > INQUIRY_GAP_PER_MEMBER * node.fleet.known().len() as u32 {
             inquire(&node, &inventory).await;
             inquired_at = Instant::now();
+        }
+        if inventory.is_empty() && node.fleet.is_draining() && !node.fleet.has_retired() {
+            let _ = enrolment::hand_over(&node).await;
         }
         let mut has_quorum = true;
         for (run, files) in inventory {
@@ -98,7 +99,7 @@ async fn recheck_suspects(node: &Node) {
     join_all(suspects.map(|member| node.fleet.is_available(member)).collect::<Vec<_>>()).await;
 }
 
-/// Whoever has a submission's spare copy sees to it, after each start and each outage, that the catalog has it too.
+/// Whoever has a submission's spare copy sees to it, after each start of its own or of the catalog, that the catalog has it too.
 /// Whoever has the head and no spare takes one from the catalog, as every spare may have been lost.
 async fn restore_submission(
     node: &Node,
@@ -151,9 +152,9 @@ async fn remove_garbage(
     }
     let (kept, garbage): (Vec<_>, Vec<_>) =
         files.into_iter().partition(|file| !is_deleted && (named.contains(file) || may_be_needed(&record, file)));
-    // A catalog that has gone back may use an epoch's number again. A read brings it forward, and so ends such an
-    // epoch.
-    if !garbage.is_empty() && !node.registry.is_consulted(&run.id) && node.registry.get(&run.id).await.is_err() {
+    // A record of an earlier term may be one that the recovery has passed over. A read gives the next round a newer one.
+    if !garbage.is_empty() && node.registry.term() != Some(record.term) {
+        let _ = node.registry.get(&run.id).await;
         return kept;
     }
     remove(node, run, &garbage).await;
@@ -175,7 +176,7 @@ async fn is_long_gone(node: &Node, run: &RunKey) -> Result<bool, Unavailable> {
     let (registry, era) = (&node.registry, node.registry.era());
     Ok(registry.horizon.may_have_passed(run)
         && registry.get(&run.id).await?.record.is_none()
-        && registry.read_horizon().await?.has_passed(run)
+        && registry.horizon.read().await?.has_passed(run)
         && registry.era() == era)
 }
 

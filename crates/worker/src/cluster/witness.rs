@@ -1,8 +1,8 @@
 //! What workers remember of the runs' records, in case the catalog goes back in time.
 //!
-//! A worker remembers the newest record that it has seen of each run, and a few **witnesses** of each run keep it on
-//! disk. A client is told of a change only once they have, so what it was told outlasts the catalog's disks together
-//! with a power cut. Witnesses that are slow or out of reach are not waited for long: the catalog has the record too.
+//! A worker remembers the newest record that it has seen of each run, and the run's **witnesses** keep it on disk.
+//! They are the first three machines that answer, in the order of the run's keepers. A change is acknowledged once two
+//! of them have fsynced it: see [`baton_protocol::recovery`].
 
 use std::{
     collections::BTreeMap,
@@ -17,38 +17,56 @@ use baton_host::Host;
 use baton_protocol::{
     checkpoint::{RunKey, is_valid_id},
     copies::{Copies, DURABLE_COPIES, Member, WANTED_COPIES, keepers},
-    horizon::Horizon,
     record::RunRecord,
 };
 use baton_store::Shelves;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
-use super::{Fleet, kept::KeptRecords};
+use super::{Fleet, kept::KeptRecords, machines, witness_state::StoredState};
 use crate::{
     message::{Reply, Request},
     shared::Shared,
 };
 
 pub(super) const WITNESS_PATIENCE: Duration = Duration::from_millis(500);
+/// A witness that has not answered after this long is given up on.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 /// A larger fleet is not called in full for one client.
 const MAX_CANVASSED: usize = 64;
 
+/// Why fewer than two machines have answered that they have fsynced something.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Shortfall {
+    TooFewMachines,
+    /// A recovery has begun since the record was read.
+    Outdated,
+}
+
 pub(crate) struct Witness {
+    pub state: StoredState,
     fleet: Arc<Fleet>,
     seen: Shared<BTreeMap<String, RunRecord>>,
     has_read_disk: Shared<bool>,
     has_seen_all: AtomicBool,
     kept: KeptRecords,
-    /// The newest record of each id that its witnesses have been given.
+    /// The newest record of each id that two machines are known to have.
     vouched: Mutex<BTreeMap<String, RunRecord>>,
 }
 
 impl Witness {
     pub fn new(host: Host, fleet: Arc<Fleet>) -> Self {
         let (seen, has_read_disk, has_seen_all, vouched) = Default::default();
-        Self { fleet, seen, has_read_disk, has_seen_all, kept: KeptRecords::new(host.disk), vouched }
+        Self {
+            fleet,
+            seen,
+            has_read_disk,
+            has_seen_all,
+            state: StoredState::new(host.disk.clone()),
+            kept: KeptRecords::new(host.disk),
+            vouched,
+        }
     }
 
     /// Notes a record that was read from the catalog or written to it.
@@ -123,28 +141,67 @@ impl Witness {
         self.has_seen_all.load(Relaxed)
     }
 
-    /// How many of the run's usual witnesses do not answer.
-    pub async fn count_absent(&self, id: &str) -> usize {
-        let members = self.fleet.known();
-        let mut copies = Copies::new(keepers(&members, &RunKey { id: id.into(), generation: 0 }, 0));
-        let ask = |member| timeout(WITNESS_PATIENCE, self.fleet.call(member, &Request::Ping));
-        let replies = join_all(std::iter::from_fn(|| copies.poll()).map(ask).collect::<Vec<_>>()).await;
-        replies.iter().filter(|reply| !matches!(reply, Ok(Ok(_)))).count()
-    }
-
-    /// Has the run's witnesses keep `record`. Whatever shows it to a client waits for this.
-    pub async fn vouch(&self, record: &RunRecord) {
-        if !is_news(self.vouched.lock().get(&record.run.id), record) {
-            return;
+    /// Returns once two machines have fsynced `record`, or a later one of its term.
+    pub(super) async fn vouch(&self, record: &RunRecord) -> Result<(), Shortfall> {
+        if is_news(self.vouched.lock().get(&record.run.id), record) {
+            self.ask_two_machines(&record.run.id, &Request::Witness(Box::new(record.clone())), usize::MAX).await?;
+            keep_newer(&mut self.vouched.lock(), record.clone());
         }
-        let (request, (witnesses, _)) = (Request::Witness(Box::new(record.clone())), self.witnesses(&record.run.id));
-        let replies: FuturesUnordered<_> = witnesses.iter().map(|to| self.fleet.call(to, &request)).collect();
-        let fsynced = replies.filter(|reply| std::future::ready(matches!(reply, Ok(Reply::Yes))));
-        let _ = timeout(WITNESS_PATIENCE, fsynced.take(DURABLE_COPIES).count()).await;
-        keep_newer(&mut self.vouched.lock(), record.clone());
+        Ok(())
     }
 
-    /// Acts as a witness of `record`. Gives whether it, or a newer one, is fsynced.
+    /// Asks the witnesses of `id` to fsync something, and others in place of those that fail or are slow, but no more
+    /// than `most` in all. In a cluster of one machine, one will do.
+    pub(super) async fn ask_two_machines(&self, id: &str, request: &Request, most: usize) -> Result<(), Shortfall> {
+        let members = self.fleet.known();
+        let needed = machines(members.iter().filter(|member| !member.gone)).clamp(1, DURABLE_COPIES);
+        let mut copies = Copies::new(self.in_order(&members, id).into_iter().take(most).collect());
+        let ask = async |member| (member, timeout(GIVE_UP_AFTER, self.fleet.call(member, request)).await);
+        let mut calls = FuturesUnordered::new();
+        let mut widen_at = Instant::now() + WITNESS_PATIENCE;
+        while copies.machines() < needed {
+            calls.extend(std::iter::from_fn(|| copies.poll()).map(ask));
+            match timeout_at(widen_at, calls.next()).await {
+                Ok(Some((member, Ok(Ok(Reply::Fsynced(machine)))))) => copies.answered(member, Some(machine)),
+                Ok(Some((_, Ok(Ok(Reply::Outdated))))) => return Err(Shortfall::Outdated),
+                Ok(Some((member, _))) => copies.answered(member, None),
+                Ok(None) => return Err(Shortfall::TooFewMachines),
+                Err(_) => {
+                    copies.lose_patience();
+                    widen_at = Instant::now() + WITNESS_PATIENCE;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether fewer than two machines have answered their last call.
+    pub fn is_alone(&self) -> bool {
+        let members = self.fleet.known();
+        machines(members.iter().filter(|member| !member.gone && !self.fleet.is_suspect(member))) < DURABLE_COPIES
+    }
+
+    /// Acts as a witness of `record`.
+    pub async fn acknowledge(&self, record: RunRecord) -> Reply {
+        let term = record.term;
+        let is_kept = timeout(WITNESS_PATIENCE, self.state.until_enrolled()).await.is_ok() && self.keep(record).await;
+        // Only now: a recovery or a drain that begins after this will find the record.
+        if term < self.state.promised() {
+            Reply::Outdated
+        } else if is_kept && !self.fleet.is_draining() {
+            Reply::Fsynced(self.fleet.me.machine.clone())
+        } else {
+            Reply::No
+        }
+    }
+
+    /// The ids whose records are on this worker's disk.
+    pub async fn kept_ids(&self) -> Vec<String> {
+        self.has_read_disk.until(|has| *has).await;
+        self.kept.ids()
+    }
+
+    /// Gives whether `record`, or a newer one, is fsynced on this worker's disk.
     pub async fn keep(&self, record: RunRecord) -> bool {
         self.write(record, false).await
     }
@@ -175,10 +232,11 @@ impl Witness {
         written.inspect_err(|error| tracing::warn!(run = id, %error, "cannot keep a copy of the run's record")).is_ok()
     }
 
-    /// Forgets a run that the catalog does not have, if the horizon has passed it.
-    pub async fn forget(&self, id: &str, horizon: &Horizon) {
+    /// Forgets a run that was deleted long ago, unless its id has been used again.
+    pub async fn forget(&self, run: &RunKey) {
+        let id = &run.id;
         let forget = |records: &mut BTreeMap<String, RunRecord>| {
-            records.get(id).is_some_and(|record| horizon.has_passed(&record.run)) && records.remove(id).is_some()
+            records.get(id).is_some_and(|record| record.run <= *run) && records.remove(id).is_some()
         };
         forget(&mut self.vouched.lock());
         self.kept.remove(id, || self.seen.update(forget)).await;
@@ -186,6 +244,7 @@ impl Witness {
 
     /// Recalls what an earlier process kept. Nothing else here answers until this is done.
     pub async fn read_disk(&self) {
+        self.fleet.remember(&self.state.read_disk().await.members);
         self.kept.read(|record| self.see(record)).await;
         self.has_read_disk.update(|has| *has = true);
     }
@@ -193,13 +252,19 @@ impl Witness {
     /// The workers that keep the run's checkpoint, if they are in reach; and the others, in the order of their turns.
     fn witnesses(&self, id: &str) -> (Vec<Member>, Vec<Member>) {
         let members = self.fleet.known();
-        let mut order = keepers(&members, &RunKey { id: id.into(), generation: 0 }, 0);
-        order.sort_by_cached_key(|member| self.fleet.is_suspect(member));
+        let order = self.in_order(&members, id);
         let mut copies = Copies::new(order.clone());
         let first: Vec<_> = std::iter::from_fn(|| copies.poll().cloned()).collect();
         let others =
             order.into_iter().filter(|member| !first.contains(member)).take(2 * WANTED_COPIES).cloned().collect();
         (first, others)
+    }
+
+    fn in_order<'a>(&self, members: &'a [Member], id: &str) -> Vec<&'a Member> {
+        let mut order = keepers(members, &RunKey { id: id.into(), generation: 0 }, 0);
+        order.retain(|member| !member.gone);
+        order.sort_by_cached_key(|member| self.fleet.is_suspect(member));
+        order
     }
 }
 
@@ -209,8 +274,7 @@ pub(super) fn is_behind(record: Option<&RunRecord>, other: &RunRecord) -> bool {
 
 /// Whether `new` tells a client something that must not be taken back. A new epoch or reason is not worth an fsync.
 pub(super) fn is_news(old: Option<&RunRecord>, new: &RunRecord) -> bool {
-    let gist = |record: &RunRecord| (record.run.generation, record.orders, record.saved, record.phase.has_ended());
-    is_behind(old, new) && old.is_none_or(|old| gist(old) != gist(new))
+    is_behind(old, new) && old.is_none_or(|old| !old.has_gist_of(new))
 }
 
 fn keep_newer(records: &mut BTreeMap<String, RunRecord>, record: RunRecord) {

@@ -57,7 +57,13 @@ impl Tenure {
         loop {
             let mut record = entry.record.clone().filter(|record| record.is_led_under(self.fence)).ok_or(Deposed)?;
             change(&mut record);
-            if let Ok(Some(written)) = registry.swap(&entry, record.clone()).await {
+            // Rows may be delivered as soon as they are saved, so from then on the run must never be accepted anew.
+            let before = entry.record.as_ref().filter(|before| before.saved.is_none() && record.saved.is_some());
+            if let Some(before) = before
+                && registry.confirm(before).await.is_err()
+            {
+                sleep(RETRY).await;
+            } else if let Ok(Some(written)) = registry.swap(&entry, record.clone()).await {
                 *self.record.lock() = written.record.clone().unwrap_or(record);
                 *entry = written;
                 return Ok(());
@@ -77,7 +83,7 @@ impl Tenure {
     /// lasts.
     async fn ask_witnesses(&self) -> Result<(), Deposed> {
         let seen = self.node.witness.consult(&self.run.id).await;
-        let is_over = |seen: RunRecord| seen.sequence > self.record().sequence && !seen.is_led_under(self.fence);
+        let is_over = |seen: RunRecord| seen.age() > self.record().age() && !seen.is_led_under(self.fence);
         if seen.is_some_and(is_over) { Err(Deposed) } else { Ok(()) }
     }
 }

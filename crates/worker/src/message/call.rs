@@ -10,6 +10,7 @@ use baton_protocol::{
     checkpoint::RunKey,
     copies::Member,
     record::RunRecord,
+    recovery::{Term, WitnessState},
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -49,8 +50,16 @@ pub(crate) enum Request {
     Lead(String, Option<Offer>),
     /// Whether the worker is leading the run with this id.
     Leads(String),
-    /// Keep this record, in case the catalog goes back in time. Gets [`Reply::Yes`] once it is fsynced.
+    /// Keep this record, in case the catalog goes back in time. Gets [`Reply::Fsynced`], or [`Reply::Outdated`].
     Witness(Box<RunRecord>),
+    /// Keep this new worker in mind, in case the catalog forgets it. Gets [`Reply::Fsynced`] from a witness.
+    Enrol(Member),
+    /// Call the witnesses, as the catalog needs a recovery. Gets [`Reply::Awaited`].
+    Recover,
+    /// The first round of a recovery. Gets [`Reply::State`].
+    Inquire,
+    /// The second: refuse earlier terms, and bring the catalog up to date. Gets [`Reply::Promised`].
+    Promise(Box<Term>),
     /// The newest record of this id that the worker has seen. Gets [`Reply::Record`].
     Recall(String),
     /// The same, but gets [`Reply::No`] from a worker that has not read the catalog since it started, or that knows of
@@ -100,6 +109,18 @@ pub(crate) enum Reply {
     Verdict(Verdict),
     Queue(Vec<Place>),
     Record(Option<Box<RunRecord>>),
+    /// On the machine with this label.
+    Fsynced(String),
+    /// The witness has promised a later term.
+    Outdated,
+    /// The witnesses that have not answered. If there are none, the term is worth reading again.
+    Awaited(Vec<String>),
+    /// The worker's name, and its state.
+    State(String, Box<WitnessState>),
+    Promised {
+        name: String,
+        is_durable: bool,
+    },
     Shelf(baton_store::Reply),
     Input(Box<inputs::Answer>),
     Reading(Option<Box<Reading>>),

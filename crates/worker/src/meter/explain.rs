@@ -26,7 +26,7 @@ impl Worker {
     pub async fn explain(&self, id: &str) -> Result<Explanation, Refusal> {
         let node = &self.0;
         let entry = node.registry.get(id).await.map_err(unavailable)?;
-        let record = existing(&entry, id)?;
+        let record = existing(node, &entry, id).await?;
         let Some(reading) = reading_of(node, record).await.map_err(unavailable)? else {
             return Err(match record.epoch {
                 0 => Refusal::NotFound(format!("run {id} has not begun, so it has no figures yet")),
@@ -35,7 +35,7 @@ impl Worker {
             });
         };
         let plan = plan_of(node, record, &reading).await?;
-        node.witness.vouch(record).await;
+        node.registry.confirm_if_possible(record).await.map_err(unavailable)?;
         Ok(Figures { plan: &plan, reading: &reading }.explanation(record))
     }
 }

@@ -1,0 +1,86 @@
+//! How etcd tells which of its incarnations has answered (see [`crate::Era`]).
+//!
+//! Whatever is stored in etcd goes back in time with it, so a stored number cannot tell by itself. But a cluster that
+//! starts from its disks holds an election, and so has a later Raft term than anything on those disks. The number is
+//! therefore stored in a **stamp**, together with a Raft term, and counts only in that term. After each election the
+//! launchers write a new stamp: with the same number if the cluster has been running throughout, and else with another.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use super::{
+    gateway::{Failure, Gateway, decode, encode, items},
+    record::{seal, unseal},
+};
+
+const KEY: &str = "baton/incarnation";
+/// How often a client looks whether the launchers have written the new stamp.
+const POLL: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub incarnation: u64,
+    /// The Raft term in which the incarnation began.
+    pub first_term: u64,
+    /// The Raft term in which this stamp counts.
+    pub term: u64,
+}
+
+/// What an answer shows of the stamp.
+pub(crate) struct Sighting {
+    pub stamp: Option<Stamp>,
+    /// The Raft term in which the answer was given.
+    pub term: u64,
+    revision: u64,
+}
+
+impl Sighting {
+    /// `answer` is that of a transaction whose last operation is [`read_stamp`].
+    pub fn of(answer: &Value) -> Self {
+        let number = |field: &Value| field.as_str().and_then(|text| text.parse().ok()).unwrap_or(0);
+        let pair = items(&answer["responses"]).last().map_or(&Value::Null, |last| &last["response_range"]["kvs"][0]);
+        let stamp = || postcard::from_bytes(&unseal(KEY.as_bytes(), &decode(&pair["value"])?)?.1).ok();
+        Self { stamp: stamp(), term: number(&answer["header"]["raft_term"]), revision: number(&pair["mod_revision"]) }
+    }
+
+    /// The stamp, unless there has been an election since it was written.
+    pub fn current(&self) -> Option<Stamp> {
+        self.stamp.filter(|stamp| stamp.term == self.term)
+    }
+}
+
+/// The operation that ends every transaction.
+pub(super) fn read_stamp() -> Value {
+    json!({ "request_range": { "key": encode(KEY) } })
+}
+
+impl Gateway {
+    /// A linearizable read of the stamp.
+    pub async fn look(&self) -> Result<Sighting, Failure> {
+        Ok(Sighting::of(&self.call("kv/txn", &json!({ "success": [read_stamp()] })).await?))
+    }
+
+    /// Replaces the stamp that was seen, unless another launcher has done so.
+    pub async fn stamp(&self, seen: &Sighting, stamp: Stamp) -> Result<(), Failure> {
+        let value = seal(KEY, 0, &postcard::to_stdvec(&stamp).expect("a stamp is plain data"));
+        let transaction = json!({
+            "compare": [{ "key": encode(KEY), "target": "MOD", "mod_revision": seen.revision }],
+            "success": [{ "request_put": { "key": encode(KEY), "value": encode(value) } }],
+        });
+        self.call("kv/txn", &transaction).await.map(drop)
+    }
+
+    /// Repeats a transaction that only reads, until its answer comes with a current stamp. Gives the incarnation too.
+    pub(super) async fn read_stamped(&self, transaction: &Value) -> Result<(Value, u64), Failure> {
+        loop {
+            let answer = self.call("kv/txn", transaction).await?;
+            if let Some(stamp) = Sighting::of(&answer).current() {
+                return Ok((answer, stamp.incarnation));
+            }
+            sleep(POLL).await;
+        }
+    }
+}

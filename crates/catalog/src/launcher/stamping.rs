@@ -1,0 +1,40 @@
+//! Decides after each election whether the cluster is still the same incarnation (see `etcd/incarnation.rs`).
+//!
+//! It is, if a majority of the members have been running since they last saw it, and none has started from its disk.
+//! A member that rejoins a quorum does not count as such a start, as it throws its disk away.
+
+use futures::{StreamExt, future::ready, stream::FuturesUnordered};
+
+use super::Launcher;
+use crate::etcd::{gateway::Failure, incarnation::Stamp};
+
+impl Launcher {
+    /// Succeeds only if this member votes, has caught up, and is in touch with a quorum. The stamp is then current.
+    pub(super) async fn probe_and_stamp(&mut self) -> Result<(), Failure> {
+        let own = self.roster.gateway(self.roster.me);
+        loop {
+            let seen = own.look().await?;
+            // A start from disk may be in any incarnation that began before this term.
+            let may_go_on = |stamp: &Stamp| !self.has_started_from_disk || stamp.first_term == seen.term;
+            if let Some(stamp) = seen.current().filter(may_go_on) {
+                self.has_started_from_disk = false;
+                self.update(|report| report.incarnation = Some(stamp.incarnation));
+                return Ok(());
+            }
+            let next = match seen.stamp.filter(may_go_on) {
+                Some(stamp) if self.has_run_throughout(stamp.incarnation).await => Stamp { term: seen.term, ..stamp },
+                _ => Stamp { incarnation: rand::random(), first_term: seen.term, term: seen.term },
+            };
+            own.stamp(&seen, next).await?;
+        }
+    }
+
+    async fn has_run_throughout(&self, incarnation: u64) -> bool {
+        let (roster, own) = (&self.roster, *self.report.lock());
+        let ask = async |member| if member == roster.me { Some(own) } else { roster.report(member).await };
+        let reports: FuturesUnordered<_> = (0..roster.len()).map(ask).collect();
+        let survivors = reports.filter(|report| ready(report.is_some_and(|it| it.incarnation == Some(incarnation))));
+        let majority = roster.len() / 2 + 1;
+        survivors.take(majority).count().await == majority
+    }
+}
