@@ -9,11 +9,13 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     cluster::{Cluster, Role, name},
-    world::{NodeId, Owner},
+    world::{Drive, NodeId, Owner},
 };
 
 /// How long a client waits for one node.
 const PATIENCE: Duration = Duration::from_secs(20);
+/// How long runs wait for the catalog's recovery before an operator looks into it.
+const OPERATOR_DELAY: Duration = Duration::from_secs(20);
 
 /// Asks one node. Gives `None` if no answer comes, though the node may go on with the request.
 pub async fn ask<T: Send + 'static, F: Future<Output = Result<T, Refusal>> + Send + 'static>(
@@ -60,4 +62,26 @@ pub fn drain(cluster: &Arc<Cluster>, node: NodeId) {
         cluster.world.drives.lock()[node].retire();
         cluster.world.report(cluster.world.auditor.lock().check_saved(&cluster.world));
     });
+}
+
+/// What an operator does when the catalog has restarted and runs wait: declare gone the workers that have lost their
+/// disks for good. A worker that is only away is never declared gone, unless another has come back with an empty disk.
+pub async fn forget_lost_workers(cluster: Arc<Cluster>) {
+    let (world, mut waiting_since) = (&cluster.world, Duration::ZERO);
+    loop {
+        sleep(Duration::from_secs(1)).await;
+        if world.catalog.lock().recovered_term().is_some() {
+            waiting_since = world.now();
+        } else if world.now() > waiting_since + OPERATOR_DELAY {
+            let (nodes, has_lost_disk) = (cluster.nodes(), world.drives.lock().iter().any(Drive::has_destroyed_any));
+            let is_overdue = has_lost_disk && world.now() > waiting_since + 4 * OPERATOR_DELAY;
+            let count = world.drives.lock().len();
+            for node in (0..count).filter(|node| !nodes.contains(node) || is_overdue) {
+                let forget = async move |worker: Worker| worker.forget(&name(node)).await;
+                if let Some(Ok(())) = ask(&cluster, world.chance.pick(&nodes), forget).await {
+                    world.count("workers that an operator declared gone");
+                }
+            }
+        }
+    }
 }

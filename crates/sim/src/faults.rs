@@ -22,7 +22,7 @@ pub enum Fault {
     Crash,
     Pause,
     PowerCut,
-    /// Every machine loses power.
+    /// Every machine loses power, the catalog's too.
     Blackout,
     /// A node dies for good, with its disk.
     Loss,
@@ -219,6 +219,7 @@ fn strike_nodes(cluster: &Arc<Cluster>, fault: Fault, node: NodeId) -> Remedy {
         }
         Blackout => {
             cluster.machines().into_iter().for_each(|machine| cluster.cut_power(machine));
+            world.catalog.lock().restart();
             let cluster = cluster.clone();
             return Box::new(move |_| start_one_by_one(&cluster));
         }

@@ -21,15 +21,7 @@ pub async fn outlive(cluster: &Arc<Cluster>, run: &Run) {
     let node = world.chance.pick(&cluster.nodes());
     let old_disk = world.drives.lock()[node].files().clone();
     run.delete().await;
-    for _ in 0..3 {
-        let horizon = || world.catalog.lock().entries.get("horizon").cloned();
-        until(|| horizon().is_some()).await;
-        let before = horizon();
-        *world.leapt.lock() += LEAP;
-        until(|| horizon() != before).await;
-    }
-    until(|| !has_trace(cluster, id)).await;
-    world.count("tombstones that were let go");
+    let_tombstone_go(cluster, id).await;
 
     cluster.kill(node);
     world.drives.lock()[node].replace(old_disk);
@@ -46,7 +38,21 @@ pub async fn outlive(cluster: &Arc<Cluster>, run: &Run) {
     }
 }
 
-fn lose_catalog(world: &World) {
+/// Lets months pass, until no trace of a deleted run is left.
+pub async fn let_tombstone_go(cluster: &Cluster, id: &str) {
+    let world = &cluster.world;
+    for _ in 0..3 {
+        let horizon = || world.catalog.lock().entries.get("horizon").cloned();
+        until(|| horizon().is_some()).await;
+        let before = horizon();
+        *world.leapt.lock() += LEAP;
+        until(|| horizon() != before).await;
+    }
+    until(|| !has_trace(cluster, id)).await;
+    world.count("tombstones that were let go");
+}
+
+pub fn lose_catalog(world: &World) {
     world.catalog.lock().go_back_to(Entries::new());
     world.auditor.lock().catalog_went_back();
 }

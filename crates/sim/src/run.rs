@@ -1,6 +1,6 @@
 //! What clients do with one run. Each answer is checked as it arrives.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use baton_protocol::{
     Version,
@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    checks::{Verdict, durable, in_order, one_version, pauses, queue, require, same_output},
+    checks::{Verdict, durable, in_order, one_version, orders, pauses, queue, require, same_output},
     clients::{ask, insist},
     cluster::Cluster,
     workflows::Workflow,
@@ -21,7 +21,6 @@ use crate::{
 
 const RULE: &str = "an accepted run stays, once, until it is deleted";
 const NEWEST: Read = Read { from: None, sinks: false, wait_ms: 0 };
-const LOST_SUBMISSION: &str = "lost the submission";
 /// How long a client waits for its first attempt at an order. It is short, so that frozen nodes are left with copies.
 const ORDER_PATIENCE: Duration = Duration::from_secs(1);
 /// A client whose reads have been refused for so long asks for the status, which is where a lost submission shows.
@@ -40,9 +39,19 @@ pub struct Run {
 #[derive(Default)]
 struct Told {
     last: Option<RunStatus>,
-    newest: Version,
+    seen: Seen,
+    /// The versions that were shown while two machines had the record of them.
+    witnessed: BTreeSet<Version>,
     has_asked_to_cancel: bool,
     has_asked_to_delete: bool,
+}
+
+/// What no answer to a request that is sent from now on may fall short of.
+#[derive(Clone, Default)]
+struct Seen {
+    version: Version,
+    /// The answer to the last pause, resume or cancel.
+    order: Option<RunStatus>,
 }
 
 impl Run {
@@ -73,14 +82,14 @@ impl Run {
         self.told.lock().has_asked_to_delete
     }
 
-    /// Does `work`, unless the run is deleted, or turns out to have been lost with the catalog.
+    /// Does `work`, unless the run is deleted.
     pub async fn unless_gone(&self, work: impl Future) {
         self.gone.run_until_cancelled(work).await;
     }
 
     /// Submits it, perhaps for the second time.
     pub async fn submit(&self) {
-        let seen = self.told.lock().newest;
+        let seen = &self.seen();
         self.cluster.world.auditor.lock().deleted.remove(&self.submit.id);
         let mut orders = 0;
         let answer = loop {
@@ -97,6 +106,11 @@ impl Run {
             }
         };
         self.accept(answer, |status| self.check_status(status, seen)).await;
+    }
+
+    /// Checks the answer to a submission that a story has sent itself.
+    pub fn note_accepted(&self, status: &RunStatus) {
+        self.cluster.world.report(self.check_status(status, &Seen::default()));
     }
 
     /// An attempt that its client has given up on, and that some node gets round to.
@@ -123,23 +137,6 @@ impl Run {
                 return versions;
             }
             self.cluster.world.dawdle(5).await;
-        }
-    }
-
-    /// The same, for a run that was seen to end.
-    pub async fn follow_again(&self) {
-        // If a resume or a cancel has been forgotten, the pause before it has come back.
-        let resume = async {
-            while self.may_be_forgotten() {
-                sleep(Duration::from_secs(5)).await;
-                self.control(Control::Resume).await;
-            }
-            std::future::pending().await
-        };
-        tokio::select! {
-            biased;
-            _ = self.follow() => {}
-            () = resume => {}
         }
     }
 
@@ -170,12 +167,7 @@ impl Run {
         let then = if world.chance.one_in(4) { Control::Cancel } else { Control::Resume };
         self.control(then).await;
         // Once is enough, though a node that was frozen may yet wake with a copy of the pause.
-        loop {
-            sleep(Duration::from_secs(5)).await;
-            if self.may_be_forgotten() {
-                self.control(then).await;
-            }
-        }
+        std::future::pending().await
     }
 
     /// Deletes it while it goes on.
@@ -198,31 +190,34 @@ impl Run {
     pub async fn check_is_gone(&self) {
         let id = &self.submit.id;
         let after = insist(&self.cluster, |worker| self.with_id(|id| async move { worker.status(&id).await })).await;
-        if !matches!(after, Err(Refusal::NotFound(_))) && !self.may_be_forgotten() {
+        if !matches!(after, Err(Refusal::NotFound(_))) {
             self.cluster.world.violate(RULE, format!("{id} was deleted, and its status is {after:?}"));
         }
     }
 
     pub async fn status(&self) -> RunStatus {
-        let seen = self.told.lock().newest;
+        let seen = &self.seen();
         let answer = insist(&self.cluster, |worker| self.with_id(|id| async move { worker.status(&id).await })).await;
         self.accept(answer, |status| self.check_status(status, seen)).await
     }
 
     async fn read(&self, read: Read) -> Page {
-        let seen = self.told.lock().newest;
+        let seen = &self.seen();
         let answer =
             insist(&self.cluster, |worker| self.with_id(|id| async move { worker.read(&id, read).await })).await;
         self.accept(answer, |page| self.check_page(read, page, seen)).await
     }
 
-    async fn control(&self, control: Control) {
+    pub async fn control(&self, control: Control) {
         self.cluster.world.count(format!("requests to {control:?}"));
         self.told.lock().has_asked_to_cancel |= control == Control::Cancel;
-        let seen = self.told.lock().newest;
+        let seen = &self.seen();
         match self.order(|worker, id, terms| async move { worker.control(&id, control, terms).await }).await {
             Err(Refusal::Invalid(_)) if self.read(NEWEST).await.status.phase.has_ended() => {}
-            answer => drop(self.accept(answer, |status| self.check_status(status, seen)).await),
+            answer => {
+                let status = self.accept(answer, |status| self.check_status(status, seen)).await;
+                self.told.lock().seen.order = Some(status);
+            }
         }
     }
 
@@ -257,38 +252,33 @@ impl Run {
                 return answer;
             }
             Err(Refusal::NotFound(_)) if self.told.lock().has_asked_to_delete => self.gone.cancel(),
-            Err(_) if self.may_be_forgotten() => self.forget(),
             Err(refusal) => self.cluster.world.violate(RULE, format!("{} was refused: {refusal:?}", self.submit.id)),
         }
         std::future::pending().await
     }
 
-    fn may_be_forgotten(&self) -> bool {
-        self.cluster.world.auditor.lock().may_have_forgotten
+    fn seen(&self) -> Seen {
+        self.told.lock().seen.clone()
     }
 
-    fn forget(&self) {
-        self.cluster.world.count("runs forgotten by the catalog and all witnesses in reach");
-        self.gone.cancel();
+    /// The least version that may be shown.
+    fn floor(&self, seen: &Seen) -> Version {
+        match self.cluster.world.auditor.lock().may_have_forgotten {
+            true => self.told.lock().witnessed.range(..=seen.version).next_back().copied().unwrap_or(0),
+            false => seen.version,
+        }
     }
 
-    fn floor(&self, seen: Version) -> Version {
-        if self.may_be_forgotten() { 0 } else { seen }
-    }
-
-    fn check_status(&self, status: &RunStatus, seen: Version) -> Verdict {
+    fn check_status(&self, status: &RunStatus, seen: &Seen) -> Verdict {
         tracing::debug!(?status.phase, status.saved_version, status.reason, status.unconfirmed, "told of {}", status.id);
+        let floor = self.floor(seen);
         let mut told = self.told.lock();
         let uid = told.last.as_ref().map_or(&status.uid, |last| &last.uid);
-        let has_lost_submission = status.reason.as_ref().is_some_and(|reason| reason.contains(LOST_SUBMISSION));
-        if self.may_be_forgotten() && (*uid != status.uid || has_lost_submission) {
-            self.forget();
-            return Ok(());
-        }
         require!(RULE, *uid == status.uid, "{} has become another run", status.id);
         let saved = self.cluster.world.auditor.lock().saved_version(uid);
         durable::check_released(&status.id, status.saved_version, saved)?;
-        in_order::check_status(status, self.floor(seen))?;
+        in_order::check_status(status, floor)?;
+        seen.order.iter().try_for_each(|order| orders::check(status, order))?;
         pauses::check_reason(status)?;
         queue::check_place(status)?;
         if status.place.is_some() && told.last.as_ref().is_none_or(|last| last.place.is_none()) {
@@ -298,11 +288,14 @@ impl Run {
         if status.phase == Phase::Paused && told.last.as_ref().is_some_and(|last| last.phase != Phase::Paused) {
             self.cluster.world.count("pauses that a client saw");
         }
-        (told.newest, told.last) = (told.newest.max(status.saved_version), Some(status.clone()));
+        if orders::is_witnessed(&self.cluster.world.drives.lock(), &status.id, status.saved_version) {
+            told.witnessed.insert(status.saved_version);
+        }
+        (told.seen.version, told.last) = (told.seen.version.max(status.saved_version), Some(status.clone()));
         Ok(())
     }
 
-    fn check_page(&self, read: Read, page: &Page, seen: Version) -> Verdict {
+    fn check_page(&self, read: Read, page: &Page, seen: &Seen) -> Verdict {
         self.check_status(&page.status, seen)?;
         in_order::check_page(read, page, if self.gone.is_cancelled() { 0 } else { self.floor(seen) })?;
         for version in &page.versions {

@@ -66,7 +66,7 @@ pub fn simulate(seed: u64) -> Outcome {
     let pace = Pace { network, compute, disk, catalog };
     match stories::of_seed(seed) {
         Some(story) => enact(chance, pace, tuning, |cluster| story(cluster, seed)),
-        None => enact(chance, pace, tuning, |cluster| stormy_story(cluster, seed)),
+        None => enact(chance, pace, tuning, |cluster| stormy_story(cluster, seed, false)),
     }
 }
 
@@ -114,7 +114,8 @@ where
     })
 }
 
-async fn stormy_story(cluster: Arc<Cluster>, seed: u64) {
+/// If `is_catalog_failing`, every way in which the catalog can lose its data is part of the story.
+pub async fn stormy_story(cluster: Arc<Cluster>, seed: u64, is_catalog_failing: bool) {
     let world = &cluster.world;
     let chance = &world.chance;
     for machine in 0..chance.pick(&[2, 2, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 8]) {
@@ -130,17 +131,18 @@ async fn stormy_story(cluster: Arc<Cluster>, seed: u64) {
     if is_uneven(seed) {
         world.wires.lock().slow_processors.insert(0, 4 * world.pace.compute);
     }
+    world.spawn(Owner::Outside, clients::forget_lost_workers(cluster.clone()));
     let office = Office::open(&cluster, seed);
     let analysts: Vec<_> =
         (0..chance.pick(&[1, 1, 1, 2, 2, 4])).map(|_| world.start(Owner::Outside, office.clone().work())).collect();
 
     let mut saboteur = Saboteur::new(cluster.clone());
-    match chance.below(6) {
+    match if is_catalog_failing { 1 + chance.below(2) } else { chance.below(6) } {
         0 => stall(&office, &mut saboteur).await,
         1 => turn_back(&office, &mut saboteur).await,
         _ => {}
     }
-    saboteur.storm(&fault_kinds(chance), chance.within(1..=14), || office.want_a_run()).await;
+    saboteur.storm(&fault_kinds(chance, is_catalog_failing), chance.within(1..=14), || office.want_a_run()).await;
 
     // Sometimes one machine's trouble outlasts the runs.
     office.want_a_run();
@@ -157,13 +159,13 @@ async fn stormy_story(cluster: Arc<Cluster>, seed: u64) {
         world.count(format!("recoveries in under {seconds:2} s"));
     }
     remedy.into_iter().for_each(|remedy| remedy(&cluster));
-    aftermath(&office).await;
+    aftermath(&office, is_catalog_failing).await;
 }
 
 /// A few kinds, because all of them together would seldom let the rarer combinations happen.
-fn fault_kinds(chance: &Chance) -> Vec<Fault> {
+fn fault_kinds(chance: &Chance, is_catalog_failing: bool) -> Vec<Fault> {
     let mut kinds: Vec<Fault> = (0..chance.within(1..=8)).map(|_| chance.pick(&Fault::HARMLESS)).collect();
-    match chance.below(6) {
+    match if is_catalog_failing { 0 } else { chance.below(6) } {
         0 => kinds.push(Fault::CatalogGoesBack),
         1..=3 => kinds.extend((0..chance.within(1..=4)).map(|_| chance.pick(&Fault::LOSING_FILES))),
         _ => kinds.push(Fault::Crash),
@@ -213,13 +215,13 @@ async fn turn_back(office: &Office, saboteur: &mut Saboteur) {
 }
 
 /// With every fault over: all output can still be read, drains finish, and lost copies are made again.
-async fn aftermath(office: &Office) {
+async fn aftermath(office: &Office, is_catalog_failing: bool) {
     let cluster = &office.cluster;
     let world = &cluster.world;
     let runs = office.runs.lock().clone();
     read_again(cluster, &runs).await;
-    let Some(old) = runs.first().filter(|_| !world.auditor.lock().may_have_forgotten) else { return };
-    if world.chance.one_in(12) {
+    let Some(old) = runs.first() else { return };
+    if is_catalog_failing || world.chance.one_in(12) {
         sleep(TIME_TO_NOTICE).await;
         in_time(cluster, "a tombstone to go", long_after::outlive(cluster, old)).await;
         read_again(cluster, &runs).await;
@@ -241,7 +243,7 @@ async fn aftermath(office: &Office) {
 
 async fn read_again(cluster: &Cluster, runs: &[Arc<Run>]) {
     for run in runs {
-        in_time(cluster, &format!("reading {} again", run.submit.id), run.unless_gone(run.follow_again())).await;
+        in_time(cluster, &format!("reading {} again", run.submit.id), run.unless_gone(run.follow())).await;
     }
     settle(cluster).await;
 }

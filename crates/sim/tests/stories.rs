@@ -23,3 +23,28 @@ fn the_workers_of_a_run_serve_it_while_half_the_fleet_is_cut_off() {
 fn one_machines_bad_mount_costs_only_time() {
     check("bad_mounts", 60, ("bad mounts", 60));
 }
+
+#[test]
+fn an_order_outlives_a_restored_backup() {
+    check("restored_backup", 20, ("orders that outlived a restored backup", 20));
+}
+
+#[test]
+fn a_run_waits_for_its_witnesses_however_late_they_are() {
+    check("late_witnesses", 20, ("runs that said which witnesses they wait for", 15));
+}
+
+#[test]
+fn a_second_copy_of_a_submission_does_not_replace_the_first() {
+    check("twin_submissions", 20, ("twins that were about to write", 10));
+}
+
+#[test]
+fn an_old_record_does_not_bring_a_deleted_run_back() {
+    check("old_records", 20, ("power cuts that found a long deleted run on a disk", 10));
+}
+
+#[test]
+fn a_catalog_that_keeps_losing_its_data_breaks_no_promise() {
+    check("failing_catalog", 20, ("recoveries of the catalog", 40));
+}

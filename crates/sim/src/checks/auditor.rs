@@ -9,6 +9,7 @@ use baton_catalog::Entry;
 use baton_protocol::{
     Digest, Version,
     checkpoint::{FileName, RunKey},
+    codec,
     record::{RunRecord, Saved},
     view::Phase,
 };
@@ -30,13 +31,16 @@ const TIDY_RULE: &str = "old checkpoints are removed";
 
 #[derive(Default)]
 pub struct Auditor {
-    /// The catalog has gone back in time amid other faults, which may have kept its witnesses from hearing or from
-    /// being heard. A client may then be told less than before, or find its run gone, but never a wrong row.
+    /// The catalog has gone back in time amid other faults. A version that was shown while no two machines could take
+    /// its record may then have to be saved again, and files of forgotten epochs may stay. Nothing else is excused.
     pub may_have_forgotten: bool,
+    has_gone_back: bool,
     /// When the last fault began, and from then on the longest that a run has gone without saving.
     pub recovery: Option<(Duration, Duration)>,
     /// The ids that a client has been told are deleted, and that none has submitted since.
     pub deleted: BTreeSet<String>,
+    /// The digest of every record that has been written, less its lead. One that comes again is a witness's copy.
+    written: BTreeSet<Digest>,
     /// By their uids.
     runs: BTreeMap<String, Books>,
 }
@@ -59,13 +63,20 @@ impl Auditor {
     }
 
     pub fn catalog_written(&mut self, world: &World, writer: NodeId, old: Option<&Entry>, new: &Entry) -> Verdict {
+        let term = world.catalog.lock().recovered_term();
+        if new.key == "term" && term.is_some() {
+            return self.check_recovered(world);
+        }
         let Some(new) = record(new) else { return Ok(()) };
+        // Until the catalog has recovered no one goes by it, and a worker that has not noticed its restart may write once.
+        let is_late = term != Some(new.term);
+        let is_copy = !self.written.insert(Digest::of(&codec::encode(&RunRecord { lead: None, ..new.clone() })));
         let RunRecord { run, phase, epoch, reason, missing, workers, .. } = &new;
         let deleted = new.is_deleted();
         let (lead, saved) = (new.lead.as_ref().map(|lead| &lead.name), new.saved_version());
         let missing = missing.map(|file| path_of(run, &file));
         tracing::info!(?phase, epoch, saved, lead, ?workers, reason, missing, deleted, "w{writer} wrote {}", run.id);
-        let may_live = self.may_have_forgotten || !self.deleted.contains(&run.id);
+        let may_live = term.is_none() || !self.deleted.contains(&run.id);
         require!(DELETED_RULE, deleted || may_live, "w{writer} wrote {new:?}");
 
         let old = old.and_then(record).filter(|old| old.facts == new.facts);
@@ -77,6 +88,10 @@ impl Auditor {
             moved_at: world.now(),
         };
         let books = self.runs.entry(new.status().uid).or_insert_with(fresh);
+        if is_late && is_copy {
+            books.files.clear();
+            return Ok(());
+        }
         if let Some(old) = &old {
             check_step(old, &new)?;
             note_recovery(world, writer, old, &new);
@@ -102,6 +117,11 @@ impl Auditor {
                 run.id,
                 saved.head.version
             );
+            if is_late && self.has_gone_back {
+                // An order that the catalog has lost may have had these files removed.
+                books.files.clear();
+                return Ok(());
+            }
             let drives = world.drives.lock();
             books.files = durable::files_of(&drives, run, saved.head)?;
             // A checkpoint that the catalog has forgotten may have replaced earlier files, and had them removed.
@@ -117,8 +137,17 @@ impl Auditor {
         Ok(())
     }
 
+    fn check_recovered(&self, world: &World) -> Verdict {
+        let is_back = |record: &RunRecord| !record.is_deleted() && self.deleted.contains(&record.run.id);
+        let back = world.catalog.lock().entries.values().filter_map(record).find(is_back);
+        require!(DELETED_RULE, back.is_none(), "the catalog has recovered with {back:?}");
+        world.count("recoveries of the catalog");
+        Ok(())
+    }
+
     /// A commit that no worker had heard of is lost with the catalog, and its files need not be kept.
     pub fn catalog_went_back(&mut self) {
+        self.has_gone_back = true;
         self.runs.values_mut().for_each(|books| books.files.clear());
     }
 
@@ -143,9 +172,7 @@ impl Auditor {
         for record in world.catalog.lock().entries.values().filter_map(record).filter(|record| !record.is_deleted()) {
             epochs.insert(record.run.clone(), record.epoch);
             named.insert(path_of(&record.run, &record.submission_file()));
-            if !may_have_forgotten {
-                durable::check_copies(&drives, &record.run, &record.submission_file(), Destroyed::DoesNotCount)?;
-            }
+            durable::check_copies(&drives, &record.run, &record.submission_file(), Destroyed::DoesNotCount)?;
             let Some(saved) = record.saved else { continue };
             for file in durable::files_of(&drives, &record.run, saved.head)? {
                 // Nothing will read a cancelled run's carried rows, so with every copy gone they are not computed

@@ -5,6 +5,7 @@ mod auditor;
 pub mod durable;
 pub mod in_order;
 pub mod one_version;
+pub mod orders;
 pub mod pauses;
 pub mod queue;
 pub mod same_output;

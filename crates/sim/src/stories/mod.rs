@@ -6,6 +6,10 @@
 mod absent_replicas;
 mod bad_mounts;
 mod half_cut_off;
+mod late_witnesses;
+mod old_records;
+mod restored_backup;
+mod twin_submissions;
 
 use std::sync::Arc;
 
@@ -14,7 +18,7 @@ use futures::{
     future::{BoxFuture, join_all},
 };
 
-use crate::cluster::Cluster;
+use crate::{cluster::Cluster, scenario::stormy_story};
 
 const FIRST_STORY_SEED: u64 = 3_000_000_000;
 const SEEDS_PER_STORY: u64 = 1_000_000;
@@ -26,6 +30,11 @@ const STORIES: &[(&str, Story)] = &[
     ("absent_replicas", |cluster, seed| absent_replicas::story(cluster, seed).boxed()),
     ("half_cut_off", |cluster, seed| half_cut_off::story(cluster, seed).boxed()),
     ("bad_mounts", |cluster, seed| bad_mounts::story(cluster, seed).boxed()),
+    ("restored_backup", |cluster, seed| restored_backup::story(cluster, seed).boxed()),
+    ("late_witnesses", |cluster, seed| late_witnesses::story(cluster, seed).boxed()),
+    ("twin_submissions", |cluster, seed| twin_submissions::story(cluster, seed).boxed()),
+    ("old_records", |cluster, seed| old_records::story(cluster, seed).boxed()),
+    ("failing_catalog", |cluster, seed| stormy_story(cluster, seed, true).boxed()),
 ];
 
 /// The first seed of the story with this name.

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use async_trait::async_trait;
 use baton_catalog::{Catalog, Entry, Era, Revision, Unavailable};
+use baton_protocol::recovery::{Term, TermNumber};
 use bytes::Bytes;
 use tokio::time::{sleep, timeout};
 
@@ -24,10 +25,21 @@ pub struct Server {
 }
 
 impl Server {
-    /// Starts again from an old disk. Requests that were on their way are lost with their connections.
+    /// Starts again from an old disk.
     pub fn go_back_to(&mut self, entries: Entries) {
         self.entries = entries;
+        self.restart();
+    }
+
+    /// Starts again from its disk. Requests that were on their way are lost with their connections.
+    pub fn restart(&mut self) {
         self.restarts += 1;
+    }
+
+    /// The term of this incarnation, once its recovery is over.
+    pub fn recovered_term(&self) -> Option<TermNumber> {
+        let term: Term = serde_json::from_slice(&self.entries.get("term")?.value).expect("the entry holds a term");
+        (term.is_recovered && term.incarnation == self.restarts + 1).then_some(term.number)
     }
 }
 

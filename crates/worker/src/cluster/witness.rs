@@ -143,7 +143,10 @@ impl Witness {
 
     /// Returns once two machines have fsynced `record`, or a later one of its term.
     pub(super) async fn vouch(&self, record: &RunRecord) -> Result<(), Shortfall> {
-        if is_news(self.vouched.lock().get(&record.run.id), record) {
+        let vouched = self.vouched.lock().get(&record.run.id).cloned();
+        if vouched.as_ref().is_some_and(|vouched| vouched.term > record.term) {
+            return Err(Shortfall::Outdated);
+        } else if is_news(vouched.as_ref(), record) {
             self.ask_two_machines(&record.run.id, &Request::Witness(Box::new(record.clone())), usize::MAX).await?;
             keep_newer(&mut self.vouched.lock(), record.clone());
         }

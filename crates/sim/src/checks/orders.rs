@@ -1,0 +1,37 @@
+//! An acknowledged order is never undone, whatever becomes of the catalog.
+
+use baton_protocol::{
+    Version, codec,
+    record::RunRecord,
+    view::{Phase, RunStatus},
+};
+
+use super::{Verdict, require};
+use crate::world::Drive;
+
+pub const RULE: &str = "an acknowledged order is never undone";
+
+/// `order` is the answer to the last pause, resume or cancel that had been acknowledged when this request was sent.
+pub fn check(status: &RunStatus, order: &RunStatus) -> Verdict {
+    let still_holds = match order.phase {
+        Phase::Cancelled => true,
+        Phase::Paused => status.orders == order.orders,
+        _ => false,
+    };
+    let has_stood_still = (status.phase, status.saved_version) == (order.phase, order.saved_version);
+    require!(RULE, status.orders >= order.orders && (has_stood_still || !still_holds), "{order:?} became {status:?}");
+    Ok(())
+}
+
+/// The record that a disk would have of a run after a power cut, in each of its two files.
+pub fn records_on<'a>(drive: &'a Drive, id: &str) -> impl Iterator<Item = RunRecord> + use<'a> {
+    let paths = [0, 1].map(|file| format!("records-4/{id}@{file}"));
+    paths.into_iter().filter_map(|path| codec::unseal(drive.durable(&path)?))
+}
+
+/// Whether two machines have a record that says that this version is saved.
+pub fn is_witnessed(drives: &[Drive], id: &str, version: Version) -> bool {
+    let has_it = |drive: &&Drive| records_on(drive, id).any(|record| record.saved_version() >= version);
+    let mut machines = drives.iter().filter(has_it).map(|drive| drive.machine);
+    machines.next().is_some_and(|first| machines.any(|other| other != first))
+}
