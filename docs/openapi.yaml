@@ -201,6 +201,15 @@ paths:
       responses:
         "200": {description: Done., content: {application/json: {schema: {type: "null"}}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/workers/{name}/forget:
+    post:
+      operationId: forget
+      summary: Declares a worker gone for good, so that no recovery of the catalog waits for it. For an admin.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {type: "null"}}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/whoami:
     get:
       operationId: whoami

@@ -104,6 +104,7 @@ def test_every_answer_is_as_described(secured, claims):
     ask("submit", again, orders=ask("submit", again, orders=0, status=409)["outdated"])
     ask("revoke", {"name": "ann", "up_to_ms": 1})
     ask("drain", name="worker-2")
+    ask("forget", name="worker-0", status=400)
     assert ask.done == OPERATIONS.keys()
 
 

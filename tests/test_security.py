@@ -64,6 +64,7 @@ def test_a_run_belongs_to_its_token_and_only_the_owner_or_an_admin_steers_it(sec
 def test_only_an_admin_drains_and_revokes(secured):
     ann = secured.analyst("ann")
     assert "only an admin may drain" in refusal(ann.command("drain", "worker-0", check=False))
+    assert "only an admin may declare" in refusal(ann.command("forget", "worker-0", check=False))
     assert "only an admin may revoke" in refusal(ann.command("revoke", "admin", check=False))
     assert secured.request("GET", "/v1/whoami", ann.token).json == {"name": "ann", "admin": False}
 

@@ -1,0 +1,142 @@
+"""The catalog comes back old or empty, at the worst moments. No order is undone, and PostgreSQL gets nothing twice."""
+
+import json
+import subprocess
+import time
+
+import pytest
+
+import oracle
+from harness import baton, wait_for
+from harness.feed import FedRun
+from harness.postgres import Postgres
+from test_postgres import TABLES, check_tables, fed_run
+
+from .fleet import Fleet, kill, start
+
+# Longer than any worker has ever waited for witnesses before it went on without them.
+LATE_S = 14
+# A run's witnesses follow from its id. Of six workers, these ids all have the same three.
+IDS = {"pause": "run-2", "cancel": "run-9", "delete": "run-13", "submit": "run-23"}
+WITNESSES = ["worker-2", "worker-3", "worker-4"]
+
+
+def ask(fleet, workers, *arguments):
+    cluster = ",".join(worker.address for worker in workers)
+    return baton(*arguments, "--json", "--timeout", 2, "--cluster", cluster, check=False, binary=fleet.binary)
+
+
+def back_up_running(members):
+    """As a snapshot of the volume does: the members go on afterwards, without a restart."""
+    for member in members:
+        member.pause()
+    for member in members:
+        member.back_up()
+    for member in members:
+        member.wake()
+
+
+def test_a_cancel_outlives_a_backup_in_which_a_commit_was_pending(namespaces, tmp_path):
+    with Fleet(tmp_path, 4, members=1, network=namespaces) as fleet:
+        fleet.width = 2
+        run = FedRun(fleet, tmp_path / "run")
+        crew = [fleet.worker(name) for name in run.advance(3)["workers"]]
+        others = [worker for worker in fleet.workers if worker not in crew]
+        # Frozen, they cannot take the run over before the backup is made.
+        for worker in others:
+            worker.pause()
+        fleet.cut(crew, fleet.others(crew))
+        back_up_running(fleet.members)
+        run.feed(run.last)
+        for worker in others:
+            worker.wake()
+        cancelled = json.loads(wait_for("the cancel", lambda: ask(fleet, others, "cancel", run.id).stdout))
+        assert (cancelled["phase"], cancelled["saved_version"]) == ("cancelled", 3)
+
+        # The crew reaches the restored catalog before any worker that knows of the cancel does.
+        kill(fleet.members)
+        fleet.members[0].restore()
+        fleet.network.heal()
+        fleet.cut(others, fleet.others(others))
+        start(fleet.members)
+        fleet.wait_for_member(fleet.members[0])
+        time.sleep(6)
+        fleet.network.heal()
+
+        fleet.status(run.id)
+        for _ in range(5):
+            for status in fleet.ask_each("status", run.id):
+                assert (status["phase"], status["saved_version"]) == ("cancelled", 3)
+            time.sleep(0.5)
+
+
+@pytest.mark.parametrize("how", ["old", "empty"])
+def test_runs_wait_for_witnesses_that_start_late_after_a_power_cut(how, tmp_path):
+    with Postgres() as database, Fleet(tmp_path, 6, members=1, BATON_POSTGRES_CLAIMS=database.url) as fleet:
+        database.query(TABLES)
+        fleet.width = 2
+        runs = {order: fed_run(fleet, tmp_path / order, "--id", id) for order, id in IDS.items()}
+        uids = {order: run.advance(4)["uid"] for order, run in runs.items()}
+        wait_for("the deliveries", lambda: all(delivered(fleet, run) == 4 for run in runs.values()))
+        back_up_running(fleet.members)
+        for order in ("pause", "cancel", "delete"):
+            fleet.command(order, runs[order].id)
+        late = [fleet.worker(name) for name in WITNESSES]
+        assert all(sum(any(it.dir.glob(f"**/records*/{id}@*")) for it in late) >= 1 for id in IDS.values())
+        early = [worker for worker in fleet.workers if worker not in late]
+
+        kill(fleet.nodes)
+        fleet.members[0].restore() if how == "old" else fleet.members[0].wipe()
+        for run in runs.values():
+            run.feed(run.last)
+        start(fleet.members + early)
+        again, reasons, deadline = runs["submit"], set(), time.time() + LATE_S
+        submit = ["submit", again.workflow, "--data", again.data, "--workers", 2, "--id", again.id]
+        while time.time() < deadline:
+            reasons.add(ask(fleet, early, "status", again.id).stderr)
+            ask(fleet, early, *submit)
+        start(late)
+
+        assert fleet.status(again.id)["uid"] == uids["submit"]
+        fleet.command(*submit)
+        again.finish()
+        wait_for("the last delivery", lambda: delivered(fleet, again) == again.last)
+        for order, phase in [("pause", "paused"), ("cancel", "cancelled")]:
+            status = fleet.status(runs[order].id)
+            assert (status["phase"], status["saved_version"]) == (phase, 4)
+        assert "there is no run" in fleet.command("status", runs["delete"].id, check=False).stderr
+        assert {uid for (uid,) in database.query("SELECT DISTINCT _uid FROM totals")} == set(uids.values())
+        for order, run in runs.items():
+            assert check_tables(database, uids[order], oracle.read_output(run.want)) == (run.last if run is again else 4)
+        assert any(all(worker.name in reason for worker in late) for reason in reasons), reasons
+
+
+def delivered(fleet, run):
+    return fleet.status(run.id)["deliveries"][0]["version"]
+
+
+def test_only_a_restart_of_the_catalog_waits_for_dead_workers_and_only_until_they_are_forgotten(tmp_path):
+    with Fleet(tmp_path, 5) as fleet:
+        run = FedRun(fleet, tmp_path / "run")
+        run.advance(2)
+        first, second, alive, *_ = fleet.workers
+        kill([first, second])
+        # One of these is the leader, so there is an election.
+        for version, member in enumerate(fleet.members, 3):
+            member.kill()
+            run.advance(version)
+            member.start()
+            fleet.wait_for_member(member)
+
+        kill(fleet.members)
+        start(fleet.members)
+        reason = f"would know: {first.name}, {second.name}."
+        wait_for("the reason", lambda: reason in ask(fleet, [alive], "status", run.id).stderr)
+        assert "is not gone" in fleet.command("forget", alive.name, check=False).stderr
+        fleet.command("forget", first.name)
+        run.advance(6)
+
+        # One dead machine is never waited for, and the other stays forgotten.
+        kill(fleet.members)
+        start(fleet.members)
+        run.finish()
