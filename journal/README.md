@@ -24,7 +24,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 
 - [catalog](catalog.md): Revisions are random numbers, and a slow member is not given up on.
 - [returning-catalog-members](returning-catalog-members.md): An etcd member never trusts its disk, and comes back as a learner.
-- [a-catalog-that-forgets](a-catalog-that-forgets.md): Witnesses bring an old catalog forward; orders are counted; tombstones go behind a horizon.
+- [a-catalog-that-forgets](a-catalog-that-forgets.md): A change is on two machines, and a restarted catalog hears all machines but one; orders are counted; tombstones go behind a horizon.
 
 ## SQL and inputs
 

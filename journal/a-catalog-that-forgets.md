@@ -1,21 +1,69 @@
 # When to stop believing the catalog
 
-**Problem.** If most of etcd's disks are lost or old, it answers in good faith that a saved version or a whole run does
-not exist. Each run's three witnesses keep its record, and can bring the catalog forward. But asking them before every
-answer would add a round of calls to every read. So a worker must know when to ask.
+**Problem.** The catalog holds each run's record. If it starts from old or empty disks, it says in good faith that a
+cancelled run is still going, or that a run does not exist. So workers keep copies of the records on their own disks, as
+*witnesses*. The question is when the catalog must be compared with those copies, and with how many of them.
 
-| it asks | what broke that, and how we knew |
+## The first design, and how it failed
+
+It grew one special case at a time. A worker asked a run's three witnesses after a call to the catalog had failed, after
+each etcd election, and for 8 s after its own start. It waited half a second for them, and went on without those that
+were silent. A change was acknowledged after half a second too, whether a witness had it or not. Two records were merged
+by saved version first, with an exception for orders. An independent check read the code and aimed at it:
+
+| history | what happened | cause |
+| --- | --- | --- |
+| A run's workers are cut off with a commit pending. The catalog is backed up, `cancel` succeeds, the backup is restored, and the cut heals. | The run went on, in 7 trials of 12. | The pending write matched the restored record, and a higher version outranked the cancel. |
+| After a power cut the catalog is old or empty, and the witnesses start 14 s late. | Cancelled, paused and deleted runs went on. A repeated `submit --id` delivered four versions to PostgreSQL twice. | The 8 s were a guess. |
+| Simulator seed 503341 at 05b55ff: the catalog goes back a millisecond after accepting a run, and a second copy of the submission is under way. | The copy took the run's place. | The same as the first: a write that was prepared before the restart landed after it. |
+| Seed 2282 at 05b55ff, with `long_after.rs` and its loss of the catalog forced. | A deleted run was listed again. | See [below](#when-a-tombstone-may-go). |
+
+**Why the tests missed this class.** They were written around the design's own limits. The simulator started every
+machine within 3 s of a power cut, which is under the 8 s. Whenever the catalog went back amid other faults, its checker
+excused a lost run, a second run under one id and a delete that was undone, and its clients simply repeated their orders.
+No check said that an order must hold. Its workers learnt of the catalog's restart at once, where a real one learns of it
+only from an answer, so a stale write was rare. The tests on real processes started all nodes together.
+
+## The rule
+
+> A change is acknowledged once two machines have fsynced its record. A catalog that has started from its disks is
+> believed once all machines but one have brought it up to date.
+
+Any two machines and all machines but one have a machine in common. The rest is the first phase of Paxos
+(`protocol/src/recovery.rs`). Each recovery begins a new *term*. A witness that takes part promises to acknowledge no
+record of an earlier term, and then writes to the catalog whatever that lacks. Records are ordered by term and sequence
+number, and nothing is merged. A worker learns of a restart from the answer to its next call, so one stale write can land
+on each record. No one is told of it, and it loses a tie against a witness's record. Timers now decide only when a call
+is repeated, and when a request is refused.
+
+| option | why not |
 | --- | --- |
-| after a call to the catalog has failed | All disks empty, and the workers restart too. The list of members was gone as well, so a worker knew no witness, and told followers that there was no such run. `test_the_whole_catalog_goes_back_in_time` |
-| also for 8 s after its own restart, and refuses meanwhile if the witnesses are not back (`cluster/amnesia.rs`) | The catalog was wiped and founded anew in 0.4 s. One request rode that out, no call failed, and a client was told version 22 after 46. The same test, in one of its runs |
-| **also when the catalog's era changes, or it is found behind** | Nothing so far |
+| wait longer than 8 s | Any limit is a guess, and a boot can take any time. |
+| a fixed set of three witnesses for each run, of which two must answer | Only the runs concerned would wait. But a run must go on with *any* two machines, so its witnesses must be replaceable, and the record of the replacement is just what the catalog may lose. The old witnesses would then form a majority that knows nothing. Nor could anyone say who the witnesses of an unknown id are. |
+| hear every machine | One dead machine would stall every restart. |
+| recover after every etcd election | With 1,000 workers two are usually dead, so each election would need an operator. |
+| take long-dead workers off the list automatically | It is safe if a worker that returns is first put back on two witnesses' disks. It would spare operators `baton forget`, and is not built. |
+| **all machines but one, and only after a start from disk** | Its price: after such a start with two dead machines, *all* runs wait until one is back or is declared gone. |
 
-The era changes with etcd's Raft term, or when its revision falls; the embedded catalog draws a number at each start. An
-ordinary election thus costs one needless round of questions for each run. The simulator had missed the second bug,
-because its outages were all long enough to be noticed. Now some take no time at all.
+None of the rejected options was built; they fell to these arguments. Three things had to be true for the rule to hold.
 
-The 8 s are a trade: after a power cut that also empties the catalog, no one knows whom to wait for. A worker that
-returns later still brings its runs back, but a client may have been told meanwhile that they do not exist.
+**A start from disk must be told from an election.** Whatever etcd stores goes back in time with it. So it stores a random
+*incarnation* together with the Raft term, which counts only in that term, and each read and write fetches it in the same
+transaction. After an election the launchers store it again if a majority of them have been running throughout, and draw
+a new one otherwise (`catalog/src/etcd/incarnation.rs`). Reads wait for that, which can add up to a quarter of a second.
+
+**The list of machines must outlive the catalog.** Each worker keeps it on disk. A new worker acknowledges nothing until two
+witnesses have it on theirs, and a drained one hands its records over before it is struck off (`cluster/enrolment.rs`).
+
+**A recovery must not cost n² calls.** The first worker by name that can reach the catalog makes the calls, and the others
+ask it. It still receives each worker's list of members, which is n² entries. We have not timed that on 1,000 workers.
+
+MEASUREMENTS
+
+**What the rule cannot do.** To a worker with an empty disk, an empty catalog is a new cluster. Only an explicit
+bootstrap command could tell them apart. The first old worker to start sees that it was not asked, and has the recovery done
+again. The simulator found this history within 200 seeds, and no longer adds a worker while the catalog lists none.
+And a *reader* is answered after 2 s even if no two machines take the record, as a run must be able to say why it has paused.
 
 **Without a quorum**, `status` answers only if every member does, and has read the catalog since it started. Letting one
 machine be dead was wrong: it may have been the only one to show a client the newest version.
@@ -59,13 +107,12 @@ tombstone when it next reads the records.
 With the story and the catalog's loss forced in every seed, seed 134 then lost a cancelled run. Both workers' disks had rotted,
 and a record's files were read back only at a start. They are now scrubbed, as checkpoints are.
 
-**Open.** Forced so, 1 of 2,400 seeds still fails (2282). As we read its log, a disk from before the horizon comes back with the
-live record of a deleted run, and the catalog is lost before that worker has heard of the horizon. The run is then listed
-again, paused and without rows, and has to be deleted once more.
-
-**Also open.** Of 5,000 new seeds, 503341 fails. The catalog goes back a millisecond after it has accepted a run, and a second
-copy of the same submission, already under way, is accepted in its place. Nothing had been saved, but the run has another `uid`,
-so a client that follows it stops with an error and has to be started again.
+Forced so, seed 2282 still brought a deleted run back, and we first blamed a disk from before the horizon. Its log shows
+something else. A witness keeps a record in two files that take turns, and one had the live record while the other had the
+tombstone. The witness removed the tombstone's file first, the power failed, and the catalog was lost. Now the older file
+goes first, with an fsync between the two. The history that we had imagined was possible too, so it is closed as well: each
+disk notes the horizon, and up to when it has seen every delete. A disk that is older than the latest horizon on any other
+disk brings back no run from before it. The story `old_records.rs` has both.
 
 ## Two losses, any time apart
 

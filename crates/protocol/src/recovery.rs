@@ -19,8 +19,8 @@ use crate::{
     copies::{DURABLE_COPIES, Member},
 };
 
-/// Orders terms. The upper half counts them. The lower half is random, so that a catalog which has forgotten a term
-/// does not use its number again.
+/// Orders terms. The upper half counts them. The lower half differs each time, so that a catalog which has forgotten a
+/// term does not use its number again.
 pub type TermNumber = u64;
 
 /// The catalog's entry about its own recovery.
@@ -68,10 +68,13 @@ impl Term {
     }
 
     /// The term that a worker with this state begins, if this one is not current.
-    pub fn next(&self, incarnation: u64, own: &WitnessState, random: u32) -> Self {
+    pub fn next(&self, incarnation: u64, own: &WitnessState, random: u32, now_ms: u64) -> Self {
+        let count = (self.number.max(own.promised) >> 32) + 1;
+        // Of two first terms the earlier should win: the later was begun by workers that mistook the cluster for new.
+        let lower_half = if count == 1 { !(now_ms >> 6) as u32 } else { random };
         let goes_on = self.incarnation == incarnation;
         let mut next = Self {
-            number: ((self.number.max(own.promised) >> 32) + 1) << 32 | u64::from(random),
+            number: count << 32 | u64::from(lower_half),
             incarnation,
             is_recovered: false,
             origins: &self.origins | &own.origins,
@@ -234,12 +237,13 @@ mod tests {
     #[test]
     fn a_term_ends_with_its_incarnation_a_later_promise_or_a_witness_that_was_overlooked() {
         let blank = WitnessState::default();
-        let term = Term::default().next(7, &blank, 9).recovered(1);
+        let term = Term::default().next(7, &blank, 9, 1 << 20).recovered(1);
         assert!(term.is_current(7, &blank) && !term.is_current(8, &blank));
+        assert!(Term::default().next(7, &blank, 9, 1 << 21).number < term.number);
         let promised = WitnessState { promised: term.number + 1, ..blank.clone() };
         let overlooked = WitnessState { origins: [2].into(), members: members("ab"), ..blank };
         for own in [promised, overlooked] {
-            let next = term.next(7, &own, 0);
+            let next = term.next(7, &own, 0, 0);
             assert!(!term.is_current(7, &own) && next.overlooked == own.members);
             assert!(next.recovered(3).is_current(7, &own));
         }

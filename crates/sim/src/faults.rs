@@ -234,6 +234,8 @@ fn strike_nodes(cluster: &Arc<Cluster>, fault: Fault, node: NodeId) -> Remedy {
             world.drives.lock()[node].replace(Files::new());
         }
         Drain if is_spare => crate::clients::drain(cluster, node),
+        // No one could tell a new worker that a catalog which lists no worker is not a new cluster's.
+        Join | Drain if !world.catalog.lock().entries.keys().any(|key| key.starts_with("members/")) => {}
         Join | Drain => {
             cluster.add(if world.chance.one_in(3) { cluster.machine(node) } else { cluster.new_machine() });
         }

@@ -141,8 +141,10 @@ impl Worker {
         Self(node)
     }
 
-    /// Waits until the worker is listed in the catalog.
+    /// Waits until the worker is listed in the catalog, and is a witness. With a new disk, that takes a catalog
+    /// that has recovered.
     pub async fn ready(&self) {
         self.0.is_registered.until(|is_registered| *is_registered).await;
+        self.0.witness.state.until_enrolled().await;
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use baton_catalog::{Catalog, Revision, Unavailable};
-use baton_protocol::{checkpoint::RunKey, horizon::Horizon};
+use baton_protocol::{checkpoint::RunKey, horizon::Horizon, record::RunRecord};
 use parking_lot::Mutex;
 
 const KEY: &str = "horizon";
@@ -35,6 +35,11 @@ impl StoredHorizon {
     /// Whether it is worth asking the catalog about this run. The catalog may have gone back since it was last read.
     pub fn may_have_passed(&self, run: &RunKey) -> bool {
         self.last_read.lock().has_passed(run)
+    }
+
+    /// Whether this is a tombstone that was no longer needed when the horizon was last read.
+    pub fn may_have_replaced(&self, record: &RunRecord) -> bool {
+        self.last_read.lock().replaces(record)
     }
 
     async fn read_entry(&self) -> Result<(Horizon, Option<Revision>), Unavailable> {

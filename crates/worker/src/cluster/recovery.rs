@@ -199,7 +199,8 @@ impl Recovery {
             if revision.is_some() && term.is_current(era.incarnation, &own) {
                 return Ok((term, revision, era));
             }
-            self.write(revision, &term.next(era.incarnation, &own, self.host.runtime.random() as u32)).await?;
+            let next = term.next(era.incarnation, &own, self.host.runtime.random() as u32, self.host.now_ms());
+            self.write(revision, &next).await?;
         }
     }
 

@@ -1,9 +1,14 @@
 //! Gives a run's keepers its spare submission again, once all who had one have lost their disks or are gone.
 //!
 //! Copies are made by those who have one (`upkeep`), so after such a loss only the catalog has the submission and the
-//! record, and its own loss would be the run's end. With a file of the run, a worker also keeps its record.
+//! record, and its own loss would be the run's end. With a file of the run, a worker also keeps its record. A
+//! deleted run has no files, so there the keepers take the tombstone alone.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use baton_protocol::{
     copies::{DURABLE_COPIES, WANTED_COPIES, keepers},
@@ -24,12 +29,18 @@ pub(super) async fn run(node: Arc<Node>) {
     loop {
         sleep(PAUSE).await;
         let held = BTreeMap::from_iter(node.shelf.inventory());
-        let lacks_spare = |record: &RunRecord| {
-            !record.is_deleted() && held.get(&record.run).is_none_or(|files| !files.contains(&record.submission_file()))
+        let kept = BTreeSet::from_iter(node.witness.kept_ids().await);
+        let lacks_spare = |record: &RunRecord| match record.is_deleted() {
+            true => !kept.contains(&record.run.id),
+            false => held.get(&record.run).is_none_or(|files| !files.contains(&record.submission_file())),
         };
         let mut are_available = BTreeMap::new();
         for record in node.witness.recall_all().await.into_values().filter(lacks_spare) {
-            if is_due_to_keep(&node, &record, &mut are_available).await
+            let is_due = is_due_to_keep(&node, &record, &mut are_available).await;
+            if is_due && record.is_deleted() && !node.registry.horizon.may_have_replaced(&record) {
+                node.witness.keep(record).await;
+            } else if is_due
+                && !record.is_deleted()
                 && let Ok(Some(bytes)) = node.submissions.read(record.facts.submission).await
                 && !node.fleet.is_draining()
             {
