@@ -26,6 +26,7 @@ pub struct RunRecord {
     /// What never changes.
     pub facts: Facts,
     /// The [term](crate::recovery) in which this was written.
+    #[serde(default)]
     pub term: TermNumber,
     /// Counts the writes to this id. It shows that the lead is alive, and that the catalog has not gone back in time.
     pub sequence: u64,

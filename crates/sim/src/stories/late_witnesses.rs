@@ -89,5 +89,5 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
 }
 
 fn is_witness(cluster: &Cluster, node: NodeId) -> bool {
-    cluster.world.drives.lock()[node].paths().any(|path| path.starts_with("records"))
+    cluster.world.drives.lock()[node].paths().any(|path| path.starts_with("records-4/"))
 }

@@ -39,7 +39,7 @@ pub async fn story(cluster: Arc<Cluster>, _seed: u64) {
         sleep(Duration::from_millis(1)).await;
     }
     let mut records = files();
-    records.retain(|path, _| path.starts_with("records"));
+    records.retain(|path, _| path.starts_with("records-4/"));
     in_time(&cluster, "the tombstone to go", let_tombstone_go(&cluster, "run")).await;
     sleep(SETTLING_TIME).await;
 
@@ -49,7 +49,7 @@ pub async fn story(cluster: Arc<Cluster>, _seed: u64) {
     world.drives.lock()[node].replace(disk);
     cluster.start(node);
     let until_one_is_removed = async {
-        while files().keys().filter(|path| path.starts_with("records")).count() == 2 {
+        while files().keys().filter(|path| path.starts_with("records-4/")).count() == 2 {
             sleep(Duration::from_millis(1)).await;
         }
     };

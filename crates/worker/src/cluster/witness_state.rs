@@ -88,5 +88,5 @@ impl StoredState {
 }
 
 fn path(write: u64) -> String {
-    format!("witness-{}", write % 2)
+    format!("records-state/{}", write % 2)
 }
