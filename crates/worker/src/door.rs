@@ -13,8 +13,8 @@ use bytes::Bytes;
 use tokio::time::timeout;
 
 use crate::{
-    inputs, lead,
     cluster::{enrolment, rifts},
+    inputs, lead,
     message::{Message, Reply, Request},
     meter,
     node::Node,

@@ -15,7 +15,10 @@ pub const RULE: &str = "an acknowledged order is never undone";
 pub fn check(status: &RunStatus, order: &RunStatus) -> Verdict {
     let still_holds = match order.phase {
         Phase::Cancelled => true,
-        Phase::Paused => status.orders == order.orders,
+        // A run that has paused by itself answers a resume so too.
+        Phase::Paused => {
+            status.orders == order.orders && order.reason.as_ref().is_some_and(|it| it.contains("by a user"))
+        }
         _ => false,
     };
     let has_stood_still = (status.phase, status.saved_version) == (order.phase, order.saved_version);
