@@ -58,11 +58,9 @@ witnesses have it on theirs, and a drained one hands its records over before it 
 **A recovery must not cost n² calls.** The first worker by name that can reach the catalog makes the calls, and the others
 ask it. It still receives each worker's list of members, which is n² entries. We have not timed that on 1,000 workers.
 
-MEASUREMENTS
-
 **What the rule cannot do.** To a worker with an empty disk, an empty catalog is a new cluster. Only an explicit
 bootstrap command could tell them apart. The first old worker to start sees that it was not asked, and has the recovery done
-again. The simulator found this history within 200 seeds, and no longer adds a worker while the catalog lists none.
+again. The simulator found this history within 200 seeds, and now keeps new disks and an empty catalog apart.
 And a *reader* is answered after 2 s even if no two machines take the record, as a run must be able to say why it has paused.
 
 **Without a quorum**, `status` answers only if every member does, and has read the catalog since it started. Letting one

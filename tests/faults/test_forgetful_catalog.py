@@ -1,7 +1,6 @@
 """The catalog comes back old or empty, at the worst moments. No order is undone, and PostgreSQL gets nothing twice."""
 
 import json
-import subprocess
 import time
 
 import pytest
@@ -107,7 +106,8 @@ def test_runs_wait_for_witnesses_that_start_late_after_a_power_cut(how, tmp_path
         assert "there is no run" in fleet.command("status", runs["delete"].id, check=False).stderr
         assert {uid for (uid,) in database.query("SELECT DISTINCT _uid FROM totals")} == set(uids.values())
         for order, run in runs.items():
-            assert check_tables(database, uids[order], oracle.read_output(run.want)) == (run.last if run is again else 4)
+            want = oracle.read_output(run.want)
+            assert check_tables(database, uids[order], want) == (run.last if run is again else 4)
         assert any(all(worker.name in reason for worker in late) for reason in reasons), reasons
 
 

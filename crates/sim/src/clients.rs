@@ -65,7 +65,7 @@ pub fn drain(cluster: &Arc<Cluster>, node: NodeId) {
 }
 
 /// What an operator does when the catalog has restarted and runs wait: declare gone the workers that have lost their
-/// disks for good. A worker that is only away is never declared gone, unless another has come back with an empty disk.
+/// disks for good. A worker that is only away is never declared gone, unless another has a new or damaged disk.
 pub async fn forget_lost_workers(cluster: Arc<Cluster>) {
     let (world, mut waiting_since) = (&cluster.world, Duration::ZERO);
     loop {
@@ -74,7 +74,8 @@ pub async fn forget_lost_workers(cluster: Arc<Cluster>) {
             waiting_since = world.now();
         } else if world.now() > waiting_since + OPERATOR_DELAY {
             let (nodes, has_lost_disk) = (cluster.nodes(), world.drives.lock().iter().any(Drive::has_destroyed_any));
-            let is_overdue = has_lost_disk && world.now() > waiting_since + 4 * OPERATOR_DELAY;
+            let is_overdue =
+                (has_lost_disk || cluster.has_new_disk()) && world.now() > waiting_since + 4 * OPERATOR_DELAY;
             let count = world.drives.lock().len();
             for node in (0..count).filter(|node| !nodes.contains(node) || is_overdue) {
                 let forget = async move |worker: Worker| worker.forget(&name(node)).await;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use baton_protocol::{codec, recovery::WitnessState};
 use baton_worker::{Config, Tuning, Worker};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -124,6 +125,15 @@ impl Cluster {
     /// Those that are not gone, whether they are running or not.
     pub fn nodes(&self) -> Vec<NodeId> {
         self.nodes.lock().iter().enumerate().filter(|(_, node)| node.role != Role::Gone).map(|(id, _)| id).collect()
+    }
+
+    /// Whether some node's disk does not say that it is a witness.
+    pub fn has_new_disk(&self) -> bool {
+        let is_enrolled = |node: NodeId, file: u64| {
+            let bytes = self.world.drives.lock()[node].durable(&format!("records-state/{file}")).cloned();
+            bytes.and_then(|bytes| codec::unseal::<(u64, WitnessState)>(&bytes)).is_some_and(|(_, it)| it.is_enrolled)
+        };
+        self.nodes().into_iter().any(|node| !is_enrolled(node, 0) && !is_enrolled(node, 1))
     }
 
     pub fn nodes_on(&self, machine: MachineId) -> Vec<NodeId> {

@@ -74,7 +74,8 @@ impl Worker {
         let members = fleet.refresh().await.map_err(unavailable)?;
         let member = members.iter().find(|member| member.name == name);
         if let Some(member) = member {
-            if matches!(fleet.call(member, &Request::Ping).await, Ok(Reply::Alive { .. })) {
+            // One that is cut off from the catalog can take no part in a recovery, though it answers.
+            if matches!(fleet.call(member, &Request::Refresh).await, Ok(Reply::Yes)) {
                 return Err(Refusal::Invalid(format!(
                     "{name} answers, so it is not gone; `baton drain` takes it away"
                 )));

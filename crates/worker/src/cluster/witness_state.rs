@@ -9,6 +9,7 @@ use baton_protocol::{
     horizon::Horizon,
     recovery::{TermNumber, WitnessState},
 };
+use futures::TryFutureExt;
 
 use crate::shared::Shared;
 
@@ -18,11 +19,13 @@ pub(crate) struct StoredState {
     newest: Shared<(bool, WitnessState)>,
     /// How many writes there have been, and what the last one wrote. It is locked for the whole of a write.
     written: tokio::sync::Mutex<(u64, WitnessState)>,
+    /// Whether [`WitnessState::is_enrolled`] is on disk, or the disk has failed to take it.
+    is_enrolled: Shared<bool>,
 }
 
 impl StoredState {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, newest: Shared::default(), written: Default::default() }
+        Self { disk, newest: Shared::default(), written: Default::default(), is_enrolled: Shared::default() }
     }
 
     /// Recalls what an earlier process wrote. This comes before all else.
@@ -37,6 +40,7 @@ impl StoredState {
             }
         }
         self.newest.update(|newest| *newest = (true, written.1.clone()));
+        self.is_enrolled.update(|is_enrolled| *is_enrolled = written.1.is_enrolled);
         written.1.clone()
     }
 
@@ -49,7 +53,7 @@ impl StoredState {
     }
 
     pub async fn until_enrolled(&self) {
-        self.newest.until(|(_, state)| state.is_enrolled).await;
+        self.is_enrolled.until(|is_enrolled| *is_enrolled).await;
     }
 
     /// See [`WitnessState::promised`]. It is 0 until the disk has been read.
@@ -78,12 +82,21 @@ impl StoredState {
         self.newest.update(|(_, state)| change(state));
         let mut written = self.written.lock().await;
         let next = (written.0 + 1, self.get().await);
-        if next.1 != written.1 {
-            self.disk.write(&path(next.0), codec::seal(&next)).await?;
-            self.disk.sync(&path(next.0)).await?;
-            *written = next;
+        if next.1 == written.1 && !self.is_spoilt(&written).await {
+            return Ok(());
         }
-        Ok(())
+        let path = path(next.0);
+        let outcome = self.disk.write(&path, codec::seal(&next)).and_then(|()| self.disk.sync(&path)).await;
+        self.is_enrolled.update(|is_enrolled| *is_enrolled = next.1.is_enrolled);
+        outcome.map(|()| *written = next)
+    }
+
+    /// Whether the disk has lost or damaged the last write.
+    async fn is_spoilt(&self, written: &(u64, WitnessState)) -> bool {
+        match self.disk.read(&path(written.0)).await {
+            Ok(bytes) => bytes != codec::seal(written),
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        }
     }
 }
 
