@@ -91,7 +91,11 @@ enum Command {
     Schema,
 }
 
+/// All that a child process of this program can be asked to do.
+const SANDBOX_TASKS: &[baton_sandbox::Task] = &[];
+
 fn main() {
+    baton_sandbox::init(SANDBOX_TASKS);
     let cli = Cli::parse();
     let Err(error) = dispatch(cli.command, if cli.json { Format::Json } else { Format::Text }) else { return };
     show::note(format_args!("error: {error:#}"));

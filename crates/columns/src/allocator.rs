@@ -12,7 +12,11 @@ use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
+use baton_sandbox::Metered;
 use mimalloc::MiMalloc;
+
+/// Blocks are counted here, behind the stacks, so that the count costs most allocations nothing.
+const HEAP: Metered<MiMalloc> = Metered(MiMalloc);
 
 /// Sizes up to `1 << SMALL_BITS` go in steps of 16 bytes.
 const SMALL_BITS: u32 = 9;
@@ -84,10 +88,10 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let Some(class) = class_of(layout) else {
             // SAFETY: the caller's promise.
-            return unsafe { MiMalloc.alloc(layout) };
+            return unsafe { HEAP.alloc(layout) };
         };
         // SAFETY: no class is empty.
-        with_spare(|spare| spare.pop(class)).flatten().unwrap_or_else(|| unsafe { MiMalloc.alloc(layout_of(class)) })
+        with_spare(|spare| spare.pop(class)).flatten().unwrap_or_else(|| unsafe { HEAP.alloc(layout_of(class)) })
     }
 
     #[inline]
@@ -96,7 +100,7 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             match class_of(layout) {
                 Some(class) if with_spare(|spare| spare.push(class, block)) == Some(true) => {}
-                class => MiMalloc.dealloc(block, class.map_or(layout, layout_of)),
+                class => HEAP.dealloc(block, class.map_or(layout, layout_of)),
             }
         }
     }
@@ -106,7 +110,7 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: the caller's promise; and a block that is not null has the size that was asked for.
         unsafe {
             if class_of(layout).is_none() {
-                return MiMalloc.alloc_zeroed(layout);
+                return HEAP.alloc_zeroed(layout);
             }
             let block = self.alloc(layout);
             if !block.is_null() {
@@ -121,7 +125,7 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             let new = Layout::from_size_align_unchecked(size, old.align());
             match (class_of(old), class_of(new)) {
-                (None, None) => MiMalloc.realloc(block, old, size),
+                (None, None) => HEAP.realloc(block, old, size),
                 (before, after) if before == after => block,
                 _ => {
                     let moved = self.alloc(new);
@@ -177,7 +181,7 @@ impl Spare {
             let (idle, count) = (self.idle[class] as usize, self.counts[class] as usize);
             for &block in &self.blocks[class][..idle] {
                 // SAFETY: it was allocated with this layout.
-                unsafe { MiMalloc.dealloc(block, layout_of(class)) };
+                unsafe { HEAP.dealloc(block, layout_of(class)) };
             }
             self.blocks[class].copy_within(idle..count, 0);
             self.counts[class] -= self.idle[class];

@@ -1,0 +1,59 @@
+//! Each way in which a job can end, in real child processes.
+
+use std::{alloc::System, hint::black_box, sync::Arc, time::Duration};
+
+use baton_sandbox::{Event, Job, Limits, Metered, Stop, Supervisor, Task, ask, call};
+
+#[global_allocator]
+static ALLOCATOR: Metered<System> = Metered(System);
+
+const ECHO: Task = Task { name: "echo", run: |request| request };
+const ASK: Task = Task { name: "ask", run: |request| ask(&request) };
+const ID: Task = Task { name: "id", run: |_| std::process::id().to_le_bytes().into() };
+const HOARD: Task =
+    Task { name: "hoard", run: |_| black_box(Vec::from_iter((0..999).map(|_| vec![1; 1 << 20]))).concat() };
+const SPIN: Task = Task { name: "spin", run: |_| vec![u8::from((0..u128::MAX).all(|_| black_box(true)))] };
+const RECURSE: Task = Task { name: "recurse", run: |_| vec![depth(0) as u8] };
+const PANIC: Task = Task { name: "panic", run: |_| panic!("on purpose") };
+const KILL: Task = Task {
+    name: "kill",
+    // SAFETY: it takes no pointer.
+    run: |_| vec![unsafe { libc::raise(libc::SIGKILL) } as u8],
+};
+const LIMITS: Limits = Limits { memory_bytes: 16 << 20, processor_time: None, may_yield: true };
+
+fn depth(so_far: u64) -> u64 {
+    if black_box(so_far) == u64::MAX { 0 } else { black_box(depth(so_far + 1)) + 1 }
+}
+
+fn main() {
+    baton_sandbox::init(&[ECHO, ASK, ID, HOARD, SPIN, RECURSE, PANIC, KILL]);
+    let run = |task| call(task, LIMITS, &[]).map(|reply| reply.bytes);
+
+    let large = vec![7; 8 << 20];
+    assert_eq!(call(ECHO, LIMITS, &large).unwrap().bytes, large);
+    assert_eq!(run(ID), run(ID), "a sandbox is used again");
+
+    let mut job = Job::start(ASK, LIMITS, b"question").unwrap();
+    assert!(matches!(job.wait(), Ok(Event::Question(question)) if question == b"question"));
+    job.answer(b"answer").unwrap();
+    assert!(matches!(job.wait(), Ok(Event::Done(reply)) if reply.bytes == b"answer"));
+
+    assert_eq!(run(HOARD), Err(Stop::Memory(16 << 20)));
+    assert_eq!(call(ECHO, LIMITS, &vec![0; 17 << 20]).unwrap_err(), Stop::Memory(16 << 20));
+    let brief = Limits { processor_time: Some(Duration::from_millis(50)), ..LIMITS };
+    assert_eq!(call(SPIN, brief, &[]).unwrap_err(), Stop::Time);
+    assert!(matches!(run(RECURSE), Err(Stop::Crash(_))));
+    assert_eq!(run(PANIC), Err(Stop::Crash("on purpose".into())));
+    assert!(matches!(run(KILL), Err(Stop::Unavailable(_))), "a kill from outside is not the job's fault");
+
+    let (yielded, has_yielded) = std::sync::mpsc::channel();
+    let supervisor = Arc::new(Supervisor::new(0, None, move || _ = yielded.send(())));
+    std::thread::scope(|scope| {
+        let endless = scope.spawn(|| supervisor.run(|| run(SPIN)));
+        has_yielded.recv().unwrap();
+        supervisor.cancel();
+        assert_eq!(endless.join().unwrap(), Err(Stop::Cancelled));
+    });
+    assert_eq!(run(ECHO), Ok(vec![]));
+}
