@@ -231,7 +231,12 @@ impl Witness {
         }
         self.see(record.clone());
         self.has_read_disk.until(|has| *has).await;
-        let written = self.kept.write(record, wants_both, || self.seen.peek(|seen| seen.get(&id).cloned())).await;
+        let newest = || {
+            // It may have been forgotten meanwhile, and only what is remembered is ever removed from the disk again.
+            self.see(record.clone());
+            self.seen.peek(|seen| seen.get(&id).cloned())
+        };
+        let written = self.kept.write(record.clone(), wants_both, newest).await;
         written.inspect_err(|error| tracing::warn!(run = id, %error, "cannot keep a copy of the run's record")).is_ok()
     }
 
