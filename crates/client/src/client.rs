@@ -60,7 +60,8 @@ impl Client {
         let mut orders = 0;
         loop {
             let (json, query) = (Some(serde_json::json!(submit)), vec![("orders", orders.to_string())]);
-            match self.call(Request { json, query, limit, ..Request::new(Method::POST, &["v1", "runs"]) }).await {
+            let request = Request { json, query, limit, ..Request::new(Method::POST, &["v1", "runs"]) };
+            match self.persist(|failures| self.attempt_submit(&submit.id, &request, failures)).await {
                 Err(Error::Refused(Refusal::Outdated(count))) => orders = count,
                 outcome => return outcome,
             }
@@ -69,8 +70,7 @@ impl Client {
 
     /// A run's status. It is `unconfirmed` only if a second node can do no better than the first.
     pub async fn status(&self, id: &str) -> Result<RunStatus, Error> {
-        let request = Request::new(Method::GET, &["v1", "runs", id]);
-        self.persist(|failures| self.attempt_status(id, &request, failures)).await
+        self.persist(|failures| self.attempt_status(id, failures)).await
     }
 
     /// A run's plan, with what each part of it has done.
@@ -159,10 +159,10 @@ impl Client {
         Err(self.outage(outage, &addresses, failures).await)
     }
 
-    async fn attempt_status(&self, id: &str, request: &Request, failures: u32) -> Result<RunStatus, Error> {
-        let addresses = self.back_off(failures).await;
+    async fn attempt_status(&self, id: &str, failures: u32) -> Result<RunStatus, Error> {
+        let (request, addresses) = (Request::new(Method::GET, &["v1", "runs", id]), self.back_off(failures).await);
         let mut hedged =
-            Hedged::new(&self.transport, &addresses, (id, request), STATUS_HEDGE_DELAY, patience(failures));
+            Hedged::new(&self.transport, &addresses, (id, &request), STATUS_HEDGE_DELAY, patience(failures));
         let (mut unconfirmed, mut outage) = (None::<RunStatus>, None);
         while let Some((address, body)) = hedged.next().await {
             match self.settle(address, body, |body| serde_json::from_slice::<RunStatus>(body).ok()) {
@@ -245,6 +245,25 @@ impl Client {
         self.persist(|failures| self.attempt_json(&request, failures)).await
     }
 
+    /// A slow submission may be costly work, or its node may be cut off from the catalog. A hedged question about the
+    /// id tells which, whatever the answer is: only if another node answers first is the submission sent there too.
+    async fn attempt_submit(&self, id: &str, request: &Request, failures: u32) -> Result<RunStatus, Error> {
+        let first = self.choose(request, failures).await?;
+        let elsewhere = async {
+            sleep(STATUS_HEDGE_DELAY).await;
+            self.nodes.lock().prefer(&first);
+            let is_answer = |outcome: &Result<RunStatus, Error>| !outcome.as_ref().is_err_and(Error::is_outage);
+            is_answer(&self.attempt_status(id, 0).await).then_some(())?;
+            let other = Some(self.nodes.lock().addresses()[0].clone()).filter(|other| *other != first)?;
+            Some(self.send_json(&other, request, failures).await).filter(is_answer)
+        };
+        tokio::select! {
+            biased;
+            outcome = self.send_json(&first, request, failures) => outcome,
+            Some(outcome) = elsewhere => outcome,
+        }
+    }
+
     /// Quotes [`RunStatus::orders`], so that an attempt which is given up on is void once another has succeeded.
     async fn attempt_order<T: DeserializeOwned>(
         &self,
@@ -252,20 +271,32 @@ impl Client {
         mut order: Request,
         failures: u32,
     ) -> Result<T, Error> {
-        let status: RunStatus = self.attempt_json(&Request::new(Method::GET, &["v1", "runs", id]), failures).await?;
+        let status = self.attempt_status(id, failures).await?;
         order.query.push(("orders", status.orders.to_string()));
         self.attempt_json(&order, failures).await
     }
 
     async fn attempt_json<T: DeserializeOwned>(&self, request: &Request, failures: u32) -> Result<T, Error> {
-        let (addresses, patience) = (self.back_off(failures).await, patience(failures));
+        self.send_json(&self.choose(request, failures).await?, request, failures).await
+    }
+
+    /// The node to send a request to.
+    async fn choose(&self, request: &Request, failures: u32) -> Result<String, Error> {
+        let addresses = self.back_off(failures).await;
         // A change is never sent blind: a frozen node would carry it out on waking, long after we had moved on.
-        let address = if failures == 0 && request.method == Method::GET {
-            &addresses[0]
-        } else {
-            self.transport.first_alive(&addresses, patience).await?
-        };
-        let body = self.transport.send(address, request, patience, || ()).await;
+        if failures == 0 && request.method == Method::GET {
+            return Ok(addresses[0].clone());
+        }
+        self.transport.first_alive(&addresses, patience(failures)).await.map(str::to_owned)
+    }
+
+    async fn send_json<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        request: &Request,
+        failures: u32,
+    ) -> Result<T, Error> {
+        let body = self.transport.send(address, request, patience(failures), || ()).await;
         self.settle(address, body, |body| serde_json::from_slice(body).ok())
     }
 
