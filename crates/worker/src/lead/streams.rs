@@ -10,7 +10,10 @@ use baton_protocol::{
 };
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep, timeout},
+};
 
 use super::preparation::MAX_SPLIT_BYTES;
 use crate::{
@@ -30,8 +33,8 @@ const MOST_IN_FLIGHT_TO_READ_AHEAD: u64 = 3;
 /// What the lead knows of the batches of the versions in flight.
 #[derive(Default)]
 pub(crate) struct Batches {
-    /// Those that were pinned before their version could open.
-    early: Mutex<BTreeMap<Version, Vec<Vec<File>>>>,
+    /// Those that are being pinned before their version can open. The sender is dropped if they have not arrived.
+    early: Mutex<BTreeMap<Version, oneshot::Receiver<Vec<Vec<File>>>>>,
     digests: Mutex<BTreeMap<Version, Digest>>,
 }
 
@@ -42,10 +45,9 @@ impl Batches {
         self.digests.lock().remove(&version).expect("a version has its batches before it opens")
     }
 
-    fn take_early(&self, version: Version) -> Option<Vec<Vec<File>>> {
-        let mut early = self.early.lock();
-        early.retain(|&pinned, _| pinned >= version);
-        early.remove(&version)
+    async fn take_early(&self, version: Version) -> Option<Vec<Vec<File>>> {
+        let pinning = self.early.lock().remove(&version)?;
+        timeout(SLOW_LISTING, pinning).await.ok()?.ok()
     }
 }
 
@@ -63,7 +65,7 @@ pub(super) async fn await_batches(
     let mut awaited: Vec<usize> = (0..inputs.len()).filter(|&input| inputs[input].is_stream).collect();
     if version == 1 {
         awaited.drain(..).for_each(|input| batches[input] = submission.inputs[input].files.clone());
-    } else if let Some(early) = known.take_early(version) {
+    } else if let Some(early) = known.take_early(version).await {
         (batches, awaited) = (early, Vec::new());
     }
     let mut ask_at = Instant::now();
@@ -110,13 +112,14 @@ pub(super) fn announce_batches(share: &Arc<Share>, submission: &Submission, open
     if !is_worthwhile || version > graph.iterations || paths.iter().all(Option::is_none) {
         return;
     }
-    let lead = share.clone();
+    let (lead, (pinned, pinning)) = (share.clone(), oneshot::channel());
+    share.loop_end.as_ref().expect("only the lead announces batches").batches.early.lock().insert(version, pinning);
     share.spawn(async move {
         let mut batches = vec![Vec::new(); paths.len()];
         for (batch, path) in batches.iter_mut().zip(&paths) {
             let Some(path) = path else { continue };
-            let pinned = inputs::pin_batch(lead.data_root(), &lead.start.crew, path, version, Asking::OnceSeenHere);
-            let Ok(Some(files)) = pinned.await else { return };
+            let pinning = inputs::pin_batch(lead.data_root(), &lead.start.crew, path, version, Asking::OnceSeenHere);
+            let Ok(Some(files)) = pinning.await else { return };
             *batch = files;
         }
         for (rank, work) in share_out_batches(&lead, version, &batches).into_iter().enumerate() {
@@ -124,8 +127,7 @@ pub(super) fn announce_batches(share: &Arc<Share>, submission: &Submission, open
                 lead.send(rank, Body::ReadAhead(version, work));
             }
         }
-        let loop_end = lead.loop_end.as_ref().expect("only the lead announces batches");
-        loop_end.batches.early.lock().insert(version, batches);
+        let _ = pinned.send(batches);
     });
 }
 
