@@ -55,6 +55,38 @@ at that size.
 The split's key and the input's fingerprint are hashes of the pinned files, so prepared tables are now named by content
 without any change of their own. That is what keeping them on disk will need.
 
+## What it costs
+
+These are medians of five turns on 10 million claims (520 MB of Parquet, in the page cache), with 4 workers of one
+thread. The host was busy with other work, at a load of about 64 on 32 cores, so differences of a few percent mean
+nothing. The new binaries also hold other changes since 05b55ff. Times are in seconds.
+
+```
+baton gen /tmp/claims --claims 10000000 --streams
+bench/pinning examples/calibrate.yaml /tmp/claims OLD target/release/baton "BATON_CACHE_DIGESTS=false target/release/baton"
+```
+
+| `calibrate` | cold: accepted | last row | processor | warm: accepted | last row | processor |
+| --- | --- | --- | --- | --- | --- | --- |
+| times and the tail (05b55ff) | 0.045 | 1.71 | 5.83 | 0.030 | 1.34 | 4.82 |
+| digests, cached (dab74dd) | 0.082 | 1.69 | 5.91 | 0.032 | 1.30 | 4.67 |
+| digests every time (dab74dd) | 0.059 | 1.64 | 5.81 | 0.043 | 1.31 | 4.97 |
+
+At this size the options cannot be told apart, except in the time until a run is accepted, where the cache's wait of
+20 ms shows. The cache is there for inputs that come from disks or a network, which this does not measure.
+
+Streams pay more, as each batch is read once more, with all its columns, and two other machines list it.
+
+| `daily` | cold: last row | processor | warm: last row | processor |
+| --- | --- | --- | --- | --- |
+| 05b55ff | 1.02 | 2.01 | 0.91 | 1.78 |
+| dab74dd: a version that opens during its batch's early pin begins another | 1.38 | 2.40 | 1.20 | 2.22 |
+| it waits for the early pin (kept) | 1.24 | 2.49 | 1.17 | 2.07 |
+
+So `daily` takes 20 to 30% longer than it did. The guess was that the double pinning caused much of that, and the
+figures show at most a small part. Having each reader digest what it reads, and send that along with its checkpoint,
+would avoid the extra pass for batches, which need no promise about the moment of submission. That is not built.
+
 ## Streams
 
 A later batch was pinned without being opened. Now the lead gets its digests in the same way, before the version opens
