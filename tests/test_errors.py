@@ -9,10 +9,10 @@ import pyarrow.parquet as pq
 import pytest
 
 import oracle
-from generator import Hazardous, Pipelines, Queries, Queues, random_case
+from generator import Hazardous, Pipelines, Queries, Queues, Skips, random_case
 from harness import Case, Cluster, load_case, load_cases
 
-SHAPES = [Queries, Pipelines, Queries, Queues]
+SHAPES = [Queries, Skips, Pipelines, Queues, Skips]
 
 
 def pytest_generate_tests(metafunc):
@@ -54,6 +54,46 @@ def test_random_workflow_with_failing_rows(seed, check_every_way):
     check_every_way(case, files=1 + seed % 5)
 
 
+# Each rule's bound drifts, and nearly all rows are far below the cutoff, so the sieve spares them from being scored.
+SIEVED = """
+name: sieved
+inputs: {{events: events/}}
+loop: {{iterations: 30, in_flight: 2}}
+state:
+  rules:
+    start: SELECT * FROM (VALUES (1, 'a > 990', 300), (2, 'false', 1)) v(rule_id, predicate, weight)
+    next: SELECT rule_id, CASE rule_id WHEN 1 THEN predicate ELSE {predicate} END, weight FROM rules
+steps:
+  scored: SELECT *, rule_score(rules) AS score FROM events
+  flagged: SELECT id, score FROM scored WHERE score > 250 {guard}
+sinks: {{flagged: {{from: flagged}}}}
+---
+data:
+  events/: SELECT i AS id, i * 7 % 1000 AS a, CASE WHEN i = 20100 THEN 0 ELSE 1 END AS b FROM range(40000) t(i)
+"""
+
+
+@pytest.mark.parametrize(
+    ("predicate", "guard", "saved"),
+    [
+        ("'a > ' || CAST(719 - $iteration AS VARCHAR) || ' AND a / b > 5'", "", 21),
+        ("'a < ' || CAST(720 - $iteration AS VARCHAR) || ' OR a / b > 5'", "", 21),
+        ("'a / b > 5 AND a > ' || CAST(719 - $iteration AS VARCHAR)", "", 21),
+        ("'a > ' || CAST(719 - $iteration AS VARCHAR) || ' AND a / b > 5'", "AND b > 0", 30),
+    ],
+)
+def test_a_rule_fails_for_a_row_far_below_the_cutoff(predicate, guard, saved, cluster, other_ways, tmp_path):
+    """The row whose `b` is 0 has an `a` of 700, so the rules of version 22 are the first that need its division."""
+    workflow, data = Case.parse("sieved", SIEVED.format(predicate=predicate, guard=guard)).write(tmp_path)
+    assert_saved_every_way(saved, 30, workflow, data, [cluster, *other_ways.values()])
+
+
+def assert_saved_every_way(saved, iterations, workflow, data, clusters):
+    for way, run in [(way, way.submit(workflow, data)) for way in clusters]:
+        status = way.wait_for_phase(run, "finished" if saved == iterations else "failed")
+        assert status["saved_version"] == saved, status
+
+
 def damage(file, column):
     """Overwrites the start of a column's data, and leaves the footer as it is."""
     metadata = pq.read_metadata(file)
@@ -69,9 +109,7 @@ def test_a_damaged_column_fails_the_first_iteration_that_reads_it(column, saved,
     case = load_case("errors/column_that_a_new_plan_reads")
     workflow, data = case.write(tmp_path, files=1)
     damage(data / "claims/part-000.parquet", column)
-    for way in (cluster, *other_ways.values()):
-        status = way.wait_for_phase(way.submit(workflow, data), "finished" if saved == 20 else "failed")
-        assert status["saved_version"] == saved, status
+    assert_saved_every_way(saved, 20, workflow, data, [cluster, *other_ways.values()])
 
 
 @pytest.fixture(scope="module")

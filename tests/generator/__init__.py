@@ -5,6 +5,7 @@ from .pipelines import Pipelines
 from .queries import Queries
 from .queues import Queues
 from .scorings import random_scoring
+from .skips import Skips
 from .workflows import random_case
 
-__all__ = ["Hazardous", "Pipelines", "Queries", "Queues", "random_case", "random_scoring"]
+__all__ = ["Hazardous", "Pipelines", "Queries", "Queues", "Skips", "random_case", "random_scoring"]

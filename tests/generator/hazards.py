@@ -11,6 +11,9 @@ class Safe(Random):
     def endanger(self, column):
         return column
 
+    def enlarge(self, term):
+        return term
+
 
 class Hazardous(Safe):
     """Now and then wraps an integer column in an expression that has the same value, but fails for a few rows."""
@@ -37,3 +40,9 @@ class Hazardous(Safe):
                 f"CAST(CASE WHEN {is_hit} THEN 'x' ELSE CAST({column} AS VARCHAR) END AS BIGINT)",
             ]
         )
+
+    def enlarge(self, term):
+        """Now and then makes some terms of a sum so large that three of them overflow."""
+        if self.random() >= self.rate:
+            return term
+        return f"CASE WHEN {term} % 11 = {self.randrange(11)} THEN 4000000000000000000 ELSE {term} END"

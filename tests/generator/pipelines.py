@@ -44,7 +44,7 @@ class Pipelines(Queries):
             self.random.sample(list(table.columns), self.random.randint(0, 2)),
         )
         over = f"OVER (PARTITION BY {', '.join(over)})" if over else "OVER ()"
-        totals = [f"CAST(sum({value}) {over} % 10007 AS BIGINT)", f"count(*) {over}"]
+        totals = [f"CAST(sum({self.random.enlarge(value)}) {over} % 10007 AS BIGINT)", f"count(*) {over}"]
         sql = f"SELECT {_named([*totals, *table.columns])} FROM {table.name}"
         return Query(sql, ["int", "int", *table.columns.values()], table.rows)
 

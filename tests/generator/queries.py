@@ -104,7 +104,7 @@ class Queries:
                 f"max({value})",
                 f"lag({value})",
                 f"lead({value}, 2)",
-                f"sum({value})",
+                f"sum({self.random.enlarge(value)})",
                 "count(*)",
             ]
         )
@@ -182,7 +182,7 @@ class Queries:
         forms += [(f"{name}({{}})", kind) for name in (["bool_and", "bool_or"] if kind == "bool" else ["min", "max"])]
         forms += {"int": [("CAST(sum({}) % 10007 AS BIGINT)", kind)], "float": [("sum({})", kind)]}.get(kind, []) * 3
         form, kind = self.random.choice(forms)
-        return form.format(value), kind
+        return form.format(self.random.enlarge(value) if form.startswith("CAST(sum") else value), kind
 
     def _order(self, table):
         """An order with ties, and the same with the remaining columns added."""

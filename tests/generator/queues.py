@@ -37,7 +37,7 @@ class Queues(Queries):
         key, value, tested = (self._column(table.columns, "int") for _ in range(3))
         having = self.random.choice(["", " HAVING count(*) > 1", f" HAVING max({value}) % 4 <> 0"])
         return (
-            f"SELECT {key} AS k, count(*) AS n, sum({value}) AS total FROM {table.name} "
+            f"SELECT {key} AS k, count(*) AS n, sum({self.random.enlarge(value)}) AS total FROM {table.name} "
             f"WHERE {tested} % 7 <> $iteration % 7 GROUP BY {key}{having}"
         )
 
