@@ -24,11 +24,18 @@ class Hazardous(Safe):
     def __init__(self, seed):
         super().__init__(seed)
         self.rate = self.choice([0.08, 0.2, 0.4])
+        # After its first error a run tracks them all. Only a lone error shows whether the first plan can miss one.
+        self.most = self.choice([1, 1, 100])
         # A rule's predicate cannot name `$iteration`.
         self.in_steps = True
 
+    def _plants(self):
+        plants = self.most > 0 and self.random() < self.rate
+        self.most -= plants
+        return plants
+
     def endanger(self, column):
-        if self.random() >= self.rate:
+        if not self._plants():
             return column
         is_hit = f"{column} = {self.choice([0, 1, 2, 3, 5, 7, 10, 11, 17, 29])}"
         if self.in_steps and self.random() < 0.6:
@@ -43,6 +50,6 @@ class Hazardous(Safe):
 
     def enlarge(self, term):
         """Now and then makes some terms of a sum so large that three of them overflow."""
-        if self.random() >= self.rate:
+        if not self._plants():
             return term
         return f"CASE WHEN {term} % 11 = {self.randrange(11)} THEN 4000000000000000000 ELSE {term} END"

@@ -69,7 +69,7 @@ class Queries:
 
     def aggregate(self, table):
         scope = table.scope("a")
-        keys = self.random.sample(list(scope), self.random.randint(0, 2))
+        keys = self.random.sample(list(scope), min(len(scope), self.random.randint(0, 2)))
         items = [("count(*)", "int"), *((key, scope[key]) for key in keys)]
         items += [self._aggregate(scope) for _ in range(self.random.randint(1, 3))]
         self.random.shuffle(items)
