@@ -9,11 +9,13 @@
 //! dropped. They must only never skip an evaluation whose error would have reached a result.
 //!
 //! In the new graph a column that may hold errors has a second column with their messages, and a node whose rows may
-//! have failed has a column for that. Nothing in it can fail, except one projection in front of each result.
+//! have failed has a column for that. Nothing in it can fail, except one projection in front of each result,
+//! and those that [`strictness`] adds.
 
 mod grouping;
 mod join;
 mod rows;
+mod strictness;
 
 use datafusion_common::ScalarValue;
 
@@ -22,15 +24,16 @@ use super::{
     builder::{Builder, either, is_null},
     drop_unread,
 };
-use crate::{Expr, Graph, NodeId, Relation};
+use crate::{Expr, Graph, NodeId, Relation, expr_tools::Columns};
 
 /// A graph with the same answer, which fails exactly when the rule says so.
 pub(super) fn track_errors(mut graph: Graph) -> Graph {
+    let strict = strictness::strict_columns(&graph);
     let originals = std::mem::take(&mut graph.nodes);
     let mut tracked: Vec<Rows> = Vec::new();
-    for owner in &originals {
+    for (owner, strict) in originals.iter().zip(&strict) {
         let inputs: Vec<Rows> = owner.relation.inputs().into_iter().map(|input| tracked[input].clone()).collect();
-        tracked.push(Builder { graph: &mut graph, owner }.track(inputs));
+        tracked.push(Builder { graph: &mut graph, owner }.track(inputs, strict));
     }
     let roots = graph.roots();
     let check = |root: NodeId| Builder { graph: &mut graph, owner: &originals[root] }.check(&tracked[root]);
@@ -41,7 +44,7 @@ pub(super) fn track_errors(mut graph: Graph) -> Graph {
 
 impl Builder<'_> {
     /// The owner's rows, from those of its inputs.
-    fn track(&mut self, mut inputs: Vec<Rows>) -> Rows {
+    fn track(&mut self, mut inputs: Vec<Rows>, strict: &Columns) -> Rows {
         let owner = self.owner;
         if !owner.can_fail() && inputs.iter().all(Rows::is_clean) {
             let mut node = owner.clone();
@@ -49,8 +52,8 @@ impl Builder<'_> {
             let node = self.graph.add(node);
             return Rows { node, columns: self.graph.columns(node), failure: None };
         }
-        let input = inputs[0].clone();
-        let parts = match &owner.relation {
+        let mut input = inputs[0].clone();
+        let parts = match &self.fail_early(&mut input, strict) {
             Relation::Project(_, exprs) => {
                 vec![Rows { columns: exprs.iter().map(|expr| input.bind(expr)).collect(), ..input }]
             }
