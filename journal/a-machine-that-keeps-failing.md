@@ -43,6 +43,26 @@ Tables that are complete already outlive an epoch. A table that is half built do
 these two rules the run loses it once, as it does if the machine stays dead. Keeping it needs senders that keep their
 pieces of a shuffle. That would make growing cheaper, and the rule would then only need a smaller cost as its input.
 
+## Measured
+
+`bench/flapping --periods dead,10 --repeat 3`, with `--victim coordinator` and other periods as the table says. That is
+`calibrate` on 200 million synthetic claims, on four workers of one thread each, so that the work before the loop takes
+about 14 s. The first crash comes 5 s after submit. The host was shared and very busy, with a load of 29 to 158 on 32
+cores. Every run that finished gave the same digest. "Before" is 05b55ff. "After" is this change as it was just before
+it landed as 5ac5318, without the last correction below.
+
+| the machine | before | after | after, and it is the coordinator |
+| --- | --- | --- | --- |
+| stays dead | 40.7, 41.7, 40.6 s | 45.6, 41.0, 40.9 s | 42.9, 46.0, 41.3 s |
+| crashes every 10 s | nothing saved in 120 s and 24 epochs, three times | 41.3, 40.1, 41.3 s | 44.0, 39.8, 39.7 s |
+| every 3 s | not run | 44.9 s | 40.7 s |
+| every 30 s | not run | 40.8 s | 47.0 s |
+
+Each run after the change had two epochs, except for that of 47.0 s. It had four, and we did not find out why.
+
+With a long loop the run does grow, and loses the machine again. With `--claims 50m --iterations 800`, one run each took
+53.8 s with the machine dead, 58.7 s and 4 epochs with a crash every 10 s, and 51.1 s and 5 epochs with one every 30 s.
+
 ## What we got wrong
 
 The simulator's story (`crates/sim/src/flapping.rs`) runs each seed twice, with the machine dead and with it failing, and
@@ -60,8 +80,20 @@ a run goes by its coordinator's, and the two runs had different coordinators. Wi
 times as long, and the story now uses equal ones. Another seed showed no reason in its status, as the crashed workers were
 back within milliseconds. A loss now always gives one, until the next version is saved.
 
+One seed in a later 600 took 2.6 times as long. The coordinator missed first one worker of a cut-off machine and then the
+other, and counted each failure on from that worker's own entry, which was behind. It now counts on from the machine's
+total. The run also took the machine back twice, so each failure in a row now doubles the gain that growing must promise.
+
+An epoch on one machine also brought a defect, which seed 1000000048 of the older stories found. If that machine was cut
+off from all others but not from the catalog, it kept the run for ever. It now gives the run up after a few seconds, if
+two other machines are listed.
+
 ## What is left
 
+- Seed 5000002278 still breaks the story's limit, at 2.4 times. The machine costs it one extra epoch and 3 s, but the
+  same four workers then iterate more slowly under another coordinator. We do not know why.
+- An epoch that begins for another reason, such as a new plan, takes in any machine that is not in a back-off, whether
+  or not that repays preparing its tables.
 - The scheduler does not know of the back-off. It may give a run a team with such a machine, and the coordinator then
   replaces it.
 - While a machine is left out, its crashes are still counted, but its pauses and cuts are not, as no run meets them. It

@@ -95,3 +95,14 @@ def test_with_two_machines_the_failing_one_still_holds_copies_but_ends_no_epoch(
         failing.start()
         assert run.advance(2)["epoch"] == before["epoch"]
         run.finish()
+
+
+def test_under_load_every_promise_is_kept_while_a_coordinators_machine_keeps_crashing(fleet, load):
+    with load(fleet) as trial:
+        victim = trial.lead()
+        for _ in range(5):
+            with trial.fault("crash"):
+                victim.kill()
+                time.sleep(1)
+                victim.start()
+            time.sleep(2)

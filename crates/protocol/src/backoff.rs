@@ -53,7 +53,8 @@ impl Failures {
         }
     }
 
-    fn in_a_row(self) -> u32 {
+    /// How many there have been since they were last forgiven.
+    pub fn in_a_row(self) -> u32 {
         self.begun.saturating_sub(self.forgiven)
     }
 
@@ -81,6 +82,11 @@ impl Backoff {
             *changed_at = now;
         }
         *known = known.merge(failures);
+    }
+
+    /// All that has been reported of the machine.
+    pub fn failures(&self, machine: &str) -> Failures {
+        self.machines.get(machine).map(|(failures, _)| *failures).unwrap_or_default()
     }
 
     /// What a running worker of this machine should have in its entry in the list of members.

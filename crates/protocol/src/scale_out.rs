@@ -24,14 +24,16 @@ pub enum Progress {
     },
 }
 
-/// Whether to go from `workers` to `available`.
-pub fn is_worthwhile(progress: Progress, workers: usize, available: usize) -> bool {
+/// Whether to go from `workers` to `available`. The least steady newcomer's machine has had so many `failures` in a row,
+/// and each after the first doubles the gain that is asked for.
+pub fn is_worthwhile(progress: Progress, workers: usize, available: usize, failures: u32) -> bool {
     match progress {
         // The run began while most of the fleet was away, as after a power cut, and might take hours to prepare.
         Progress::Preparing => available > 2 * workers,
         Progress::Iterating { preparation, iteration, iterations_left } => {
+            let margin = MARGIN * f64::from(failures.max(1) - 1).exp2();
             let part_saved = 1.0 - workers as f64 / available as f64;
-            iteration.as_secs_f64() * iterations_left as f64 * part_saved > MARGIN * preparation.as_secs_f64()
+            iteration.as_secs_f64() * iterations_left as f64 * part_saved > margin * preparation.as_secs_f64()
         }
     }
 }
@@ -42,15 +44,16 @@ mod tests {
 
     #[test]
     fn the_return_of_a_few_workers_does_not_interrupt_preparation() {
-        assert!(!is_worthwhile(Progress::Preparing, 3, 4) && !is_worthwhile(Progress::Preparing, 8, 16));
-        assert!(is_worthwhile(Progress::Preparing, 2, 400));
+        assert!(!is_worthwhile(Progress::Preparing, 3, 4, 0) && !is_worthwhile(Progress::Preparing, 8, 16, 0));
+        assert!(is_worthwhile(Progress::Preparing, 2, 400, 0));
     }
 
     #[test]
     fn a_run_grows_only_if_enough_is_left_to_repay_it() {
         let (preparation, iteration) = (Duration::from_secs(10), Duration::from_secs(1));
         let with = |iterations_left| Progress::Iterating { preparation, iteration, iterations_left };
-        assert!(!is_worthwhile(with(79), 3, 4) && is_worthwhile(with(81), 3, 4));
-        assert!(!is_worthwhile(with(9999), 4, 3));
+        assert!(!is_worthwhile(with(79), 3, 4, 0) && is_worthwhile(with(81), 3, 4, 1));
+        assert!(!is_worthwhile(with(319), 3, 4, 3) && is_worthwhile(with(321), 3, 4, 3));
+        assert!(!is_worthwhile(with(9999), 4, 3, 0));
     }
 }

@@ -104,7 +104,8 @@ async fn story(cluster: Arc<Cluster>, comes_back: bool, time_if_dead: Arc<Mutex<
             world.violate(RULE, format!("{time:?} with a {fault:?} every {period:?}, and {time_if_dead:?} if dead"));
         }
     }
-    if !has_given_reason {
+    // A pause that is shorter than the coordinator's lease ends no epoch, and then there is nothing to explain.
+    if epochs > 1 && !has_given_reason {
         world.violate(RULE, format!("no reason was given in {epochs} epochs, with a {fault:?} every {period:?}"));
     }
 }

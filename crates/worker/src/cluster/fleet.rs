@@ -13,7 +13,7 @@ use async_trait::async_trait;
 use baton_catalog::{Catalog, Revision, Unavailable};
 use baton_net::{NetError, Peers, Traffic};
 use baton_protocol::{
-    backoff::{BackedOff, Backoff},
+    backoff::{BackedOff, Backoff, Failures},
     codec,
     copies::Member,
 };
@@ -219,6 +219,10 @@ impl Fleet {
     pub fn observe_failures<'a>(&self, members: impl IntoIterator<Item = &'a Member>) {
         let (mut backoff, now) = (self.backoff.lock(), self.started.elapsed());
         members.into_iter().for_each(|member| backoff.observe(now, &member.machine, member.failures));
+    }
+
+    pub fn failures_of(&self, machine: &str) -> Failures {
+        self.backoff.lock().failures(machine)
     }
 
     pub fn backed_off(&self) -> BackedOff {

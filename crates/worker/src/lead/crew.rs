@@ -199,6 +199,8 @@ pub(super) async fn gather(
     let left_out = backed_off.reason(&Vec::from_iter(labels(failing))).filter(|_| crew.len() < wanted);
     let steadiest = crew.iter().min_by_key(|member| failures(member));
     let successor = steadiest.filter(|member| failures(member) < failures(&fleet.me)).cloned();
+    // A failure in this epoch is counted on from here, and a worker's own entry may not have its machine's last one yet.
+    crew.iter_mut().for_each(|member| member.failures = fleet.failures_of(&member.machine));
     crew.sort_by(|a, b| a.name.cmp(&b.name));
     // Word of a rift outlasts it by a second or so, and that must not cost a run a worker for good.
     let least_gain = if has_rift || !unable.is_empty() { 1 } else { crew.len().div_ceil(4) };

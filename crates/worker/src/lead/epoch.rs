@@ -143,7 +143,7 @@ impl Leading<'_> {
             ended = Saver::new(self.tenure, &self.loop_end, head, replay.as_ref()).run() => ended?,
             never = self.loop_end.run(&share, self.submission, stop_after) => match never {},
             reviewed = self.review(lost) => reviewed?,
-            () = more_workers, if lost.is_none() => {}
+            () = more_workers => {}
             moved = pace::even_out(self.tenure, &self.loop_end, &share.start), if lost.is_none() => moved?,
             planned = replan::improve(self.tenure, &self.loop_end, &share), if lost.is_none() => planned?,
         }

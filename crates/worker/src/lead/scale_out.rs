@@ -22,12 +22,16 @@ const LOOK_GAP: Duration = Duration::from_secs(1);
 /// A younger epoch is left alone: most runs have ended by then, and the pace of the others is not known yet.
 const MIN_AGE: Duration = Duration::from_secs(5);
 
+/// An epoch on one machine gives the run up after so many looks in a row at which no other machine answered.
+const LOOKS_ALONE: u32 = 4;
+
 /// The longest that the work before the loop has taken in this coordinator's epochs of a run. The current epoch alone
 /// would mislead, as it may have found all its tables made.
 #[derive(Default)]
 pub(super) struct PreparationTime(Mutex<Duration>);
 
-/// Returns once the epoch should end for a larger one, and has saved every version that it has begun.
+/// Returns once the epoch should end for a larger one, and has saved every version that it has begun; or once
+/// it seems to be cut off from machines that could go on without it.
 pub(super) async fn look_for_workers(
     tenure: &Tenure,
     loop_end: &LoopEnd,
@@ -55,6 +59,7 @@ pub(super) async fn look_for_workers(
     let look = async {
         // Such an epoch would not otherwise notice that no second machine is left to save to.
         let is_on_one_machine = machines(&gathered.crew) < DURABLE_COPIES;
+        let mut looks_alone = 0;
         sleep(MIN_AGE).await;
         loop {
             sleep(LOOK_GAP).await;
@@ -69,8 +74,22 @@ pub(super) async fn look_for_workers(
                 Ok(now) => now.left_out.clone().filter(|_| gathered.crew.len() < wanted).map(Shortage::LeftOut),
                 Err(reason) => is_on_one_machine.then(|| Shortage::OneMachine(reason.clone())),
             };
-            let available = now.map_or(0, |now| now.crew.len());
-            if available >= gathered.worth_growing_to && is_worthwhile(progress(), gathered.crew.len(), available) {
+            looks_alone = if is_on_one_machine && now.is_err() { looks_alone + 1 } else { 0 };
+            if looks_alone >= LOOKS_ALONE && machines(node.fleet.known().iter()) > DURABLE_COPIES {
+                return;
+            }
+            // An epoch that computes saved versions again is not interrupted for more workers.
+            let (Ok(now), None) = (now, record.missing) else { continue };
+            let newcomers = now.crew.iter().filter(|member| !record.workers.contains(&member.name));
+            let failures = newcomers.map(|member| member.failures.in_a_row()).max().unwrap_or(0);
+            let available = now.crew.len();
+            if available >= gathered.worth_growing_to
+                && is_worthwhile(progress(), gathered.crew.len(), available, failures)
+            {
+                // On one machine, saving could be cut off meanwhile, and then nothing would end the wait.
+                if matches!(progress(), Progress::Iterating { .. }) && !is_on_one_machine {
+                    loop_end.wind_down(tenure).await;
+                }
                 return;
             }
         }
@@ -79,8 +98,5 @@ pub(super) async fn look_for_workers(
         biased;
         _ = futures::future::join(time_preparation, std::future::pending::<()>()) => {}
         () = look => {}
-    }
-    if matches!(progress(), Progress::Iterating { .. }) {
-        loop_end.wind_down(tenure).await;
     }
 }
