@@ -58,6 +58,29 @@ witnesses have it on theirs, and a drained one hands its records over before it 
 **A recovery must not cost n² calls.** The first worker by name that can reach the catalog makes the calls, and the others
 ask it. It still receives each worker's list of members, which is n² entries. We have not timed that on 1,000 workers.
 
+**What it costs.** A commit waits for no witness, but for a run's first, which waits for the submission's record. These
+are median times of `baton up --dir DIR --workers N --threads 1` followed by one `baton submit` of an empty workflow, and of
+ten further submissions each time. The two binaries took turns on a busy host, and the later one has other changes too.
+
+| cluster | turns | new folder: 05b55ff, 313269d | used folder | a further `submit` |
+| --- | --- | --- | --- | --- |
+| 4 workers | 7 | 0.07, 0.09 s | 0.11, 0.07 s | 22, 22 ms |
+| 4 workers, `--etcd 3` | 3 | 0.67, 0.64 s | 1.34, 1.45 s | 29, 20 ms |
+| 100 workers | 3 | 0.35, 0.50 s | 0.41, 0.70 s | 28, 34 ms |
+
+The code is not smaller. The special cases are gone, but the recovery, the incarnation and the list on disk are new.
+
+**How it is tested.** Each history above is a story in the simulator, and the first two also run on real processes
+(`tests/faults/test_forgetful_catalog.py`), where they fail at 05b55ff. With the engine of b4440ec, the last before the rule,
+the first 20 seeds of `restored_backup`, `late_witnesses`, `twin_submissions` and `old_records` failed 4, 14, 19 and 14
+times. The checker now excuses no lost run and no undone order, a power cut restarts the catalog too, and a simulated
+operator forgets workers that are lost for good. The first sweeps found these faults:
+
+- A worker said that it was ready before it was a witness on disk. After a power cut it then counted as a lost disk.
+- `baton forget` refused a worker that answered but was cut off from the catalog, and so could take no part.
+- A record that had just been dropped behind the horizon could be written to disk once more, and then stayed there.
+- The new checker took a run that had paused by itself for one that a user had paused.
+
 **What the rule cannot do.** To a worker with an empty disk, an empty catalog is a new cluster. Only an explicit
 bootstrap command could tell them apart. The first old worker to start sees that it was not asked, and has the recovery done
 again. The simulator found this history within 200 seeds, and now keeps new disks and an empty catalog apart.

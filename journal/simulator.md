@@ -13,8 +13,8 @@ It does not run etcd, its launcher, HTTP or the real client. Those are left to `
 b4f1cc6 without the five commits from 8a8bd90 to b2dc52c, which landed while it ran.
 
 None of the 20,000 failed. They had 86,793 runs, 171,579 faults and 506,097 commits, in 162 simulated hours and 16 real
-minutes. In 62 runs the catalog and every witness in reach had forgotten the run, which the checker allows only when
-the catalog went back amid other faults. The sweep before, at 59ba882, failed 4 of 12,000 seeds, by three bugs.
+minutes. In 62 runs the catalog and every witness in reach had forgotten the run, which the checker then allowed when
+the catalog went back amid other faults ([it no longer does](a-catalog-that-forgets.md)). The sweep before, at 59ba882, failed 4 of 12,000 seeds, by three bugs.
 
 Seeds 20,000 to 24,999 were then run at c968156, and one failed, 23051. A catalog lost a submission in a very short outage
 and was never given it again; later every spare copy was destroyed. By our reading of the code, upkeep had missed the

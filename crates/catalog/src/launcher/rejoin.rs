@@ -22,6 +22,7 @@ impl Launcher {
     /// Returns when etcd is no longer running.
     pub(super) async fn rejoin(&mut self, through: usize) -> anyhow::Result<()> {
         self.enter(Stage::Learning);
+        let incarnation = self.roster.report(through).await.and_then(|report| report.incarnation);
         let through = self.roster.gateway(through);
         let seat = timeout(self.change_within(), membership::take_seat(&self.roster, &through)).await;
         let seat = seat.context("the change of members was not answered")??;
@@ -47,7 +48,7 @@ impl Launcher {
                     return Ok(());
                 }
             }
-            launcher.vote(&seat).await
+            launcher.vote(&seat, incarnation).await
         };
         self.run_etcd(Start::Join(seat.members.clone()), first_run).await?;
         if !is_stalled {
@@ -55,7 +56,7 @@ impl Launcher {
         }
         let second_run = async |launcher: &mut Launcher| {
             launcher.catch_up().await?;
-            launcher.vote(&seat).await
+            launcher.vote(&seat, incarnation).await
         };
         self.run_etcd(Start::FromDisk, second_run).await
     }
@@ -72,7 +73,9 @@ impl Launcher {
         self.while_there_is_a_quorum(async |_| own.call("maintenance/status", &request).await.is_ok()).await
     }
 
-    async fn vote(&mut self, seat: &Seat) -> anyhow::Result<()> {
+    async fn vote(&mut self, seat: &Seat, incarnation: Option<u64>) -> anyhow::Result<()> {
+        // Before it has a vote, or an election just afterwards would look like a restart of the cluster.
+        self.update(|report| report.incarnation = incarnation);
         self.while_there_is_a_quorum(async |through| seat.promote(&through).await).await?;
         self.watch(false).await
     }
