@@ -1,6 +1,7 @@
 //! Places conditions in and below joins, and orders comma joins so that each has a key if it can.
 //!
-//! A conjunct that can fail never moves ahead of one written before it, nor below a join, which may be its guard.
+//! A conjunct that can fail stays behind those written before it, which may be its guards. That changes no outcome,
+//! but spares the run a second plan. The planner may still move it below a join.
 
 use baton_plan::{Expr, ExprKind, JoinKind};
 use datafusion_expr::Operator;
