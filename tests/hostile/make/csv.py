@@ -1,0 +1,13 @@
+"""CSV files with a huge line in the middle. Each is `t.csv`."""
+
+
+def write(root, line):
+    (root / "t.csv").write_bytes(b"x,y\n" + b"1,a\n" * 300_000 + line + b"\n" + b"1,a\n" * 300_000)
+
+
+def huge_field(root):
+    write(root, b"1," + b"a" * (65 << 20))
+
+
+def millions_of_commas(root):
+    write(root, b"," * (40 << 20))

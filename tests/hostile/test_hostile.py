@@ -1,0 +1,111 @@
+"""Each case runs on a real cluster beside an innocent run. No worker dies, the innocent run is right, and the hostile
+one is refused, ends or pauses, with a reason, within a minute."""
+
+import contextlib
+import json
+import re
+import time
+import urllib.error
+import urllib.request
+
+import pytest
+
+import oracle
+from harness import Cluster, load_case, wait_for
+from harness.postgres import Postgres
+
+from .case import load_hostile_cases
+from .watch import Watch
+
+WORKERS, THREADS, BUDGET = 2, 2, "512MiB"
+# What the machine has for a worker and its child processes together.
+MACHINE_BYTES = 1536 << 20
+PROMISED_S = 60
+SETTLED = ("finished", "failed", "paused")
+
+
+@pytest.fixture(scope="session")
+def innocent(tmp_path_factory):
+    """A workflow, its data, and the right answer."""
+    case, folder = load_case("loop/two_sinks_fed_by_day"), tmp_path_factory.mktemp("innocent")
+    workflow, data = case.write(folder)
+    return workflow, data, case.answer(data, folder / "want")
+
+
+@pytest.mark.parametrize("case", load_hostile_cases())
+def test_a_hostile_case_harms_no_one_else(case, innocent, claims, tmp_path):
+    workflow, data = case.write(tmp_path, claims)
+    with contextlib.ExitStack() as stack:
+        variables = {"BATON_POSTGRES_DB": stack.enter_context(Postgres()).url} if case.delivery else {}
+        cluster = Cluster(tmp_path / "cluster", WORKERS, "--memory", BUDGET, threads=THREADS, **variables)
+        watch = stack.enter_context(Watch(stack.enter_context(cluster), MACHINE_BYTES))
+
+        def check_innocent(name):
+            cluster.run(*innocent[:2], tmp_path / name)
+            oracle.compare(innocent[2], tmp_path / name)
+
+        beside = cluster.submit(*innocent[:2])
+        outcome, reason = submit_and_settle(cluster, watch, workflow, data)
+        assert outcome == case.outcome, reason
+        for pattern in case.mentions:
+            assert re.search(pattern, reason), f"`{pattern}` is not in: {reason[:2000]}"
+        cluster.command("results", beside, "--follow", "--out", tmp_path / "beside")
+        oracle.compare(innocent[2], tmp_path / "beside")
+
+        if case.expect:
+            cluster.command("results", "bad", "--out", tmp_path / "got")
+            tables = oracle.read_output(tmp_path / "got")
+            for name, rows in case.expect.items():
+                assert [[row.pop("_version"), *row.values()] for row in tables[name].to_pylist()] == rows
+        for request in case.requests:
+            for node in cluster.nodes("worker"):
+                check_request(node["address"], **request)
+        if case.delivery:
+            wait_for(f"a delivery with `{case.delivery}`", lambda: is_delivery(cluster, case.delivery), PROMISED_S)
+        if case.resume_and_cancel:
+            cluster.command("resume", "bad")
+            before = watch.processor_seconds()
+            wait_for("the run to be at work", lambda: watch.processor_seconds() > before + 1)
+            check_innocent("meanwhile")
+            assert cluster.status("bad")["phase"] == "running"
+            check_cancel(cluster, watch)
+        check_innocent("afterwards")
+
+
+def submit_and_settle(cluster, watch, workflow, data):
+    """Gives the outcome, and what the analyst is told of it."""
+    deadline = time.monotonic() + PROMISED_S
+    submitted = cluster.command("submit", workflow, "--data", data, "--workers", WORKERS, "--id", "bad", check=False)
+    assert time.monotonic() < deadline, "the submission was not answered in time"
+    if submitted.returncode:
+        return "refused", submitted.output
+
+    def settled():
+        assert watch.all_live(), "a worker has died"
+        return (status := cluster.status("bad"))["phase"] in SETTLED and status
+
+    status = wait_for("the hostile run to end or pause", settled, deadline - time.monotonic())
+    return status["phase"], status["reason"] or ""
+
+
+def check_request(address, path, status, mentions=""):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        answer = opener.open(f"http://{address}{path}", timeout=PROMISED_S)
+    except urllib.error.HTTPError as refusal:
+        answer = refusal
+    with answer:
+        body = answer.read().decode()
+    assert answer.status == status and re.search(mentions, body), f"{path}: {answer.status} {body[:2000]}"
+
+
+def is_delivery(cluster, pattern):
+    return re.search(pattern, json.dumps(cluster.status("bad")["deliveries"]))
+
+
+def check_cancel(cluster, watch):
+    """The measure is processor time, which a busy host does not stretch: under a second for each worker."""
+    cluster.command("cancel", "bad")
+    before = watch.processor_seconds()
+    time.sleep(3)
+    assert watch.processor_seconds() - before < WORKERS
