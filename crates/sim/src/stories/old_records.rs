@@ -29,7 +29,8 @@ pub async fn story(cluster: Arc<Cluster>, _seed: u64) {
     let run = Run::new(&cluster, "run".into(), workflows::named("history"), data::complete(), None);
     in_time(&cluster, "the submission", run.submit()).await;
     in_time(&cluster, "the output", run.follow()).await;
-    sleep(SETTLING_TIME).await;
+    // Late copies of the submission must arrive before the months pass: no request is held up for that long.
+    sleep(4 * SETTLING_TIME).await;
     let node = chance.pick(&cluster.nodes());
     let files = || world.drives.lock()[node].files().clone();
     let before_delete = files();
