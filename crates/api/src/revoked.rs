@@ -25,6 +25,9 @@ const STALE_AFTER: Duration = Duration::from_secs(1);
 const IDLE_GAP: Duration = Duration::from_secs(60);
 const MAX_CLOCK_LEAD_MS: u64 = 10 * 60 * 1000;
 
+/// Keeps the list within one entry of the catalog, as a name has at most 64 bytes.
+const MAX_NAMES: usize = 10_000;
+
 /// It is kept sealed, as a flipped bit must not come to lock someone out of the whole fleet.
 type List = BTreeMap<String, u64>;
 
@@ -60,6 +63,9 @@ impl Revoked {
         // Nothing leaves the list, so a moment far ahead would spoil the name for good.
         if up_to_ms > now_ms() + MAX_CLOCK_LEAD_MS {
             return Err(Refusal::Invalid("that moment is still to come; check this machine's clock".into()));
+        }
+        if self.list.lock().keys().filter(|other| **other != name).count() >= MAX_NAMES {
+            return Err(Refusal::Invalid(format!("the tokens of {MAX_NAMES} names are revoked; make a new authority")));
         }
         tracing::info!(target: "baton::audit", name, up_to_ms, "revoking tokens");
         self.merge(List::from([(name, up_to_ms)]));

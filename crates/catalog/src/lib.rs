@@ -3,6 +3,7 @@
 //! Workers reach either through [`connect`], and a catalog machine runs [`serve`]. `embedded` is one process with one
 //! file. `etcd` is the client of a real etcd cluster, and `launcher` keeps one member of that cluster running.
 
+mod checked;
 mod embedded;
 mod era;
 mod etcd;
@@ -15,6 +16,7 @@ use anyhow::Context;
 use async_trait::async_trait;
 use baton_security::Credentials;
 use bytes::Bytes;
+use checked::Checked;
 pub use era::Era;
 
 /// Tells one write of a key from another. Revisions can only be compared for equality. They are drawn at random, so
@@ -76,8 +78,8 @@ pub fn connect(spec: &str, credentials: Option<&Credentials>) -> Result<Arc<dyn 
     let addresses: Option<Vec<_>> = addresses.split(',').map(|address| http::Address::parse(address.trim())).collect();
     let http = http::Http::new(credentials);
     match (kind, addresses.as_deref()) {
-        ("embedded", Some([address])) => Ok(Arc::new(embedded::Client::new(http, address.clone()))),
-        ("etcd", Some(addresses)) => Ok(Arc::new(etcd::Client::new(&http, addresses))),
+        ("embedded", Some([address])) => Ok(Checked::wrap(embedded::Client::new(http, address.clone()))),
+        ("etcd", Some(addresses)) => Ok(Checked::wrap(etcd::Client::new(&http, addresses))),
         _ => Err(BadSpec(spec.into())),
     }
 }

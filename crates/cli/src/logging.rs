@@ -1,15 +1,31 @@
 //! A node's log, on stderr, and a worker's trace.
+//!
+//! Whoever reads a log need not be allowed to read claims. So it has only Baton's own events: libraries log the SQL that
+//! they parse, which may be a rule made from data, and the rows that they send. A panic's message is left out too.
 
 use std::{
+    backtrace::{Backtrace, BacktraceStatus},
     fs::{self, File},
+    io::{self, Write},
+    panic::PanicHookInfo,
     path::Path,
     sync::Arc,
 };
 
 use anyhow::{Context, Result};
-use tracing_subscriber::{EnvFilter, Layer, filter::Targets, fmt, layer::SubscriberExt, util::SubscriberInitExt};
+use baton_protocol::text::{cut, escape};
+use serde_json::Value;
+use tracing_subscriber::{
+    EnvFilter, Layer,
+    filter::{FilterExt, Targets, filter_fn},
+    fmt,
+    layer::SubscriberExt,
+    util::SubscriberInitExt,
+};
 
 const TRACE_TARGET: &str = "baton::trace";
+/// The most of a line of text, and of each string in a line of JSON, before it is escaped.
+const MAX_TEXT_BYTES: usize = 4096;
 
 #[derive(clap::Args)]
 pub struct Logging {
@@ -28,18 +44,69 @@ impl Logging {
     /// Each event of the trace is one unbuffered write, so the file is complete up to a kill.
     pub fn start(&self, trace: Option<File>) {
         let level = std::env::var("BATON_LOG").unwrap_or_else(|_| "info".into());
-        let log = fmt::layer().with_ansi(false).log_internal_errors(false).with_writer(std::io::stderr);
-        let log = match self.log_format {
+        let format = self.log_format;
+        let log = fmt::layer().with_ansi(false).log_internal_errors(false).with_writer(move || SafeLine(format));
+        let log = match format {
             LogFormat::Text => log.boxed(),
             LogFormat::Json => log.json().flatten_event(true).boxed(),
         };
-        let log = log.with_filter(EnvFilter::new(format!("{level},{TRACE_TARGET}=off")));
+        let is_own = filter_fn(|event| event.target().starts_with("baton"));
+        let log = log.with_filter(EnvFilter::new(format!("{level},{TRACE_TARGET}=off")).and(is_own));
         let trace = trace.map(|file| {
             let lines = fmt::layer().json().flatten_event(true).with_level(false).with_target(false);
             let filter = Targets::new().with_target(TRACE_TARGET, tracing::Level::TRACE);
             lines.log_internal_errors(false).with_writer(Arc::new(file)).with_filter(filter)
         });
         tracing_subscriber::registry().with(log).with(trace).init();
+        std::panic::set_hook(Box::new(log_panic));
+    }
+}
+
+/// Writes each event to stderr as one line of bounded length, without control characters.
+struct SafeLine(LogFormat);
+
+impl Write for SafeLine {
+    /// The subscriber gives a whole event at a time.
+    fn write(&mut self, event: &[u8]) -> io::Result<usize> {
+        io::stderr().write_all(safe_line(self.0, String::from_utf8_lossy(event).trim_end()).as_bytes())?;
+        Ok(event.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn safe_line(format: LogFormat, event: &str) -> String {
+    let bounded = match format {
+        LogFormat::Text => cut(event, MAX_TEXT_BYTES),
+        LogFormat::Json if event.len() <= MAX_TEXT_BYTES => event.into(),
+        LogFormat::Json => {
+            let mut event = serde_json::from_str(event).unwrap_or_default();
+            cut_strings(&mut event);
+            event.to_string().into()
+        }
+    };
+    format!("{}\n", escape(&bounded))
+}
+
+fn cut_strings(value: &mut Value) {
+    match value {
+        Value::String(text) => *text = cut(text, MAX_TEXT_BYTES).into_owned(),
+        Value::Array(items) => items.iter_mut().for_each(cut_strings),
+        Value::Object(fields) => fields.values_mut().for_each(cut_strings),
+        _ => {}
+    }
+}
+
+/// Only a message that is a constant of the program is sure to quote no data.
+fn log_panic(panic: &PanicHookInfo) {
+    let place = panic.location().map(ToString::to_string).unwrap_or_default();
+    let message = panic.payload().downcast_ref::<&str>().unwrap_or(&"its message is left out, as it may quote data");
+    tracing::error!("panicked at {place}: {message}");
+    let backtrace = Backtrace::capture();
+    if backtrace.status() == BacktraceStatus::Captured {
+        backtrace.to_string().lines().for_each(|line| tracing::error!("{line}"));
     }
 }
 
@@ -47,4 +114,14 @@ pub fn open_trace(dir: &Path) -> Result<File> {
     let path = dir.join("trace.jsonl");
     let file = fs::create_dir_all(dir).and_then(|()| File::options().create(true).append(true).open(&path));
     file.with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[test]
+fn a_long_event_is_one_short_line_in_either_format() {
+    let hostile = "\x1b[2J\n\u{9b}\u{202e}".repeat(10_000);
+    let json = safe_line(LogFormat::Json, &serde_json::json!({ "run": "a", "error": hostile }).to_string());
+    assert_eq!(serde_json::from_str::<Value>(&json).unwrap()["run"], "a");
+    for line in [safe_line(LogFormat::Text, &hostile), json] {
+        assert!(line.len() < 3 * MAX_TEXT_BYTES && line.trim_end().bytes().all(|byte| (b' '..=b'~').contains(&byte)));
+    }
 }

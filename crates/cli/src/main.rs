@@ -1,5 +1,8 @@
 //! The `baton` command: the client, the nodes, and the launcher that starts nodes on this host.
 
+// All output goes through `show`, which escapes it.
+#![warn(clippy::print_stdout, clippy::print_stderr)]
+
 mod args;
 mod commands;
 mod exposure;

@@ -2,10 +2,14 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use baton_api::{Audience, Guard};
 use baton_delivery::Connection;
 use baton_host::Host;
+use baton_protocol::{
+    bounds::{MAX_ADDRESS_BYTES, MAX_LABEL_BYTES},
+    text::{Text, escape},
+};
 use baton_worker::{Config, Worker};
 use tokio::net::TcpListener;
 
@@ -107,6 +111,7 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
         };
         let connections = Connection::from_env()?;
         let mut config = configure(&args, listener.local_addr()?, trace);
+        check_names(&config)?;
         config.connections.extend(connections.iter().map(|connection| connection.name().to_owned()));
         let credentials = args.exposure.credentials(&args.listen, &config.address)?;
         let catalog = baton_catalog::connect(&args.catalog, credentials.as_deref())?;
@@ -136,6 +141,16 @@ fn dialled_as(listen: &str) -> String {
         Ok(address) if address.ip().is_unspecified() => format!("{}:{}", resources::host_name(), address.port()),
         _ => listen.to_owned(),
     }
+}
+
+/// These go into the catalog and into the records of runs, and cannot be cut short, as they identify the worker.
+fn check_names(Config { name, machine, address, .. }: &Config) -> Result<()> {
+    for (option, label) in [("--name", name), ("--machine", machine)] {
+        let is_fit = Text::<MAX_LABEL_BYTES>::fits(label) && escape(label) == *label;
+        ensure!(is_fit, "give a {option} of at most {MAX_LABEL_BYTES} bytes, without control characters");
+    }
+    ensure!(Text::<MAX_ADDRESS_BYTES>::fits(address), "give an --advertise of at most {MAX_ADDRESS_BYTES} bytes");
+    Ok(())
 }
 
 fn configure(args: &WorkerArgs, bound: std::net::SocketAddr, trace: bool) -> Config {

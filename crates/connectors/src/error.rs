@@ -80,6 +80,17 @@ impl InputError {
         matches!(self, Self::Missing { .. } | Self::Io { .. } | Self::Denied { .. })
     }
 
+    /// The error without anything that was read from the file. A decoder may quote any value, and a CSV file without a
+    /// header has a row of data for its columns' names.
+    pub fn summary(&self) -> String {
+        match self {
+            Self::Path { path, .. } => format!("`{path}` cannot be used as an input"),
+            Self::Damaged { path, .. } => format!("`{path}` is damaged"),
+            Self::Columns { path, .. } => format!("`{path}` has other columns than the rest of its input"),
+            Self::Missing { .. } | Self::Changed { .. } | Self::Denied { .. } | Self::Io { .. } => self.to_string(),
+        }
+    }
+
     /// The input is changing, or its copies disagree. It may be in order a moment later.
     pub fn unsettled(path: &str, cause: impl Display) -> Self {
         Self::Io { path: path.into(), cause: cause.to_string(), transient: true }

@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_protocol::{
+    bounds::{MAX_REPORTED_RUNS, MAX_REPORTED_SETBACKS},
     delivery::Report,
+    text::Text,
     view::{Read, Refusal, RunStatus},
 };
 use baton_worker::Worker;
@@ -26,8 +28,6 @@ const BUSY_PAUSE: Duration = Duration::from_millis(200);
 const IDLE_PAUSE: Duration = Duration::from_secs(1);
 const FIRST_RETRY: Duration = Duration::from_millis(100);
 const LAST_RETRY: Duration = Duration::from_secs(5);
-/// Keeps the report within one entry of the catalog.
-const MAX_SETBACKS: usize = 500;
 
 pub struct Courier {
     pub worker: Worker,
@@ -89,9 +89,15 @@ impl Courier {
     async fn find_behind<'a>(&self, runs: &'a [RunStatus]) -> Vec<&'a RunStatus> {
         let uids = Vec::from_iter(runs.iter().map(|run| run.uid.as_str()));
         let found = if runs.is_empty() { Ok(BTreeMap::new()) } else { self.progress(&uids).await };
-        let Ok(delivered) = found.map_err(|setback| self.note_trouble(setback.to_string())) else { return Vec::new() };
+        let Ok(mut delivered) = found.map_err(|setback| self.note_trouble(&setback)) else { return Vec::new() };
         let is_behind = |run: &&RunStatus| delivered.get(&run.uid).copied().unwrap_or(0) < run.saved_version;
         let behind = Vec::from_iter(runs.iter().filter(is_behind));
+        if runs.len() > MAX_REPORTED_RUNS {
+            // The oldest are still delivered, but their status no longer says how far.
+            let mut by_age = Vec::from_iter(runs);
+            by_age.sort_by_key(|run| run.submitted_at_ms);
+            by_age[..runs.len() - MAX_REPORTED_RUNS].iter().for_each(|run| _ = delivered.remove(&run.uid));
+        }
         self.report.send_if_modified(|report| {
             let mut setbacks = report.setbacks.clone();
             setbacks.retain(|uid, _| behind.iter().any(|run| run.uid == *uid));
@@ -101,9 +107,10 @@ impl Courier {
         behind
     }
 
-    fn note_trouble(&self, trouble: String) {
+    fn note_trouble(&self, setback: &Setback) {
+        let trouble = Text::from(setback.to_string());
         if self.report.send_if_modified(|report| report.trouble.replace(trouble.clone()).as_ref() != Some(&trouble)) {
-            tracing::warn!(connection = self.connection.name, trouble, "delivery waits");
+            tracing::warn!(connection = self.connection.name, trouble = &*trouble, "delivery waits");
         }
     }
 
@@ -153,16 +160,16 @@ impl Courier {
     }
 
     fn note_setback(&self, run: &Consignment, setback: Option<&Setback>) {
-        let reason = setback.map(Setback::to_string);
+        let reason = setback.map(|setback| Text::from(setback.to_string()));
         let is_news = self.report.send_if_modified(|report| {
             let before = report.setbacks.remove(&run.uid);
-            if let Some(reason) = reason.clone().filter(|_| report.setbacks.len() < MAX_SETBACKS) {
+            if let Some(reason) = reason.clone().filter(|_| report.setbacks.len() < MAX_REPORTED_SETBACKS) {
                 report.setbacks.insert(run.uid.clone(), reason);
             }
             before != reason
         });
         if is_news && let Some(reason) = reason {
-            tracing::warn!(run = run.id, connection = run.connection, reason, "delivery waits");
+            tracing::warn!(run = run.id, connection = run.connection, reason = &*reason, "delivery waits");
         }
     }
 }

@@ -5,15 +5,17 @@ use std::{error::Error, time::Duration};
 use arrow::error::ArrowError;
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, task::JoinSet, time::timeout};
-use tokio_postgres::{Client, error::SqlState};
+use tokio_postgres::{
+    Client,
+    error::{DbError, SqlState},
+};
 
 use crate::Connection;
 
 /// For a statement that moves no rows.
 const PATIENCE: Duration = Duration::from_secs(5);
-const MAX_REASON_CHARS: usize = 300;
 
-/// Why something was not done. The words are fit for a log and for a client.
+/// Why something was not done. The words go into the log and the catalog, so they quote no rows.
 #[derive(Debug, thiserror::Error)]
 pub enum Setback {
     #[error("the database does not answer")]
@@ -22,7 +24,7 @@ pub enum Setback {
     Locked,
     #[error("another worker is delivering the same versions")]
     Rival,
-    #[error("{0:.MAX_REASON_CHARS$}")]
+    #[error("{0}")]
     Other(String),
 }
 
@@ -34,6 +36,7 @@ impl From<tokio_postgres::Error> for Setback {
             (Some(said), _) if said.code().code().starts_with("28") => {
                 Self::Other("the database refuses the connection's credentials".into())
             }
+            (Some(said), _) if may_quote_rows(said) => Self::Other(without_rows(said)),
             // Without the detail, which may quote the rows of another run.
             (Some(said), _) => Self::Other(format!("the database says: {}", said.message())),
             (None, Some(cause)) => Self::Other(format!("cannot reach the database: {error}: {cause}")),
@@ -42,9 +45,37 @@ impl From<tokio_postgres::Error> for Setback {
     }
 }
 
+/// Only these classes of SQLSTATE are about the session, the schema or the server, and only outside a row of a `COPY`
+/// or a trigger, for which PostgreSQL gives a context.
+fn may_quote_rows(said: &DbError) -> bool {
+    const HARMLESS: [&str; 10] = ["08", "0A", "25", "3D", "3F", "40", "42", "53", "55", "57"];
+    said.where_().is_some() || !HARMLESS.iter().any(|class| said.code().code().starts_with(class))
+}
+
+/// Tells the error by its code and the names in the schema, without its message.
+fn without_rows(said: &DbError) -> String {
+    let code = said.code().code();
+    let cause = match code {
+        "22001" => "a value is too long for its column",
+        "22003" | "22008" => "a value is out of its column's range",
+        "22007" | "22P02" => "a value does not have its column's type",
+        "23502" => "a row has a NULL in column",
+        "23503" => "a row violates foreign key constraint",
+        "23505" => "a row violates unique constraint",
+        "23514" => "a row violates check constraint",
+        "53100" => "its disk is full",
+        "57P01" => "it is shutting down",
+        "P0001" => "a trigger has raised an exception",
+        _ => "an error",
+    };
+    let name = said.column().or(said.constraint()).map(|name| format!(" \"{name}\"")).unwrap_or_default();
+    format!("the database says: {cause}{name} (SQLSTATE {code}; its own log has the full message)")
+}
+
 impl From<ArrowError> for Setback {
-    fn from(error: ArrowError) -> Self {
-        Self::Other(format!("a value has no form in PostgreSQL: {error}"))
+    /// The error's message may quote the value.
+    fn from(_: ArrowError) -> Self {
+        Self::Other("a value has no form in PostgreSQL".into())
     }
 }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Version, view::RunStatus};
+use crate::{Version, text::Text, view::RunStatus};
 
 /// The catalog has a [`Report`] under this and the connection's name.
 pub const REPORTS: &str = "couriers/";
@@ -60,11 +60,11 @@ pub struct Report {
     /// The courier's name.
     pub courier: String,
     /// What keeps it from the database.
-    pub trouble: Option<String>,
+    pub trouble: Option<Text<400>>,
     /// The newest version in the database, by the run's uid.
     pub delivered: BTreeMap<String, Version>,
     /// Why the next version was not taken, by the run's uid.
-    pub setbacks: BTreeMap<String, String>,
+    pub setbacks: BTreeMap<String, Text<400>>,
 }
 
 impl Destination {
@@ -91,7 +91,7 @@ impl Report {
         let is_complete = run.phase.has_ended() && version >= run.saved_version;
         let reason = self.trouble.as_ref().or(self.setbacks.get(&run.uid)).filter(|_| !is_complete);
         for delivery in run.deliveries.iter_mut().filter(|delivery| delivery.connection == connection) {
-            (delivery.version, delivery.reason) = (version, reason.cloned());
+            (delivery.version, delivery.reason) = (version, reason.map(ToString::to_string));
         }
     }
 }

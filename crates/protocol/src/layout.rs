@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Rank, pace::Move};
+use crate::{Rank, bounds::MAX_MOVED_SHARDS, pace::Move};
 
 /// See the module.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,7 +47,7 @@ impl Layout {
 
     /// Every home keeps its first shard, so that no worker is ever left without one.
     pub fn may_move(&self, shard: usize) -> bool {
-        shard >= self.homes.len()
+        shard >= self.homes.len() && self.has_room_for(shard)
     }
 
     /// Gives shards new homes.
@@ -55,8 +55,14 @@ impl Layout {
         let ranks = self.ranks(crew);
         for moved in moves {
             let home = ranks.iter().position(|&rank| rank == Some(moved.to)).expect("every worker has a home");
-            self.moved.insert(moved.shard, home);
+            if self.has_room_for(moved.shard) {
+                self.moved.insert(moved.shard, home);
+            }
         }
+    }
+
+    fn has_room_for(&self, shard: usize) -> bool {
+        self.moved.len() < MAX_MOVED_SHARDS || self.moved.contains_key(&shard)
     }
 
     fn home(&self, shard: usize) -> usize {

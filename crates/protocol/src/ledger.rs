@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Version, checkpoint::CarriedRows};
+use crate::{Version, checkpoint::CarriedRows, failure::Failure};
 
 /// The loop waits once this many versions are open or unsaved, unless `in_flight` asks for more.
 const MAX_UNSAVED_VERSIONS: u64 = 256;
@@ -20,7 +20,7 @@ pub enum Ending {
     /// With its last version.
     Finished,
     /// With an error in the iteration after the saved ones.
-    Failed(String),
+    Failed(Failure),
 }
 
 /// A version that every worker has finished.
@@ -66,7 +66,7 @@ pub struct Ledger<S, O> {
     cut: Version,
     saved: Version,
     last: Option<Version>,
-    failure: Option<(Version, String)>,
+    failure: Option<(Version, Failure)>,
 }
 
 impl<S: Clone, O> Ledger<S, O> {
@@ -146,7 +146,7 @@ impl<S: Clone, O> Ledger<S, O> {
     }
 
     /// An iteration has failed. Those before it go on, and may fail too: the earliest decides, whichever is first.
-    pub fn fail(&mut self, version: Version, cause: String) {
+    pub fn fail(&mut self, version: Version, cause: Failure) {
         if self.failure.as_ref().is_none_or(|(earliest, _)| version < *earliest) {
             self.failure = Some((version, cause));
         }
@@ -256,12 +256,12 @@ mod tests {
     #[test]
     fn the_earliest_failure_decides_even_if_it_comes_later() {
         let mut ledger = three_in_flight();
-        ledger.fail(39, "late".into());
+        ledger.fail(39, Failure::new("late", ""));
         complete(&mut ledger, 37);
         assert!(!ledger.is_ending());
-        ledger.fail(38, "early".into());
+        ledger.fail(38, Failure::new("early", ""));
         let cut = ledger.cut().unwrap();
-        assert_eq!((numbers(&cut), cut.ending), (vec![37], Some(Ending::Failed("early".into()))));
+        assert_eq!((numbers(&cut), cut.ending), (vec![37], Some(Ending::Failed(Failure::new("early", "")))));
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! A run's entry in the catalog, and every change that may be made to it.
 //!
 //! Each change is one compare-and-swap of the whole record, so the record alone says what is saved and who may save more.
+//! Every field has a [bound](crate::bounds).
 
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +15,7 @@ use crate::{
     ledger::Ending,
     recovery::TermNumber,
     replans::Replans,
+    text::{Name, Reason},
     trouble::Trouble,
     view::{Control, Phase, Refusal, RunStatus},
 };
@@ -34,8 +36,11 @@ pub struct RunRecord {
     pub orders: u64,
     /// Where the run is in its life.
     pub phase: Phase,
-    /// Why it is waiting, paused or failed.
-    pub reason: Option<String>,
+    /// Why it is waiting, paused or failed. It never quotes the run's data.
+    pub reason: Option<Reason>,
+    /// The file with the full message of the [failure](crate::failure), which may.
+    #[serde(default)]
+    pub error_file: Option<FileName>,
     /// What has gone wrong since a version was last saved.
     pub trouble: Trouble,
     /// The newest epoch that was begun.
@@ -57,7 +62,7 @@ pub struct RunRecord {
     /// A saved file that seems to be out of everyone's reach. If it is, the saved versions are computed again.
     pub missing: Option<FileName>,
     /// Why they could not be computed again. The run waits for a copy of the file, or for a user's order.
-    pub replay_error: Option<String>,
+    pub replay_error: Option<Reason>,
     /// A rule, or a tie in a window, has needed a column that the plan left out.
     pub all_rule_columns: bool,
     /// An expression has failed for some row, so the run needs a plan that finds out whether that matters.
@@ -73,9 +78,9 @@ pub struct RunRecord {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Facts {
     /// The workflow's name.
-    pub name: String,
+    pub name: Name,
     /// Who submitted it.
-    pub owner: String,
+    pub owner: Name,
     /// The most iterations that may run.
     pub iterations: u64,
     /// When, in milliseconds since 1970.
@@ -119,6 +124,7 @@ impl RunRecord {
             orders: deleted.map_or(1, |old| old.orders + 1),
             phase: Phase::Queued,
             reason: None,
+            error_file: None,
             trouble: Trouble::default(),
             epoch: 0,
             lead: None,
@@ -218,7 +224,7 @@ impl RunRecord {
     /// Says how an unfinished run is doing.
     pub fn report(&mut self, phase: Phase, reason: Option<String>) {
         if !self.is_stopped() {
-            (self.phase, self.reason) = (phase, reason);
+            (self.phase, self.reason) = (phase, reason.map(Reason::from));
         }
     }
 
@@ -236,7 +242,7 @@ impl RunRecord {
         self.missing = None;
         match ending {
             Ending::Finished => self.report(Phase::Finished, None),
-            Ending::Failed(cause) => self.report(Phase::Failed, Some(cause)),
+            Ending::Failed(failure) => self.report(Phase::Failed, Some(failure.summary().into())),
         }
     }
 
@@ -304,11 +310,11 @@ impl RunRecord {
         RunStatus {
             id: self.run.id.clone(),
             uid: self.facts.submission.to_string(),
-            name: self.facts.name.clone(),
-            owner: self.facts.owner.clone(),
+            name: self.facts.name.to_string(),
+            owner: self.facts.owner.to_string(),
             phase: self.phase,
             saved_version: self.saved_version(),
-            reason: self.reason.clone(),
+            reason: self.reason.as_deref().map(String::from),
             place: None,
             iterations: self.facts.iterations,
             epoch: self.epoch,

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Version};
+use crate::{Epoch, Version, text::Reason};
 
 /// A run whose sizes swing must not spend its time changing plans.
 const MOST_REPLANS: usize = 3;
@@ -26,7 +26,7 @@ pub struct Replan {
     /// The version that was saved by then.
     pub after: Version,
     /// Why.
-    pub reason: String,
+    pub reason: Reason,
 }
 
 /// Rows are counted by stretches of an epoch: its `first` version, the next two, the next four and so on. The first tells
@@ -68,7 +68,11 @@ impl Replans {
     pub fn give_up(&mut self, epoch: Epoch, after: Version, cause: &str) {
         if self.revision.take().is_some() {
             self.has_given_up = true;
-            self.changes.push(Replan { epoch, after, reason: format!("{cause}; the run goes back to its first plan") });
+            self.changes.push(Replan {
+                epoch,
+                after,
+                reason: format!("{cause}; the run goes back to its first plan").into(),
+            });
         }
     }
 }

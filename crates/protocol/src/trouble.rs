@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::text::Reason;
+
 /// If more than these cannot read an input, it is hardly their fault.
 const MAX_UNABLE: usize = 4;
 
@@ -9,7 +11,7 @@ const MAX_UNABLE: usize = 4;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Trouble {
     /// Why the last epoch ended, if that was a worker's own trouble or its loss.
-    pub cause: Option<String>,
+    pub cause: Option<Reason>,
     /// The workers that last failed to read an input, or to spill. Others are tried in their place.
     pub unable: Vec<String>,
 }
@@ -23,7 +25,7 @@ impl Trouble {
 
     /// A worker could not read an input, or could not spill.
     pub fn note_unable(&mut self, worker: &str, cause: &str) {
-        self.cause = Some(format!("{worker}: {cause}"));
+        self.cause = Some(format!("{worker}: {cause}").into());
         self.unable.retain(|other| other != worker);
         self.unable.insert(0, worker.into());
         self.unable.truncate(MAX_UNABLE);
@@ -32,7 +34,7 @@ impl Trouble {
     /// A worker of the last epoch has failed. An input that cannot be read stays the more useful thing to tell.
     pub fn note_lost(&mut self, worker: &str) {
         if self.unable.is_empty() {
-            self.cause = Some(format!("{worker} was lost, so the run goes on from what is saved"));
+            self.cause = Some(format!("{worker} was lost, so the run goes on from what is saved").into());
         }
     }
 

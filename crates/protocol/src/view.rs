@@ -3,7 +3,13 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Epoch, Version, delivery::Delivery};
+use crate::{
+    Digest, Epoch, Version,
+    bounds::MAX_PATH_BYTES,
+    checkpoint::{ID_RULE, is_valid_id},
+    delivery::Delivery,
+    text::Name,
+};
 
 /// Every answer has this header, with [`API_VERSION`].
 pub const API_HEADER: &str = "baton-api";
@@ -28,6 +34,20 @@ pub struct Submit {
 }
 
 impl Submit {
+    /// Refuses an id, an owner or a data root that the catalog could not keep whole.
+    pub fn validate(&self) -> Result<(), Refusal> {
+        let problem = if !is_valid_id(&self.id) {
+            ID_RULE.into()
+        } else if !Name::fits(&self.owner) {
+            format!("an owner's name has at most {} bytes", Name::MAX_BYTES)
+        } else if self.data.len() > MAX_PATH_BYTES {
+            format!("a data root has at most {MAX_PATH_BYTES} bytes")
+        } else {
+            return Ok(());
+        };
+        Err(Refusal::Invalid(problem))
+    }
+
     /// Stands for all in the request that decides the run's output. An id can be submitted again only with the same.
     pub fn digest(&self) -> Digest {
         // No `..`, so that whoever adds a field must decide whether it changes the output.
@@ -85,7 +105,7 @@ pub struct RunStatus {
     pub phase: Phase,
     /// Its newest saved version, or 0.
     pub saved_version: Version,
-    /// Why it is waiting, paused or failed.
+    /// Why it is waiting, paused or failed. The error of a failed run may quote its data, except in a list of runs.
     pub reason: Option<String>,
     /// While it is queued, its place in the queue, from 1.
     pub place: Option<usize>,

@@ -44,7 +44,7 @@ pub async fn state(args: Args, format: Format) -> Result<()> {
 
 fn print(saved: &SavedVersion, format: Format) -> Result<()> {
     if format == Format::Json {
-        show::print(baton_api::state_json(saved)?);
+        show::print_json(baton_api::state_json(saved)?);
         return Ok(());
     }
     let mut text = format!("version {}", saved.version);

@@ -1,7 +1,10 @@
 //! `status`.
 
 use anyhow::Result;
-use baton_protocol::view::{RunStatus, WorkerStatus};
+use baton_protocol::{
+    text::escape,
+    view::{RunStatus, WorkerStatus},
+};
 
 use super::fail_if_cut_short;
 use crate::{
@@ -60,7 +63,8 @@ pub fn note_if_on_one_host(mut hosts: impl Iterator<Item = String>) {
 }
 
 fn describe(status: &RunStatus) -> String {
-    let mut text = format!("{} ({}, by {}): {}", status.id, status.name, status.owner, show::standing(status));
+    let mut text =
+        format!("{} ({}, by {}): {}", status.id, escape(&status.name), escape(&status.owner), show::standing(status));
     if let Some(lead) = status.lead.as_ref().filter(|_| !status.phase.has_ended()) {
         let workers = show::count(status.workers.len(), "worker");
         text += &format!("\nepoch {}, on {workers}, with Loop End on {lead}", status.epoch);

@@ -44,7 +44,7 @@ pub async fn why(args: Args, format: Format) -> Result<()> {
         Format::Text => show::print(show::why(&args.sink, &why, shown)?),
         Format::Json => {
             for appearance in why.appearances.iter().filter(|one| args.at.is_none_or(|at| at == one.version)) {
-                show::print(serde_json::to_string(appearance)?);
+                show::print_json(serde_json::to_string(appearance)?);
             }
         }
     }

@@ -3,7 +3,7 @@
 use baton_protocol::view::Mistake;
 use serde_json::json;
 
-use super::{Format, count, note, print};
+use super::{Format, count, note, print_json};
 use crate::args::Source;
 
 /// Shows each mistake, and gives the error with which the command ends.
@@ -12,7 +12,7 @@ pub fn mistakes(source: &Source, mistakes: &[Mistake], format: Format) -> anyhow
         note(render(&source.file, &source.text, mistake));
         if format == Format::Json {
             let Mistake { line, column, cause, hint } = mistake;
-            print(json!({ "file": source.file, "line": line, "column": column, "cause": cause, "hint": hint }));
+            print_json(json!({ "file": source.file, "line": line, "column": column, "cause": cause, "hint": hint }));
         }
     }
     anyhow::anyhow!("{} has {}; nothing was run", source.file, count(mistakes.len(), "mistake"))

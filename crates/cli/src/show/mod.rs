@@ -4,15 +4,14 @@ mod explanation;
 mod mistakes;
 mod progress;
 mod table;
+mod terminal;
 mod why;
 
-use std::{
-    fmt::Display,
-    io::{self, Write},
-};
+use std::fmt::Display;
 
 use baton_protocol::{
     delivery::Delivery,
+    text::escape,
     view::{Phase, RunStatus},
 };
 pub use explanation::explanation;
@@ -20,6 +19,7 @@ pub use mistakes::mistakes;
 pub use progress::Progress;
 use serde_json::json;
 pub use table::{rows, table};
+pub use terminal::{note, print, print_json};
 pub use why::{key, why};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,7 +33,7 @@ impl Format {
     pub fn answer(self, json: impl serde::Serialize, text: impl Display) {
         match self {
             Self::Text => print(text),
-            Self::Json => print(json!(json)),
+            Self::Json => print_json(json!(json)),
         }
     }
 
@@ -41,32 +41,14 @@ impl Format {
     pub fn list(self, items: &[impl serde::Serialize], text: impl Display) {
         match self {
             Self::Text => print(text),
-            Self::Json => items.iter().for_each(|item| print(json!(item))),
+            Self::Json => items.iter().for_each(|item| print_json(json!(item))),
         }
     }
-}
-
-/// One write for each line, so that a reader never sees half of one.
-pub fn print(line: impl Display) {
-    match io::stdout().write_all(format!("{line}\n").as_bytes()) {
-        Ok(()) => {}
-        // The reader has had enough, as `head` does.
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => std::process::exit(0),
-        Err(error) => {
-            note(format_args!("error: cannot write to stdout: {error}"));
-            std::process::exit(1);
-        }
-    }
-}
-
-/// A line on stderr, above the progress bar if there is one.
-pub fn note(line: impl Display) {
-    progress::above_the_bar(|| drop(io::stderr().write_all(format!("{line}\n").as_bytes())));
 }
 
 /// Such as `paused at version 7 of 100: no catalog quorum`.
 pub fn standing(status: &RunStatus) -> String {
-    let reason = status.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
+    let reason = status.reason.as_ref().map(|reason| format!(": {}", escape(reason))).unwrap_or_default();
     let limit = if status.phase == Phase::Finished { String::new() } else { format!(" of {}", status.iterations) };
     format!("{} at version {}{limit}{reason}", status.phase.name(), status.saved_version)
 }

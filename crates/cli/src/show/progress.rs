@@ -8,6 +8,7 @@ use std::{
 use baton_client::Event;
 use baton_protocol::{
     Version,
+    text::escape,
     view::{Phase, RunStatus},
 };
 use indicatif::{ProgressBar, ProgressStyle};
@@ -89,7 +90,7 @@ impl Progress {
         match &mut self.style {
             Style::Bar(bar) => {
                 bar.set_length(status.iterations);
-                bar.set_prefix(status.name.clone());
+                bar.set_prefix(escape(&status.name).into_owned());
                 bar.set_position(status.saved_version);
             }
             Style::Lines { version, at } => {
@@ -100,7 +101,7 @@ impl Progress {
             Style::Quiet => {}
         }
         if is_news && !status.phase.has_ended() {
-            note(format_args!("{}: {}", status.name, standing(status)));
+            note(format_args!("{}: {}", escape(&status.name), standing(status)));
         }
     }
 }

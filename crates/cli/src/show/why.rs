@@ -84,8 +84,7 @@ fn cells(rows: &Rows) -> Result<Vec<Vec<String>>> {
     let objects: Vec<BTreeMap<String, &RawValue>> = serde_json::from_str(rows.rows.get())?;
     let cell = |value: Option<&&RawValue>| match value.map(|value| value.get()) {
         None | Some("null") => "NULL".to_owned(),
-        // Text comes from the data, and must not be able to steer a terminal.
-        Some(json) => serde_json::from_str::<String>(json).unwrap_or(json.into()).replace(char::is_control, " "),
+        Some(json) => serde_json::from_str::<String>(json).unwrap_or(json.into()),
     };
     Ok(objects.iter().map(|object| rows.columns.iter().map(|column| cell(object.get(column))).collect()).collect())
 }

@@ -75,7 +75,18 @@ impl Auditor {
         let deleted = new.is_deleted();
         let (lead, saved) = (new.lead.as_ref().map(|lead| &lead.name), new.saved_version());
         let missing = missing.map(|file| path_of(run, &file));
-        tracing::info!(?phase, epoch, saved, lead, ?workers, reason, missing, deleted, "w{writer} wrote {}", run.id);
+        tracing::info!(
+            ?phase,
+            epoch,
+            saved,
+            lead,
+            ?workers,
+            reason = reason.as_deref(),
+            missing,
+            deleted,
+            "w{writer} wrote {}",
+            run.id
+        );
         let may_live = term.is_none() || !self.deleted.contains(&run.id);
         require!(DELETED_RULE, deleted || may_live, "w{writer} wrote {new:?}");
 

@@ -1,7 +1,10 @@
 //! Promise 2: the output is that of a run without failures.
 
 use arrow::util::pretty::pretty_format_batches;
-use baton_protocol::view::{NamedTable, Phase, RunStatus, SavedVersion};
+use baton_protocol::{
+    failure::{Failure, MESSAGE_OUT_OF_REACH},
+    view::{NamedTable, Phase, RunStatus, SavedVersion},
+};
 
 use super::{Verdict, require, rows};
 use crate::workflows::Workflow;
@@ -23,13 +26,26 @@ pub fn check_ending(workflow: &Workflow, status: &RunStatus, was_cancelled: bool
     if !status.phase.has_ended() || (status.phase == Phase::Cancelled && was_cancelled) {
         return Ok(());
     }
-    let is_same_reason = workflow.answer.get().is_none_or(|answer| answer.reason == status.reason);
+    let is_same_reason = workflow.answer.get().is_none_or(|answer| tells_the_same(&answer.reason, &status.reason));
     require!(
         RULE,
         (status.phase, status.saved_version) == workflow.ending && is_same_reason,
         "it ended so: {status:?}"
     );
     Ok(())
+}
+
+/// The full message of an error is a file, which faults may take out of reach. The status must then say so, and have
+/// the summary of the right message: that of an input's error is its beginning.
+fn tells_the_same(wanted: &Option<String>, got: &Option<String>) -> bool {
+    let summary = got.as_ref().and_then(|got| got.strip_suffix(MESSAGE_OUT_OF_REACH));
+    let (Some(wanted), Some(summary)) = (wanted, summary) else { return wanted == got };
+    let (iteration, message) =
+        wanted.split_at(if wanted.starts_with("iteration ") { wanted.find(": ").map_or(0, |at| at + 2) } else { 0 });
+    match message.starts_with("input `") {
+        true => summary.starts_with(&format!("{iteration}input `")) && wanted.starts_with(summary),
+        false => summary == format!("{iteration}{}", Failure::of_evaluation(message).summary()),
+    }
 }
 
 fn check_tables(place: &str, wanted: &[NamedTable], got: &[NamedTable]) -> Verdict {

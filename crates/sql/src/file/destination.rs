@@ -2,6 +2,7 @@
 
 use arrow::datatypes::Schema;
 use baton_protocol::{
+    bounds::MAX_DESTINATIONS,
     delivery::{ADDED_COLUMNS, PROGRESS_TABLE, is_valid_connection},
     view::Mistake,
 };
@@ -19,7 +20,7 @@ pub struct DestinationSection {
 
 impl DestinationSection {
     /// What is wrong with the names, given the destinations of the sinks before.
-    pub fn mistakes<'a>(&self, mut earlier: impl Iterator<Item = &'a Self>) -> Vec<Mistake> {
+    pub fn mistakes<'a>(&self, mut earlier: impl Iterator<Item = &'a Self> + Clone) -> Vec<Mistake> {
         let Self { connection, table } = self;
         let mut mistakes = vec![];
         // The value is not repeated: it may be a URL with a password.
@@ -35,6 +36,10 @@ impl DestinationSection {
         if !table.value.splitn(2, '.').all(is_name) || table.value.rsplit('.').next() == Some(PROGRESS_TABLE) {
             let hint = "write `table` or `schema.table`, each at most 63 lower case letters, digits and underscores";
             mistakes.push(table.mistake(format!("a sink cannot go to the table `{}`", table.value), hint));
+        }
+        if earlier.clone().count() >= MAX_DESTINATIONS {
+            let cause = format!("more than {MAX_DESTINATIONS} sinks go to PostgreSQL");
+            mistakes.push(connection.mistake(cause, "join sinks with UNION ALL, or split the workflow"));
         }
         let is_same = |other: &&Self| other.connection.value == connection.value && other.table.value == table.value;
         if let Some(other) = earlier.find(is_same) {

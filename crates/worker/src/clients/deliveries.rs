@@ -72,7 +72,7 @@ pub(crate) fn require_delivered(record: &RunRecord, reports: &BTreeMap<String, R
 
 /// A dead courier cannot say that it is, so it is called.
 async fn current_report(node: &Node, connection: &str) -> Report {
-    let troubled = |trouble: String, report| Report { trouble: Some(trouble), ..report };
+    let troubled = |trouble: String, report| Report { trouble: Some(trouble.into()), ..report };
     let report = match report(node, connection).await {
         Ok(Some(report)) => report,
         Ok(None) => return troubled("no worker with this connection has come forward yet".into(), Report::default()),

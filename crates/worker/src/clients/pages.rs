@@ -16,7 +16,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{existing, unavailable};
 use crate::{
-    Worker, admission, ipc, lead,
+    Worker, admission,
+    cluster::run_errors,
+    ipc, lead,
     message::{Reply, Request},
     submission::Submission,
 };
@@ -81,7 +83,7 @@ impl Worker {
                     let columns = submission.columns.clone();
                     let expand = |(version, output)| self.expand(record, &submission, version, output, read.sinks);
                     let versions = try_join_all((from..).zip(outputs).map(expand).collect::<Vec<_>>()).await?;
-                    let mut status = record.status();
+                    let mut status = run_errors::status_with_data(node, record).await;
                     admission::add_places(node, std::slice::from_mut(&mut status)).await;
                     return Ok(Page { status, columns, versions });
                 }

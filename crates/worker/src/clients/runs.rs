@@ -6,7 +6,7 @@ use baton_protocol::{
 };
 
 use super::{deliveries, existing, unavailable};
-use crate::{Worker, admission, lead, meter};
+use crate::{Worker, admission, cluster::run_errors, lead, meter};
 
 /// What must be true of a run for a pause, resume, cancel or delete to be carried out.
 #[derive(Clone, Debug, Default)]
@@ -24,7 +24,7 @@ impl Worker {
             Ok(entry) => {
                 let record = existing(&self.0, &entry, id).await?;
                 self.0.registry.confirm_if_possible(record).await.map_err(unavailable)?;
-                let mut status = record.status();
+                let mut status = run_errors::status_with_data(&self.0, record).await;
                 deliveries::describe(&self.0, std::slice::from_mut(&mut status)).await;
                 admission::add_places(&self.0, std::slice::from_mut(&mut status)).await;
                 // This may last, if workers cannot reach each other. A follower is spared it, as it seldom does.
@@ -61,7 +61,7 @@ impl Worker {
         own.map(|share| if share.loop_end.is_some() { Role::Lead } else { Role::Worker }).max().unwrap_or(at_rest)
     }
 
-    /// Every run, by id.
+    /// Every run, by id. A failed one has only the summary of its error.
     pub async fn runs(&self) -> Result<Vec<RunStatus>, Refusal> {
         let records = self.0.registry.list().await.map_err(unavailable)?;
         let mut runs: Vec<_> = records.iter().filter(|record| !record.is_deleted()).map(RunRecord::status).collect();
@@ -117,7 +117,7 @@ impl Worker {
             let before = existing(&self.0, &entry, id).await?;
             let mut record = before.clone();
             // Judged on the very record that is swapped, as the id may pass to another owner at any moment.
-            if owner.as_ref().is_some_and(|owner| *owner != record.facts.owner) {
+            if owner.as_ref().is_some_and(|owner| **owner != *record.facts.owner) {
                 let owner = &record.facts.owner;
                 return Err(Refusal::Forbidden(format!("run {id} is {owner}'s; only they or an admin may do that")));
             }

@@ -4,9 +4,7 @@ use std::pin::pin;
 
 use baton_catalog::Unavailable;
 use baton_protocol::{
-    Digest,
-    checkpoint::{ID_RULE, is_valid_id},
-    codec,
+    Digest, codec,
     record::{Facts, RunRecord},
     view::{Refusal, RunStatus, Submit},
 };
@@ -20,9 +18,7 @@ impl Worker {
     /// submission is durable. `orders` is how many the client thinks that the id has had: see [`Refusal::Outdated`].
     pub async fn submit(&self, request: Submit, orders: Option<u64>) -> Result<RunStatus, Refusal> {
         let (node, id) = (&self.0, &request.id);
-        if !is_valid_id(id) {
-            return Err(Refusal::Invalid(ID_RULE.into()));
-        }
+        request.validate()?;
         let mut checked = pin!(maybe_done(Submission::new(node, &request)));
         let mut found = pin!(try_join(node.registry.get(id), node.registry.horizon.read()));
         // The check goes on meanwhile, but a run that exists does not wait for it: its inputs may be gone by now.
@@ -42,8 +38,8 @@ impl Worker {
 
         let bytes = codec::encode(&submission);
         let facts = Facts {
-            name: graph.name.clone(),
-            owner: request.owner.clone(),
+            name: graph.name.as_str().into(),
+            owner: request.owner.as_str().into(),
             iterations: graph.iterations,
             submitted_at_ms: node.host.now_ms(),
             submission: Digest::of(&bytes),

@@ -11,6 +11,7 @@ mod patrol;
 mod recovery;
 mod registry;
 pub(crate) mod rifts;
+pub(crate) mod run_errors;
 mod spares;
 mod submissions;
 mod upkeep;

@@ -185,7 +185,7 @@ fn may_be_needed(record: &RunRecord, file: &FileName) -> bool {
     let head = record.saved.map(|saved| saved.head);
     let may_yet_be_committed =
         (record.wants_lead() || file.epoch > record.epoch) && head.is_none_or(|head| file.is_after(&head));
-    *file == record.submission_file() || Some(*file) == head || may_yet_be_committed
+    *file == record.submission_file() || [head, record.error_file].contains(&Some(*file)) || may_yet_be_committed
 }
 
 async fn repair(node: &Node, run: &RunKey, files: &[FileName]) {

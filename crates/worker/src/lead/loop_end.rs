@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration}
 use baton_protocol::{
     BEFORE_LOOP, Digest, Rank, Version,
     checkpoint::{Head, VersionOutput},
+    failure::Failure,
     ledger::Ledger,
     record::RunRecord,
     view::Phase,
@@ -116,7 +117,7 @@ impl LoopEnd {
             let scope = share.start.definition.outage_scope();
             let fault = match inputs::inquire(share.data_root(), &share.start.crew, &probe, scope).await {
                 Verdict::Certain(error) => Fault::of_input(&input, &error),
-                Verdict::Local => Fault::Setback(Setback::Unreadable(format!("input `{input}`: {error}"))),
+                Verdict::Local => Fault::unreadable(&input, &error),
             };
             self.fault(reporter, version, fault);
             self.doubts.update(|doubts| doubts.remove(&version));
@@ -158,9 +159,9 @@ impl LoopEnd {
             Fault::Evaluation(cause) if self.tracks_errors => self.fault(reporter, version, Fault::Invalid(cause)),
             Fault::Evaluation(_) => self.fault(reporter, version, Fault::Setback(Setback::UntrackedError)),
             Fault::Invalid(error) => {
-                let cause =
-                    if version == BEFORE_LOOP { error.to_string() } else { format!("iteration {version}: {error}") };
-                self.ledger.update(|ledger| ledger.fail(version, cause));
+                let failure = Failure::from(error);
+                let failure = if version == BEFORE_LOOP { failure } else { failure.in_iteration(version) };
+                self.ledger.update(|ledger| ledger.fail(version, failure));
             }
             Fault::Setback(Setback::PrunedColumn) => self.ledger.update(|ledger| {
                 ledger.wind_down();

@@ -28,6 +28,7 @@ use baton_catalog::Unavailable;
 use baton_protocol::{
     Epoch,
     admission::Team,
+    bounds::MAX_RUN_WORKERS,
     record::{Lead, RunRecord},
     view::Phase,
 };
@@ -95,7 +96,7 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
             Some(Team { workers, is_lean }) => (workers, is_lean.then_some(workers.len())),
             None => (&record.workers, record.lean_width),
         };
-        let wanted = lean_width.unwrap_or(submission.demand.workers);
+        let wanted = lean_width.unwrap_or(submission.demand.workers).min(MAX_RUN_WORKERS);
         let _forbearance = node.fleet.leniency.bear_with(wanted.min(node.fleet.known().len()));
         let gathered = match crew::gather(node, names, wanted, &submission, &strikes).await {
             Ok(gathered) => gathered,
@@ -127,7 +128,7 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
             }
             Some(Setback::NoRoom(ref cause)) => claimed.replans.give_up(epoch, record.saved_version(), cause),
             Some(Setback::Missing(file)) => claimed.missing = Some(file),
-            Some(Setback::Local(ref cause)) if steps > 1 => claimed.trouble.cause = Some(cause.clone()),
+            Some(Setback::Local(ref cause)) if steps > 1 => claimed.trouble.cause = Some(cause.as_str().into()),
             Some(Setback::DamagedSpill) if steps > 1 => {
                 claimed.trouble.cause = Some("a worker cannot read back the rows that it has spilled".into());
             }

@@ -6,7 +6,7 @@
 use std::{future::pending, sync::Arc};
 
 use baton_plan::{Replanning, Revision, Strategy};
-use baton_protocol::{codec, ledger::Ledger, record::RunRecord, replans::stretch_of};
+use baton_protocol::{bounds::MAX_REVISION_BYTES, codec, ledger::Ledger, record::RunRecord, replans::stretch_of};
 
 use super::{
     LoopEnd, roll_call,
@@ -51,13 +51,16 @@ pub(super) async fn improve(tenure: &Tenure, loop_end: &LoopEnd, share: &Arc<Sha
         reviewed = Some(counts.clone());
         let review = move || baton_plan::review(&plan, &counts, iterations, replanning);
         let Some(better) = node.host.compute(start.turn(0), review).await else { continue };
+        let revision = codec::encode(&better.revision);
+        if revision.len() > MAX_REVISION_BYTES {
+            return pending().await;
+        }
 
         tracing::info!(run = start.run.id, reason = better.reason, "the run is planned again");
         // What is complete is saved first. What is only under way is done sooner by the new plan.
         loop_end.ledger.update(Ledger::wind_down);
         let complete = loop_end.ledger.peek(Ledger::complete_through);
         loop_end.ledger.until(|ledger| ledger.saved_through() >= complete).await;
-        let revision = codec::encode(&better.revision);
         return tenure.write(|record| record.replans.add(tenure.epoch, complete, &better.reason, &revision)).await;
     }
 }

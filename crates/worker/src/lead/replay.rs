@@ -26,9 +26,9 @@ impl Replay {
     pub async fn end(&self, tenure: &Tenure, made: Option<Saved>, ending: Option<Ending>) -> Result<(), Deposed> {
         let outcome = |saved: &Saved| (saved.head.version, saved.history);
         let same = made.filter(|made| outcome(made) == outcome(&self.saved));
-        let error = match ending {
-            Some(Ending::Failed(cause)) => cause,
-            _ => "they came out differently, so an input has changed".into(),
+        let error = match &ending {
+            Some(Ending::Failed(failure)) => failure.summary(),
+            _ => "they came out differently, so an input has changed",
         };
         let change = |record: &mut RunRecord| match same {
             Some(saved) => {
@@ -36,7 +36,7 @@ impl Replay {
                 record.missing = None;
                 record.lead.take_if(|_| record.held || record.phase.has_ended());
             }
-            None => record.give_up_replay(&error, reason(&self.missing, &error)),
+            None => record.give_up_replay(error, reason(&self.missing, error)),
         };
         tenure.write(change).await
     }

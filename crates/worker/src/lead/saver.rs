@@ -21,7 +21,7 @@ use super::{
     replay::Replay,
     tenure::{Deposed, Tenure},
 };
-use crate::node::trace;
+use crate::{cluster::run_errors, node::trace};
 
 /// The least time between checkpoints, but for the last. It keeps a quick run to a few catalog writes a second.
 const CHECKPOINT_GAP: Duration = Duration::from_millis(50);
@@ -81,7 +81,17 @@ impl<'a> Saver<'a> {
 
     async fn commit(&self, saved: Option<Saved>, ending: Option<&Ending>) -> Result<(), Deposed> {
         let before = self.tenure.record().saved_version();
+        let Tenure { node, run, epoch, .. } = self.tenure;
+        let error_file = match ending {
+            Some(Ending::Failed(failure)) => {
+                Some(run_errors::save(node, run, *epoch, self.head.version + 1, failure).await)
+            }
+            _ => None,
+        };
         let change = |record: &mut RunRecord| {
+            if !record.is_stopped() {
+                record.error_file = error_file;
+            }
             saved.into_iter().for_each(|saved| record.commit(saved));
             self.loop_end.report(record);
             ending.into_iter().for_each(|ending| record.end(ending.clone()));

@@ -3,7 +3,7 @@
 use arrow::error::ArrowError;
 use baton_connectors::{InputError, Probe, Split};
 use baton_plan::EvalError;
-use baton_protocol::{Rank, checkpoint::FileName};
+use baton_protocol::{Rank, checkpoint::FileName, failure::Failure};
 use serde::{Deserialize, Serialize};
 
 use crate::inputs::Doubt;
@@ -26,15 +26,15 @@ pub(crate) enum Fault {
 /// can make one, from the errors of evaluation and of inputs. So every other error, and any new one, has to become a
 /// [`Setback`], which costs time and no more.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct RunError(String);
+pub(crate) struct RunError(Failure);
 
-impl std::fmt::Display for RunError {
-    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        self.0.fmt(f)
+impl From<RunError> for Failure {
+    fn from(error: RunError) -> Self {
+        error.0
     }
 }
 
-/// Why an epoch has to end.
+/// Why an epoch has to end. It is logged, and may go into the run's record, so it must not quote the run's data.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Setback {
     /// A worker is dead, or else is out of reach.
@@ -75,15 +75,25 @@ impl Fault {
 
     /// An error about the input with this name that needs no second opinion, or has had one.
     pub fn of_input(name: &str, error: &InputError) -> Self {
-        let cause = format!("input `{name}`: {error}");
-        if error.is_local() { Self::Setback(Setback::Unreadable(cause)) } else { Self::Invalid(RunError(cause)) }
+        if error.is_local() {
+            return Self::unreadable(name, error);
+        }
+        let named = |cause: String| format!("input `{name}`: {cause}");
+        Self::Invalid(RunError(Failure::new(&named(error.summary()), &named(error.to_string()))))
+    }
+
+    /// An error about the input with this name that only some workers have.
+    pub fn unreadable(name: &str, error: &InputError) -> Self {
+        Self::Setback(Setback::Unreadable(format!("input `{name}`: {}", error.summary())))
     }
 }
 
 impl From<EvalError> for Fault {
     fn from(error: EvalError) -> Self {
         match error {
-            EvalError::Invalid(cause) | EvalError::Carried(cause) => Self::Evaluation(RunError(cause)),
+            EvalError::Invalid(cause) | EvalError::Carried(cause) => {
+                Self::Evaluation(RunError(Failure::of_evaluation(&cause)))
+            }
             EvalError::NoRoom(cause) => Self::Setback(Setback::NoRoom(cause)),
             EvalError::PrunedColumn(_) => Self::Setback(Setback::PrunedColumn),
         }

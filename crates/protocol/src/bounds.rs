@@ -1,0 +1,121 @@
+//! How large the entries of the catalog can be.
+//!
+//! Free text is a [`Text`](crate::text::Text), which cuts itself to fit. A name that identifies something cannot be cut,
+//! so it is refused where it enters the system. Every list has a bound. The tests here build the largest entries that
+//! these rules allow. They name every field, so whoever adds one must say how large it can be.
+
+/// The most bytes in one value of the catalog.
+pub const MAX_ENTRY_BYTES: usize = 1 << 20;
+/// The most workers that one run is spread over.
+pub const MAX_RUN_WORKERS: usize = 2048;
+/// The most sinks of one workflow that go to PostgreSQL.
+pub const MAX_DESTINATIONS: usize = 64;
+/// The most shards of one run that have left slow workers.
+pub const MAX_MOVED_SHARDS: usize = 8192;
+/// A run keeps its plan if the statistics for a better one take more than this.
+pub const MAX_REVISION_BYTES: usize = 64 << 10;
+/// The most runs whose progress one connection's report has.
+pub const MAX_REPORTED_RUNS: usize = 16_000;
+/// The most runs for which that report says why delivery waits.
+pub const MAX_REPORTED_SETBACKS: usize = 500;
+/// The longest name or machine label of a worker. The default name is a host's name, of up to 64 bytes, and a port.
+pub const MAX_LABEL_BYTES: usize = 80;
+/// The longest `host:port`.
+pub const MAX_ADDRESS_BYTES: usize = 260;
+/// The longest data root.
+pub const MAX_PATH_BYTES: usize = 4096;
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::{
+        Digest,
+        checkpoint::{FileName, RunKey},
+        codec,
+        delivery::{Destination, Report},
+        layout::Layout,
+        record::{Facts, Lead, RunRecord, Saved},
+        replans::Replans,
+        text::Text,
+        trouble::Trouble,
+        view::Phase,
+    };
+
+    const MOST: u64 = u64::MAX;
+    const DIGEST: Digest = Digest(u128::MAX);
+
+    fn full<const BYTES: usize>() -> Text<BYTES> {
+        long(BYTES).into()
+    }
+
+    fn long(bytes: usize) -> String {
+        "x".repeat(bytes)
+    }
+
+    #[test]
+    fn the_largest_record_fits_in_the_catalog() {
+        let file = FileName { group: usize::MAX, epoch: MOST, version: MOST, digest: DIGEST };
+        let workers = vec![long(MAX_LABEL_BYTES); MAX_RUN_WORKERS];
+        let (mut trouble, mut replans) = (Trouble::default(), Replans::default());
+        for number in 0..100 {
+            trouble.note_unable(&format!("{number:MAX_LABEL_BYTES$}"), &long(MAX_ENTRY_BYTES));
+            if replans.has_room() {
+                replans.add(MOST - number, MOST, &long(MAX_ENTRY_BYTES), &Bytes::from(vec![255; MAX_REVISION_BYTES]));
+            }
+        }
+        let destination = Destination { sink: long(128), connection: long(24), table: long(127) };
+        let record = RunRecord {
+            run: RunKey { id: long(128), generation: MOST },
+            facts: Facts {
+                name: full(),
+                owner: full(),
+                iterations: MOST,
+                submitted_at_ms: MOST,
+                submission: DIGEST,
+                request: DIGEST,
+                destinations: vec![destination; MAX_DESTINATIONS],
+            },
+            term: MOST,
+            sequence: MOST,
+            orders: MOST,
+            phase: Phase::Cancelled,
+            reason: Some(full()),
+            error_file: Some(file),
+            trouble,
+            epoch: MOST,
+            lead: Some(Lead { name: long(MAX_LABEL_BYTES), address: long(MAX_ADDRESS_BYTES), fence: MOST }),
+            workers: workers.clone(),
+            lean_width: Some(usize::MAX),
+            layout: Layout {
+                homes: workers,
+                shards: usize::MAX,
+                moved: (0..MAX_MOVED_SHARDS).map(|shard| (usize::MAX - shard, MAX_RUN_WORKERS)).collect(),
+            },
+            saved: Some(Saved { head: file, history: DIGEST }),
+            held: false,
+            outgrew: Some(MOST),
+            missing: Some(file),
+            replay_error: Some(full()),
+            all_rule_columns: false,
+            tracks_errors: false,
+            replans,
+            deleted_at_ms: Some(MOST),
+        };
+        let bytes = serde_json::to_vec(&record).unwrap().len();
+        assert!(bytes <= MAX_ENTRY_BYTES, "it has {bytes} bytes");
+    }
+
+    #[test]
+    fn the_largest_report_of_deliveries_fits_in_the_catalog() {
+        let uid = |number: usize| Digest(u128::MAX - number as u128).to_string();
+        let report = Report {
+            courier: long(MAX_LABEL_BYTES),
+            trouble: Some(full()),
+            delivered: (0..MAX_REPORTED_RUNS).map(|run| (uid(run), MOST)).collect(),
+            setbacks: (0..MAX_REPORTED_SETBACKS).map(|run| (uid(run), full())).collect(),
+        };
+        assert!(codec::encode(&report).len() <= MAX_ENTRY_BYTES);
+    }
+}
