@@ -1,13 +1,14 @@
 //! A run's plan with its figures: first every stage, then the steps by their cost, where the eye comes to rest.
 
 use baton_protocol::explanation::{Explanation, Part, Stage, When};
+use baton_protocol::text::escape;
 use indicatif::{HumanBytes, HumanCount};
 
 use super::{count, standing};
 
 pub fn explanation(explanation: &Explanation) -> String {
     let Explanation { status, first_version, epochs, versions, absent, replans, .. } = explanation;
-    let mut lines = vec![format!("{} ({}): {}", status.id, status.name, standing(status))];
+    let mut lines = vec![format!("{} ({}): {}", status.id, escape(&status.name), standing(status))];
     lines.extend(
         replans.iter().map(|replan| format!("Planned again after version {}: {}.", replan.after, replan.reason)),
     );

@@ -1,0 +1,206 @@
+"""Text in the catalog, in logs and on a terminal is bounded and escaped, and a run's data stays out of the first two.
+
+Each test runs beside an innocent run, on a cluster that logs all it can. The catalog is etcd, because its write-ahead
+log still has every value that was ever written, so searching its disk finds a leak that was overwritten since.
+"""
+
+import json
+import re
+import urllib.request
+
+import pytest
+import yaml
+
+from harness import Cluster, baton, wait_for
+from harness.feed import FedRun
+from harness.postgres import Postgres
+
+CANARY = "canary4711"
+# It clears the screen, sets the window's title, returns the carriage, starts a C1 sequence and reverses the text.
+HOSTILE = "\x1b[2J\x1b]0;title\x07\r\x9b31m\u202e"
+STEERS_TERMINAL = re.compile("[\x00-\x08\x0b-\x1f\x7f-\x9f\u202a-\u202e\u2066-\u2069]")
+
+
+@pytest.fixture(scope="module")
+def database():
+    with Postgres() as database:
+        yield database
+
+
+@pytest.fixture(scope="module")
+def fleet(database, tmp_path_factory):
+    variables = {"BATON_LOG": "trace", "BATON_POSTGRES_CLAIMS": database.url}
+    with Cluster(tmp_path_factory.mktemp("fleet"), 3, "--etcd", 1, **variables) as fleet:
+        yield fleet
+
+
+@pytest.fixture(autouse=True)
+def innocent_run(fleet, tmp_path_factory):
+    run = FedRun(fleet, tmp_path_factory.mktemp("innocent"))
+    yield
+    run.finish()
+    assert all(worker["up"] for worker in lines(fleet.command("status", "--workers", "--json")))
+    assert CANARY.encode() not in seen_by_operators(fleet).lower()
+    for log in (fleet.folder / "logs").iterdir():
+        text = log.read_bytes().decode()
+        assert not STEERS_TERMINAL.search(text) and max(map(len, text.split("\n"))) < 30_000, log
+
+
+def lines(done):
+    return [json.loads(line) for line in done.stdout.split("\n") if line]
+
+
+def catalog_disk(fleet):
+    files = [file for folder in fleet.folder.glob("catalog*") for file in folder.rglob("*") if file.is_file()]
+    return b"".join(file.read_bytes().rstrip(b"\0") for file in files if file.suffix != ".tmp")
+
+
+def seen_by_operators(fleet):
+    seen = [catalog_disk(fleet), fleet.command("status", "--json").stdout.encode()]
+    seen += [log.read_bytes() for log in (fleet.folder / "logs").iterdir()]
+    for node in fleet.nodes("worker"):
+        seen += [urllib.request.urlopen(f"http://{node['address']}/metrics{it}").read() for it in ("", "/cluster")]
+    return b"".join(seen)
+
+
+def write(folder, note=CANARY, files=None, **sections):
+    """A workflow over two claims that have this note. The note itself is nowhere in the workflow."""
+    for path, text in {"claims.csv": f'id,note\n1,"{note}"\n2,"{note}"\n', **(files or {})}.items():
+        (folder / path).parent.mkdir(parents=True, exist_ok=True)
+        (folder / path).write_text(text)
+    workflow = {
+        "inputs": {"claims": "claims.csv"},
+        "loop": {"iterations": 2},
+        "steps": {"bad": "SELECT * FROM claims"},
+        "sinks": {"out": {"from": "bad"}},
+    }
+    (folder / "workflow.yaml").write_text(yaml.safe_dump(workflow | sections))
+    return folder / "workflow.yaml"
+
+
+def query(sql):
+    return {"steps": {"bad": sql}}
+
+
+def rule(predicate):
+    rules = {"start": f"SELECT 1 AS rule_id, min({predicate}) AS predicate, 1 AS weight FROM claims"}
+    return {"state": {"rules": rules}, **query("SELECT rule_score(rules) AS score FROM claims")}
+
+
+def second_batch(text):
+    files = {"days/1/a.csv": "id\n1\n", "days/2/a.csv": text, "days/1/_SUCCESS": "", "days/2/_SUCCESS": ""}
+    return {"files": files, "inputs": {"claims": "days/{iteration}/"}}
+
+
+ERRORS = {
+    "cast": (query("SELECT CAST(note AS INT) AS x FROM claims"), "step `bad`: a value cannot be cast"),
+    "megabytes": (query("SELECT CAST(repeat(note, 400000) AS INT) AS x FROM claims"), "step `bad`"),
+    "timestamp": (query("SELECT to_timestamp(note) AS x FROM claims"), "step `bad`"),
+    "pattern": (query("SELECT regexp_like(note, '(' || note) AS x FROM claims"), "step `bad`"),
+    "predicate": (rule("note || ' >'"), "step `bad`: a rule has a bad predicate"),
+    "in_a_rule": (rule("'CAST(note AS INT) > 0'"), "step `bad`"),
+    "key": (
+        {"carry": {"notes": {"key": "note", "start": "SELECT * FROM claims"}}, **query("SELECT * FROM notes")},
+        "start of `notes`: two rows have the same key",
+    ),
+    "csv_value": (second_batch(f"id\n{CANARY}\n"), "input `claims`: `days/2/a.csv`"),
+    "csv_header": (second_batch(f"id,{CANARY}\n1,2\n"), "input `claims`: `days/2/a.csv`"),
+}
+
+
+@pytest.mark.parametrize("name", ERRORS)
+def test_only_a_reader_of_the_run_sees_the_value_in_its_error(name, fleet, tmp_path):
+    sections, summary = ERRORS[name]
+    run = fleet.submit(write(tmp_path, **sections), tmp_path)
+    reason = fleet.wait_for_phase(run, "failed")["reason"]
+    assert CANARY in reason and summary.split(":")[0] in reason and len(reason) <= 4096
+    assert CANARY in fleet.command("results", run, "--out", tmp_path / "got", check=False).stderr
+
+    (listed,) = (it["reason"] for it in lines(fleet.command("status", "--json")) if it["id"] == run)
+    assert summary in listed
+    assert listed.encode() in catalog_disk(fleet), "the search of the catalog's disk does not see what is there"
+
+
+def test_the_message_outlasts_a_restart_and_goes_with_its_run(tmp_path):
+    def copies():
+        files = [file for folder in own.folder.glob("worker*") for file in folder.rglob("*") if file.is_file()]
+        try:
+            return sum(CANARY.encode() in file.read_bytes() for file in files)
+        except FileNotFoundError:
+            return None
+
+    with Cluster(tmp_path / "cluster", 3) as own:
+        run = own.submit(write(tmp_path, **ERRORS["cast"][0]), tmp_path)
+        reason = own.wait_for_phase(run, "failed")["reason"]
+        wait_for("three copies", lambda: copies() == 3)
+        baton("down", "--dir", own.folder)
+        own.up()
+        # Once another run's files are gone, the workers have looked for garbage.
+        other = own.submit(write(tmp_path, **ERRORS["key"][0]), tmp_path)
+        own.wait_for_phase(other, "failed")
+        own.command("delete", other)
+        wait_for("the other run's files to go", lambda: copies() == 3)
+        assert own.status(run)["reason"] == reason
+        own.command("delete", run)
+        wait_for("the message to go", lambda: copies() == 0)
+
+
+TRIGGER = """
+CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql
+    AS 'BEGIN RAISE EXCEPTION USING MESSAGE = NEW.note, ERRCODE = ''42501''; END';
+CREATE TRIGGER refuse BEFORE INSERT ON raising FOR EACH ROW EXECUTE FUNCTION refuse()
+"""
+
+
+@pytest.mark.parametrize(
+    "table, kind, more, code", [("typed", "int", "", "22P02"), ("raising", "text", TRIGGER, "42501")]
+)
+def test_what_postgresql_says_of_a_row_is_told_without_the_row(table, kind, more, code, database, fleet, tmp_path):
+    columns = f"_run text, _uid text, _version bigint, _row bigint, id bigint, note {kind}"
+    database.query(f"CREATE TABLE {table} ({columns}); {more}")
+    sinks = {table: {"from": "bad", "postgres": {"connection": "claims"}}}
+    run = fleet.submit(write(tmp_path, sinks=sinks), tmp_path)
+    wait_for("the reason", lambda: code in (fleet.status(run)["deliveries"][0]["reason"] or ""))
+    fleet.command("delete", run, "--force")
+
+
+def test_a_rule_and_the_key_of_why_are_not_logged(fleet, tmp_path):
+    sections = rule("'note = ''' || note || ''''") | query("SELECT note, rule_score(rules) AS score FROM claims")
+    run = fleet.submit(write(tmp_path, **sections), tmp_path)
+    fleet.wait_for_phase(run, "finished")
+    assert CANARY in fleet.command("why", run, "out", f"note={CANARY}").stdout
+    assert fleet.command("why", run, "out", f"score={CANARY}", check=False).returncode
+
+
+def test_a_long_name_is_cut_and_a_long_owner_refused(fleet, tmp_path):
+    workflow = write(tmp_path, name="n" * 900_000)
+    run = fleet.submit(workflow, tmp_path)
+    assert len(json.dumps(fleet.wait_for_phase(run, "finished"))) < 1000
+    assert len(fleet.command("status").stdout) < 100_000
+    submit = ("submit", write(tmp_path), "--data", tmp_path, "--cluster", fleet.file)
+    refused = baton(*submit, env=fleet.processes.env | {"BATON_OWNER": "o" * 100_000}, check=False)
+    assert refused.returncode and "at most 128 bytes" in refused.stderr
+
+
+def test_no_command_lets_a_name_a_row_or_an_error_steer_the_terminal(fleet, tmp_path):
+    note, name = HOSTILE + "v" * 70_000, f"{HOSTILE}\nforged line"
+    sections = {"name": name, "state": {"seen": {"start": f'SELECT min(note) AS "{HOSTILE}" FROM claims'}}}
+    good = write(tmp_path / "good", note, **sections)
+    failing = write(tmp_path / "failing", note, name=name, **ERRORS["cast"][0])
+    refused = write(tmp_path / "refused", **query(f'SELECT "{HOSTILE}" FROM claims'))
+    shown = [baton("check", it, "--data", it.parent, check=False) for it in (good, refused)] + [
+        baton("explain", good, "--data", good.parent)
+    ]
+    for run, workflow in [("good", good), ("failing", failing)]:
+        options = ("--data", workflow.parent, "--out", workflow.parent / "got", "--id", run)
+        shown.append(fleet.command("run", workflow, *options, check=run == "good"))
+    asked = [("status",), ("status", "good"), ("status", "failing"), ("state", "good"), ("explain", "good")]
+    for command in [*asked, ("why", "good", "out", "id=1")]:
+        as_text, as_json = fleet.command(*command), fleet.command(*command, "--json")
+        assert lines(as_json) and max(map(len, as_text.output.split("\n"))) < 20_000
+        assert "\nforged line" not in as_text.output, command
+        shown += [as_text, as_json]
+    assert not [done.args for done in shown if STEERS_TERMINAL.search(done.output)]
+
+    assert fleet.status("good")["name"] == name
+    assert lines(fleet.command("state", "good", "--json"))[0]["tables"]["seen"] == [{HOSTILE: note}]
