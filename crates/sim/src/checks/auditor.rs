@@ -184,6 +184,13 @@ impl Auditor {
             epochs.insert(record.run.clone(), record.epoch);
             named.insert(path_of(&record.run, &record.submission_file()));
             durable::check_copies(&drives, &record.run, &record.submission_file(), Destroyed::DoesNotCount)?;
+            if let Some(file) = record.error_file {
+                // With every copy gone, an error's full message is not computed again: its summary has to do.
+                if durable::any_copy(&drives, &record.run, &file).is_some() {
+                    durable::check_copies(&drives, &record.run, &file, Destroyed::DoesNotCount)?;
+                }
+                named.insert(path_of(&record.run, &file));
+            }
             let Some(saved) = record.saved else { continue };
             for file in durable::files_of(&drives, &record.run, saved.head)? {
                 // Nothing will read a cancelled run's carried rows, so with every copy gone they are not computed

@@ -41,7 +41,7 @@ pub fn is_carried_and_extinct(drives: &[Drive], run: &RunKey, head: FileName, fi
     head.is_some_and(|head| head.carried.contains(file)) && any_copy(drives, run, file).is_none()
 }
 
-fn any_copy<'a>(drives: &'a [Drive], run: &RunKey, file: &FileName) -> Option<&'a Bytes> {
+pub fn any_copy<'a>(drives: &'a [Drive], run: &RunKey, file: &FileName) -> Option<&'a Bytes> {
     let path = path_of(run, file);
     drives.iter().filter_map(|drive| drive.files().get(&path)).find(|contents| Digest::of(contents) == file.digest)
 }

@@ -38,7 +38,7 @@ impl Worker {
                 let mut record = remembered.ok_or_else(|| unavailable(no_quorum.clone()))?;
                 self.0.registry.confirm_if_possible(&record).await.map_err(|_| unavailable(no_quorum.clone()))?;
                 record.report(Phase::Paused, Some(no_quorum.to_string()));
-                let mut status = RunStatus { unconfirmed: true, ..record.status() };
+                let mut status = RunStatus { unconfirmed: true, ..run_errors::status_without_data(&record) };
                 status.deliveries.iter_mut().for_each(|delivery| delivery.reason = Some(no_quorum.to_string()));
                 Ok(status)
             }

@@ -32,12 +32,20 @@ pub(crate) async fn save(node: &Node, run: &RunKey, epoch: Epoch, version: Versi
 
 /// The run's status with the full message as its reason, for a client that may read the run's rows.
 pub(crate) async fn status_with_data(node: &Node, record: &RunRecord) -> RunStatus {
-    let mut status = record.status();
-    if let Some(file) = record.error_file {
-        status.reason = match timeout(SEARCH_TIME, node.store.load::<(u64, String)>(&record.run, &[file])).await {
-            Ok(Ok((_, message))) => Some(message),
-            _ => status.reason.map(|summary| summary + MESSAGE_OUT_OF_REACH),
-        };
+    let Some(file) = record.error_file else { return record.status() };
+    match timeout(SEARCH_TIME, node.store.load::<(u64, String)>(&record.run, &[file])).await {
+        Ok(Ok((_, message))) => RunStatus { reason: Some(message), ..record.status() },
+        _ => status_without_data(record),
     }
+}
+
+/// The run's status when its files cannot be read. It says so if it has only the summary of an error.
+pub(crate) fn status_without_data(record: &RunRecord) -> RunStatus {
+    let mut status = record.status();
+    status
+        .reason
+        .iter_mut()
+        .filter(|_| record.error_file.is_some())
+        .for_each(|summary| *summary += MESSAGE_OUT_OF_REACH);
     status
 }
