@@ -81,6 +81,11 @@ operator forgets workers that are lost for good. The first sweeps found these fa
 - A record that had just been dropped behind the horizon could be written to disk once more, and then stayed there.
 - The new checker took a run that had paused by itself for one that a user had paused.
 
+With these mended, at about 313269d, `cargo run --release --example simulate -- 100000 --count 10000` failed one seed,
+106832. It has nothing to do with the catalog: a lead with no other worker in its epoch was cut off and kept the run,
+which 61ac892 mends. None failed of the first 2,000 seeds of `failing_catalog`, the usual storm with every loss of the
+catalog in it.
+
 **What the rule cannot do.** To a worker with an empty disk, an empty catalog is a new cluster. Only an explicit
 bootstrap command could tell them apart. The first old worker to start sees that it was not asked, and has the recovery done
 again. The simulator found this history within 200 seeds, and now keeps new disks and an empty catalog apart.
