@@ -8,6 +8,7 @@ mod console;
 mod guard;
 mod metrics;
 mod other_sites;
+mod render;
 mod review;
 mod revoked;
 mod routes;
@@ -18,6 +19,7 @@ use std::io;
 use baton_host::Socket;
 use baton_worker::Worker;
 pub use guard::{Audience, Guard};
+pub use render::RENDER_TASK;
 pub use state_json::state_json;
 use tokio::sync::mpsc;
 

@@ -29,7 +29,7 @@ use crate::{
     answer::{Answer, Refused},
     guard::{self, Audience, Caller, Guard},
     metrics::{self, Metrics},
-    state_json,
+    render::{View, render},
 };
 
 /// The largest body is a submission, whose workflow must fit in one entry of the catalog.
@@ -241,13 +241,5 @@ async fn state(
     query: Result<Query<ReadQuery>, QueryRejection>,
 ) -> Answer<Response> {
     let page = ReadQuery { sinks: false, ..query?.0 }.read(&worker, &id).await?;
-    // Megabytes of JSON would hold up the threads that answer the other workers.
-    let body = tokio::task::spawn_blocking(move || page_json(&page)).await.expect("writing JSON does not panic")?;
-    Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
-}
-
-fn page_json(page: &Page) -> Result<String, Refusal> {
-    let versions: Result<Vec<String>, _> = page.versions.iter().map(state_json).collect();
-    let versions = versions.map_err(|error| Refusal::Invalid(format!("the state has no JSON form: {error}")))?;
-    Ok(format!(r#"{{"status":{},"versions":[{}]}}"#, json!(page.status), versions.join(",")))
+    Ok(render(View::State(page.into())).await?)
 }

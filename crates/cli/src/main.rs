@@ -95,9 +95,11 @@ enum Command {
 }
 
 /// All that a child process of this program can be asked to do.
-const SANDBOX_TASKS: &[baton_sandbox::Task] = &[];
+const SANDBOX_TASKS: &[baton_sandbox::Task] =
+    &[baton_columns::FUNCTION_TASK, baton_connectors::PARQUET_TASK, baton_api::RENDER_TASK, baton_delivery::COPY_TASK];
 
 fn main() {
+    baton_columns::use_sandboxes(baton_sql::scalar_function);
     baton_sandbox::init(SANDBOX_TASKS);
     let cli = Cli::parse();
     let Err(error) = dispatch(cli.command, if cli.json { Format::Json } else { Format::Text }) else { return };

@@ -9,7 +9,11 @@ use arrow::{
 };
 use baton_plan::EvalError;
 
-use crate::{Column, Selection, column::width::most_bytes, plain};
+use crate::{
+    Column, Selection,
+    column::width::{TEXT_FACTOR, most_bytes},
+    plain,
+};
 
 /// Columns of one length. There may be rows and no column. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -57,9 +61,13 @@ impl Batch {
         self.columns.iter().map(Column::bytes).sum()
     }
 
-    /// Whether its rows repeat values that are too large to write out for all of them at once.
+    /// Whether its rows repeat values that are too large to write out, or to read, for all of them at once.
     pub fn is_too_wide(&self) -> bool {
-        self.rows > 1 && self.columns.iter().map(Column::pending_bytes).sum::<usize>() > most_bytes(self.rows)
+        let most_bytes = most_bytes(self.rows);
+        let has_long_texts = |column: &Column| column.has_more_text_than(TEXT_FACTOR * most_bytes);
+        self.rows > 1
+            && (self.columns.iter().map(Column::pending_bytes).sum::<usize>() > most_bytes
+                || self.columns.iter().any(has_long_texts))
     }
 
     /// Its columns.

@@ -6,7 +6,8 @@
 //!
 //! An [`Evaluator`] computes expressions over a [`Batch`], with the state of one [`Iteration`]. The `plain`
 //! module defines each function's result, for every type, and alone reports errors. The `fast` module gives the same
-//! result for the common cases, and declines the rest.
+//! result for the common cases, and declines the rest. A function that is not known to be cheap is called in a child
+//! process: see [`use_sandboxes`].
 
 mod allocator;
 mod batch;
@@ -26,6 +27,7 @@ pub use batch::Batch;
 pub use column::{Column, Dictionary, Int, IntSlice, Ints, Selection, Values, is_stored_as_ints};
 pub use eval::{Evaluator, Iteration, Kernels};
 pub use hash::{canonical_bits, hash_int, hash_rows, hash_text, shard_of};
+pub use plain::{FUNCTION_TASK, use_sandboxes};
 pub use rules::{RuleCache, Sieve, Sifted, Sifter};
 pub use wire::DecodeError;
 

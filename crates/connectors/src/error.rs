@@ -41,6 +41,14 @@ pub enum InputError {
         /// What the decoder found.
         cause: String,
     },
+    /// Decoding a file has reached a limit. Whether the file is valid is not known, so this must not fail a run.
+    #[error("decoding `{path}` {cause}")]
+    TooCostly {
+        /// The file.
+        path: String,
+        /// What happened, as the rest of a sentence.
+        cause: String,
+    },
     /// A file's columns are not those of its input.
     #[error("`{path}` has other columns than the rest of its input: {difference}")]
     Columns {
@@ -87,7 +95,11 @@ impl InputError {
             Self::Path { path, .. } => format!("`{path}` cannot be used as an input"),
             Self::Damaged { path, .. } => format!("`{path}` is damaged"),
             Self::Columns { path, .. } => format!("`{path}` has other columns than the rest of its input"),
-            Self::Missing { .. } | Self::Changed { .. } | Self::Denied { .. } | Self::Io { .. } => self.to_string(),
+            Self::TooCostly { .. }
+            | Self::Missing { .. }
+            | Self::Changed { .. }
+            | Self::Denied { .. }
+            | Self::Io { .. } => self.to_string(),
         }
     }
 

@@ -32,6 +32,7 @@ pub use digest_cache::DigestCache;
 pub use digests::{block_bytes, digest};
 pub use error::InputError;
 pub use file::{File, identity};
+pub use parquet::PARQUET_TASK;
 pub use probe::Probe;
 pub use reader::{Reader, read};
 pub use root::{answers, is_folder, poll_gap, resolve_root};

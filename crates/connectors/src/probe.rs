@@ -20,7 +20,10 @@ impl Probe {
     /// anywhere, or if a bucket did not answer, which takes too long to find out again.
     pub fn of(split: &Split, error: &InputError) -> Option<Self> {
         let (path, offset) = match error {
-            InputError::Damaged { .. } | InputError::Columns { .. } | InputError::Denied { .. } => return None,
+            InputError::Damaged { .. }
+            | InputError::Columns { .. }
+            | InputError::TooCostly { .. }
+            | InputError::Denied { .. } => return None,
             InputError::Changed { path, offset, .. } => (path, *offset),
             InputError::Path { path, .. } | InputError::Missing { path, .. } | InputError::Io { path, .. } => (path, 0),
         };

@@ -83,6 +83,8 @@ pub(crate) struct OpenFile {
 enum Handle {
     Local(LocalFile),
     S3(s3::Object),
+    /// Gives the bytes at an offset, of a length.
+    Reader(fn(u64, u64) -> Bytes),
 }
 
 impl OpenFile {
@@ -103,11 +105,16 @@ impl OpenFile {
         Ok(Self { path: file.path.clone(), bytes: file.bytes, tail, handle })
     }
 
+    /// A file that another process has open, and reads for this one.
+    pub fn through(path: String, bytes: u64, tail: Bytes, read: fn(u64, u64) -> Bytes) -> Self {
+        Self { path, bytes, tail, handle: Handle::Reader(read) }
+    }
+
     /// Reading this much more costs about as much as another read.
     pub fn gap_bytes(&self) -> u64 {
         match &self.handle {
             Handle::Local(file) => file.block_bytes(),
-            Handle::S3(_) => 256 << 10,
+            Handle::S3(_) | Handle::Reader(_) => 256 << 10,
         }
     }
 
@@ -120,6 +127,7 @@ impl OpenFile {
         match &self.handle {
             Handle::Local(file) => file.read(offset, length),
             Handle::S3(object) => object.read(offset..offset + length),
+            Handle::Reader(read) => Ok(read(offset, length)),
         }
     }
 

@@ -14,12 +14,12 @@ use tokio_postgres::{Client, error::SqlState};
 
 use crate::{
     rows,
+    sandboxed::Lines,
     session::{Setback, promptly, within},
 };
 
 /// For one piece of a `COPY`, and for a `COMMIT`.
 const WRITE_PATIENCE: Duration = Duration::from_secs(60);
-const ROWS_PER_PIECE: usize = 8192;
 /// Shorter than the patience for a statement, so that a lock is told from silence.
 const LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '2s'";
 
@@ -108,16 +108,12 @@ impl Consignment {
     }
 
     async fn copy(&self, client: &Client, saved: &SavedVersion, sink: &Delivery) -> Result<(), Setback> {
-        let batches = read(saved, sink)?;
-        let statement = copy_statement(sink, &batches.schema());
+        let statement = copy_statement(sink, &read(saved, sink)?.schema());
+        let prefix = format!("{}\t{}\t{}\t", self.id, self.uid, saved.version);
+        let mut lines = Lines::start(stream(saved, sink), prefix).await?;
         let mut copy = pin!(promptly(client.copy_in::<_, Bytes>(&statement)).await?);
-        let mut pieces = rows::Pieces::new(batches, format!("{}\t{}\t{}\t", self.id, self.uid, saved.version));
-        loop {
-            // The threads that run this also move the markers of every run, so they must not format rows.
-            let format = tokio::task::spawn_blocking(move || (pieces.next(ROWS_PER_PIECE), pieces));
-            let piece;
-            (piece, pieces) = format.await.expect("formatting rows does not panic");
-            let Some(piece) = piece? else { break };
+        while let Some((piece, rest)) = lines.next().await? {
+            lines = rest;
             within(WRITE_PATIENCE, copy.send(piece.into())).await?;
         }
         within(WRITE_PATIENCE, copy.finish()).await.map(drop)

@@ -18,7 +18,9 @@ mod courier;
 mod database;
 mod post;
 mod rows;
+mod sandboxed;
 mod session;
 
 pub use connection::{BadConnection, Connection};
 pub use post::start;
+pub use sandboxed::COPY_TASK;

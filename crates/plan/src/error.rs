@@ -17,9 +17,15 @@ pub enum EvalError {
     /// The run is planned again, with [`crate::Sizing::all_rule_columns`].
     #[error("the plan left out the column `{0}`, which is needed after all")]
     PrunedColumn(String),
-    /// The worker cannot go on with it. Unlike the others, this depends on the worker.
+    /// The worker cannot go on with it. Unlike those above, this depends on the worker.
     #[error("{0}")]
     NoRoom(String),
+    /// The evaluation has crashed, or has taken too long. That may depend on the batch, so it is no row's error.
+    #[error("{0}")]
+    Halted(String),
+    /// The evaluation was stopped from outside, and another attempt may succeed.
+    #[error("{0}")]
+    Interrupted(String),
 }
 
 impl EvalError {
@@ -28,6 +34,7 @@ impl EvalError {
         match self {
             Self::Invalid(cause) => Self::Invalid(format!("{origin}: {cause}")),
             Self::NoRoom(cause) => Self::NoRoom(format!("{origin}: {cause}")),
+            Self::Halted(cause) => Self::Halted(format!("{origin}: {cause}")),
             other => other,
         }
     }

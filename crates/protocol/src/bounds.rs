@@ -96,6 +96,7 @@ mod tests {
             saved: Some(Saved { head: file, history: DIGEST }),
             held: false,
             outgrew: Some(MOST),
+            may_be_slow: false,
             missing: Some(file),
             replay_error: Some(full()),
             all_rule_columns: false,

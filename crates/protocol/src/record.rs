@@ -20,6 +20,9 @@ use crate::{
     view::{Control, Phase, Refusal, RunStatus},
 };
 
+/// More memory than any fleet has. See [`RunRecord::halt`].
+pub const HALTED: u64 = u64::MAX;
+
 /// See the module.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunRecord {
@@ -58,7 +61,10 @@ pub struct RunRecord {
     /// A user has paused it, so it does not resume by itself.
     pub held: bool,
     /// It needed more memory than it could get, from workers that had so much in all. It waits for more, or for a user.
+    /// If no amount would help, this is [`HALTED`].
     pub outgrew: Option<u64>,
+    /// Its owner has resumed it after it was halted, so its functions may take any time.
+    pub may_be_slow: bool,
     /// A saved file that seems to be out of everyone's reach. If it is, the saved versions are computed again.
     pub missing: Option<FileName>,
     /// Why they could not be computed again. The run waits for a copy of the file, or for a user's order.
@@ -134,6 +140,7 @@ impl RunRecord {
             saved: None,
             held: false,
             outgrew: None,
+            may_be_slow: false,
             missing: None,
             replay_error: None,
             all_rule_columns: false,
@@ -186,6 +193,14 @@ impl RunRecord {
         self.trouble = Trouble::default();
         let remedy = "It goes on when the cluster has more memory, or after `baton resume`";
         self.report(Phase::Paused, Some(format!("too little room: {cause}. {remedy}")));
+    }
+
+    /// Pauses a run whose evaluation has crashed or has taken too long, until a user resumes it.
+    pub fn halt(&mut self, cause: &str) {
+        self.lead = None;
+        self.outgrew = Some(HALTED);
+        self.trouble = Trouble::default();
+        self.report(Phase::Paused, Some(format!("halted: {cause}. `baton resume` tries again")));
     }
 
     /// Ends an epoch that could not compute the saved versions again. That says nothing about their copies, which may
@@ -266,6 +281,7 @@ impl RunRecord {
             Control::Cancel => (Phase::Cancelled, None),
         };
         (self.phase, self.reason) = (phase, reason);
+        self.may_be_slow |= self.outgrew == Some(HALTED);
         (self.held, self.outgrew) = (control == Control::Pause, None);
         self.replay_error = None;
         // Without its fence, the lead can save nothing from this write on.

@@ -58,8 +58,9 @@ pub enum Stop {
     /// It reached its limit of processor time.
     #[error("takes too much processor time")]
     Time,
-    /// It panicked, overflowed its stack, or died of another fault of its own.
-    #[error("crashed: {0}")]
+    /// It panicked, overflowed its stack, or died of another fault of its own. A panic's message may quote data, so it
+    /// is not displayed.
+    #[error("crashed")]
     Crash(String),
     /// Its [`Supervisor`] was cancelled.
     #[error("was cancelled")]

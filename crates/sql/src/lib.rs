@@ -20,7 +20,7 @@ use baton_plan::Graph;
 use baton_protocol::{delivery::Destination, view::Mistake};
 
 use crate::file::{Kind, Sections};
-pub use crate::predicate::Predicates;
+pub use crate::{predicate::Predicates, query::scalar_function};
 
 /// A workflow file, read far enough to know its inputs. Only [`Self::compile`] says that it is free of mistakes.
 #[derive(Clone, Debug)]

@@ -10,6 +10,7 @@ use arrow::error::ArrowError;
 use axum::{
     Json, Router,
     extract::{Path, Query, State, rejection::QueryRejection},
+    response::Response,
     routing::get,
 };
 use baton_protocol::{
@@ -18,10 +19,15 @@ use baton_protocol::{
     view::{NamedTable, Page, Refusal, SavedVersion},
 };
 use baton_worker::{Worker, decode_table};
-use serde::Deserialize;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use self::{in_force::in_force, key::Key};
-use crate::{answer::Answer, routes::ReadQuery};
+use crate::{
+    answer::Answer,
+    render::{View, render},
+    routes::ReadQuery,
+};
 
 /// No table in an answer has more rows.
 const MAX_ROWS: usize = 1000;
@@ -52,18 +58,31 @@ async fn released(
     State(worker): State<Worker>,
     Path((id, sink)): Path<(String, String)>,
     query: Result<Query<Stretch>, QueryRejection>,
-) -> Answer<Json<Released>> {
+) -> Answer<Response> {
     let Stretch { version, offset, limit } = query?.0;
     let (mut page, sink) = read(&worker, &id, &sink, version).await?;
     let Some(saved) = page.versions.drain(..).next() else {
         return Err(Refusal::NotFound(format!("run {id} has not saved version {}", version.unwrap_or(1))).into());
     };
-    let table = aside(move || {
-        let all = decode_table(&saved.sinks[sink].arrow)?;
-        let table = rows::stretch(&all, offset, limit.unwrap_or(MAX_ROWS).min(MAX_ROWS))?;
-        Ok(Released { version: saved.version, table })
-    });
-    Ok(Json(table.await?))
+    let (version, arrow) = (saved.version, saved.sinks[sink].arrow.clone());
+    let limit = limit.unwrap_or(MAX_ROWS).min(MAX_ROWS);
+    Ok(render(View::Released(Excerpt { version, arrow, offset, limit })).await?)
+}
+
+/// Some of the rows that one version gives one sink.
+#[derive(Serialize, Deserialize)]
+pub struct Excerpt {
+    version: Version,
+    arrow: Bytes,
+    offset: usize,
+    limit: usize,
+}
+
+impl Excerpt {
+    pub fn show(self) -> Result<Released, Refusal> {
+        let table = decode_table(&self.arrow).and_then(|all| rows::stretch(&all, self.offset, self.limit));
+        Ok(Released { version: self.version, table: table.map_err(unreadable)? })
+    }
 }
 
 /// The query is `from`, and one `key` or more.
@@ -71,7 +90,7 @@ async fn why(
     State(worker): State<Worker>,
     Path((id, sink)): Path<(String, String)>,
     query: Result<Query<Vec<(String, String)>>, QueryRejection>,
-) -> Answer<Json<Why>> {
+) -> Answer<Response> {
     let (mut from, mut terms) = (1, Vec::new());
     for (name, value) in query?.0 {
         match name.as_str() {
@@ -82,16 +101,32 @@ async fn why(
     }
     let (page, sink) = read(&worker, &id, &sink, Some(from)).await?;
     let tables = worker.tables(&id).await?;
-    let columns = decode_table(&page.columns.sinks[sink].arrow).map_err(unreadable)?.schema();
-    let outline = tables.sinks.get(sink).filter(|outline| outline.name == page.columns.sinks[sink].name);
-    let outline = outline.ok_or_else(|| Refusal::Unavailable(format!("run {id} has just been replaced")))?;
-    let key = Key::parse(&terms, &columns, &outline.key).map_err(Refusal::Invalid)?;
-    let search = aside(move || {
+    Ok(render(View::Why(Search { id, page, tables, sink, terms, from }.into())).await?)
+}
+
+/// A search for a key in some versions of a sink.
+#[derive(Serialize, Deserialize)]
+pub struct Search {
+    id: String,
+    page: Page,
+    tables: Tables,
+    sink: usize,
+    terms: Vec<String>,
+    from: Version,
+}
+
+impl Search {
+    pub fn run(self) -> Result<Why, Refusal> {
+        let Self { id, page, tables, sink, terms, from } = self;
+        let columns = decode_table(&page.columns.sinks[sink].arrow).map_err(unreadable)?.schema();
+        let outline = tables.sinks.get(sink).filter(|outline| outline.name == page.columns.sinks[sink].name);
+        let outline = outline.ok_or_else(|| Refusal::Unavailable(format!("run {id} has just been replaced")))?;
+        let key = Key::parse(&terms, &columns, &outline.key).map_err(Refusal::Invalid)?;
         let mut why = Why { status: page.status, key: key.terms(), appearances: Vec::new(), next: from };
         let mut bytes = 0;
         for saved in &page.versions {
             why.next = saved.version + 1;
-            let Some(appearance) = appearance(&tables, sink, &key, saved)? else { continue };
+            let Some(appearance) = appearance(&tables, sink, &key, saved).map_err(unreadable)? else { continue };
             let state_bytes: usize = appearance.in_force.iter().map(|state| state.table.rows.get().len()).sum();
             bytes += appearance.found.rows.get().len() + state_bytes;
             why.appearances.push(appearance);
@@ -100,8 +135,7 @@ async fn why(
             }
         }
         Ok(why)
-    });
-    Ok(Json(search.await?))
+    }
 }
 
 fn appearance(tables: &Tables, sink: usize, key: &Key, saved: &SavedVersion) -> Result<Option<Appearance>, ArrowError> {
@@ -123,11 +157,6 @@ async fn read(worker: &Worker, id: &str, sink: &str, from: Option<Version>) -> R
     let unknown = || Refusal::NotFound(format!("run {id} has no sink `{sink}`; it has: {}", names.join(", ")));
     let position = names.iter().position(|name| *name == sink).ok_or_else(unknown)?;
     Ok((page, position))
-}
-
-/// Going through megabytes of rows would hold up the threads that answer the other workers.
-async fn aside<T: Send + 'static>(work: impl FnOnce() -> Result<T, ArrowError> + Send + 'static) -> Result<T, Refusal> {
-    tokio::task::spawn_blocking(work).await.expect("going through saved rows does not panic").map_err(unreadable)
 }
 
 fn unreadable(error: ArrowError) -> Refusal {

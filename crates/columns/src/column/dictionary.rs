@@ -14,13 +14,14 @@ pub struct Dictionary {
     values: StringViewArray,
     id: OnceLock<u128>,
     hashes: OnceLock<Vec<u64>>,
+    longest: OnceLock<usize>,
 }
 
 impl Dictionary {
     /// A dictionary of these texts.
     pub fn new(values: StringViewArray) -> Arc<Self> {
         assert!(!values.is_empty() && values.null_count() == 0, "a dictionary has texts, and no NULL");
-        Arc::new(Self { values, id: OnceLock::new(), hashes: OnceLock::new() })
+        Arc::new(Self { values, id: OnceLock::new(), hashes: OnceLock::new(), longest: OnceLock::new() })
     }
 
     /// The texts, by code.
@@ -38,6 +39,11 @@ impl Dictionary {
             }
             xxh3_128_with_seed(&bytes, 0)
         })
+    }
+
+    /// The length of the longest text.
+    pub(crate) fn longest(&self) -> usize {
+        *self.longest.get_or_init(|| self.values.lengths().max().unwrap_or(0) as usize)
     }
 
     /// [`crate::hash_text`] of each text.

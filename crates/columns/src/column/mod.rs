@@ -53,6 +53,8 @@ struct Inner {
     tally: OnceLock<Arc<[u32]>>,
     /// Of its values. For texts, finding that out reads every row.
     bytes: OnceLock<usize>,
+    /// The length of its longest text, which takes as long to find.
+    longest: OnceLock<usize>,
     answers: Mutex<Option<Box<Answers>>>,
     age: serial::Age,
 }
@@ -122,8 +124,8 @@ impl Column {
 
     #[inline(always)]
     fn of_form(data_type: DataType, rows: usize, form: Form) -> Self {
-        let (tally, bytes, answers, age) = Default::default();
-        Self(Arc::new(Inner { data_type, rows, form, tally, bytes, answers, age }))
+        let (tally, bytes, longest, answers, age) = Default::default();
+        Self(Arc::new(Inner { data_type, rows, form, tally, bytes, longest, answers, age }))
     }
 
     /// Its type in the plan.
@@ -287,6 +289,7 @@ impl Column {
         match &self.0.form {
             Form::Stored(stored) => stored,
             Form::Deferred(recipe, stored) => stored.get_or_init(|| {
+                self.check_writable();
                 Box::new(match recipe {
                     Recipe::Constant(value) => convert::expand(value, self.rows()),
                     Recipe::Taken(from, selection) => gather::take(from, selection),

@@ -3,9 +3,11 @@
 use std::ops::Range;
 
 use arrow::{
-    array::{Array, AsArray, OffsetSizeTrait},
+    array::{Array, AsArray, MAX_INLINE_VIEW_LEN, OffsetSizeTrait, StringViewArray},
     datatypes::DataType,
 };
+use baton_plan::EvalError;
+use baton_sandbox::Supervisor;
 use datafusion_common::ScalarValue;
 
 use super::{Column, Int, Values};
@@ -18,6 +20,9 @@ pub(crate) const MOST_VALUE_BYTES: usize = 32 << 20;
 pub(crate) fn most_bytes(rows: usize) -> usize {
     MOST_VALUE_BYTES.max(128 * rows)
 }
+
+/// Texts are shared and not copied, so a batch may have this many times as much of them. They still take time to read.
+pub(crate) const TEXT_FACTOR: usize = 8;
 
 /// Whether values of this type can be of any size.
 pub(crate) fn is_unbounded(data_type: &DataType) -> bool {
@@ -39,11 +44,50 @@ impl Column {
         }
     }
 
-    /// What it will take to write out a constant, or lists that have been taken. All else has its memory already.
+    /// What it will take to write out a constant, or lists or bytes that have been taken. All else has its memory already.
     pub(crate) fn pending_bytes(&self) -> usize {
         let is_pending =
-            self.as_constant().is_some() || (self.data_type().is_nested() && self.as_unread_take().is_some());
+            self.as_constant().is_some() || (self.data_type() != &DataType::Utf8 && self.as_unread_take().is_some());
         if is_pending { self.written_bytes() } else { 0 }
+    }
+
+    /// Whether its texts take more than `most_bytes` when written out. Mostly this reads no row.
+    pub(crate) fn has_more_text_than(&self, most_bytes: usize) -> bool {
+        self.data_type() == &DataType::Utf8
+            && self.longest_text() * self.rows() > most_bytes
+            && self.written_bytes() > most_bytes
+    }
+
+    /// None of its texts is longer.
+    fn longest_text(&self) -> usize {
+        let longest = |texts: &StringViewArray| match texts.data_buffers() {
+            buffers if buffers.is_empty() => MAX_INLINE_VIEW_LEN as usize,
+            _ => *self.0.longest.get_or_init(|| texts.lengths().max().unwrap_or(0) as usize),
+        };
+        match (self.as_constant(), self.as_unread_take()) {
+            (Some(value), _) => scalar_bytes(value),
+            (_, Some((from, _))) => from.longest_text(),
+            _ => match self.values() {
+                Values::Text(texts) => longest(texts),
+                Values::Dictionary(_, dictionary) => dictionary.longest(),
+                _ => 0,
+            },
+        }
+    }
+
+    /// Called before a constant or a selection is written out. Operators cut batches that are too wide, but wherever one
+    /// has not, a single large list could become gigabytes here. The callers cannot fail, so this unwinds to the start of
+    /// the job, which pauses the run.
+    pub(super) fn check_writable(&self) {
+        if self.data_type() == &DataType::Utf8 || !is_unbounded(self.data_type()) {
+            return;
+        }
+        let source_bytes = self.as_unread_take().map_or(0, |(from, _)| from.bytes());
+        let (bytes, most) = (self.pending_bytes(), TEXT_FACTOR * most_bytes(self.rows()) + 2 * source_bytes);
+        if bytes > most.max(Supervisor::memory_bytes() / 2) {
+            let cause = format!("a large value is in so many rows that their copies would take {} MiB", bytes >> 20);
+            std::panic::resume_unwind(Box::new(EvalError::NoRoom(cause)));
+        }
     }
 
     fn nested_bytes(&self) -> usize {
@@ -79,6 +123,7 @@ impl Column {
 /// The same for one value, however it was made.
 pub(crate) fn scalar_bytes(value: &ScalarValue) -> usize {
     match value {
+        ScalarValue::FixedSizeBinary(size, _) => *size as usize,
         _ if value.is_null() => 0,
         _ if let Some(text) = value.try_as_str() => text.map_or(0, str::len),
         _ => value.to_array().map_or(0, |array| array_bytes(&array, 0..1)),
@@ -96,6 +141,7 @@ pub(crate) fn array_bytes(array: &dyn Array, rows: Range<usize>) -> usize {
         DataType::LargeUtf8 => items(array.as_string::<i64>().offsets(), &rows).len(),
         DataType::Binary => items(array.as_binary::<i32>().offsets(), &rows).len(),
         DataType::LargeBinary => items(array.as_binary::<i64>().offsets(), &rows).len(),
+        &DataType::FixedSizeBinary(size) => size as usize * rows.len(),
         DataType::Utf8View => array.as_string_view().views()[rows].iter().map(|&view| view as u32 as usize).sum(),
         DataType::List(_) => {
             with_items(array.as_list::<i32>().values(), items(array.as_list::<i32>().offsets(), &rows))

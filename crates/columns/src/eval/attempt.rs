@@ -225,7 +225,24 @@ fn apply(function: &Function, form: &Form, arguments: &Batch) -> Result<Attempt,
         let error = failed.set_indices().next().and_then(|row| operation(&arguments.slice(row, 1)).err()).map(Arc::new);
         return Ok(Attempt { values, errors: failed.iter().map(|failed| error.clone().filter(|_| failed)).collect() });
     }
+    if let Some(results) = call.attempt_in_sandbox(arguments).transpose()? {
+        let messages = results.column(1).to_arrow()?;
+        let error = |message: &str| Arc::new(EvalError::Invalid(message.into()));
+        let errors = messages.as_string::<i32>().iter().map(|message| message.map(error)).collect();
+        return Ok(Attempt { values: results.column(0).clone(), errors });
+    }
     by_halves(arguments, &form.data_type, &operation)
+}
+
+/// The outcome of an operation for each row, as two columns: its value, and the message of its error.
+pub(crate) fn values_and_errors(
+    arguments: &Batch,
+    data_type: &DataType,
+    operation: &impl Fn(&Batch) -> Result<Column, EvalError>,
+) -> Result<[Column; 2], EvalError> {
+    let Attempt { values, errors } = by_halves(arguments, data_type, operation)?;
+    let messages: StringArray = errors.iter().map(|error| error.as_ref().map(ToString::to_string)).collect();
+    Ok([values, Column::from_arrow(&(Arc::new(messages) as ArrayRef))])
 }
 
 /// Finds the rows for which an operation fails by halving the batch. That depends on each row alone.

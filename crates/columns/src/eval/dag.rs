@@ -74,7 +74,7 @@ pub(crate) enum Function {
 }
 
 impl Function {
-    /// Whether it must not be tried on values that no row has: a length could make a result of any size.
+    /// Whether it is a waste to try it on values that no row has: a length could make a result of any size.
     pub fn may_explode(&self) -> bool {
         let names = ["repeat", "lpad", "rpad", "array_repeat", "array_resize", "range", "generate_series"];
         matches!(self, Self::Scalar(function) if names.contains(&function.name()))

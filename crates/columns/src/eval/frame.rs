@@ -14,6 +14,7 @@ use baton_plan::EvalError;
 use super::{
     Dag, Function, Iteration, Kernels, NodeId,
     attempt::{Attempt, Attempter},
+    budget::Budget,
     dag::{Form, Step},
     effort::Effort,
 };
@@ -31,6 +32,7 @@ pub(crate) struct Frame<'a> {
     batch: &'a Batch,
     iteration: &'a Iteration,
     kernels: Kernels,
+    budget: Budget,
     is_speculating: bool,
     /// The rows for which the innermost speculation has no true value.
     doubts: Option<BooleanBuffer>,
@@ -55,8 +57,18 @@ impl From<EvalError> for Stop {
 
 impl<'a> Frame<'a> {
     pub fn new(dag: &'a Dag, batch: &'a Batch, iteration: &'a Iteration, kernels: Kernels) -> Self {
-        let known = vec![None; dag.nodes.len()];
-        Self { dag, batch, iteration, kernels, is_speculating: false, doubts: None, known, attempts: Vec::new() }
+        let (known, budget) = (vec![None; dag.nodes.len()], Budget::begin(batch.rows()));
+        Self {
+            dag,
+            batch,
+            iteration,
+            kernels,
+            budget,
+            is_speculating: false,
+            doubts: None,
+            known,
+            attempts: Vec::new(),
+        }
     }
 
     /// The value of `id` for every row.
@@ -80,6 +92,7 @@ impl<'a> Frame<'a> {
             _ if let Some(value) = node.effort.as_ref().and_then(|effort| self.by_combinations(id, effort)) => value,
             _ => self.compute(&node.form)?,
         };
+        self.budget.check()?;
         if node.is_shared {
             self.know(id, &value);
         }

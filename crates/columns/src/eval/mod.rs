@@ -1,6 +1,7 @@
 //! Evaluates expressions over batches.
 
 mod attempt;
+mod budget;
 mod dag;
 mod effort;
 mod frame;
@@ -9,7 +10,9 @@ mod terms;
 
 use std::sync::LazyLock;
 
+pub(crate) use attempt::values_and_errors;
 use baton_plan::{EvalError, Expr};
+pub(crate) use budget::check_wanted;
 pub(crate) use dag::{Dag, DagBuilder, Function, NodeId};
 pub(crate) use frame::Frame;
 pub use iteration::Iteration;

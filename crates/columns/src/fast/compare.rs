@@ -17,6 +17,7 @@ use super::{
 };
 use crate::{
     Column, Int, Values,
+    column::width::{TEXT_FACTOR, most_bytes},
     column::{constant_int, with_width},
     simd, with_ints,
 };
@@ -104,6 +105,7 @@ pub(super) fn in_list(column: &Column, list: &[ScalarValue]) -> Option<Column> {
 
 /// `LIKE` a constant, or its opposite.
 pub(super) fn like(is_wanted: bool, column: &Column, pattern: &Column) -> Option<Column> {
+    (pattern.as_constant().is_some() && crate::plain::is_short_search(column, pattern)).then_some(())?;
     let pattern = StringViewArray::new_scalar(pattern.as_constant()?.try_as_str()??);
     let matches = comparison::like(&column.text()?, &pattern).ok()?.into_parts().0;
     Some(Column::from_bools(if is_wanted { matches } else { !&matches }, column.nulls().cloned()))
@@ -112,11 +114,13 @@ pub(super) fn like(is_wanted: bool, column: &Column, pattern: &Column) -> Option
 /// The test of each pair of slots, whether or not they are NULL.
 fn slots(test: Test, left: &Column, right: &Column) -> Option<BooleanBuffer> {
     let rows = left.rows();
+    let most_text = TEXT_FACTOR * most_bytes(rows);
     match (left.data_type(), test) {
         (data_type, _) if data_type != right.data_type() => None,
         (DataType::Boolean, Test::Equal) => Some(!&(left.bools()? ^ right.bools()?)),
         (DataType::Boolean, Test::Greater) => Some(left.bools()? & &right.bools()?.not()),
         (DataType::Float64, _) => Some(floats(test, &Operand::float(left)?, &Operand::float(right)?, rows)),
+        (DataType::Utf8, _) if [left, right].iter().all(|side| side.has_more_text_than(most_text)) => None,
         (DataType::Utf8, _) => texts(test, left, right),
         _ => Some(ints(test, IntOperand::new(left)?, IntOperand::new(right)?, rows)),
     }

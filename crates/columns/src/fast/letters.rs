@@ -8,7 +8,10 @@ use memchr::memmem::Finder;
 use super::text::Texts;
 use crate::{
     Column, Ints,
-    column::{constant_int, width::most_bytes},
+    column::{
+        constant_int,
+        width::{TEXT_FACTOR, most_bytes},
+    },
 };
 
 /// The function of this name, if its arguments but the first are constants.
@@ -60,14 +63,14 @@ pub(super) fn like(column: &Column, pattern: &Column, ignores_case: bool) -> Opt
 }
 
 fn tested(column: &Column, test: impl Fn(&[u8]) -> bool) -> Option<Column> {
-    let texts = column.text()?;
+    let texts = fit_to_search(column)?;
     let bits = BooleanBuffer::collect_bool(column.rows(), |row| test(texts.value(row).as_bytes()));
     Some(Column::from_bools(bits, column.nulls().cloned()))
 }
 
 fn counted(column: &Column, data_type: &DataType, count: impl Fn(&[u8]) -> Option<usize>) -> Option<Column> {
     let mut counts = Vec::with_capacity(column.rows());
-    for text in column.text().filter(|_| matches!(data_type, DataType::Int32 | DataType::Int64))?.bytes_iter() {
+    for text in fit_to_search(column).filter(|_| matches!(data_type, DataType::Int32 | DataType::Int64))?.bytes_iter() {
         counts.push(i32::try_from(count(text)?).ok()?);
     }
     Some(Column::from_ints(data_type.clone(), Ints::new(counts), column.nulls().cloned()))
@@ -87,6 +90,11 @@ fn fit_to_copy(column: &Column) -> Option<(StringViewArray, usize)> {
     let texts = column.text()?;
     let bytes = texts.total_buffer_bytes_used();
     (bytes <= most_bytes(column.rows())).then_some((texts, bytes))
+}
+
+/// The texts, unless going through them all would take more than a moment.
+fn fit_to_search(column: &Column) -> Option<StringViewArray> {
+    column.text().filter(|_| !column.has_more_text_than(TEXT_FACTOR * most_bytes(column.rows())))
 }
 
 /// At most `count` letters, after the first `skipped`.

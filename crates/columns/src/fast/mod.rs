@@ -69,7 +69,9 @@ fn by_rows(call: &Call, arguments: &[Column]) -> Option<Column> {
             letters::like(x, pattern, false).or_else(|| compare::like(true, x, pattern))
         }
         (Function::Binary(ILikeMatch), [x, pattern]) => letters::like(x, pattern, true),
-        (Function::Binary(NotLikeMatch), [x, pattern]) => compare::like(false, x, pattern),
+        (Function::Binary(NotLikeMatch), [x, pattern]) => letters::like(x, pattern, false)
+            .and_then(|like| Some(Column::from_bools(simd::not(like.bools()?), like.nulls().cloned())))
+            .or_else(|| compare::like(false, x, pattern)),
         (Function::Binary(StringConcat), [x, y]) => text::concat(x, y).filter(|_| data_type == &DataType::Utf8),
         (Function::Binary(operator), [x, y]) if is_float => floats::binary(*operator, x, y),
         (Function::Binary(operator @ (Divide | Modulo)), [x, y]) => divide::apply(*operator, x, y, data_type),

@@ -11,7 +11,7 @@ use baton_plan::EvalError;
 use datafusion_common::ScalarValue;
 use datafusion_expr::{ColumnarValue, Operator};
 
-use crate::canonical_bits;
+use crate::{canonical_bits, eval::check_wanted};
 
 /// The same values, with one zero and one NaN, so that Arrow's total order is SQL's.
 pub(crate) fn comparable(array: &ArrayRef) -> ArrayRef {
@@ -41,6 +41,7 @@ pub(super) fn comparable_value(value: ColumnarValue) -> Result<ColumnarValue, Ev
 pub(super) fn in_list(array: &ArrayRef, list: &[ScalarValue]) -> Result<ArrayRef, EvalError> {
     let mut found = BooleanArray::from(vec![false; array.len()]);
     for item in list {
+        check_wanted()?;
         found = or_kleene(&found, &equal(array, ColumnarValue::Scalar(item.cast_to(array.data_type())?))?)?;
     }
     Ok(Arc::new(found))

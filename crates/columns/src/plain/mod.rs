@@ -1,17 +1,16 @@
 //! The plain path: every function of every type, by Arrow's and DataFusion's kernels. It defines what the results
 //! are, and it alone reports errors.
 
+mod cheap;
 mod compare;
 mod control;
 mod corrections;
 mod exp_ln;
 mod growth;
 mod math;
+mod sandboxed;
 
-use std::{
-    panic::{AssertUnwindSafe, catch_unwind},
-    sync::{Arc, LazyLock},
-};
+use std::sync::{Arc, LazyLock};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, ListArray, RecordBatch, RecordBatchOptions, UInt32Array},
@@ -20,14 +19,20 @@ use arrow::{
 };
 use baton_plan::EvalError;
 use baton_types::{add_intervals, cast_to_text, is_zoned_sum};
+pub(crate) use cheap::is_short_search;
 pub(crate) use compare::comparable;
 pub(crate) use control::{choose, logic, rows_equal_to};
 use datafusion_common::config::ConfigOptions;
 use datafusion_expr::{ColumnarValue, Operator, ScalarFunctionArgs, ScalarUDF};
 use datafusion_physical_expr::{PhysicalExpr, expressions as physical};
 pub(crate) use exp_ln::{exp, is_ordinary_power, ln, log2, log10, ordinary_power, power};
+pub use sandboxed::{FUNCTION_TASK, use_sandboxes};
 
-use crate::{Column, eval::Function};
+use self::sandboxed::Errors;
+use crate::{
+    Batch, Column,
+    eval::{Function, check_wanted},
+};
 
 /// A function where it stands in an expression.
 pub(crate) struct Call<'a> {
@@ -43,22 +48,38 @@ impl Call<'_> {
     pub fn apply(&self, arguments: &[Column], rows: usize) -> Result<Column, EvalError> {
         let computed = if self.is_literal.contains(&false) { rows } else { 1 };
         self.check_arguments(arguments, computed)?;
+        check_wanted()?;
+        let is_cheap = self.is_cheap(arguments, computed);
+        let column = match if is_cheap { None } else { self.apply_in_sandbox(arguments, computed, Errors::Raise) } {
+            Some(results) => results?.column(0).clone(),
+            None => self.apply_here(arguments, computed)?,
+        };
+        Ok(if computed < rows { column.repeat(0, rows) } else { column })
+    }
+
+    /// Each row's value and the message of its error, if the function needs a sandbox. The search for the failing rows
+    /// takes up to two calls for each, so it is made in there.
+    pub fn attempt_in_sandbox(&self, arguments: &Batch) -> Option<Result<Batch, EvalError>> {
+        let (columns, rows) = (arguments.columns(), arguments.rows());
+        if !self.is_literal.contains(&false) || self.is_cheap(columns, rows) {
+            return None;
+        }
+        self.check_arguments(columns, rows)
+            .map_or_else(|error| Some(Err(error)), |()| self.apply_in_sandbox(columns, rows, Errors::Report))
+    }
+
+    /// The function of the first `computed` rows, in this process.
+    fn apply_here(&self, arguments: &[Column], computed: usize) -> Result<Column, EvalError> {
         let arguments = arguments.iter().zip(self.is_literal).map(|(column, &is_literal)| argument(column, is_literal));
         let arguments = arguments.collect::<Result<Vec<_>, _>>()?;
         let attempt = || {
             let array = conform(self.dispatch(arguments, computed)?.into_array(computed)?, self.data_type)?;
             assert_eq!(array.len(), computed, "it gives the wrong number of rows");
             check_precision(&array)?;
-            let column = Column::from_arrow(&array);
-            Ok(if computed < rows { column.repeat(0, rows) } else { column })
+            Ok(Column::from_arrow(&array))
         };
-        catch_unwind(AssertUnwindSafe(attempt)).unwrap_or_else(|panic| {
-            let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-            Err(EvalError::Invalid(format!(
-                "a function cannot handle its input: {}",
-                text.unwrap_or("no reason given")
-            )))
-        })
+        baton_sandbox::catch_panic(attempt)
+            .unwrap_or_else(|cause| Err(EvalError::Invalid(format!("a function cannot handle its input: {cause}"))))
     }
 
     fn dispatch(&self, arguments: Vec<ColumnarValue>, rows: usize) -> Result<ColumnarValue, EvalError> {

@@ -26,7 +26,7 @@ impl Batch {
         bytes.into()
     }
 
-    /// Likewise, but for this process alone to read back with [`Batch::decode_spilled`], which copies no numbers.
+    /// Likewise, but for this program alone to read back with [`Batch::decode_spilled`], which copies no numbers.
     pub fn encode_to_spill(&self) -> Vec<u8> {
         self.write(self.bytes() + 2 * SPILL_ALIGNMENT * self.columns().len(), true)
     }

@@ -10,6 +10,8 @@ use crate::{InputError, error::Result, storage::OpenFile};
 const BLOCK_BYTES: u64 = 128 << 10;
 /// Beyond this, a quote was surely left open.
 const MAX_RECORD_BYTES: u64 = 64 << 20;
+/// The end of a field takes eight bytes to note, and its comma only one.
+const MAX_FIELDS: usize = 1 << 20;
 const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
 
 pub(super) struct Records {
@@ -121,6 +123,7 @@ impl Records {
                     return Ok(fields);
                 }
                 _ if self.offset - self.start > MAX_RECORD_BYTES => return Err(self.damaged("is longer than 64 MiB")),
+                _ if fields >= MAX_FIELDS => return Err(self.damaged("has over a million fields")),
                 ReadRecordResult::OutputFull => self.text.resize(self.text.len() * 2, 0),
                 ReadRecordResult::OutputEndsFull => self.ends.resize(self.ends.len() * 2, 0),
                 _ if is_at_end => return Err(self.damaged("opens a quote that is never closed")),

@@ -12,7 +12,9 @@ use parquet::{
     file::reader::{ChunkReader, Length},
 };
 
+use super::screen::{Header, Screen};
 use crate::{InputError, error::Result, storage::OpenFile};
+use parking_lot::Mutex;
 
 /// Column chunks that are larger together are read a page at a time.
 const PREFETCH_BYTES: u64 = 16 << 20;
@@ -28,10 +30,12 @@ struct Shared {
     fetched: Vec<(u64, Bytes)>,
     /// The library turns errors into text, which would lose whether they are transient.
     failure: OnceLock<InputError>,
+    /// `None` where any page may be decoded.
+    screen: Option<Mutex<Screen>>,
 }
 
 impl Chunks {
-    pub fn fetch(file: Arc<OpenFile>, mut ranges: Vec<Range<u64>>) -> Result<Self> {
+    pub fn fetch(file: Arc<OpenFile>, mut ranges: Vec<Range<u64>>, screen: Option<Screen>) -> Result<Self> {
         ranges.sort_unstable_by_key(|range| range.start);
         ranges.dedup_by(|next, last| {
             let is_near = next.start <= last.end.saturating_add(file.gap_bytes());
@@ -42,7 +46,14 @@ impl Chunks {
             ranges.clear();
         }
         let fetched = ranges.iter().map(|range| range.start).zip(file.read_all(&ranges)?).collect();
-        Ok(Self(Arc::new(Shared { file, fetched, failure: OnceLock::new() })))
+        Ok(Self(Arc::new(Shared { file, fetched, failure: OnceLock::new(), screen: screen.map(Mutex::new) })))
+    }
+
+    /// Runs the library for one batch. Gives `None` if it came to a page that must be decoded in a sandbox.
+    pub fn screened<T>(&self, decode: impl FnOnce() -> T) -> Option<T> {
+        let Some(screen) = &self.0.screen else { return Some(decode()) };
+        screen.lock().begin_batch();
+        Some(decode()).filter(|_| self.0.failure.get().is_some() || !screen.lock().has_refused)
     }
 
     /// The error behind one that the library reported.
@@ -72,7 +83,12 @@ impl ChunkReader for Chunks {
 
     fn get_read(&self, start: u64) -> Result<Cursor, ParquetError> {
         let ahead = self.fetched_from(start);
-        Ok(Cursor { chunks: self.clone(), next: start.saturating_add(ahead.len() as u64), ahead })
+        Ok(Cursor {
+            chunks: self.clone(),
+            unscreened: Some(start),
+            next: start.saturating_add(ahead.len() as u64),
+            ahead,
+        })
     }
 
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
@@ -84,8 +100,11 @@ impl ChunkReader for Chunks {
 }
 
 /// Reads a page header, whose length is not known beforehand.
+#[derive(Clone)]
 pub(super) struct Cursor {
     chunks: Chunks,
+    /// Where the header begins, until it is first read. The library also makes cursors that it never reads.
+    unscreened: Option<u64>,
     ahead: Bytes,
     next: u64,
 }
@@ -95,6 +114,12 @@ impl Read for Cursor {
         if self.ahead.is_empty() {
             self.ahead = self.chunks.read(self.next, HEADER_BYTES.min(self.chunks.len().saturating_sub(self.next)))?;
             self.next += self.ahead.len() as u64;
+        }
+        if let (Some(offset), Some(screen)) = (self.unscreened.take(), &self.chunks.0.screen) {
+            let header = Header::read(&mut self.clone());
+            if !screen.lock().admits(offset, header) {
+                return Err(io::Error::other("this page is for a sandbox"));
+            }
         }
         let length = buffer.len().min(self.ahead.len());
         self.ahead.copy_to_slice(&mut buffer[..length]);

@@ -16,11 +16,14 @@ use parquet::{
     basic::Encoding,
     file::metadata::ColumnChunkMetaData,
 };
+use serde::{Deserialize, Serialize};
 
 use super::{
     chunks::Chunks,
     footer::{Footer, check_type},
     guarded,
+    sandboxed::Sandboxed,
+    screen::{self, Screen},
     values::convert,
 };
 use crate::{
@@ -41,23 +44,38 @@ pub(crate) struct Rows {
     /// For each wanted column, its place in `decoded`.
     order: Vec<usize>,
     spans: VecDeque<Span>,
+    batch_rows: usize,
     current: Option<Current>,
 }
 
 /// Some rows of a row group.
-struct Span {
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Span {
     group: usize,
-    rows: Range<u64>,
+    pub rows: Range<u64>,
 }
 
-struct Current {
-    batches: ParquetRecordBatchReader,
-    chunks: Chunks,
-    rows_left: u64,
+enum Current {
+    /// The span is what is left to decode.
+    Here {
+        batches: ParquetRecordBatchReader,
+        chunks: Chunks,
+        span: Span,
+    },
+    Sandboxed(Sandboxed),
 }
 
 impl Rows {
     pub fn new(file: Arc<OpenFile>, piece: &Piece, wanted: Wanted) -> Result<Self> {
+        let rows = Self::without_spans(file, wanted)?;
+        Ok(Self { spans: spans(&rows.footer, piece), ..rows })
+    }
+
+    pub(super) fn of_span(file: Arc<OpenFile>, span: Span, wanted: Wanted, batch_rows: usize) -> Result<Self> {
+        Ok(Self { spans: [span].into(), batch_rows, ..Self::without_spans(file, wanted)? })
+    }
+
+    fn without_spans(file: Arc<OpenFile>, wanted: Wanted) -> Result<Self> {
         let footer = Footer::read(&file)?;
         let positions =
             columns::positions(&file.path, &columns::names(&wanted.schema), &columns::names(&footer.schema))?;
@@ -68,23 +86,41 @@ impl Rows {
         decoded.sort_unstable();
         decoded.dedup();
         let order = wanted.columns.iter().map(|&column| decoded.partition_point(|&p| p < positions[column])).collect();
-        let spans = spans(&footer, piece);
-        Ok(Self { file, footer, wanted, decoded, order, spans, current: None })
+        Ok(Self { file, footer, wanted, decoded, order, spans: VecDeque::new(), batch_rows: BATCH_ROWS, current: None })
     }
 
     fn advance(&mut self) -> Result<Option<RecordBatch>> {
         loop {
-            if let Some(current) = self.current.as_mut().filter(|current| current.rows_left > 0) {
-                let chunks = &current.chunks;
-                let batch = current.batches.next().transpose().map_err(|error| chunks.explain(error))?;
-                let batch = batch.filter(|batch| (1..=current.rows_left).contains(&(batch.num_rows() as u64)));
-                let batch = batch.ok_or_else(|| chunks.explain("a row group has other rows than the footer says"))?;
-                current.rows_left -= batch.num_rows() as u64;
-                let arrays = self.order.iter().zip(self.wanted.columns.iter()).map(|(&place, &column)| {
-                    convert(batch.column(place), self.wanted.schema.field(column).data_type())
-                });
-                let arrays = arrays.collect::<Result<_, _>>().map_err(|error| chunks.explain(error))?;
-                return Ok(Some(columns::batch(&self.wanted.schema, &self.wanted.columns, arrays, batch.num_rows())));
+            match &mut self.current {
+                Some(Current::Here { batches, chunks, span }) if !span.rows.is_empty() => {
+                    let Some(batch) = chunks.screened(|| batches.next()) else {
+                        let rest = span.clone();
+                        self.current = Some(self.in_sandbox(rest));
+                        continue;
+                    };
+                    let batch = batch.transpose().map_err(|error| chunks.explain(error))?;
+                    let rows_left = span.rows.end - span.rows.start;
+                    let batch = batch.filter(|batch| (1..=rows_left).contains(&(batch.num_rows() as u64)));
+                    let batch =
+                        batch.ok_or_else(|| chunks.explain("a row group has other rows than the footer says"))?;
+                    span.rows.start += batch.num_rows() as u64;
+                    let arrays = self.order.iter().zip(self.wanted.columns.iter()).map(|(&place, &column)| {
+                        convert(batch.column(place), self.wanted.schema.field(column).data_type())
+                    });
+                    let arrays = arrays.collect::<Result<_, _>>().map_err(|error| chunks.explain(error))?;
+                    return Ok(Some(columns::batch(
+                        &self.wanted.schema,
+                        &self.wanted.columns,
+                        arrays,
+                        batch.num_rows(),
+                    )));
+                }
+                Some(Current::Sandboxed(rows)) => {
+                    if let Some(batch) = rows.next_batch()? {
+                        return Ok(Some(batch));
+                    }
+                }
+                _ => {}
             }
             self.current = None;
             let Some(span) = self.spans.pop_front() else { return Ok(None) };
@@ -92,11 +128,17 @@ impl Rows {
         }
     }
 
-    fn open(&self, Span { group, rows }: Span) -> Result<Current> {
+    fn in_sandbox(&self, span: Span) -> Current {
+        Current::Sandboxed(Sandboxed::new(self.file.clone(), self.wanted.clone(), span))
+    }
+
+    fn open(&self, span: Span) -> Result<Current> {
+        let Span { group, rows } = span.clone();
         let metadata = &self.footer.metadata;
         let leaves = metadata.file_metadata().schema_descr();
         let mut fields: Vec<FieldRef> = self.footer.decoded.fields().to_vec();
-        let mut ranges = Vec::new();
+        let (mut ranges, mut dictionaries) = (Vec::new(), Vec::new());
+        let mut is_plain = self.decoded.len() <= screen::MOST_COLUMNS;
         for (leaf, chunk) in metadata.row_group(group).columns().iter().enumerate() {
             let position = leaves.get_column_root_idx(leaf);
             if self.decoded.binary_search(&position).is_err() {
@@ -104,22 +146,29 @@ impl Rows {
             }
             let (start, length) = chunk.byte_range();
             ranges.push(start..start.saturating_add(length));
+            is_plain &= screen::is_plain(chunk, fields[position].data_type());
             if fields[position].data_type() == &DataType::Utf8 {
-                fields[position] = Arc::new(fields[position].as_ref().clone().with_data_type(text_type(chunk)));
+                let data_type = text_type(chunk);
+                dictionaries.extend(ranges.last().filter(|_| data_type != DataType::Utf8View).cloned());
+                fields[position] = Arc::new(fields[position].as_ref().clone().with_data_type(data_type));
             }
         }
-        let chunks = Chunks::fetch(self.file.clone(), ranges)?;
+        let screen = baton_sandbox::is_available().then(|| Screen::new(ranges.len(), dictionaries));
+        if screen.is_some() && !is_plain {
+            return Ok(self.in_sandbox(span));
+        }
+        let chunks = Chunks::fetch(self.file.clone(), ranges, screen)?;
         let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields)));
         let typed = ArrowReaderMetadata::try_new(metadata.clone(), options).map_err(|error| chunks.explain(error))?;
         let mut builder = ParquetRecordBatchReaderBuilder::new_with_metadata(chunks.clone(), typed)
             .with_projection(ProjectionMask::roots(leaves, self.decoded.iter().copied()))
             .with_row_groups(vec![group])
-            .with_batch_size(BATCH_ROWS);
+            .with_batch_size(self.batch_rows);
         let rows_left = rows.end - rows.start;
         if rows_left < metadata.row_group(group).num_rows() as u64 {
             builder = builder.with_offset(rows.start as usize).with_limit(rows_left as usize);
         }
-        Ok(Current { batches: builder.build().map_err(|error| chunks.explain(error))?, chunks, rows_left })
+        Ok(Current::Here { batches: builder.build().map_err(|error| chunks.explain(error))?, chunks, span })
     }
 }
 

@@ -13,6 +13,8 @@ use datafusion_expr::{Operator, binary::BinaryTypeCoercer};
 use super::Result;
 use crate::{algebra::expr::*, problem::Problem, types::type_name};
 
+const MOST_FIXED_BYTES: i32 = 1024;
+
 /// `BETWEEN`, `coalesce` and the like repeat their operand, so nesting them doubles an expression at each level.
 const MAX_REPEATED_SIZE: usize = 50_000;
 
@@ -21,6 +23,14 @@ pub(super) fn repeatable(value: Expr, times: usize) -> Result<Expr> {
 }
 
 pub(super) fn check_cast(from: &DataType, to: &DataType) -> Result<()> {
+    baton_types::map_leaves(to, &mut |leaf| match leaf {
+        DataType::FixedSizeBinary(bytes) if *bytes > MOST_FIXED_BYTES => {
+            let cause =
+                format!("a type may fix a size of {MOST_FIXED_BYTES} bytes at most, which even a NULL then takes");
+            Err(Problem::new(cause, "use `Binary`").near("cast"))
+        }
+        _ => Ok(leaf.clone()),
+    })?;
     if to.is_null() || can_cast_types(from, to) {
         return Ok(());
     }

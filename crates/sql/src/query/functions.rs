@@ -90,6 +90,11 @@ impl Registry {
     }
 }
 
+/// The scalar function that SQL knows by this name.
+pub fn scalar_function(name: &str) -> Option<Arc<ScalarUDF>> {
+    REGISTRY.scalars.get(name).cloned()
+}
+
 pub fn options() -> Arc<ConfigOptions> {
     REGISTRY.options.clone()
 }

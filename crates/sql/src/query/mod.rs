@@ -12,7 +12,7 @@ mod survey;
 mod using;
 
 pub use bind::Binder;
-pub use functions::{FIRST, RuleSetFunction, SIDE, aggregate_named, options};
+pub use functions::{FIRST, RuleSetFunction, SIDE, aggregate_named, options, scalar_function};
 pub use parse::{Query, parse_condition, with_stack_for};
 pub use survey::{Mention, Survey};
 

@@ -104,6 +104,8 @@ impl Query {
     fn rows(&self, node: NodeId, input: Batch, kernels: Kernels) -> Result<Batch, EvalError> {
         let Relation::Project(below, exprs) = &self.0.nodes[node].relation else { return Ok(input) };
         let input = self.rows(*below, input, kernels)?;
+        // A test starts no child process, but its calls are encoded for one.
+        baton_columns::use_sandboxes(baton_sql::scalar_function);
         let iteration = Iteration::new(1, true, vec![], RuleCache::new(&self.0).into());
         Ok(Batch::new(Evaluator::with_kernels(exprs, kernels).evaluate(&input, &iteration)?, input.rows()))
     }

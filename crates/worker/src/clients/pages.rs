@@ -127,7 +127,10 @@ impl Worker {
     ) -> Result<SavedVersion, Refusal> {
         output.sinks.retain(|_| with_sinks);
         let (is_quick, submission) = (!with_sinks || output.sink_bytes < QUICK_BYTES, submission.clone());
-        let expand = move || name_tables(&submission.columns, version, output);
+        let expand = move || {
+            baton_sandbox::catch_panic(|| name_tables(&submission.columns, version, output))
+                .unwrap_or_else(|cause| Err(Refusal::Invalid(format!("the saved rows cannot be read: {cause}"))))
+        };
         let turn = admission::turn(&record.facts.owner, &record.run.id);
         if is_quick { expand() } else { self.0.host.compute(turn, expand).await }
     }

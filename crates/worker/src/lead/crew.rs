@@ -48,6 +48,7 @@ impl Strikes {
             Setback::Unreadable(_) | Setback::CannotSpill(_) => self.shun(&crew[reporter].name),
             Setback::Missing(_)
             | Setback::NoRoom(_)
+            | Setback::Halted(_)
             | Setback::PrunedColumn
             | Setback::UntrackedError
             | Setback::Regroup => {}

@@ -125,6 +125,7 @@ impl Leading<'_> {
             sizing,
             revision: replan::revision(&record),
             is_tight: sharding::overflow(node, self.submission, self.crew) > 0,
+            may_be_slow: record.may_be_slow,
             capacities: record.layout.capacities(&record.workers),
             parts_each: sharding::parts_each(node, self.submission, self.crew),
             owners: record.layout.owners(&record.workers),

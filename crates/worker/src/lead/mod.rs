@@ -171,6 +171,12 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
             let _ = tenure.write(|record| record.outgrow(&node.fleet.known(), cause)).await;
             return Ok(());
         }
+        if let Setback::Halted(cause) = &cause
+            && !record.is_stopped()
+        {
+            let _ = tenure.write(|record| record.halt(cause)).await;
+            return Ok(());
+        }
         if let Setback::Unreadable(cause) | Setback::CannotSpill(cause) = &cause
             && unreadable::note(&tenure, crew, &crew[reporter], cause).await.is_break()
         {

@@ -159,6 +159,8 @@ pub(crate) struct Start {
     pub tuning: Tuning,
     /// The data may not fit in memory, so a sharded stage works on only a few of its shards at a time.
     pub is_tight: bool,
+    /// Its functions have no limit of time.
+    pub may_be_slow: bool,
     /// The first version to run.
     pub first: Version,
 }

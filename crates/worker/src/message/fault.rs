@@ -51,6 +51,8 @@ pub(crate) enum Setback {
     NoRoom(String),
     /// The same, while the reporter cannot spill. Its disk may be full or broken through no fault of the run's.
     CannotSpill(String),
+    /// Work on the run's rows has crashed or has taken too long, as it probably would again.
+    Halted(String),
     /// Other workers should run it, or another plan.
     Regroup,
     /// The reporter cannot read an input just now. Another worker may.
@@ -75,6 +77,9 @@ impl Fault {
 
     /// An error about the input with this name that needs no second opinion, or has had one.
     pub fn of_input(name: &str, error: &InputError) -> Self {
+        if let InputError::TooCostly { .. } = error {
+            return Self::Setback(Setback::Halted(format!("input `{name}`: {}", error.summary())));
+        }
         if error.is_local() {
             return Self::unreadable(name, error);
         }
@@ -95,6 +100,8 @@ impl From<EvalError> for Fault {
                 Self::Evaluation(RunError(Failure::of_evaluation(&cause)))
             }
             EvalError::NoRoom(cause) => Self::Setback(Setback::NoRoom(cause)),
+            EvalError::Halted(cause) => Self::Setback(Setback::Halted(cause)),
+            EvalError::Interrupted(cause) => Self::Setback(Setback::Local(cause)),
             EvalError::PrunedColumn(_) => Self::Setback(Setback::PrunedColumn),
         }
     }

@@ -13,7 +13,7 @@ use baton_plan::{Source, StageId};
 use baton_protocol::Version;
 use parking_lot::Mutex;
 
-use super::{Share, lane::Feed, stage::read_split};
+use super::{Share, allowance::contain, lane::Feed, stage::read_split};
 use crate::{
     message::{Fault, Piece, Work},
     meter::Tally,
@@ -100,13 +100,14 @@ impl Share {
             let (share, reading) = (self.clone(), reading.clone());
             let step = move || {
                 let (mut reading, mut tally) = (reading.lock(), Tally::default());
-                let next = tally.read_early(|| reading.rest.as_mut()?.next());
+                let next = tally
+                    .read_early(|| contain(|| reading.rest.as_mut().and_then(Iterator::next).transpose()).transpose());
                 share.meter.add_step(stage, version, tally);
                 let bytes = next.as_ref().and_then(|batch| batch.as_ref().ok()).map(Batch::bytes);
                 reading.decoded.extend(next);
-                bytes
+                Ok::<_, Fault>(bytes)
             };
-            let Some(more) = self.compute(version, Some(stage), step).await else { return };
+            let Ok(Some(more)) = self.compute(version, Some(stage), step).await else { return };
             bytes += more;
         }
     }

@@ -3,17 +3,44 @@
 //! Rows at rest can go to disk, but what an operator holds cannot, and no estimate foresees an exploding join. So lanes
 //! say what they hold as they go. A run that needs more than the worker has is paused, and the worker lives.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use baton_plan::EvalError;
+use baton_sandbox::Supervisor;
 
 use super::Share;
+use crate::{message::Start, node::Node};
 
 /// A run may put this many times as much into one table as it was expected to prepare, or as a worker has memory.
 const TABLE_FACTOR: u64 = 8;
+
+/// The processor time that a run's sandboxed functions may take on one worker, beyond what their rows earn.
+const SPARE_FUNCTION_TIME: Duration = Duration::from_secs(5);
+
+/// The limits of a run's sandboxes on this worker.
+pub(super) fn sandbox_supervisor(node: &Node, start: &Start) -> Arc<Supervisor> {
+    let runtime = node.host.runtime.clone();
+    let memory_bytes = node.config.memory_bytes as usize / runtime.threads();
+    let time = (!start.may_be_slow).then_some(SPARE_FUNCTION_TIME);
+    Arc::new(Supervisor::new(memory_bytes, time, move || runtime.give_way()))
+}
+
+/// Does work on a run's rows. A panic there halts that run alone: such work changes nothing of the protocol's state, and
+/// what it leaves half done is dropped with the epoch.
+pub(super) fn contain<T, E: From<EvalError>>(work: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| {
+        // A column that is too large to write out unwinds with its error. Any other message may quote data.
+        let crash = |_| EvalError::Halted("the work on its rows crashed, and a worker's log says where".into());
+        Err(panic.downcast().map_or_else(crash, |error| *error).into())
+    })
+}
 
 /// What one run's operators hold on this worker.
 #[derive(Default)]
@@ -80,7 +107,7 @@ impl Share {
         Ok(move |held_bytes| {
             claim.share.node.host.runtime.give_way();
             if claim.share.over.is_cancelled() {
-                return Err(EvalError::NoRoom("its epoch is over".into()));
+                return Err(EvalError::Interrupted("its epoch is over".into()));
             }
             claim.resize(loaded_bytes + held_bytes)
         })
@@ -102,4 +129,10 @@ impl Share {
         let disk = if is_exhausted { ", whose disk can take no more" } else { "" };
         Err(EvalError::NoRoom(format!("one of its tables takes over {limit} MiB on {name}{disk}")))
     }
+}
+
+#[test]
+fn a_panic_halts_the_run_without_quoting_its_message() {
+    let outcome = contain::<(), EvalError>(|| panic!("secret"));
+    assert!(matches!(outcome, Err(EvalError::Halted(cause)) if !cause.contains("secret")));
 }

@@ -6,7 +6,10 @@ use baton_protocol::{BEFORE_LOOP, Digest, checkpoint::VersionOutput};
 use bytes::Bytes;
 use futures::future::{join_all, try_join};
 
-use super::version::{Opened, decode_state};
+use super::{
+    allowance::contain,
+    version::{Opened, decode_state},
+};
 use crate::{ipc, lead::LoopEnd, memory::Parts, message::Fault};
 
 pub(super) async fn run(opened: &Opened) -> Result<(), Fault> {
@@ -49,7 +52,7 @@ async fn collect_state(opened: &Opened, role: fn(usize) -> Role) -> Result<Vec<B
             return Err(too_large(graph, &table.name));
         }
         let _claim = opened.share.claim(encoding_bytes(&parts))?;
-        let encoded = ipc::encode(&table.schema, &to_arrow(&parts, &table.schema)?)?;
+        let encoded = contain(|| Ok::<_, Fault>(ipc::encode(&table.schema, &to_arrow(&parts, &table.schema)?)?))?;
         bytes += encoded.len() as u64;
         if bytes > graph.max_state_bytes {
             return Err(too_large(graph, &table.name));

@@ -14,6 +14,7 @@ use futures::future::try_join_all;
 
 use super::{
     Share,
+    allowance::contain,
     inlet::{Rows, Taken},
     version::Opened,
 };
@@ -65,7 +66,8 @@ impl Opened {
                 rows => Ok((data.part, node.memory.stash(rows.decode()?, keeping))),
             };
             let stash_all = || rows.into_iter().map(stash).collect::<Result<Vec<_>, _>>();
-            let stashes = if is_quick { stash_all() } else { self.share.compute(self.version, None, stash_all).await }?;
+            let stashes =
+                if is_quick { contain(stash_all) } else { self.share.compute(self.version, None, stash_all).await }?;
             let bytes = stashes.iter().map(|(_, stash)| stash.bytes as u64).sum::<u64>();
             self.share.check_table(gathered_bytes.fetch_add(bytes, Relaxed) + bytes)?;
             gathered.extend(stashes);

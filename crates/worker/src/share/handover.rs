@@ -10,7 +10,7 @@ use bytes::Bytes;
 use super::Share;
 use crate::{
     memory::{Stored, is_kept},
-    message::{Reply, Request},
+    message::{Fault, Reply, Request},
 };
 
 /// About this much is asked for at a time.
@@ -33,8 +33,8 @@ impl Share {
                 }
                 let (node, keeping) = (self.node.clone(), self.tables.keeping(table));
                 let stash = move |bytes| Some(node.memory.stash(Batch::decode(bytes).ok()?, keeping));
-                let stash_all = || batches.into_iter().map(stash).collect::<Option<Vec<_>>>();
-                stashes.extend(self.compute(URGENT, None, stash_all).await?);
+                let stash_all = || Ok::<_, Fault>(batches.into_iter().map(stash).collect::<Option<Vec<_>>>());
+                stashes.extend(self.compute(URGENT, None, stash_all).await.ok()??);
             }
             let part = Stored::new(self.plan.tables[table].schema.clone(), stashes);
             prepared.keep_shard(&self.plan, table, shard, &part);
@@ -55,13 +55,13 @@ impl Share {
                 if bytes >= CHUNK_BYTES {
                     break;
                 }
-                let batch = stash.load().ok()?.encode();
+                let batch = stash.load()?.encode();
                 bytes += batch.len();
                 batches.push(batch);
             }
-            Some(batches)
+            Ok::<_, Fault>(batches)
         };
-        self.compute(URGENT, None, encode).await
+        self.compute(URGENT, None, encode).await.ok()
     }
 
     /// The sharded prepared tables that the loop reads. A new epoch makes or restores all others.

@@ -42,7 +42,7 @@ use std::{
 
 use baton_net::Link;
 use baton_operators::Program;
-use baton_plan::{Plan, StageId};
+use baton_plan::{EvalError, Plan, StageId};
 use baton_protocol::{BEFORE_LOOP, Digest, Rank, Version, codec};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -98,6 +98,7 @@ pub(crate) struct Share {
     census: Census,
     silent_checks: Mutex<u32>,
     allowance: Allowance,
+    sandboxes: Arc<baton_sandbox::Supervisor>,
     ahead: ReadAhead,
     /// In a run that is short of memory, versions take turns at saving their carried rows.
     saving: tokio::sync::Mutex<()>,
@@ -136,6 +137,7 @@ impl Share {
             joined_at: Instant::now(),
             silent_checks: Mutex::new(0),
             allowance: Allowance::default(),
+            sandboxes: allowance::sandbox_supervisor(node, &start),
             ahead: ReadAhead::default(),
             saving: tokio::sync::Mutex::default(),
             _forbearance: node.fleet.leniency.bear_with(start.crew.len()),
@@ -174,6 +176,7 @@ impl Share {
     /// Ends all of the epoch's work on this worker.
     pub fn leave(&self) {
         self.over.cancel();
+        self.sandboxes.cancel();
         let was_in = self.node.shares.lock().remove(&self.start.fence).is_some();
         if was_in {
             self.node.memory.leave_rules(&self.start, &self.rules);
@@ -256,13 +259,15 @@ impl Share {
     }
 
     /// Runs `work` on a compute thread. The oldest version goes first, as Loop End is waiting for it; and within a
-    /// version the last stage, which frees memory.
-    async fn compute<T: Send + 'static>(
+    /// version the last stage, which frees memory. A panic becomes an error.
+    async fn compute<T: Send + 'static, E: From<EvalError> + Send + 'static>(
         &self,
         version: Version,
         stage: Option<StageId>,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
+        work: impl FnOnce() -> Result<T, E> + Send + 'static,
+    ) -> Result<T, E> {
+        let sandboxes = self.sandboxes.clone();
+        let work = move || sandboxes.run(|| allowance::contain(work));
         let stages = self.plan.stages.len();
         let rank = version * (stages as u64 + 1) + stage.map_or(0, |stage| stages - stage) as u64;
         let (meter, runtime) = (self.meter.clone(), self.node.host.runtime.clone());

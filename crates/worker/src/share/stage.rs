@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 
 use super::{
     Share,
+    allowance::contain,
     lane::{self, Feed, Intake, Slot},
     version::Opened,
 };
@@ -83,7 +84,8 @@ async fn bind_rules(opened: &Arc<Opened>, id: StageId) {
     let bind = move || {
         let calls = opened.share.plan.stages[id].rule_calls();
         let bind = || calls.into_iter().for_each(|call| opened.iteration.bind_ahead(call));
-        opened.share.meter.time(opened.version, Some(id), bind);
+        // The lanes will meet the same panic, and report it.
+        _ = baton_sandbox::catch_panic(|| opened.share.meter.time(opened.version, Some(id), bind));
     };
     node.host.compute(start.turn(0), bind).await;
 }
@@ -123,7 +125,9 @@ async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
                 Placement::Replicated | Placement::Lead => vec![Intake::Feed(Box::new(morsels(&parts).flat_map(load)))],
             }
         }
-        (Source::Values(schema, rows), _) => vec![Intake::Feed(Box::new(values(schema, rows)?.into_iter().map(Ok)))],
+        (Source::Values(schema, rows), _) => {
+            vec![Intake::Feed(Box::new(contain(|| values(schema, rows))?.into_iter().map(Ok)))]
+        }
         (Source::Inputs { columns, .. }, _) => {
             let (reader, id, read_columns) = (opened.clone(), slot.stage, columns.clone());
             let read = move |piece| {

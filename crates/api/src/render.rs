@@ -1,0 +1,86 @@
+//! Turns saved rows into the JSON of an answer, in a sandbox.
+//!
+//! The rows are an analyst's, and a library formats them. A few bytes of them can make it panic, or can stand for
+//! gigabytes of text, since every row repeats its columns' names. That must end one request, and not the worker.
+
+use std::time::Duration;
+
+use axum::{
+    http::header,
+    response::{IntoResponse, Response},
+};
+use baton_protocol::{
+    codec,
+    view::{Page, Refusal},
+};
+use baton_sandbox::{Limits, Stop, Task};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tokio::sync::Semaphore;
+
+use crate::{review, state_json};
+
+/// For a program's list of the tasks that a sandbox can do.
+pub const RENDER_TASK: Task = Task { name: "render", run: serve };
+
+/// What one answer may take, beside a multiple of its rows' size.
+const MEMORY_BYTES: usize = 256 << 20;
+const PROCESSOR_TIME: Duration = Duration::from_secs(30);
+/// Further requests wait.
+static SANDBOXES: Semaphore = Semaphore::const_new(4);
+
+/// The last byte of a reply. Before it is the JSON of the answer, or of a [`Refusal`].
+const ANSWERED: u8 = 1;
+const REFUSED: u8 = 0;
+
+/// What is to be shown.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum View {
+    State(Box<Page>),
+    Released(review::Excerpt),
+    Why(Box<review::Search>),
+}
+
+pub(crate) async fn render(view: View) -> Result<Response, Refusal> {
+    let turn = SANDBOXES.acquire().await;
+    let call = move || {
+        let (request, _turn) = (codec::encode(&view), turn);
+        let memory_bytes = MEMORY_BYTES + 8 * request.len();
+        let limits = Limits { memory_bytes, processor_time: Some(PROCESSOR_TIME), may_yield: false };
+        baton_sandbox::call(RENDER_TASK, limits, &request)
+    };
+    let mut json = match tokio::task::spawn_blocking(call).await.expect("a call reports its task's panic") {
+        Ok(reply) => reply.bytes,
+        Err(stop @ Stop::Unavailable(_)) => return Err(Refusal::Unavailable(format!("showing these rows {stop}"))),
+        Err(stop) => {
+            return Err(Refusal::Invalid(format!("showing these rows {stop}; `baton results` can write them")));
+        }
+    };
+    match json.pop() {
+        Some(ANSWERED) => Ok(([(header::CONTENT_TYPE, "application/json")], json).into_response()),
+        _ => Err(serde_json::from_slice(&json).expect("this same program has written it")),
+    }
+}
+
+fn serve(request: Vec<u8>) -> Vec<u8> {
+    let json = match codec::decode(&Bytes::from(request)).expect("this same program has encoded it") {
+        View::State(page) => page_json(&page),
+        View::Released(excerpt) => excerpt.show().map(|shown| to_json(&shown)),
+        View::Why(search) => search.run().map(|why| to_json(&why)),
+    };
+    let (json, outcome) = json.map_or_else(|refusal| (to_json(&refusal), REFUSED), |json| (json, ANSWERED));
+    let mut reply = json.into_bytes();
+    reply.push(outcome);
+    reply
+}
+
+fn page_json(page: &Page) -> Result<String, Refusal> {
+    let versions: Result<Vec<String>, _> = page.versions.iter().map(state_json).collect();
+    let versions = versions.map_err(|error| Refusal::Invalid(format!("the state has no JSON form: {error}")))?;
+    Ok(format!(r#"{{"status":{},"versions":[{}]}}"#, json!(page.status), versions.join(",")))
+}
+
+fn to_json(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("an answer has a JSON form")
+}
