@@ -296,7 +296,7 @@ components:
         owner: {type: string}
         phase: {enum: [queued, running, paused, finished, failed, cancelled]}
         saved_version: {type: integer, description: "The newest, or 0."}
-        reason: {type: [string, "null"], description: "Why it is waiting, paused or failed."}
+        reason: {type: [string, "null"], description: "Why it is waiting, paused or failed. A failed run's error may quote its data; a list of runs has a summary that does not."}
         place: {type: [integer, "null"], description: "Its place in the queue, from 1."}
         iterations: {type: integer, description: The most that may run.}
         epoch: {type: integer}

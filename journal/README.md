@@ -70,6 +70,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [delivering-to-postgresql](delivering-to-postgresql.md): One courier for each connection; the database itself says what has arrived.
 - [types](types.md): A column keeps its unit and time zone from an input to every output, or is refused by name.
 - [security](security.md): TLS below the seam, signed tokens, and links judged after opening.
+- [errors-are-data](errors-are-data.md): An error's message is kept with the run's files; the catalog, logs and terminals get bounded text.
 - [python-client](python-client.md): The Python client runs the command.
 - [explaining-a-run](explaining-a-run.md): Workers count for themselves, and send nothing until asked.
 - [console-and-why](console-and-why.md): `why` searches the saved versions; the console is plain modules.

@@ -12,6 +12,7 @@ import pytest
 import yaml
 
 from harness import Cluster, baton, wait_for
+from harness.client import Client
 from harness.feed import FedRun
 from harness.postgres import Postgres
 
@@ -180,6 +181,24 @@ def test_a_long_name_is_cut_and_a_long_owner_refused(fleet, tmp_path):
     submit = ("submit", write(tmp_path), "--data", tmp_path, "--cluster", fleet.file)
     refused = baton(*submit, env=fleet.processes.env | {"BATON_OWNER": "o" * 100_000}, check=False)
     assert refused.returncode and "at most 128 bytes" in refused.stderr
+
+
+def test_a_full_catalog_pauses_a_run_with_the_reason(tmp_path):
+    def etcd(method, **request):
+        url = f"http://{own.nodes('catalog')[0]['address']}/v3/maintenance/{method}"
+        return json.load(urllib.request.urlopen(url, json.dumps(request).encode()))
+
+    with Cluster(tmp_path / "cluster", 3, "--etcd", 1) as own:
+        run = FedRun(own, tmp_path)
+        run.advance(1)
+        alarm = {"alarm": "NOSPACE", "memberID": etcd("status")["header"]["member_id"]}
+        etcd("alarm", action="ACTIVATE", **alarm)
+        for node in own.nodes("worker"):
+            client = Client(node["address"], 3)
+            assert "etcd's database is full" in client.wait_for_phase(run.id, "paused")["reason"]
+        assert "a write to the catalog has failed" in (own.folder / "logs/worker-0.log").read_text()
+        etcd("alarm", action="DEACTIVATE", **alarm)
+        run.finish()
 
 
 def test_no_command_lets_a_name_a_row_or_an_error_steer_the_terminal(fleet, tmp_path):

@@ -52,7 +52,9 @@ class Run:
                 bar.total = status.saved_version if status.phase == "finished" else status.iterations
                 reasons = filter(None, [status.reason, *(delivery.reason for delivery in status.deliveries)])
                 bar.update(status.saved_version - bar.n)
-                bar.set_postfix_str(": ".join([status.phase, *reasons]).partition("\n")[0])
+                line = ": ".join([status.phase, *reasons]).partition("\n")[0]
+                # An error may quote data, which must not be able to steer a terminal.
+                bar.set_postfix_str("".join(it if it.isprintable() else ascii(it)[1:-1] for it in line))
         return status
 
     def results(self, sink: str, version: int | Literal["newest"] | None = None) -> Rows:

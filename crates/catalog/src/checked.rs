@@ -48,9 +48,9 @@ impl<C: Catalog + 'static> Catalog for Checked<C> {
     async fn swap(&self, key: &str, expected: Option<Revision>, value: Bytes) -> Result<Option<Revision>, Unavailable> {
         let outcome = match value.len() {
             ..=MAX_ENTRY_BYTES => self.client.swap(key, expected, value).await,
-            bytes => {
-                Err(Unavailable(format!("{key} has {bytes} bytes, and the catalog takes {MAX_ENTRY_BYTES} at most")))
-            }
+            bytes => Err(Unavailable::refused(&format!(
+                "{key} has {bytes} bytes, and the catalog takes {MAX_ENTRY_BYTES} at most"
+            ))),
         };
         outcome.inspect_err(|error| self.log(key, error))
     }

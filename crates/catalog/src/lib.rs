@@ -40,10 +40,22 @@ pub struct Entry {
 #[error("{0}")]
 pub struct Unavailable(pub String);
 
+const REFUSED: &str = "the catalog refuses to write";
+
 impl Unavailable {
     /// No quorum answered, for this reason.
     pub fn no_quorum(reason: String) -> Self {
         Self(format!("no catalog quorum: {reason}"))
+    }
+
+    /// The catalog answers, but will not take this write until someone has dealt with the reason.
+    fn refused(reason: &str) -> Self {
+        Self(format!("{REFUSED}: {reason}"))
+    }
+
+    /// Whether the write was refused, so that waiting will not help.
+    pub fn is_refusal(&self) -> bool {
+        self.0.starts_with(REFUSED)
     }
 }
 

@@ -87,6 +87,11 @@ impl Client {
     }
 }
 
+/// An etcd that has reached its quota still has a quorum, and answers reads.
+fn note_if_full(error: Unavailable) -> Unavailable {
+    if error.0.contains("database space exceeded") { Unavailable::refused("etcd's database is full") } else { error }
+}
+
 /// Whether this copy of a swap succeeded, or found that another copy had.
 fn has_written(answer: &Value, revision: Revision) -> Result<bool, Unavailable> {
     let current = items(&answer["responses"][0]["response_range"]["kvs"]).first();
@@ -117,9 +122,9 @@ impl Catalog for Client {
             "failure": [{ "request_range": { "key": encode(&revision_key) } }, read_stamp()],
         });
         let written = match expected {
-            Some(_) => self.replace(&transaction, revision).await?,
+            Some(_) => self.replace(&transaction, revision).await.map_err(note_if_full)?,
             None => {
-                let answer = self.send_once(&transaction).await?;
+                let answer = self.send_once(&transaction).await.map_err(note_if_full)?;
                 self.note_writer(&answer).await?;
                 answer["succeeded"] == true
             }

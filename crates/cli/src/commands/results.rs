@@ -7,8 +7,7 @@ use std::{
 
 use anyhow::Result;
 use baton_client::{Download, Output, Until};
-use baton_protocol::text::escape;
-use baton_protocol::view::RunStatus;
+use baton_protocol::{text::escape, view::RunStatus};
 use serde_json::json;
 
 use super::fail_if_cut_short;

@@ -1,7 +1,9 @@
 //! A run's plan with its figures: first every stage, then the steps by their cost, where the eye comes to rest.
 
-use baton_protocol::explanation::{Explanation, Part, Stage, When};
-use baton_protocol::text::escape;
+use baton_protocol::{
+    explanation::{Explanation, Part, Stage, When},
+    text::escape,
+};
 use indicatif::{HumanBytes, HumanCount};
 
 use super::{count, standing};

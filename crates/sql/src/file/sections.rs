@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use baton_plan::Graph;
-use baton_protocol::view::Mistake;
+use baton_protocol::{text::Name, view::Mistake};
 
 use super::{
     Text,
@@ -92,7 +92,7 @@ impl Sections {
         let keys = ["name", "inputs", "loop", "state", "carry", "steps", "sinks"];
         let [name, inputs, settings, state, carry, steps, sinks] = sections.fields(Some(&root), "a workflow", keys);
         if let Some(name) = name.and_then(|name| sections.scalar(name, "the workflow's name")) {
-            sections.name = name.value.to_string();
+            sections.name = Name::from(&*name.value).to_string();
         }
         sections.read_loop(&root.text, settings);
         sections.each(inputs, "`inputs`", Self::read_input);

@@ -83,7 +83,8 @@ impl Worker {
                     let columns = submission.columns.clone();
                     let expand = |(version, output)| self.expand(record, &submission, version, output, read.sinks);
                     let versions = try_join_all((from..).zip(outputs).map(expand).collect::<Vec<_>>()).await?;
-                    let mut status = run_errors::status_with_data(node, record).await;
+                    let mut status =
+                        run_errors::status_with_data(node, &node.registry.with_refusal(&entry, record)).await;
                     admission::add_places(node, std::slice::from_mut(&mut status)).await;
                     return Ok(Page { status, columns, versions });
                 }

@@ -24,7 +24,8 @@ impl Worker {
             Ok(entry) => {
                 let record = existing(&self.0, &entry, id).await?;
                 self.0.registry.confirm_if_possible(record).await.map_err(unavailable)?;
-                let mut status = run_errors::status_with_data(&self.0, record).await;
+                let mut status =
+                    run_errors::status_with_data(&self.0, &self.0.registry.with_refusal(&entry, record)).await;
                 deliveries::describe(&self.0, std::slice::from_mut(&mut status)).await;
                 admission::add_places(&self.0, std::slice::from_mut(&mut status)).await;
                 // This may last, if workers cannot reach each other. A follower is spared it, as it seldom does.

@@ -12,8 +12,10 @@ use baton_protocol::{
     horizon::Horizon,
     record::RunRecord,
     recovery::{Term, TermNumber},
+    view::Phase,
 };
 use futures::{StreamExt, TryStreamExt, future::join, stream};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
@@ -58,6 +60,8 @@ pub(crate) struct Registry {
     witness: Arc<Witness>,
     recovery: Arc<Recovery>,
     pub horizon: StoredHorizon,
+    /// For each run whose last write the catalog has refused, the revision that it was to replace, and why.
+    refusals: Mutex<BTreeMap<String, (Revision, Unavailable)>>,
 }
 
 impl Registry {
@@ -69,7 +73,7 @@ impl Registry {
         recovery: Arc<Recovery>,
     ) -> Self {
         let (chronicle, horizon) = (Chronicle::default(), StoredHorizon::new(catalog.clone()));
-        Self { chronicle, host, catalog, fleet, witness, recovery, horizon }
+        Self { chronicle, host, catalog, fleet, witness, recovery, horizon, refusals: Mutex::default() }
     }
 
     /// A linearizable read. Before a client is told of it, see [`Registry::confirm`].
@@ -234,7 +238,27 @@ impl Registry {
 
     async fn write(&self, revision: Option<Revision>, record: &RunRecord) -> Result<Option<Revision>, Unavailable> {
         let value = serde_json::to_vec(record).expect("a record is plain data");
-        self.catalog.swap(&format!("{PREFIX}{}", record.run.id), revision, value.into()).await
+        let outcome = self.catalog.swap(&format!("{PREFIX}{}", record.run.id), revision, value.into()).await;
+        match (&outcome, revision) {
+            (Err(error), Some(revision)) if error.is_refusal() => {
+                self.refusals.lock().insert(record.run.id.clone(), (revision, error.clone()));
+            }
+            (Ok(_), _) => drop(self.refusals.lock().remove(&record.run.id)),
+            _ => {}
+        }
+        outcome
+    }
+
+    /// The entry's record, paused if the catalog has refused this worker's write to it and taken no other since. That is
+    /// the one reason for a wait that cannot be written into the record.
+    pub fn with_refusal(&self, entry: &Entry, record: &RunRecord) -> RunRecord {
+        let mut record = record.clone();
+        if let Some((revision, refusal)) = self.refusals.lock().get(&record.run.id)
+            && entry.revision == Some(*revision)
+        {
+            record.report(Phase::Paused, Some(refusal.to_string()));
+        }
+        record
     }
 
     /// Moves the horizon if that is due, and removes some of the tombstones that it has passed. These are all the
