@@ -46,6 +46,7 @@ impl<C: Catalog + 'static> Catalog for Checked<C> {
     }
 
     async fn swap(&self, key: &str, expected: Option<Revision>, value: Bytes) -> Result<Option<Revision>, Unavailable> {
+        tracing::trace!(key, bytes = value.len(), "writing to the catalog");
         let outcome = match value.len() {
             ..=MAX_ENTRY_BYTES => self.client.swap(key, expected, value).await,
             bytes => Err(Unavailable::refused(&format!(
