@@ -41,7 +41,8 @@ def innocent_run(fleet, tmp_path_factory):
     yield
     run.finish()
     assert all(worker["up"] for worker in lines(fleet.command("status", "--workers", "--json")))
-    assert CANARY.encode() not in seen_by_operators(fleet).lower()
+    before, leak, _ = seen_by_operators(fleet).lower().partition(CANARY.encode())
+    assert not leak, before[-300:]
     for log in (fleet.folder / "logs").iterdir():
         text = log.read_bytes().decode()
         assert not STEERS_TERMINAL.search(text) and max(map(len, text.split("\n"))) < 30_000, log
