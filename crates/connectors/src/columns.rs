@@ -9,12 +9,15 @@ use arrow::{
 
 use crate::{InputError, error::Result};
 
+/// In one file, counting the fields of structs.
+pub(crate) const MAX_COLUMNS: usize = 10_000;
+
 /// For each of an input's columns, its position among those that the file at `path` has. Both must have the same.
 pub(crate) fn positions(path: &str, wanted: &[&str], found: &[&str]) -> Result<Vec<usize>> {
     let mut by_name = HashMap::with_capacity(found.len());
     for (position, &name) in found.iter().enumerate() {
         if by_name.insert(name, position).is_some() {
-            return Err(InputError::path(path, format!("has two columns named `{name}`")));
+            return Err(InputError::unsupported(path, format!("has two columns named `{name}`")));
         }
     }
     let find = |name| by_name.remove(name).ok_or_else(|| InputError::columns(path, format!("it lacks `{name}`")));

@@ -49,6 +49,14 @@ pub enum InputError {
         /// What happened, as the rest of a sentence.
         cause: String,
     },
+    /// A file may be valid, but its schema is one that no run can use.
+    #[error("`{path}` {problem}")]
+    Unsupported {
+        /// The file.
+        path: String,
+        /// What is wrong with it, as the rest of a sentence.
+        problem: String,
+    },
     /// A file's columns are not those of its input.
     #[error("`{path}` has other columns than the rest of its input: {difference}")]
     Columns {
@@ -92,7 +100,7 @@ impl InputError {
     /// header has a row of data for its columns' names.
     pub fn summary(&self) -> String {
         match self {
-            Self::Path { path, .. } => format!("`{path}` cannot be used as an input"),
+            Self::Path { path, .. } | Self::Unsupported { path, .. } => format!("`{path}` cannot be used as an input"),
             Self::Damaged { path, .. } => format!("`{path}` is damaged"),
             Self::Columns { path, .. } => format!("`{path}` has other columns than the rest of its input"),
             Self::TooCostly { .. }
@@ -122,6 +130,10 @@ impl InputError {
 
     pub(crate) fn damaged(path: &str, cause: impl Display) -> Self {
         Self::Damaged { path: path.into(), cause: cause.to_string() }
+    }
+
+    pub(crate) fn unsupported(path: &str, problem: impl Display) -> Self {
+        Self::Unsupported { path: path.into(), problem: problem.to_string() }
     }
 
     pub(crate) fn columns(path: &str, difference: impl Display) -> Self {

@@ -22,6 +22,7 @@ impl Probe {
         let (path, offset) = match error {
             InputError::Damaged { .. }
             | InputError::Columns { .. }
+            | InputError::Unsupported { .. }
             | InputError::TooCostly { .. }
             | InputError::Denied { .. } => return None,
             InputError::Changed { path, offset, .. } => (path, *offset),

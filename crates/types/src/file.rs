@@ -7,9 +7,10 @@ use arrow::{
     compute::{CastOptions, cast_with_options},
     datatypes::{DataType, Date32Type, Date64Type, Schema, Time32MillisecondType, Time32SecondType, TimeUnit},
     error::ArrowError,
-    ipc::{convert::try_fb_to_schema, root_as_message},
+    ipc::{convert::try_fb_to_schema, root_as_message_with_opts},
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
+use flatbuffers::VerifierOptions;
 
 use crate::convert_leaves;
 
@@ -45,7 +46,9 @@ pub fn decode_schema(encoded: &str) -> Result<Schema, String> {
         message => message,
     };
     let decode = || {
-        let message = root_as_message(message).map_err(|_| "it is no Arrow message")?;
+        // Parts of a message can be shared, and are copied for each use.
+        let limits = VerifierOptions { max_apparent_size: 16 << 20, max_tables: 100_000, ..Default::default() };
+        let message = root_as_message_with_opts(&limits, message).map_err(|_| "it is no Arrow message")?;
         try_fb_to_schema(message.header_as_schema().ok_or("it is no schema")?).map_err(|error| error.to_string())
     };
     catch_unwind(decode).unwrap_or_else(|_| Err("it makes no sense".into()))

@@ -5,9 +5,11 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use csv_core::ReadRecordResult;
 
-use crate::{InputError, error::Result, storage::OpenFile};
+use crate::{InputError, columns::MAX_COLUMNS, error::Result, storage::OpenFile};
 
 const BLOCK_BYTES: u64 = 128 << 10;
+/// The header is read again for each block of the file.
+const MAX_HEADER_BYTES: u64 = 1 << 20;
 /// Beyond this, a quote was surely left open.
 const MAX_RECORD_BYTES: u64 = 64 << 20;
 /// The end of a field takes eight bytes to note, and its comma only one.
@@ -43,6 +45,10 @@ impl Records {
             return Err(InputError::damaged(&records.file.path, "it has no header row"));
         }
         records.width = records.parse()?;
+        if records.width > MAX_COLUMNS || records.offset > MAX_HEADER_BYTES {
+            let problem = format!("cannot be read: its header has more than {MAX_COLUMNS} columns, or is over 1 MiB");
+            return Err(InputError::unsupported(&records.file.path, problem));
+        }
         let names = records.fields()?.map(|name| name.trim().to_owned()).collect();
         Ok((names, records))
     }

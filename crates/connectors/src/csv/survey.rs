@@ -24,6 +24,7 @@ const MAX_BLOCKS_PER_FILE: u64 = 1024;
 
 /// What the records that begin in a block are like.
 struct Survey {
+    /// Empty, except in a file's first block.
     header: Vec<String>,
     /// From the start of the first to the end of the last.
     bytes: Range<u64>,
@@ -48,6 +49,7 @@ pub(crate) fn survey(storage: &Storage, files: &mut [File]) -> Result<(Schema, u
         scan(storage, &files[*index], start, block.end)
     });
     let (mut names, mut types, mut rows, mut reached) = (Vec::new(), Vec::new(), 0, 0);
+    let mut positions = Vec::new();
     for ((index, block), guess) in blocks.into_iter().zip(guesses) {
         let file = &mut files[index];
         let survey = match guess {
@@ -58,9 +60,12 @@ pub(crate) fn survey(storage: &Storage, files: &mut [File]) -> Result<(Schema, u
         if names.is_empty() {
             (names, types) = (survey.header.clone(), survey.types.clone());
         }
-        let [wanted, found] =
-            [&names, &survey.header].map(|names| names.iter().map(String::as_str).collect::<Vec<_>>());
-        for (known, position) in types.iter_mut().zip(columns::positions(&file.path, &wanted, &found)?) {
+        if block.start == 0 {
+            let [wanted, found] =
+                [&names, &survey.header].map(|names| names.iter().map(String::as_str).collect::<Vec<_>>());
+            positions = columns::positions(&file.path, &wanted, &found)?;
+        }
+        for (known, &position) in types.iter_mut().zip(&positions) {
             known.intersect(survey.types[position]);
         }
         if let (Layout::Csv { cuts }, true) = (&mut file.layout, block.start > 0 && survey.rows > 0) {
@@ -79,6 +84,7 @@ fn blocks(storage: &Storage, file: &File) -> impl Iterator<Item = Range<u64>> {
 }
 
 fn scan(storage: &Storage, file: &File, start: Start, end: u64) -> Result<Survey> {
+    let is_first = matches!(start, Start::Known(0));
     let (header, mut records) = Records::open(Arc::new(OpenFile::open(storage, file)?))?;
     match start {
         Start::Known(offset) => records.skip_to(offset),
@@ -92,5 +98,5 @@ fn scan(storage: &Storage, file: &File, start: Start, end: u64) -> Result<Survey
         types.iter_mut().zip(records.fields()?).for_each(|(candidates, field)| candidates.observe(field));
         rows += 1;
     }
-    Ok(Survey { header, bytes: first..records.offset(), rows, types })
+    Ok(Survey { header: if is_first { header } else { Vec::new() }, bytes: first..records.offset(), rows, types })
 }

@@ -8,6 +8,7 @@ use parquet::file::metadata::{
 };
 
 use super::{
+    bounds::{Unfit, check_schema},
     guarded,
     types::{self, Columns},
 };
@@ -21,6 +22,8 @@ use crate::{
 
 /// Bounds the schemas that are in memory at once.
 const FILES_AT_ONCE: usize = 2048;
+/// Decoded, a footer takes up to twenty times as much.
+const MAX_FOOTER_BYTES: u64 = 32 << 20;
 
 pub(super) struct Footer {
     pub metadata: Arc<ParquetMetaData>,
@@ -42,7 +45,15 @@ impl Footer {
             return Err(damaged(&"it does not end as a Parquet file does; it may be cut short, or encrypted"));
         };
         let length = u64::from(u32::from_le_bytes([a, b, c, d]));
+        let unfit =
+            |cause: &dyn std::fmt::Display| InputError::unsupported(&file.path, format!("cannot be read: {cause}"));
+        if length > MAX_FOOTER_BYTES && length < file.bytes {
+            let most = MAX_FOOTER_BYTES >> 20;
+            return Err(unfit(&format!("its footer is over {most} MiB; write it with fewer row groups")));
+        }
         let encoded = file.read((file.bytes - 8).wrapping_sub(length), length)?;
+        check_schema(&encoded)
+            .map_err(|cause| if cause == Unfit::Garbled { damaged(&cause) } else { unfit(&cause) })?;
         let options = ParquetMetaDataOptions::new()
             .with_column_stats_policy(statistics)
             .with_size_stats_policy(ParquetStatisticsPolicy::SkipAll);
@@ -51,6 +62,9 @@ impl Footer {
                 ParquetMetaDataReader::decode_metadata_with_options(&encoded, Some(options))
                     .map_err(|error| damaged(&error))
             };
+            // Given a schema, the library skips any others that the footer may hold, which have not been checked.
+            let options =
+                options.with_schema(ParquetMetaDataReader::decode_schema(&encoded).map_err(|error| damaged(&error))?);
             let declared = decode(&options)?;
             let Columns { decoded, meant: schema } = types::columns(&file.path, declared.file_metadata())?;
             let rewritten = types::with_intervals_as_bytes(declared.file_metadata().schema_descr());

@@ -1,5 +1,6 @@
 //! Parquet files.
 
+mod bounds;
 mod chunks;
 mod footer;
 mod rows;

@@ -35,7 +35,7 @@ pub(super) fn columns(path: &str, file: &FileMetaData) -> Result<Columns> {
     let written = file.key_value_metadata().into_iter().flatten().find(|pair| pair.key == ARROW_SCHEMA_META_KEY);
     let written = written.and_then(|pair| pair.value.as_deref()).map(decode_schema).transpose();
     let written = written.map_err(|cause| {
-        InputError::path(path, format!("has an Arrow schema that is damaged or has an unknown type: {cause}"))
+        InputError::unsupported(path, format!("has an Arrow schema that is damaged or has an unknown type: {cause}"))
     })?;
     let (mut decoded, mut meant, mut leaves) = (Vec::new(), Vec::new(), parquet.columns());
     for (position, (field, declared)) in plain.fields().iter().zip(parquet.root_schema().get_fields()).enumerate() {
@@ -47,7 +47,7 @@ pub(super) fn columns(path: &str, file: &FileMetaData) -> Result<Columns> {
             in_place.map(AsRef::as_ref).or_else(|| schema.field_with_name(field.name()).ok())
         });
         let (as_decoded, as_meant) = column(field.data_type(), declared, own, written).map_err(|unsupported| {
-            InputError::path(path, format!("cannot be read: its column `{}` has {unsupported}", field.name()))
+            InputError::unsupported(path, format!("cannot be read: its column `{}` has {unsupported}", field.name()))
         })?;
         decoded.push(field.as_ref().clone().with_data_type(as_decoded));
         meant.push(Field::new(field.name(), in_plan(&as_meant), true));
