@@ -63,6 +63,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [admission](admission.md): One worker keeps the queue, in memory, and runs over the same data share a team.
 - [a-crowded-fleet](a-crowded-fleet.md): Under load runs get lean teams, and small runs the fast and idle machines.
 - [starting-a-run](starting-a-run.md): The crew plans while the submission is still being checked and saved.
+- [limits-on-compiling](limits-on-compiling.md): A workflow is compiled and planned in a child process before any worker sees it.
 - [bad-neighbours](bad-neighbours.md): A long job gives way, and a run that outgrows a worker is paused.
 
 ## Around the engine

@@ -40,5 +40,7 @@ the new code's ratio is 10.0 to 21.8, and the old code's 6.6 to 14.6.
 On the 16 cores of the first figure the aim is **still missed**: at 76f68c9, 22 ms against 168, which is 7.6 times. The second run had
 taken 35 ms, but the first has become faster too.
 
-**Left.** A run on a part of a fleet, or on 48 workers and more, is compiled twice in a row as before. And a workflow of up to
-32 KiB now reaches every worker's compiler before any has accepted it.
+**Left.** A run on a part of a fleet, or on 48 workers and more, is compiled twice in a row as before.
+
+**Since then** the crew is told only after the workflow's dry run, because one hostile workflow could otherwise kill all of
+it. [limits-on-compiling](limits-on-compiling.md) has what that costs.

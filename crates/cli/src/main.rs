@@ -95,8 +95,13 @@ enum Command {
 }
 
 /// All that a child process of this program can be asked to do.
-const SANDBOX_TASKS: &[baton_sandbox::Task] =
-    &[baton_columns::FUNCTION_TASK, baton_connectors::PARQUET_TASK, baton_api::RENDER_TASK, baton_delivery::COPY_TASK];
+const SANDBOX_TASKS: &[baton_sandbox::Task] = &[
+    baton_worker::DRY_RUN_TASK,
+    baton_columns::FUNCTION_TASK,
+    baton_connectors::PARQUET_TASK,
+    baton_api::RENDER_TASK,
+    baton_delivery::COPY_TASK,
+];
 
 fn main() {
     baton_columns::use_sandboxes(baton_sql::scalar_function);

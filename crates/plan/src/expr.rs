@@ -102,6 +102,11 @@ pub struct ScopeColumn {
 pub trait PredicateParser: Debug + Send + Sync {
     /// The boolean expression that `text` means. Its columns are positions in `scope`.
     fn parse(&self, text: &str, scope: &Arc<[ScopeColumn]>) -> Result<Expr, EvalError>;
+
+    /// Makes sure that it is safe to parse all of `texts`. An error comes with the position of the text to blame.
+    fn vet(&self, _texts: &[&str], _scope: &[ScopeColumn]) -> Result<(), (usize, EvalError)> {
+        Ok(())
+    }
 }
 
 impl Expr {

@@ -29,6 +29,7 @@ mod newest_rules;
 mod revision;
 mod rewrite;
 mod sieving;
+mod size;
 mod stage;
 mod validate;
 
@@ -44,6 +45,7 @@ pub use layout::FUNNEL_FACTOR;
 pub use revision::{Improvement, Replanning, Revision, review};
 pub use rewrite::{BAND_FUNCTION, band};
 pub use sieving::{Bar, Exception, Sieving};
+pub use size::TooLarge;
 pub use stage::*;
 
 /// Plans a workflow. The same arguments give the same plan, in any process.

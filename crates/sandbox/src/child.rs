@@ -46,6 +46,14 @@ pub fn ask(question: &[u8]) -> Vec<u8> {
     answer.map_or_else(|_| std::process::exit(0), |answer| answer.body)
 }
 
+/// Called by a task: says what it is working on, in case that is what stops it. See
+/// [`call_with_progress`](crate::call_with_progress). Outside a sandbox it does nothing.
+pub fn report_progress(progress: &[u8]) {
+    if meter::is_in_job() {
+        _ = frame::write(&mut *socket(), frame::PROGRESS, [0; 2], progress);
+    }
+}
+
 /// One job. An error means that the parent has gone.
 fn serve(tasks: &[Task]) -> io::Result<()> {
     let start = frame::read(&mut *socket())?;

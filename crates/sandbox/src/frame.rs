@@ -12,6 +12,8 @@ pub const QUESTION: u64 = 3;
 pub const DONE: u64 = 4;
 /// From the sandbox: the message of a panic.
 pub const PANIC: u64 = 5;
+/// From the sandbox: how far the job has come. It is not answered.
+pub const PROGRESS: u64 = 6;
 
 pub struct Frame {
     pub kind: u64,

@@ -3,7 +3,7 @@
 use std::{
     io::{self, ErrorKind, Read, Write},
     os::unix::{net::UnixStream, process::ExitStatusExt},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use crate::{
@@ -38,13 +38,18 @@ pub enum Event {
 /// Does a task that asks no questions, and blocks until it is done. Where no sandbox [`is_available`], the task runs on
 /// this thread and without limits.
 pub fn call(task: Task, limits: Limits, request: &[u8]) -> Result<Reply, Stop> {
+    call_with_progress(task, limits, request, &mut Vec::new())
+}
+
+/// The same. It leaves in `progress` what the task last gave to [`report_progress`](crate::report_progress).
+pub fn call_with_progress(task: Task, limits: Limits, request: &[u8], progress: &mut Vec<u8>) -> Result<Reply, Stop> {
     if !is_available() {
         let bytes = catch_panic(|| (task.run)(request.to_vec())).map_err(Stop::Crash)?;
         return Ok(Reply { bytes, processor_time: Duration::ZERO });
     }
     let mut tries = 1..TRIES;
     loop {
-        match Job::start(task, limits, request).and_then(|mut job| job.wait()) {
+        match Job::start(task, limits, request).and_then(|mut job| job.wait_with_progress(progress)) {
             Ok(Event::Done(reply)) => return Ok(reply),
             Ok(Event::Question(_)) => panic!("the task `{}` needs a `Job`", task.name),
             Err(Stop::Unavailable(_)) if tries.next().is_some() => {}
@@ -77,8 +82,24 @@ impl Job {
 
     /// Waits for its next question, or its end.
     pub fn wait(&mut self) -> Result<Event, Stop> {
-        let frame::Frame { kind, numbers: [peak_bytes, microseconds], body } =
-            self.talk(|socket| frame::read(socket))?;
+        self.wait_with_progress(&mut Vec::new())
+    }
+
+    fn wait_with_progress(&mut self, progress: &mut Vec<u8>) -> Result<Event, Stop> {
+        let frame::Frame { kind, numbers: [peak_bytes, microseconds], body } = self.talk(|socket| {
+            let mut yielded_at = Instant::now();
+            loop {
+                match frame::read(socket)? {
+                    frame if frame.kind == frame::PROGRESS => *progress = frame.body,
+                    frame => return Ok(frame),
+                }
+                // A job that reports often never lets a read time out.
+                if yielded_at.elapsed() > pool::POLL_GAP {
+                    socket.offer_thread();
+                    yielded_at = Instant::now();
+                }
+            }
+        })?;
         match kind {
             frame::QUESTION => Ok(Event::Question(body)),
             frame::DONE => {
@@ -128,14 +149,18 @@ impl Supervised<'_> {
                 Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}
                 outcome => return outcome,
             }
-            if self.may_yield {
-                // The sandbox runs in this thread's place, so it must stand still while another job has that place.
-                self.signal(libc::SIGSTOP);
-                Supervisor::yield_thread();
-                self.signal(libc::SIGCONT);
-            }
+            self.offer_thread();
         }
         Err(io::Error::other("cancelled"))
+    }
+
+    fn offer_thread(&self) {
+        if self.may_yield {
+            // The sandbox runs in this thread's place, so it must stand still while another job has that place.
+            self.signal(libc::SIGSTOP);
+            Supervisor::yield_thread();
+            self.signal(libc::SIGCONT);
+        }
     }
 
     fn signal(&self, signal: i32) {

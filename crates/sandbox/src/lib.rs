@@ -24,8 +24,8 @@ use std::{
     time::Duration,
 };
 
-pub use child::{ask, init, is_available};
-pub use job::{Event, Job, Reply, call};
+pub use child::{ask, init, is_available, report_progress};
+pub use job::{Event, Job, Reply, call, call_with_progress};
 pub use meter::{Metered, thread_bytes};
 pub use supervisor::Supervisor;
 

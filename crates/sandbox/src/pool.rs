@@ -1,4 +1,4 @@
-//! Starts sandboxes, and keeps those without a job for a few seconds.
+//! Starts sandboxes, and keeps those without a job for a while.
 
 use std::{
     io,
@@ -17,8 +17,10 @@ use parking_lot::Mutex;
 use crate::child::ARGUMENT;
 
 /// A wait on a sandbox is broken this often, to see whether its job is still wanted.
-const POLL_GAP: Duration = Duration::from_millis(20);
+pub(crate) const POLL_GAP: Duration = Duration::from_millis(20);
 const IDLE_TIME: Duration = Duration::from_secs(3);
+/// One is kept for longer, so that an analyst who edits a workflow and submits it again does not wait for a new one.
+const LAST_IDLE_TIME: Duration = Duration::from_secs(600);
 
 type Order = SyncSender<io::Result<Process>>;
 
@@ -71,9 +73,15 @@ fn launch(orders: &Receiver<Order>) {
         if let Ok(order) = orders.recv_timeout(IDLE_TIME / 3) {
             _ = order.send(start());
         }
-        let expired = Vec::from_iter(IDLE.lock().extract_if(.., |(_, since)| since.elapsed() > IDLE_TIME));
-        drop(expired);
+        drop(take_expired());
     }
+}
+
+fn take_expired() -> Vec<(Process, Instant)> {
+    let mut idle = IDLE.lock();
+    let is_spared = idle.last().is_some_and(|(_, since)| since.elapsed() < LAST_IDLE_TIME);
+    let others = idle.len() - usize::from(is_spared);
+    idle.extract_if(..others, |(_, since)| since.elapsed() > IDLE_TIME).collect()
 }
 
 fn start() -> io::Result<Process> {

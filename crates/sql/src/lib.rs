@@ -18,6 +18,7 @@ mod types;
 use arrow::datatypes::SchemaRef;
 use baton_plan::Graph;
 use baton_protocol::{delivery::Destination, view::Mistake};
+use serde::{Deserialize, Serialize};
 
 use crate::file::{Kind, Sections};
 pub use crate::{predicate::Predicates, query::scalar_function};
@@ -31,7 +32,7 @@ pub struct Workflow {
 }
 
 /// An input as the file gives it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InputPath {
     /// Its name.
     pub name: String,
@@ -43,6 +44,17 @@ pub struct InputPath {
     pub line: usize,
     /// Its column, from 1.
     pub column: usize,
+}
+
+/// A query, and where in the file it begins.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Location {
+    /// From 1.
+    pub line: usize,
+    /// From 1.
+    pub column: usize,
+    /// The query's name, such as ``step `scored` ``.
+    pub origin: String,
 }
 
 /// What the files of an input, or of a stream's first batch, turned out to hold.
@@ -87,16 +99,19 @@ impl Workflow {
 
     /// The graph, or every mistake, in the order of the file. `facts` has one entry for each of [`Self::inputs`].
     pub fn compile(&self, facts: &[InputFacts]) -> Result<Graph, Vec<Mistake>> {
-        self.compile_with(&facts.iter().map(Some).collect::<Vec<_>>())
+        self.compile_reporting(&facts.iter().map(Some).collect::<Vec<_>>(), &|_| ())
     }
 
-    /// The mistakes that can be found although some inputs could not be read.
-    pub fn mistakes(&self, facts: &[Option<&InputFacts>]) -> Vec<Mistake> {
-        self.compile_with(facts).err().unwrap_or_default()
-    }
-
-    fn compile_with(&self, facts: &[Option<&InputFacts>]) -> Result<Graph, Vec<Mistake>> {
+    /// The same, where an input with a `None` could not be read. There is then no graph, but its mistakes are found.
+    ///
+    /// `report` is told of each query before work on it begins, so that a caller who has to stop that work knows what
+    /// to blame. Last it is told of the largest query, which is the best guess if planning has to be stopped.
+    pub fn compile_reporting(
+        &self,
+        facts: &[Option<&InputFacts>],
+        report: &dyn Fn(&Location),
+    ) -> Result<Graph, Vec<Mistake>> {
         assert_eq!(facts.len(), self.inputs.len(), "there are facts for each input");
-        query::with_stack_for(self.bytes, || compile::compile(&self.sections, facts))
+        query::with_stack_for(self.bytes, || compile::compile(&self.sections, facts, report))
     }
 }

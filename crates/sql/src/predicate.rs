@@ -5,7 +5,12 @@ use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc};
 use arrow::datatypes::{DataType, Field, Schema};
 use baton_plan::{EvalError, Expr, PredicateParser, ScopeColumn};
 use datafusion_common::DFSchema;
-use datafusion_sql::sqlparser::ast::{self, Ident, visit_expressions_mut};
+use datafusion_sql::sqlparser::{
+    ast::{self, Ident, visit_expressions_mut},
+    dialect::GenericDialect,
+    keywords::Keyword,
+    tokenizer::{Token, Tokenizer},
+};
 
 use crate::{
     algebra::{Column, expr::cast},
@@ -15,9 +20,48 @@ use crate::{
     types::type_name,
 };
 
+/// See [`Predicates::is_simple`].
+const MAX_SIMPLE_BYTES: usize = 512;
+const MAX_SIMPLE_AMBIGUITIES: usize = 4;
+
 /// Reads a predicate exactly as the same words would be read after `WHERE`.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Predicates;
+
+impl Predicates {
+    /// Whether `text` is sure to be compiled in little time and memory: it is short, and only computes with columns and
+    /// constants by operators. This lists what is known to be harmless, so whatever it overlooks is merely not simple.
+    pub fn is_simple(text: &str, scope: &[ScopeColumn]) -> bool {
+        use Keyword::{AND, BETWEEN, FALSE, IN, IS, NOT, NULL, NoKeyword, OR, TRUE};
+        if text.len() > MAX_SIMPLE_BYTES {
+            return false;
+        }
+        let Ok(tokens) = Tokenizer::new(&GenericDialect, text).tokenize() else { return false };
+        // At each of these tokens the parser may try two readings of the rest, or an operand may be copied.
+        let (mut ambiguities, mut follows_name) = (0, false);
+        for token in tokens.iter().filter(|token| !matches!(token, Token::Whitespace(_))) {
+            let mut is_name = false;
+            match token {
+                Token::Word(word) => match word.keyword {
+                    AND | OR | IS | IN | NULL | TRUE | FALSE => {}
+                    NOT | BETWEEN => ambiguities += 1,
+                    NoKeyword => is_name = true,
+                    _ if scope.iter().any(|column| column.name.eq_ignore_ascii_case(&word.value)) => {
+                        (is_name, ambiguities) = (true, ambiguities + 1);
+                    }
+                    _ => return false,
+                },
+                Token::LParen if !follows_name => ambiguities += 1,
+                Token::Number(..) | Token::SingleQuotedString(_) | Token::RParen | Token::Comma | Token::Period => {}
+                Token::Eq | Token::Neq | Token::Lt | Token::LtEq | Token::Gt | Token::GtEq => {}
+                Token::Plus | Token::Minus | Token::Mul | Token::Div | Token::Mod => {}
+                _ => return false,
+            }
+            follows_name = is_name;
+        }
+        ambiguities <= MAX_SIMPLE_AMBIGUITIES
+    }
+}
 
 impl PredicateParser for Predicates {
     fn parse(&self, text: &str, scope: &Arc<[ScopeColumn]>) -> Result<Expr, EvalError> {
@@ -58,6 +102,7 @@ fn predicate(text: &str, scope: &[ScopeColumn]) -> Result<Expr, Problem> {
         columns.iter().map(|column| Field::new(&*column.name, column.data_type.clone(), true)).collect();
     let schema = Arc::new(DFSchema::try_from(Schema::new(fields))?);
     let condition = lower::expression(&Binder::default().expression(syntax, &schema)?, schema, columns)?;
+    condition.check_size()?;
     match &condition.data_type {
         DataType::Boolean | DataType::Null => Ok(cast(condition, &DataType::Boolean)),
         other => {

@@ -96,6 +96,12 @@ pub fn suggest<'a>(wrong: &str, things: &str, known: impl IntoIterator<Item = &'
     }
 }
 
+impl From<baton_plan::TooLarge> for Problem {
+    fn from(error: baton_plan::TooLarge) -> Self {
+        Self::new(error.to_string(), "nest it less deeply, or split it into several columns or steps")
+    }
+}
+
 impl From<DataFusionError> for Problem {
     fn from(error: DataFusionError) -> Self {
         Self::from(&error)

@@ -10,6 +10,7 @@ mod admission;
 mod clients;
 mod cluster;
 mod door;
+mod dry_run;
 mod inputs;
 mod ipc;
 mod lead;
@@ -25,6 +26,7 @@ mod tuning;
 
 pub use baton_plan::Replanning;
 pub use clients::{Terms, Vitals};
+pub use dry_run::DRY_RUN_TASK;
 pub use ipc::decode as decode_table;
 pub use node::{Config, Worker};
 pub use submission::check;

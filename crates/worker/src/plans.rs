@@ -1,8 +1,8 @@
 //! Compiling and planning, done ahead of time where that can be foreseen.
 //!
-//! Every worker plans for itself, and would begin only when the lead calls it: after the worker that took the submission
-//! has compiled the workflow once, and three writes to the catalog. But a run that will take the whole fleet knows its
-//! crew from the start. So that crew is told at once, and has its plans by the time it is called. Nothing depends on
+//! Every worker plans for itself, and would begin only when the lead calls it: after the submission's dry run,
+//! and three writes to the catalog. But a run that will take the whole fleet knows its
+//! crew from the start. So that crew is told right after the dry run, and has its plans by the time it is called. Nothing depends on
 //! this: a plan that was made for another sizing is not used.
 
 use std::{collections::VecDeque, sync::Arc};
@@ -12,17 +12,26 @@ use baton_operators::Program;
 use baton_plan::{Graph, Plan, Revision, Sizing};
 use baton_protocol::{
     Digest,
-    view::{Mistake, Submit},
+    view::{Mistake, Refusal, Submit},
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 
-use crate::{admission, lead::sharding, message::Request, node::Node, submission::Definition};
+use crate::{
+    admission,
+    dry_run::{self, Summary},
+    lead::sharding,
+    message::Request,
+    node::Node,
+    submission::Definition,
+};
 
 const MAX_REMEMBERED: usize = 8;
-/// A longer workflow is not remembered, and is first tried on one worker only.
+/// A longer workflow is neither remembered nor planned ahead of time.
 const MAX_WORKFLOW_BYTES: usize = 32 << 10;
+/// Nor is one remembered whose graph has a greater [`Graph::size`].
+const MAX_GRAPH_SIZE: usize = 20_000;
 
 /// What this worker has lately made of workflows, the newest first.
 #[derive(Default)]
@@ -30,6 +39,8 @@ pub(crate) struct Plans(Mutex<VecDeque<(Digest, Arc<Made>)>>);
 
 #[derive(Default)]
 struct Made {
+    /// Once it has passed a dry run here.
+    summary: OnceCell<Summary>,
     graph: OnceCell<Result<Arc<Graph>, Vec<Mistake>>>,
     /// For the first sizing that was asked for.
     planned: OnceCell<(Arc<Program>, Arc<Plan>)>,
@@ -55,10 +66,24 @@ impl Plans {
         all.push_front(known.unwrap_or((digest, Arc::default())));
         all[0].1.clone()
     }
+
+    fn forget(&self, definition: &Definition) {
+        let digest = definition.digest();
+        self.0.lock().retain(|(known, _)| *known != digest);
+    }
+}
+
+/// Makes the workflow's dry run, unless it has lately passed one.
+pub(crate) async fn check(node: &Node, turn: Turn, definition: &Definition) -> Result<Summary, Refusal> {
+    let dry_run = || {
+        let definition = definition.clone();
+        node.dry_runs.run(turn, move || dry_run::check(definition))
+    };
+    node.plans.made_of(definition).summary.get_or_try_init(dry_run).await.cloned()
 }
 
 /// The workflow's graph, or its mistakes.
-pub(crate) async fn graph(node: &Node, turn: Turn, definition: &Definition) -> Result<Arc<Graph>, Vec<Mistake>> {
+async fn graph(node: &Node, turn: Turn, definition: &Definition) -> Result<Arc<Graph>, Vec<Mistake>> {
     let compile = || {
         let definition = definition.clone();
         node.host.compute(turn, move || definition.compile())
@@ -82,7 +107,11 @@ pub(crate) async fn plan(
             (Program::new(plan.clone()), plan)
         })
     };
-    if *revision != Revision::default() {
+    let is_large = graph.size() > MAX_GRAPH_SIZE;
+    if is_large {
+        node.plans.forget(definition);
+    }
+    if is_large || *revision != Revision::default() {
         return Some(plan().await);
     }
     let made = node.plans.made_of(definition);

@@ -2,23 +2,22 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::SchemaRef;
 use baton_connectors::{File, InputError, Snapshot};
 use baton_plan::Graph;
 use baton_protocol::{
     Digest,
     admission::Demand,
     codec,
-    view::{Mistake, NamedTable, Refusal, SavedVersion, Submit},
+    view::{Mistake, Refusal, SavedVersion, Submit},
 };
 use baton_sql::{InputFacts, InputPath, Workflow};
-use futures::future::{join, join_all};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     admission,
+    dry_run::{self, Summary, VettedPredicates},
     inputs::{self, DataRoot},
-    ipc,
     node::Node,
     plans,
 };
@@ -27,19 +26,20 @@ const INPUTS_AT_ONCE: usize = 8;
 
 /// Checks a workflow against the inputs under the data root, as a submission would.
 pub fn check(workflow: &str, data: &str) -> Result<Arc<Graph>, Refusal> {
-    let parsed = Workflow::parse(workflow).map_err(Refusal::Mistakes)?;
-    let pins = parsed.inputs().iter().map(|input| baton_connectors::pin(data, &input.path)).collect();
-    let (definition, _) = Definition::new(workflow, data, pins)?;
+    let paths = dry_run::inputs(workflow.into())?;
+    let pins = paths.iter().map(|input| baton_connectors::pin(data, &input.path)).collect();
+    let (definition, _) = Definition::new(workflow, data, &paths, pins)?;
+    dry_run::check(definition.clone())?;
     definition.compile().map_err(Refusal::Mistakes)
 }
 
 /// All that it takes to plan a run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Definition {
-    workflow: String,
+    pub workflow: String,
     pub data: String,
     /// Without their files, which go only to the workers that read them.
-    inputs: Vec<Snapshot>,
+    pub inputs: Vec<Snapshot>,
 }
 
 /// An input's files: all of them, or those of a stream's first batch.
@@ -65,13 +65,13 @@ pub(crate) struct Submission {
 }
 
 impl Definition {
-    /// `pins` are those of the workflow's inputs, in order.
+    /// `pins` are those of the workflow's `paths`, in order. If one has failed, this makes a dry run.
     fn new(
         workflow: &str,
         data: &str,
+        paths: &[InputPath],
         pins: Vec<Result<Snapshot, InputError>>,
     ) -> Result<(Self, Vec<PinnedInput>), Refusal> {
-        let parsed = Workflow::parse(workflow).map_err(Refusal::Mistakes)?;
         // That is no mistake, and the client should try again.
         if let Some(Err(outage)) = pins.iter().find(|pin| matches!(pin, Err(InputError::Io { transient: true, .. }))) {
             return Err(Refusal::Unavailable(outage.to_string()));
@@ -81,10 +81,11 @@ impl Definition {
             let hint = format!("give a Parquet or CSV file, or a folder of them, relative to the data root {data}");
             Some(Mistake { line: input.line, column: input.column, cause, hint })
         };
-        let mut mistakes: Vec<_> = parsed.inputs().iter().zip(&pins).filter_map(mistake).collect();
+        let mut mistakes: Vec<_> = paths.iter().zip(&pins).filter_map(mistake).collect();
         if !mistakes.is_empty() {
-            let known: Vec<_> = pins.iter().map(|pin| pin.as_ref().ok().map(facts)).collect();
-            mistakes.extend(parsed.mistakes(&Vec::from_iter(known.iter().map(Option::as_ref))));
+            let mut known = Vec::from_iter(pins.into_iter().map(Result::ok));
+            known.iter_mut().flatten().for_each(|input| input.files.clear());
+            mistakes.extend(dry_run::mistakes(workflow.into(), known));
             return Err(Refusal::Mistakes(mistakes));
         }
         let mut inputs: Vec<Snapshot> = pins.into_iter().flatten().collect();
@@ -92,7 +93,7 @@ impl Definition {
             path: input.path.clone(),
             files: std::mem::take(&mut snapshot.files),
         };
-        let pinned = parsed.inputs().iter().zip(&mut inputs).map(take_files).collect();
+        let pinned = paths.iter().zip(&mut inputs).map(take_files).collect();
         Ok((Self { workflow: workflow.into(), data: data.into(), inputs }, pinned))
     }
 
@@ -121,12 +122,14 @@ impl Definition {
         self.inputs.iter().map(|input| input.rows).sum()
     }
 
+    /// Only for a workflow that has passed its dry run.
     pub fn compile(&self) -> Result<Arc<Graph>, Vec<Mistake>> {
-        Workflow::parse(&self.workflow)?.compile(&Vec::from_iter(self.inputs.iter().map(facts))).map(Arc::new)
+        let graph = Workflow::parse(&self.workflow)?.compile(&Vec::from_iter(self.inputs.iter().map(facts)))?;
+        Ok(Arc::new(Graph { predicates: Arc::new(VettedPredicates), ..graph }))
     }
 }
 
-fn facts(input: &Snapshot) -> InputFacts {
+pub(crate) fn facts(input: &Snapshot) -> InputFacts {
     InputFacts {
         schema: input.schema(),
         rows: input.rows,
@@ -137,41 +140,24 @@ fn facts(input: &Snapshot) -> InputFacts {
 
 impl Submission {
     /// Pins the inputs and checks the workflow. This reads files.
-    pub async fn new(node: &Arc<Node>, request: &Submit) -> Result<(Self, Arc<Graph>), Refusal> {
+    pub async fn new(node: &Arc<Node>, request: &Submit) -> Result<(Self, Summary), Refusal> {
         let (host, tuning, turn) = (&node.host, node.config.tuning, admission::turn(&request.owner, &request.id));
         let workflow = request.workflow.clone();
-        let paths =
-            move || Workflow::parse(&workflow).map(|it| Vec::from_iter(it.inputs().iter().map(|it| it.path.clone())));
-        let paths = host.compute(turn, paths).await.map_err(Refusal::Mistakes)?;
+        let paths = node.dry_runs.run(turn, move || dry_run::inputs(workflow)).await?;
         let root = DataRoot { node, name: &request.data, turn };
         let mut pins = Vec::new();
         for paths in paths.chunks(INPUTS_AT_ONCE) {
-            pins.extend(join_all(Vec::from_iter(paths.iter().map(|path| inputs::pin_input(root, path)))).await);
+            pins.extend(join_all(Vec::from_iter(paths.iter().map(|input| inputs::pin_input(root, &input.path)))).await);
         }
         let (workflow, data) = (request.workflow.clone(), request.data.clone());
-        let (definition, inputs) = host.compute(turn, move || Definition::new(&workflow, &data, pins)).await?;
+        let define = move || Definition::new(&workflow, &data, &paths, pins);
+        let (definition, inputs) = node.dry_runs.run(turn, define).await?;
+        let summary = plans::check(node, turn, &definition).await?;
         plans::foretell(node, request, &definition);
-        let graph = plans::graph(node, turn, &definition).await.map_err(Refusal::Mistakes)?;
-        let empty = |name: &str, schema: &SchemaRef| NamedTable {
-            name: name.into(),
-            arrow: ipc::encode(schema, &[]).expect("every type of a plan has an IPC form"),
-        };
-        let columns = SavedVersion {
-            version: 0,
-            state: graph.state.iter().map(|table| empty(&table.name, &table.schema)).collect(),
-            sinks: graph.sinks.iter().map(|sink| empty(&sink.name, &sink.schema)).collect(),
-        };
-        // A stream's rows are decoded anew in each iteration, which is far more work than a pass over prepared ones.
-        let rows = graph.inputs.iter().map(|input| input.rows * if input.is_stream { 8 } else { 1 }).sum();
-        let (one, other) = (graph.clone(), graph.clone());
-        let (footprint_bytes, tables) = join(
-            host.compute(turn, move || baton_plan::footprint_bytes(&one)),
-            host.compute(turn, move || admission::prepared_tables(other)),
-        )
-        .await;
-        let demand = admission::demand(request, &graph, rows, tables, &tuning);
+        let Summary { rows, footprint_bytes, .. } = summary;
+        let demand = admission::demand(request, &summary, &tuning);
         let demand = admission::with_room(demand, footprint_bytes, node.memory.table_bytes());
-        let nonce = host.runtime.random();
-        Ok((Self { definition, inputs, rows, demand, footprint_bytes, columns, nonce }, graph))
+        let (columns, nonce) = (summary.columns.clone(), host.runtime.random());
+        Ok((Self { definition, inputs, rows, demand, footprint_bytes, columns, nonce }, summary))
     }
 }

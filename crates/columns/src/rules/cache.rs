@@ -99,10 +99,12 @@ impl RuleCache {
         let weights = weights(column(table, "weight")?, &order)?;
         let texts = conform(column(table, "predicate")?, &DataType::Utf8)?;
         let parsed = self.scopes.lock().entry(scope.clone()).or_default().clone();
-        let predicate = |&row: &usize| {
-            let text = texts.as_string::<i32>().value(row);
-            self.parse(text, scope, &parsed).map_err(|error| error.within(&format!("rule {}", ids[row])))
-        };
+        let text = |row: usize| texts.as_string::<i32>().value(row);
+        let blame = |row: usize, error: EvalError| error.within(&format!("rule {}", ids[row]));
+        let new_rows = Vec::from_iter(order.iter().copied().filter(|&row| !parsed.lock().has(text(row))));
+        let new_texts = Vec::from_iter(new_rows.iter().map(|&row| text(row)));
+        self.parser.vet(&new_texts, scope).map_err(|(at, error)| blame(new_rows[at], error))?;
+        let predicate = |&row: &usize| self.parse(text(row), scope, &parsed).map_err(|error| blame(row, error));
         let predicates = order.iter().map(predicate).collect::<Result<Vec<_>, _>>()?;
         let still = parsed.lock().note(version, &predicates);
         Ok(RuleSet::new(name, order.iter().map(|&row| ids[row]).collect(), weights, predicates, still))
@@ -136,6 +138,10 @@ impl Parsed {
             self.still.get(&address).cloned()
         };
         predicates.iter().zip(are_still).map(admit).collect()
+    }
+
+    fn has(&self, text: &str) -> bool {
+        self.newer.contains_key(text) || self.older.contains_key(text)
     }
 
     fn get(&mut self, text: &str) -> Option<Arc<Predicate>> {

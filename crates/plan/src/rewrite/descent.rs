@@ -1,10 +1,16 @@
 //! Takes work on a node's rows down to one of its inputs, and brings the columns that it adds back up.
 
+use std::collections::BTreeMap;
+
 use crate::{
     Expr, ExprKind, Graph, JoinKind, Node, NodeId, Relation,
     expr_tools::columns_of,
     graph_tools::{fields_of, schema_of},
+    size::MAX_EXPR_DEPTH,
 };
+
+/// How much one inlining may add to an expression, besides one copy of the largest thing that it puts in.
+const MAX_GROWTH: usize = 1000;
 
 /// The same values, one node further down.
 pub(super) struct Descent {
@@ -29,11 +35,8 @@ pub(super) fn descend(
         Relation::Filter(input, _) => Some(Descent { side: 0, input: *input, exprs: exprs.to_vec() }),
         Relation::Project(input, made) => {
             let passes = columns.iter().all(|column| made[*column].as_column().is_some() || may_repeat(&made[*column]));
-            passes.then(|| Descent {
-                side: 0,
-                input: *input,
-                exprs: exprs.iter().map(|expr| inline(expr, made)).collect(),
-            })
+            let exprs = passes.then(|| exprs.iter().map(|expr| try_inline(expr, made)).collect::<Option<_>>())??;
+            Some(Descent { side: 0, input: *input, exprs })
         }
         Relation::Join(left, right, join) => {
             let width = graph.width(*left);
@@ -50,6 +53,22 @@ pub(super) fn descend(
         }
         _ => None,
     }
+}
+
+/// [`inline`], unless the result would be too deep, or much larger than `expr` and the largest thing put into it.
+///
+/// Whatever inlines through one projection after another must use this, so that an expression grows by addition only. A
+/// chain of steps that each name a column twice, or each mix two columns, would otherwise double it with each step.
+pub(crate) fn try_inline(expr: &Expr, made: &[Expr]) -> Option<Expr> {
+    let mut uses = BTreeMap::<usize, usize>::new();
+    expr.visit(&mut |part| part.as_column().into_iter().for_each(|column| *uses.entry(column).or_default() += 1));
+    let (mut added, mut largest, mut deepest) = (0, 0, 0);
+    for (column, count) in uses {
+        let (size, depth) = (made[column].size() - 1, made[column].depth() - 1);
+        (added, largest, deepest) = (added + count * size, largest.max(size), deepest.max(depth));
+    }
+    let fits = added - largest <= MAX_GROWTH && (deepest == 0 || expr.depth() + deepest <= MAX_EXPR_DEPTH);
+    fits.then(|| inline(expr, made))
 }
 
 /// An expression with each column replaced by what it is `made` of.

@@ -28,7 +28,7 @@ mod unions;
 pub(crate) use bands::cut_into_bands;
 pub use bands::{BAND_FUNCTION, band};
 pub(crate) use contenders::{has_contenders, join_contenders};
-pub(crate) use descent::inline;
+pub(crate) use descent::{inline, try_inline};
 pub(crate) use pushdown::both;
 pub(crate) use scopes::Scoped;
 

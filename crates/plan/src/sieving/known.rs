@@ -7,7 +7,7 @@ use datafusion_expr::Operator as Symbol;
 use super::{Bar, score::applies_rules};
 use crate::{
     Expr, ExprKind, Operator, Pipe, columns_of,
-    rewrite::{both, inline},
+    rewrite::{both, inline, try_inline},
 };
 
 #[derive(Clone)]
@@ -72,7 +72,8 @@ pub(super) fn bar(expr: &Expr, input: &[Known]) -> Option<Known> {
         }
         (lookup, made[column]) = (lookup.or(bar.lookup), bar.value.clone());
     }
-    (!applies_rules(expr)).then(|| Known::Looked(Bar { lookup, value: inline(expr, &made) }))
+    let value = try_inline(expr, &made).filter(|_| !applies_rules(expr))?;
+    Some(Known::Looked(Bar { lookup, value }))
 }
 
 pub(super) fn unknown(pipe: &Pipe) -> Vec<Known> {

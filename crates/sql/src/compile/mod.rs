@@ -15,7 +15,7 @@ use baton_types::in_plan;
 
 use self::access::Role;
 use crate::{
-    InputFacts,
+    InputFacts, Location,
     algebra::{Emitter, Rel, expr::stored},
     file::{Definition, Kind, Sections, Text},
     lower,
@@ -24,9 +24,13 @@ use crate::{
     types::storable,
 };
 
-pub fn compile(sections: &Sections, facts: &[Option<&InputFacts>]) -> Result<Graph, Vec<Mistake>> {
-    let mut compiler = Compiler::new(sections, facts);
-    let graph = compiler.graph();
+pub fn compile(
+    sections: &Sections,
+    facts: &[Option<&InputFacts>],
+    progress: &dyn Fn(&Location),
+) -> Result<Graph, Vec<Mistake>> {
+    let mut compiler = Compiler::new(sections, facts, progress);
+    let graph = compiler.graph().inspect(|graph| compiler.check_size(graph));
     let mut mistakes = compiler.mistakes;
     mistakes.sort_by_key(|mistake| (mistake.line, mistake.column));
     mistakes.dedup();
@@ -37,6 +41,9 @@ pub fn compile(sections: &Sections, facts: &[Option<&InputFacts>]) -> Result<Gra
 struct Compiler<'a> {
     sections: &'a Sections,
     facts: &'a [Option<&'a InputFacts>],
+    progress: &'a dyn Fn(&Location),
+    /// The text of each query and each input, by its origin.
+    sources: HashMap<String, Text>,
     positions: HashMap<&'a str, usize>,
     /// The query of each step and each `start`, until it is compiled.
     queries: Vec<Option<Query>>,
@@ -71,10 +78,12 @@ struct Lowered {
 }
 
 impl<'a> Compiler<'a> {
-    fn new(sections: &'a Sections, facts: &'a [Option<&'a InputFacts>]) -> Self {
+    fn new(sections: &'a Sections, facts: &'a [Option<&'a InputFacts>], progress: &'a dyn Fn(&Location)) -> Self {
         let mut compiler = Self {
             sections,
             facts,
+            progress,
+            sources: HashMap::new(),
             positions: sections.tables.iter().enumerate().map(|(at, table)| (&*table.name.value, at)).collect(),
             queries: vec![],
             varies_with: vec![None; sections.tables.len()],
@@ -93,7 +102,25 @@ impl<'a> Compiler<'a> {
     }
 
     fn parse(&mut self, sql: &Text, origin: &str) -> Option<Query> {
+        self.sources.insert(origin.into(), sql.clone());
+        self.begin(sql, origin.into());
         Query::parse(&sql.value).map_err(|problems| self.report(sql, origin, problems)).ok()
+    }
+
+    fn begin(&self, sql: &Text, origin: String) {
+        (self.progress)(&Location { line: sql.line, column: sql.column, origin });
+    }
+
+    /// Reports the first node that is too large. Those that read it would only repeat that.
+    fn check_size(&mut self, graph: &Graph) {
+        let source = |origin: &str| self.sources.get(origin).cloned();
+        if let Some((origin, sql)) = graph.largest_origin().and_then(|origin| Some((origin, source(origin)?))) {
+            self.begin(&sql, format!("the plan, whose largest part is {origin}"));
+        }
+        let too_large = |node: &Node| Some((node.check_size().err()?, source(&node.origin)?, node.origin.clone()));
+        if let Some((error, sql, origin)) = graph.nodes.iter().find_map(too_large) {
+            self.report(&sql, &origin, [error.into()]);
+        }
     }
 
     fn report(&mut self, sql: &Text, origin: &str, problems: impl IntoIterator<Item = Problem>) {
@@ -152,12 +179,13 @@ impl<'a> Compiler<'a> {
     }
 
     fn input(&mut self, position: usize) -> Option<Table> {
-        self.sections.tables[position].source.as_ref()?;
+        let path = self.sections.tables[position].source.as_ref()?;
         let ordinal = self.ordinal(position);
         let found = &self.facts[ordinal]?.schema;
         let names: Vec<_> = found.fields().iter().map(|field| field.name().clone()).collect();
         let types = || found.fields().iter().map(|field| in_plan(field.data_type()));
         let node = self.leaf(Relation::Input(ordinal), position, &tables::schema(names.iter().zip(types())));
+        self.sources.insert(self.nodes[node].origin.to_string(), path.clone());
         let schema = tables::schema(tables::distinct_names(&names).iter().zip(types()));
         Some(Table { node, newest: node, start: node, schema, names })
     }
@@ -224,6 +252,7 @@ impl<'a> Compiler<'a> {
             self.report(sql, origin, problems);
             return None;
         }
+        self.begin(sql, origin.into());
         let lowered = binder.query(query).and_then(|plan| {
             let (rel, values) =
                 lower::query(&plan, &|name| nodes.get(name).copied()).map_err(|problem| vec![problem])?;

@@ -61,6 +61,7 @@ impl Registry {
                 (it.name(), it.aliases())
             }),
             planners: vec![
+                Arc::new(super::long_sums::LongSums),
                 Arc::new(datafusion_functions::core::planner::CoreFunctionPlanner::default()),
                 Arc::new(datafusion_functions_nested::planner::NestedFunctionPlanner),
                 Arc::new(datafusion_functions_nested::planner::FieldAccessPlanner),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use baton_plan::{Graph, Role, Scope, Sizing, Strategy};
 use baton_protocol::{Digest, admission::Demand, copies::DURABLE_COPIES, view::Submit};
 
-use crate::Tuning;
+use crate::{Tuning, dry_run::Summary};
 
 /// A guess at the size of a prepared row.
 const ROW_BYTES: u64 = 48;
@@ -13,15 +13,14 @@ const ROW_BYTES: u64 = 48;
 /// In a crowded fleet a run gets this part of its width.
 const LEAN_DIVISOR: usize = 6;
 
-/// Of a run that works on about so many rows at a time, and has these [`prepared_tables`].
-pub(crate) fn demand(request: &Submit, graph: &Graph, rows: u64, tables: Digest, tuning: &Tuning) -> Demand {
-    let largest = graph.inputs.iter().max_by_key(|input| input.rows);
-    let workers = workers(request, rows, tuning);
+/// Of a run of the workflow with this summary.
+pub(crate) fn demand(request: &Submit, summary: &Summary, tuning: &Tuning) -> Demand {
+    let workers = workers(request, summary.rows, tuning);
     Demand {
         analyst: request.owner.clone(),
-        data: Digest(largest.map_or(0, |input| input.fingerprint)),
-        tables,
-        bytes: rows.saturating_mul(ROW_BYTES),
+        data: summary.largest_input,
+        tables: summary.prepared_tables,
+        bytes: summary.rows.saturating_mul(ROW_BYTES),
         workers,
         lean_workers: request.workers.unwrap_or(workers / LEAN_DIVISOR).max(DURABLE_COPIES),
     }

@@ -10,7 +10,6 @@ use baton_protocol::{
     record::RunRecord,
     view::{Mistake, Refusal, RunStatus},
 };
-use baton_sql::Workflow;
 use tokio::time::timeout;
 
 use super::unavailable;
@@ -21,9 +20,11 @@ use crate::{
 
 const COURIER_PATIENCE: Duration = Duration::from_millis(500);
 
-/// Where a workflow's sinks go. A connection that no worker has ever had is a mistake.
-pub(super) async fn destinations(node: &Node, workflow: &str) -> Result<Vec<Destination>, Refusal> {
-    let named = Workflow::parse(workflow).map_err(Refusal::Mistakes)?.destinations();
+/// Where a workflow's sinks go, given each with its line and column. A connection that no worker has ever had is a mistake.
+pub(super) async fn destinations(
+    node: &Node,
+    named: Vec<(Destination, usize, usize)>,
+) -> Result<Vec<Destination>, Refusal> {
     let mut mistakes = Vec::new();
     for (Destination { connection, .. }, line, column) in &named {
         if !node.config.connections.contains(connection)

@@ -20,12 +20,15 @@ impl Worker {
         let record = existing(node, &entry, id).await?;
         let submission = node.submissions.load(record).await.map_err(Refusal::Unavailable)?;
         let turn = admission::turn(&record.facts.owner, id);
-        let graph = node.host.compute(turn, move || submission.definition.compile()).await;
-        let graph = graph.map_err(|_| Refusal::Invalid("the run was accepted by another release of Baton".into()))?;
-        Ok(Tables {
-            state: graph.state.iter().map(state_table).collect(),
-            sinks: graph.sinks.iter().map(|table| sink(&graph, table)).collect(),
-        })
+        let outline = move || {
+            let graph = submission.definition.compile().ok()?;
+            Some(Tables {
+                state: graph.state.iter().map(state_table).collect(),
+                sinks: graph.sinks.iter().map(|table| sink(&graph, table)).collect(),
+            })
+        };
+        let tables = node.host.compute(turn, outline).await;
+        tables.ok_or_else(|| Refusal::Invalid("the run was accepted by another release of Baton".into()))
     }
 }
 

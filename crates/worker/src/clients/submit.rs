@@ -34,17 +34,17 @@ impl Worker {
             return Err(Refusal::Outdated(entry.orders()));
         }
         checked.as_mut().await;
-        let (submission, graph) = checked.take_output().expect("it is done")?;
+        let (submission, summary) = checked.take_output().expect("it is done")?;
 
         let bytes = codec::encode(&submission);
         let facts = Facts {
-            name: graph.name.as_str().into(),
+            name: summary.name.as_str().into(),
             owner: request.owner.as_str().into(),
-            iterations: graph.iterations,
+            iterations: summary.iterations,
             submitted_at_ms: node.host.now_ms(),
             submission: Digest::of(&bytes),
             request: request.digest(),
-            destinations: deliveries::destinations(node, &request.workflow).await?,
+            destinations: deliveries::destinations(node, summary.destinations).await?,
         };
         let record = RunRecord::new(id.clone(), facts, entry.record.as_ref(), &horizon);
         node.submissions.save(&record, submission, &bytes).await.map_err(Refusal::Unavailable)?;

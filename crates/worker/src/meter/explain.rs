@@ -35,8 +35,12 @@ impl Worker {
             });
         };
         let plan = plan_of(node, record, &reading).await?;
+        // A large plan is too much for the stack of a thread that does I/O, and for those who wait behind it.
+        let (turn, shown) = (admission::turn(&record.facts.owner, id), record.clone());
+        let explain = move || Figures { plan: &plan, reading: &reading }.explanation(&shown);
+        let explanation = node.host.compute(turn, explain).await;
         node.registry.confirm_if_possible(record).await.map_err(unavailable)?;
-        Ok(Figures { plan: &plan, reading: &reading }.explanation(record))
+        Ok(explanation)
     }
 }
 

@@ -3,7 +3,7 @@
 use super::totals::Totals;
 use crate::{
     Expr, JoinKind, Limit, NodeId, Relation, Scope, SortKey, analysis::Facts, expr_tools::columns_of,
-    rewrite::descent::inline,
+    rewrite::descent::try_inline,
 };
 
 /// A smaller table is joined in less time than the further stages take. See journal/contenders.md.
@@ -86,7 +86,9 @@ impl Path {
         let (left, kind) = match &graph.nodes[node].relation {
             Relation::Filter(..) => return Some(0),
             Relation::Project(_, exprs) => {
-                self.keys().for_each(|key| *key = inline(key, exprs));
+                for key in self.keys() {
+                    *key = try_inline(key, exprs)?;
+                }
                 return Some(0);
             }
             Relation::Join(left, _, join) => (*left, join.kind),

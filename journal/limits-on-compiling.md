@@ -1,0 +1,52 @@
+# Limits on checking, compiling and planning
+
+**Problem.** An independent check found submissions that killed every worker which the client tried, or that kept a core
+busy for ever: a type nested 150,000 levels deep inside a string, forty nested calls of `position`, and a valid chain of 14
+steps before a `LIMIT`. A Parquet file whose schema was 200,000 levels deep killed one worker after another as a stream's
+batch. The SQL front end already had limits on length, nesting and the number of tables. Each of these inputs was something
+that those limits had not thought of.
+
+**Options.**
+
+1. *More counting in the worker's process.* Not built as the main defence. The parser's backtracking and Arrow's parser of
+   types are inside libraries, where nothing can be counted. An allocator could count, but cannot stop the thread that calls
+   it, and nothing survives a stack overflow.
+2. *Compile only in a child process, and send the plan back.* Not built. Plans hold DataFusion's functions and scalars, which
+   have no serial form in the crates that we use.
+3. *A dry run in a child process, and then the same work again in the workers.* Compiling is deterministic, so what a child
+   did within its limits, a worker can do too. It contains causes that no one has thought of, but the crew can no longer
+   compile while the submission is being checked.
+
+**Chosen: 3**, in `worker`'s `dry_run/`, on the `sandbox` crate. The child reads the YAML, compiles, and makes two plans: the
+plain one that admission needs, and one for 1,000 workers with every column and with errors as values, which it also explains
+and turns into operators. It tells its parent of each query as it begins it, so a refusal has a line. The limits are on
+processor time and on allocated bytes, which a busy host hardly changes. A worker has at most three such children, two of them
+for one analyst, and each runs in a compute thread's turn. The simulator has no child processes, and runs the same function
+in place.
+
+Counting is still used where the answer has to be the same every time, or where the work is ours:
+
+- **Inlining.** `try_inline` lets an expression grow only by addition. So the chain of steps is not refused: it runs.
+- **Depth of types and expressions.** A type of 70 levels compiles at once, and then no client can read it.
+- **Footers.** Whether a stream's batch fails the run must not depend on timing, and every split reads a footer. So the
+  schema is measured by a scan of its bytes before the library builds it. The library reads a field by the type that it
+  expects, whatever the bytes declare, so the scan refuses a field that declares another (`schemas/disguised_depth`).
+- **Predicates** that `next` generates have their own dry run, unless they are short and use only operators, as all of
+  calibrate's do. One that passes a limit pauses the run and does not fail it, since time does not run out at a fixed point.
+
+**What it costs.** `bench/submitting` measures it. A workflow that a worker has lately checked is not checked again.
+
+**Wrong guesses.**
+
+- The first `try_inline` bounded only what was copied twice. A chain in which each step mixes two columns copies nothing
+  twice, and doubles all the same. The dry run caught that by itself, in a pass that only the plan with errors as values
+  reached: the workflow was refused for its memory, and no worker was harmed.
+- We expected 500 trees to compile quickly. They took 4.8 s, because DataFusion writes out the text of a sum once for each
+  of its terms. `sql`'s `long_sums.rs` gives the sum so far a short name every few terms.
+- The deep batch no longer killed a worker, but its run began a new epoch every second for ever. A schema that is refused
+  was reported as a bad path, which counts as one machine's trouble. That was already so for a later batch with an
+  unsupported type or a repeated column. It now has an error of its own.
+
+**Left.** The dry run does not make every plan that a run may come to. A pass that blows up only for some number of workers,
+or after a revision, would still reach a worker; we know of none. A worker compiles an accepted workflow outside its memory
+budget, and cannot be interrupted while it does. The rest of a footer is bounded only by its 32 MiB.

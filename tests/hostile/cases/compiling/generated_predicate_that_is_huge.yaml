@@ -1,0 +1,13 @@
+# The workflow is harmless, but the predicate that it makes for version 2 is not.
+inputs: {claims: claims/}
+loop: {iterations: 3}
+state:
+  rules:
+    start: SELECT 7 AS rule_id, 'day > 1' AS predicate, 1 AS weight
+    next: SELECT rule_id, 'day IN (' || repeat('1,', 500000) || '1)', weight FROM rules
+steps:
+  s: SELECT sum(rule_score(rules)) AS score FROM claims
+sinks: {o: {from: s}}
+---
+outcome: paused
+mentions: ["rule 7: compiling its predicate needs over 128 MiB"]
