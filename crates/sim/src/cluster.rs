@@ -130,7 +130,7 @@ impl Cluster {
     /// Whether some node's disk does not say that it is a witness.
     pub fn has_new_disk(&self) -> bool {
         let is_enrolled = |node: NodeId, file: u64| {
-            let bytes = self.world.drives.lock()[node].durable(&format!("records-state/{file}")).cloned();
+            let bytes = self.world.drives.lock()[node].durable(&format!("records/witness-state/{file}")).cloned();
             bytes.and_then(|bytes| codec::unseal::<(u64, WitnessState)>(&bytes)).is_some_and(|(_, it)| it.is_enrolled)
         };
         self.nodes().into_iter().any(|node| !is_enrolled(node, 0) && !is_enrolled(node, 1))

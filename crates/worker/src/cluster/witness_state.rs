@@ -101,5 +101,5 @@ impl StoredState {
 }
 
 fn path(write: u64) -> String {
-    format!("records-state/{}", write % 2)
+    format!("records/witness-state/{}", write % 2)
 }
