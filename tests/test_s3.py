@@ -2,10 +2,8 @@
 
 import contextlib
 import json
-import os
 import random
 import shutil
-import signal
 
 import pyarrow as pa
 import pyarrow.csv
@@ -102,13 +100,11 @@ class StalledRun:
         self.want = case.answer(self.data, folder / "want")
         for path in ("sales", "days/1"):
             s3.upload(self.data / path, self.bucket, f"data/{path}")
-        # On one machine the run is accepted, and does not start.
-        for worker in cluster.nodes("worker")[1:]:
-            os.kill(worker["pid"], signal.SIGKILL)
-        self.id = cluster.submit(workflow, f"s3://{self.bucket}/data")
-        cluster.wait_for_phase(self.id, "paused")
+        # Inputs are pinned before the run exists, and their rows are read after.
+        self.id = self.bucket
+        proxy.fault = lambda *_: fault if cluster.command("status", self.id, check=False).returncode == 0 else None
+        cluster.submit(workflow, f"s3://{self.bucket}/data", "--id", self.id)
         proxy.fault = lambda *_: fault
-        cluster.up()
         self.status = cluster.wait_for_status(self.id, "a reason", lambda it: f"Refused{fault}" in (it["reason"] or ""))
         assert self.status["saved_version"] == 0
 
