@@ -7,6 +7,10 @@ info:
     again, there or elsewhere, and every request is safe to repeat. Each answer has the header `Baton-Api`, with this
     description's version. A cluster that is not secured speaks plain HTTP, and asks for no token.
 
+    If a run reads data that the operator has restricted to groups, every request about it needs a token of those groups,
+    or an admin's, and others get 403. A request's head may have 32 KiB and its body 2 MiB. The server closes a
+    connection that has been idle for 30 s. Every request that needs a token is written to the audit log.
+
     In rows, a float that is not a finite number is the text `NaN`, `Infinity` or `-Infinity`.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers:
@@ -49,14 +53,14 @@ paths:
   /metrics/cluster:
     get:
       operationId: clusterMetrics
-      summary: Metrics of all runs and workers. Scrape it from one worker only.
+      summary: Metrics of all runs and workers, which name only the runs that the caller may read. Scrape it from one worker only.
       responses:
         "200": {description: Done., content: {text/plain: {}}}
         default: {$ref: "#/components/responses/Refused"}
   /v1/runs:
     get:
       operationId: runs
-      summary: "Every run, by id."
+      summary: "Every run that the caller may read, by id."
       responses:
         "200": {description: Done., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/RunStatus"}}}}}
         default: {$ref: "#/components/responses/Refused"}
@@ -213,7 +217,7 @@ paths:
   /v1/whoami:
     get:
       operationId: whoami
-      summary: Whose the token is.
+      summary: Whose the token is, and which groups it has.
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Caller"}}}}
         default: {$ref: "#/components/responses/Refused"}
@@ -247,7 +251,7 @@ components:
       properties:
         invalid: {type: string, description: "400. The request makes no sense, or does not fit the run's phase."}
         unauthenticated: {type: string, description: 401. The token is missing or bad.}
-        forbidden: {type: string, description: 403. Only the run's owner or an admin may do that.}
+        forbidden: {type: string, description: "403. Only the run's owner, an admin or certain groups may do that; or the request is from another site's page."}
         not_found: {type: string, description: 404. There is no such thing.}
         outdated: {type: integer, description: "409. A deleted run had the id. To use it again, quote this number as `orders`."}
         mistakes: {type: array, items: {$ref: "#/components/schemas/Mistake"}, description: 422. The workflow has mistakes.}
@@ -267,10 +271,11 @@ components:
         version: {type: string, description: Baton's release.}
     Caller:
       type: object
-      required: [name, admin]
+      required: [name, admin, groups]
       properties:
         name: {type: [string, "null"], description: Null if the cluster is not secured.}
         admin: {type: boolean}
+        groups: {type: array, items: {type: string}}
     Revoke:
       type: object
       required: [name, up_to_ms]

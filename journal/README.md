@@ -70,6 +70,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 
 - [delivering-to-postgresql](delivering-to-postgresql.md): One courier for each connection; the database itself says what has arrived.
 - [types](types.md): A column keeps its unit and time zone from an input to every output, or is refused by name.
+- [access](access.md): Full ports close the heaviest caller's connections, no route can skip the audit, and runs are judged by the names of their inputs.
 - [security](security.md): TLS below the seam, signed tokens, and links judged after opening.
 - [errors-are-data](errors-are-data.md): An error's message is kept with the run's files; the catalog, logs and terminals get bounded text.
 - [python-client](python-client.md): The Python client runs the command.

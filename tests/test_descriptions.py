@@ -170,5 +170,5 @@ def test_bash_completes_commands_and_options():
         return subprocess.run(["bash"], input=script, capture_output=True, text=True, check=True).stdout.split()
 
     assert set(complete("baton", "res")) == {"results", "resume"}
-    assert complete("baton", "worker", "--all") == ["--allow-data"]
+    assert complete("baton", "worker", "--allow-d") == ["--allow-data"]
     assert all("allow-data" in baton("completions", shell).stdout for shell in ("zsh", "fish"))

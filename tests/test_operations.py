@@ -57,7 +57,7 @@ def test_metrics_and_logs_follow_a_run_through_a_pause(tmp_path):
     assert all({"timestamp", "level", "target", "message"} <= line.keys() for line in lines)
     phases = {line["phase"]: line for line in lines if line.get("run") == run.id and "phase" in line}
     assert "too few workers" in phases["paused"]["reason"] and phases["finished"]["saved"] == run.last
-    assert [line["by"] for line in lines if line["target"] == "baton::audit"] == ["ann"]
+    assert [line["by"] for line in lines if (line["target"], line["message"]) == ("baton::audit", "change")] == ["ann"]
 
 
 @contextlib.contextmanager

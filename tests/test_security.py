@@ -66,7 +66,7 @@ def test_only_an_admin_drains_and_revokes(secured):
     assert "only an admin may drain" in refusal(ann.command("drain", "worker-0", check=False))
     assert "only an admin may declare" in refusal(ann.command("forget", "worker-0", check=False))
     assert "only an admin may revoke" in refusal(ann.command("revoke", "admin", check=False))
-    assert secured.request("GET", "/v1/whoami", ann.token).json == {"name": "ann", "admin": False}
+    assert secured.request("GET", "/v1/whoami", ann.token).json == {"name": "ann", "admin": False, "groups": []}
 
 
 def test_bad_tokens(secured, stranger):

@@ -20,7 +20,7 @@ def request(address, method, path, *, ca=None, token=None, body=None, headers=No
     else:
         connection = http.client.HTTPConnection(address, timeout=PATIENCE_S)
     headers = (headers or {}) | ({"Authorization": f"Bearer {token}"} if token else {})
-    if body is not None:
+    if body is not None and not isinstance(body, bytes):
         body, headers["Content-Type"] = json.dumps(body), "application/json"
     try:
         connection.request(method, path, body, headers)

@@ -41,7 +41,7 @@ const FILES: &[(&str, &str)] = &embed![
 ];
 
 /// The page at `/`, and its other files under `/console/`.
-pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
+pub fn routes() -> Router {
     FILES.iter().fold(Router::new(), |router, &(name, contents)| {
         let path = if name == "index.html" { "/".into() } else { format!("/console/{name}") };
         let headers = [

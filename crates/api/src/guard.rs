@@ -1,41 +1,47 @@
-//! Who asks, and whether they may. Every request passes here first.
+//! Who asks, and what they may see. Every request for more than a public route passes here first.
+//!
+//! The routes have no state. A handler gets its [`Worker`] only from [`admit`], after the request is in the audit log,
+//! and that handle shows only what the caller may read. So a new route cannot forget either.
 
 use std::sync::Arc;
 
 use axum::{
+    body::to_bytes,
     extract::{Request, State},
-    http::{Method, header},
+    http::{HeaderMap, header},
     middleware::Next,
-    response::Response,
+    response::{IntoResponse, Response},
 };
 use baton_catalog::Catalog;
-use baton_host::Disk;
-use baton_protocol::view::Refusal;
+use baton_host::{Disk, Slot};
+use baton_protocol::{
+    access::{Clearance, Restrictions},
+    view::Refusal,
+};
 use baton_security::{Bearer, Credentials};
+use baton_worker::Worker;
 
-use crate::{answer::Answer, other_sites, revoked::Revoked};
-
-/// Whom a worker answers.
-#[derive(Clone)]
-pub enum Audience {
-    /// Those who have tokens.
-    Bearers(Arc<Guard>),
-    /// Programs on this host, but not the pages of other sites in a browser. This is the worker's address.
-    ThisHost(Arc<str>),
-    /// Whoever can reach it.
-    Anyone,
-}
-
-impl Audience {
-    pub(crate) fn guard(&self) -> Option<Arc<Guard>> {
-        if let Self::Bearers(guard) = self { Some(guard.clone()) } else { None }
-    }
-}
+use crate::{
+    answer::{Answer, Refused},
+    audit::{Audit, Event, Kind},
+    describe,
+    in_progress::InProgress,
+    revoked::Revoked,
+};
 
 /// What a secured worker needs to judge tokens.
 pub struct Guard {
     pub(crate) credentials: Arc<Credentials>,
     pub(crate) revoked: Revoked,
+    restrictions: Arc<Restrictions>,
+}
+
+/// The state of [`admit`].
+pub(crate) struct Gate {
+    worker: Worker,
+    guard: Option<Arc<Guard>>,
+    audit: Arc<Audit>,
+    in_progress: InProgress,
 }
 
 /// Whoever sent a request. A worker without a [`Guard`] knows nobody, and lets anyone do anything.
@@ -45,6 +51,10 @@ pub(crate) struct Caller(Option<Bearer>);
 impl Caller {
     pub fn name(&self) -> Option<&str> {
         self.0.as_ref().map(|bearer| bearer.name.as_str())
+    }
+
+    pub fn groups(&self) -> &[String] {
+        self.0.as_ref().map_or(&[], |bearer| &bearer.groups)
     }
 
     /// The one owner whose runs this caller may steer, unless they may steer all.
@@ -59,57 +69,106 @@ impl Caller {
 
 impl Guard {
     /// `disk` is the worker's own.
-    pub async fn start(credentials: Arc<Credentials>, catalog: Arc<dyn Catalog>, disk: Arc<dyn Disk>) -> Arc<Self> {
-        let guard = Arc::new(Self { credentials, revoked: Revoked::load(catalog, disk).await });
+    pub async fn start(
+        credentials: Arc<Credentials>,
+        restrictions: Restrictions,
+        catalog: Arc<dyn Catalog>,
+        disk: Arc<dyn Disk>,
+    ) -> Arc<Self> {
+        let revoked = Revoked::load(catalog, disk).await;
+        let guard = Arc::new(Self { credentials, revoked, restrictions: restrictions.into() });
         let kept = guard.clone();
         tokio::spawn(async move { kept.revoked.keep_in_step().await });
         guard
     }
 
-    fn identify(&self, request: &Request) -> Result<Bearer, Refusal> {
-        let value = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    /// Whose token the request has. It may have been revoked.
+    fn identify(&self, headers: &HeaderMap) -> Result<Bearer, Refusal> {
+        let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
         let token =
             value.and_then(|value| value.split_once(' ')).filter(|(kind, _)| kind.eq_ignore_ascii_case("bearer"));
         let missing = "this cluster needs a token; set BATON_TOKEN, or send `Authorization: Bearer TOKEN`";
         let (_, token) = token.ok_or_else(|| Refusal::Unauthenticated(missing.into()))?;
-        let bearer = self.credentials.verify(token.trim()).map_err(|bad| Refusal::Unauthenticated(bad.to_string()))?;
-        self.revoked.check(&bearer)?;
-        Ok(bearer)
+        self.credentials.verify(token.trim()).map_err(|bad| Refusal::Unauthenticated(bad.to_string()))
+    }
+
+    /// Serves a request, unless the newest list of revocations has its token.
+    async fn serve(&self, bearer: &Bearer, kind: Kind, request: Request, next: Next) -> Result<Response, Refusal> {
+        if kind == Kind::Change {
+            self.revoked.refresh().await?;
+            self.revoked.check(bearer)?;
+            return Ok(next.run(request).await);
+        }
+        // Side by side, so that a token costs a follower no time. Without a quorum, the list that we have must do:
+        // analysts are owed the reason for the pause, and no rows can be read then.
+        let (response, refreshed) = tokio::join!(next.run(request), self.revoked.refresh_if_stale());
+        if refreshed.is_ok() {
+            // The request may have waited long.
+            let _ = self.revoked.refresh_if_stale().await;
+        }
+        self.revoked.check(bearer)?;
+        Ok(response)
     }
 }
 
-/// Tells the handlers who the [`Caller`] is, or refuses.
-pub(crate) async fn admit(State(audience): State<Audience>, mut request: Request, next: Next) -> Answer<Response> {
-    let only_reads = matches!(*request.method(), Method::GET | Method::HEAD);
-    let is_private = ["/v1", "/metrics"].iter().any(|prefix| request.uri().path().starts_with(prefix));
-    if let Audience::ThisHost(address) = &audience {
-        other_sites::refuse(request.headers(), address)?;
+impl Gate {
+    pub fn new(worker: Worker, guard: Option<Arc<Guard>>) -> Arc<Self> {
+        Arc::new(Self { worker, guard, audit: Audit::start(), in_progress: InProgress::default() })
     }
-    let Audience::Bearers(guard) = audience else {
-        request.extensions_mut().insert(Caller(None));
-        return Ok(next.run(request).await);
-    };
-    if only_reads && !is_private {
-        // It has no `Caller`, so a handler that wants one fails.
-        return Ok(next.run(request).await);
-    }
-    let bearer = guard.identify(&request)?;
-    request.extensions_mut().insert(Caller(Some(bearer.clone())));
-    if only_reads {
-        // Side by side, so that a token costs a follower no time. Without a quorum, the list that we have must do:
-        // analysts are owed the reason for the pause, and no rows can be read then.
-        let (response, refreshed) = tokio::join!(next.run(request), guard.revoked.refresh_if_stale());
-        if refreshed.is_ok() {
-            // The request may have waited long.
-            let _ = guard.revoked.refresh_if_stale().await;
-        }
+
+    /// Puts the caller's name into `event`, also if their token has been revoked.
+    fn sign_in(&self, headers: &HeaderMap, event: &mut Event) -> Result<Caller, Refusal> {
+        let Some(guard) = &self.guard else { return Ok(Caller(None)) };
+        let bearer = guard.identify(headers)?;
+        event.by = Some((bearer.name.clone(), bearer.issued_at_ms));
         guard.revoked.check(&bearer)?;
-        return Ok(response);
+        Ok(Caller(Some(bearer)))
     }
-    guard.revoked.refresh().await?;
-    guard.revoked.check(&bearer)?;
-    let (method, path) = (request.method().clone(), request.uri().path().to_owned());
-    let response = next.run(request).await;
-    tracing::info!(target: "baton::audit", by = bearer.name, %method, path, status = response.status().as_u16(), "a change was asked for");
-    Ok(response)
+
+    fn worker_for(&self, caller: &Caller) -> Worker {
+        let restrictions = self.guard.as_ref().map(|guard| guard.restrictions.clone()).unwrap_or_default();
+        let groups = caller.confined_to().map(|_| caller.groups().into());
+        self.worker.with_clearance(Clearance { restrictions, groups })
+    }
+}
+
+/// Audits a request, and then refuses it or serves it with the extensions [`Caller`] and [`Worker`].
+pub(crate) async fn admit(State(gate): State<Arc<Gate>>, request: Request, next: Next) -> Answer<Response> {
+    let (mut head, body) = request.into_parts();
+    let slot: Arc<Slot> = head.extensions.remove().expect("the server adds it");
+    let mut event = describe::event(&head, slot.caller());
+    let caller = match gate.sign_in(&head.headers, &mut event) {
+        Ok(caller) => caller,
+        Err(refusal) => {
+            (event.kind, event.details.reason) = (Kind::FailedSignIn, Some(refusal.to_string()));
+            gate.audit.record(&event)?;
+            return Err(refusal.into());
+        }
+    };
+    slot.sign_in(&caller.name().map_or_else(|| event.from.ip().to_string(), str::to_owned));
+    drop(slot);
+    let body = to_bytes(body, usize::MAX).await.expect("the server has read all of it");
+    describe::add_body(&mut event.details, &head, &body);
+    let has_line = gate.audit.record(&event)?;
+
+    head.extensions.insert(gate.worker_for(&caller));
+    head.extensions.insert(caller.clone());
+    let serve = async move {
+        let outcome = async {
+            let _permit = gate.in_progress.begin(caller.name(), body.len())?;
+            let request = Request::from_parts(head, body.into());
+            match gate.guard.as_ref().zip(caller.0.as_ref()) {
+                Some((guard, bearer)) => guard.serve(bearer, event.kind, request, next).await,
+                None => Ok(next.run(request).await),
+            }
+        };
+        let response = outcome.await.map_err(Refused).into_response();
+        if has_line && (event.kind == Kind::Change || !response.status().is_success()) {
+            event.record_outcome(response.status().as_u16());
+        }
+        response
+    };
+    // In its own task a request runs to its end though its client has gone, so no change is left half made. A panic
+    // there is a broken invariant, and must not end one connection only.
+    Ok(tokio::spawn(serve).await.unwrap_or_else(|_| std::process::abort()))
 }

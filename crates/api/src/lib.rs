@@ -4,43 +4,42 @@
 //! [`baton_protocol::view`], as JSON. A failure's body is a `Refusal`; only after 503 is it worth asking again.
 
 mod answer;
+mod audit;
 mod console;
+mod describe;
 mod guard;
+mod in_progress;
 mod metrics;
-mod other_sites;
+mod public;
 mod render;
 mod review;
 mod revoked;
 mod routes;
 mod state_json;
 
-use std::io;
+use std::sync::Arc;
 
-use baton_host::Socket;
+pub use audit::AUDIT_TARGET;
+use baton_host::{Slot, Socket};
+use baton_http::{Server, Sites};
+use baton_protocol::view::{API_HEADER, API_VERSION};
 use baton_worker::Worker;
-pub use guard::{Audience, Guard};
+pub use guard::Guard;
 pub use render::RENDER_TASK;
 pub use state_json::state_json;
 use tokio::sync::mpsc;
 
-/// Answers requests on `connections`, for ever.
-pub async fn serve(worker: Worker, audience: Audience, connections: mpsc::Receiver<Socket>) -> io::Result<()> {
-    axum::serve(Connections(connections), routes::router(worker, audience)).await
-}
-
-/// The connections to the worker's port that did not come from another worker.
-struct Connections(mpsc::Receiver<Socket>);
-
-impl axum::serve::Listener for Connections {
-    type Io = Socket;
-    type Addr = ();
-
-    async fn accept(&mut self) -> (Socket, ()) {
-        let Some(socket) = self.0.recv().await else { return std::future::pending().await };
-        (socket, ())
-    }
-
-    fn local_addr(&self) -> io::Result<()> {
-        Ok(())
+/// Answers requests on `connections`, which are those to the worker's port that did not come from another worker.
+/// Without a `guard` it asks for no tokens. `host_names` are those by which clients may know it.
+pub async fn serve(
+    worker: Worker,
+    guard: Option<Arc<Guard>>,
+    host_names: Vec<String>,
+    mut connections: mpsc::Receiver<(Socket, Slot)>,
+) {
+    let sites = Sites::own_pages(host_names, guard.is_some());
+    let server = Server::new(routes::router(worker, guard), sites).with_header(API_HEADER, API_VERSION);
+    while let Some((socket, slot)) = connections.recv().await {
+        tokio::spawn(server.clone().serve(socket, slot));
     }
 }

@@ -67,7 +67,7 @@ impl Revoked {
         if self.list.lock().keys().filter(|other| **other != name).count() >= MAX_NAMES {
             return Err(Refusal::Invalid(format!("the tokens of {MAX_NAMES} names are revoked; make a new authority")));
         }
-        tracing::info!(target: "baton::audit", name, up_to_ms, "revoking tokens");
+        tracing::info!(target: crate::AUDIT_TARGET, name, up_to_ms, "revoking tokens");
         self.merge(List::from([(name, up_to_ms)]));
         self.refresh().await
     }

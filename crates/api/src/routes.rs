@@ -5,21 +5,19 @@ use std::sync::Arc;
 use axum::{
     Extension, Json, Router,
     extract::{
-        DefaultBodyLimit, Path, Query, Request, State,
+        DefaultBodyLimit, Path, Query, State,
         rejection::{JsonRejection, PathRejection, QueryRejection},
     },
+    handler::Handler,
     http::{Uri, header},
-    middleware::{self, Next},
+    middleware,
     response::{IntoResponse, Response},
     routing::{get, post},
 };
 use baton_protocol::{
     Version, codec,
     explanation::Explanation,
-    view::{
-        API_HEADER, API_VERSION, Control, Page, Read, Refusal, Revoke, Role, RunStatus, Submit, Whereabouts,
-        WorkerStatus,
-    },
+    view::{Control, Page, Read, Refusal, Revoke, Role, RunStatus, Submit, Whereabouts, WorkerStatus},
 };
 use baton_worker::{Terms, Worker};
 use serde::Deserialize;
@@ -27,23 +25,26 @@ use serde_json::{Value, json};
 
 use crate::{
     answer::{Answer, Refused},
-    guard::{self, Audience, Caller, Guard},
+    guard::{self, Caller, Gate, Guard},
     metrics::{self, Metrics},
     render::{View, render},
 };
 
-/// The largest body is a submission, whose workflow must fit in one entry of the catalog.
-const MAX_BODY_BYTES: usize = 2 << 20;
+/// Every route: the public ones, and all others behind [`guard::admit`].
+pub fn router(worker: Worker, guard: Option<Arc<Guard>>) -> Router {
+    let metrics = Metrics::new(guard.clone());
+    let admit = middleware::from_fn_with_state(Gate::new(worker.clone(), guard.clone()), guard::admit);
+    crate::public::routes(worker)
+        .method_not_allowed_fallback(unknown.layer(admit.clone()))
+        .merge(guarded(guard, metrics.clone()).layer(admit))
+        // The server has limited it already.
+        .layer(DefaultBodyLimit::disable())
+        .layer(middleware::from_fn_with_state(metrics, metrics::count))
+}
 
-/// Every route.
-pub fn router(worker: Worker, audience: Audience) -> Router {
-    let guard = audience.guard();
-    let metrics = Metrics::new(worker.clone(), guard.clone());
+fn guarded(guard: Option<Arc<Guard>>, metrics: Arc<Metrics>) -> Router {
     Router::new()
-        .route("/health", get(health))
-        .route("/ready", get(ready))
-        .route("/openapi.yaml", get(openapi))
-        .merge(metrics.clone().routes())
+        .merge(metrics.routes())
         .route("/v1/runs", get(runs).post(submit))
         .route("/v1/runs/{id}", get(status).delete(delete))
         .route("/v1/runs/{id}/state", get(state))
@@ -58,39 +59,11 @@ pub fn router(worker: Worker, audience: Audience) -> Router {
         .route("/v1/whoami", get(whoami))
         .route("/v1/tokens/revoke", post(revoke).with_state(guard))
         .merge(crate::review::routes())
-        .merge(crate::console::routes())
         .fallback(unknown)
-        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-        .layer(middleware::from_fn_with_state(audience, guard::admit))
-        .layer(middleware::from_fn_with_state(metrics, metrics::count))
-        .layer(middleware::map_response(async |response: Response| ([(API_HEADER, API_VERSION)], response)))
-        .layer(middleware::from_fn(in_own_task))
-        .with_state(worker)
-}
-
-/// Lets a request run to its end though its client has gone, so that no change is left half made. It also keeps a
-/// panic, which is a broken invariant, from ending one connection only.
-async fn in_own_task(request: Request, next: Next) -> Response {
-    tokio::spawn(next.run(request)).await.unwrap_or_else(|_| std::process::abort())
-}
-
-async fn health() -> Json<Value> {
-    Json(json!({ "version": env!("CARGO_PKG_VERSION") }))
-}
-
-async fn openapi() -> impl IntoResponse {
-    ([(header::CONTENT_TYPE, "application/yaml")], include_str!("../../../docs/openapi.yaml"))
-}
-
-async fn ready(State(worker): State<Worker>) -> Answer<Json<Value>> {
-    tokio::time::timeout(std::time::Duration::from_secs(5), worker.ready())
-        .await
-        .map_err(|_| Refusal::Unavailable("this worker has not reached the catalog yet".into()))?;
-    Ok(health().await)
 }
 
 async fn submit(
-    State(worker): State<Worker>,
+    Extension(worker): Extension<Worker>,
     Extension(caller): Extension<Caller>,
     query: Result<Query<OrderQuery>, QueryRejection>,
     body: Result<Json<Submit>, JsonRejection>,
@@ -106,15 +79,15 @@ async fn submit(
     Ok(Json(status))
 }
 
-async fn runs(State(worker): State<Worker>) -> Answer<Json<Vec<RunStatus>>> {
+async fn runs(Extension(worker): Extension<Worker>) -> Answer<Json<Vec<RunStatus>>> {
     Ok(Json(worker.runs().await?))
 }
 
-async fn status(State(worker): State<Worker>, Path(id): Path<String>) -> Answer<Json<RunStatus>> {
+async fn status(Extension(worker): Extension<Worker>, Path(id): Path<String>) -> Answer<Json<RunStatus>> {
     Ok(Json(worker.status(&id).await?))
 }
 
-async fn role(State(worker): State<Worker>, Path(id): Path<String>) -> Json<Role> {
+async fn role(Extension(worker): Extension<Worker>, Path(id): Path<String>) -> Json<Role> {
     Json(worker.role(&id).await)
 }
 
@@ -131,12 +104,12 @@ impl OrderQuery {
     }
 }
 
-async fn explain(State(worker): State<Worker>, Path(id): Path<String>) -> Answer<Json<Explanation>> {
+async fn explain(Extension(worker): Extension<Worker>, Path(id): Path<String>) -> Answer<Json<Explanation>> {
     Ok(Json(worker.explain(&id).await?))
 }
 
 async fn control(
-    State(worker): State<Worker>,
+    Extension(worker): Extension<Worker>,
     Extension(caller): Extension<Caller>,
     path: Result<Path<(String, Control)>, PathRejection>,
     query: Result<Query<OrderQuery>, QueryRejection>,
@@ -154,7 +127,7 @@ struct DeleteQuery {
 }
 
 async fn delete(
-    State(worker): State<Worker>,
+    Extension(worker): Extension<Worker>,
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
     query: Result<Query<DeleteQuery>, QueryRejection>,
@@ -163,16 +136,16 @@ async fn delete(
     Ok(Json(worker.delete(&id, OrderQuery { orders }.terms(&caller), force).await?))
 }
 
-async fn whereabouts(State(worker): State<Worker>) -> Answer<Json<Vec<Whereabouts>>> {
+async fn whereabouts(Extension(worker): Extension<Worker>) -> Answer<Json<Vec<Whereabouts>>> {
     Ok(Json(worker.whereabouts().await?))
 }
 
-async fn workers(State(worker): State<Worker>) -> Answer<Json<Vec<WorkerStatus>>> {
+async fn workers(Extension(worker): Extension<Worker>) -> Answer<Json<Vec<WorkerStatus>>> {
     Ok(Json(worker.workers().await?))
 }
 
 async fn drain(
-    State(worker): State<Worker>,
+    Extension(worker): Extension<Worker>,
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
 ) -> Answer<Json<()>> {
@@ -181,7 +154,7 @@ async fn drain(
 }
 
 async fn forget(
-    State(worker): State<Worker>,
+    Extension(worker): Extension<Worker>,
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
 ) -> Answer<Json<()>> {
@@ -190,7 +163,7 @@ async fn forget(
 }
 
 async fn whoami(Extension(caller): Extension<Caller>) -> Json<Value> {
-    Json(json!({ "name": caller.name(), "admin": caller.confined_to().is_none() }))
+    Json(json!({ "name": caller.name(), "admin": caller.confined_to().is_none(), "groups": caller.groups() }))
 }
 
 async fn revoke(
@@ -227,7 +200,7 @@ impl ReadQuery {
 }
 
 async fn page(
-    State(worker): State<Worker>,
+    Extension(worker): Extension<Worker>,
     Path(id): Path<String>,
     query: Result<Query<ReadQuery>, QueryRejection>,
 ) -> Answer<Response> {
@@ -236,7 +209,7 @@ async fn page(
 }
 
 async fn state(
-    State(worker): State<Worker>,
+    Extension(worker): Extension<Worker>,
     Path(id): Path<String>,
     query: Result<Query<ReadQuery>, QueryRejection>,
 ) -> Answer<Response> {

@@ -1,18 +1,18 @@
 //! What the clients and servers of this crate share.
 
-use std::{error::Error, fmt, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{error::Error, fmt, sync::Arc, time::Duration};
 
 use anyhow::Context;
-use axum::{
-    Router,
-    serve::{Listener, ListenerExt},
-};
-use baton_host::Socket;
+use axum::{Extension, Router, extract::Request, middleware};
+use baton_host::{PortLimits, Slot};
+use baton_http::{Server, Sites};
 use baton_security::Credentials;
-use tokio::{
-    net::{TcpListener, TcpStream},
-    task::JoinSet,
-};
+use tokio::net::TcpListener;
+
+use crate::Options;
+
+/// Every worker keeps a few connections, and a large submission is written as several values at once.
+const LIMITS: PortLimits = PortLimits { signed_in: 8192, unfinished_bytes: 32 << 20 };
 
 /// No call to a catalog lasts longer. It leaves room for an election and a slow disk.
 pub(crate) const CALL_WITHIN: Duration = Duration::from_secs(5);
@@ -49,6 +49,7 @@ impl Http {
     pub fn new(credentials: Option<&Credentials>) -> Http {
         // A proxy in the environment is meant for the internet, and might also resend a write.
         let builder = reqwest::Client::builder().no_proxy().tcp_nodelay(true).timeout(CALL_WITHIN);
+        let builder = builder.pool_idle_timeout(baton_http::CLIENT_IDLE_TIMEOUT);
         let (builder, scheme) = match credentials {
             Some(credentials) => (builder.use_preconfigured_tls(credentials.catalog_config()), "https"),
             None => (builder, "http"),
@@ -71,53 +72,28 @@ pub(crate) async fn listen(address: &str) -> anyhow::Result<TcpListener> {
     baton_host::listen(address).await.with_context(|| format!("cannot listen on {address}"))
 }
 
-pub(crate) async fn serve(
-    listener: TcpListener,
-    credentials: Option<Arc<Credentials>>,
-    router: Router,
-) -> anyhow::Result<()> {
-    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
-    match credentials {
-        Some(credentials) => axum::serve(Secured { listener, credentials, handshakes: JoinSet::new() }, router).await?,
-        None => axum::serve(listener, router).await?,
-    }
-    Ok(())
-}
-
-/// Lets in only machines of the fleet.
-struct Secured<L> {
-    listener: L,
-    credentials: Arc<Credentials>,
-    /// A task for each, so that a silent one holds up nobody. The limit on open files bounds them.
-    handshakes: JoinSet<(io::Result<Socket>, SocketAddr)>,
-}
-
-impl<L: Listener<Io = TcpStream, Addr = SocketAddr>> Listener for Secured<L> {
-    type Io = Socket;
-    type Addr = SocketAddr;
-
-    async fn accept(&mut self) -> (Socket, SocketAddr) {
-        loop {
-            tokio::select! {
-                biased;
-                Some(Ok((outcome, caller))) = self.handshakes.join_next() => match outcome {
-                    Ok(socket) => return (socket, caller),
-                    Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                        tracing::warn!(%caller, "refused a connection: {error}");
-                    }
-                    Err(_) => {}
-                },
-                (stream, caller) = self.listener.accept() => {
-                    let credentials = self.credentials.clone();
-                    self.handshakes.spawn(async move {
-                        (credentials.accept_node(stream).await.map(|stream| Box::new(stream) as Socket), caller)
-                    });
-                }
+/// Serves `routes` for ever. With credentials it lets in only machines of the fleet, and it never lets in a web page.
+pub(crate) async fn serve(listener: TcpListener, options: &Options, routes: Router) -> anyhow::Result<()> {
+    // Beyond loopback, workers may know this machine by names that it does not know itself.
+    let is_local = options.credentials.is_none() && listener.local_addr()?.ip().is_loopback();
+    let name = Address::parse(&options.listen).map(|address| address.host).filter(|_| is_local);
+    // There are no tokens here, so a whole request is all that a connection has to show.
+    let sign_in = async |Extension(slot): Extension<Arc<Slot>>, request: Request| {
+        slot.sign_in(&slot.caller().ip().to_string());
+        request
+    };
+    let server = Server::new(routes.layer(middleware::map_request(sign_in)), Sites::programs(name));
+    baton_host::accept_all(listener, LIMITS, |stream, slot| {
+        let (server, credentials) = (server.clone(), options.credentials.clone());
+        async move {
+            let _ = stream.set_nodelay(true);
+            let Some(credentials) = credentials else { return server.serve(Box::new(stream), slot).await };
+            match credentials.accept_node(stream).await {
+                Ok(stream) => server.serve(Box::new(stream), slot).await,
+                Err(error) => slot.report(&error),
             }
         }
-    }
-
-    fn local_addr(&self) -> io::Result<SocketAddr> {
-        self.listener.local_addr()
-    }
+    })
+    .await;
+    Ok(())
 }

@@ -55,10 +55,6 @@ impl AllowData {
 }
 
 impl Exposure {
-    pub fn is_insecure(&self) -> bool {
-        self.insecure.insecure
-    }
-
     /// The folder of the node's key.
     pub fn folder(&self) -> Option<&Path> {
         self.tls.as_deref()

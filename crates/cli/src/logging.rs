@@ -13,6 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use baton_api::AUDIT_TARGET;
 use baton_protocol::text::{cut, escape};
 use serde_json::Value;
 use tracing_subscriber::{
@@ -51,7 +52,9 @@ impl Logging {
             LogFormat::Json => log.json().flatten_event(true).boxed(),
         };
         let is_own = filter_fn(|event| event.target().starts_with("baton"));
-        let log = log.with_filter(EnvFilter::new(format!("{level},{TRACE_TARGET}=off")).and(is_own));
+        // No level of logging turns the audit log off.
+        let log =
+            log.with_filter(EnvFilter::new(format!("{level},{TRACE_TARGET}=off,{AUDIT_TARGET}=info")).and(is_own));
         let trace = trace.map(|file| {
             let lines = fmt::layer().json().flatten_event(true).with_level(false).with_target(false);
             let filter = Targets::new().with_target(TRACE_TARGET, tracing::Level::TRACE);

@@ -10,6 +10,7 @@ mod interrupt;
 mod launch;
 mod logging;
 mod node;
+mod restrict;
 mod show;
 mod stamp;
 

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use baton_api::{Audience, Guard};
+use baton_api::Guard;
 use baton_delivery::Connection;
 use baton_host::Host;
 use baton_protocol::{
@@ -18,6 +18,7 @@ use crate::{
     exposure::{AllowData, Exposure},
     launch::{Parent, resources},
     logging::{Logging, open_trace},
+    restrict::Restrict,
     stamp,
 };
 
@@ -51,8 +52,13 @@ pub struct WorkerArgs {
     threads: Option<usize>,
     #[command(flatten)]
     exposure: Exposure,
+    /// A further host name by which clients reach a worker without --tls, such as a proxy's. Give it once for each
+    #[arg(long, value_name = "NAME", env = "BATON_ALLOW_HOST", value_delimiter = ',')]
+    allow_host: Vec<String>,
     #[command(flatten)]
     data: AllowData,
+    #[command(flatten)]
+    restrict: Restrict,
     #[command(flatten)]
     logging: Logging,
     #[command(flatten)]
@@ -79,6 +85,7 @@ pub struct CatalogArgs {
 }
 
 pub fn catalog(args: CatalogArgs) -> Result<()> {
+    keep_files_private();
     let CatalogArgs { dir, listen, members, exposure, logging, parent } = args;
     let listener = parent.attach()?;
     logging.start(None);
@@ -91,6 +98,7 @@ pub fn catalog(args: CatalogArgs) -> Result<()> {
 }
 
 pub fn worker(args: WorkerArgs) -> Result<()> {
+    keep_files_private();
     let inherited = args.parent.attach()?;
     let trace = std::env::var_os("BATON_TRACE").is_some_and(|value| !value.is_empty() && value != "0");
     stamp::check_format(&args.dir)?;
@@ -118,21 +126,32 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
         let (host, clients) = Host::real(&args.dir, listener, threads, credentials.clone())
             .with_context(|| format!("cannot use the folder {}", args.dir.display()))?;
         let private = Vec::from_iter([args.dir.as_path()].into_iter().chain(args.exposure.folder()));
-        if let Some(roots) = args.data.roots(credentials.is_some(), &private)? {
+        let mut roots = args.data.roots(credentials.is_some(), &private)?;
+        let restrictions = args.restrict.apply(credentials.is_some(), roots.as_mut())?;
+        if let Some(roots) = roots {
             roots.enforce();
         }
         let Config { name, machine, address, memory_bytes, .. } = &config;
         let (version, tls) = (env!("CARGO_PKG_VERSION"), credentials.is_some());
         tracing::info!(name, machine, address, memory_bytes, threads, version, tls, "worker starts");
-        let audience = match credentials {
-            Some(credentials) => Audience::Bearers(Guard::start(credentials, catalog.clone(), host.disk.clone()).await),
-            None if args.exposure.is_insecure() => Audience::Anyone,
-            None => Audience::ThisHost(address.as_str().into()),
+        let guard = match credentials {
+            Some(credentials) => {
+                Some(Guard::start(credentials, restrictions, catalog.clone(), host.disk.clone()).await)
+            }
+            None => None,
         };
+        let own_names = [address, &args.listen].into_iter().filter_map(|it| Some(it.rsplit_once(':')?.0.to_owned()));
+        let host_names = own_names.chain(args.allow_host.iter().cloned()).collect();
         let worker = Worker::start(config, host, catalog.clone());
         baton_delivery::start(&worker, &catalog, connections);
-        Ok(tokio::spawn(baton_api::serve(worker, audience, clients)).await??)
+        Ok(tokio::spawn(baton_api::serve(worker, guard, host_names, clients)).await?)
     })
+}
+
+/// From now on, only this user can use any file or folder that this process makes, or a child of it such as etcd.
+fn keep_files_private() {
+    // SAFETY: no memory is involved.
+    unsafe { libc::umask(0o077) };
 }
 
 /// A catalog that listens on every interface is dialled by the host's name.

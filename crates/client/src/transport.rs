@@ -65,6 +65,7 @@ impl Transport {
         let builder = reqwest::Client::builder()
             .no_proxy()
             .redirect(reqwest::redirect::Policy::none())
+            .pool_idle_timeout(baton_http::CLIENT_IDLE_TIMEOUT)
             .tcp_keepalive(Duration::from_secs(2))
             .tcp_keepalive_interval(Duration::from_secs(1))
             .tcp_keepalive_retries(8)

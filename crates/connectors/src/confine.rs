@@ -2,6 +2,8 @@
 //!
 //! A root is judged by its name. A file is judged by where it really is, after it has been opened, and is then used
 //! only through that handle. So a symbolic link gains nothing by appearing late or by changing between two looks.
+//! Who may read a restricted folder is judged elsewhere, by the names of a run's inputs. So a file that is really in such
+//! a folder is opened only under a name that is in it too.
 //! Like a sandbox, the limit is set once and holds for the whole process: no caller can forget to pass it on.
 
 use std::{
@@ -30,12 +32,14 @@ pub struct AllowedRoots {
     names: Vec<String>,
     /// Where the folders among them really are.
     folders: Vec<PathBuf>,
+    /// The folders that only some may read: as the operator wrote them, and where they really are.
+    restricted: Vec<(PathBuf, PathBuf)>,
 }
 
 impl AllowedRoots {
     /// Each is a folder that exists, `s3://bucket` with or without a prefix, or `synthetic:`.
     pub fn new(roots: &[String]) -> Result<Self> {
-        let mut allowed = Self { names: Vec::new(), folders: Vec::new() };
+        let mut allowed = Self { names: Vec::new(), folders: Vec::new(), restricted: Vec::new() };
         for root in roots {
             if root.starts_with(SYNTHETIC) || root.contains("://") {
                 let is_plain = root == SYNTHETIC || root.split_once("://").is_some_and(|(_, rest)| is_plain(rest));
@@ -52,6 +56,21 @@ impl AllowedRoots {
         Ok(allowed)
     }
 
+    /// Lets no symbolic link lead into `root` from outside it. It must be at or below one of the roots. Gives its name
+    /// as [`Self::names`] would, and where it really is.
+    pub fn restrict(&mut self, root: &str) -> Result<(String, String)> {
+        let Self { mut names, mut folders, .. } = Self::new(&[root.into()])?;
+        let (name, folder) = (names.remove(0), folders.pop());
+        if !folder.as_ref().map_or_else(|| self.has_root(&name), |folder| self.holds(folder)) {
+            return Err(InputError::path(root, "is not under a data root that the operator allows"));
+        }
+        let Some(folder) = folder else { return Ok((name.clone(), name)) };
+        let real_name =
+            folder.to_str().ok_or_else(|| InputError::path(root, "has a real name that is not UTF-8"))?.into();
+        self.restricted.push((name.clone().into(), folder));
+        Ok((name, real_name))
+    }
+
     /// The roots, in a form that means the same from any working folder.
     pub fn names(&self) -> &[String] {
         &self.names
@@ -65,6 +84,12 @@ impl AllowedRoots {
     /// From now on, this process reads no input anywhere else.
     pub fn enforce(self) {
         ALLOWED.set(self).expect("a process is confined once");
+    }
+
+    /// Whether `path`, which is really at `real`, is named as being in each restricted folder that it is in.
+    fn is_openly_named(&self, path: &Path, real: &Path) -> bool {
+        let mut around = self.restricted.iter().filter(|(_, folder)| real.starts_with(folder));
+        around.all(|(name, folder)| path.starts_with(name) || path.starts_with(folder))
     }
 
     /// This looks at no disk, so a refusal tells nothing of what exists elsewhere.
@@ -101,13 +126,17 @@ pub(crate) fn check_root(root: &str) -> Result<()> {
 /// Does `work` with the file or folder at `path`, unless that is really outside the allowed roots.
 pub(crate) fn with<T>(path: PathBuf, work: impl FnOnce(PathBuf) -> io::Result<T>) -> io::Result<T> {
     let Some(allowed) = ALLOWED.get() else { return work(path) };
-    let handle = fs::File::options().read(true).custom_flags(ONLY_FIND).open(path)?;
+    let handle = fs::File::options().read(true).custom_flags(ONLY_FIND).open(&path)?;
     let found = PathBuf::from(format!("/proc/self/fd/{}", handle.as_raw_fd()));
-    if !allowed.holds(&fs::read_link(&found).map_err(|_| io::Error::other("--allow-data needs Linux's /proc"))?) {
-        let cause = "a symbolic link leads out of the data roots that the operator allows";
-        return Err(io::Error::new(io::ErrorKind::PermissionDenied, cause));
-    }
-    work(found)
+    let real = fs::read_link(&found).map_err(|_| io::Error::other("--allow-data needs Linux's /proc"))?;
+    let cause = if !allowed.holds(&real) {
+        "a symbolic link leads out of the data roots that the operator allows"
+    } else if !allowed.is_openly_named(&path, &real) {
+        "a symbolic link leads into a restricted folder; name that folder itself"
+    } else {
+        return work(found);
+    };
+    Err(io::Error::new(io::ErrorKind::PermissionDenied, cause))
 }
 
 #[test]

@@ -6,6 +6,7 @@
 
 mod disk;
 mod pool;
+mod port;
 mod real;
 mod resident;
 mod spill;
@@ -22,7 +23,12 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-pub use crate::{disk::claim_folder, resident::resident_bytes, tcp::listen};
+pub use crate::{
+    disk::claim_folder,
+    port::{PortLimits, Slot, accept_all},
+    resident::resident_bytes,
+    tcp::listen,
+};
 
 /// The first byte on a connection between two nodes. No HTTP request or TLS handshake begins with it.
 pub const PEER_BYTE: u8 = 0xB7;

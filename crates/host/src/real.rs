@@ -12,7 +12,7 @@ use baton_security::Credentials;
 use futures::{FutureExt, future::BoxFuture};
 use tokio::{net::TcpListener, runtime::Handle, sync::mpsc};
 
-use crate::{Host, Runtime, Socket, Turn, disk::Folder, pool::Pool, resident, tcp::Tcp};
+use crate::{Host, Runtime, Slot, Socket, Turn, disk::Folder, pool::Pool, resident, tcp::Tcp};
 
 /// A lap is to sort so many.
 const LAP_NUMBERS: u32 = 12_000;
@@ -29,8 +29,7 @@ impl Host {
         listener: TcpListener,
         threads: usize,
         credentials: Option<Arc<Credentials>>,
-    ) -> io::Result<(Host, mpsc::Receiver<Socket>)> {
-        raise_open_file_limit();
+    ) -> io::Result<(Host, mpsc::Receiver<(Socket, Slot)>)> {
         let disk = Folder::open(dir)?;
         let runtime = Threads { tasks: Handle::current(), pool: Pool::start(threads.max(1)) };
         let (network, clients) = Tcp::start(listener, credentials);
@@ -93,17 +92,5 @@ impl Runtime for Threads {
 
     fn wall_clock(&self) -> SystemTime {
         SystemTime::now()
-    }
-}
-
-/// A shell's usual allowance of 1,024 files is less than the connections of a large cluster.
-fn raise_open_file_limit() {
-    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
-    // SAFETY: both calls get a pointer to a live `rlimit`.
-    unsafe {
-        if libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) == 0 {
-            limit.rlim_cur = limit.rlim_max;
-            libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
-        }
     }
 }

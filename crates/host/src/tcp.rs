@@ -1,6 +1,6 @@
 //! Real sockets, and the sorting of one port's connections into peers and clients.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use baton_security::{Accepted, Credentials};
@@ -9,17 +9,20 @@ use tokio::{
     io::AsyncWriteExt,
     net::{TcpListener, TcpSocket, TcpStream},
     sync::{Mutex, mpsc},
-    time::{sleep, timeout},
+    time::timeout,
 };
 
-use crate::{Network, PEER_BYTE, Socket};
+use crate::{Network, PEER_BYTE, PortLimits, Slot, Socket, accept_all};
 
 /// Every worker of a large cluster may dial at the same moment, and a dropped SYN costs a second.
 const BACKLOG: u32 = 4096;
 /// How long a connection may stay open without saying anything.
-const FIRST_BYTE_WITHIN: Duration = Duration::from_secs(60);
+const FIRST_BYTE_WITHIN: Duration = Duration::from_secs(30);
 /// Only frees the sockets of machines that vanished. Failures are noticed by other means, long before.
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(600);
+
+/// For clients. Peers are not counted once they are known to be such, as the fleet's size bounds them.
+const LIMITS: PortLimits = PortLimits { signed_in: 2048, unfinished_bytes: 16 << 20 };
 
 /// The first byte of a TLS handshake.
 const TLS_BYTE: u8 = 0x16;
@@ -46,13 +49,16 @@ pub(crate) struct Tcp {
 /// Where accepted connections go.
 struct Sorter {
     peers: mpsc::Sender<Socket>,
-    clients: mpsc::Sender<Socket>,
+    clients: mpsc::Sender<(Socket, Slot)>,
     credentials: Option<Arc<Credentials>>,
 }
 
 impl Tcp {
     /// Starts accepting. The receiver gets the connections that are not from peers.
-    pub fn start(listener: TcpListener, credentials: Option<Arc<Credentials>>) -> (Tcp, mpsc::Receiver<Socket>) {
+    pub fn start(
+        listener: TcpListener,
+        credentials: Option<Arc<Credentials>>,
+    ) -> (Tcp, mpsc::Receiver<(Socket, Slot)>) {
         let (to_peers, peers) = mpsc::channel(BACKLOG as usize);
         let (to_clients, clients) = mpsc::channel(BACKLOG as usize);
         let sorter = Arc::new(Sorter { peers: to_peers, clients: to_clients, credentials: credentials.clone() });
@@ -60,7 +66,7 @@ impl Tcp {
             tokio::select! {
                 biased;
                 _ = async { tokio::join!(sorter.peers.closed(), sorter.clients.closed()) } => {}
-                _ = accept_all(listener, &sorter) => {}
+                _ = accept_all(listener, LIMITS, |stream, slot| sorter.clone().take(stream, slot)) => {}
             }
         });
         (Tcp { peers: Mutex::new(peers), credentials }, clients)
@@ -90,42 +96,32 @@ impl Network for Tcp {
     }
 }
 
-async fn accept_all(listener: TcpListener, sorter: &Arc<Sorter>) {
-    loop {
-        match listener.accept().await {
-            // A task for each, so that a silent one holds up nobody. The limit on open files bounds them.
-            Ok((stream, caller)) => drop(tokio::spawn(sorter.clone().take(stream, caller))),
-            Err(error) => {
-                tracing::warn!("cannot accept a connection: {error}");
-                sleep(Duration::from_millis(50)).await;
-            }
-        }
-    }
+enum Sorted {
+    Peer(Socket),
+    Client(Socket),
 }
 
 impl Sorter {
-    async fn take(self: Arc<Self>, stream: TcpStream, caller: SocketAddr) {
+    async fn take(self: Arc<Self>, stream: TcpStream, slot: Slot) {
         match self.sort(stream).await {
-            Ok((queue, socket)) => drop(queue.send(socket).await),
-            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                tracing::warn!(%caller, "refused a connection: {error}");
-            }
-            Err(_) => {}
+            Ok(Sorted::Peer(socket)) => drop(self.peers.send(socket).await),
+            Ok(Sorted::Client(socket)) => drop(self.clients.send((socket, slot)).await),
+            Err(error) => slot.report(&error),
         }
     }
 
-    async fn sort(&self, mut stream: TcpStream) -> io::Result<(&mpsc::Sender<Socket>, Socket)> {
+    async fn sort(&self, mut stream: TcpStream) -> io::Result<Sorted> {
         let mut first = [0];
         tune(&stream)?;
         if timeout(FIRST_BYTE_WITHIN, stream.peek(&mut first)).await?? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         match (&self.credentials, first[0]) {
-            (None, PEER_BYTE) => Ok((&self.peers, Box::new(stream))),
-            (None, _) => Ok((&self.clients, Box::new(stream))),
+            (None, PEER_BYTE) => Ok(Sorted::Peer(Box::new(stream))),
+            (None, _) => Ok(Sorted::Client(Box::new(stream))),
             (Some(credentials), TLS_BYTE) => Ok(match credentials.accept(stream).await? {
-                Accepted::Peer(stream) => (&self.peers, Box::new(stream)),
-                Accepted::Client(stream) => (&self.clients, Box::new(stream)),
+                Accepted::Peer(stream) => Sorted::Peer(Box::new(stream)),
+                Accepted::Client(stream) => Sorted::Client(Box::new(stream)),
             }),
             (Some(_), _) => {
                 stream.write_all(ONLY_TLS).await?;
@@ -159,6 +155,6 @@ mod tests {
         peer.write_u8(PEER_BYTE).await.unwrap();
         client.write_u8(b'G').await.unwrap();
         assert_eq!(tcp.accept().await.read_u8().await.unwrap(), PEER_BYTE);
-        assert_eq!(clients.recv().await.unwrap().read_u8().await.unwrap(), b'G');
+        assert_eq!(clients.recv().await.unwrap().0.read_u8().await.unwrap(), b'G');
     }
 }

@@ -10,7 +10,9 @@ use tokio::io::AsyncReadExt;
 
 const MAGIC: [u8; 6] = [PEER_BYTE, b'b', b'a', b't', b'o', b'n'];
 /// Goes up with any change to what nodes send each other, also inside messages.
-const PROTOCOL_VERSION: u16 = 4;
+const PROTOCOL_VERSION: u16 = 5;
+/// More than any host name with its port.
+const MAX_ADDRESS_BYTES: u16 = 512;
 
 pub(crate) fn encode(address: &str) -> Vec<u8> {
     let mut hello = MAGIC.to_vec();
@@ -37,7 +39,7 @@ pub(crate) async fn expect(socket: &mut Socket, own_address: &str) -> Result<(),
     }
     let mut dialled = Vec::new();
     let length = u16::from_le_bytes([fixed[8], fixed[9]]);
-    socket.take(length.into()).read_to_end(&mut dialled).await.map_err(cut_short)?;
+    socket.take(length.min(MAX_ADDRESS_BYTES).into()).read_to_end(&mut dialled).await.map_err(cut_short)?;
     // A name may come to point at another machine, which must not be counted as the one that was meant.
     if dialled != own_address.as_bytes() {
         return Err(format!(

@@ -1,13 +1,13 @@
 //! Serves a connection from the end that accepts.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
 use baton_host::{Host, Socket};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWriteExt},
-    sync::Notify,
+    sync::{Notify, oneshot},
     time::{sleep, timeout},
 };
 
@@ -21,25 +21,46 @@ use crate::{
 };
 
 const HELLO_WITHIN: Duration = Duration::from_secs(60);
+/// Beyond so many connections that owe their hello, the oldest is closed.
+const MAX_AWAITED_HELLOS: usize = 1024;
 const FAREWELL_WITHIN: Duration = Duration::from_secs(2);
 const MAX_REQUESTS_IN_PROGRESS: usize = 1 << 16;
 
 pub(crate) async fn accept_all(host: Host, own_address: Arc<str>, service: Arc<dyn Service>) {
+    let mut awaited = VecDeque::<oneshot::Sender<()>>::new();
     loop {
         let socket = host.network.accept().await;
-        host.spawn(serve(host.clone(), own_address.clone(), service.clone(), socket));
+        awaited.retain(|place| !place.is_closed());
+        awaited.truncate(MAX_AWAITED_HELLOS - 1);
+        let (place, evicted) = oneshot::channel();
+        awaited.push_front(place);
+        let (host_of_task, own_address, service) = (host.clone(), own_address.clone(), service.clone());
+        host.spawn(async move {
+            if let Some(socket) = greet(socket, &own_address, evicted).await {
+                // In a box, so that a connection that never says hello holds none of its memory.
+                Box::pin(serve(host_of_task, service, socket)).await;
+            }
+        });
     }
 }
 
-async fn serve(host: Host, own_address: Arc<str>, service: Arc<dyn Service>, mut socket: Socket) {
+/// The socket, once a good hello has come.
+async fn greet(mut socket: Socket, own_address: &str, mut evicted: oneshot::Receiver<()>) -> Option<Socket> {
     let greeting = tokio::select! {
         biased;
-        greeting = hello::expect(&mut socket, &own_address) => greeting,
+        greeting = hello::expect(&mut socket, own_address) => greeting,
         () = Patience::lasting(HELLO_WITHIN).run_out() => Err("no hello came".into()),
+        _ = &mut evicted => return None,
     };
-    if let Err(reason) = greeting {
-        return hang_up(socket, reason).await;
+    let Err(reason) = greeting else { return Some(socket) };
+    tokio::select! {
+        biased;
+        () = hang_up(socket, reason) => None,
+        _ = evicted => None,
     }
+}
+
+async fn serve(host: Host, service: Arc<dyn Service>, socket: Socket) {
     let caller = Arc::new(Caller::default());
     let (mut reading, mut writing) = tokio::io::split(socket);
     // A flood of frames must not keep their acknowledgements from leaving, so reading comes last.

@@ -24,6 +24,10 @@ pub const MAX_LABEL_BYTES: usize = 80;
 pub const MAX_ADDRESS_BYTES: usize = 260;
 /// The longest data root.
 pub const MAX_PATH_BYTES: usize = 4096;
+/// If the paths of a run's inputs take more than this as JSON, the run counts as reading all of its data root.
+pub const MAX_SOURCE_BYTES: usize = 2048;
+/// The most that the names of the restrictions on one run's inputs take as JSON.
+pub const MAX_RESTRICTED_BY_BYTES: usize = 16 << 10;
 
 #[cfg(test)]
 mod tests {
@@ -32,6 +36,7 @@ mod tests {
     use super::*;
     use crate::{
         Digest,
+        access::Sources,
         checkpoint::{FileName, RunKey},
         codec,
         delivery::{Destination, Report},
@@ -76,6 +81,11 @@ mod tests {
                 submission: DIGEST,
                 request: DIGEST,
                 destinations: vec![destination; MAX_DESTINATIONS],
+                sources: Sources {
+                    root: "\u{1}".repeat(MAX_PATH_BYTES),
+                    paths: vec![long(MAX_SOURCE_BYTES)],
+                    restricted_by: vec![long(MAX_RESTRICTED_BY_BYTES)],
+                },
             },
             term: MOST,
             sequence: MOST,

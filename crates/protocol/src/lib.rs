@@ -7,6 +7,7 @@
 //! Before all that, a run waits for its turn ([`admission`]). A catalog that has restarted is believed again after its
 //! [`recovery`].
 
+pub mod access;
 pub mod admission;
 pub mod align;
 pub mod backoff;

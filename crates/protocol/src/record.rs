@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Digest, Epoch, Fence, Version,
+    access::Sources,
     checkpoint::{FileName, RunKey},
     copies::Member,
     delivery::Destination,
@@ -97,6 +98,8 @@ pub struct Facts {
     pub request: Digest,
     /// The sinks that go to PostgreSQL.
     pub destinations: Vec<Destination>,
+    /// What it reads, which decides who may read it.
+    pub sources: Sources,
 }
 
 /// The worker that holds Loop End.
@@ -353,7 +356,7 @@ mod tests {
     use super::*;
 
     fn led_under(fence: Fence) -> RunRecord {
-        let (name, owner, destinations) = Default::default();
+        let (name, owner, destinations, sources) = Default::default();
         let facts = Facts {
             name,
             owner,
@@ -362,6 +365,7 @@ mod tests {
             submission: Digest(1),
             request: Digest(2),
             destinations,
+            sources,
         };
         let mut record = RunRecord::new("run".into(), facts, None, &Horizon::default());
         record.claim(Lead { name: "a".into(), address: String::new(), fence }, vec![]);

@@ -277,7 +277,7 @@ pub enum Refusal {
     /// The token is missing, or is not a good one.
     #[error("{0}")]
     Unauthenticated(String),
-    /// Only the run's owner, or only an admin, may do that.
+    /// Only the run's owner, only an admin, or only certain groups may do that.
     #[error("{0}")]
     Forbidden(String),
     /// There is no such run or worker.

@@ -31,6 +31,8 @@ const AUTHORITY_DAYS: u32 = 20 * 365;
 const CURVE: &SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
 const CA_KEY: &str = "ca.key";
 const TOKEN_KEY: &str = "tokens.key";
+/// A token must fit in the head of a request.
+const MAX_GROUPS: usize = 100;
 const PUBLIC: u32 = 0o644;
 const SECRET: u32 = 0o600;
 
@@ -96,18 +98,20 @@ impl Authority {
     }
 
     /// A new token.
-    pub fn token(&self, name: &str, admin: bool, days: u32) -> Result<String> {
-        ensure!(is_valid_name(name), "a name is 1 to 64 letters, digits, `-`, `_`, `.` or `@`");
+    pub fn token(&self, name: &str, admin: bool, groups: &[String], days: u32) -> Result<String> {
+        let are_valid = is_valid_name(name) && groups.iter().all(|group| is_valid_name(group));
+        ensure!(are_valid, "a name is 1 to 64 letters, digits, `-`, `_`, `.` or `@`");
+        ensure!(groups.len() <= MAX_GROUPS, "a token can be in at most {MAX_GROUPS} groups");
         let key = Ed25519KeyPair::from_pkcs8_maybe_unchecked(self.key(TOKEN_KEY)?.serialized_der());
         let key = key.map_err(|_| anyhow!("{} is not an Ed25519 key", self.dir.join(TOKEN_KEY).display()))?;
         let issued_at_ms = now_ms();
         let expires_at_ms = issued_at_ms + (DAY * days).as_millis() as u64;
-        Ok(Bearer { name: name.into(), admin, issued_at_ms, expires_at_ms }.sign(&key))
+        Ok(Bearer { name: name.into(), admin, groups: groups.into(), issued_at_ms, expires_at_ms }.sign(&key))
     }
 
     /// Writes a new admin's token to a file that only its owner can read.
     pub fn write_admin_token(&self, path: &Path, days: u32) -> Result<()> {
-        write(path, &(self.token("admin", true, days)? + "\n"), SECRET)
+        write(path, &(self.token("admin", true, &[], days)? + "\n"), SECRET)
     }
 
     fn key(&self, name: &str) -> Result<KeyPair> {

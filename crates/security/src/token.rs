@@ -17,8 +17,11 @@ const PREFIX: &str = "baton_";
 pub struct Bearer {
     /// The owner of the runs that are submitted with it.
     pub name: String,
-    /// Whether they may steer anyone's run, drain workers and revoke tokens.
+    /// Whether they may read and steer anyone's run, drain workers and revoke tokens.
     pub admin: bool,
+    /// The groups that they are in, to which data and connections can be restricted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub groups: Vec<String>,
     /// When it was made, in milliseconds since 1970.
     pub issued_at_ms: u64,
     /// When it stops working.
@@ -73,7 +76,8 @@ mod tests {
     #[test]
     fn a_token_is_good_only_unchanged_in_time_and_under_its_own_key() {
         let [key, other] = [1, 2].map(|seed| Ed25519KeyPair::from_seed_unchecked(&[seed; 32]).unwrap());
-        let bearer = Bearer { name: "ann".into(), admin: false, issued_at_ms: 5, expires_at_ms: 10 };
+        let bearer =
+            Bearer { name: "ann".into(), admin: false, groups: vec!["siu".into()], issued_at_ms: 5, expires_at_ms: 10 };
         let (token, public) = (bearer.sign(&key), key.public_key().as_ref());
         assert_eq!(Bearer::verify(&token, public, 9), Ok(bearer));
         assert_eq!(Bearer::verify(&token, public, 10), Err(BadToken::Expired));

@@ -6,6 +6,7 @@ use baton_catalog::Catalog;
 use baton_connectors::DigestCache;
 use baton_host::Host;
 use baton_net::Peers;
+use baton_protocol::access::Clearance;
 use baton_protocol::{Fence, copies::Member};
 use baton_store::{Shelf, Store};
 use parking_lot::Mutex;
@@ -46,9 +47,9 @@ pub struct Config {
     pub tuning: Tuning,
 }
 
-/// A running worker.
+/// A running worker, as one client sees it.
 #[derive(Clone)]
-pub struct Worker(pub(crate) Arc<Node>);
+pub struct Worker(pub(crate) Arc<Node>, pub(crate) Clearance);
 
 pub(crate) struct Node {
     pub config: Config,
@@ -141,7 +142,7 @@ impl Worker {
             }
         });
         cluster::start_chores(&node);
-        Self(node)
+        Self(node, Clearance::default())
     }
 
     /// Waits until the worker is listed in the catalog, and is a witness. With a new disk, that takes a catalog

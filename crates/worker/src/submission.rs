@@ -6,6 +6,7 @@ use baton_connectors::{File, InputError, Snapshot};
 use baton_plan::Graph;
 use baton_protocol::{
     Digest,
+    access::{Clearance, Sources},
     admission::Demand,
     codec,
     view::{Mistake, Refusal, SavedVersion, Submit},
@@ -140,10 +141,17 @@ pub(crate) fn facts(input: &Snapshot) -> InputFacts {
 
 impl Submission {
     /// Pins the inputs and checks the workflow. This reads files.
-    pub async fn new(node: &Arc<Node>, request: &Submit) -> Result<(Self, Summary), Refusal> {
+    pub async fn new(
+        node: &Arc<Node>,
+        request: &Submit,
+        clearance: &Clearance,
+    ) -> Result<(Self, Summary, Sources), Refusal> {
         let (host, tuning, turn) = (&node.host, node.config.tuning, admission::turn(&request.owner, &request.id));
         let workflow = request.workflow.clone();
         let paths = node.dry_runs.run(turn, move || dry_run::inputs(workflow)).await?;
+        // Before any file is looked at, as even a mistake would tell of its columns.
+        let sources =
+            clearance.sources(&request.data, &Vec::from_iter(paths.iter().map(|input| input.path.clone())))?;
         let root = DataRoot { node, name: &request.data, turn };
         let mut pins = Vec::new();
         for paths in paths.chunks(INPUTS_AT_ONCE) {
@@ -158,6 +166,6 @@ impl Submission {
         let demand = admission::demand(request, &summary, &tuning);
         let demand = admission::with_room(demand, footprint_bytes, node.memory.table_bytes());
         let (columns, nonce) = (summary.columns.clone(), host.runtime.random());
-        Ok((Self { definition, inputs, rows, demand, footprint_bytes, columns, nonce }, summary))
+        Ok((Self { definition, inputs, rows, demand, footprint_bytes, columns, nonce }, summary, sources))
     }
 }

@@ -9,7 +9,7 @@ mod process;
 use std::{collections::BTreeMap, sync::Arc};
 
 use axum::{
-    Router,
+    Extension, Router,
     extract::{Request, State},
     middleware::Next,
     response::Response,
@@ -24,18 +24,17 @@ use crate::Guard;
 
 /// What the metrics are drawn from.
 pub(crate) struct Metrics {
-    worker: Worker,
     guard: Option<Arc<Guard>>,
     /// How many answers have had each HTTP status.
     answers: Mutex<BTreeMap<u16, u64>>,
 }
 
 impl Metrics {
-    pub fn new(worker: Worker, guard: Option<Arc<Guard>>) -> Arc<Self> {
-        Arc::new(Self { worker, guard, answers: Mutex::default() })
+    pub fn new(guard: Option<Arc<Guard>>) -> Arc<Self> {
+        Arc::new(Self { guard, answers: Mutex::default() })
     }
 
-    pub fn routes(self: Arc<Self>) -> Router<Worker> {
+    pub fn routes(self: Arc<Self>) -> Router {
         Router::new().route("/metrics", get(own)).route("/metrics/cluster", get(cluster)).with_state(self)
     }
 }
@@ -46,8 +45,8 @@ pub(crate) async fn count(State(metrics): State<Arc<Metrics>>, request: Request,
     response
 }
 
-async fn own(State(metrics): State<Arc<Metrics>>) -> Page {
-    let (mut page, it) = (Page::default(), metrics.worker.vitals());
+async fn own(State(metrics): State<Arc<Metrics>>, Extension(worker): Extension<Worker>) -> Page {
+    let (mut page, it) = (Page::default(), worker.vitals());
     page.family("baton_worker_info", "Always 1.");
     page.sample(&[("worker", &it.name), ("machine", &it.machine), ("version", env!("CARGO_PKG_VERSION"))], 1);
     page.single("baton_worker_joined", "Whether the catalog has listed this worker.", u8::from(it.has_joined));
@@ -71,14 +70,14 @@ async fn own(State(metrics): State<Arc<Metrics>>) -> Page {
     page
 }
 
-async fn cluster(State(metrics): State<Arc<Metrics>>) -> Page {
+async fn cluster(Extension(worker): Extension<Worker>) -> Page {
     let mut page = Page::default();
-    let answers = tokio::try_join!(metrics.worker.runs(), metrics.worker.workers());
+    let answers = tokio::try_join!(worker.runs(), worker.phases(), worker.workers());
     let help = "Whether the worker that was asked reaches a quorum. Without one, this is the only metric.";
     page.single("baton_catalog_quorum", help, u8::from(answers.is_ok()));
-    if let Ok((runs, workers)) = answers {
+    if let Ok((runs, phases, workers)) = answers {
         add_workers(&mut page, &workers);
-        add_runs(&mut page, &runs);
+        add_runs(&mut page, &runs, &phases);
     }
     page
 }
@@ -90,10 +89,11 @@ fn add_workers(page: &mut Page, workers: &[WorkerStatus]) {
     }
 }
 
-fn add_runs(page: &mut Page, runs: &[RunStatus]) {
+/// `phases` are those of all runs, and `runs` only those that the caller may read.
+fn add_runs(page: &mut Page, runs: &[RunStatus], phases: &[Phase]) {
     page.family("baton_runs", "Runs that have not been deleted, by phase.");
     for phase in Phase::ALL {
-        page.sample(&[("phase", phase.name())], runs.iter().filter(|run| run.phase == phase).count());
+        page.sample(&[("phase", phase.name())], phases.iter().filter(|&&other| other == phase).count());
     }
     // A series for every run that there has ever been would swamp Prometheus.
     page.family("baton_run_saved_version", "The newest saved version of each run that has not ended.");

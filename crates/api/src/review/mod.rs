@@ -8,8 +8,8 @@ mod rows;
 
 use arrow::error::ArrowError;
 use axum::{
-    Json, Router,
-    extract::{Path, Query, State, rejection::QueryRejection},
+    Extension, Json, Router,
+    extract::{Path, Query, rejection::QueryRejection},
     response::Response,
     routing::get,
 };
@@ -34,14 +34,14 @@ const MAX_ROWS: usize = 1000;
 /// An answer to `why` takes no further version once it is this large.
 const MAX_WHY_BYTES: usize = 2 << 20;
 
-pub fn routes() -> Router<Worker> {
+pub fn routes() -> Router {
     Router::new()
         .route("/v1/runs/{id}/tables", get(tables))
         .route("/v1/runs/{id}/sinks/{sink}", get(released))
         .route("/v1/runs/{id}/sinks/{sink}/why", get(why))
 }
 
-async fn tables(State(worker): State<Worker>, Path(id): Path<String>) -> Answer<Json<Tables>> {
+async fn tables(Extension(worker): Extension<Worker>, Path(id): Path<String>) -> Answer<Json<Tables>> {
     Ok(Json(worker.tables(&id).await?))
 }
 
@@ -55,7 +55,7 @@ struct Stretch {
 }
 
 async fn released(
-    State(worker): State<Worker>,
+    Extension(worker): Extension<Worker>,
     Path((id, sink)): Path<(String, String)>,
     query: Result<Query<Stretch>, QueryRejection>,
 ) -> Answer<Response> {
@@ -87,7 +87,7 @@ impl Excerpt {
 
 /// The query is `from`, and one `key` or more.
 async fn why(
-    State(worker): State<Worker>,
+    Extension(worker): Extension<Worker>,
     Path((id, sink)): Path<(String, String)>,
     query: Result<Query<Vec<(String, String)>>, QueryRejection>,
 ) -> Answer<Response> {

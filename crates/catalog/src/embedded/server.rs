@@ -11,8 +11,8 @@ const MAX_WAITING: usize = 1024;
 
 type Waiting = (Request, oneshot::Sender<Result<Vec<u8>, String>>);
 
-pub(crate) async fn serve(options: Options) -> anyhow::Result<()> {
-    let listener = match options.listener {
+pub(crate) async fn serve(mut options: Options) -> anyhow::Result<()> {
+    let listener = match options.listener.take() {
         Some(listener) => tokio::net::TcpListener::from_std(listener)?,
         None => http::listen(&options.listen).await?,
     };
@@ -22,7 +22,7 @@ pub(crate) async fn serve(options: Options) -> anyhow::Result<()> {
     tracing::info!("the embedded catalog is at {}", options.listen);
     let router = Router::new().route(PATH, post(handle)).with_state(queue);
     tokio::select! {
-        outcome = http::serve(listener, options.credentials, router) => outcome,
+        outcome = http::serve(listener, &options, router) => outcome,
         outcome = owner => Ok(outcome?),
     }
 }

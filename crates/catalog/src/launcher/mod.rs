@@ -58,7 +58,7 @@ pub(crate) async fn serve(options: &Options) -> anyhow::Result<()> {
         has_started_from_disk: false,
     };
     tokio::select! {
-        outcome = http::serve(listener, options.credentials.clone(), router) => outcome,
+        outcome = http::serve(listener, options, router) => outcome,
         outcome = launcher.run() => outcome,
     }
 }

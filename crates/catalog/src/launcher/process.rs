@@ -26,6 +26,8 @@ const SETTINGS: &[&str] = &[
     "--max-snapshots=2",
     "--max-wals=2",
     "--quota-backend-bytes=8589934592",
+    // By default etcd lets the pages of every site read its answers. This names a site that cannot exist.
+    "--cors=http://none.invalid:1",
     "--logger=zap",
     "--log-level=error",
 ];
@@ -74,6 +76,9 @@ impl Etcd {
             format!("--force-new-cluster={}", matches!(start, Start::Alone)),
         ]);
         command.args(roster.credentials.iter().flat_map(|credentials| mutual_tls(credentials.files())));
+        // Against DNS rebinding. Beyond loopback, workers may know this machine by names that it does not know itself.
+        let own_names = format!("localhost,{},{}", bound.ip(), roster.address(roster.me, Port::Clients).host);
+        command.args(bound.ip().is_loopback().then(|| format!("--host-whitelist={own_names}")));
         // etcd would take settings and proxies from the environment.
         command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
         // Before 3.5, etcd must be told by name that a processor other than x86 will do.

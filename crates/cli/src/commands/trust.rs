@@ -35,7 +35,10 @@ pub struct TokenArgs {
     /// The folder that `baton certs` made, or DIR/security of `baton up --secure`
     #[arg(long)]
     dir: PathBuf,
-    /// Let them steer anyone's runs, drain or forget workers, and revoke tokens
+    /// The groups that they are in, for --restrict-data and --restrict-postgres
+    #[arg(long, value_name = "GROUP,...", value_delimiter = ',')]
+    groups: Vec<String>,
+    /// Let them read all data, steer anyone's runs, drain or forget workers, and revoke tokens
     #[arg(long)]
     admin: bool,
     /// How long it lasts
@@ -65,8 +68,8 @@ pub fn certs(args: CertsArgs, format: Format) -> Result<()> {
 }
 
 pub fn token(args: TokenArgs, format: Format) -> Result<()> {
-    let token = Authority::open(&args.dir)?.token(&args.name, args.admin, args.days)?;
-    format.answer(json!({ "name": args.name, "admin": args.admin, "token": token }), &token);
+    let token = Authority::open(&args.dir)?.token(&args.name, args.admin, &args.groups, args.days)?;
+    format.answer(json!({ "name": args.name, "admin": args.admin, "groups": args.groups, "token": token }), &token);
     Ok(())
 }
 

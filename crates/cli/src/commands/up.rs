@@ -9,6 +9,7 @@ use crate::{
     args::{parse_count, parse_size},
     exposure::{AllowData, Insecure},
     launch::{Background, ONE_HOST, Role, Wishes},
+    restrict::Restrict,
     show::{self, Format},
 };
 
@@ -42,6 +43,8 @@ pub struct UpArgs {
     insecure: Insecure,
     #[command(flatten)]
     data: AllowData,
+    #[command(flatten)]
+    restrict: Restrict,
 }
 
 #[derive(clap::Args)]
@@ -52,11 +55,21 @@ pub struct DownArgs {
 }
 
 pub async fn up(args: UpArgs, format: Format) -> Result<()> {
-    let UpArgs { dir, workers, machines, etcd, memory, threads, listen, secure, insecure, data } = args;
+    let UpArgs { dir, workers, machines, etcd, memory, threads, listen, secure, insecure, data, restrict } = args;
     std::fs::create_dir_all(&dir).with_context(|| format!("cannot make the folder {}", dir.display()))?;
     let mut cluster = Background::open(&dir)?;
-    let wishes =
-        Wishes { workers, machines, etcd, memory_bytes: memory, threads, host: listen, secure, insecure, data };
+    let wishes = Wishes {
+        workers,
+        machines,
+        etcd,
+        memory_bytes: memory,
+        threads,
+        host: listen,
+        secure,
+        insecure,
+        data,
+        restrict,
+    };
     let started = cluster.up(wishes).await?;
 
     let labels: Vec<&str> = cluster.file.with_role(Role::Worker).map(|worker| worker.node.machine.as_str()).collect();

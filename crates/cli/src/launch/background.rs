@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use baton_client::{Access, Transport};
+use baton_connectors::AllowedRoots;
 use baton_security::Credentials;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -24,6 +25,7 @@ use super::{
 use crate::{
     exposure::{AllowData, Insecure},
     interrupt::Interrupt,
+    restrict::Restrict,
     show,
 };
 
@@ -44,6 +46,7 @@ pub struct Wishes {
     pub secure: bool,
     pub insecure: Insecure,
     pub data: AllowData,
+    pub restrict: Restrict,
 }
 
 /// A cluster's folder, locked against another `up` or `down`.
@@ -72,6 +75,7 @@ impl Background {
         // A signal must not come between starting a process and writing down its pid.
         let mut interrupt = Interrupt::catch()?;
         self.settle_data_roots(&wishes)?;
+        self.settle_restrictions(&wishes)?;
         let host = self.settle_host(&wishes)?;
         if self.file.secured.is_none() {
             wishes.insecure.is_exposed(&format!("{host}:0"), "--secure")?;
@@ -85,6 +89,7 @@ impl Background {
             tls: self.file.secured.as_ref().map(|secured| secured.tls.clone()),
             insecure: wishes.insecure.insecure,
             allow_data: self.file.allow_data.clone(),
+            restrict: self.file.restrict.clone(),
         };
         let credentials = settings.tls.as_ref().map(|dir| Credentials::load(dir, &format!("{host}:0"))).transpose()?;
         let access = self.file.secured.as_ref().map(|secured| Access::trusting(&secured.ca)).transpose()?;
@@ -108,12 +113,30 @@ impl Background {
     fn settle_data_roots(&mut self, wishes: &Wishes) -> Result<()> {
         let needs_some = wishes.secure && self.file.allow_data.is_empty();
         let Some(roots) = wishes.data.roots(needs_some, &[&self.root])? else { return Ok(()) };
-        let is_up = self.file.with_role(Role::Worker).any(|worker| !worker.process.life().is_over());
-        if is_up && roots.names() != self.file.allow_data {
+        if self.has_live_workers() && roots.names() != self.file.allow_data {
             bail!("the running workers have other data roots; run `baton down` first, or leave out --allow-data");
         }
         self.file.allow_data = roots.names().to_vec();
         Ok(())
+    }
+
+    /// Takes in which groups may use what.
+    fn settle_restrictions(&mut self, wishes: &Wishes) -> Result<()> {
+        if wishes.restrict == Restrict::default() {
+            return Ok(());
+        }
+        let (is_secured, wished) =
+            (wishes.secure || self.file.secured.is_some(), wishes.restrict.or(&self.file.restrict));
+        let restrict = Restrict::of(&wished.apply(is_secured, Some(&mut AllowedRoots::new(&self.file.allow_data)?))?);
+        if self.has_live_workers() && restrict != self.file.restrict {
+            bail!("the running workers have other restrictions; run `baton down` first");
+        }
+        self.file.restrict = restrict;
+        Ok(())
+    }
+
+    fn has_live_workers(&self) -> bool {
+        self.file.with_role(Role::Worker).any(|worker| !worker.process.life().is_over())
     }
 
     /// Takes in where the nodes listen and whether they are secured, neither of which can change later.

@@ -10,6 +10,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use super::{Node, Role, process::Process, secured::Secured};
+use crate::restrict::Restrict;
 
 pub const NAME: &str = "cluster.json";
 
@@ -26,6 +27,8 @@ pub struct ClusterFile {
     pub threads: Option<usize>,
     #[serde(default)]
     pub allow_data: Vec<String>,
+    #[serde(flatten)]
+    pub restrict: Restrict,
 }
 
 /// A node, and the last process that was it.

@@ -10,7 +10,8 @@ pub mod resources;
 mod secured;
 
 use std::{
-    fs::{self, File},
+    fs::{self, DirBuilder, File},
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::{Path, PathBuf},
     process::{Command, Stdio},
 };
@@ -20,6 +21,8 @@ pub use attached::Attached;
 pub use background::{Background, Wishes};
 pub use parent::Parent;
 use serde::{Deserialize, Serialize};
+
+use crate::restrict::Restrict;
 
 /// What a user is told of any cluster on one host.
 pub const ONE_HOST: &str =
@@ -53,6 +56,7 @@ pub struct Settings {
     /// Whether they may listen beyond loopback without any.
     pub insecure: bool,
     pub allow_data: Vec<String>,
+    pub restrict: Restrict,
 }
 
 impl Node {
@@ -73,7 +77,8 @@ impl Node {
             Role::Worker => command
                 .args(["worker", "--name", &self.name, "--machine", &self.machine, "--catalog", &settings.catalog])
                 .args(["--memory", &settings.memory_bytes.to_string(), "--threads", &settings.threads.to_string()])
-                .args(settings.allow_data.iter().flat_map(|root| ["--allow-data", root])),
+                .args(settings.allow_data.iter().flat_map(|root| ["--allow-data", root]))
+                .args(settings.restrict.arguments()),
             Role::Catalog => {
                 let members = settings.catalog.strip_prefix("etcd://");
                 command.arg("catalog").args(members.into_iter().flat_map(|members| ["--members", members]))
@@ -85,8 +90,12 @@ impl Node {
         command.args(settings.tls.iter().flat_map(|dir| [Path::new("--tls"), dir]));
         command.args(settings.insecure.then_some("--insecure"));
         let path = self.log();
-        let log = fs::create_dir_all(path.parent().expect("a log is in a folder"))
-            .and_then(|()| File::options().create(true).append(true).open(&path))
+        // A node makes its own files private, but its log is opened for it.
+        let log = DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(path.parent().expect("a log is in a folder"))
+            .and_then(|()| File::options().create(true).append(true).mode(0o600).open(&path))
             .with_context(|| format!("cannot write {}", path.display()))?;
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         Ok(command)

@@ -7,7 +7,7 @@ use baton_protocol::{
     view::Refusal,
 };
 
-use super::{existing, unavailable};
+use super::unavailable;
 use crate::{Worker, admission};
 
 const RULE_COLUMNS: [&str; 3] = ["rule_id", "predicate", "weight"];
@@ -17,7 +17,7 @@ impl Worker {
     pub async fn tables(&self, id: &str) -> Result<Tables, Refusal> {
         let node = &self.0;
         let entry = node.registry.get(id).await.map_err(unavailable)?;
-        let record = existing(node, &entry, id).await?;
+        let record = self.existing(&entry, id).await?;
         let submission = node.submissions.load(record).await.map_err(Refusal::Unavailable)?;
         let turn = admission::turn(&record.facts.owner, id);
         let outline = move || {

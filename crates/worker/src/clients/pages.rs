@@ -14,7 +14,7 @@ use futures::future::{join, try_join_all};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{existing, unavailable};
+use super::unavailable;
 use crate::{
     Worker, admission,
     cluster::run_errors,
@@ -61,12 +61,14 @@ impl Worker {
         // A follower has just had all that there is, and the catalog need not be asked to say so again.
         let is_awaited =
             |seen: &RunRecord| seen.lead.is_some() && !seen.phase.has_ended() && read.from > Some(seen.saved_version());
-        if let Some(seen) = node.witness.recall(id).await.filter(is_awaited).filter(|_| read.wait_ms > 0) {
+        if let Some(seen) =
+            node.witness.recall(id).await.filter(is_awaited).filter(|seen| read.wait_ms > 0 && self.may_read(seen))
+        {
             let _ = timeout_at(deadline, self.await_change(&seen)).await;
         }
         loop {
             let entry = node.registry.get(id).await.map_err(unavailable)?;
-            let record = existing(node, &entry, id).await?;
+            let record = self.existing(&entry, id).await?;
             let from = read.from.unwrap_or(record.saved_version()).max(1);
             if from > record.saved_version() && !record.phase.has_ended() && Instant::now() < deadline {
                 let _ = timeout_at(deadline, self.await_change(record)).await;

@@ -5,7 +5,7 @@ use baton_protocol::{
     view::{Control, Phase, Refusal, Role, RunStatus},
 };
 
-use super::{deliveries, existing, unavailable};
+use super::{deliveries, unavailable};
 use crate::{Worker, admission, cluster::run_errors, lead, meter};
 
 /// What must be true of a run for a pause, resume, cancel or delete to be carried out.
@@ -22,7 +22,7 @@ impl Worker {
     pub async fn status(&self, id: &str) -> Result<RunStatus, Refusal> {
         match self.0.registry.get(id).await {
             Ok(entry) => {
-                let record = existing(&self.0, &entry, id).await?;
+                let record = self.existing(&entry, id).await?;
                 self.0.registry.confirm_if_possible(record).await.map_err(unavailable)?;
                 let mut status =
                     run_errors::status_with_data(&self.0, &self.0.registry.with_refusal(&entry, record)).await;
@@ -37,6 +37,7 @@ impl Worker {
             Err(no_quorum) => {
                 let remembered = self.0.witness.canvass(id).await.filter(|record| !record.is_deleted());
                 let mut record = remembered.ok_or_else(|| unavailable(no_quorum.clone()))?;
+                self.check_access(&record)?;
                 self.0.registry.confirm_if_possible(&record).await.map_err(|_| unavailable(no_quorum.clone()))?;
                 record.report(Phase::Paused, Some(no_quorum.to_string()));
                 let mut status = RunStatus { unconfirmed: true, ..run_errors::status_without_data(&record) };
@@ -51,6 +52,9 @@ impl Worker {
         let node = &self.0;
         let has_head = |record: RunRecord| record.saved.is_some_and(|saved| node.shelf.lists(&record.run, &saved.head));
         let record = node.witness.recall(id).await;
+        if record.as_ref().is_some_and(|record| !self.may_read(record)) {
+            return Role::None;
+        }
         // Between two of its epochs, as when a run is planned again, a lead has no share.
         let lead = record.as_ref().and_then(|record| record.lead.as_ref());
         if node.duties.is_leading(id) && lead.is_some_and(|lead| lead.name == node.config.name) {
@@ -62,13 +66,23 @@ impl Worker {
         own.map(|share| if share.loop_end.is_some() { Role::Lead } else { Role::Worker }).max().unwrap_or(at_rest)
     }
 
-    /// Every run, by id. A failed one has only the summary of its error.
+    /// Every run that the client may read, by id. A failed one has only the summary of its error.
     pub async fn runs(&self) -> Result<Vec<RunStatus>, Refusal> {
         let records = self.0.registry.list().await.map_err(unavailable)?;
-        let mut runs: Vec<_> = records.iter().filter(|record| !record.is_deleted()).map(RunRecord::status).collect();
+        let is_shown = |record: &&RunRecord| !record.is_deleted() && self.may_read(record);
+        let mut runs: Vec<_> = records.iter().filter(is_shown).map(RunRecord::status).collect();
         deliveries::describe(&self.0, &mut runs).await;
         admission::add_places(&self.0, &mut runs).await;
         Ok(runs)
+    }
+
+    /// The phase of every run, whoever may read it, in no order that would tell which run has which.
+    pub async fn phases(&self) -> Result<Vec<Phase>, Refusal> {
+        let records = self.0.registry.list().await.map_err(unavailable)?;
+        let mut phases =
+            Vec::from_iter(records.iter().filter(|record| !record.is_deleted()).map(|record| record.phase));
+        phases.sort_by_key(|&phase| phase as u8);
+        Ok(phases)
     }
 
     /// Pauses, resumes or cancels a run. No version is saved after a pause or a cancel has returned.
@@ -87,7 +101,7 @@ impl Worker {
     /// Ends a run if it is going, and has its output removed. Only by `force` do versions go that PostgreSQL lacks.
     pub async fn delete(&self, id: &str, terms: Terms, force: bool) -> Result<(), Refusal> {
         let entry = self.0.registry.get(id).await.map_err(unavailable)?;
-        let reports = deliveries::reports(&self.0, existing(&self.0, &entry, id).await?).await.map_err(unavailable)?;
+        let reports = deliveries::reports(&self.0, self.existing(&entry, id).await?).await.map_err(unavailable)?;
         let delete = |record: &mut RunRecord| {
             // Judged on the very record that is swapped, as a version may be saved at any moment.
             if !force {
@@ -115,7 +129,7 @@ impl Worker {
     ) -> Result<RunRecord, Refusal> {
         loop {
             let entry = self.0.registry.get(id).await.map_err(unavailable)?;
-            let before = existing(&self.0, &entry, id).await?;
+            let before = self.existing(&entry, id).await?;
             let mut record = before.clone();
             // Judged on the very record that is swapped, as the id may pass to another owner at any moment.
             if owner.as_ref().is_some_and(|owner| **owner != *record.facts.owner) {

@@ -19,7 +19,7 @@ impl Worker {
     pub async fn submit(&self, request: Submit, orders: Option<u64>) -> Result<RunStatus, Refusal> {
         let (node, id) = (&self.0, &request.id);
         request.validate()?;
-        let mut checked = pin!(maybe_done(Submission::new(node, &request)));
+        let mut checked = pin!(maybe_done(Submission::new(node, &request, &self.1)));
         let mut found = pin!(try_join(node.registry.get(id), node.registry.horizon.read()));
         // The check goes on meanwhile, but a run that exists does not wait for it: its inputs may be gone by now.
         let found = tokio::select! {
@@ -34,7 +34,7 @@ impl Worker {
             return Err(Refusal::Outdated(entry.orders()));
         }
         checked.as_mut().await;
-        let (submission, summary) = checked.take_output().expect("it is done")?;
+        let (submission, summary, sources) = checked.take_output().expect("it is done")?;
 
         let bytes = codec::encode(&submission);
         let facts = Facts {
@@ -45,7 +45,9 @@ impl Worker {
             submission: Digest::of(&bytes),
             request: request.digest(),
             destinations: deliveries::destinations(node, summary.destinations).await?,
+            sources,
         };
+        facts.destinations.iter().try_for_each(|destination| self.1.check_connection(&destination.connection))?;
         let record = RunRecord::new(id.clone(), facts, entry.record.as_ref(), &horizon);
         node.submissions.save(&record, submission, &bytes).await.map_err(Refusal::Unavailable)?;
 
@@ -61,6 +63,7 @@ impl Worker {
 
     /// The status of the run that has the request's id, unless the client would take another's rows for its answer.
     async fn show_as_asked(&self, record: &RunRecord, request: &Submit) -> Result<RunStatus, Refusal> {
+        self.check_access(record)?;
         if record.facts.request != request.digest() {
             let id = &request.id;
             return Err(Refusal::Invalid(format!(

@@ -7,7 +7,7 @@ use baton_catalog::{Catalog, Unavailable};
 use baton_protocol::{Digest, codec, record::RunRecord};
 use baton_store::Store;
 use bytes::Bytes;
-use futures::future::{join, try_join_all};
+use futures::{StreamExt, TryStreamExt, future::join, stream};
 use parking_lot::Mutex;
 
 use super::witness::WITNESS_PATIENCE;
@@ -15,6 +15,8 @@ use crate::submission::Submission;
 
 /// A value in the catalog is at most 1 MiB, and the list of a large input's files is more.
 const CHUNK_BYTES: usize = 512 << 10;
+/// The embedded catalog holds only so much of unfinished requests.
+const CHUNKS_AT_ONCE: usize = 16;
 const MAX_CACHED: usize = 128;
 
 /// The submissions in the catalog, and those that this worker has used lately.
@@ -86,7 +88,8 @@ impl Submissions {
     async fn write(&self, digest: Digest, bytes: &Bytes) -> Result<(), Unavailable> {
         let write =
             async |(number, chunk)| self.catalog.swap(&chunk_key(digest, number), None, bytes.slice_ref(chunk)).await;
-        try_join_all(bytes.chunks(CHUNK_BYTES).enumerate().map(write).collect::<Vec<_>>()).await.map(drop)
+        let writes = Vec::from_iter(bytes.chunks(CHUNK_BYTES).enumerate().map(write));
+        stream::iter(writes).buffered(CHUNKS_AT_ONCE).try_collect::<Vec<_>>().await.map(drop)
     }
 
     fn remember(&self, digest: Digest, submission: Submission) -> Arc<Submission> {

@@ -15,18 +15,14 @@ use super::{
     gather::reading_of,
     reading::{Suspect, Totals, WorkerReading},
 };
-use crate::{
-    Worker, admission,
-    clients::{existing, unavailable},
-    node::Node,
-};
+use crate::{Worker, admission, clients::unavailable, node::Node};
 
 impl Worker {
     /// A run's plan, with what each part of it has done.
     pub async fn explain(&self, id: &str) -> Result<Explanation, Refusal> {
         let node = &self.0;
         let entry = node.registry.get(id).await.map_err(unavailable)?;
-        let record = existing(node, &entry, id).await?;
+        let record = self.existing(&entry, id).await?;
         let Some(reading) = reading_of(node, record).await.map_err(unavailable)? else {
             return Err(match record.epoch {
                 0 => Refusal::NotFound(format!("run {id} has not begun, so it has no figures yet")),

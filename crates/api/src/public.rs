@@ -1,0 +1,35 @@
+//! The routes that need no token. They show nothing of any run, and are not audited.
+
+use std::time::Duration;
+
+use axum::{Json, Router, http::header, response::IntoResponse, routing::get};
+use baton_protocol::view::Refusal;
+use baton_worker::Worker;
+use serde_json::{Value, json};
+
+use crate::answer::Answer;
+
+pub(crate) fn routes(worker: Worker) -> Router {
+    // No other handler here can get at the worker.
+    let ready = async move || ready(&worker).await;
+    Router::new()
+        .route("/health", get(health))
+        .route("/ready", get(ready))
+        .route("/openapi.yaml", get(openapi))
+        .merge(crate::console::routes())
+}
+
+async fn health() -> Json<Value> {
+    Json(json!({ "version": env!("CARGO_PKG_VERSION") }))
+}
+
+async fn ready(worker: &Worker) -> Answer<Json<Value>> {
+    tokio::time::timeout(Duration::from_secs(5), worker.ready())
+        .await
+        .map_err(|_| Refusal::Unavailable("this worker has not reached the catalog yet".into()))?;
+    Ok(health().await)
+}
+
+async fn openapi() -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, "application/yaml")], include_str!("../../../docs/openapi.yaml"))
+}

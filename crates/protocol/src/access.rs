@@ -1,0 +1,188 @@
+//! Who may read which data, and so which runs.
+//!
+//! An operator restricts a folder, an S3 prefix or a PostgreSQL connection to groups, and a token names its holder's
+//! groups. A run's record names its [`Sources`], and each request is judged by the restrictions that hold at that
+//! moment. So a change of them applies to old runs too.
+//!
+//! Everything here goes by names. `baton-connectors` sees to it that no symbolic link gives a restricted file a name
+//! that is not restricted.
+
+use std::{path::Path, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    bounds::{MAX_RESTRICTED_BY_BYTES, MAX_SOURCE_BYTES},
+    view::Refusal,
+};
+
+const SYNTHETIC: &str = "synthetic:";
+
+/// Something that only some groups may use.
+#[derive(Clone, Debug)]
+pub struct Restriction {
+    /// A folder, an S3 prefix or `synthetic:`, with all that is below it; or a connection.
+    pub name: String,
+    /// Where the folder really is. For anything else, `name` again.
+    pub real_name: String,
+    /// Any one of them is enough.
+    pub groups: Vec<String>,
+}
+
+/// All that an operator has restricted. Where several apply, as to nested folders, each must be met.
+#[derive(Clone, Debug, Default)]
+pub struct Restrictions {
+    /// On reading.
+    pub data: Vec<Restriction>,
+    /// On delivering to PostgreSQL.
+    pub connections: Vec<Restriction>,
+}
+
+/// What a run reads.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sources {
+    /// The data root.
+    pub(crate) root: String,
+    /// Relative to the root. The run reads nothing but what is at or below one of them.
+    pub(crate) paths: Vec<String>,
+    /// The restrictions that applied at submission. A worker that lacks one, perhaps by mistake, must not show the run.
+    pub(crate) restricted_by: Vec<String>,
+}
+
+/// What one client may use. The default may use everything.
+#[derive(Clone, Debug, Default)]
+pub struct Clearance {
+    /// The worker's.
+    pub restrictions: Arc<Restrictions>,
+    /// The client's, or `None` if no restriction binds it.
+    pub groups: Option<Arc<[String]>>,
+}
+
+impl Clearance {
+    /// The sources of a new run whose inputs are at `paths` below `root`, if the client may read them.
+    pub fn sources(&self, root: &str, paths: &[String]) -> Result<Sources, Refusal> {
+        let mut sources = Sources::new(root, paths);
+        for restriction in self.restrictions.data.iter().filter(|it| it.applies_to(&sources)).collect::<Vec<_>>() {
+            self.require(restriction, "the data in")?;
+            sources.restricted_by.push(restriction.name.clone());
+        }
+        if json_bytes(&sources.restricted_by) > MAX_RESTRICTED_BY_BYTES {
+            return Err(Refusal::Invalid("the inputs fall under too many restrictions; name fewer folders".into()));
+        }
+        Ok(sources)
+    }
+
+    /// Whether the client may read a run with these sources.
+    pub fn may_read(&self, sources: &Sources) -> bool {
+        let data = &self.restrictions.data;
+        let is_known_and_met = |name: &String| {
+            data.iter().find(|it| Path::new(&it.name) == Path::new(name)).is_some_and(|it| self.meets(it))
+        };
+        self.groups.is_none()
+            || (sources.restricted_by.iter().all(is_known_and_met)
+                && data.iter().all(|it| self.meets(it) || !it.applies_to(sources)))
+    }
+
+    /// Refuses a PostgreSQL connection that the client may not deliver to.
+    pub fn check_connection(&self, name: &str) -> Result<(), Refusal> {
+        let mut applying = self.restrictions.connections.iter().filter(|it| it.name == name);
+        applying.try_for_each(|it| self.require(it, "the connection"))
+    }
+
+    fn meets(&self, restriction: &Restriction) -> bool {
+        self.groups.as_ref().is_none_or(|own| own.iter().any(|group| restriction.groups.contains(group)))
+    }
+
+    fn require(&self, restriction: &Restriction, kind: &str) -> Result<(), Refusal> {
+        let Restriction { name, groups, .. } = restriction;
+        let refusal = || format!("{kind} {name} is only for the group {}; your token is in none", groups.join(" or "));
+        if self.meets(restriction) { Ok(()) } else { Err(Refusal::Forbidden(refusal())) }
+    }
+}
+
+impl Sources {
+    fn new(root: &str, paths: &[String]) -> Self {
+        let tidy = |path: &str| Path::new(path).components().collect::<std::path::PathBuf>().to_string_lossy().into();
+        // Of a stream, only the folders above the first `{iteration}` are known.
+        let fixed_part = |path: &String| {
+            let parts = path.split('/').filter(|part| !matches!(*part, "" | "."));
+            Vec::from_iter(parts.take_while(|part| !part.contains("{iteration}"))).join("/")
+        };
+        let mut paths = Vec::from_iter(paths.iter().map(fixed_part));
+        paths.sort();
+        paths.dedup();
+        // Made-up claims have no places within their root. A workflow without inputs counts as reading all of its root.
+        let is_synthetic = root.starts_with(SYNTHETIC);
+        if is_synthetic || paths.is_empty() || json_bytes(&paths) > MAX_SOURCE_BYTES {
+            paths = vec![String::new()];
+        }
+        let root = if is_synthetic { SYNTHETIC.into() } else { tidy(root) };
+        Self { root, paths, restricted_by: Vec::new() }
+    }
+}
+
+impl Restriction {
+    /// It does so if it lies above an input, or within one.
+    fn applies_to(&self, sources: &Sources) -> bool {
+        let overlaps = |input: &Path, name: &String| input.starts_with(name) || Path::new(name).starts_with(input);
+        let mut inputs = sources.paths.iter().map(|path| Path::new(&sources.root).join(path));
+        inputs.any(|input| overlaps(&input, &self.name) || overlaps(&input, &self.real_name))
+    }
+}
+
+fn json_bytes(texts: &[String]) -> usize {
+    serde_json::to_vec(texts).expect("texts are plain data").len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn clearance(data: &[(&str, &str)], groups: &[&str]) -> Clearance {
+        let restriction = |&(name, group): &(&str, &str)| Restriction {
+            name: name.into(),
+            real_name: name.replace("/srv", "/mnt"),
+            groups: vec![group.into()],
+        };
+        let restrictions = Restrictions { data: data.iter().map(restriction).collect(), connections: Vec::new() };
+        Clearance { restrictions: restrictions.into(), groups: Some(groups.iter().map(|&it| it.into()).collect()) }
+    }
+
+    #[test]
+    fn a_restriction_holds_however_the_input_is_spelt() {
+        let outsider = clearance(&[("/srv/a/siu", "siu"), ("s3://b/siu", "siu"), ("synthetic:", "siu")], &["motor"]);
+        let is_allowed = |root, path: &str| outsider.sources(root, &[path.into()]).is_ok();
+        for (root, path) in [
+            ("/srv/a/siu", "t/"),
+            ("/srv//a/./siu/", "t"),
+            ("/srv", "./a//siu/t"),
+            ("/mnt/a", "siu/t"),
+            ("/srv", "a"),
+            ("/srv/a", "si{iteration}/t"),
+            ("s3://b", "siu/t"),
+            ("s3://b/siu/", "t"),
+            ("synthetic:claims=9", "claims/"),
+        ] {
+            assert!(!is_allowed(root, path), "{root} {path}");
+        }
+        assert!(is_allowed("/srv/a", "siu2/t") && is_allowed("s3://b", "days/{iteration}/"));
+    }
+
+    #[test]
+    fn nested_restrictions_must_all_be_met() {
+        let may =
+            |groups| clearance(&[("/srv", "a"), ("/srv/x", "b")], groups).sources("/srv", &["x/t".into()]).is_ok();
+        assert_eq!([may(&["a"]), may(&["b"]), may(&["a", "b"])], [false, false, true]);
+    }
+
+    #[test]
+    fn an_old_run_follows_new_restrictions_and_is_not_opened_by_a_missing_one() {
+        let submit = |data| clearance(data, &["a"]).sources("/srv", &["t".into()]).unwrap();
+        let (open, restricted) = (submit(&[]), submit(&[("/srv", "a")]));
+        for sources in [&open, &restricted] {
+            assert!(!clearance(&[("/srv", "b")], &["a"]).may_read(sources));
+            assert!(clearance(&[("/srv", "b")], &["b"]).may_read(sources) && Clearance::default().may_read(sources));
+        }
+        assert!(clearance(&[], &["a"]).may_read(&open) && !clearance(&[], &["a"]).may_read(&restricted));
+    }
+}
