@@ -75,7 +75,7 @@ a failed `assert_eq!` has its file and line, but not its values.
 ## What went wrong on the way
 
 - The first version gave the bare summary when the catalog had no quorum, as if that were the whole error. The simulator
-  found it in 2 seeds of 150.
+  found it in 2 seeds of 150. It then found the same in the answer to a repeated submission, in 3 seeds of 500.
 - `explain` still let a line break in a name forge a line of output. The terminal test found it.
 
 `tests/test_text.py` has the canary tests. They search etcd's write-ahead log, which still has values that were

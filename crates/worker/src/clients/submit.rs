@@ -11,7 +11,13 @@ use baton_protocol::{
 use futures::future::{maybe_done, try_join};
 
 use super::{deliveries, unavailable};
-use crate::{Worker, cluster::Entry, lead, node::Node, submission::Submission};
+use crate::{
+    Worker,
+    cluster::{Entry, run_errors},
+    lead,
+    node::Node,
+    submission::Submission,
+};
 
 impl Worker {
     /// Accepts a run, unless there is one with that id, which must then be of the same request. Returns once the
@@ -71,7 +77,7 @@ impl Worker {
             )));
         }
         self.0.registry.confirm(record).await.map_err(unavailable)?;
-        Ok(record.status())
+        Ok(run_errors::status_with_data(&self.0, record).await)
     }
 }
 
