@@ -150,6 +150,8 @@ impl Courier {
             Ok(page) if page.status.uid == run.uid => page,
             // The run is deleted, and its id may be another's by now.
             Ok(_) | Err(Refusal::NotFound(_)) => return Ok((session, false)),
+            // Its words are meant for a reader of the rows, and may quote them.
+            Err(Refusal::Invalid(_)) => return Err(Setback::Other("the saved rows cannot be read".into())),
             Err(refusal) => return Err(Setback::Other(refusal.to_string())),
         };
         if delivered == 0 {
