@@ -65,6 +65,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [starting-a-run](starting-a-run.md): The crew plans while the submission is still being checked and saved.
 - [limits-on-compiling](limits-on-compiling.md): A workflow is compiled and planned in a child process before any worker sees it.
 - [bad-neighbours](bad-neighbours.md): A long job gives way, and a run that outgrows a worker is paused.
+- [containing-a-run](containing-a-run.md): Work of unknown cost goes to a child process, and only what is known to be cheap stays in the worker.
 
 ## Around the engine
 

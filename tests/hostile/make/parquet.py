@@ -1,10 +1,11 @@
-"""Small Parquet files that stand for gigabytes. Each is `t.parquet`, with one column `x`."""
+"""Small Parquet files that stand for gigabytes. Each is `t.parquet`, with a column `x`."""
 
 import gzip
 import struct
 import zlib
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 
 I32, I64, BINARY, LIST, STRUCT = 5, 6, 8, 9, 12
 INT64, BYTE_ARRAY = 2, 6
@@ -99,3 +100,10 @@ def dictionary_that_falls_back(root):
     keys = page(b"\1" + varint((rows - 1) << 1) + b"\0", rows - 1, encoding=RLE_DICTIONARY)
     pages = [page(entry, 1, is_dictionary=True), keys, page(b"\1\0\0\0y", 1)]
     write(root, pages, rows=rows, physical=BYTE_ARRAY, encoding=RLE_DICTIONARY)
+
+
+def large_pages_late(root):
+    """An honest file. Its first batches are small, so the sandbox takes over in the middle of the row group."""
+    texts = ["x" * (24 << 20) if 40_000 <= row < 40_006 else "y" for row in range(100_000)]
+    rows = pa.table({"id": range(100_000), "x": texts})
+    pq.write_table(rows, root / "t.parquet", compression="zstd", use_dictionary=False, write_batch_size=1)

@@ -11,8 +11,11 @@ use crate::{Column, column::width::most_bytes, eval::Function};
 
 /// A constant argument takes no room until a function repeats it for each row.
 const MOST_ARGUMENTS: usize = 64;
-/// Matching takes at worst one step for each byte of the pattern and of the text. So many take under a second.
+/// Matching takes at worst one step for each pair of a pattern's state and a text's byte. So many take about a second.
 const MOST_PATTERN_STEPS: usize = 1 << 26;
+const MOST_PATTERN_STATES: usize = 256;
+/// A search may be cut into about so many parts, between which it can be cancelled. Each compiles the pattern again.
+const MOST_SEARCH_PARTS: usize = 8;
 
 /// The operators that compile one side and run it over the other. All others make one pass over their operands.
 pub(super) const PATTERN_OPERATORS: [Operator; 8] = {
@@ -30,8 +33,8 @@ const ONE_PASS: &str = "greatest least nullif date_bin date_part date_trunc from
     array_element array_has array_length cardinality get_field make_array named_struct struct";
 /// Without a second argument, whose letters would each be compared with each of the first.
 const TRIMMING: &str = "btrim ltrim rtrim";
-/// With a short constant to look for.
-const SEARCHING: &str = "contains split_part strpos";
+/// These go through their first argument once, with their second as the pattern.
+const SEARCHING: &str = "contains regexp_like split_part strpos";
 
 impl Call<'_> {
     pub(super) fn is_cheap(&self, arguments: &[Column], rows: usize) -> bool {
@@ -40,7 +43,7 @@ impl Call<'_> {
             rows * constants.map(|(column, _)| column.slice(0, 1).written_bytes()).sum::<usize>()
         };
         match self.function {
-            Function::Binary(operator) if PATTERN_OPERATORS[..4].contains(operator) => self.is_short_search(arguments),
+            _ if let Some(steps) = self.search_steps(arguments) => steps <= MOST_PATTERN_STEPS,
             Function::Binary(operator) => !PATTERN_OPERATORS.contains(operator),
             Function::Not | Function::Negate | Function::IsNull | Function::InList(_) => true,
             Function::Cast | Function::TryCast => match (arguments[0].data_type(), self.data_type) {
@@ -54,23 +57,59 @@ impl Call<'_> {
                 is_in(ONE_PASS)
                     || is_in(ARITHMETIC) && arguments.iter().all(is_number)
                     || is_in(TRIMMING) && arguments.len() == 1
-                    || is_in(SEARCHING) && self.is_short_search(arguments)
             }
         }
     }
 
-    fn is_short_search(&self, arguments: &[Column]) -> bool {
-        matches!(arguments, [texts, pattern, ..] if self.is_literal[1] && is_short_search(texts, pattern))
+    /// Whether it is a search that would be cheap for a part of its rows.
+    pub(super) fn is_cheap_in_parts(&self, arguments: &[Column], rows: usize) -> bool {
+        let steps = MOST_PATTERN_STEPS + 1..=MOST_SEARCH_PARTS * MOST_PATTERN_STEPS;
+        rows > 1 && self.search_steps(arguments).is_some_and(|worst| steps.contains(&worst))
+    }
+
+    /// The most steps that it can take, if it is a search for a small constant pattern.
+    fn search_steps(&self, arguments: &[Column]) -> Option<usize> {
+        let is_search = match self.function {
+            Function::Binary(operator) => PATTERN_OPERATORS.contains(operator),
+            Function::Scalar(function) => SEARCHING.split(' ').any(|name| name == function.name()),
+            _ => false,
+        };
+        let is_short = |(column, &is_literal): (&Column, &bool)| {
+            is_literal && column.slice(0, 1).written_bytes() <= MOST_PATTERN_STATES
+        };
+        let is_constant = is_search && arguments.iter().zip(self.is_literal).skip(1).all(is_short);
+        search_steps(arguments.first()?, arguments.get(1).filter(|_| is_constant)?)
     }
 }
 
-/// Whether a constant pattern of `LIKE` is sure to be matched with all these texts in a moment.
+/// Whether a constant pattern is sure to be matched with all these texts in a moment.
 pub(crate) fn is_short_search(texts: &Column, pattern: &Column) -> bool {
-    let pattern_bytes = pattern.slice(0, 1).written_bytes();
-    pattern_bytes <= 256 && pattern_bytes.saturating_mul(texts.written_bytes()) <= MOST_PATTERN_STEPS
+    search_steps(texts, pattern).is_some_and(|steps| steps <= MOST_PATTERN_STEPS)
+}
+
+fn search_steps(texts: &Column, pattern: &Column) -> Option<usize> {
+    Some(pattern_states(pattern.scalar(0).ok()?.try_as_str()??)? * texts.written_bytes())
+}
+
+/// An upper bound on the states that a pattern can be in at once, if that is small. It has about one for each byte, and
+/// only a counted repetition such as `{2,5}` can multiply them.
+fn pattern_states(pattern: &str) -> Option<usize> {
+    let repeat = |states: usize, rest: &str| {
+        let mut counts = rest.split_once('}')?.0.split(',').filter(|count| !count.is_empty());
+        states.checked_mul(counts.try_fold(1, |most: usize, count| Some(most.max(count.parse().ok()?)))?)
+    };
+    pattern.split('{').skip(1).try_fold(pattern.len(), repeat).filter(|&states| states <= MOST_PATTERN_STATES)
 }
 
 /// Whether the size of a value owes nothing to its type, as it does with a struct's names or a fixed length.
 fn is_simple(data_type: &DataType) -> bool {
     !data_type.is_nested() && !matches!(data_type, DataType::FixedSizeBinary(_))
+}
+
+#[test]
+fn only_a_pattern_with_few_states_is_small() {
+    assert_eq!(pattern_states(r"\d{3}-\d{2,4}"), Some(13 * 3 * 4));
+    for large in [r"\w{100}", "((a{9}){9}){9}", "(?x)a{1 0 0 0}", "a{99999999999999999999}"] {
+        assert_eq!(pattern_states(large), None, "{large}");
+    }
 }

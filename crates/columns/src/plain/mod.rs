@@ -49,6 +49,11 @@ impl Call<'_> {
         let computed = if self.is_literal.contains(&false) { rows } else { 1 };
         self.check_arguments(arguments, computed)?;
         check_wanted()?;
+        if self.is_cheap_in_parts(arguments, computed) {
+            let all = Batch::new(arguments.into(), rows);
+            let half = |offset, rows| self.apply(all.slice(offset, rows).columns(), rows);
+            return Ok(Column::concat(&[half(0, rows / 2)?, half(rows / 2, rows - rows / 2)?]));
+        }
         let is_cheap = self.is_cheap(arguments, computed);
         let column = match if is_cheap { None } else { self.apply_in_sandbox(arguments, computed, Errors::Raise) } {
             Some(results) => results?.column(0).clone(),
