@@ -18,6 +18,8 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [peer-connections](peer-connections.md): No heartbeats between pairs: a sign of life is owed only while something is outstanding.
 - [a-worker-that-cannot-read](a-worker-that-cannot-read.md): It remembers the data root, and every lead leaves it out until that answers.
 - [a-machine-that-keeps-failing](a-machine-that-keeps-failing.md): It is left out for twice as long each time, and a run grows only when that pays.
+- [a-run-that-crashes-workers](a-run-that-crashes-workers.md): A dying worker reports whose work it was doing, and a run that two crashes single out is paused.
+- [quotas](quotas.md): A run's time and output are counted in its record, and passing a limit pauses it.
 - [replicas-out-of-reach](replicas-out-of-reach.md): Missing copies pause a run and never fail it; reads are hedged; what else could end a run.
 - [following-a-run](following-a-run.md): The client keeps the position, and its files' names are the record.
 

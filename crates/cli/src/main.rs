@@ -5,11 +5,13 @@
 
 mod args;
 mod commands;
+mod crash;
 mod exposure;
 mod interrupt;
 mod launch;
 mod logging;
 mod node;
+mod quota;
 mod restrict;
 mod show;
 mod stamp;

@@ -1,11 +1,14 @@
 //! The processes that a cluster is made of.
 
-use std::path::PathBuf;
+use std::{net::SocketAddr, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use baton_api::Guard;
 use baton_delivery::Connection;
-use baton_host::Host;
+use baton_host::{
+    Host,
+    crash::{Note, die_by, leave_notes},
+};
 use baton_protocol::{
     bounds::{MAX_ADDRESS_BYTES, MAX_LABEL_BYTES},
     text::{Text, escape},
@@ -15,9 +18,11 @@ use tokio::net::TcpListener;
 
 use crate::{
     args::{parse_count, parse_size},
+    crash,
     exposure::{AllowData, Exposure},
     launch::{Parent, resources},
     logging::{Logging, open_trace},
+    quota::QuotaArgs,
     restrict::Restrict,
     stamp,
 };
@@ -50,6 +55,11 @@ pub struct WorkerArgs {
     /// Its compute threads [default: one for each core]
     #[arg(long, value_name = "N", value_parser = parse_count)]
     threads: Option<usize>,
+    #[command(flatten)]
+    quota: QuotaArgs,
+    /// Do not start, but report the crash of this very process, which listened there
+    #[arg(long, hide = true, value_name = "ADDRESS")]
+    report_crash: Option<SocketAddr>,
     #[command(flatten)]
     exposure: Exposure,
     /// A further host name by which clients reach a worker without --tls, such as a proxy's. Give it once for each
@@ -99,6 +109,9 @@ pub fn catalog(args: CatalogArgs) -> Result<()> {
 
 pub fn worker(args: WorkerArgs) -> Result<()> {
     keep_files_private();
+    if let Some(bound) = args.report_crash {
+        report_crash(&args, bound);
+    }
     let inherited = args.parent.attach()?;
     let trace = std::env::var_os("BATON_TRACE").is_some_and(|value| !value.is_empty() && value != "0");
     stamp::check_format(&args.dir)?;
@@ -118,13 +131,18 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
                 .with_context(|| format!("cannot listen on {}; choose another --listen", args.listen))?,
         };
         let connections = Connection::from_env()?;
-        let mut config = configure(&args, listener.local_addr()?, trace);
+        let bound = listener.local_addr()?;
+        let mut config = configure(&args, bound, trace);
         check_names(&config)?;
         config.connections.extend(connections.iter().map(|connection| connection.name().to_owned()));
         let credentials = args.exposure.credentials(&args.listen, &config.address)?;
         let catalog = baton_catalog::connect(&args.catalog, credentials.as_deref())?;
         let (host, clients) = Host::real(&args.dir, listener, threads, credentials.clone())
             .with_context(|| format!("cannot use the folder {}", args.dir.display()))?;
+        config.last_crash = Note::read(&args.dir).map(|note| crash::describe(&note, &config));
+        if let Err(error) = leave_notes(&args.dir, config.memory_bytes, &format!("--report-crash={bound}")) {
+            tracing::warn!(%error, "this worker cannot note its crashes, so no run will be blamed for them");
+        }
         let private = Vec::from_iter([args.dir.as_path()].into_iter().chain(args.exposure.folder()));
         let mut roots = args.data.roots(credentials.is_some(), &private)?;
         let restrictions = args.restrict.apply(credentials.is_some(), roots.as_mut())?;
@@ -154,9 +172,23 @@ fn keep_files_private() {
     unsafe { libc::umask(0o077) };
 }
 
+/// What a worker's process becomes when it crashes in a run's work. See [`baton_host::crash`].
+fn report_crash(args: &WorkerArgs, bound: SocketAddr) -> ! {
+    args.logging.start(None);
+    let Some(note) = Note::read(&args.dir) else { std::process::abort() };
+    let config = configure(args, bound, false);
+    let reported = args
+        .exposure
+        .credentials(&args.listen, &config.address)
+        .and_then(|credentials| crash::report(&crash::describe(&note, &config), &args.catalog, credentials.as_deref()));
+    let unreported = reported.err().map(|error| error.to_string());
+    tracing::error!(cause = note.cause(), unreported, "this worker has crashed in a run's work");
+    die_by(note.signal)
+}
+
 /// A catalog that listens on every interface is dialled by the host's name.
 fn dialled_as(listen: &str) -> String {
-    match listen.parse::<std::net::SocketAddr>() {
+    match listen.parse::<SocketAddr>() {
         Ok(address) if address.ip().is_unspecified() => format!("{}:{}", resources::host_name(), address.port()),
         _ => listen.to_owned(),
     }
@@ -172,7 +204,7 @@ fn check_names(Config { name, machine, address, .. }: &Config) -> Result<()> {
     Ok(())
 }
 
-fn configure(args: &WorkerArgs, bound: std::net::SocketAddr, trace: bool) -> Config {
+fn configure(args: &WorkerArgs, bound: SocketAddr, trace: bool) -> Config {
     let host_name = resources::host_name();
     let host = match args.listen.rsplit_once(':') {
         Some((host, _)) if !bound.ip().is_unspecified() => host,
@@ -187,5 +219,7 @@ fn configure(args: &WorkerArgs, bound: std::net::SocketAddr, trace: bool) -> Con
         connections: Vec::new(),
         trace,
         tuning: baton_worker::Tuning::from_env(),
+        quota: args.quota.quota(),
+        last_crash: None,
     }
 }

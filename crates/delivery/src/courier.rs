@@ -123,8 +123,11 @@ impl Courier {
     async fn catch_up(self: Arc<Self>, run: Consignment) {
         let (mut retry, mut was_locked) = (FIRST_RETRY, false);
         loop {
-            let outcome =
-                self.writers.lend(&self.connection, |session| self.send_page(session, &run, was_locked)).await;
+            let send = |session| async {
+                let sent = self.worker.on_behalf_of(&run.id, &run.uid, self.send_page(session, &run, was_locked)).await;
+                sent.map_err(Setback::Other)?
+            };
+            let outcome = self.writers.lend(&self.connection, send).await;
             was_locked = matches!(outcome, Err(Setback::Locked));
             self.note_setback(&run, outcome.as_ref().err());
             match outcome {

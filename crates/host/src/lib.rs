@@ -4,6 +4,7 @@
 //! the simulator can run the real worker, on one thread with a paused clock, and replay it from a seed. That also
 //! needs `biased` in every `select!`, and no iteration over a randomly seeded hash map.
 
+pub mod crash;
 mod disk;
 mod pool;
 mod port;
@@ -59,9 +60,10 @@ impl Host {
     /// work that has not begun is skipped.
     pub async fn compute<T: Send + 'static>(&self, turn: Turn, work: impl FnOnce() -> T + Send + 'static) -> T {
         let (sender, receiver) = tokio::sync::oneshot::channel();
+        let tag = crash::current_tag();
         let job = move || {
             if !sender.is_closed() {
-                let _ = sender.send(work());
+                let _ = sender.send(crash::attribute(tag, work));
             }
         };
         self.runtime.compute(turn, Box::new(job));
@@ -103,6 +105,8 @@ pub trait Runtime: Send + Sync {
     }
     /// Called by a job: for how long it has had its thread, not counting the time for which it gave way.
     fn job_time(&self) -> Duration;
+    /// Whether some thread is doing work that is [marked](crash::attribute) with this tag.
+    fn is_at_work(&self, tag: u64) -> bool;
     /// Times a piece of work that is the same on every machine, and takes about a tenth of a millisecond.
     fn lap(&self) -> Duration;
     /// How many compute threads there are.

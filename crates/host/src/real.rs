@@ -12,7 +12,7 @@ use baton_security::Credentials;
 use futures::{FutureExt, future::BoxFuture};
 use tokio::{net::TcpListener, runtime::Handle, sync::mpsc};
 
-use crate::{Host, Runtime, Slot, Socket, Turn, disk::Folder, pool::Pool, resident, tcp::Tcp};
+use crate::{Host, Runtime, Slot, Socket, Turn, crash, disk::Folder, pool::Pool, resident, tcp::Tcp};
 
 /// A lap is to sort so many.
 const LAP_NUMBERS: u32 = 12_000;
@@ -63,6 +63,10 @@ impl Runtime for Threads {
 
     fn job_time(&self) -> Duration {
         Pool::job_time()
+    }
+
+    fn is_at_work(&self, tag: u64) -> bool {
+        crash::all_tags().contains(&tag)
     }
 
     fn lap(&self) -> Duration {

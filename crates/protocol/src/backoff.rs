@@ -96,6 +96,13 @@ impl Backoff {
         Failures { forgiven: if is_forgiven { failures.ended } else { failures.forgiven }, ..failures.up() }
     }
 
+    /// Takes back one of the machine's failures, as it has turned out to be a run's fault.
+    pub fn forgive_one(&mut self, machine: &str) {
+        if let Some((failures, _)) = self.machines.get_mut(machine) {
+            failures.forgiven = failures.begun.min(failures.forgiven.saturating_add(1));
+        }
+    }
+
     /// The machines whose back-off has not run out.
     pub fn backed_off(&self, now: Duration) -> BackedOff {
         let current = self.machines.iter().filter(|(_, (failures, since))| now < *since + failures.backoff());
@@ -192,6 +199,16 @@ mod tests {
         let forgiven = backoff.to_list(at(1140), "m");
         backoff.observe(at(1141), "m", forgiven.down().up());
         assert_eq!(backoff.backed_off(at(1141)).failures("m"), 0);
+    }
+
+    #[test]
+    fn a_failure_that_was_a_runs_fault_is_taken_back_everywhere() {
+        let (mut own, mut other) = (Backoff::default(), Backoff::default());
+        own.observe(at(0), "m", restarted(2));
+        other.observe(at(0), "m", restarted(2));
+        own.forgive_one("m");
+        other.observe(at(1), "m", own.to_list(at(1), "m"));
+        assert_eq!(other.backed_off(at(1)).failures("m"), 0);
     }
 
     #[test]

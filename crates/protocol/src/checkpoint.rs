@@ -138,6 +138,11 @@ impl CarriedRows {
 }
 
 impl VersionOutput {
+    /// How many bytes one copy of it takes on disk, but for a few of framing.
+    pub fn stored_bytes(&self) -> u64 {
+        self.state.iter().chain(self.sinks.iter().flatten()).map(|bytes| bytes.len() as u64).sum()
+    }
+
     /// About how many bytes a client gets.
     pub fn bytes(&self) -> usize {
         self.state.iter().map(Bytes::len).sum::<usize>() + self.sink_bytes

@@ -5,7 +5,7 @@
 //! fan-in ([`align`]); its checkpoint ([`checkpoint`]) is copied to several machines ([`copies`]); and one write to the
 //! run's [`record`] makes it saved. On a wide crew, markers are merged on their way ([`grid`], [`relay`]).
 //! Before all that, a run waits for its turn ([`admission`]). A catalog that has restarted is believed again after its
-//! [`recovery`].
+//! [`recovery`]. A run that [`crashes`] workers or passes its [`quota`] is brought to a [`halt`].
 
 pub mod access;
 pub mod admission;
@@ -16,6 +16,7 @@ pub mod bounds;
 pub mod checkpoint;
 pub mod codec;
 pub mod copies;
+pub mod crashes;
 pub mod credit;
 pub mod delivery;
 mod digest;
@@ -23,10 +24,12 @@ pub mod explanation;
 pub mod failure;
 pub mod frame;
 pub mod grid;
+pub mod halt;
 pub mod horizon;
 pub mod layout;
 pub mod ledger;
 pub mod pace;
+pub mod quota;
 pub mod record;
 pub mod recovery;
 pub mod relay;

@@ -10,10 +10,13 @@ use crate::{
     access::Sources,
     checkpoint::{FileName, RunKey},
     copies::Member,
+    crashes::Suspicion,
     delivery::Destination,
+    halt::Halt,
     horizon::Horizon,
     layout::Layout,
     ledger::Ending,
+    quota::Usage,
     recovery::TermNumber,
     replans::Replans,
     text::{Name, Reason},
@@ -59,8 +62,17 @@ pub struct RunRecord {
     pub layout: Layout,
     /// What is saved.
     pub saved: Option<Saved>,
-    /// A user has paused it, so it does not resume by itself.
+    /// A user or a [`Halt`] has paused it, so it does not resume by itself.
     pub held: bool,
+    /// Why the cluster has stopped it, if it has.
+    #[serde(default)]
+    pub halt: Option<Halt>,
+    /// What it has used of its quota.
+    #[serde(default)]
+    pub usage: Usage,
+    /// What has been done about crashes of workers that name it.
+    #[serde(default)]
+    pub suspicion: Suspicion,
     /// It needed more memory than it could get, from workers that had so much in all. It waits for more, or for a user.
     /// If no amount would help, this is [`HALTED`].
     pub outgrew: Option<u64>,
@@ -142,6 +154,9 @@ impl RunRecord {
             layout: Layout::default(),
             saved: None,
             held: false,
+            halt: None,
+            usage: Usage::default(),
+            suspicion: Suspicion::default(),
             outgrew: None,
             may_be_slow: false,
             missing: None,
@@ -175,7 +190,7 @@ impl RunRecord {
 
     /// Whether some worker should be leading it.
     pub fn wants_lead(&self) -> bool {
-        !self.is_deleted() && (self.missing.is_some() || !self.is_stopped())
+        !self.is_deleted() && self.quarantine().is_none() && (self.missing.is_some() || !self.is_stopped())
     }
 
     /// Whether it must wait for its turn. One that has had a setback has not lost its seat.
@@ -275,7 +290,12 @@ impl RunRecord {
 
     /// Does as a user asks. Asking twice is no error, so a client may retry.
     pub fn control(&mut self, control: Control) -> Result<(), Refusal> {
+        let was_halted = control == Control::Resume && self.lift_halt();
         let (phase, reason) = match control {
+            // It may still have rows to deliver.
+            _ if was_halted && self.phase.has_ended() => return Ok(()),
+            // Its reason says more than that of a pause would.
+            Control::Pause if self.halt.is_some() && self.held => return Ok(()),
             Control::Cancel if self.phase == Phase::Cancelled => return Ok(()),
             _ if self.phase.has_ended() => return Err(Refusal::Invalid(format!("run {} has ended", self.run.id))),
             Control::Resume if !self.held && self.outgrew.is_none() && self.replay_error.is_none() => return Ok(()),
@@ -380,6 +400,21 @@ mod tests {
         assert!(!record.is_led_under(7) && !record.wants_lead() && record.phase == Phase::Paused);
         record.control(Control::Resume).unwrap();
         assert!(!record.is_led_under(7) && record.wants_lead());
+    }
+
+    #[test]
+    fn a_culprit_is_held_until_a_resume_and_again_only_by_a_further_crash() {
+        let (mut record, mut log) = (led_under(7), crate::crashes::CrashLog::default());
+        let mut crash = |record: &mut RunRecord, id| {
+            let (worker, machine, cause) = Default::default();
+            log.add(crate::crashes::Crash { id, worker, machine, cause, at_ms: 0, runs: vec![record.tag()] });
+            record.review_crashes(&log);
+            record.wants_lead()
+        };
+        assert!(crash(&mut record, 1) && !record.is_led_under(7) && record.suspicion.probation.is_some());
+        assert!(!crash(&mut record, 2) && record.phase == Phase::Paused);
+        record.control(Control::Resume).unwrap();
+        assert!(crash(&mut record, 2) && !crash(&mut record, 3));
     }
 
     #[test]

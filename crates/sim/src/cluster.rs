@@ -2,7 +2,11 @@
 
 use std::sync::Arc;
 
-use baton_protocol::{codec, recovery::WitnessState};
+use baton_protocol::{
+    codec,
+    crashes::{Crash, RunTag},
+    recovery::WitnessState,
+};
 use baton_worker::{Config, Tuning, Worker};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -22,6 +26,8 @@ struct Node {
     lives: u64,
     worker: Option<Worker>,
     role: Role,
+    /// The note that its last process has left.
+    last_crash: Option<Crash>,
 }
 
 /// What is to become of a node.
@@ -49,7 +55,7 @@ impl Cluster {
     /// Starts a node with an empty disk.
     pub fn add(&self, machine: MachineId) -> NodeId {
         self.world.drives.lock().push(Drive::new(machine));
-        self.nodes.lock().push(Node { machine, lives: 0, worker: None, role: Role::Staying });
+        self.nodes.lock().push(Node { machine, lives: 0, worker: None, role: Role::Staying, last_crash: None });
         let node = self.nodes.lock().len() - 1;
         self.start(node);
         node
@@ -75,6 +81,8 @@ impl Cluster {
             connections: Vec::new(),
             trace: true,
             tuning: self.tuning,
+            quota: Default::default(),
+            last_crash: state.last_crash.take(),
         };
         state.worker = Some(Worker::start(config, process.host(), process));
         self.world.mended();
@@ -86,6 +94,14 @@ impl Cluster {
         self.world.scheduler.kill(self.process(node));
         let worker = self.nodes.lock()[node].worker.take();
         drop(worker);
+    }
+
+    /// Kills a node that leaves a note of these runs for its next process, as one does that runs out of memory.
+    pub fn crash(&self, node: NodeId, runs: Vec<RunTag>) {
+        self.kill(node);
+        let (worker, machine) = (name(node), format!("m{}", self.machine(node)));
+        let crash = Crash { id: self.world.chance.bits(), worker, machine, cause: "simulated".into(), at_ms: 0, runs };
+        self.nodes.lock()[node].last_crash = Some(crash);
     }
 
     pub fn cut_power(&self, machine: MachineId) {

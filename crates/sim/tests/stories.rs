@@ -48,3 +48,8 @@ fn an_old_record_does_not_bring_a_deleted_run_back() {
 fn a_catalog_that_keeps_losing_its_data_breaks_no_promise() {
     check("failing_catalog", 20, ("recoveries of the catalog", 40));
 }
+
+#[test]
+fn a_run_that_crashes_workers_is_paused_and_its_neighbour_is_not() {
+    check("runaway_run", 20, ("runs that were paused for crashing workers", 20));
+}

@@ -7,6 +7,7 @@ use std::{
 };
 
 use async_trait::async_trait;
+use baton_host::crash::{attribute, attribute_future};
 use baton_net::Service;
 use baton_protocol::{Fence, codec};
 use bytes::Bytes;
@@ -18,7 +19,7 @@ use crate::{
     message::{Message, Reply, Request},
     meter,
     node::Node,
-    plans,
+    plans, quarantine,
     share::Share,
 };
 
@@ -34,7 +35,7 @@ impl Service for Door {
             // A message of an epoch that this worker has left, or was never in, has no one to hear it.
             Ok(Message { fence, from, body }) => {
                 if let Some(share) = self.0.upgrade().and_then(|node| node.share(fence)) {
-                    share.receive(from, body);
+                    attribute(share.start.custody.tag, || share.receive(from, body));
                 }
             }
             Err(error) => tracing::warn!(%error, "dropped a message"),
@@ -65,10 +66,12 @@ impl Node {
                 plans::expect(&self, *forecast).await;
                 Reply::Yes
             }
-            Request::Start(start) => match Share::join(&self, *start, None).await {
-                Ok(share) => Reply::Started(share.start_row().await),
-                Err(cause) => Reply::Failed(cause),
-            },
+            Request::Start(start) => {
+                match attribute_future(start.custody.tag, Share::join(&self, *start, None)).await {
+                    Ok(share) => Reply::Started(share.start_row().await),
+                    Err(cause) => Reply::Failed(cause),
+                }
+            }
             Request::Beat(fence) => match self.share(fence) {
                 Some(share) => {
                     share.hear_lead();
@@ -76,7 +79,9 @@ impl Node {
                 }
                 None => Reply::No,
             },
-            Request::Input(root, question) => Reply::Input(Box::new(inputs::answer(&self, &root, *question).await)),
+            Request::Input(root, question, tag) => {
+                Reply::Input(Box::new(attribute_future(tag, inputs::answer(&self, &root, *question)).await))
+            }
             Request::Survey(survey) => Reply::Reading(meter::gather(&self, survey).await.map(Box::new)),
             Request::Apply(application, members) => Reply::Verdict(self.desk.apply(&self, *application, members).await),
             Request::Leave(run, epoch) => {
@@ -93,6 +98,7 @@ impl Node {
                 lead::accept(&self, &id, offer);
                 Reply::Yes
             }
+            Request::IsAtWork(run) => yes_or_no(quarantine::is_at_work(&self, run)),
             Request::Leads(id) => yes_or_no(self.duties.is_leading(&id)),
             Request::Witness(record) => self.witness.acknowledge(*record).await,
             Request::Enrol(member) => match enrolment::sponsor(&self, member).await {
@@ -127,7 +133,7 @@ impl Node {
                 None => Reply::No,
             },
             Request::Adopt(fence, shard) => match self.share(fence) {
-                Some(share) => yes_or_no(share.adopt(shard).await.is_some()),
+                Some(share) => yes_or_no(attribute_future(share.start.custody.tag, share.adopt(shard)).await.is_some()),
                 None => Reply::No,
             },
             Request::Rows { fence, table, shard, from_batch } => match self.share(fence) {

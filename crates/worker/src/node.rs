@@ -6,8 +6,7 @@ use baton_catalog::Catalog;
 use baton_connectors::DigestCache;
 use baton_host::Host;
 use baton_net::Peers;
-use baton_protocol::access::Clearance;
-use baton_protocol::{Fence, copies::Member};
+use baton_protocol::{Fence, access::Clearance, copies::Member, crashes::Crash, quota::Quota};
 use baton_store::{Shelf, Store};
 use parking_lot::Mutex;
 
@@ -22,6 +21,7 @@ use crate::{
     memory::Memory,
     meter::Meters,
     plans::Plans,
+    quarantine::{self, Isolation},
     share::Share,
     shared::Shared,
 };
@@ -45,6 +45,10 @@ pub struct Config {
     pub trace: bool,
     /// The sizes that the runs which it leads go by.
     pub tuning: Tuning,
+    /// The limits on each run that it leads.
+    pub quota: Quota,
+    /// How its last process died, if that was in a run's work.
+    pub last_crash: Option<Crash>,
 }
 
 /// A running worker, as one client sees it.
@@ -72,6 +76,9 @@ pub(crate) struct Node {
     pub memory: Memory,
     pub desk: Desk,
     pub duties: Duties,
+    pub isolation: Isolation,
+    /// Whether [`Config::last_crash`], if there is one, is in the catalog.
+    pub has_reported_crash: Shared<bool>,
     /// The epochs that this worker is in.
     pub shares: Mutex<BTreeMap<Fence, Arc<Share>>>,
     pub is_registered: Shared<bool>,
@@ -128,6 +135,8 @@ impl Worker {
                 memory,
                 desk: Desk::new(config.tuning.admission),
                 duties: Duties::default(),
+                isolation: Isolation::default(),
+                has_reported_crash: Shared::new(config.last_crash.is_none()),
                 misses: Misses::default(),
                 rifts: Rifts::default(),
                 outages: Outages::default(),
@@ -142,6 +151,7 @@ impl Worker {
             }
         });
         cluster::start_chores(&node);
+        node.host.spawn(quarantine::follow_up(node.clone()));
         Self(node, Clearance::default())
     }
 

@@ -9,6 +9,7 @@ use crate::{
     args::{parse_count, parse_size},
     exposure::{AllowData, Insecure},
     launch::{Background, ONE_HOST, Role, Wishes},
+    quota::QuotaArgs,
     restrict::Restrict,
     show::{self, Format},
 };
@@ -45,6 +46,8 @@ pub struct UpArgs {
     data: AllowData,
     #[command(flatten)]
     restrict: Restrict,
+    #[command(flatten)]
+    quota: QuotaArgs,
 }
 
 #[derive(clap::Args)]
@@ -55,7 +58,8 @@ pub struct DownArgs {
 }
 
 pub async fn up(args: UpArgs, format: Format) -> Result<()> {
-    let UpArgs { dir, workers, machines, etcd, memory, threads, listen, secure, insecure, data, restrict } = args;
+    let UpArgs { dir, workers, machines, etcd, memory, threads, listen, secure, insecure, data, restrict, quota } =
+        args;
     std::fs::create_dir_all(&dir).with_context(|| format!("cannot make the folder {}", dir.display()))?;
     let mut cluster = Background::open(&dir)?;
     let wishes = Wishes {
@@ -69,6 +73,7 @@ pub async fn up(args: UpArgs, format: Format) -> Result<()> {
         insecure,
         data,
         restrict,
+        quota,
     };
     let started = cluster.up(wishes).await?;
 

@@ -69,6 +69,7 @@ impl Attached {
             insecure: false,
             allow_data: Vec::new(),
             restrict: <_>::default(),
+            quota: Default::default(),
         };
         let (root, most_deaths) = (scratch.path().to_owned(), DEATHS_EACH * (workers + 1));
         let shared = Arc::new(Shared { settings, scratch: root.clone(), lifeline, deaths: 0.into(), most_deaths });

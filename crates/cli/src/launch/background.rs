@@ -25,6 +25,7 @@ use super::{
 use crate::{
     exposure::{AllowData, Insecure},
     interrupt::Interrupt,
+    quota::QuotaArgs,
     restrict::Restrict,
     show,
 };
@@ -47,6 +48,7 @@ pub struct Wishes {
     pub insecure: Insecure,
     pub data: AllowData,
     pub restrict: Restrict,
+    pub quota: QuotaArgs,
 }
 
 /// A cluster's folder, locked against another `up` or `down`.
@@ -76,6 +78,7 @@ impl Background {
         let mut interrupt = Interrupt::catch()?;
         self.settle_data_roots(&wishes)?;
         self.settle_restrictions(&wishes)?;
+        self.settle_quota(&wishes)?;
         let host = self.settle_host(&wishes)?;
         if self.file.secured.is_none() {
             wishes.insecure.is_exposed(&format!("{host}:0"), "--secure")?;
@@ -90,6 +93,7 @@ impl Background {
             insecure: wishes.insecure.insecure,
             allow_data: self.file.allow_data.clone(),
             restrict: self.file.restrict.clone(),
+            quota: self.file.quota,
         };
         let credentials = settings.tls.as_ref().map(|dir| Credentials::load(dir, &format!("{host}:0"))).transpose()?;
         let access = self.file.secured.as_ref().map(|secured| Access::trusting(&secured.ca)).transpose()?;
@@ -117,6 +121,16 @@ impl Background {
             bail!("the running workers have other data roots; run `baton down` first, or leave out --allow-data");
         }
         self.file.allow_data = roots.names().to_vec();
+        Ok(())
+    }
+
+    /// Takes in the limits on runs. All workers must have the same, as any of them may lead a run.
+    fn settle_quota(&mut self, wishes: &Wishes) -> Result<()> {
+        let wished = wishes.quota.or(self.file.quota);
+        if self.has_live_workers() && wished.quota() != self.file.quota.quota() {
+            bail!("the running workers have other limits on runs; run `baton down` first, or leave out --max-run-*");
+        }
+        self.file.quota = wished;
         Ok(())
     }
 

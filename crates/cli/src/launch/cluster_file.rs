@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use super::{Node, Role, process::Process, secured::Secured};
-use crate::restrict::Restrict;
+use crate::{quota::QuotaArgs, restrict::Restrict};
 
 pub const NAME: &str = "cluster.json";
 
@@ -29,6 +29,8 @@ pub struct ClusterFile {
     pub allow_data: Vec<String>,
     #[serde(flatten)]
     pub restrict: Restrict,
+    #[serde(flatten)]
+    pub quota: QuotaArgs,
 }
 
 /// A node, and the last process that was it.

@@ -22,7 +22,7 @@ pub use background::{Background, Wishes};
 pub use parent::Parent;
 use serde::{Deserialize, Serialize};
 
-use crate::restrict::Restrict;
+use crate::{quota::QuotaArgs, restrict::Restrict};
 
 /// What a user is told of any cluster on one host.
 pub const ONE_HOST: &str =
@@ -57,6 +57,7 @@ pub struct Settings {
     pub insecure: bool,
     pub allow_data: Vec<String>,
     pub restrict: Restrict,
+    pub quota: QuotaArgs,
 }
 
 impl Node {
@@ -77,6 +78,7 @@ impl Node {
             Role::Worker => command
                 .args(["worker", "--name", &self.name, "--machine", &self.machine, "--catalog", &settings.catalog])
                 .args(["--memory", &settings.memory_bytes.to_string(), "--threads", &settings.threads.to_string()])
+                .args(settings.quota.arguments())
                 .args(settings.allow_data.iter().flat_map(|root| ["--allow-data", root]))
                 .args(settings.restrict.arguments()),
             Role::Catalog => {

@@ -131,6 +131,10 @@ impl Network for Machine {
 }
 
 impl Runtime for Machine {
+    fn is_at_work(&self, _: u64) -> bool {
+        false
+    }
+
     fn spawn(&self, task: BoxFuture<'static, ()>) {
         self.tasks.lock().spawn(task);
     }

@@ -9,6 +9,7 @@ mod half_cut_off;
 mod late_witnesses;
 mod old_records;
 mod restored_backup;
+mod runaway_run;
 mod twin_submissions;
 
 use std::sync::Arc;
@@ -35,6 +36,7 @@ const STORIES: &[(&str, Story)] = &[
     ("twin_submissions", |cluster, seed| twin_submissions::story(cluster, seed).boxed()),
     ("old_records", |cluster, seed| old_records::story(cluster, seed).boxed()),
     ("failing_catalog", |cluster, seed| stormy_story(cluster, seed, true).boxed()),
+    ("runaway_run", |cluster, seed| runaway_run::story(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

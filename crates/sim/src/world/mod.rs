@@ -42,6 +42,7 @@ pub struct World {
     pub drives: Mutex<Vec<Drive>>,
     /// The machines that see another folder in place of the data root.
     pub mounts: Mutex<BTreeMap<MachineId, String>>,
+    pub runaway: Mutex<Option<Runaway>>,
     pub catalog: Mutex<catalog::Server>,
     pub auditor: Mutex<Auditor>,
     /// How often each thing worth counting has happened, to show what the seeds cover.
@@ -52,6 +53,15 @@ pub struct World {
     mended: Notify,
     alarm: Mutex<Option<Alarm>>,
     end: OnceLock<Option<Violation>>,
+}
+
+/// A run whose jobs never end, but take more and more memory.
+#[derive(Clone, Copy)]
+pub struct Runaway {
+    /// Its tag.
+    pub run: u64,
+    /// The node that has last begun one of them.
+    pub on: Option<NodeId>,
 }
 
 /// The most milliseconds that things take while nothing is wrong.
@@ -97,6 +107,7 @@ impl World {
             wires,
             drives,
             mounts: Mutex::default(),
+            runaway: Mutex::default(),
             catalog,
             auditor,
             counts,

@@ -6,7 +6,7 @@ use std::{
 };
 
 use baton_catalog::Era;
-use baton_host::{Host, Runtime, Socket, Turn};
+use baton_host::{Host, Runtime, Socket, Turn, crash::current_tag};
 use futures::future::BoxFuture;
 use tokio::sync::{Mutex, mpsc};
 
@@ -63,6 +63,10 @@ impl Runtime for Process {
     // Jobs end in any order, as they may on several threads.
     fn compute(&self, _: Turn, job: Box<dyn FnOnce() + Send>) {
         let (world, job_time) = (self.world.clone(), self.job_time.clone());
+        if let Some(runaway) = world.runaway.lock().as_mut().filter(|runaway| runaway.run == current_tag()) {
+            runaway.on = Some(self.id.node);
+            return;
+        }
         let slowness = world.wires.lock().slow_processors.get(&self.machine).copied().unwrap_or(0);
         self.world.spawn(Owner::Process(self.id), async move {
             let began = world.now();
@@ -77,6 +81,10 @@ impl Runtime for Process {
 
     fn job_time(&self) -> Duration {
         *self.job_time.lock()
+    }
+
+    fn is_at_work(&self, tag: u64) -> bool {
+        self.world.runaway.lock().is_some_and(|runaway| runaway.run == tag && runaway.on == Some(self.id.node))
     }
 
     fn lap(&self) -> Duration {

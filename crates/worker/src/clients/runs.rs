@@ -87,7 +87,14 @@ impl Worker {
 
     /// Pauses, resumes or cancels a run. No version is saved after a pause or a cancel has returned.
     pub async fn control(&self, id: &str, control: Control, terms: Terms) -> Result<RunStatus, Refusal> {
-        let record = self.change(id, terms, |record| record.control(control)).await?;
+        let is_admin = terms.owner.is_none();
+        let change = |record: &mut RunRecord| {
+            if control == Control::Resume && record.is_over_quota() && !is_admin {
+                return Err(Refusal::Forbidden(format!("run {id} is over its quota; only an admin may resume it")));
+            }
+            record.control(control)
+        };
+        let record = self.change(id, terms, change).await?;
         if record.wants_lead() {
             lead::consider(&self.0, id);
         } else if record.phase.has_ended() {

@@ -225,6 +225,11 @@ impl Fleet {
         self.backoff.lock().failures(machine)
     }
 
+    /// Takes back one failure of this machine. Others learn of it when this worker next renews its entry.
+    pub fn forgive_own_failure(&self) {
+        self.backoff.lock().forgive_one(&self.me.machine);
+    }
+
     pub fn backed_off(&self) -> BackedOff {
         self.backoff.lock().backed_off(self.started.elapsed())
     }

@@ -11,7 +11,7 @@ mod pin;
 use std::sync::Arc;
 
 use baton_connectors::{File, InputError, Probe};
-use baton_host::Turn;
+use baton_host::{Turn, crash::current_tag};
 use baton_protocol::{Digest, copies::Member};
 use serde::{Deserialize, Serialize};
 
@@ -63,7 +63,7 @@ impl DataRoot<'_> {
     }
 
     async fn ask(self, member: &Member, question: Question) -> Option<Answer> {
-        match self.node.fleet.call(member, &Request::Input(self.name.into(), Box::new(question))).await {
+        match self.node.fleet.call(member, &Request::Input(self.name.into(), Box::new(question), current_tag())).await {
             Ok(Reply::Input(answer)) => Some(*answer),
             _ => None,
         }

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use super::{
     LoopEnd,
     crew::{Gathered, Shortage, Strikes},
-    pace, preparation, replan,
+    pace, preparation, probation, replan,
     replay::{Replay, checkpoint_of},
     roll_call,
     saver::Saver,
@@ -25,6 +25,7 @@ use super::{
 };
 use crate::{
     message::{Body, Holdings, Request, Setback, Start},
+    quarantine::Custody,
     share::Share,
     submission::Submission,
 };
@@ -55,6 +56,7 @@ struct Leading<'a> {
     crew: &'a [Member],
     rank: Rank,
     loop_end: Arc<LoopEnd>,
+    custody: Custody,
 }
 
 pub(super) async fn run(
@@ -63,6 +65,7 @@ pub(super) async fn run(
     gathered: &Gathered,
     strikes: &Strikes,
     preparation: &PreparationTime,
+    custody: Custody,
 ) -> Outcome {
     let Gathered { ref crew, needs_another_lead, .. } = *gathered;
     let rank = crew.iter().position(|member| member.name == tenure.node.config.name).expect("the lead is in its crew");
@@ -71,7 +74,7 @@ pub(super) async fn run(
     }
     let tracks_errors = tenure.record().tracks_errors || tenure.node.config.tuning.always_tracks_errors;
     let loop_end = Arc::new(LoopEnd::new(crew.len(), tracks_errors));
-    let leading = Leading { tenure, submission, crew, rank, loop_end };
+    let leading = Leading { tenure, submission, crew, rank, loop_end, custody };
     *leading.loop_end.shortage.lock() = gathered.left_out.clone().map(Shortage::LeftOut);
     let beats = try_join_all(leading.called().into_iter().map(|other| leading.beat(other)).collect::<Vec<_>>());
     let outcome = tokio::select! {
@@ -116,6 +119,7 @@ impl Leading<'_> {
         sizing.tracks_errors = self.loop_end.tracks_errors;
         let start = Start {
             run: record.run.clone(),
+            custody: self.custody.clone(),
             epoch: record.epoch,
             fence: self.tenure.fence,
             crew: self.crew.to_vec(),
@@ -139,12 +143,14 @@ impl Leading<'_> {
         self.loop_end.begin(&share, &head, common, own);
         let more_workers =
             scale_out::look_for_workers(self.tenure, &self.loop_end, self.submission, gathered, strikes, preparation);
+        let is_on_probation = record.suspicion.probation.is_some();
         tokio::select! {
             biased;
             ended = Saver::new(self.tenure, &self.loop_end, head, replay.as_ref()).run() => ended?,
             never = self.loop_end.run(&share, self.submission, stop_after) => match never {},
             reviewed = self.review(lost) => reviewed?,
-            () = more_workers => {}
+            served = probation::serve(self.tenure), if is_on_probation => served?,
+            () = more_workers, if !is_on_probation => {}
             moved = pace::even_out(self.tenure, &self.loop_end, &share.start), if lost.is_none() => moved?,
             planned = replan::improve(self.tenure, &self.loop_end, &share), if lost.is_none() => planned?,
         }

@@ -204,6 +204,8 @@ impl LoopEnd {
                     let detail = reason.map(|reason| format!("; {reason}")).unwrap_or_default();
                     reason = Some(format!("saved versions are out of reach, and are being computed again{detail}"));
                 }
+                let probation = "a worker crashed while it was at work, so it is being tried on one worker";
+                let left_out = record.suspicion.probation.as_ref().map(|_| probation.to_owned()).or(left_out);
                 let reason = match (reason, left_out) {
                     (Some(reason), Some(left_out)) => Some(format!("{reason}; {left_out}")),
                     (reason, left_out) => reason.or(left_out),

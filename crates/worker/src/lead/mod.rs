@@ -11,6 +11,7 @@ mod loop_end;
 mod offer;
 mod pace;
 mod preparation;
+mod probation;
 mod replan;
 mod replay;
 pub(crate) mod roll_call;
@@ -25,13 +26,16 @@ mod unreadable;
 use std::{sync::Arc, time::Duration};
 
 use baton_catalog::Unavailable;
+use baton_host::crash::attribute_future;
 use baton_protocol::{
     Epoch,
     admission::Team,
     bounds::MAX_RUN_WORKERS,
+    crashes::CrashLog,
     record::{Lead, RunRecord},
     view::Phase,
 };
+use futures::future::try_join;
 use tokio::time::sleep;
 
 use self::{crew::Strikes, epoch::Outcome, scale_out::PreparationTime, tenure::Tenure};
@@ -40,7 +44,13 @@ pub(crate) use self::{
     offer::Offer,
     takeover::{Duties, accept, begin, consider},
 };
-use crate::{admission::Seat, cluster::Entry, message::Setback, node::Node};
+use crate::{
+    admission::Seat,
+    cluster::Entry,
+    message::Setback,
+    node::Node,
+    quarantine::{self, Custody},
+};
 
 /// The first epoch after a setback begins at once. Each further one that saves nothing waits this much longer.
 const BACKOFF_STEP: Duration = Duration::from_millis(100);
@@ -51,12 +61,13 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
     let mut strikes = Strikes::default();
     let mut setback = None;
     let mut steps = 0;
+    let mut awaited_epoch = None;
     let (mut seat, mut team) = (None, None);
     let (preparation, mut has_handed_over) = (PreparationTime::default(), false);
     loop {
-        let entry = match fresh.take() {
-            Some(entry) => entry,
-            None => node.registry.get(id).await?,
+        let (entry, crashes) = match fresh.take() {
+            Some(entry) => (entry, CrashLog::default()),
+            None => try_join(node.registry.get(id), quarantine::crash_log(node)).await?,
         };
         let Some(mut record) = entry.record.clone().filter(|record| record.epoch == epoch && record.wants_lead())
         else {
@@ -69,6 +80,16 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
         };
         if let Some(worker) = blamed {
             record.trouble.note_lost(worker);
+        }
+        if record.review_crashes(&crashes) && !record.wants_lead() {
+            if node.registry.swap(&entry, record).await?.is_none() {
+                continue;
+            }
+            return Ok(());
+        }
+        if record.suspicion.probation.is_some() && awaited_epoch.replace(epoch) != Some(epoch) {
+            probation::await_last_epoch(node, &record, &crashes).await;
+            continue;
         }
         if setback.is_none() {
             record.trouble.unable.iter().for_each(|name| strikes.shun(name));
@@ -98,10 +119,13 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
         };
         let wanted = lean_width.unwrap_or(submission.demand.workers).min(MAX_RUN_WORKERS);
         let _forbearance = node.fleet.leniency.bear_with(wanted.min(node.fleet.known().len()));
-        let gathered = match crew::gather(node, names, wanted, &submission, &strikes).await {
+        let mut gathered = match crew::gather(node, names, wanted, &submission, &strikes).await {
             Ok(gathered) => gathered,
             Err(reason) => return step_down(node, &entry, record, Some(reason)).await,
         };
+        if let Some(crashed_machine) = &record.suspicion.probation {
+            probation::narrow(node, &mut gathered, crashed_machine);
+        }
         let crew = &gathered.crew;
         // Only once: if the other does not take the run, it is better led from here than not at all.
         if let Some(successor) = gathered.successor.as_ref().filter(|_| !has_handed_over) {
@@ -150,14 +174,14 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
         seat.begin(epoch, seated);
         tracing::info!(run = id, epoch, workers = crew.len(), saved = record.saved_version(), "an epoch begins");
 
-        let Outcome::Setback(reporter, cause) =
-            epoch::run(&tenure, &submission, &gathered, &strikes, &preparation).await
-        else {
+        let custody = Custody::of_epoch(&record, &crashes);
+        let leading = epoch::run(&tenure, &submission, &gathered, &strikes, &preparation, custody);
+        let Outcome::Setback(reporter, cause) = attribute_future(record.tag(), leading).await else {
             crate::meter::archive(node, id);
             return Ok(());
         };
         tracing::warn!(run = id, epoch, reporter = crew[reporter].name, ?cause, "the epoch ends early");
-        let cause = match cause {
+        let cause = match probation::excuse(&tenure, cause).await {
             // Other workers have been tried, so it is the run that fills disks.
             Setback::CannotSpill(cause) if !tenure.record().trouble.is_worth_replacing(&crew[reporter].name) => {
                 Setback::NoRoom(cause)

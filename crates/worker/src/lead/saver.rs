@@ -38,6 +38,8 @@ pub(super) struct Saver<'a> {
     file_bytes: usize,
     head: Head,
     history: Digest,
+    /// The output of the head's versions, as it counts towards the quota. It means nothing in a replay.
+    output_bytes: u64,
     /// The versions of the head's last segment, while it is small.
     tail: Vec<VersionOutput>,
     /// Set if saved versions are being computed again.
@@ -50,7 +52,18 @@ impl<'a> Saver<'a> {
     pub fn new(tenure: &'a Tenure, loop_end: &'a LoopEnd, head: Head, replay: Option<&'a Replay>) -> Self {
         let history = tenure.record().saved.filter(|_| replay.is_none()).map(|saved| saved.history).unwrap_or_default();
         let file_bytes = tenure.node.config.tuning.file_bytes;
-        Self { tenure, loop_end, file_bytes, head, history, tail: Vec::new(), replay, unwritten: Vec::new() }
+        let output_bytes = tenure.record().usage.output_bytes;
+        Self {
+            tenure,
+            loop_end,
+            file_bytes,
+            head,
+            history,
+            output_bytes,
+            tail: Vec::new(),
+            replay,
+            unwritten: Vec::new(),
+        }
     }
 
     /// Returns when the run has ended, or what was lost has been saved again.
@@ -93,6 +106,7 @@ impl<'a> Saver<'a> {
                 record.error_file = error_file;
             }
             saved.into_iter().for_each(|saved| record.commit(saved));
+            record.usage.output_bytes = self.output_bytes;
             self.loop_end.report(record);
             ending.into_iter().for_each(|ending| record.end(ending.clone()));
         };
@@ -110,6 +124,7 @@ impl<'a> Saver<'a> {
         for complete in cut.versions {
             let (output, digest) = complete.output;
             self.history = self.history.then(digest);
+            self.output_bytes += output.stored_bytes();
             outputs.push(output);
             if is_snapshot(complete.version) {
                 self.head.carried.clear();

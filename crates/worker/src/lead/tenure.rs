@@ -3,7 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use baton_protocol::{Epoch, Fence, checkpoint::RunKey, record::RunRecord};
+use baton_protocol::{Epoch, Fence, checkpoint::RunKey, record::RunRecord, view::Phase};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -24,6 +24,8 @@ pub(super) struct Tenure {
     pub seat: Arc<Seat>,
     /// As last written.
     record: Mutex<RunRecord>,
+    /// When that write began. The run's time has been counted up to then.
+    counted_to: Mutex<Instant>,
     /// Locked for the whole of a write, so that the lead's own writes do not undo each other's compare-and-swap.
     entry: tokio::sync::Mutex<Entry>,
 }
@@ -40,6 +42,7 @@ impl Tenure {
             fence,
             seat,
             record: Mutex::new(record),
+            counted_to: Mutex::new(Instant::now()),
             entry: entry.into(),
         }
     }
@@ -49,14 +52,21 @@ impl Tenure {
     }
 
     /// Changes the record, if the fence is still ours, and waits for a quorum for as long as it takes. An attempt whose
-    /// outcome is unknown is made again, so `change` must do no harm the second time.
+    /// outcome is unknown is made again, so `change` must do no harm the second time. Every write also brings the run's
+    /// time up to date, and pauses it if it has passed its quota.
     pub async fn write(&self, change: impl Fn(&mut RunRecord)) -> Result<(), Deposed> {
         let registry = &self.node.registry;
         let mut entry = self.entry.lock().await;
         let mut asked_at = Instant::now();
         loop {
             let mut record = entry.record.clone().filter(|record| record.is_led_under(self.fence)).ok_or(Deposed)?;
+            let now = Instant::now();
+            if record.phase == Phase::Running {
+                let counted = self.record.lock().usage.time;
+                record.usage.time = counted + (now - *self.counted_to.lock());
+            }
             change(&mut record);
+            record.enforce(&self.node.config.quota);
             // Rows may be delivered as soon as they are saved, so from then on the run must never be accepted anew.
             let before = entry.record.as_ref().filter(|before| before.saved.is_none() && record.saved.is_some());
             if let Some(before) = before
@@ -65,13 +75,18 @@ impl Tenure {
                 sleep(RETRY).await;
             } else if let Ok(Some(written)) = registry.swap(&entry, record.clone()).await {
                 *self.record.lock() = written.record.clone().unwrap_or(record);
-                *entry = written;
+                (*entry, *self.counted_to.lock()) = (written, now);
                 return Ok(());
             }
             match registry.get(&self.run.id).await {
                 Ok(current) => *entry = current,
-                Err(_) if asked_at.elapsed() < ASKING_GAP => sleep(RETRY).await,
                 Err(_) => {
+                    // Without the catalog the run is as good as paused.
+                    *self.counted_to.lock() = Instant::now();
+                    if asked_at.elapsed() < ASKING_GAP {
+                        sleep(RETRY).await;
+                        continue;
+                    }
                     self.ask_witnesses().await?;
                     asked_at = Instant::now();
                 }

@@ -9,6 +9,7 @@ use baton_protocol::{
     admission::{Application, Demand, Place, Verdict},
     checkpoint::RunKey,
     copies::Member,
+    crashes::RunTag,
     record::RunRecord,
     recovery::{Term, WitnessState},
 };
@@ -21,6 +22,7 @@ use crate::{
     lead::Offer,
     meter::{Reading, Survey},
     plans::Forecast,
+    quarantine::Custody,
     submission::Definition,
 };
 
@@ -81,12 +83,14 @@ pub(crate) enum Request {
         from_batch: usize,
     },
     Shelf(baton_store::Request),
-    /// About the files below this data root. Gets [`Reply::Input`].
-    Input(String, Box<inputs::Question>),
+    /// About the files below this data root, for the run with this tag or else 0. Gets [`Reply::Input`].
+    Input(String, Box<inputs::Question>, RunTag),
     /// What these workers have done in an epoch. Gets [`Reply::Reading`].
     Survey(Survey),
     /// How many rows this stretch of the epoch has had. Gets [`Reply::Counts`].
     Census(Fence, u32),
+    /// Whether this run may yet crash the worker, or has done so and that is not reported yet.
+    IsAtWork(RunTag),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -141,6 +145,8 @@ pub(crate) struct Effort {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Start {
     pub run: RunKey,
+    /// In case the run crashes the worker.
+    pub custody: Custody,
     pub epoch: Epoch,
     pub fence: Fence,
     /// By rank.

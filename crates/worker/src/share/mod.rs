@@ -40,6 +40,7 @@ use std::{
     time::Duration,
 };
 
+use baton_host::crash::attribute_future;
 use baton_net::Link;
 use baton_operators::Program;
 use baton_plan::{EvalError, Plan, StageId};
@@ -248,7 +249,7 @@ impl Share {
 
     /// Starts a task that ends with the epoch.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        let over = self.over.clone();
+        let (over, task) = (self.over.clone(), attribute_future(self.start.custody.tag, task));
         self.node.host.spawn(async move {
             tokio::select! {
                 biased;
@@ -271,7 +272,11 @@ impl Share {
         let stages = self.plan.stages.len();
         let rank = version * (stages as u64 + 1) + stage.map_or(0, |stage| stages - stage) as u64;
         let (meter, runtime) = (self.meter.clone(), self.node.host.runtime.clone());
-        let job = move || (meter.time(version, stage, work), runtime.job_time());
+        let permit = self.node.isolation.admit(&*runtime, &self.start.custody).await;
+        let job = move || {
+            let _permit = permit;
+            (meter.time(version, stage, work), runtime.job_time())
+        };
         let mut turn = self.start.turn(rank);
         turn.is_brief &= self.joined_at.elapsed() < BRIEF_TIME;
         let (result, on_a_thread) = self.node.host.compute(turn, job).await;

@@ -1,0 +1,33 @@
+//! What a worker's process does about its own crash, and about that of the process before it.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use baton_host::crash::Note;
+use baton_protocol::crashes::Crash;
+use baton_security::Credentials;
+use baton_worker::Config;
+
+/// If the catalog takes longer, the report is left to the next process.
+const REPORT_PATIENCE: Duration = Duration::from_secs(2);
+
+/// The crash that a note of this worker tells of.
+pub fn describe(note: &Note, config: &Config) -> Crash {
+    Crash {
+        id: note.id,
+        worker: config.name.clone(),
+        machine: config.machine.clone(),
+        cause: note.cause().into(),
+        at_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+        runs: note.tags.clone(),
+    }
+}
+
+/// Writes a crash to the catalog at `spec`.
+pub fn report(crash: &Crash, spec: &str, credentials: Option<&Credentials>) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async {
+        let catalog = baton_catalog::connect(spec, credentials)?;
+        Ok(tokio::time::timeout(REPORT_PATIENCE, baton_worker::report_crash(&*catalog, crash)).await??)
+    })
+}

@@ -1,0 +1,46 @@
+//! Notes whose work is under way while memory is short, in case the process is killed for it.
+//!
+//! That is a `SIGKILL` like any other. The next process tells it apart by the kernel's count of such kills, which has
+//! then risen since the note. A killer in user space, such as `systemd-oomd`, is not counted there. So a process that
+//! was far over its budget is also taken to have run out.
+
+use std::{fs, io, sync::Arc, thread, time::Duration};
+
+use super::{MEMORY_NOTE, Notebook, attribution::all_tags};
+use crate::resident_bytes;
+
+const SAMPLE_GAP: Duration = Duration::from_millis(100);
+/// A note is withdrawn after so many samples that found no marked work, or enough memory.
+const SAMPLES_TO_WITHDRAW: u32 = 10;
+/// Memory is short from this part of the budget on. A smaller process is hardly why its machine has run out.
+const SHORT_DIVISOR: u64 = 2;
+/// Far over the budget is a quarter more, and at least this much. Spilling keeps a healthy worker below that.
+const LEAST_EXCESS_BYTES: u64 = 512 << 20;
+
+pub(super) fn watch(notebook: Arc<Notebook>, budget_bytes: u64) -> io::Result<()> {
+    let far_over_bytes = budget_bytes.saturating_add(LEAST_EXCESS_BYTES.max(budget_bytes / 4));
+    let watch = move || {
+        let mut samples_left = 0;
+        loop {
+            thread::sleep(SAMPLE_GAP);
+            let tags = all_tags();
+            let resident = if tags.is_empty() { 0 } else { resident_bytes().unwrap_or(0) };
+            if resident > budget_bytes / SHORT_DIVISOR {
+                notebook.write(MEMORY_NOTE, [oom_kills(), (resident > far_over_bytes).into()], &tags);
+                samples_left = SAMPLES_TO_WITHDRAW;
+            } else if samples_left > 0 {
+                samples_left -= 1;
+                if samples_left == 0 {
+                    notebook.write(MEMORY_NOTE, [0; 2], &[]);
+                }
+            }
+        }
+    };
+    thread::Builder::new().name("baton-memory".into()).spawn(watch).map(drop)
+}
+
+/// How many processes the kernel has killed for lack of memory since it booted, in any control group.
+pub(super) fn oom_kills() -> u64 {
+    let counters = fs::read_to_string("/proc/vmstat").unwrap_or_default();
+    counters.lines().find_map(|line| line.strip_prefix("oom_kill ")?.parse().ok()).unwrap_or(0)
+}
