@@ -52,6 +52,13 @@ None of the rejected options was built; they fell to these arguments. Three thin
 transaction. After an election the launchers store it again if a majority of them have been running throughout, and draw
 a new one otherwise (`catalog/src/etcd/incarnation.rs`). Reads wait for that, which can add up to a quarter of a second.
 
+That assumes that terms never go back, and `etcdctl snapshot restore` counts them from 1 again. A freshly restored folder
+is harmless, as a log of term 1 counts as empty. But once etcd has been started on it by hand, the launcher starts from it,
+and can arrive at the very term of the restored stamp. A restore also makes a new cluster, whose id etcd derives from the
+members' addresses and a token. So the launchers now found their cluster with a token of their own, and the stamp names the
+cluster in which it counts (`catalog/tests/catalog/restore.rs`). A restore that is given Baton's token can still go
+unnoticed, and so can one of a cluster that was founded before this change.
+
 **The list of machines must outlive the catalog.** Each worker keeps it on disk. A new worker acknowledges nothing until two
 witnesses have it on theirs, and a drained one hands its records over before it is struck off (`cluster/enrolment.rs`).
 

@@ -39,6 +39,30 @@ Two traps, each confirmed by taking the remedy out again:
   the launcher walks the file before it trusts it. At first no test failed when that check was taken out, presumably as
   the load soon overwrote the damaged values. `a_damaged_value_is_not_served_even_if_its_log_is_the_best` does fail.
 
+## Why the launcher reads etcd's private files
+
+`launcher/disk` parses etcd's log and database, and appends one record to the log. etcd does not promise to keep those
+formats, so we looked for a way to do each of the three jobs with its API or with `etcdctl`, the only tool that Debian
+ships with it.
+
+| job | what etcd 3.4.23 offers | why that does not do |
+| --- | --- | --- |
+| Tell where a log ends, with no quorum | `etcdctl endpoint status` | A member that starts without a quorum answers no client: the command timed out. And to start every member is the very race that the comparison prevents. |
+| Find a damaged value | `etcdctl snapshot status member/snap/db` | We changed four bytes of a value in the file. The command printed a hash and succeeded, as the file holds no hash to compare with. |
+| Keep the end of the log in a rebuild | `--force-new-cluster`, or `etcdctl snapshot restore` | The first drops what lies beyond the commit mark (see above). The second reads only the database, which is further behind. |
+
+Two indirect ways were considered and not built. The launcher could start a second etcd on a copy of the disk, read the
+log's end from its start-up messages, and read every value through its API. That relies on the wording of messages, which
+is promised no more than the formats are. It also adds a start of etcd to every look at a disk, and leaves the third job
+undone. Or the launcher could do without all three, and leave a cluster that has lost its quorum to an operator. That
+gives up the promise that a power cut with one bad disk mends itself and loses no acknowledged write.
+
+So the code stays, and **the launcher refuses every release of etcd that the tests do not run**, which today is all but
+3.4.23. It had accepted any. It asks at its own start, where a wrong release is an error. It asks again before each step,
+as the package may have been upgraded under it, and then logs the error and waits with its disk untouched. Asking took
+16 ms (`time etcd --version`). The price is that a system with another release, such as Debian 13, needs 3.4.23 installed by
+hand, until someone runs the catalog's tests with that release and adds it to `TESTED_RELEASES`.
+
 ## Parent, or exec?
 
 The listed process id must be the member, so that SIGSTOP pauses it. Replacing the launcher with etcd gives that for

@@ -4,6 +4,9 @@
 //! starts from its disks holds an election, and so has a later Raft term than anything on those disks. The number is
 //! therefore stored in a **stamp**, together with a Raft term, and counts only in that term. After each election the
 //! launchers write a new stamp: with the same number if the cluster has been running throughout, and else with another.
+//!
+//! `etcdctl snapshot restore` counts terms from 1 again, so the term of a restored stamp can come round a second time.
+//! But it also gives the cluster a new id, and a stamp counts only in the cluster in which it was written.
 
 use std::time::Duration;
 
@@ -27,6 +30,8 @@ pub(crate) struct Stamp {
     pub first_term: u64,
     /// The Raft term in which this stamp counts.
     pub term: u64,
+    /// etcd's id of the cluster in which this stamp counts.
+    pub cluster: u64,
 }
 
 /// What an answer shows of the stamp.
@@ -34,6 +39,7 @@ pub(crate) struct Sighting {
     pub stamp: Option<Stamp>,
     /// The Raft term in which the answer was given.
     pub term: u64,
+    pub cluster: u64,
     revision: u64,
 }
 
@@ -43,7 +49,9 @@ impl Sighting {
         let number = |field: &Value| field.as_str().and_then(|text| text.parse().ok()).unwrap_or(0);
         let pair = items(&answer["responses"]).last().map_or(&Value::Null, |last| &last["response_range"]["kvs"][0]);
         let stamp = || postcard::from_bytes(&unseal(KEY.as_bytes(), &decode(&pair["value"])?)?.1).ok();
-        Self { stamp: stamp(), term: number(&answer["header"]["raft_term"]), revision: number(&pair["mod_revision"]) }
+        let [term, cluster] = ["raft_term", "cluster_id"].map(|field| number(&answer["header"][field]));
+        let stamp = stamp().filter(|stamp: &Stamp| stamp.cluster == cluster);
+        Self { stamp, term, cluster, revision: number(&pair["mod_revision"]) }
     }
 
     /// The stamp, unless there has been an election since it was written.

@@ -41,7 +41,7 @@ const LEFT_OUT_AFTER: Duration = Duration::from_secs(15);
 
 pub(crate) async fn serve(options: &Options) -> anyhow::Result<()> {
     let roster = Roster::new(options)?;
-    process::check_installed().await?;
+    process::check_release().await?;
     let listener = http::listen(&roster.address(roster.me, Port::Launchers).to_string()).await?;
     let disk = Disk { root: options.dir.clone() };
     let report =
@@ -119,6 +119,8 @@ impl Launcher {
 
     /// Returns when etcd is no longer running.
     async fn take(&mut self, step: Step) -> anyhow::Result<()> {
+        // Again, as etcd may have been upgraded since the launcher started.
+        process::check_release().await?;
         self.has_started_from_disk = !matches!(step, Step::Rejoin(_));
         let start = match step {
             Step::Wait(_) => return Ok(()),

@@ -7,13 +7,19 @@ use std::{
     process::{ExitStatus, Stdio},
 };
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use baton_security::Files;
 use tokio::process::{Child, Command};
 
 use super::roster::{Port, Roster};
 
+/// The releases of etcd that the catalog's tests have passed with. `disk` reads and appends to files whose format etcd
+/// does not promise to keep, so any other release is refused. To add one, list it here and run the tests with it.
+const TESTED_RELEASES: &[&str] = &["3.4.23"];
+
 const SETTINGS: &[&str] = &[
+    // Not etcd's default, so that a cluster that `etcdctl snapshot restore` makes has another id than the original.
+    "--initial-cluster-token=baton",
     // A member that was cut off must not unseat a working leader when it comes back.
     "--pre-vote=true",
     // This check refuses changes for five seconds after any member has connected. Ours never risk the quorum: a
@@ -47,10 +53,23 @@ pub(super) struct Etcd {
     child: Child,
 }
 
-/// Fails, with advice, unless there is an etcd to run.
-pub(super) async fn check_installed() -> anyhow::Result<()> {
-    let advice = "cannot run etcd; install 3.4 or later (Debian and Ubuntu: apt-get install etcd-server)";
-    Command::new("etcd").arg("--version").output().await.context(advice).map(drop)
+/// Fails, with advice, unless the `etcd` on the path is of a tested release.
+pub(super) async fn check_release() -> anyhow::Result<()> {
+    let advice = format!("install etcd {} (Debian 12: apt-get install etcd-server)", TESTED_RELEASES.join(" or "));
+    let output = etcd().arg("--version").output().await.with_context(|| format!("cannot run etcd; {advice}"))?;
+    let text = String::from_utf8_lossy(&output.stdout);
+    let release = text.lines().find_map(|line| line.strip_prefix("etcd Version: ")).unwrap_or("of an unknown release");
+    ensure!(TESTED_RELEASES.contains(&release), "Baton has not been tested with etcd {release}; {advice}");
+    Ok(())
+}
+
+fn etcd() -> Command {
+    let mut command = Command::new("etcd");
+    // etcd would take settings and proxies from the environment.
+    command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
+    // Before 3.5, etcd must be told by name that a processor other than x86 will do.
+    command.envs(cfg!(target_arch = "aarch64").then_some(("ETCD_UNSUPPORTED_ARCH", "arm64")));
+    command
 }
 
 impl Etcd {
@@ -64,7 +83,7 @@ impl Etcd {
         };
         let members: Vec<_> =
             members.iter().map(|&member| format!("member-{member}={}", roster.peer_url(member))).collect();
-        let mut command = Command::new("etcd");
+        let mut command = etcd();
         command.args(SETTINGS).arg("--data-dir").arg(data).args([
             format!("--name=member-{}", roster.me),
             format!("--listen-client-urls={}", listen(Port::Clients)),
@@ -79,10 +98,6 @@ impl Etcd {
         // Against DNS rebinding. Beyond loopback, workers may know this machine by names that it does not know itself.
         let own_names = format!("localhost,{},{}", bound.ip(), roster.address(roster.me, Port::Clients).host);
         command.args(bound.ip().is_loopback().then(|| format!("--host-whitelist={own_names}")));
-        // etcd would take settings and proxies from the environment.
-        command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
-        // Before 3.5, etcd must be told by name that a processor other than x86 will do.
-        command.envs(cfg!(target_arch = "aarch64").then_some(("ETCD_UNSUPPORTED_ARCH", "arm64")));
         fate::die_with_launcher(&mut command);
         let child = command.stdin(Stdio::null()).kill_on_drop(true).spawn()?;
         Ok(Etcd { _shadow: fate::Shadow::start(child.id().unwrap_or_default())?, child })

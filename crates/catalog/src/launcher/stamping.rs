@@ -23,7 +23,9 @@ impl Launcher {
             }
             let next = match seen.stamp.filter(may_go_on) {
                 Some(stamp) if self.has_run_throughout(stamp.incarnation).await => Stamp { term: seen.term, ..stamp },
-                _ => Stamp { incarnation: rand::random(), first_term: seen.term, term: seen.term },
+                _ => {
+                    Stamp { incarnation: rand::random(), first_term: seen.term, term: seen.term, cluster: seen.cluster }
+                }
             };
             own.stamp(&seen, next).await?;
         }

@@ -1,4 +1,4 @@
-//! Both catalogs, as real processes. The etcd tests need `etcd` on the path.
+//! Both catalogs, as real processes. The etcd tests need `etcd` and `etcdctl` on the path.
 
 mod chaos;
 mod cluster;
@@ -7,3 +7,4 @@ mod faults;
 mod interface;
 mod load;
 mod partition;
+mod restore;

@@ -1,4 +1,7 @@
 //! What an etcd member has on its disk.
+//!
+//! This reads etcd's private files, as neither its API nor its tools can do what is needed without a quorum (see
+//! journal/returning-catalog-members.md). That is why `process::check_release` refuses every untested release.
 
 mod database;
 mod wal;

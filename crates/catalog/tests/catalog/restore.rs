@@ -1,0 +1,45 @@
+//! An operator puts an old snapshot back with etcd's own tools. Clients must see that the catalog has gone back.
+
+use std::{fs, process::Stdio};
+
+use tokio::{process::Command, time::timeout};
+
+use crate::cluster::{Cluster, STUCK, first_port};
+
+async fn etcdctl(arguments: &[&str]) -> bool {
+    Command::new("etcdctl").env("ETCDCTL_API", "3").args(arguments).output().await.unwrap().status.success()
+}
+
+#[tokio::test]
+async fn a_restored_snapshot_is_a_new_incarnation_even_in_the_term_of_its_stamp() {
+    // A cluster of one has one election for each start. This one is in its second start when the snapshot is taken.
+    let mut cluster = Cluster::etcd(1).await;
+    cluster.kill(&[0]).await;
+    cluster.start_all().await;
+    let (client, address) = (cluster.client(), cluster.address(0).to_owned());
+    let [snapshot, data] = ["snapshot", "disk/etcd"].map(|what| cluster.path(0, what).display().to_string());
+    client.swap("before", None, "x".into()).await.unwrap().unwrap();
+    assert!(etcdctl(&["--endpoints", &address, "snapshot", "save", &snapshot]).await);
+    client.swap("after", None, "x".into()).await.unwrap().unwrap();
+    let incarnation = client.era().incarnation;
+
+    cluster.kill(&[0]).await;
+    fs::remove_dir_all(&data).unwrap();
+    let peer_url = format!("http://{}:{}", address.split_once(':').unwrap().0, first_port(0) + 1);
+    let member = ["--name=member-0", "--data-dir", &data];
+    let peers = ["--initial-advertise-peer-urls", &peer_url, &format!("--initial-cluster=member-0={peer_url}")];
+    assert!(etcdctl(&[&["snapshot", "restore", &snapshot], &member[..], &peers].concat()).await);
+
+    // The operator starts etcd by hand to look at the data, so the launcher's start is the second here too.
+    let url = format!("http://{address}");
+    let urls = ["--listen-client-urls", &url, "--advertise-client-urls", &url, "--listen-peer-urls", &peer_url];
+    let mut etcd =
+        Command::new("etcd").args(member).args(urls).stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    timeout(STUCK, async { while !etcdctl(&["--endpoints", &address, "get", "any"]).await {} }).await.unwrap();
+    etcd.kill().await.unwrap();
+
+    cluster.start_all().await;
+    let client = cluster.client();
+    assert!(client.get("before").await.unwrap().is_some() && client.get("after").await.unwrap().is_none());
+    assert_ne!(client.era().incarnation, incarnation);
+}
