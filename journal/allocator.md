@@ -21,3 +21,22 @@ the peak to 1,380 MiB: from 77 bytes a claim to 58. The two were not measured ap
 
 Giving freed memory back at once (`MIMALLOC_PURGE_DELAY=0`) lowers a worker's peak by 30 to 40 MiB at 10 million claims, and
 took 15.3 CPU seconds against 12.3 (one run each, a busy host). So a worker does that only [near its budget](spilling.md).
+
+## Is the front end worth keeping?
+
+The stacks of free blocks are 200 lines, much of it unsafe, and their gain had never been measured against plain mimalloc.
+`bench/plain-allocator.patch` takes them out, with the rounding to pages, and `bench/allocator` runs both builds in turns (its
+help has the commands). These are medians and ranges for 5 million claims and 4 workers on 4 cores, in two series. The host
+had a load average of about 100, and both builds had the crates without kernels at `opt-level = 1`, except for the command
+itself, into which the allocator is compiled.
+
+| workflow | turns | processor time, s: front end | plain | largest process, MiB: front end | plain |
+| --- | --- | --- | --- | --- | --- |
+| `calibrate` | 7 | 4.01 (3.84 to 4.28) | 4.34 (3.93 to 5.17) | 193 (188 to 201) | 188 (182 to 191) |
+| `calibrate` | 11 | 4.04 (3.37 to 5.76) | 4.50 (3.54 to 5.45) | 190 (177 to 200) | 187 (182 to 193) |
+| `rings` | 7 | 4.31 (3.47 to 4.59) | 4.42 (3.66 to 4.69) | 160 (160 to 161) | 155 (151 to 162) |
+| `rings` | 11 | 4.29 (3.58 to 4.84) | 4.45 (3.91 to 5.22) | 158 (153 to 161) | 159 (148 to 164) |
+
+The front end stays. It saved 8% and 10% of the processor time on `calibrate`, the workflow that matters most, and 2% and 4%
+on `rings`, which is within the noise. It costs up to 6 MiB of peak memory at this size. The ranges overlap, so the size of
+the gain is uncertain, but all four medians point the same way. It has not been measured on a quiet host.
