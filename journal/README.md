@@ -85,5 +85,6 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [simulator](simulator.md): The real worker on simulated machines: what that found, and the planted bugs.
 - [independent-check](independent-check.md): Every promise, checked from the documents alone, on real machines.
 - [fault-log](fault-log.md): The log of a fault test says when an outage certainly held, and when it only may have.
+- [checking-unsafe-code](checking-unsafe-code.md): Valgrind runs the kernels' tests in CI, and cargo-deny checks the dependencies.
 - [outside-suites](outside-suites.md): TPC-H, TPC-DS and a sample of sqllogictest run in CI, against DuckDB.
 - [other-peoples-workflows](other-peoples-workflows.md): 38 workflows by another hand found a plan that differed between workers, and seven slow wordings.

@@ -34,9 +34,8 @@ pub fn check(expression: &Expr, batch: &Batch, at: &crate::Iteration, seed: u64)
 
 #[test]
 fn results_and_failures_depend_on_the_row_alone() {
-    let cases = std::env::var("BATON_TEST_CASES").map_or(1000, |cases| cases.parse().unwrap());
     let at = iteration(vec![], vec![]);
-    for seed in 0..cases {
+    for seed in super::seeds(1000) {
         let mut random = Random::new(seed);
         let batch = random.batch();
         for depth in [1, 1, 1, 1, 2, 2, 3, 4] {
@@ -49,9 +48,8 @@ fn results_and_failures_depend_on_the_row_alone() {
 /// Such batches have few combinations of values, and their filters are dense enough to be compressed.
 #[test]
 fn joined_and_filtered_rows_agree_on_both_paths() {
-    let cases = std::env::var("BATON_TEST_CASES").map_or(300, |cases| cases.parse().unwrap());
     let at = iteration(vec![], vec![]);
-    for seed in 0..cases {
+    for seed in super::seeds(300) {
         let mut random = Random::new(seed);
         let (batch, plain) = random.joined_batch();
         for depth in [1, 2, 2, 3, 3, 4] {
@@ -68,7 +66,7 @@ fn joined_and_filtered_rows_agree_on_both_paths() {
 fn a_division_by_zero_counts_only_in_rows_that_reach_it() {
     let at = iteration(vec![], vec![]);
     let column = |position| Expr::column(position, DataType::Int64);
-    for seed in 0..2000 {
+    for seed in super::seeds(2000) {
         let mut random = Random::new(seed);
         let mut values = || (0..4).map(|_| random.below(3) as i64).collect::<Vec<_>>();
         let batch = Batch::new(vec![ints(&values()), ints(&values())], 4);
@@ -156,7 +154,7 @@ fn every_scalar_function_depends_on_the_row_alone() {
     for function in datafusion_functions::all_default_functions().into_iter().filter(is_tried) {
         let mut random = Random::new(0);
         let mut cases = 0;
-        for _ in 0..600 {
+        for _ in super::seeds(600) {
             let types = [DataType::Int64, DataType::Int32, DataType::Float64, DataType::Utf8, DataType::Utf8];
             let types: Vec<DataType> = (0..=random.below(4)).map(|_| random.pick(&types)).collect();
             let fields: Vec<FieldRef> = types.iter().map(|of| Field::new("", of.clone(), true).into()).collect();

@@ -18,7 +18,7 @@ fn any_text(random: &mut StdRng, letters: &[&str], most: usize) -> String {
 #[test]
 fn texts_are_searched_and_cut_as_on_the_plain_path() {
     let at = iteration(vec![], vec![]);
-    for seed in 0..300 {
+    for seed in super::seeds(300) {
         let random = &mut StdRng::seed_from_u64(seed);
         // The last is the Kelvin sign, whose lower case is ASCII.
         let letters = &["a", "b", "A", "k", "\n", "é", "\u{212a}"][..if seed % 3 == 0 { 7 } else { 5 }];

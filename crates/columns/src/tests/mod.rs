@@ -7,3 +7,9 @@ mod random;
 mod rules;
 mod semantics;
 mod storage;
+
+/// The seeds of a random test. `BATON_TEST_PERCENT` asks for more of them, or for fewer, as `scripts/memcheck` does.
+fn seeds(usual: u64) -> std::ops::Range<u64> {
+    let percent = std::env::var("BATON_TEST_PERCENT").map_or(100, |percent| percent.parse().unwrap());
+    0..(usual * percent).div_ceil(100)
+}

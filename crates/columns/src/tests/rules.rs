@@ -74,7 +74,7 @@ fn a_bad_rule_set_fails_without_a_row() {
 
 #[test]
 fn random_rule_sets_agree_on_both_paths() {
-    for seed in 0..150 {
+    for seed in super::seeds(150) {
         let mut random = Random::new(seed);
         let (batch, count) = (random.batch(), random.pick(&[1, 3, 40]));
         let depth = if count > 3 { 1 } else { 3 };
@@ -98,7 +98,7 @@ fn random_rule_sets_agree_on_both_paths() {
 
 #[test]
 fn rules_that_stand_still_agree_on_both_paths() {
-    for seed in 0..60 {
+    for seed in super::seeds(60) {
         let mut random = Random::new(seed);
         let predicates = (0..6).map(|_| random.expression(&DataType::Boolean, 1)).collect();
         let cache = RuleCache::with_parser(Arc::new(Numbered(predicates)), vec!["rules".into()]);

@@ -18,7 +18,7 @@ fn for_each_type(check: impl Fn(&mut Random, &DataType)) {
     let list = |item| DataType::new_list(item, true);
     let others = [Date32, Timestamp(TimeUnit::Microsecond, None), Float32, Binary, Decimal128(30, 2)];
     for data_type in COLUMNS[2..].iter().chain(&others).chain(&[list(Int64), list(Utf8), list(list(Float64))]) {
-        at_each_level(|| (0..60).for_each(|seed| check(&mut Random::new(seed), data_type)));
+        at_each_level(|| super::seeds(60).for_each(|seed| check(&mut Random::new(seed), data_type)));
     }
 }
 
@@ -81,7 +81,7 @@ fn parts_that_are_stored_differently_concatenate() {
 #[test]
 fn a_mask_selects_its_set_bits() {
     at_each_level(|| {
-        for seed in 0..300 {
+        for seed in super::seeds(300) {
             let mut random = Random::new(seed);
             let (rows, offset, one_in) = (random.rows(), random.pick(&[0, 3, 64]), random.pick(&[1, 2, 5, 50]));
             let mask = BooleanBuffer::from_iter((0..rows + 130).map(|_| random.below(one_in) == 0)).slice(offset, rows);

@@ -42,9 +42,15 @@ fn columns(keys: &[Key], width: usize) -> Vec<Column> {
     (0..width).map(column).collect()
 }
 
+/// The seeds of a random test. `BATON_TEST_PERCENT` asks for more of them, or for fewer, as `scripts/memcheck` does.
+fn seeds(usual: u64) -> std::ops::Range<u64> {
+    let percent = std::env::var("BATON_TEST_PERCENT").map_or(100, |percent| percent.parse().unwrap());
+    0..(usual * percent).div_ceil(100)
+}
+
 #[test]
 fn a_table_and_a_set_agree_with_a_map() {
-    for seed in 0..400 {
+    for seed in seeds(400) {
         let random = &mut StdRng::seed_from_u64(seed);
         let (width, expected) = (random.random_range(1..4), *[0, 100, 50_000].choose(random).unwrap());
         let types = vec![DataType::Int64; width];
@@ -93,7 +99,7 @@ fn a_table_and_a_set_agree_with_a_map() {
 #[test]
 fn integers_agree_with_a_map_however_the_spread_changes() {
     let mut random = StdRng::seed_from_u64(1);
-    for _ in 0..100 {
+    for _ in seeds(100) {
         let (mut table, mut model) = (IntIds::default(), HashMap::new());
         let mut centre = [0, i64::MIN, i64::MAX, -70_000][random.random_range(0..4)];
         let sorted_rounds = random.random_range(0..6);

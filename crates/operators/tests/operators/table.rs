@@ -16,9 +16,10 @@ pub struct Table {
     pub rows: Vec<Row>,
 }
 
-/// Runs `case` with many seeds, and names the one that fails.
+/// Runs `case` with many seeds, and names the one that fails. `BATON_TEST_PERCENT` asks for more or fewer.
 pub fn for_seeds(count: u64, case: impl Fn(&mut StdRng)) {
-    for seed in 0..count {
+    let percent = std::env::var("BATON_TEST_PERCENT").map_or(100, |percent| percent.parse().unwrap());
+    for seed in 0..(count * percent).div_ceil(100) {
         let run = std::panic::AssertUnwindSafe(|| case(&mut StdRng::seed_from_u64(seed)));
         assert!(std::panic::catch_unwind(run).is_ok(), "seed {seed} failed");
     }
