@@ -27,14 +27,28 @@ in place.
 Counting is still used where the answer has to be the same every time, or where the work is ours:
 
 - **Inlining.** `try_inline` lets an expression grow only by addition. So the chain of steps is not refused: it runs.
-- **Depth of types and expressions.** A type of 70 levels compiles at once, and then no client can read it.
+- **Depth of types and expressions.** A type of 70 levels compiles at once, but Arrow's readers stop at 64.
 - **Footers.** Whether a stream's batch fails the run must not depend on timing, and every split reads a footer. So the
   schema is measured by a scan of its bytes before the library builds it. The library reads a field by the type that it
   expects, whatever the bytes declare, so the scan refuses a field that declares another (`schemas/disguised_depth`).
 - **Predicates** that `next` generates have their own dry run, unless they are short and use only operators, as all of
   calibrate's do. One that passes a limit pauses the run and does not fail it, since time does not run out at a fixed point.
 
-**What it costs.** `bench/submitting` measures it. A workflow that a worker has lately checked is not checked again.
+**What it costs.** The aim was that a small run starts no later than before, and that is **missed**. These are times of a whole
+`baton run` of one iteration of calibrate, on 100,000 claims and two warm workers, in 50 turns. The host had 32 cores and a load
+average of 130, and the crates without kernels were built at `opt-level = 1`. There is no figure from a quiet machine yet.
+
+    bench/submitting examples/calibrate.yaml /tmp/claims BEFORE AFTER --turns 50
+
+| the workflow is | before (c8b0385): median, quartiles, least | after (c15a37f) |
+| --- | --- | --- |
+| edited before each submission | 124 ms, 111 to 156, 89 | 144 ms, 120 to 166, 96 |
+| submitted again unchanged | 106 ms, 95 to 134, 66 | 125 ms, 98 to 148, 60 |
+
+A first version made its plans one after the other and remembered nothing. It added 24 ms to 52, and 28 ms to 45, at a load of 40.
+Now the child plans on three threads, a worker does not compile again in a child what it has lately checked, and one child is kept
+for ten minutes. On this host the gain from that is within the noise. Two things remain to be tried: the crew could begin to compile
+as soon as the child has compiled, and an unchanged workflow's YAML need not go to the child again.
 
 **Wrong guesses.**
 
@@ -42,7 +56,8 @@ Counting is still used where the answer has to be the same every time, or where 
   twice, and doubles all the same. The dry run caught that by itself, in a pass that only the plan with errors as values
   reached: the workflow was refused for its memory, and no worker was harmed.
 - We expected 500 trees to compile quickly. They took 4.8 s, because DataFusion writes out the text of a sum once for each
-  of its terms. `sql`'s `long_sums.rs` gives the sum so far a short name every few terms.
+  of its terms. `sql`'s `long_sums.rs` gives the sum so far a short name every few terms. After that `baton check`, which
+  compiles twice, took 3.5 s for `compiling/five_hundred_trees`, where it had taken 10 s.
 - The deep batch no longer killed a worker, but its run began a new epoch every second for ever. A schema that is refused
   was reported as a bad path, which counts as one machine's trouble. That was already so for a later batch with an
   unsupported type or a repeated column. It now has an error of its own.
