@@ -125,8 +125,8 @@ def test_only_a_reader_of_the_run_sees_the_value_in_its_error(name, fleet, tmp_p
 
 def test_the_message_outlasts_a_restart_and_goes_with_its_run(tmp_path):
     def copies():
-        files = [file for folder in own.folder.glob("worker*") for file in folder.rglob("*") if file.is_file()]
         try:
+            files = [file for folder in own.folder.glob("worker*") for file in folder.rglob("*") if file.is_file()]
             return sum(CANARY.encode() in file.read_bytes() for file in files)
         except FileNotFoundError:
             return None
