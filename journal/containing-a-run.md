@@ -69,7 +69,13 @@ without kernels at `opt-level = 1`. `OTHER` was commit `7a5e944`.
 A call in a sandbox adds about half a microsecond for each row of these texts. Passing them through shared memory would
 save some of that, and has not been tried.
 
-`calibrate` calls nothing in a sandbox. What it pays is a count in the allocator's slow path and a check after each step
+In those runs the old binary always went first, and the place in the turn proved to matter, for a reason that was not
+found. Reading plain Parquet took 1.44 times as long with the new binary second (9 runs of each), and 1.52 times with the
+*old* one second. For `calibrate` on 3 million claims (`--claims 3000000 --only calibrate`) the figures were 1.05 and 1.06
+(7 and 11 runs). Taking both orders together, the new binary costs 0.97 and 1.00 times the old. The script now alternates
+the order.
+
+`calibrate` has no function that needs a sandbox. What it pays is a count in the allocator's slow path and a check after each step
 of an expression.
 
 ## Wrong guesses
