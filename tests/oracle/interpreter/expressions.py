@@ -34,7 +34,8 @@ def _divide(a, b):
 
 
 def _cast(value, to):
-    return {"TEXT": str, "VARCHAR": str, "BIGINT": int, "INT": int, "DOUBLE": float}[to](value)
+    value = {"TEXT": str, "VARCHAR": str, "BIGINT": int, "INT": int, "DOUBLE": float}[to](value)
+    return ERROR if to == "INT" and not -(2**31) <= value < 2**31 else value
 
 
 # These give NULL for a NULL argument.

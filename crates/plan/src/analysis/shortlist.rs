@@ -110,7 +110,8 @@ fn state_column(graph: &Graph, mut node: NodeId, value: &Expr) -> Option<Limit> 
     fn picked(value: &Expr) -> Option<usize> {
         match &value.kind {
             _ if !value.data_type.is_signed_integer() => None,
-            ExprKind::Cast(value) => picked(value),
+            // A quota that is an error drops no row, wherever the row is ranked.
+            ExprKind::Cast(inner) if !value.can_fail() => picked(inner),
             _ => value.as_column(),
         }
     }

@@ -7,7 +7,7 @@ use datafusion_expr::{WindowFrameBound::CurrentRow, WindowFrameUnits};
 
 use super::rebuild;
 use crate::{
-    AggregateCall, Aggregation, Expr, Graph, Join, JoinKind, Node, NodeId, Relation, Window, WindowCall,
+    AggregateCall, Aggregation, Expr, ExprKind, Graph, Join, JoinKind, Node, NodeId, Relation, Window, WindowCall,
     WindowFunction,
     graph_tools::{fields_of, schema_of},
 };
@@ -30,7 +30,9 @@ fn total(window: &Window, call: &WindowCall) -> Option<AggregateCall> {
     let all_are_peers = window.order_by.is_empty() && call.frame.units != WindowFrameUnits::Rows;
     let bounds = [&call.frame.start_bound, &call.frame.end_bound];
     let is_whole = bounds.into_iter().all(|bound| bound.is_unbounded() || (all_are_peers && *bound == CurrentRow));
-    (is_whole && aggregate.data_type == call.data_type).then(|| aggregate.clone())
+    // The totals do not evaluate the order, but an error in it spoils the partition.
+    let has_order = window.order_by.iter().any(|key| !matches!(key.value.kind, ExprKind::Literal(_)));
+    (is_whole && !has_order && aggregate.data_type == call.data_type).then(|| aggregate.clone())
 }
 
 fn join_totals(graph: &mut Graph, node: &Node, input: NodeId, aggregation: Aggregation) -> NodeId {
