@@ -7,7 +7,7 @@ use datafusion_expr::Operator;
 use crate::{AggregateFunction, Expr, ExprKind, Graph, Node, Relation};
 
 /// Functions that have a result for any arguments.
-const TOTAL: [&str; 19] = [
+const TOTAL: [&str; 20] = [
     "strpos",
     "left",
     "right",
@@ -27,6 +27,7 @@ const TOTAL: [&str; 19] = [
     "contains",
     "to_bits",
     "from_bits",
+    "interval_length",
 ];
 /// Functions that have one if it is a floating-point number, which may be NaN or infinite.
 const TOTAL_ON_FLOATS: [&str; 11] =

@@ -4,10 +4,12 @@
 //! `CASE` or `AND` that guards them, and leaves subqueries that it cannot turn into joins.
 
 mod aggregate;
+mod interval;
 mod join;
 mod operation;
 mod pattern;
 mod relation;
+mod row;
 mod scalar;
 mod subquery;
 mod trial;

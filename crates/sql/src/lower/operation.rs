@@ -4,13 +4,14 @@ use arrow::{
     array::new_empty_array,
     compute::{can_cast_types, kernels::numeric},
     datatypes::DataType,
+    temporal_conversions::NANOSECONDS_IN_DAY,
 };
 use baton_plan::{Expr, ExprKind};
 use baton_types::in_plan;
 use datafusion_common::ScalarValue;
 use datafusion_expr::{Operator, binary::BinaryTypeCoercer};
 
-use super::Result;
+use super::{Result, interval::comparable, row::compare};
 use crate::{algebra::expr::*, problem::Problem, types::type_name};
 
 const MOST_FIXED_BYTES: i32 = 1024;
@@ -66,13 +67,17 @@ pub(super) fn binary(left: Expr, operator: Operator, right: Expr) -> Result<Expr
     use Operator::*;
     let data_type = in_plan(&BinaryTypeCoercer::new(&left.data_type, &operator, &right.data_type).get_result_type()?);
     match operator {
-        Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom => {
-            return Ok(test(left, operator, right));
-        }
+        Eq | NotEq | Lt | LtEq | Gt | GtEq => return compare(left, operator, right),
+        IsDistinctFrom | IsNotDistinctFrom => return Ok(test(comparable(left), operator, comparable(right))),
         And | Or => return Ok(test(cast(left, &data_type), operator, cast(right, &data_type))),
         // DataFusion gives these a type, and has no kernel for them.
         Plus | Minus | Modulo if matches!(left.data_type, DataType::Interval(_)) && right.data_type.is_numeric() => {
             return Err(wrong_types(format!("there is no `{operator}` of an INTERVAL and a number")));
+        }
+        // DataFusion's result is a date, without the hours.
+        Plus | Minus if data_type == DataType::Date32 && (has_part_of_a_day(&left) || has_part_of_a_day(&right)) => {
+            let cause = "a DATE cannot hold the part of a day that this INTERVAL has";
+            return Err(Problem::new(cause, "cast the date to TIMESTAMP first").near("interval"));
         }
         Plus | Minus | Multiply | Divide | Modulo | StringConcat => {}
         RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch => {}
@@ -85,6 +90,11 @@ pub(super) fn binary(left: Expr, operator: Operator, right: Expr) -> Result<Expr
     }
     let folded = fold(&left, operator, &right).map(Expr::literal);
     Ok(folded.unwrap_or_else(|| Expr { kind: ExprKind::Binary(operator, Box::new(left), Box::new(right)), data_type }))
+}
+
+fn has_part_of_a_day(value: &Expr) -> bool {
+    let Some(ScalarValue::IntervalMonthDayNano(Some(interval))) = constant_of(value) else { return false };
+    interval.nanoseconds % NANOSECONDS_IN_DAY != 0
 }
 
 /// Arithmetic on two constants, unless it fails: then the error belongs to the first row that reaches it.
@@ -106,10 +116,12 @@ fn fold(left: &Expr, operator: Operator, right: &Expr) -> Option<ScalarValue> {
 
 pub(super) fn in_list(value: Expr, list: Vec<Expr>) -> Result<Expr> {
     let value = stored(value);
-    let list: Vec<_> = list.into_iter().map(|item| cast(item, &value.data_type)).collect();
+    let list: Vec<_> = list.into_iter().map(|item| comparable(cast(item, &value.data_type))).collect();
+    let value = comparable(value);
     if let Some(constants) = list.iter().map(|item| constant_of(item).cloned()).collect() {
         return Ok(Expr { kind: ExprKind::InList(Box::new(value), constants), data_type: DataType::Boolean });
     }
     let value = repeatable(value, list.len())?;
-    Ok(chain(Operator::Or, list.into_iter().map(|item| test(value.clone(), Operator::Eq, item)).collect()))
+    let tests = list.into_iter().map(|item| compare(value.clone(), Operator::Eq, item));
+    Ok(chain(Operator::Or, tests.collect::<Result<_>>()?))
 }

@@ -13,7 +13,9 @@ use datafusion_expr::{
 use super::{
     Result, Scope, Site,
     aggregate::unaliased,
+    interval,
     operation::{binary, check_cast, in_list, negative, repeatable, try_cast},
+    row::compare,
     trial::try_call,
 };
 use crate::{
@@ -60,8 +62,8 @@ impl Site<'_, '_> {
             Negative(value) => negative(self.expr(value)?)?,
             Between(it) => {
                 let value = repeatable(self.expr(&it.expr)?, 2)?;
-                let above = test(value.clone(), Operator::GtEq, self.expr(&it.low)?);
-                negate(it.negated, all(vec![above, test(value, Operator::LtEq, self.expr(&it.high)?)]))
+                let above = compare(value.clone(), Operator::GtEq, self.expr(&it.low)?)?;
+                negate(it.negated, all(vec![above, compare(value, Operator::LtEq, self.expr(&it.high)?)?]))
             }
             Case(it) => self.case(it)?,
             Cast(it) => self.cast(&it.expr, it.field.data_type())?,
@@ -136,7 +138,7 @@ impl Site<'_, '_> {
         let is_open = |arms: &[(Expr, Expr)]| all(arms.iter().map(|(when, _)| not(is_true(when.clone()))).collect());
         for (when, then) in &written.when_then_expr {
             let when = match (&operand, self.guarded(when, || is_open(&arms))?) {
-                (Some(operand), value) => test(operand.clone(), Operator::Eq, value),
+                (Some(operand), value) => compare(operand.clone(), Operator::Eq, value)?,
                 (None, condition) => cast(condition, &DataType::Boolean),
             };
             let then = self.guarded(then, || all(vec![is_open(&arms), when.clone()]))?;
@@ -169,6 +171,10 @@ impl Site<'_, '_> {
             let last = values.next_back().unwrap_or_else(|| null(data_type));
             let arms = values.map(|value| Ok((not(is_null(repeatable(value.clone(), 2)?)), value)));
             return Ok(case(arms.collect::<Result<_>>()?, last));
+        }
+        if let ("least" | "greatest", DataType::Interval(_)) = (name, data_type) {
+            let operator = if name == "least" { Operator::Lt } else { Operator::Gt };
+            return interval::extreme(operator, self.exprs(&call.args)?, data_type);
         }
         if SHORTHANDS.contains(&name) {
             let context = SimplifyContext::builder().with_schema(self.scope.schema.clone()).build();

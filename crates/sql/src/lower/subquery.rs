@@ -8,7 +8,7 @@ use datafusion_expr::{
     utils::split_conjunction,
 };
 
-use super::{Lowered, Result, Site};
+use super::{Lowered, Result, Site, interval::comparable};
 use crate::{
     algebra::{Rel, expr::*},
     problem::Problem,
@@ -70,7 +70,7 @@ impl Site<'_, '_> {
         let (values, subquery) = self.operands(within)?;
         let rel = subquery.rel.clone();
         Ok(self.attach(&subquery.rel, &values, |outer| match &values[..] {
-            [value] => outer.any(value.clone(), Operator::Eq, rel, stored(subquery.scope.value(0))),
+            [value] => outer.any(value.clone(), Operator::Eq, rel, comparable(stored(subquery.scope.value(0)))),
             _ => outer.any_row(rel, equalities(values.clone(), &subquery)),
         }))
     }
@@ -85,7 +85,7 @@ impl Site<'_, '_> {
         };
         let value = [self.operand(&comparison.expr)?];
         let Lowered { rel, scope, .. } = self.subquery(&comparison.subquery)?;
-        let item = stored(scope.value(0));
+        let item = comparable(stored(scope.value(0)));
         let any = self.attach(&rel, &value, |outer| outer.any(value[0].clone(), operator, rel.clone(), item));
         Ok(if is_all { not(any) } else { any })
     }
@@ -103,7 +103,7 @@ impl Site<'_, '_> {
 
     /// A value that is compared with a subquery. The join computes it for every row, so it takes its guards along.
     fn operand(&mut self, written: &df::Expr) -> Result<Expr> {
-        let value = stored(self.expr(written)?);
+        let value = comparable(stored(self.expr(written)?));
         Ok(if self.guards.is_empty() || !value.can_fail() { value } else { only_if(all(self.guards.clone()), value) })
     }
 
@@ -132,7 +132,11 @@ impl Site<'_, '_> {
 }
 
 fn equalities(values: Vec<Expr>, subquery: &Lowered) -> Vec<Expr> {
-    values.into_iter().zip(subquery.scope.values()).map(|(value, item)| test(value, Operator::Eq, item)).collect()
+    values
+        .into_iter()
+        .zip(subquery.scope.values())
+        .map(|(value, item)| test(value, Operator::Eq, comparable(item)))
+        .collect()
 }
 
 fn has_subquery(expr: &df::Expr) -> bool {

@@ -104,7 +104,7 @@ impl ContextProvider for Binder {
     }
 
     fn options(&self) -> &ConfigOptions {
-        &REGISTRY.options
+        &REGISTRY.planner_options
     }
 
     fn udf_names(&self) -> Vec<String> {

@@ -34,6 +34,8 @@ pub struct Registry {
     pub windows: BTreeMap<String, Arc<WindowUDF>>,
     pub planners: Vec<Arc<dyn ExprPlanner>>,
     pub options: Arc<ConfigOptions>,
+    /// The same with a time zone. Without one, the planner takes `TIMESTAMPTZ` for `TIMESTAMP`, and the instant is lost.
+    pub planner_options: ConfigOptions,
 }
 
 impl Registry {
@@ -52,6 +54,8 @@ impl Registry {
         options.sql_parser.collect_spans = true;
         options.sql_parser.map_string_types_to_utf8view = false;
         options.sql_parser.enable_subquery_sort_elimination = false;
+        let mut planner_options = options.clone();
+        planner_options.execution.time_zone = Some("UTC".parse().expect("it is a time zone"));
         Self {
             scalars: by_name(scalars, |it| (it.name(), it.aliases())),
             aggregates: by_name(datafusion_functions_aggregate::all_default_aggregate_functions(), |it| {
@@ -71,6 +75,7 @@ impl Registry {
                 Arc::new(datafusion_functions_window::planner::WindowFunctionPlanner),
             ],
             options: Arc::new(options),
+            planner_options,
         }
     }
 

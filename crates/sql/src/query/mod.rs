@@ -2,6 +2,7 @@
 
 mod bind;
 mod functions;
+mod group_keys;
 mod long_sums;
 mod names;
 mod parse;

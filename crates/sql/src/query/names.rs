@@ -12,16 +12,14 @@ use std::{
 use datafusion_sql::sqlparser::ast::{self, Ident, Visit, Visitor, visit_expressions};
 
 use super::{FIRST, argument, call, folded, folded_path, number, take};
+use crate::problem::Problem;
 
 /// Names each computed item as it is written. Repeats, as in `SELECT id, 0, 0`, also get their position.
 pub fn name_items(items: &mut [ast::SelectItem]) {
     let mut seen = HashSet::new();
     for (position, item) in items.iter_mut().enumerate() {
         let ast::SelectItem::UnnamedExpr(expr) = item else { continue };
-        let mut bare = &*expr;
-        while let ast::Expr::Nested(inner) = bare {
-            bare = inner;
-        }
+        let bare = bare(expr);
         let name = match bare.to_string() {
             name if !seen.insert(name.clone()) => format!("{name}:{}", position + 1),
             _ if matches!(bare, ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_)) => continue,
@@ -31,19 +29,51 @@ pub fn name_items(items: &mut [ast::SelectItem]) {
     }
 }
 
+/// An expression without the parentheses around it.
+pub fn bare(expr: &ast::Expr) -> &ast::Expr {
+    if let ast::Expr::Nested(inner) = expr { bare(inner) } else { expr }
+}
+
 /// Orders by an item's name where `ORDER BY` repeats its expression, which DataFusion would compute a second time.
 pub fn order_by_names(items: &[ast::SelectItem], order_by: &mut ast::OrderBy) {
     let ast::OrderByKind::Expressions(keys) = &mut order_by.kind else { return };
+    // DataFusion would take the position in `ORDER BY (2)` for a constant.
+    for key in keys.iter_mut() {
+        while let ast::Expr::Nested(inner) = &mut key.expr {
+            key.expr = take(inner);
+        }
+    }
     // A bare name or number means an item already.
     for key in keys.iter_mut().filter(|key| !matches!(key.expr, ast::Expr::Identifier(_) | ast::Expr::Value(_))) {
         let name = items.iter().find_map(|item| match item {
-            ast::SelectItem::ExprWithAlias { expr, alias } if *expr == key.expr => Some(alias),
+            ast::SelectItem::ExprWithAlias { expr, alias } if *bare(expr) == key.expr => Some(alias),
             _ => None,
         });
         if let Some(name) = name {
             key.expr = ast::Expr::Identifier(name.clone());
         }
     }
+}
+
+/// Puts the item in place of its position in `DISTINCT ON (1)`, which DataFusion would take for a constant.
+pub fn distinct_on_positions(select: &mut ast::Select) -> Result<(), Problem> {
+    use ast::SelectItem::{ExprWithAlias, UnnamedExpr};
+    let Some(ast::Distinct::On(keys)) = &mut select.distinct else { return Ok(()) };
+    for key in keys {
+        let ast::Expr::Value(value) = key else { continue };
+        let Ok(position) = value.to_string().parse::<usize>() else { continue };
+        // How many columns a `*` has is not known yet.
+        let items = select.projection.iter().map_while(|item| match item {
+            UnnamedExpr(expr) | ExprWithAlias { expr, .. } => Some(expr),
+            _ => None,
+        });
+        let Some(item) = items.zip(1..).find_map(|(item, own)| (own == position).then_some(item)) else {
+            let cause = format!("`DISTINCT ON ({position})` is not the position of an item that comes before any `*`");
+            return Err(Problem::new(cause, "write the column's name").at(value.span));
+        };
+        *key = item.clone();
+    }
+    Ok(())
 }
 
 /// Below an `unnest` DataFusion puts the other items beside the columns that any item names, where an alias may

@@ -7,7 +7,8 @@ use datafusion_sql::sqlparser::ast::{self, Ident, VisitMut, VisitorMut};
 use super::{
     argument, call, folded, folded_path,
     functions::{REGISTRY, RuleSetFunction, SERIES, rule_function_named},
-    names::{Calls, lift_above_unnest, name_items, order_by_names},
+    group_keys::tell_group_keys_apart,
+    names::{Calls, distinct_on_positions, lift_above_unnest, name_items, order_by_names},
     number,
     sort_keys::hide_group_keys,
     survey::rule_set_of,
@@ -27,6 +28,15 @@ struct Rewriter {
 
 impl VisitorMut for Rewriter {
     type Break = Problem;
+
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Problem> {
+        // The `ORDER BY` may repeat a key, and a `SELECT` alone does not see it.
+        if let (ast::SetExpr::Select(select), Some(order_by)) = (&mut *query.body, &mut query.order_by) {
+            name_items(&mut select.projection);
+            tell_group_keys_apart(select, Some(order_by));
+        }
+        ControlFlow::Continue(())
+    }
 
     fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Problem> {
         if let Some(fetch) = query.fetch.take() {
@@ -57,7 +67,8 @@ impl VisitorMut for Rewriter {
             select.projection.push(ast::SelectItem::Wildcard(Default::default()));
         }
         name_items(&mut select.projection);
-        ControlFlow::Continue(())
+        tell_group_keys_apart(select, None);
+        distinct_on_positions(select).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 
     fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Problem> {
@@ -114,6 +125,14 @@ impl VisitorMut for Rewriter {
             ast::Expr::Array(list) => {
                 *expr = call(Ident::new("make_array"), list.elem.drain(..).map(argument).collect())
             }
+            // Over a list, DataFusion's `ANY` is false where a NULL makes it unknown. Its `ALL` is right.
+            ast::Expr::AnyOp { left, compare_op, right, .. }
+                if !matches!(**right, ast::Expr::Subquery(_))
+                    && let Some(compare_op) = opposite(compare_op) =>
+            {
+                let none = ast::Expr::AllOp { left: take(left).into(), compare_op, right: take(right).into() };
+                *expr = ast::Expr::UnaryOp { op: ast::UnaryOperator::Not, expr: ast::Expr::Nested(none.into()).into() };
+            }
             ast::Expr::Function(function) => {
                 let name = folded_path(&function.name);
                 if let Some(table) = rule_function_named(&name).and(rule_set_of(function)) {
@@ -133,6 +152,12 @@ impl VisitorMut for Rewriter {
         }
         ControlFlow::Continue(())
     }
+}
+
+fn opposite(comparison: &ast::BinaryOperator) -> Option<ast::BinaryOperator> {
+    use ast::BinaryOperator::*;
+    let pairs = [(Eq, NotEq), (NotEq, Eq), (Lt, GtEq), (GtEq, Lt), (Gt, LtEq), (LtEq, Gt)];
+    pairs.into_iter().find_map(|(known, opposite)| (known == *comparison).then_some(opposite))
 }
 
 fn table_alias(name: Ident) -> ast::TableAlias {

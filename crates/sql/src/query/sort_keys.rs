@@ -43,7 +43,7 @@ pub fn hide_group_keys(select: &mut ast::Select, order_by: &ast::OrderBy) {
 }
 
 /// Whether a key is an item's name or its position.
-fn refers_to(key: &ast::Expr, position: usize, item: &ast::SelectItem) -> bool {
+pub fn refers_to(key: &ast::Expr, position: usize, item: &ast::SelectItem) -> bool {
     match (key, item) {
         (ast::Expr::Identifier(name), ast::SelectItem::ExprWithAlias { alias, .. }) => folded(name) == folded(alias),
         (ast::Expr::Value(value), _) => value.to_string() == (position + 1).to_string(),

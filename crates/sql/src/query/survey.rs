@@ -206,6 +206,7 @@ impl Surveyor {
             if aggregate_named(aggregate.name()).is_none() && name != "grouping" {
                 return Err(Problem::unknown_aggregate(&name));
             }
+            check_wildcard(function, &name)?;
         } else if !["unnest", "make_map"].contains(&&*name) && function.args != ast::FunctionArguments::None {
             let hint = Some(suggest(&name, "functions", REGISTRY.names())).filter(|hint| hint.starts_with("did you"));
             let hint = crate::dialects::instead_of(&name).or(hint);
@@ -214,6 +215,19 @@ impl Surveyor {
         }
         Ok(())
     }
+}
+
+/// DataFusion reads any `*` in a call as a constant, so `count(t.*)` would count the rows that an outer join has padded.
+fn check_wildcard(function: &ast::Function, name: &str) -> Result<(), Problem> {
+    use ast::{FunctionArg::Unnamed, FunctionArgExpr::*};
+    let ast::FunctionArguments::List(list) = &function.args else { return Ok(()) };
+    let is_distinct = list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct);
+    let (written, hint) = match &list.args[..] {
+        [Unnamed(QualifiedWildcard(table))] => (format!("{table}.*"), "count a column that is never NULL, or `*`"),
+        [Unnamed(Wildcard)] if is_distinct => ("DISTINCT *".into(), "list the columns, as in `count(DISTINCT (a, b))`"),
+        _ => return Ok(()),
+    };
+    Err(Problem::new(format!("`{name}({written})` is not supported"), hint))
 }
 
 /// The table in `rule_score(table)`.

@@ -1,0 +1,67 @@
+//! Compares intervals by their length.
+//!
+//! Arrow compares the months, then the days, then the rest. The difference of two timestamps is all rest, so it would
+//! be less than `INTERVAL '1' DAY` however long it is.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::AsArray,
+    datatypes::{DataType, Decimal128Type, IntervalMonthDayNanoType, IntervalUnit},
+    temporal_conversions::NANOSECONDS_IN_DAY,
+};
+use baton_plan::{Expr, ExprKind};
+use datafusion_common::Result;
+use datafusion_expr::{ColumnarValue, Operator, ScalarFunctionArgs, ScalarUDFImpl, Signature, Volatility};
+
+use super::operation::repeatable;
+use crate::algebra::expr::{case, cast, is_null, null, test};
+
+/// As in PostgreSQL and DuckDB, a month counts as 30 days and a day as 24 hours.
+const DAYS_IN_A_MONTH: i128 = 30;
+const LENGTH: DataType = DataType::Decimal128(38, 0);
+
+/// What a comparison looks at: the length of an interval in nanoseconds, and any other value as it is.
+pub(super) fn comparable(value: Expr) -> Expr {
+    if !matches!(value.data_type, DataType::Interval(_)) {
+        return value;
+    }
+    let interval = cast(value, &DataType::Interval(IntervalUnit::MonthDayNano));
+    let function = Length(Signature::any(1, Volatility::Immutable));
+    Expr { kind: ExprKind::Function(Arc::new(function.into()), vec![interval]), data_type: LENGTH }
+}
+
+/// `least` with [`Operator::Lt`] and `greatest` with [`Operator::Gt`]. They skip NULLs, and take the first of equals.
+pub(super) fn extreme(operator: Operator, intervals: Vec<Expr>, data_type: &DataType) -> super::Result<Expr> {
+    intervals.into_iter().try_fold(null(data_type), |best, next| {
+        let (best, next) = (repeatable(best, 3)?, cast(repeatable(next, 2)?, data_type));
+        let is_better = test(comparable(next.clone()), operator, comparable(best.clone()));
+        Ok(case(vec![(test(is_null(best.clone()), Operator::Or, is_better), next)], best))
+    })
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Length(Signature);
+
+impl ScalarUDFImpl for Length {
+    fn name(&self) -> &str {
+        "interval_length"
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.0
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(LENGTH)
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let intervals = call.args[0].to_array(call.number_rows)?;
+        let lengths = intervals.as_primitive::<IntervalMonthDayNanoType>().unary::<_, Decimal128Type>(|interval| {
+            let days = i128::from(interval.months) * DAYS_IN_A_MONTH + i128::from(interval.days);
+            days * i128::from(NANOSECONDS_IN_DAY) + i128::from(interval.nanoseconds)
+        });
+        Ok(ColumnarValue::Array(Arc::new(lengths.with_data_type(LENGTH))))
+    }
+}

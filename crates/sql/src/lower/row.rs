@@ -1,0 +1,41 @@
+//! Comparisons of rows, such as `(a, b) = (c, d)`.
+//!
+//! DataFusion makes a struct of each row, and in a struct NULL equals NULL. SQL compares rows field by field, so a NULL
+//! makes the result unknown unless another field decides it.
+
+use arrow::datatypes::DataType;
+use baton_plan::{Expr, ExprKind};
+use datafusion_expr::Operator::{self, *};
+
+use super::{Result, interval::comparable, operation::repeatable};
+use crate::algebra::expr::{all, cast, chain, test};
+
+/// One of `=`, `<>`, `<`, `<=`, `>` and `>=`, of two rows or of any other values.
+pub(super) fn compare(left: Expr, operator: Operator, right: Expr) -> Result<Expr> {
+    let Some((left, right)) = fields(&left).zip(fields(&right)) else {
+        return Ok(test(comparable(left), operator, comparable(right)));
+    };
+    let mut pairs = left.into_iter().zip(right);
+    if let Eq | NotEq = operator {
+        let tests = pairs.map(|(left, right)| compare(left, operator, right)).collect::<Result<_>>()?;
+        return Ok(chain(if operator == Eq { And } else { Or }, tests));
+    }
+    let strictly = if matches!(operator, Lt | LtEq) { Lt } else { Gt };
+    let (left, right) = pairs.next_back().expect("a row has a field");
+    pairs.try_rfold(compare(left, operator, right)?, |later, (left, right)| {
+        let is_tied = compare(left.clone(), Eq, right.clone())?;
+        repeatable(test(compare(left, strictly, right)?, Or, all(vec![is_tied, later])), 1)
+    })
+}
+
+/// The fields of a row that is written out, in the types that coercion has given them.
+fn fields(row: &Expr) -> Option<Vec<Expr>> {
+    let DataType::Struct(types) = &row.data_type else { return None };
+    let values = match &row.kind {
+        ExprKind::Function(function, values) if function.name() == "struct" => values.clone(),
+        ExprKind::Cast(row) => fields(row)?,
+        _ => return None,
+    };
+    let is_whole = !values.is_empty() && values.len() == types.len();
+    is_whole.then(|| values.into_iter().zip(types).map(|(value, field)| cast(value, field.data_type())).collect())
+}
