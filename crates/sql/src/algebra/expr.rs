@@ -9,6 +9,7 @@ use arrow::datatypes::DataType;
 use baton_plan::{AggregateCall, AggregateFunction, Expr, ExprKind, SortKey};
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
+use datafusion_functions::datetime::to_local_time;
 
 /// What to put in place of some columns.
 pub type Substitution = HashMap<usize, Expr>;
@@ -97,6 +98,7 @@ pub fn coalesce(value: Expr, fallback: Expr) -> Expr {
 
 /// A cast, done at once on a constant. One that would fail is left to fail when a row reaches it.
 pub fn cast(value: Expr, data_type: &DataType) -> Expr {
+    let value = ready_for_cast(value, data_type);
     if value.data_type == *data_type {
         return value;
     }
@@ -111,6 +113,18 @@ pub fn cast(value: Expr, data_type: &DataType) -> Expr {
         return Expr::literal(converted);
     }
     Expr { kind: ExprKind::Cast(Box::new(value)), data_type: data_type.clone() }
+}
+
+/// A timestamp that loses its zone keeps the time on its clock, as one that gains a zone does. Arrow would give the time
+/// in UTC. DataFusion adds such a cast wherever a timestamp meets a date, which would then begin at midnight in UTC.
+pub fn ready_for_cast(value: Expr, to: &DataType) -> Expr {
+    match (&value.data_type, to) {
+        (DataType::Timestamp(unit, Some(zone)), DataType::Timestamp(_, None)) if &**zone != "UTC" => {
+            let data_type = DataType::Timestamp(*unit, None);
+            Expr { kind: ExprKind::Function(to_local_time(), vec![value]), data_type }
+        }
+        _ => value,
+    }
 }
 
 /// Joins `terms` with `AND` or `OR`, in order, as a shallow tree.

@@ -41,6 +41,7 @@ pub(super) fn check_cast(from: &DataType, to: &DataType) -> Result<()> {
 
 pub(super) fn try_cast(value: Expr, data_type: DataType) -> Result<Expr> {
     check_cast(&value.data_type, &data_type)?;
+    let value = ready_for_cast(value, &data_type);
     Ok(match value.data_type.is_null() || value.data_type == data_type {
         true => cast(value, &data_type),
         false => Expr { kind: ExprKind::TryCast(Box::new(value)), data_type },
