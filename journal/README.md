@@ -88,3 +88,4 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [checking-unsafe-code](checking-unsafe-code.md): Valgrind runs the kernels' tests in CI, and cargo-deny checks the dependencies.
 - [outside-suites](outside-suites.md): TPC-H, TPC-DS and a sample of sqllogictest run in CI, against DuckDB.
 - [other-peoples-workflows](other-peoples-workflows.md): 38 workflows by another hand found a plan that differed between workers, and seven slow wordings.
+- [aimed-queries](aimed-queries.md): An independent check with 521 hand-written queries found wrong answers in intervals, time zones and row comparisons.
