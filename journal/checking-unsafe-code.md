@@ -14,10 +14,10 @@ CI installs only from Debian's, Rust's and Python's package registries, and has 
 | AddressSanitizer | Not to be had: "the option `Z` is only accepted on the nightly compiler". |
 | **Valgrind's Memcheck** | Debian has it, and it runs the optimized test binaries that CI has already built. |
 
-`scripts/memcheck` runs the 82 tests of `columns`, `operators` and `host` under Valgrind, each in a process of its own, as
+`scripts/memcheck` runs the 87 tests of `columns`, `operators` and `host` under Valgrind, each in a process of its own, as
 Valgrind runs one thread at a time. Those binaries use the system's allocator, so Valgrind knows the bounds of every block.
-The random tests take 2% of their seeds. That took 49 s, and 235 s of processor time, on a 32-core host with a load average
-of about 100 (`time scripts/memcheck`). **It found no error.** `BATON_TEST_PERCENT=100 scripts/memcheck` runs every seed; we have
+The random tests take 2% of their seeds. That took 43 s, and 298 s of processor time, on a busy 32-core host
+(`time scripts/memcheck`). **It found no error.** `BATON_TEST_PERCENT=100 scripts/memcheck` runs every seed; we have
 not run that.
 
 **It does catch a planted bug.** We made `slots` in `columns/src/column/gather.rs` also read the value after the one that it
