@@ -149,6 +149,7 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
         if let Some(roots) = roots {
             roots.enforce();
         }
+        baton_connectors::watch_mounts();
         let Config { name, machine, address, memory_bytes, .. } = &config;
         let (version, tls) = (env!("CARGO_PKG_VERSION"), credentials.is_some());
         tracing::info!(name, machine, address, memory_bytes, threads, version, tls, "worker starts");

@@ -13,7 +13,7 @@ use crate::{
     File, InputError, confine,
     error::Result,
     file::{Revision, Stamp},
-    parallel,
+    mount, parallel,
     root::{Root, inside},
     storage::{Storage, TAIL_BYTES},
 };
@@ -74,8 +74,12 @@ pub fn digest(root: &str, files: &[File], block_bytes: u64) -> Result<Vec<File>,
     let segments = Vec::from_iter(segments);
     let bytes: u64 = files.iter().map(|file| file.bytes).sum();
     let grain = (segments.len() as u64 * SEGMENT_BYTES / 2 / bytes.max(1)).clamp(1, 32) as usize;
-    let mut lists =
-        parallel::map(&segments, grain, |&(file, start)| digest_segment(&root, file, start, block_bytes)).into_iter();
+    let of_segment = |&(file, start): &(&File, u64)| {
+        let own = file.clone();
+        let work = move |root: &Path, _: &str| digest_segment(root, &own, start, block_bytes);
+        mount::call(&root, &file.path, file.bytes.min(SEGMENT_BYTES), work)
+    };
+    let mut lists = parallel::map(&segments, grain, of_segment).into_iter();
     let pinned = |file: &File| {
         let list = lists.by_ref().take(segments_of(file) as usize).collect::<Result<Vec<_>>>()?.concat().into();
         Ok(File { revision: Revision::Contents(Digests { block_bytes, list }), ..file.clone() })

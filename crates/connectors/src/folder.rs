@@ -10,25 +10,29 @@ use crate::{
     File, InputError, confine,
     error::Result,
     file::{Layout, Revision, Stamp},
+    mount,
     names::{self, Entry},
     parallel,
 };
 
+/// So many files are looked at in one call to the mount.
+const FILES_PER_CALL: usize = 32;
+
 /// Whether there is anything at `path`.
 pub(crate) fn exists(root: &Path, path: &str) -> Result<bool> {
-    match confine::with(root.join(path), fs::metadata) {
+    mount::call(root, path, 0, |root, path| match confine::with(root.join(path), fs::metadata) {
         Ok(_) => Ok(true),
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
         Err(error) => Err(InputError::io(path, error)),
-    }
+    })
 }
 
 /// The file at `path`, or the data files of that folder, by name.
 pub(crate) fn list(root: &Path, path: &str) -> Result<Vec<File>> {
-    let entries = match confine::with(root.join(path), entries_in) {
+    let entries = match entries(root, path)? {
         Ok(entries) => entries,
         Err(error) if error.kind() == ErrorKind::NotADirectory => {
-            return Ok(vec![describe(root, path, names::layout_of_single(path)?)?]);
+            return describe_all(root, path, vec![(path.into(), names::layout_of_single(path)?)]);
         }
         Err(error) if error.kind() == ErrorKind::NotFound => {
             return Err(InputError::missing(path, format!("does not exist in {}", root.display())));
@@ -36,12 +40,14 @@ pub(crate) fn list(root: &Path, path: &str) -> Result<Vec<File>> {
         Err(error) => return Err(InputError::io(path, error)),
     };
     let files = names::data_files(path, entries)?;
-    parallel::map(&files, 256, |(file, layout)| describe(root, file, layout.clone())).into_iter().collect()
+    let groups = Vec::from_iter(files.chunks(FILES_PER_CALL));
+    let described = parallel::map(&groups, 256 / FILES_PER_CALL, |files| describe_all(root, path, files.to_vec()));
+    Ok(described.into_iter().collect::<Result<Vec<_>>>()?.concat())
 }
 
 /// The names in a folder, which need not exist.
 pub(crate) fn names_in(root: &Path, path: &str) -> Result<Vec<String>> {
-    match confine::with(root.join(path), entries_in) {
+    match entries(root, path)? {
         Ok(entries) => Ok(entries.into_iter().map(|entry| entry.name).collect()),
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(Vec::new()),
         Err(error) => Err(InputError::io(path, error)),
@@ -59,6 +65,11 @@ pub(crate) fn absence(root: &Path, path: &str) -> InputError {
     }
 }
 
+/// The outer error is that of a mount that hangs.
+fn entries(root: &Path, path: &str) -> Result<io::Result<Vec<Entry>>> {
+    mount::call(root, path, 0, |root, path| Ok(confine::with(root.join(path), entries_in)))
+}
+
 fn entries_in(folder: PathBuf) -> io::Result<Vec<Entry>> {
     let entry = |entry: io::Result<fs::DirEntry>| {
         let entry = entry?;
@@ -67,6 +78,12 @@ fn entries_in(folder: PathBuf) -> io::Result<Vec<Entry>> {
         Ok(Entry { name: entry.file_name().to_string_lossy().into_owned(), is_folder })
     };
     fs::read_dir(folder)?.map(entry).collect()
+}
+
+fn describe_all(root: &Path, path: &str, files: Vec<(String, Layout)>) -> Result<Vec<File>> {
+    mount::call(root, path, 0, |root, _| {
+        files.into_iter().map(|(file, layout)| describe(root, &file, layout)).collect()
+    })
 }
 
 fn describe(root: &Path, path: &str, layout: Layout) -> Result<File> {

@@ -1,22 +1,30 @@
 //! Reads a pinned file in a folder. No byte is handed on before its block has matched the pinned digest, so a reader
 //! gets the pinned contents or an error, whatever the file's times say and whichever machine's copy it is.
 
-use std::{collections::VecDeque, fs, io::ErrorKind, ops::Range, os::unix::fs::FileExt, path::Path};
+use std::{
+    collections::VecDeque,
+    fs,
+    io::ErrorKind,
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::{File, InputError, confine, digests::Digests, error::Result, file::Revision, folder};
+use crate::{File, InputError, confine, digests::Digests, error::Result, file::Revision, folder, mount};
 
 /// A large row group is read a page at a time, at one place for each column.
 const MAX_WINDOWS: usize = 16;
 
 /// A pinned file, open for reading.
 pub(crate) struct LocalFile {
+    root: PathBuf,
     path: String,
     bytes: u64,
     digests: Digests,
-    handle: fs::File,
+    handle: Arc<fs::File>,
     /// The blocks of the latest short reads, with their offsets, as the next read is likely to be in them too.
     windows: Mutex<VecDeque<(u64, Bytes)>>,
 }
@@ -28,15 +36,25 @@ impl LocalFile {
         let Revision::Contents(digests) = file.revision.clone() else {
             return Err(InputError::path(path, "was not pinned in a folder"));
         };
-        let handle = confine::with(root.join(path), fs::File::open).map_err(|error| match error.kind() {
-            ErrorKind::NotFound => folder::absence(root, path),
-            _ => InputError::io(path, error),
+        let (handle, bytes) = mount::call(root, path, 0, |root, path| {
+            let handle = confine::with(root.join(path), fs::File::open).map_err(|error| match error.kind() {
+                ErrorKind::NotFound => folder::absence(root, path),
+                _ => InputError::io(path, error),
+            })?;
+            let bytes = handle.metadata().map_err(|error| InputError::io(path, error))?.len();
+            Ok((handle, bytes))
         })?;
-        let bytes = handle.metadata().map_err(|error| InputError::io(path, error))?.len();
         if bytes != file.bytes {
             return Err(InputError::changed(path, 0, format!("it had {} bytes, and now has {bytes}", file.bytes)));
         }
-        Ok(Self { path: path.clone(), bytes, digests, handle, windows: Mutex::default() })
+        Ok(Self {
+            root: root.into(),
+            path: path.clone(),
+            bytes,
+            digests,
+            handle: handle.into(),
+            windows: Mutex::default(),
+        })
     }
 
     pub fn block_bytes(&self) -> u64 {
@@ -77,12 +95,8 @@ impl LocalFile {
     }
 
     fn read_unchecked(&self, range: Range<u64>) -> Result<Bytes> {
-        let mut buffer = vec![0; (range.end - range.start) as usize];
-        self.handle.read_exact_at(&mut buffer, range.start).map_err(|error| match error.kind() {
-            ErrorKind::UnexpectedEof => InputError::changed(&self.path, range.start, "it has been cut short"),
-            _ => InputError::io(&self.path, error),
-        })?;
-        Ok(buffer.into())
+        let read = mount::read(&self.root, &self.path, &self.handle, range.start, (range.end - range.start) as usize)?;
+        read.map(Bytes::from).ok_or_else(|| InputError::changed(&self.path, range.start, "it has been cut short"))
     }
 
     fn differs(&self, offset: u64) -> InputError {

@@ -39,8 +39,7 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
             office.want_a_run();
             sleep(Duration::from_millis(chance.any_scale(LONGEST_MS))).await;
         }
-        // A partial or stale copy meets no other faults, as it is believed while all other machines are cut off.
-        if mount == BadMount::Empty && chance.one_in(2) {
+        if chance.one_in(2) {
             saboteur.storm(&Fault::HARMLESS, chance.within(1..=6), || office.want_a_run()).await;
             sleep(Duration::from_millis(LONGEST_MS)).await;
             world.mounts.lock().clear();

@@ -19,7 +19,7 @@ const JOB_BYTES: u64 = 256 << 20;
 const PATIENCE: Duration = Duration::from_secs(10);
 const SLOWEST_BYTES_PER_S: u64 = 5 << 20;
 
-pub(super) fn is_small(files: &[File]) -> bool {
+fn is_small(files: &[File]) -> bool {
     bytes_of(files) <= SMALL_BYTES
 }
 

@@ -2,7 +2,8 @@
 //!
 //! This worker's mount may be missing, or its copy partial or stale. So it compares its listing with two other
 //! machines', and goes on as soon as one agrees. If none does, it asks more, and a worker of the largest group that
-//! agrees does the pinning. A machine that sees nothing has no vote.
+//! agrees does the pinning. A machine that sees nothing has no vote, and one vote is never enough unless the fleet has
+//! only one machine. A slow machine is waited for, so no timer decides what the input is.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -11,15 +12,17 @@ use baton_protocol::{Digest, Version, codec, copies::Member};
 use baton_store::Shelves;
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{Answer, DataRoot, Question, digests};
 use crate::cluster::machines;
 
 const FIRST_VOTERS: usize = 2;
 const MOST_VOTERS: usize = 8;
-/// A machine that takes longer has no vote.
+/// If no vote comes for so long, more machines are asked.
 const VOTE_PATIENCE: Duration = Duration::from_secs(2);
+/// How soon a batch that only one machine sees is looked for again.
+const RETRY_GAP: Duration = Duration::from_millis(100);
 
 /// An input as the workflow names it, and which batch of it unless it is being submitted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,9 +42,11 @@ pub(crate) enum Pinned {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum View {
     Nothing,
+    /// It could not look just now.
+    Unknown,
     /// What the asker sees: the very same files, as on shared storage, or the same reason to refuse them.
     Same,
-    /// A copy of its own, with this digest of the names and sizes, and of the contents too if they are small.
+    /// A copy of its own, with this digest of the names and contents.
     Files(Digest),
     Refused(InputError),
 }
@@ -67,13 +72,17 @@ pub(crate) async fn pin_input(root: DataRoot<'_>, path: &str) -> Result<Snapshot
         // A worker that has just started, as one without its mount often has, may know of no others yet.
         _ => root.node.fleet.refresh().await.map_err(|error| InputError::unsettled(path, error))?,
     };
-    match pin(root, &source, own, &members).await? {
-        Pinned::Input(snapshot) => Ok(snapshot),
-        Pinned::Batch(_) => Err(InputError::unsettled(path, "another worker gave a senseless answer")),
+    match pin(root, &source, own, &voters(root, &[&members])).await? {
+        Some(Pinned::Input(snapshot)) => Ok(snapshot),
+        None => Err(InputError::unsettled(
+            path,
+            "too few workers: two machines must see the same files there, and only one has answered that it sees any",
+        )),
+        Some(Pinned::Batch(_)) => Err(InputError::unsettled(path, "another worker gave a senseless answer")),
     }
 }
 
-/// Pins a stream's batch, or gives `None` if it is not complete yet. The `crew` are the workers to compare with.
+/// Pins a stream's batch, or gives `None` if it is not complete yet. The `crew` are asked first.
 pub(crate) async fn pin_batch(
     root: DataRoot<'_>,
     crew: &[Member],
@@ -82,18 +91,30 @@ pub(crate) async fn pin_batch(
     asking: Asking,
 ) -> Result<Option<Vec<File>>, InputError> {
     let source = Source { path: path.into(), batch: Some(version) };
-    let own = list(root, &source).await;
     let is_bucket = baton_connectors::is_folder(root.name) == Ok(false);
-    let asks = !is_bucket && (asking == Asking::Always || own != Ok(None));
-    match pin(root, &source, own, if asks { crew } else { &[] }).await? {
-        Pinned::Batch(files) => Ok(files),
-        Pinned::Input(_) => Err(InputError::unsettled(path, "another worker gave a senseless answer")),
+    loop {
+        let (own, fleet) = (list(root, &source).await, root.node.fleet.known());
+        let asks = !is_bucket && (asking == Asking::Always || own != Ok(None));
+        let voters = if asks { voters(root, &[crew, &fleet]) } else { Vec::new() };
+        match pin(root, &source, own, &voters).await? {
+            Some(Pinned::Batch(files)) => return Ok(files),
+            Some(Pinned::Input(_)) => {
+                return Err(InputError::unsettled(path, "another worker gave a senseless answer"));
+            }
+            None => sleep(RETRY_GAP).await,
+        }
     }
 }
 
-async fn pin(root: DataRoot<'_>, source: &Source, own: Listing, members: &[Member]) -> Result<Pinned, InputError> {
+/// Gives `None` if only one machine sees anything.
+async fn pin(
+    root: DataRoot<'_>,
+    source: &Source,
+    own: Listing,
+    voters: &[&Member],
+) -> Result<Option<Pinned>, InputError> {
     let mut failure = None;
-    for member in majority(root, source, &own, members).await? {
+    for member in majority(root, source, &own, voters).await? {
         let pinned = match member.name == root.node.config.name {
             true => complete(root, source, own.clone()).await,
             false => match root.ask(member, Question::Pin(source.clone())).await {
@@ -103,58 +124,63 @@ async fn pin(root: DataRoot<'_>, source: &Source, own: Listing, members: &[Membe
         };
         match pinned {
             Err(error) if error.is_local() => failure = failure.or(Some(error)),
-            pinned => return pinned,
+            pinned => return pinned.map(Some),
         }
     }
-    Err(failure.expect("a majority has a member"))
+    failure.map_or(Ok(None), Err)
 }
 
-/// The largest group of workers that see the same; or this worker, if no one sees anything.
+/// The largest group of workers that see the same; this worker, if no one sees anything; or none, if only one does.
 async fn majority<'a>(
     root: DataRoot<'a>,
     source: &Source,
     own: &Listing,
-    members: &'a [Member],
+    voters: &[&'a Member],
 ) -> Result<Vec<&'a Member>, InputError> {
-    let (me, voters) = (&root.node.fleet.me, voters(root, members));
+    let me = &root.node.fleet.me;
     let question = Question::View(source.clone(), Digest::of(&codec::encode(own)));
+    let ask = |&voter: &&'a Member| {
+        let question = question.clone();
+        async move { (voter, root.ask(voter, question).await) }
+    };
     let mut groups = Vec::from_iter(has_vote(root, own).then(|| (View::Same, vec![me])));
     let (mut own_view, mut silent) = (None, 0);
-    let (first, more) = voters.split_at(voters.len().min(FIRST_VOTERS));
-    for voters in [first, more] {
-        let mut votes = FuturesUnordered::new();
-        for &voter in voters {
-            let question = question.clone();
-            votes.push(async move { (voter, timeout(VOTE_PATIENCE, root.ask(voter, question)).await) });
-        }
-        while let Some((voter, answer)) = votes.next().await {
-            let Ok(Some(Answer::View(mut view))) = answer else {
+    let (first, mut more) = voters.split_at(voters.len().min(FIRST_VOTERS));
+    let mut votes = FuturesUnordered::from_iter(first.iter().map(ask));
+    loop {
+        let Ok(Some((voter, answer))) = timeout(VOTE_PATIENCE, votes.next()).await else {
+            // The batch is simply not there yet, and the next look asks other machines.
+            let is_early = groups.is_empty() && *own == Ok(None);
+            let size = |place: usize| groups.get(place).map_or(0, |(_, group)| group.len());
+            if is_early || (more.is_empty() && (votes.is_empty() || size(0) > size(1).max(1))) {
+                break;
+            }
+            votes.extend(std::mem::take(&mut more).iter().map(ask));
+            continue;
+        };
+        let mut view = match answer {
+            Some(Answer::View(view)) if view != View::Unknown => view,
+            _ => {
                 silent += 1;
                 continue;
-            };
-            if matches!(view, View::Files(_)) && own_view.is_none() {
-                own_view = Some(view_of(root, own.clone()).await);
             }
-            if own_view.as_ref() == Some(&view) && view != View::Nothing {
-                view = View::Same;
-            }
-            match groups.iter_mut().find(|(seen, _)| *seen == view) {
-                Some((_, group)) => group.push(voter),
-                None if view == View::Nothing => {}
-                None => groups.push((view, vec![voter])),
-            }
-            if let [(_, group)] = &groups[..]
-                && group.len() > 1
-            {
-                return Ok(group.clone());
-            }
+        };
+        if matches!(view, View::Files(_)) && own_view.is_none() {
+            own_view = Some(view_of(root, own.clone()).await);
         }
-        // The batch is simply not there yet, and the next look asks other machines.
-        if groups.is_empty() && *own == Ok(None) {
+        if own_view.as_ref() == Some(&view) && view != View::Nothing {
+            view = View::Same;
+        }
+        match groups.iter_mut().find(|(seen, _)| *seen == view) {
+            Some((_, group)) => group.push(voter),
+            None if view == View::Nothing => {}
+            None => groups.push((view, vec![voter])),
+        }
+        groups.sort_by_key(|(_, group)| std::cmp::Reverse(group.len()));
+        if matches!(&groups[..], [(_, group)] if group.len() > 1) {
             break;
         }
     }
-    groups.sort_by_key(|(_, group)| std::cmp::Reverse(group.len()));
     match &groups[..] {
         [] if source.batch.is_none() && silent > voters.len() / 2 => {
             let cause = own.as_ref().err().map_or(String::new(), ToString::to_string);
@@ -164,6 +190,7 @@ async fn majority<'a>(
             ))
         }
         [] => Ok(vec![me]),
+        [(_, lone)] if lone.len() == 1 && !voters.is_empty() => Ok(Vec::new()),
         [(_, one), (_, other), ..] if one.len() == other.len() => {
             let path = source.path.replace("{iteration}", &source.batch.unwrap_or(1).to_string());
             Err(InputError::unsettled(
@@ -175,10 +202,12 @@ async fn majority<'a>(
     }
 }
 
-/// One worker of each of several other machines, chosen at random. Those that have lately been silent come last.
-fn voters<'a>(root: DataRoot<'_>, members: &'a [Member]) -> Vec<&'a Member> {
-    let (fleet, mut voters) = (&root.node.fleet, Vec::from_iter(members));
-    voters.rotate_left(root.node.host.runtime.random() as usize % members.len().max(1));
+/// One worker of each of several other machines, chosen at random, from the earlier lists first. Those that have lately
+/// been silent come last.
+fn voters<'a>(root: DataRoot<'_>, lists: &[&'a [Member]]) -> Vec<&'a Member> {
+    let (fleet, turn) = (&root.node.fleet, root.node.host.runtime.random() as usize);
+    let rotated = |list: &&'a [Member]| list.iter().cycle().skip(turn % list.len().max(1)).take(list.len());
+    let mut voters = Vec::from_iter(lists.iter().flat_map(rotated).filter(|member| !member.gone));
     voters.sort_by_cached_key(|member| fleet.is_suspect(member));
     let mut machines = BTreeSet::from([&fleet.me.machine]);
     voters.into_iter().filter(|member| machines.insert(&member.machine)).take(MOST_VOTERS).collect()
@@ -202,10 +231,8 @@ fn has_vote(root: DataRoot<'_>, listing: &Listing) -> bool {
 async fn view_of(root: DataRoot<'_>, listing: Listing) -> View {
     let of_files = |files: Vec<File>| View::Files(Digest(baton_connectors::identity(&files)));
     match listing {
-        Ok(Some(files)) if digests::is_small(&files) => {
-            digests::digest(root, files, false).await.map_or(View::Nothing, of_files)
-        }
-        Ok(Some(files)) => of_files(files),
+        Ok(Some(files)) => digests::digest(root, files, true).await.map_or(View::Unknown, of_files),
+        Err(error) if error.is_transient() => View::Unknown,
         Err(ref error) if has_vote(root, &listing) => View::Refused(error.clone()),
         Ok(None) | Err(_) => View::Nothing,
     }

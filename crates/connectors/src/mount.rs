@@ -1,0 +1,165 @@
+//! Keeps a mount that hangs from holding up the threads that touch it.
+//!
+//! A system call on such a mount cannot be interrupted. So it is made on a helper thread, which is abandoned if the call
+//! takes too long, and the caller gets a transient error. A circuit breaker then refuses further calls below that data
+//! root at once. The limit decides only where a read is tried: it never fails a run.
+
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    fs, io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc::{self, RecvTimeoutError},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+
+use crate::{InputError, error::Result};
+
+/// Waiting is counted in ticks, so that a process that was paused does not blame its mount.
+const TICK: Duration = Duration::from_millis(500);
+const PATIENCE_TICKS: u32 = 20;
+/// A call gets one more tick for so many bytes that it reads.
+const BYTES_PER_TICK: u64 = 1 << 20;
+/// If the abandoned calls return after all, the mount may only be slow. Its patience then doubles, so many times at most.
+const MOST_DOUBLINGS: u32 = 5;
+/// A call that is stuck may stay so after the folder has been mounted anew. So a short trial call is made this often.
+const TRIAL_GAP: Duration = Duration::from_secs(30);
+const TRIAL_TICKS: u32 = 2;
+/// With so many abandoned threads, no call is made until one returns.
+const MOST_STUCK: usize = 1024;
+const MOST_ROOTS: usize = 2 * MOST_STUCK;
+
+static IS_WATCHED: AtomicBool = AtomicBool::new(false);
+static BREAKERS: Mutex<BTreeMap<PathBuf, Breaker>> = Mutex::new(BTreeMap::new());
+
+thread_local! {
+    /// This thread's helper, which ends when this is dropped.
+    static HELPER: RefCell<Option<mpsc::Sender<Job>>> = const { RefCell::new(None) };
+}
+
+type Job = Box<dyn FnOnce() + Send>;
+
+/// Of a data root below which a call has been abandoned.
+struct Breaker {
+    stuck_calls: usize,
+    doublings: u32,
+    next_trial: Instant,
+}
+
+/// From now on, this process gives up on a mount that hangs. The simulator does without, as it has no real time.
+pub fn watch_mounts() {
+    IS_WATCHED.store(true, Relaxed);
+}
+
+/// Does `work`, which reads about `bytes` at `path` in `root`, unless the mount hangs.
+pub(crate) fn call<T: Send + 'static>(
+    root: &Path,
+    path: &str,
+    bytes: u64,
+    work: impl FnOnce(&Path, &str) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    if !IS_WATCHED.load(Relaxed) {
+        return work(root, path);
+    }
+    let hangs = || InputError::unsettled(path, format!("{} does not answer; does its mount hang?", root.display()));
+    let ticks = patience(root, bytes).ok_or_else(hangs)?;
+    // Without a buffer, the result is either received or known to have come too late.
+    let ((sender, receiver), own_root, own_path) = (mpsc::sync_channel(0), root.to_owned(), path.to_owned());
+    let job = move || {
+        if sender.send(work(&own_root, &own_path)).is_err() {
+            note_return(&own_root);
+        }
+    };
+    let helper = HELPER.take().map_or_else(start_helper, Ok).map_err(|error| InputError::unsettled(path, error))?;
+    helper.send(Box::new(job)).expect("a helper lives as long as its sender");
+    for _ in 0..ticks {
+        match receiver.recv_timeout(TICK) {
+            Ok(result) => {
+                HELPER.set(Some(helper));
+                return result;
+            }
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => panic!("a look at {path} has panicked"),
+        }
+    }
+    note_stuck(root);
+    Err(hangs())
+}
+
+/// So many bytes of an open file, or `None` if it ends before them.
+pub(crate) fn read(
+    root: &Path,
+    path: &str,
+    file: &Arc<fs::File>,
+    offset: u64,
+    bytes: usize,
+) -> Result<Option<Vec<u8>>> {
+    let mut buffer = vec![0; bytes];
+    let done = read_cached(file, &mut buffer, offset);
+    if done == bytes {
+        return Ok(Some(buffer));
+    }
+    let file = file.clone();
+    call(root, path, bytes as u64, move |_, path| match file.read_exact_at(&mut buffer[done..], offset + done as u64) {
+        Ok(()) => Ok(Some(buffer)),
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
+        Err(error) => Err(InputError::io(path, error)),
+    })
+}
+
+/// Reads as much as the system can give without waiting, which needs no helper.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+fn read_cached(file: &fs::File, buffer: &mut [u8], offset: u64) -> usize {
+    use std::os::fd::AsRawFd;
+    let into = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
+    // SAFETY: the descriptor is open, and `into` describes the buffer.
+    unsafe { libc::preadv2(file.as_raw_fd(), &into, 1, offset as libc::off_t, libc::RWF_NOWAIT) }.max(0) as usize
+}
+
+#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+fn read_cached(_: &fs::File, _: &mut [u8], _: u64) -> usize {
+    0
+}
+
+fn start_helper() -> io::Result<mpsc::Sender<Job>> {
+    let (helper, jobs) = mpsc::channel::<Job>();
+    thread::Builder::new().name("mount".into()).spawn(move || jobs.into_iter().for_each(|job| job()))?;
+    Ok(helper)
+}
+
+/// For how many ticks to wait for a call, if it may be made.
+fn patience(root: &Path, bytes: u64) -> Option<u32> {
+    let (breakers, for_bytes) = (BREAKERS.lock(), (bytes / BYTES_PER_TICK) as u32);
+    if breakers.values().map(|breaker| breaker.stuck_calls).sum::<usize>() >= MOST_STUCK {
+        return None;
+    }
+    match breakers.get(root) {
+        None => Some(PATIENCE_TICKS + for_bytes),
+        Some(Breaker { stuck_calls: 0, doublings, .. }) => Some((PATIENCE_TICKS + for_bytes) << doublings),
+        Some(breaker) => (Instant::now() >= breaker.next_trial).then_some(TRIAL_TICKS + for_bytes),
+    }
+}
+
+fn note_stuck(root: &Path) {
+    let (mut breakers, next_trial) = (BREAKERS.lock(), Instant::now() + TRIAL_GAP);
+    if breakers.len() >= MOST_ROOTS {
+        breakers.retain(|_, breaker| breaker.stuck_calls > 0);
+    }
+    let breaker = breakers.entry(root.into()).or_insert(Breaker { stuck_calls: 0, doublings: 0, next_trial });
+    (breaker.stuck_calls, breaker.next_trial) = (breaker.stuck_calls + 1, next_trial);
+}
+
+fn note_return(root: &Path) {
+    let mut breakers = BREAKERS.lock();
+    let breaker = breakers.get_mut(root).expect("a call is noted before it is abandoned");
+    breaker.stuck_calls -= 1;
+    breaker.doublings = MOST_DOUBLINGS.min(breaker.doublings + u32::from(breaker.stuck_calls == 0));
+}

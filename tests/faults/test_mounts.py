@@ -1,0 +1,113 @@
+"""A mount that hangs or gives errors costs only time, and one machine's copy of an input is never believed alone."""
+
+import errno
+import shutil
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import oracle
+from harness.client import Client
+from harness.data import made_once
+from harness.feed import FedRun
+
+from .fleet import kill, start
+from .test_inputs import CASE, ROOT, bad_copy, mount, mounted_fleet, rewrite
+
+HANGS = 0
+
+
+def spoilable_fleet(tmp_path, cache, workers, at="amounts"):
+    """`spoil` works on its workers, for the paths that contain `at`."""
+
+    def compile_into(folder):
+        folder.mkdir()
+        source = Path(__file__).with_name("bad_mount.c")
+        subprocess.run(["cc", "-shared", "-fPIC", source, "-o", folder / "bad_mount.so"], check=True)
+
+    library = made_once(cache / "bad-mount", compile_into) / "bad_mount.so"
+    fleet = mounted_fleet(tmp_path, workers)
+    for worker in fleet.workers:
+        worker.variables = {"LD_PRELOAD": str(library), "BAD_MOUNT_AT": at, "BAD_MOUNT_WHILE": str(flag_of(worker))}
+    return fleet
+
+
+def flag_of(worker):
+    return worker.dir.with_suffix(".spoilt")
+
+
+def spoil(worker, error):
+    flag_of(worker).write_text(str(error))
+
+
+@pytest.mark.parametrize("error", [HANGS, errno.EIO, errno.EACCES], ids=["hangs", "EIO", "EACCES"])
+@pytest.mark.parametrize("at", ["amounts", "days"], ids=["before the loop", "in a stream"])
+def test_a_run_does_without_a_worker_that_cannot_read(error, at, cache, tmp_path):
+    with spoilable_fleet(tmp_path, cache, 3, at) as fleet:
+        run = FedRun(fleet, tmp_path / "run", case=CASE, root=ROOT)
+        lead = fleet.worker(run.advance(3)["lead"])
+        spoil(lead, error)
+        if at == "amounts":
+            kill(fleet.workers)
+            start(fleet.workers)
+        run.finish()
+        Client(lead.address, fleet.width).run(run.workflow, ROOT, tmp_path / "again")
+        oracle.compare(run.want, tmp_path / "again")
+
+
+@pytest.mark.parametrize("error", [HANGS, errno.EIO, errno.EACCES], ids=["hangs", "EIO", "EACCES"])
+def test_a_run_waits_and_says_why_while_no_worker_can_read(error, cache, tmp_path):
+    with spoilable_fleet(tmp_path, cache, 3) as fleet:
+        run = FedRun(fleet, tmp_path / "run", case=CASE, root=ROOT)
+        run.advance(3)
+        kill(fleet.workers)
+        for worker in fleet.workers:
+            spoil(worker, error)
+        start(fleet.workers)
+        why = "does its mount hang?" if error == HANGS else f"os error {error}"
+        fleet.wait_for_status(run.id, "a reason", lambda status: why in (status["reason"] or ""))
+        for worker in fleet.workers:
+            flag_of(worker).unlink()
+        run.finish()
+
+
+def test_a_partial_copy_is_not_believed_because_the_other_machines_are_slow(cache, tmp_path):
+    with spoilable_fleet(tmp_path, cache, 3) as fleet:
+        run = FedRun(fleet, tmp_path / "run", case=CASE, root=ROOT)
+        run.finish()
+        taker, *others = fleet.workers
+        mount(taker, bad_copy("partial", tmp_path))
+        for worker in others:
+            spoil(worker, HANGS)
+        with ThreadPoolExecutor() as pool:
+            again = pool.submit(Client(taker.address, fleet.width).run, run.workflow, ROOT, tmp_path / "again")
+            time.sleep(5)
+            for worker in others:
+                flag_of(worker).unlink()
+            again.result()
+        oracle.compare(run.want, tmp_path / "again")
+
+
+def test_a_large_stale_copy_with_the_right_sizes_is_outvoted(tmp_path):
+    workflow, data, stale, rows = tmp_path / "workflow.yaml", tmp_path / "run/data", tmp_path / "stale", 1_500_000
+    workflow.write_text(
+        "inputs: {amounts: amounts/}\nloop: {iterations: 2}\nsinks: {total: {from: total}}\n"
+        "steps: {total: SELECT sum(amount) AS total FROM amounts WHERE amount >= $iteration - 9}\n"
+    )
+    (data / "amounts").mkdir(parents=True)
+    amounts = pa.table({"amount": pa.array(range(rows), pa.int64())})
+    for part in range(6):
+        pq.write_table(amounts, data / f"amounts/{part}.parquet", compression="none", use_dictionary=False)
+    shutil.copytree(data, stale)
+    rewrite(stale / "amounts/4.parquet", *(value.to_bytes(8, "little") for value in (777, 778)))
+    with mounted_fleet(tmp_path, 3) as fleet:
+        mount(fleet.workers[0], stale)
+        Client(fleet.workers[0].address, fleet.width).run(workflow, ROOT, tmp_path / "out")
+    assert oracle.read_output(tmp_path / "out")["sinks/total"]["total"][0].as_py() == 6 * sum(range(rows))
+    shutil.rmtree(data)
+    shutil.rmtree(stale)
