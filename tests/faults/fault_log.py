@@ -54,8 +54,13 @@ def strike(log, kind, make, seconds, mend):
     made = time.time()
     time.sleep(seconds)
     mending = time.time()
-    mend()
-    append(log, fault := entry(kind, outage, start=start, made=made, mending=mending, end=time.time()))
+    fault = entry(kind, outage, start=start, made=made, mending=mending)
+    try:
+        mend()
+        fault["end"] = time.time()
+    finally:
+        # An outage that is not in the log is not judged.
+        append(log, fault)
     return fault
 
 

@@ -117,22 +117,26 @@ def followers_miss_and_repeat_nothing(run, answer):
 
 
 def an_outage_saves_nothing_and_says_why(run, answer):
-    """Promise 5. An answer is judged if the outage held from its question to its arrival."""
+    """Promise 5. An outage is judged from its start, plus an allowance, until its mending begins."""
 
     def is_during(outage, allowance_s, asked, answered):
-        # The allowance counts from the first order to make the outage, so a slow making does not lengthen it.
-        return max(outage["start"] + allowance_s, outage["made"] or 0) < asked and answered < outage["mending"]
+        return outage["start"] + allowance_s < asked and answered < outage["mending"]
+
+    def during(outage, asked):
+        # A slow making excuses nothing, or it could leave nothing to judge. But the fault may then be the driver's.
+        return f"during {outage['kind']}" + ", which was still being made" * (asked < (outage["made"] or 0))
 
     for outage in (fault for fault in run.history.faults if fault["outage"]):
         reads = [read for read in run.reads() if is_during(outage, LANDING_S, read.start, read.end)]
         if moved := [read for read in reads if read.version != reads[0].version]:
-            yield f"version {moved[0].version} after {reads[0].version}, during {outage['kind']}", moved[0].event
+            first = reads[0]
+            yield f"version {moved[0].version} after {first.version}, {during(outage, first.start)}", moved[0].event
         for event in run.sent("status"):
             if not is_during(outage, NOTICING_S, event["start"], event["end"]):
                 continue
             status = event["value"] if event["exit"] == 0 else {"phase": "paused", "reason": event["message"]}
             if status["phase"] == "running" or (status["phase"] not in ENDED and not status["reason"]):
-                yield f"no pause with a reason, during {outage['kind']}", event
+                yield f"no pause with a reason, {during(outage, event['start'])}", event
 
 
 def a_submitted_run_ends_well(run, answer):

@@ -178,12 +178,14 @@ def run_with(folder, fault, answers):
         pytest.param({}, 103.03, 103.04, RUNNING | {"saved_version": 8}, True, id="saved 3 s after the start"),
         pytest.param({"made": None, "end": None}, 110.01, 110.02, RUNNING, True, id="with only two moments noted"),
         pytest.param({"made": 112}, 112.01, 112.02, RUNNING, True, id="running just after a slow making"),
-        pytest.param({"made": 112}, 111, 111.1, RUNNING, False, id="running during a slow making"),
+        pytest.param({"made": 112}, 111, 111.1, RUNNING, True, id="running during a slow making"),
+        pytest.param({"made": 112}, 113, 113.1, PAUSED | {"saved_version": 8}, True, id="saved after a slow making"),
+        pytest.param({"made": 125}, 124.98, 124.99, RUNNING, True, id="a making that lasts until the mending"),
         pytest.param({}, 125.27, 125.29, RUNNING | {"saved_version": 8}, False, id="asked during the mending"),
         pytest.param({}, 124.9, 125.2, RUNNING, False, id="answered during the mending"),
     ],
 )
-def test_an_outage_is_judged_for_as_long_as_it_certainly_held(changes, asked, answered, value, is_breach, tmp_path):
+def test_an_outage_is_judged_until_its_mending_begins(changes, asked, answered, value, is_breach, tmp_path):
     run = run_with(tmp_path, PARTITION | changes, [(103.01, 103.02, RUNNING), (asked, answered, value)])
     assert bool(list(promises.an_outage_saves_nothing_and_says_why(run, None))) == is_breach
 
@@ -209,3 +211,9 @@ def test_the_log_puts_making_and_mending_outside_the_time_that_a_fault_held(tmp_
     [fault], times = fault_log.read(tmp_path / "log"), list(map(float, (tmp_path / "times").read_text().split()))
     order = [fault["start"], *times[:2], fault["made"], fault["mending"], *times[2:], fault["end"]]
     assert fault["outage"] and order == sorted(order)
+
+
+def test_a_fault_whose_mending_fails_is_logged_all_the_same(tmp_path):
+    with pytest.raises(ZeroDivisionError):
+        fault_log.strike(tmp_path / "log", "cut", lambda: True, 0, lambda: 1 / 0)
+    assert [fault["outage"] for fault in fault_log.read(tmp_path / "log")] == [True]
