@@ -19,6 +19,8 @@ pub struct Cluster {
     nodes: Mutex<Vec<Node>>,
     /// A worker's budget is drawn by chance each time that it starts, but is no less than this.
     pub least_memory_bytes: Mutex<u64>,
+    /// Whether every worker starts with the smaller budget.
+    pub has_little_memory: Mutex<bool>,
 }
 
 struct Node {
@@ -49,7 +51,13 @@ fn address(node: NodeId) -> String {
 
 impl Cluster {
     pub fn new(world: Arc<World>, tuning: Tuning) -> Arc<Self> {
-        Arc::new(Self { world, tuning, nodes: Mutex::default(), least_memory_bytes: Mutex::default() })
+        Arc::new(Self {
+            world,
+            tuning,
+            nodes: Mutex::default(),
+            least_memory_bytes: Mutex::default(),
+            has_little_memory: Mutex::default(),
+        })
     }
 
     /// Starts a node with an empty disk.
@@ -71,13 +79,14 @@ impl Cluster {
         tracing::info!("w{node} starts on m{}", state.machine);
         let process = Process::start(&self.world, ProcessId { node, life: state.lives }, state.machine, &address(node));
         let machine = format!("m{}", state.machine);
+        let budgets = if *self.has_little_memory.lock() { [64 << 10; 3] } else { [64 << 10, 1 << 30, 1 << 30] };
         let config = Config {
             name: name(node),
             host_name: machine.clone(),
             machine,
             address: address(node),
             // With the smaller budget nearly every table is spilled.
-            memory_bytes: self.world.chance.pick(&[64 << 10, 1 << 30, 1 << 30]).max(*self.least_memory_bytes.lock()),
+            memory_bytes: self.world.chance.pick(&budgets).max(*self.least_memory_bytes.lock()),
             connections: Vec::new(),
             trace: true,
             tuning: self.tuning,

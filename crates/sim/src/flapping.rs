@@ -26,6 +26,8 @@ use crate::{
 
 /// From this seed on, one machine keeps failing.
 pub const FIRST_FLAPPING_SEED: u64 = 5_000_000_000;
+/// From this one on, every worker also has so little memory that it spills.
+pub const FIRST_SPILLING_FLAPPING_SEED: u64 = 5_500_000_000;
 
 const RULE: &str = "a machine that keeps failing at most doubles a run's time, and the status says so";
 const SLOWEST_JOB_MS: u64 = 2000;
@@ -40,12 +42,12 @@ pub fn simulate(seed: u64) -> Outcome {
         // With a worker for every 40 rows, a run wants all machines.
         let tuning = Tuning { rows_per_worker: 40, admission: Default::default(), ..tuning(&chance) };
         let pace = Pace { network: 2, compute: 1, disk: 5, catalog: 5 };
-        enact(chance, pace, tuning, |cluster| story(cluster, comes_back, time_if_dead.clone()))
+        enact(chance, pace, tuning, |cluster| story(cluster, seed, comes_back, time_if_dead.clone()))
     };
     Some(once(false)).filter(|outcome| outcome.violation.is_some()).unwrap_or_else(|| once(true))
 }
 
-async fn story(cluster: Arc<Cluster>, comes_back: bool, time_if_dead: Arc<Mutex<Option<Duration>>>) {
+async fn story(cluster: Arc<Cluster>, seed: u64, comes_back: bool, time_if_dead: Arc<Mutex<Option<Duration>>>) {
     let (world, chance) = (&cluster.world, &cluster.world.chance);
     let (machines, workers_each) = (chance.pick(&[2, 3, 4, 4, 6]), chance.pick(&[1, 1, 2]));
     if machines == 2 && !comes_back {
@@ -53,7 +55,11 @@ async fn story(cluster: Arc<Cluster>, comes_back: bool, time_if_dead: Arc<Mutex<
         return;
     }
     // A run goes by its coordinator's budget, so unequal ones would make its time depend on who takes over.
-    *cluster.least_memory_bytes.lock() = 1 << 30;
+    if seed < FIRST_SPILLING_FLAPPING_SEED {
+        *cluster.least_memory_bytes.lock() = 1 << 30;
+    } else {
+        *cluster.has_little_memory.lock() = true;
+    }
     let nodes = Vec::from_iter((0..machines * workers_each).map(|node| cluster.add(node % machines)));
     let ready = |&node: &usize| cluster.request(node, |worker| Box::pin(async move { worker.ready().await }));
     join_all(nodes.iter().map(ready)).await;

@@ -29,7 +29,7 @@ mod workflows;
 mod world;
 
 pub use checks::Violation;
-pub use flapping::FIRST_FLAPPING_SEED;
+pub use flapping::{FIRST_FLAPPING_SEED, FIRST_SPILLING_FLAPPING_SEED};
 pub use log::log_to_stdout;
 pub use scenario::{FIRST_REPLANNING_SEED, FIRST_UNEVEN_SEED, Outcome, simulate};
 pub use stories::first_seed_of;

@@ -1,6 +1,8 @@
 //! The seeds that every change must pass.
 
-use baton_sim::{FIRST_FLAPPING_SEED, FIRST_REPLANNING_SEED, FIRST_UNEVEN_SEED, simulate, sweep};
+use baton_sim::{
+    FIRST_FLAPPING_SEED, FIRST_REPLANNING_SEED, FIRST_SPILLING_FLAPPING_SEED, FIRST_UNEVEN_SEED, simulate, sweep,
+};
 
 #[test]
 fn three_hundred_seeds_keep_every_promise() {
@@ -42,6 +44,17 @@ fn a_machine_that_keeps_failing_at_most_doubles_a_runs_time() {
     assert!(summary.failures.is_empty(), "{summary}");
     let restarts = summary.counts.get("epochs: from the start again");
     assert!(restarts.is_some_and(|&count| count >= 20), "too few failures hit the work before the loop:\n{summary}");
+}
+
+#[test]
+fn nor_does_it_if_the_run_spills() {
+    let summary = sweep(FIRST_SPILLING_FLAPPING_SEED..FIRST_SPILLING_FLAPPING_SEED + 10, None);
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
+fn a_coordinator_that_has_half_of_the_rows_does_not_wait_for_its_own_credit() {
+    assert_eq!(simulate(5_000_002_278).violation, None);
 }
 
 #[test]

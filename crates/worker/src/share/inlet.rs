@@ -146,13 +146,13 @@ impl Inlet {
     fn new(topology: &Topology, target: Target, first: Version) -> Self {
         let edges = (0..topology.plan.edges.len()).filter(|&edge| topology.plan.edges[edge].to == target);
         let channels_of = |edge| topology.senders(edge).into_iter().map(move |from| (edge, from));
-        let channels: Vec<_> = edges.clone().flat_map(channels_of).collect();
+        let channels: Vec<_> = edges.flat_map(channels_of).collect();
         let queues = if matches!(target, Target::Stage(_)) { topology.parts(target) } else { 1 };
-        let smallest_window = edges.map(|edge| topology.window_bytes(edge)).min().unwrap_or(0);
+        let smallest_window = channels.iter().map(|&(edge, from)| topology.window_bytes(edge, from)).min().unwrap_or(0);
         let aligner = if topology.grid.is_some() { Aligner::with_relays } else { Aligner::new };
         let state = State {
             aligner: aligner(channels.len(), first),
-            receivers: channels.iter().map(|&(edge, _)| Receiver::new(topology.window_bytes(edge))).collect(),
+            receivers: channels.iter().map(|&(edge, from)| Receiver::new(topology.window_bytes(edge, from))).collect(),
             slots: BTreeMap::new(),
         };
         let wake_bytes = (smallest_window / 2 / queues).clamp(1, TAKE_BYTES / 2);

@@ -51,7 +51,7 @@ impl Outlet {
     pub fn new(topology: &Topology, edge: EdgeId, first: Version) -> Self {
         let channel = |to| Channel {
             to,
-            sender: Sender::new(topology.window_bytes(edge)),
+            sender: Sender::new(topology.window_bytes(edge, to)),
             has_opened: false,
             kept_back: Vec::new(),
             kept_back_bytes: 0,

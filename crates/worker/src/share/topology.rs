@@ -47,6 +47,8 @@ pub(super) struct Topology {
     pub loop_parts: usize,
     /// By edge.
     windows: Vec<usize>,
+    /// The most that a quiet channel carries in a version. It is 0 without a grid.
+    quiet_bytes: usize,
 }
 
 impl Topology {
@@ -68,6 +70,7 @@ impl Topology {
             plan,
             rank,
             grid: start.tuning.grid(workers, lead),
+            quiet_bytes: start.tuning.relayed_bytes(workers).unwrap_or(0),
             lead,
             workers,
             places,
@@ -125,8 +128,10 @@ impl Topology {
         (senders.collect(), receivers.collect())
     }
 
-    pub fn window_bytes(&self, edge: EdgeId) -> usize {
-        self.windows[edge]
+    /// The window of this worker's channel to or from `peer`. Its channel to itself is never quiet, so in a grid that
+    /// has room for as much as a quiet one. Otherwise its own rows would wait for credit where no one else's do.
+    pub fn window_bytes(&self, edge: EdgeId, peer: Rank) -> usize {
+        self.windows[edge].max(if peer == self.rank { self.quiet_bytes } else { 0 })
     }
 
     /// Addresses what the lane for `part` has given, and encodes what leaves this worker.
