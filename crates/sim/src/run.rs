@@ -23,8 +23,6 @@ const RULE: &str = "an accepted run stays, once, until it is deleted";
 const NEWEST: Read = Read { from: None, sinks: false, wait_ms: 0 };
 /// How long a client waits for its first attempt at an order. It is short, so that frozen nodes are left with copies.
 const ORDER_PATIENCE: Duration = Duration::from_secs(1);
-/// A client whose reads have been refused for so long asks for the status, which is where a lost submission shows.
-const READ_PATIENCE: Duration = Duration::from_secs(60);
 const LATEST_COPY_MS: u64 = 10_000;
 
 /// One run, and everything that its clients have been told.
@@ -50,8 +48,8 @@ struct Told {
 #[derive(Clone, Default)]
 struct Seen {
     version: Version,
-    /// The answer to the last pause, resume or cancel.
-    order: Option<RunStatus>,
+    /// The last pause, resume or cancel, and its answer.
+    order: Option<(Control, RunStatus)>,
 }
 
 impl Run {
@@ -145,10 +143,7 @@ impl Run {
         let chance = &self.cluster.world.chance;
         loop {
             let status = match chance.one_in(2) {
-                true => match timeout(READ_PATIENCE, self.read(NEWEST)).await {
-                    Ok(page) => page.status,
-                    Err(_) => self.status().await,
-                },
+                true => self.read(NEWEST).await.status,
                 false => self.status().await,
             };
             if status.phase.has_ended() {
@@ -216,7 +211,7 @@ impl Run {
             Err(Refusal::Invalid(_)) if self.read(NEWEST).await.status.phase.has_ended() => {}
             answer => {
                 let status = self.accept(answer, |status| self.check_status(status, seen)).await;
-                self.told.lock().seen.order = Some(status);
+                self.told.lock().seen.order = Some((control, status));
             }
         }
     }
@@ -278,7 +273,7 @@ impl Run {
         let saved = self.cluster.world.auditor.lock().saved_version(uid);
         durable::check_released(&status.id, status.saved_version, saved)?;
         in_order::check_status(status, floor)?;
-        seen.order.iter().try_for_each(|order| orders::check(status, order))?;
+        seen.order.iter().try_for_each(|(control, order)| orders::check(status, *control, order))?;
         pauses::check_reason(status)?;
         queue::check_place(status)?;
         if status.place.is_some() && told.last.as_ref().is_none_or(|last| last.place.is_none()) {

@@ -53,3 +53,8 @@ fn a_catalog_that_keeps_losing_its_data_breaks_no_promise() {
 fn a_run_that_crashes_workers_is_paused_and_its_neighbour_is_not() {
     check("runaway_run", 20, ("runs that were paused for crashing workers", 20));
 }
+
+#[test]
+fn an_accepted_submission_outlives_the_catalog_and_the_machine_that_took_it() {
+    check("lone_submission", 60, ("submissions that met a lone machine", 60));
+}

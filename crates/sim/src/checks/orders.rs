@@ -3,7 +3,7 @@
 use baton_protocol::{
     Version, codec,
     record::RunRecord,
-    view::{Phase, RunStatus},
+    view::{Control, Phase, RunStatus},
 };
 
 use super::{Verdict, require};
@@ -12,15 +12,14 @@ use crate::world::Drive;
 pub const RULE: &str = "an acknowledged order is never undone";
 
 /// `order` is the answer to the last pause, resume or cancel that had been acknowledged when this request was sent.
-pub fn check(status: &RunStatus, order: &RunStatus) -> Verdict {
-    let still_holds = match order.phase {
-        Phase::Cancelled => true,
-        // A run that has paused by itself answers a resume so too.
-        Phase::Paused => {
-            status.orders == order.orders && order.reason.as_ref().is_some_and(|it| it.contains("by a user"))
-        }
-        _ => false,
+pub fn check(status: &RunStatus, control: Control, order: &RunStatus) -> Verdict {
+    // What must hold follows from what the client asked for, and not from what the answer says.
+    let (due, still_holds) = match control {
+        Control::Cancel => (Phase::Cancelled, true),
+        Control::Pause => (Phase::Paused, status.orders == order.orders),
+        Control::Resume => (order.phase, false),
     };
+    require!(RULE, order.phase == due, "{control:?} was answered with {order:?}");
     let has_stood_still = (status.phase, status.saved_version) == (order.phase, order.saved_version);
     require!(RULE, status.orders >= order.orders && (has_stood_still || !still_holds), "{order:?} became {status:?}");
     Ok(())

@@ -7,6 +7,7 @@ mod absent_replicas;
 mod bad_mounts;
 mod half_cut_off;
 mod late_witnesses;
+mod lone_submission;
 mod old_records;
 mod restored_backup;
 mod runaway_run;
@@ -37,6 +38,7 @@ const STORIES: &[(&str, Story)] = &[
     ("old_records", |cluster, seed| old_records::story(cluster, seed).boxed()),
     ("failing_catalog", |cluster, seed| stormy_story(cluster, seed, true).boxed()),
     ("runaway_run", |cluster, seed| runaway_run::story(cluster, seed).boxed()),
+    ("lone_submission", |cluster, seed| lone_submission::story(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

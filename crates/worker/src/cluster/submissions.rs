@@ -1,16 +1,16 @@
-//! Where submissions are kept. One cannot be made again, so it is in the catalog, with a spare copy beside the run's
-//! checkpoint.
+//! Where submissions are kept. One cannot be made again, so it is in the catalog, with spare copies on two
+//! machines, beside the run's checkpoint.
 
 use std::{collections::VecDeque, sync::Arc};
 
 use baton_catalog::{Catalog, Unavailable};
-use baton_protocol::{Digest, codec, record::RunRecord};
+use baton_protocol::{Digest, codec, copies::DURABLE_COPIES, record::RunRecord};
 use baton_store::Store;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::join, stream};
 use parking_lot::Mutex;
 
-use super::witness::WITNESS_PATIENCE;
+use super::{Fleet, machines, witness::WITNESS_PATIENCE};
 use crate::submission::Submission;
 
 /// A value in the catalog is at most 1 MiB, and the list of a large input's files is more.
@@ -23,24 +23,36 @@ const MAX_CACHED: usize = 128;
 pub(crate) struct Submissions {
     catalog: Arc<dyn Catalog>,
     store: Store,
+    fleet: Arc<Fleet>,
     cache: Mutex<VecDeque<(Digest, Arc<Submission>)>>,
 }
 
 impl Submissions {
-    pub fn new(catalog: Arc<dyn Catalog>, store: Store) -> Self {
-        Self { catalog, store, cache: Mutex::default() }
+    pub fn new(catalog: Arc<dyn Catalog>, store: Store, fleet: Arc<Fleet>) -> Self {
+        Self { catalog, store, fleet, cache: Mutex::default() }
     }
 
     /// Writes a submission, which is given with its encoded form, for the record that is about to name it. The spare
-    /// copy comes before the record, as the record's witnesses may bring it back to a catalog that has lost the rest.
+    /// copies come before the record, as the record's witnesses may bring it back to a catalog that has lost the rest.
     pub async fn save(&self, record: &RunRecord, submission: Submission, bytes: &Bytes) -> Result<(), String> {
         let digest = record.facts.submission;
-        let spare = self.store.put_somewhere(&record.run, record.submission_file(), bytes.clone(), WITNESS_PATIENCE);
+        let (run, file) = (&record.run, record.submission_file());
+        let is_one_machine = || machines(self.fleet.known().iter().filter(|member| !member.gone)) < DURABLE_COPIES;
+        // One machine will do only if there is no other, and another may just have joined.
+        if is_one_machine() {
+            self.fleet.refresh().await.map_err(|error| error.to_string())?;
+        }
+        let spare = async {
+            match is_one_machine() {
+                true => self.store.put_somewhere(run, file, bytes.clone(), WITNESS_PATIENCE).await,
+                false => self.store.put(run, file, bytes.clone()).await,
+            }
+        };
         let (written, spare) = join(self.write(digest, bytes), spare).await;
         written.map_err(|error| error.to_string())?;
         if spare.is_err() {
             let _ = self.remove(digest).await;
-            return Err("no worker in reach can write the submission to its disk".into());
+            return Err("too few workers: two machines must have a submission on disk before it is accepted".into());
         }
         self.remember(digest, submission);
         Ok(())
