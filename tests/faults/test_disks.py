@@ -1,6 +1,7 @@
 """Nodes come back with old, empty or damaged disks, or their disks fill up or stall, under load."""
 
 import contextlib
+import os
 import shutil
 import time
 
@@ -191,6 +192,24 @@ def test_a_run_that_must_spill_does_without_a_worker_whose_disk_is_full(namespac
         status = fleet.wait_for_status(run, "a halt", lambda status: status["phase"] in ("paused", "finished"))
         assert status["phase"] == "finished", status["reason"]
         assert fleet.logged("CannotSpill")
+
+
+def test_a_run_that_has_paused_for_full_disks_goes_on_when_they_have_room(namespaces, tmp_path):
+    fleet = Fleet(tmp_path, 3, members=1, network=namespaces, BATON_STRATEGY="shuffle")
+    disks = [fleet.network.mount_small_disk(worker.dir, 2048) for worker in fleet.workers]
+    for worker in fleet.workers:
+        worker.arguments += ["--memory", "256MiB"]
+    (tmp_path / "spilling.yaml").write_text(SPILLING)
+    with fleet:
+        # Spilling leaves an eighth of the disk for saving, so it finds no room in a smaller one.
+        for disk in disks:
+            with (disk / "ballast").open("wb") as ballast:
+                os.posix_fallocate(ballast.fileno(), 0, 1800 << 20)
+        run = fleet.submit(tmp_path / "spilling.yaml", "synthetic:claims=2000000")
+        assert "too little room" in fleet.wait_for_phase(run, "paused")["reason"]
+        for disk in disks:
+            (disk / "ballast").unlink()
+        fleet.wait_for_phase(run, "finished")
 
 
 def test_a_pause_names_full_disks_and_not_only_a_worker_that_is_down(cuttable_fleet, tmp_path):

@@ -204,12 +204,14 @@ impl RunRecord {
         self.missing.is_none() && self.outgrew.is_some_and(|bytes| bytes >= table_bytes(members))
     }
 
-    /// Pauses a run that needs more memory than these workers give it.
-    pub fn outgrow(&mut self, members: &[Member], cause: &str) {
+    /// Pauses a run that needs more memory than these workers give it, or room on their `full_disks`.
+    pub fn outgrow(&mut self, members: &[Member], cause: &str, full_disks: &[String]) {
         self.lead = None;
         self.outgrew = Some(table_bytes(members));
-        self.trouble = Trouble::default();
-        let remedy = "It goes on when the cluster has more memory, or after `baton resume`";
+        let disk_retries = self.trouble.disk_retries;
+        self.trouble = Trouble { full_disks: full_disks.into(), disk_retries, ..Trouble::default() };
+        let more = if full_disks.is_empty() { "more memory" } else { "more memory or free disk" };
+        let remedy = format!("It goes on when the cluster has {more}, or after `baton resume`");
         self.report(Phase::Paused, Some(format!("too little room: {cause}. {remedy}")));
     }
 
@@ -219,6 +221,14 @@ impl RunRecord {
         self.outgrew = Some(HALTED);
         self.trouble = Trouble::default();
         self.report(Phase::Paused, Some(format!("halted: {cause}. `baton resume` tries again")));
+    }
+
+    /// Sends a run that has paused for full disks back to the queue.
+    pub fn retry_with_freed_disks(&mut self) {
+        self.outgrew = None;
+        self.trouble.full_disks.clear();
+        self.trouble.disk_retries += 1;
+        self.go_back_to_queue();
     }
 
     /// Ends an epoch that could not compute the saved versions again. That says nothing about their copies, which may

@@ -14,6 +14,10 @@ pub struct Trouble {
     pub cause: Option<Reason>,
     /// The workers that last failed to read an input, or to spill. Others are tried in their place.
     pub unable: Vec<String>,
+    /// The workers for whose full disks the run has paused.
+    pub full_disks: Vec<String>,
+    /// How often it has been tried again after such a pause.
+    pub disk_retries: u32,
 }
 
 impl Trouble {

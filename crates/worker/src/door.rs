@@ -82,6 +82,10 @@ impl Node {
             Request::Input(root, question, tag) => {
                 Reply::Input(Box::new(attribute_future(tag, inputs::answer(&self, &root, *question)).await))
             }
+            Request::CanSpill => match lead::full_disks::can_spill(&self).await {
+                true => Reply::Yes,
+                false => Reply::No,
+            },
             Request::Survey(survey) => Reply::Reading(meter::gather(&self, survey).await.map(Box::new)),
             Request::Apply(application, members) => Reply::Verdict(self.desk.apply(&self, *application, members).await),
             Request::Leave(run, epoch) => {

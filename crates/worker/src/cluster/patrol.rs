@@ -76,7 +76,9 @@ async fn patrol(node: &Arc<Node>) -> Result<usize, Unavailable> {
         let mut records = node.registry.list().await?;
         entries += records.len();
         tombstones = records.extract_if(.., |record| record.is_deleted()).collect();
-        records.retain(|record| record.wants_lead() && !record.is_too_large_for(&members));
+        records.retain(|record| {
+            record.wants_lead() && (!record.is_too_large_for(&members) || !record.trouble.full_disks.is_empty())
+        });
         if records.iter().any(|record| record.needs_admission()) {
             // Someone is waiting on behalf of these.
             let queue = admission::places(node, None).await;

@@ -6,6 +6,7 @@
 mod crew;
 mod epoch;
 mod failures;
+pub(crate) mod full_disks;
 mod leftovers;
 mod loop_end;
 mod offer;
@@ -95,6 +96,9 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
             record.trouble.unable.iter().for_each(|name| strikes.shun(name));
         }
         if record.is_too_large_for(&node.fleet.known()) {
+            if full_disks::try_again(node, &entry, record).await? {
+                continue;
+            }
             return Ok(());
         } else if node.fleet.is_draining() || strikes.should_resign(&node.config.name) {
             return step_down(node, &entry, record, None).await;
@@ -181,9 +185,12 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
             return Ok(());
         };
         tracing::warn!(run = id, epoch, reporter = crew[reporter].name, ?cause, "the epoch ends early");
+        let mut full_disks = Vec::new();
         let cause = match probation::excuse(&tenure, cause).await {
-            // Other workers have been tried, so it is the run that fills disks.
+            // Other workers have been tried, so many disks are full, or it is the run that fills them.
             Setback::CannotSpill(cause) if !tenure.record().trouble.is_worth_replacing(&crew[reporter].name) => {
+                full_disks = tenure.record().trouble.unable;
+                full_disks.push(crew[reporter].name.clone());
                 Setback::NoRoom(cause)
             }
             cause => cause,
@@ -192,7 +199,7 @@ async fn lead(node: &Arc<Node>, id: &str, mut epoch: Epoch, mut fresh: Option<En
             && !record.is_stopped()
             && tenure.record().replans.revision().is_none()
         {
-            let _ = tenure.write(|record| record.outgrow(&node.fleet.known(), cause)).await;
+            let _ = tenure.write(|record| record.outgrow(&node.fleet.known(), cause, &full_disks)).await;
             return Ok(());
         }
         if let Setback::Halted(cause) = &cause

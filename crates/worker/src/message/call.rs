@@ -91,6 +91,8 @@ pub(crate) enum Request {
     Census(Fence, u32),
     /// Whether this run may yet crash the worker, or has done so and that is not reported yet.
     IsAtWork(RunTag),
+    /// Whether the worker's disk has room for spilled rows.
+    CanSpill,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
