@@ -45,6 +45,18 @@ pub(super) struct Relayed {
     thinning: Option<Thinning>,
 }
 
+/// The most that a quiet channel of this edge carries in a version. It is 0 if the edge is not [`Relayed`].
+pub(super) fn quiet_bytes(topology: &Topology, tuning: &Tuning, edge: EdgeId) -> usize {
+    let Some((senders, receivers)) = topology.grid.map(|_| topology.ends(edge)) else { return 0 };
+    let factor = match topology.scope(edge) {
+        _ if senders.len() == 1 && receivers.len() == 1 => return 0,
+        _ if receivers.len() == 1 || topology.plan.edges[edge].route == Route::Broadcast => FUNNEL_FACTOR,
+        Scope::Once => ONCE_FACTOR,
+        _ => 1,
+    };
+    tuning.quiet_bytes.saturating_mul(factor).min(room_bytes(topology, edge) / senders.len())
+}
+
 impl Relayed {
     /// None if the crew has no grid, or the edge never leaves a worker.
     pub fn new(topology: &Topology, tuning: &Tuning, edge: EdgeId) -> Option<Self> {
@@ -55,12 +67,7 @@ impl Relayed {
         }
         let ends_on_lead = receivers.len() == 1;
         let is_broadcast = *route == Route::Broadcast && !ends_on_lead;
-        let factor = match topology.scope(edge) {
-            _ if is_broadcast || ends_on_lead => FUNNEL_FACTOR,
-            Scope::Once => ONCE_FACTOR,
-            _ => 1,
-        };
-        let quiet_bytes = tuning.quiet_bytes.saturating_mul(factor).min(room_bytes(topology, edge) / senders.len());
+        let quiet_bytes = quiet_bytes(topology, tuning, edge);
 
         let via = |from, to| via(&grid, ends_on_lead, from, to);
         let mut relays: Vec<_> = topology.receivers(edge).into_iter().map(|to| via(rank, to)).collect();

@@ -7,7 +7,7 @@ use baton_operators::{Destinations, Output};
 use baton_plan::{EdgeId, Placement, Plan, Route, Scope, Target};
 use baton_protocol::{Rank, frame::Data, grid::Grid};
 
-use super::inlet::Rows;
+use super::{inlet::Rows, relay};
 use crate::{Tuning, message::Start};
 
 /// A longer frame would keep the markers of other channels waiting.
@@ -47,8 +47,8 @@ pub(super) struct Topology {
     pub loop_parts: usize,
     /// By edge.
     windows: Vec<usize>,
-    /// The most that a quiet channel carries in a version. It is 0 without a grid.
-    quiet_bytes: usize,
+    /// By edge: see [`relay::quiet_bytes`].
+    quiet_bytes: Vec<usize>,
 }
 
 impl Topology {
@@ -70,7 +70,7 @@ impl Topology {
             plan,
             rank,
             grid: start.tuning.grid(workers, lead),
-            quiet_bytes: start.tuning.relayed_bytes(workers).unwrap_or(0),
+            quiet_bytes: Vec::new(),
             lead,
             workers,
             places,
@@ -80,7 +80,9 @@ impl Topology {
             shards: shards.swap_remove(rank),
             windows: Vec::new(),
         };
-        Self { windows: topology.share_out_credit(&start.tuning), ..topology }
+        let of_edge = |edge| relay::quiet_bytes(&topology, &start.tuning, edge);
+        let quiet_bytes = (0..topology.plan.edges.len()).map(of_edge).collect();
+        Self { windows: topology.share_out_credit(&start.tuning), quiet_bytes, ..topology }
     }
 
     /// Whether this worker has a part of what is placed so.
@@ -131,7 +133,7 @@ impl Topology {
     /// The window of this worker's channel to or from `peer`. Its channel to itself is never quiet, so in a grid that
     /// has room for as much as a quiet one. Otherwise its own rows would wait for credit where no one else's do.
     pub fn window_bytes(&self, edge: EdgeId, peer: Rank) -> usize {
-        self.windows[edge].max(if peer == self.rank { self.quiet_bytes } else { 0 })
+        self.windows[edge].max(if peer == self.rank { self.quiet_bytes[edge] } else { 0 })
     }
 
     /// Addresses what the lane for `part` has given, and encodes what leaves this worker.
