@@ -1,11 +1,16 @@
 """The promises hold with mutual TLS, tokens and data roots as they do without."""
 
+import os
+import subprocess
 import time
+
+from harness import BATON, baton
 
 from .fleet import kill, start
 from .secured import SecuredFleet
 from .test_disks import come_back_spoilt
 from .test_processes import OUTAGE_S
+from .trial import HERE
 
 
 def test_a_secured_fleet_meets_one_fault_of_each_kind(load, claims, tmp_path):
@@ -36,3 +41,26 @@ def test_a_secured_fleet_meets_one_fault_of_each_kind(load, claims, tmp_path):
         with trial.fault("kill every node"):
             kill(fleet.nodes)
             start(fleet.nodes)
+
+
+def test_a_revocation_outlives_the_catalog_and_the_worker_that_took_it(claims, tmp_path):
+    with SecuredFleet(tmp_path, claims, 3, members=1) as fleet:
+        taker, *others = fleet.workers
+        [member] = fleet.members
+
+        def command(token, workers, *arguments):
+            nodes = ",".join(worker.address for worker in workers)
+            variables = os.environ | fleet.credentials() | {"BATON_TOKEN": token}
+            return subprocess.run(
+                [BATON, *arguments, "--cluster", nodes], env=variables, capture_output=True, text=True
+            )
+
+        admin, eve = (
+            baton("token", *who, "--dir", fleet.authority).stdout.strip() for who in (["root", "--admin"], ["eve"])
+        )
+        assert command(admin, [taker], "revoke", "eve").returncode == 0
+        kill(fleet.nodes)
+        member.wipe()
+        start([member, *others])
+        submitted = command(eve, others, "submit", HERE / "witness.yaml", "--data", claims)
+        assert "revoked" in submitted.stderr, submitted

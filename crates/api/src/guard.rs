@@ -12,8 +12,7 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use baton_catalog::Catalog;
-use baton_host::{Disk, Slot};
+use baton_host::Slot;
 use baton_protocol::{
     access::{Clearance, Restrictions},
     view::Refusal,
@@ -68,14 +67,9 @@ impl Caller {
 }
 
 impl Guard {
-    /// `disk` is the worker's own.
-    pub async fn start(
-        credentials: Arc<Credentials>,
-        restrictions: Restrictions,
-        catalog: Arc<dyn Catalog>,
-        disk: Arc<dyn Disk>,
-    ) -> Arc<Self> {
-        let revoked = Revoked::load(catalog, disk).await;
+    /// Keeps to the revocations that `worker` knows of.
+    pub async fn start(credentials: Arc<Credentials>, restrictions: Restrictions, worker: Worker) -> Arc<Self> {
+        let revoked = Revoked::load(worker).await;
         let guard = Arc::new(Self { credentials, revoked, restrictions: restrictions.into() });
         let kept = guard.clone();
         tokio::spawn(async move { kept.revoked.keep_in_step().await });
@@ -95,7 +89,11 @@ impl Guard {
     /// Serves a request, unless the newest list of revocations has its token.
     async fn serve(&self, bearer: &Bearer, kind: Kind, request: Request, next: Next) -> Result<Response, Refusal> {
         if kind == Kind::Change {
-            self.revoked.refresh().await?;
+            let refreshed = self.revoked.refresh().await;
+            // The list is not certain until the catalog has recovered, and that may be waiting for this very request.
+            if !request.uri().path().ends_with("/forget") {
+                refreshed?;
+            }
             self.revoked.check(bearer)?;
             return Ok(next.run(request).await);
         }

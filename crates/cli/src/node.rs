@@ -153,15 +153,13 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
         let Config { name, machine, address, memory_bytes, .. } = &config;
         let (version, tls) = (env!("CARGO_PKG_VERSION"), credentials.is_some());
         tracing::info!(name, machine, address, memory_bytes, threads, version, tls, "worker starts");
-        let guard = match credentials {
-            Some(credentials) => {
-                Some(Guard::start(credentials, restrictions, catalog.clone(), host.disk.clone()).await)
-            }
-            None => None,
-        };
         let own_names = [address, &args.listen].into_iter().filter_map(|it| Some(it.rsplit_once(':')?.0.to_owned()));
         let host_names = own_names.chain(args.allow_host.iter().cloned()).collect();
         let worker = Worker::start(config, host, catalog.clone());
+        let guard = match credentials {
+            Some(credentials) => Some(Guard::start(credentials, restrictions, worker.clone()).await),
+            None => None,
+        };
         baton_delivery::start(&worker, &catalog, connections);
         Ok(tokio::spawn(baton_api::serve(worker, guard, host_names, clients)).await?)
     })

@@ -58,7 +58,12 @@ pub struct WitnessState {
     pub horizon_ms: u64,
     /// It has noted every delete up to this moment.
     pub checked_ms: u64,
+    /// The revoked tokens that it has heard of.
+    pub revoked: Revocations,
 }
+
+/// For each name, the moment up to which the tokens that were made for it are revoked, in milliseconds since 1970.
+pub type Revocations = std::collections::BTreeMap<String, u64>;
 
 impl Term {
     /// Whether this term is the one to go by, as far as a worker with this state can tell.

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use tokio::time::timeout;
 
 use crate::{
-    cluster::{enrolment, rifts},
+    cluster::{enrolment, revocations, rifts},
     inputs, lead,
     message::{Message, Reply, Request},
     meter,
@@ -82,10 +82,7 @@ impl Node {
             Request::Input(root, question, tag) => {
                 Reply::Input(Box::new(attribute_future(tag, inputs::answer(&self, &root, *question)).await))
             }
-            Request::CanSpill => match lead::full_disks::can_spill(&self).await {
-                true => Reply::Yes,
-                false => Reply::No,
-            },
+            Request::CanSpill => yes_or_no(lead::full_disks::can_spill(&self).await),
             Request::Survey(survey) => Reply::Reading(meter::gather(&self, survey).await.map(Box::new)),
             Request::Apply(application, members) => Reply::Verdict(self.desk.apply(&self, *application, members).await),
             Request::Leave(run, epoch) => {
@@ -109,6 +106,7 @@ impl Node {
                 true => Reply::Fsynced(self.config.machine.clone()),
                 false => Reply::No,
             },
+            Request::Revoke(list) => revocations::acknowledge(&self, &list).await,
             Request::Recover => self.recovery.coordinate().await.map_or(Reply::No, Reply::Awaited),
             Request::Inquire => Reply::State(self.config.name.clone(), Box::new(self.witness.state.get().await)),
             Request::Promise(term) => match self.registry.promise(&term).await {

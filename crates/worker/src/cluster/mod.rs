@@ -10,6 +10,7 @@ pub(crate) mod outages;
 mod patrol;
 mod recovery;
 mod registry;
+pub(crate) mod revocations;
 pub(crate) mod rifts;
 pub(crate) mod run_errors;
 mod spares;

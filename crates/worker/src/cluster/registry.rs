@@ -135,6 +135,9 @@ impl Registry {
         }
         state.raise_promise(term.number);
         let restore_all = async {
+            if state.peek(|state| !state.revoked.is_empty()).await {
+                super::revocations::exchange(&*self.catalog, state).await?;
+            }
             let ids = match self.fleet.known().len() <= MAX_LISTING_MEMBERS {
                 true => self.compare().await?.1,
                 false => self.witness.kept_ids().await,

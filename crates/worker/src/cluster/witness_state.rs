@@ -7,7 +7,7 @@ use baton_host::Disk;
 use baton_protocol::{
     codec,
     horizon::Horizon,
-    recovery::{TermNumber, WitnessState},
+    recovery::{Revocations, TermNumber, WitnessState},
 };
 use futures::TryFutureExt;
 
@@ -64,6 +64,18 @@ impl StoredState {
     /// Makes a promise in memory alone. The disk must have been read.
     pub fn raise_promise(&self, term: TermNumber) {
         self.newest.update(|(_, state)| state.promised = state.promised.max(term));
+    }
+
+    /// Merges in these revocations, in memory alone until the next update. Gives all that are known.
+    pub async fn note_revocations(&self, list: &Revocations) -> Revocations {
+        self.peek(|_| ()).await;
+        self.newest.update(|(_, state)| {
+            for (name, &up_to_ms) in list {
+                let known = state.revoked.entry(name.clone()).or_default();
+                *known = up_to_ms.max(*known);
+            }
+            state.revoked.clone()
+        })
     }
 
     /// Notes a horizon, now that the disk has every delete that the catalog had at the same time.

@@ -11,7 +11,7 @@ use baton_protocol::{
     copies::Member,
     crashes::RunTag,
     record::RunRecord,
-    recovery::{Term, WitnessState},
+    recovery::{Revocations, Term, WitnessState},
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,8 @@ pub(crate) enum Request {
     Witness(Box<RunRecord>),
     /// Keep this new worker in mind, in case the catalog forgets it. Gets [`Reply::Fsynced`] from a witness.
     Enrol(Member),
+    /// Keep these revoked tokens in mind. Gets [`Reply::Fsynced`] from a witness.
+    Revoke(Revocations),
     /// Call the witnesses, as the catalog needs a recovery. Gets [`Reply::Awaited`].
     Recover,
     /// The first round of a recovery. Gets [`Reply::State`].
