@@ -154,3 +154,14 @@ the spare submission or the witnesses' records again until someone read the run,
 for good. An independent check found that. The simulator had not, as no seed loses both workers' disks and the catalog.
 Now a run's first two keepers that answer take the spare from the catalog (`cluster/spares.rs`), and the simulator
 wants it on two machines at the end of every seed.
+
+## Two things that the rule had missed
+
+**The submission.** Its record needed two machines, but the submission itself made do with one disk after half a second. If
+the others returned just then, the run was accepted, and the loss of the catalog and of that one machine left it without its
+workflow. It is now on two machines before its record is written. The story is `lone_submission.rs`, of whose first 100 seeds 7 fail without that.
+
+**Revoked tokens.** The scene `secured` revoked a token 0.1 s before the catalog went back to a backup, and another worker
+accepted a submission with it 2.8 s later. The list had a mechanism of its own, in which each worker gave its copy back when
+it next looked, and nobody waited for that. The only test let both workers hear of the revocation first, and then waited
+for the news to spread. The list is now part of a witness's state and follows the one rule (`cluster/revocations.rs`).

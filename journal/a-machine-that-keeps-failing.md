@@ -88,10 +88,16 @@ An epoch on one machine also brought a defect, which seed 1000000048 of the olde
 off from all others but not from the catalog, it kept the run for ever. It now gives the run up after a few seconds, if
 two other machines are listed.
 
+Seed 5000002278 took 2.4 times as long (397 s against 163 s), with the same four workers, shards and plan under another
+coordinator. The markers' trace showed where the time went: on the channel from the coordinator to itself. In a grid, the
+few rows of the other workers travel with their markers and need no credit. A worker's channel to itself is never quiet, so
+its own rows went through the window, which is 64 bytes in this seed, with one compute job for each round. The slower
+coordinator happened to own twice as many rows. That channel's window is now at least what a quiet channel carries, and
+the seed takes 131 s against 127 s (`cargo run --release --example simulate -- 5000002278 --log`). Real windows have at least 8 KiB,
+so a real fleet will gain far less, and that was not measured.
+
 ## What is left
 
-- Seed 5000002278 still breaks the story's limit, at 2.4 times. The machine costs it one extra epoch and 3 s, but the
-  same four workers then iterate more slowly under another coordinator. We do not know why.
 - An epoch that begins for another reason, such as a new plan, takes in any machine that is not in a back-off, whether
   or not that repays preparing its tables.
 - The scheduler does not know of the back-off. It may give a run a team with such a machine, and the coordinator then

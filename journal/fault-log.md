@@ -24,11 +24,38 @@ orders to make and mend a fault, and takes the four times itself.
 
 - Its limits are the same. The 3 s in which a commit may still land and the 10 s to notice still count from `start`.
 - In the tests, the scenes and the timetable, `mending` is the very moment that was called `end`, so they are judged up to the same instant.
-- There is one new allowance: an answer is not judged if it was asked for before `made`. That matters only if making an outage takes over 3 s. The
-  scenes and the command note `made`. The tests in CI and the timetable do not, and are judged exactly as before.
+- At first there was one new allowance: an answer was not judged if it was asked for before `made`. It has been removed, as
+  told below.
 - A run that is stuck is excused only until `mending`, however long the mending takes.
 
 `test_checker.py` shows that a saved version, a run that is `running` and a pause without a reason are each caught 10 ms before the mending begins, and
 that answers during the mending are not judged.
 
 The two rounds were not judged again, and stand as they were reported. The log still assumes that the machines' clocks agree.
+
+## An independent check
+
+An engineer who wrote none of it read every change to an existing fault test or simulator check from 05b55ff to 4751a68.
+
+| change | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| d3a3d1c, `mending` in place of `end` | Yes. It demanded a pause while the outage was being mended. | Yes. |
+| d3a3d1c, answers before `made` are not judged | No round had failed for that. | **No, and it is removed.** |
+| d3a3d1c, `strike` writes its line after the mending | No. | **No:** an outage whose mending raised an error was not logged. It now is. |
+| dab74dd, a simulated client gives up a read after a minute | Only because the checker then excused a lost submission. | **No, and it is reverted.** It hid reads that are refused for ever. The excuse is gone, and [so is the loss](a-catalog-that-forgets.md#two-things-that-the-rule-had-missed). |
+| ac300c1, only a user's pause must hold | Yes. A resume can rightly be answered with `paused`. | **No:** it went by the words of the answer, so a pause that was answered with another reason was not checked. It now goes by what the client asked for. |
+| 2e58f17, a larger run meets the full disk | Yes. The smaller one need not spill on that worker, and the test then failed for lack of evidence. | Yes. Its assertions are the same. |
+| `flapping.rs`, equal memory budgets | Yes. It compared two runs whose coordinators had different budgets. | Its limit is the same, but no run spilled any more. The seeds from 5500000000 on now give every worker the small budget. |
+| `flapping.rs`, no reason is due in a run of one epoch | Yes, where a short pause ends no epoch. | Yes, for every run that loses an epoch. |
+| 834cc28, the checks of a catalog that goes back | They excused too much. | Stricter for clients. The random faults no longer let a new disk meet an emptied catalog, which is an assumption in the guarantees. |
+| dab4106, a longer wait in `old_records.rs` | Yes. It held a request up for months, which the guarantees exclude. | Yes. |
+| 3c8cb09, an error's summary may stand for its message | The promise itself has changed. | Not quite: the summary is accepted even if a copy of the message is in reach. This is left. |
+
+**Forged breaches.** Three histories passed the mended checker: a run that is `running` 25 s into an outage whose `made`
+equals its `mending`, and a version that is saved 13 s or 20 s into an outage that took 12 s or 4 s to make. A late `made`
+also dropped the first reading, with which the later ones are compared. All three are now reported, with the remark that the
+outage was still being made. The first two are in `test_checker.py`.
+
+**The drivers were run**, with the binary of e84efc6, on one busy host. `python -m faults.ordeal secured` made its 17 faults
+under 145 runs. It found no breach of an outage, and one real breach elsewhere: a revoked token was accepted after the catalog
+had gone back. [That is mended](a-catalog-that-forgets.md#two-things-that-the-rule-had-missed). MACHINE

@@ -119,9 +119,39 @@ rows, and refuses the rest by name. A hidden file such as `_a.parquet` is refuse
 Spark and pyarrow skip it, and a glob takes it. A folder inside a Delta, Hudi or Iceberg table is refused too, as far as
 the table's own folder is within the data root.
 
+## One vote is not enough
+
+At first a voter had 2 s, and a copy that no one contradicted in that time was believed. So a timer decided what the input
+was: a partial copy on the submitting worker gave a partial answer if the other machines were slow. The simulator's story
+missed this because it gave a partial copy no other faults, on purpose. It now does.
+
+Two machines must now agree. After 2 s more machines are asked, but the slow ones are still waited for. We considered
+believing a lone copy once all others have answered that they see nothing. But a run needs two machines that can read,
+so that would only accept a run that cannot go on, pinned to a copy that no one has confirmed.
+
+Large copies were compared by names and sizes, and are now compared by their digests. On shared storage that costs
+nothing, as the machines see the very same inodes and stop there. Where they have copies of their own, each voter reads its
+whole copy once and caches the digests. That cost has not been measured.
+
+## A mount that hangs
+
+A call to a dead NFS server does not return and cannot be interrupted. It held a compute thread, the worker went on
+answering its peers, and so nothing moved the run. No test had a call that does not return. These were compared by reasoning:
+
+| option | verdict |
+| --- | --- |
+| The lead ends an epoch that makes no progress | It cannot tell a hang from a long step, and the threads stay lost to every other run. |
+| A watchdog reports old calls, and the pool replaces their threads | It costs a read nothing. But the stuck thread keeps its lane's memory and locks, and every waiter needs a second way out. |
+| Make the call on a helper thread, and abandon that | **Chosen** (`connectors/src/mount.rs`). The caller gets an ordinary transient error, and all that follows was there already. |
+
+What is in the page cache is read without a helper, where the file system supports `RWF_NOWAIT`. After one call has been
+abandoned, a circuit breaker refuses the others for that data root at once, but for a short trial every 30 s. A limit
+could turn a slow mount into one that never works, so it doubles whenever the abandoned calls return after all.
+
+`tests/faults/test_mounts.py` has hangs, `EIO` and `EACCES`, on one worker and on all. The last two needed no change.
+
 ## What is left
 
-- A mount that hangs blocks the threads that touch it, and nothing times that out.
-- Large copies are compared by names and sizes at submission, and a lone bad copy is believed while no one else answers.
-- Permission errors and `EIO` take the same path as an empty mount, but no test provokes them: root ignores permissions.
+- The hang in the tests is made by a preloaded library. No real NFS server has been stopped, and the simulator has no hangs.
+- Two machines with the same bad copy are believed if they are the first to answer.
 - The cache is in memory, so a restarted worker reads its part again.

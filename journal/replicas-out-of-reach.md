@@ -35,8 +35,8 @@ not replayed in a loop. It goes on when a patrol finds a copy, and `baton resume
 | PostgreSQL is away or refuses | Delivery is retried without end, with a reason. It cannot change the run's phase. | Unchanged. |
 | A reader finds no copy | It is told that this worker is unavailable, never that the rows are gone. | Unchanged. |
 
-Two things were left. If a run pauses for lack of room because many disks are full, it needs `baton resume` after they have
-been cleared. And `explain RUN` answers "not found" while the workers that have its figures are away.
+Two things were left. A run that paused because many disks were full needed `baton resume`, which has since been
+[mended](spilling.md#one-huge-value-and-a-full-disk). And `explain RUN` answers "not found" while the workers that have its figures are away.
 
 ## A follower waited for as long as a partition lasted
 
