@@ -58,4 +58,7 @@ outage was still being made. The first two are in `test_checker.py`.
 
 **The drivers were run**, with the binary of e84efc6, on one busy host. `python -m faults.ordeal secured` made its 17 faults
 under 145 runs. It found no breach of an outage, and one real breach elsewhere: a revoked token was accepted after the catalog
-had gone back. [That is mended](a-catalog-that-forgets.md#two-things-that-the-rule-had-missed). MACHINE
+had gone back. [That is mended](a-catalog-that-forgets.md#two-things-that-the-rule-had-missed).
+
+`machine.py` played the whole timetable of 55 faults on five workers and three catalog members, under 443 runs, with the commands
+of [tests/README.md](../tests/README.md). No promise was broken, and no node stopped by itself.
