@@ -48,6 +48,7 @@ An engineer who wrote none of it read every change to an existing fault test or 
 | `flapping.rs`, equal memory budgets | Yes. It compared two runs whose coordinators had different budgets. | Its limit is the same, but no run spilled any more. The seeds from 5500000000 on now give every worker the small budget. |
 | `flapping.rs`, no reason is due in a run of one epoch | Yes, where a short pause ends no epoch. | Yes, for every run that loses an epoch. |
 | 834cc28, the checks of a catalog that goes back | They excused too much. | Stricter for clients. The random faults no longer let a new disk meet an emptied catalog, which is an assumption in the guarantees. |
+| 61091b9 put a witness's state in `records-state`, which two tests in `test_saving.py` took for records | They were right until then. | **No:** one wait was always met, and another never. Both now look at the runs' records alone, as they did before. |
 | dab4106, a longer wait in `old_records.rs` | Yes. It held a request up for months, which the guarantees exclude. | Yes. |
 | 3c8cb09, an error's summary may stand for its message | The promise itself has changed. | Not quite: the summary is accepted even if a copy of the message is in reach. This is left. |
 

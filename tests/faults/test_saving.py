@@ -21,6 +21,8 @@ from .fleet import Fleet, kill, stallable_disks, start
 
 # How long a test watches for something that must not happen.
 WATCH_S = 4
+# The folder of the runs' records. A witness's own state is beside it, and every worker has that.
+RECORDS = "records-4"
 
 
 def forget_batches(run, through):
@@ -164,7 +166,7 @@ def test_a_finished_run_outlives_the_loss_of_its_keepers_disks_and_then_of_the_c
             for node in nodes:
                 node.wipe()
             start(nodes)
-            for kind in ("records", "checkpoints"):
+            for kind in (RECORDS, "checkpoints"):
                 wait_for(kind, lambda kind=kind: any(n > 1 for file, n in copies(fleet).items() if kind in str(file)))
         run.finish()
 
@@ -175,7 +177,7 @@ def test_a_finished_runs_records_are_written_again_when_they_rot(tmp_path):
         run.advance(run.last)
 
         def records():
-            return [file for worker in fleet.workers for file in worker.files() if "records" in file.parent.name]
+            return [file for worker in fleet.workers for file in worker.files() if file.parent.name == RECORDS]
 
         wait_for("both files on each worker", lambda: len(records()) == 2 * len(fleet.workers))
         time.sleep(WATCH_S)
