@@ -159,7 +159,7 @@ wants it on two machines at the end of every seed.
 
 **The submission.** Its record needed two machines, but the submission itself made do with one disk after half a second. If
 the others returned just then, the run was accepted, and the loss of the catalog and of that one machine left it without its
-workflow. It is now on two machines before its record is written. The story is `lone_submission.rs`, of whose first 100 seeds 7 fail without that.
+workflow. It is now on two machines before its record is written. The story is `lone_submission.rs`, in which 7 of 100 seeds failed without that.
 
 **Revoked tokens.** The scene `secured` revoked a token 0.1 s before the catalog went back to a backup, and another worker
 accepted a submission with it 2.8 s later. The list had a mechanism of its own, in which each worker gave its copy back when

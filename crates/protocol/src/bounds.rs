@@ -73,6 +73,7 @@ mod tests {
                 replans.add(MOST - number, MOST, &long(MAX_ENTRY_BYTES), &Bytes::from(vec![255; MAX_REVISION_BYTES]));
             }
         }
+        trouble.full_disks = [trouble.unable.clone(), vec![long(MAX_LABEL_BYTES)]].concat();
         let destination = Destination { sink: long(128), connection: long(24), table: long(127) };
         let record = RunRecord {
             run: RunKey { id: long(128), generation: MOST },
