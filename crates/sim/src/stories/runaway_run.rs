@@ -32,11 +32,19 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     });
     let fed = chance.within(2..=DAYS / 2);
     (2..=fed).for_each(deliver);
-    in_time(&cluster, "the submissions", futures::future::join(culprit.submit(), innocent.submit())).await;
+    // If there is room for only one run, the innocent one would keep it while it waits for its last batch.
+    in_time(&cluster, "the submissions", async {
+        culprit.submit().await;
+        while culprit.status().await.epoch == 0 {
+            sleep(LOOK_GAP).await;
+        }
+        innocent.submit().await;
+    })
+    .await;
     let (guilty, bystander) = (tag_of(&culprit.status().await.uid), tag_of(&innocent.status().await.uid));
     world.dawdle(chance.any_scale(5000)).await;
 
-    *world.runaway.lock() = Some(Runaway { run: guilty, on: None });
+    *world.runaway.lock() = Some(Runaway { run: guilty, on: None, crashes: 0 });
     (fed + 1..DAYS).for_each(deliver);
     let mut crashes = 0;
     in_time(&cluster, "the culprit's pause", async {
@@ -54,6 +62,7 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
             tracing::info!("FAULT w{victim} runs out of memory");
             cluster.crash(victim, if crashes == 0 { vec![bystander, guilty] } else { vec![guilty] });
             crashes += 1;
+            world.runaway.lock().iter_mut().for_each(|runaway| runaway.crashes = crashes);
             world.dawdle(1000).await;
             cluster.start(victim);
         }
@@ -63,6 +72,8 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
         world.violate(RULE, format!("it took {crashes} crashes"));
     }
     world.count("runs that were paused for crashing workers");
+    *world.runaway.lock() = None;
+    world.mended();
 
     // If it were paused too, it would never end.
     deliver(DAYS);
@@ -70,7 +81,6 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     if !is_quarantined(&culprit.status().await) {
         world.violate(RULE, "the culprit has gone on by itself");
     }
-    *world.runaway.lock() = None;
     in_time(&cluster, "the resume", culprit.control(Control::Resume)).await;
     in_time(&cluster, "the culprit, now harmless", culprit.follow()).await;
 }
