@@ -47,10 +47,28 @@ An engineer who wrote none of it read every change to an existing fault test or 
 | 2e58f17, a larger run meets the full disk | Yes. The smaller one need not spill on that worker, and the test then failed for lack of evidence. | Yes. Its assertions are the same. |
 | `flapping.rs`, equal memory budgets | Yes. It compared two runs whose coordinators had different budgets. | Its limit is the same, but no run spilled any more. The seeds from 5500000000 on now give every worker the small budget. |
 | `flapping.rs`, no reason is due in a run of one epoch | Yes, where a short pause ends no epoch. | Yes, for every run that loses an epoch. |
-| 834cc28, the checks of a catalog that goes back | They excused too much. | Stricter for clients. The random faults no longer let a new disk meet an emptied catalog, which is an assumption in the guarantees. |
+| 834cc28, the checks of a catalog that goes back | They excused too much. | Stricter for clients, and looser in some other places: see below. |
 | 61091b9 put a witness's state in `records-state`, which two tests in `test_saving.py` took for records | They were right until then. | **No:** one wait was always met, and another never. Both now look at the runs' records alone, as they did before. |
 | dab4106, a longer wait in `old_records.rs` | Yes. It held a request up for months, which the guarantees exclude. | Yes. |
 | 3c8cb09, an error's summary may stand for its message | The promise itself has changed. | Not quite: the summary is accepted even if a copy of the message is in reach. This is left. |
+
+**The catalog's new rule** (834cc28) removed the excuse that let a simulated client lose a run, an order or a delete. These
+parts of it were judged by reading alone, and none was changed:
+
+- The auditor does not check the step to a record that is a restored copy. The same record was checked when it was first
+  written, and clients still notice if an order or a witnessed version is undone. That is sound.
+- It does not check the files of a late write after the catalog has gone back. No one is told of such a write unless the
+  recovery keeps it, and files are checked again at the end of the seed. So a missing copy is found later, or not at all if
+  repair has made it meanwhile.
+- During a recovery a deleted run may be in the catalog, and that is checked when the recovery ends. No one believes the
+  catalog before then, so that is sound.
+- A simulated operator declares lost workers gone, which the rule needs. But if any disk has been lost or is new, it declares
+  every worker gone after 80 s. In those seeds that would hide a recovery that hangs by mistake.
+- The random faults no longer let a new disk meet an emptied catalog. **The old test was not wrong.** A blank worker that is the
+  first to reach an emptied catalog takes it for a new cluster's. The guarantees list that as an assumption, but it is a
+  defect, and is open. Mending it needs founding a cluster to be an operator's explicit act.
+- A reader is still answered after 2 s without two witnesses, so there a timer decides whether a version that was shown can
+  be taken back. Its rows would come again unchanged. That is documented, and is open too.
 
 **Forged breaches.** Three histories passed the mended checker: a run that is `running` 25 s into an outage whose `made`
 equals its `mending`, and a version that is saved 13 s or 20 s into an outage that took 12 s or 4 s to make. A late `made`
