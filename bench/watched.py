@@ -25,7 +25,7 @@ class Run:
             "owner": "bench",
             "workers": cluster.width,
         }
-        self.began, self.lead = time.time(), None
+        self.began, self.coordinator = time.time(), None
         self.ask("", json.dumps(body).encode())
 
     def ask(self, path, body=None):
@@ -36,9 +36,9 @@ class Run:
     def until(self, holds):
         """The first status that `holds`, and when it came."""
         while not holds(status := self.ask(f"/{self.id}")):
-            self.lead = status["lead"] or self.lead
+            self.coordinator = status["coordinator"] or self.coordinator
             assert status["phase"] not in ("finished", "failed"), f"the run ended too soon: {status}"
-            # A status names the whole crew, and asking for it must not be what keeps the lead busy.
+            # A status names the whole worker group, and asking for it must not be what keeps the coordinator busy.
             time.sleep(max(0.003, self.cluster.width / 20_000))
         return status, time.time()
 

@@ -137,7 +137,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/id"
       responses:
-        "200": {description: Done., content: {application/json: {schema: {type: string, enum: [none, replica, worker, lead]}}}}
+        "200": {description: Done., content: {application/json: {schema: {type: string, enum: [none, replica, worker, coordinator]}}}}
         default: {$ref: "#/components/responses/Refused"}
   /v1/runs/{id}/explain:
     get:
@@ -254,7 +254,7 @@ components:
         forbidden: {type: string, description: "403. Only the run's owner, an admin or certain groups may do that; or the request is from another site's page."}
         not_found: {type: string, description: 404. There is no such thing.}
         outdated: {type: integer, description: "409. A deleted run had the id. To use it again, quote this number as `orders`."}
-        mistakes: {type: array, items: {$ref: "#/components/schemas/Mistake"}, description: 422. The workflow has mistakes.}
+        diagnostics: {type: array, items: {$ref: "#/components/schemas/Diagnostic"}, description: 422. The workflow has mistakes.}
         unavailable: {type: string, description: 503. This worker cannot answer now.}
     Mistake:
       type: object
@@ -293,7 +293,7 @@ components:
         workers: {type: [integer, "null"], description: "How many to use. Left out, the size of the input decides."}
     RunStatus:
       type: object
-      required: [id, uid, name, owner, phase, saved_version, reason, place, iterations, epoch, lead, workers, submitted_at_ms, orders, deliveries, unconfirmed]
+      required: [id, uid, name, owner, phase, saved_version, reason, place, iterations, epoch, coordinator, workers, submitted_at_ms, orders, deliveries, unconfirmed]
       properties:
         id: {type: string}
         uid: {type: string, description: Tells it from a deleted run that had the same id.}
@@ -305,7 +305,7 @@ components:
         place: {type: [integer, "null"], description: "Its place in the queue, from 1."}
         iterations: {type: integer, description: The most that may run.}
         epoch: {type: integer}
-        lead: {type: [string, "null"], description: The worker that holds Loop End.}
+        coordinator: {type: [string, "null"], description: The worker that holds Loop End.}
         workers: {type: array, items: {type: string}}
         submitted_at_ms: {type: integer}
         orders: {type: integer, description: "How many submissions, pauses, resumes, cancels and deletes this id has had."}

@@ -13,10 +13,10 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 ## Saving and recovery
 
 - [what-a-checkpoint-is](what-a-checkpoint-is.md): One checkpoint at a time, in files named by their digests, committed by one swap.
-- [who-leads-a-run](who-leads-a-run.md): No coordinator: any worker may claim a run, and its fence decides.
+- [who-coordinates-a-run](who-coordinates-a-run.md): No coordinator: any worker may claim a run, and its fence decides.
 - [lost-shards](lost-shards.md): A lost shard is scanned again. A spare copy was quicker, and not worth its memory.
 - [peer-connections](peer-connections.md): No heartbeats between pairs: a sign of life is owed only while something is outstanding.
-- [a-worker-that-cannot-read](a-worker-that-cannot-read.md): It remembers the data root, and every lead leaves it out until that answers.
+- [a-worker-that-cannot-read](a-worker-that-cannot-read.md): It remembers the data root, and every coordinator leaves it out until that answers.
 - [a-machine-that-keeps-failing](a-machine-that-keeps-failing.md): It is left out for twice as long each time, and a run grows only when that pays.
 - [a-run-that-crashes-workers](a-run-that-crashes-workers.md): A dying worker reports whose work it was doing, and a run that two crashes single out is paused.
 - [quotas](quotas.md): A run's time and output are counted in its record, and passing a limit pauses it.
@@ -50,9 +50,9 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [rule-evaluation](rule-evaluation.md): Vectorised kernels, against compiled code and remembered results.
 - [many-groups](many-groups.md): Keys in order need no table, and groups in no order are piled up and grouped in the cache.
 - [sieve](sieve.md): Only the rows that could reach the cutoff are scored.
-- [contenders](contenders.md): A queue ranks first, and joins only the rows that are near its top.
+- [top-k-pushdown](top-k-pushdown.md): A queue ranks first, and joins only the rows that are near its top.
 - [hot-keys](hot-keys.md): Hot keys are not detected: each operator has a way in which they do not matter.
-- [sorting-less](sorting-less.md): Only the bands in which a reader can see the order are sorted, and few values are counted.
+- [sorting-less](sorting-less.md): Only the range buckets in which a reader can see the order are sorted, and few values are counted.
 - [spilling](spilling.md): Rows at rest spill, and operators do not; the process's real size decides when.
 - [allocator](allocator.md): mimalloc, with small pages, and with the last block freed used first.
 - [local-cluster](local-cluster.md): A cluster on one host starts without polling, and leaves no process behind.
@@ -60,18 +60,18 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 ## Many machines, many analysts
 
 - [mesh-or-grid](mesh-or-grid.md): From 48 workers on, markers and quiet channels go through a grid.
-- [loading-a-wide-run](loading-a-wide-run.md): The loop joins shards into parts, and a wide crew is wary of broadcasts.
+- [loading-a-wide-run](loading-a-wide-run.md): The loop joins shards into parts, and a wide worker group is wary of broadcasts.
 - [slow-machines](slow-machines.md): Shards move off a slow machine, and the fast ones read more.
-- [admission](admission.md): One worker keeps the queue, in memory, and runs over the same data share a team.
-- [a-crowded-fleet](a-crowded-fleet.md): Under load runs get lean teams, and small runs the fast and idle machines.
-- [starting-a-run](starting-a-run.md): The crew plans while the submission is still being checked and saved.
+- [admission](admission.md): One worker keeps the queue, in memory, and runs over the same data share a placement.
+- [a-crowded-fleet](a-crowded-fleet.md): Under load runs get lean placements, and small runs the fast and idle machines.
+- [starting-a-run](starting-a-run.md): The worker group plans while the submission is still being checked and saved.
 - [limits-on-compiling](limits-on-compiling.md): A workflow is compiled and planned in a child process before any worker sees it.
 - [bad-neighbours](bad-neighbours.md): A long job gives way, and a run that outgrows a worker is paused.
 - [containing-a-run](containing-a-run.md): Work of unknown cost goes to a child process, and only what is known to be cheap stays in the worker.
 
 ## Around the engine
 
-- [delivering-to-postgresql](delivering-to-postgresql.md): One courier for each connection; the database itself says what has arrived.
+- [delivering-to-postgresql](delivering-to-postgresql.md): One sink writer for each connection; the database itself says what has arrived.
 - [types](types.md): A column keeps its unit and time zone from an input to every output, or is refused by name.
 - [access](access.md): Full ports close the heaviest caller's connections, no route can skip the audit, and runs are judged by the names of their inputs.
 - [security](security.md): TLS below the seam, signed tokens, and links judged after opening.

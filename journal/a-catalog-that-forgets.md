@@ -89,7 +89,7 @@ operator forgets workers that are lost for good. The first sweeps found these fa
 - The new checker took a run that had paused by itself for one that a user had paused.
 
 With these mended, at about 313269d, `cargo run --release --example simulate -- 100000 --count 10000` failed one seed,
-106832. It has nothing to do with the catalog: a lead with no other worker in its epoch was cut off and kept the run,
+106832. It has nothing to do with the catalog: a coordinator with no other worker in its epoch was cut off and kept the run,
 which 61ac892 mends. None failed of the first 2,000 seeds of `failing_catalog`, the usual storm with every loss of the
 catalog in it.
 
@@ -114,7 +114,7 @@ tombstone, would have missed a copy that sleeps through two runs of that id, or 
 
 ## When a tombstone may go
 
-At first they stayed for ever, and every patrol reads them all. A disk of any age may come back with the live record, and
+At first they stayed for ever, and every reconciler reads them all. A disk of any age may come back with the live record, and
 to its worker a catalog without the run looks just like one that has forgotten it. Only the last of these was built:
 
 | option | what is wrong with it |
@@ -149,10 +149,10 @@ disk brings back no run from before it. The story `old_records.rs` has both.
 
 ## Two losses, any time apart
 
-Copies were made only by those who had one. So when all three keepers of a finished run lost their disks, nothing made
+Copies were made only by those who had one. So when all three replicas of a finished run lost their disks, nothing made
 the spare submission or the witnesses' records again until someone read the run, and a later loss of the catalog ended it
 for good. An independent check found that. The simulator had not, as no seed loses both workers' disks and the catalog.
-Now a run's first two keepers that answer take the spare from the catalog (`cluster/spares.rs`), and the simulator
+Now a run's first two replicas that answer take the spare from the catalog (`cluster/spares.rs`), and the simulator
 wants it on two machines at the end of every seed.
 
 ## Two things that the rule had missed

@@ -100,7 +100,7 @@ so a real fleet will gain far less, and that was not measured.
 
 - An epoch that begins for another reason, such as a new plan, takes in any machine that is not in a back-off, whether
   or not that repays preparing its tables.
-- The scheduler does not know of the back-off. It may give a run a team with such a machine, and the coordinator then
+- The scheduler does not know of the back-off. It may give a run a placement with such a machine, and the coordinator then
   replaces it.
 - While a machine is left out, its crashes are still counted, but its pauses and cuts are not, as no run meets them. It
   is tried again when its back-off ends, and that can cost each run that takes it an epoch.

@@ -24,7 +24,7 @@ DuckDB. The script was not kept. Each defect that was fixed is now a case in `te
 | `DISTINCT ON (1)` and `ORDER BY (2)` took the position for a constant. | They take the item. | `positions` |
 | `count(t.*)` counted rows without a match, `count(DISTINCT *)` was 1, and a date plus 36 hours lost 12 of them. | They are refused. | `count_of_a_table`, `count_distinct_rows`, `date_plus_hours` |
 | An error in the order of a window over its whole partition failed the run only if some other error had brought in the second plan. | Such a window is no longer turned into a `GROUP BY`. | `order_of_a_whole_partition` |
-| A shortlist dropped a row whose quota could not be cast, and its error with it. | A cast that can fail gives no shortlist. | `cast_of_a_quota` |
+| A partial top-k dropped a row whose quota could not be cast, and its error with it. | A cast that can fail gives no partial top-k. | `cast_of_a_quota` |
 | Two keys of a `GROUP BY` that differ only in a cast, parentheses or a subquery were refused. | Each gets a number in its name. | `similar_group_keys` |
 
 Only two of these came from Baton's own rewrites. The others came from DataFusion and Arrow, and were the same under every

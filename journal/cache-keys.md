@@ -62,7 +62,7 @@ way is taken, and not the rows.
 
 | cache | lives for | key | verdict |
 | --- | --- | --- | --- |
-| prepared tables (`worker/src/memory/prepared.rs`) | the process | fingerprint, and the shard and shard count, the split, or the crew and the build | **fixed**, in the fingerprint and in the split |
+| prepared tables (`worker/src/memory/prepared.rs`) | the process | fingerprint, and the shard and shard count, the split, or the worker group and the build | **fixed**, in the fingerprint and in the split |
 | results of a function (`columns/src/fast/distinct.rs`) | a thread | the call, and each argument's type and values | **fixed** |
 | a run by its id (`worker/src/clients/submit.rs`) | the catalog | id, checked against the request's digest | **fixed** |
 | rule cache between epochs (`worker/src/memory/rules.rs`) | a run | the run, and the digest of its workflow and inputs | **fixed** |
@@ -78,7 +78,7 @@ way is taken, and not the rows.
 | sieve findings and envelopes (`rules/sieve/`) | a run | the whole `Sieving`, and serial numbers; each version proves again that a finding holds | exact |
 | dictionary translations (`operators/src/keys/text.rs`, `column/concat.rs`) | a key table | 128-bit digest of the texts and their lengths; look-ups are forgotten when keys are added | exact |
 | composed selections (`column/selection.rs`), a column's tally and size | the object | the object itself, whose address a weak reference keeps from reuse | exact |
-| a stream's next batch (`worker/src/share/ahead.rs`) | an epoch | version, stage and the whole split | exact |
+| a stream's next batch (`worker/src/executor/ahead.rs`) | an epoch | version, stage and the whole split | exact |
 | `--out` folders (`client/src/output/`) | the folder | the run's uid, which is the digest of its submission, with a random number in it | exact |
 | the console's tables, the Python client's runs | a page, an object | the uid | exact |
 | S3 clients and read-ahead (`connectors/src/s3/`) | the process, an open object | the bucket; an offset in one pinned version | exact |

@@ -8,7 +8,7 @@ the chosen design was built: the others were rejected by argument, and have no f
 | option | why not, or why |
 | --- | --- |
 | a client, as `baton results --follow` does | The queue stops when a laptop is shut, and analysts would hold the password. |
-| the run's lead, after each commit | A finished run has no lead, and that is just when a database that was down needs one. It also puts sockets into the simulated worker. |
+| the run's coordinator, after each commit | A finished run has no coordinator, and that is just when a database that was down needs one. It also puts sockets into the simulated worker. |
 | one worker for each run | 120 runs are 120 sessions, and PostgreSQL allows 100 by default. Finished runs would keep theirs, to notice a restore. |
 | **one worker for each connection** | At most five sessions, one query a round for all runs, and one key in the catalog. All rows pass through one worker, but they end on one server anyway. |
 
@@ -20,15 +20,15 @@ database, moved by `UPDATE ... WHERE version = <what was read>` in the same tran
 A lost answer to `COMMIT`, a rival and a restore are then one case: ask again.
 
 The row is keyed by the run's uid, which a reused id does not share, and which a rebuilt catalog cannot repeat as it can a
-generation. What `status` shows is kept apart from the run's record: a write there would collide with the lead's commits,
-and would look like a sign of life from a dead lead.
+generation. What `status` shows is kept apart from the run's record: a write there would collide with the coordinator's commits,
+and would look like a sign of life from a dead coordinator.
 
-A courier that freezes in mid-transaction keeps the row locked. `idle_in_transaction_session_timeout` does not cover a
-`COPY` that waits for its client. So each transaction is named after its run, and a courier that has waited 2 s for the
+A sink writer that freezes in mid-transaction keeps the row locked. `idle_in_transaction_session_timeout` does not cover a
+`COPY` that waits for its client. So each transaction is named after its run, and a sink writer that has waited 2 s for the
 lock ends the session of that name.
 
 The tests hold a transaction open with a trigger, and strike then. With both the `WHERE` and the ending of sessions taken
-out, three of the four cases that strike a courier failed: two with version 5 in the table twice, and one that was still
+out, three of the four cases that strike a sink writer failed: two with version 5 in the table twice, and one that was still
 stuck after 240 s.
 
 ## What it costs

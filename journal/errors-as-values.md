@@ -45,7 +45,7 @@ The third leaves a choice where an error decides about other rows.
   never ends. So the row is paired with one row of errors. The price is that a planner must not reorder a join whose key
   can fail, or is a column that may hold errors.
 - **An order.** An error in a window's order spoils its partition, and one under `LIMIT` spoils the result. So the rewrite
-  that [ranks first and joins after](contenders.md) still needs a path that cannot fail, and a shortlist cannot take its
+  that [ranks first and joins after](top-k-pushdown.md) still needs a path that cannot fail, and a partial top-k cannot take its
   length from a quota that is joined by a key that can fail.
 
 ## The mechanism

@@ -1,17 +1,17 @@
 # Explaining a run
 
 `baton explain RUN` and the console need rows, bytes and time from every worker. A run may have 1,000, and what reaches
-the lead in each iteration is what limits its width. Figures are from a busy 32-core host, at a load average of 80 to 290.
+the coordinator in each iteration is what limits its width. Figures are from a busy 32-core host, at a load average of 80 to 290.
 
-## Pull, and not through the lead
+## Pull, and not through the coordinator
 
 Only the third of these was built; the others were dropped on arithmetic.
 
 1. Counts ride on each worker's `Checkpoint`. That is no new packet, but calibrate has about 60 operators: some 1 MB an
-   iteration into the lead at 1,000 workers, whether or not anyone looks.
-2. They ride on the answers to the lead's beats. That no longer grows with the iterations, but still goes to the lead.
+   iteration into the coordinator at 1,000 workers, whether or not anyone looks.
+2. They ride on the answers to the coordinator's beats. That no longer grows with the iterations, but still goes to the coordinator.
 3. Each worker keeps its own counts, and whichever worker is asked collects them (4ef0976). Nothing is sent while no one
-   looks, and a run without a lead can be explained. The question goes down a tree of 32 branches, and readings merge on
+   looks, and a run without a coordinator can be explained. The question goes down a tree of 32 branches, and readings merge on
    the way up: only a few numbers for each worker stay apart.
 
 `curl WORKER/v1/runs/ID/explain`, five times each while calibrate ran on a million claims: 1.6 to 29 ms for 4 workers,
@@ -19,7 +19,7 @@ and 7.6 to 23 ms for 100. The answers had 20 and 34 KB. It has not been tried on
 
 Once a run has ended, its reading is written to the catalog, after the last commit, so that no client waits for it. As
 a file of the checkpoint it would have needed a place in the record, and so a wait for the slowest worker before that
-commit. The price: a lead that dies in that moment leaves the figures in the workers' memory only, without its own.
+commit. The price: a coordinator that dies in that moment leaves the figures in the workers' memory only, without its own.
 
 ## What counting costs
 

@@ -12,43 +12,43 @@ for each value may have 30% of them on one, and has a way for each operator in w
 | a join | the rows stay. The other side is copied to them, or each worker asks for the keys that it has |
 | a ranking with `place <= k` | each lane keeps its own first k |
 | `sum(x) OVER (PARTITION BY k)` | becomes a `GROUP BY` and a join |
-| a whole ranking, a running aggregate, `lag`, `lead`, a short `ROWS` frame | bands, below |
+| a whole ranking, a running aggregate, `lag`, `lead`, a short `ROWS` frame | range buckets, below |
 | a window whose order has few values | [its peers are counted](sorting-less.md) |
 
-## Bands
+## Range buckets
 
 `row_number`, `rank`, `percent_rank`, `cume_dist` and `ntile` need only how many rows come first. So a partition is cut
-by the leading bits of its first `ORDER BY` value, each band is ranked on its own shard, and the sizes of the bands before
-are added (`plan/src/rewrite/bands`). Leading bits need no sample, as the splitters of a range partition would.
+by the leading bits of its first `ORDER BY` value, each range bucket is ranked on its own shard, and the sizes of the range buckets before
+are added (`plan/src/rewrite/range_buckets`). Leading bits need no sample, as the splitters of a range partition would.
 
 The whole command, 10 million claims, 16 cores of a quiet host, two runs unless it says otherwise:
 
 | | `percentile`: a third of the rows in one partition | `quantiles`: no partition |
 | --- | --- | --- |
 | one lane for each partition | 1.9 s (one run, busy host) | 16.6 s (one run, busy host) |
-| bands, placed by cost | 3.0, 3.1 s | 9.2, 9.8 s |
-| bands, always hashed by partition and band; loopback priced as such | 1.41, 1.45 s | 2.37, 2.38 s |
+| range buckets, placed by cost | 3.0, 3.1 s | 9.2, 9.8 s |
+| range buckets, always hashed by partition and range bucket; loopback priced as such | 1.41, 1.45 s | 2.37, 2.38 s |
 
-The first attempt was no cure. The planner saw that rows sharded by the partition are also together by band, and left
-them where they were, so the hot lane had the bands to count as well.
+The first attempt was no cure. The planner saw that rows sharded by the partition are also together by range bucket, and left
+them where they were, so the hot lane had the range buckets to count as well.
 
-## Bands for other calls (525e3bd, 27e9264)
+## Range buckets for other calls (525e3bd, 27e9264)
 
-| call | what it needs of the other bands |
+| call | what it needs of the other range buckets |
 | --- | --- |
-| a running `count`, `min` or `max` | the same aggregate of the bands before, combined afterwards |
-| a running `sum` or `avg` | their exact sum, from which the band's own goes on |
+| a running `count`, `min` or `max` | the same aggregate of the range buckets before, combined afterwards |
+| a running `sum` or `avg` | their exact sum, from which the range bucket's own goes on |
 | `dense_rank` | their groups of peers, which are counted after the sort |
-| `lag`, `lead`, a `ROWS` frame of up to 200 rows each way | a few rows. Those near the ends of all bands meet in one lane, and are done again |
+| `lag`, `lead`, a `ROWS` frame of up to 200 rows each way | a few rows. Those near the ends of all range buckets meet in one lane, and are done again |
 
-The plain way to a running sum is to add the earlier bands' total afterwards. That is wrong twice: a float is rounded twice,
-and a band's own sum can overflow where no running sum does. So the total goes into the window, unrounded. Short frames had
+The plain way to a running sum is to add the earlier range buckets' total afterwards. That is wrong twice: a float is rounded twice,
+and a range bucket's own sum can overflow where no running sum does. So the total goes into the window, unrounded. Short frames had
 the same fault in two places, since a frame that lacks rows can overflow too. We saw the first; the second, among the rows
 that only lend themselves to a neighbour's frame, was found by `tests/cases/sql/window_bands.yaml`. An unrounded sum was
 first a binary column, which every step copied: 18.2 processor seconds for a running sum over all claims. As a text it
 is a code in a dictionary: 15.6 (one run each).
 
-`budgets` has a running sum, a `lag` and a `dense_rank`, and a third of the claims on one desk. With bands it takes 1.65 to
+`budgets` has a running sum, a `lag` and a `dense_rank`, and a third of the claims on one admission queue. With range buckets it takes 1.65 to
 1.71 s against 4.07 to 4.29 ([conditions](sorting-less.md)). But they cost 1.6 times the processor time, and so gain nothing
 on a host with no idle core: 8.3 to 12.4 s against 8.1 to 8.8, at a load of 140.
 
@@ -58,5 +58,5 @@ on a host with no idle core: 8.3 to 12.4 s against 8.1 to 8.8, at a load of 140.
 - `first_value` and the like over an unbounded frame, `IGNORE NULLS` in `lag`, and running `DISTINCT` aggregates. One such call
   keeps all calls of its window in one lane.
 - A window whose average partition is guessed at under 16,000 rows, and rows that all have one first `ORDER BY` value.
-- With fewer than 32 lanes, a window whose partitions and order are those of a prepared table. That is sorted once, and bands
+- With fewer than 32 lanes, a window whose partitions and order are those of a prepared table. That is sorted once, and range buckets
   would be in each iteration. The 32 is from arithmetic, and was not measured.

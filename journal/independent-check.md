@@ -45,7 +45,7 @@ Cutting one worker from the catalog cost 3.9 s, both times; at 8ea9642 it cost 0
 
 The engine then had three more fixes (0a0170d, 7a59584 and c1453e9), so the check was repeated at c1453e9. Of its 510 runs on the 16 machines,
 405 finished, 40 were cancelled and 65 failed as they should, and no wait was over 8 s, outages aside. One fault met no run.
-Cutting one worker from the catalog cost 3.8 s one way, and 0.4 s both ways. The load is too small for contenders, which c1453e9 is about.
+Cutting one worker from the catalog cost 3.8 s one way, and 0.4 s both ways. The load is too small for top-k candidates, which c1453e9 is about.
 
 The five long faults were not repeated after 8627e5e. The second part takes their place: partitions of 22 to 25 s, on a secured fleet
 that uses the grid and has 4 MiB a worker. It has run twice on real machines. How much those rounds spilled was not kept.
@@ -79,7 +79,7 @@ One was broken, once: see finding 12.
 | A deleted run does not come back | `a_deleted_run_stays_deleted` |
 | No log holds a token or S3's secret | the scenes search the logs |
 | A worker that cannot read the data root is left out; the reason says `retrying`, or that the data root is slow | no check: the waits of `s3`, with their reasons, are read by hand |
-| A run whose keepers have all lost their disks outlives the catalog's loss too | `replanning` empties three disks and then sets the catalog back, but does not aim at keepers; `test_saving.py` does |
+| A run whose replicas have all lost their disks outlives the catalog's loss too | `replanning` empties three disks and then sets the catalog back, but does not aim at replicas; `test_saving.py` does |
 | A run that does not move says why; a follower is not left behind | no limit is promised, so the verdict lists each wait of over 8 s with its reason |
 
 What this record cannot show:
@@ -87,10 +87,10 @@ What this record cannot show:
 - **That a saved version was on two disks, and that lost copies are made again.** Baton computes again what it has lost,
   so a client would see the same rows either way. `test_saving.py` removes the inputs first, and the simulator looks at the disks.
 - **Tried on one host only:** S3, 48 or more workers, streams that arrive late, shards that move, and new plans.
-- **Not tried under this load:** over a million claims, and so the plans that only a larger input gets, such as contenders.
+- **Not tried under this load:** over a million claims, and so the plans that only a larger input gets, such as top-k candidates.
 - **Nor these:** too little room, the disk that spilling leaves for saving, the limits on a value's size, inputs that change,
   five members, a late copy of a submission or an order, tombstones that go after 30 days, the bounds on memory, fair shares,
-  lean teams and the precedence of small runs, data roots that are not allowed, and what `explain` and `why` say.
+  lean placements and the precedence of small runs, data roots that are not allowed, and what `explain` and `why` say.
 - **Whether a reason is the right one.** Any reason passes: see finding 15.
 - **The waits of a run that a user ever paused** are not in the medians and worsts, and only those of over 8 s are listed.
 - The logs of the three machines that were replaced were lost with them.
@@ -101,7 +101,7 @@ A fault lasts 3 or 4 s, three outages 14 s, and a replacement about a minute. Th
 after an outage. The time is the longest that any run's clients waited for a newer version, of the waits that the fault
 began. After an outage it counts from the outage's end. The last column counts faults in which such a wait outlasted the
 fault: there the time does not show that Baton could have gone on with the fault in place. Runs that a user paused are
-left out, and so one fault met no run and has no time. A fault on one worker need not hit every run's lead.
+left out, and so one fault met no run and has no time. A fault on one worker need not hit every run's coordinator.
 
 | fault | count | next saved version: median | worst | not before the fault was over |
 | --- | --- | --- | --- | --- |
@@ -174,7 +174,7 @@ Faults of 4 s can end before they show anything, so at 8627e5e five were repeate
    2,000 versions and finished. Workers on that side answered that the versions "are being computed again". The follower
    did not get them from a node that had them.
 2. **A partial partition is found a worker or two at a time.** With two workers cut from two others only, a run took four
-   or five epochs and 7 s to find a crew that worked, and each new run did the same.
+   or five epochs and 7 s to find a worker group that worked, and each new run did the same.
 3. When every disk was full, a pause's reason at times named only a worker that was down.
 4. `drain` says that it "needs two other machines to be up" even when eleven are.
 
@@ -184,19 +184,19 @@ Each has a test that failed before. The figures are from one busy 32-core host, 
 
 1. The client did move on after a refusal, but seldom got one. A worker looked again for as long as the missing file was
    a *new* one, and a run that is going has a new head each time. Now a search that has failed for a second is refused,
-   with the words "NAME reaches no copy", and a search asks twice as many workers after each wait. In `test_rifts.py`
+   with the words "NAME reaches no copy", and a search asks twice as many workers after each wait. In `test_partial_partitions.py`
    a follower that starts at the three wrong workers of six got nothing in 60 s; the whole test now takes 15 s.
-   - Such a worker never made a run that is going compute anything again: it only marks the file, and the lead looks for itself.
+   - Such a worker never made a run that is going compute anything again: it only marks the file, and the coordinator looks for itself.
      But the status said "computed again" on the mark alone. It now says so only in an epoch that does it.
-   - A run that has *ended* has no lead, and one was computed again by the side without copies. That remains, since a silent
+   - A run that has *ended* has no coordinator, and one was computed again by the side without copies. That remains, since a silent
      machine may be a lost one, and it cannot change a row. It takes two misses of one file on one worker, as before; but
      across a partition those are now two requests.
-2. The two that lose each other now call the whole crew, and so do those whom they miss. Each worker keeps its **rifts** until
-   they mend, and tells any lead that enlists it; the lead leaves out the smaller side. Seven workers, two cut from two
-   (`test_rifts.py`): before, 4 lost epochs, 6.8 s, and 3 workers left; now 1 epoch, 2.6 s, and 5 workers. Three later runs lost none.
+2. The two that lose each other now call the whole worker group, and so do those whom they miss. Each worker keeps its **partial partitions** until
+   they mend, and tells any coordinator that enlists it; the coordinator leaves out the smaller side. Seven workers, two cut from two
+   (`test_partial_partitions.py`): before, 4 lost epochs, 6.8 s, and 3 workers left; now 1 epoch, 2.6 s, and 5 workers. Three later runs lost none.
    The first version failed its own test once: a run that began just after the cut had mended got 6 of the 7, and kept
-   to them, as a crew grew only by a quarter or more. One that a rift has made smaller now grows by any number.
-   Rifts in the catalog were weighed and not built: someone would have to own them and notice the mending.
+   to them, as a worker group grew only by a quarter or more. One that a partial partition has made smaller now grows by any number.
+   Partial partitions in the catalog were weighed and not built: someone would have to own them and notice the mending.
 3. The reason had only the last failure, and a dead worker is asked last. It now has three, first those of workers that answered.
 4. `drain` names an obstacle only if there is one.
 
@@ -207,7 +207,7 @@ Found beside the check:
    at which reading was due. The simulator's clock stands still between the two, so it never saw this.
    `test_launcher.py -k just_after` failed 8 of 8 times, and now 0 of 8.
 6. `delete` dropped versions that PostgreSQL had not got. It is now refused, unless it is given `--force`.
-7. Patience with a silent worker grew with the fleet, and now grows with the widest crew that a worker is in. With 5,000
+7. Timeout with a silent worker grew with the fleet, and now grows with the widest worker group that a worker is in. With 5,000
    members listed and 3 real (`test_large_fleet.py`), a frozen worker was missed after 35 s, and now after 1.5 s. A small run that
    shares only some of its workers with a very wide one may now lose an epoch to a false alarm; that was not measured.
 
@@ -256,11 +256,11 @@ storm of `replanning` runs waited for up to 25 s. A storm can leave no quorum or
 Findings, numbered on from those above:
 
 8. **One worker that could not reach S3 stalled every run that it was in**, for all 88 s, though four others could. Each new
-   epoch had the same crew, and `status` said `running`, with no reason. After a first mend a run still saved nothing for 50 s of the 88,
-   as every run found that worker out for itself, and took it back after 30 s. Since 1710e1c the worker remembers, and tells every lead.
+   epoch had the same worker group, and `status` said `running`, with no reason. After a first mend a run still saved nothing for 50 s of the 88,
+   as every run found that worker out for itself, and took it back after 30 s. Since 1710e1c the worker remembers, and tells every coordinator.
    One wait is left, the first: 16 s, and 21 s at 4f5a783.
 9. With every worker cut from S3, a stream's run said that it was `waiting for _SUCCESS`, which was there. It now says that the data root is slow.
-10. **A queued run that was cancelled or deleted still got a seat**, and held it for 6 s while the cluster stood idle. It was
+10. **A queued run that was cancelled or deleted still got a reservation**, and held it for 6 s while the cluster stood idle. It was
     first taken for an effect of partitions, as four such waits came just after one; then it was seen before any fault. With no
     fault it came in 19 of 24 tries. Now it waits 0.03 to 0.13 s, in 12 of 12.
 11. After the catalog came back empty, every worker brought the same records forward, one by one: 2.5 s for 210 runs, during which
@@ -268,7 +268,7 @@ Findings, numbered on from those above:
 12. **Released rows were lost.** Three of five workers lost their disks, and 15 s later the catalog went back in time. Three finished
     runs could then never be read: "the catalog has lost the submission". Their spare submissions had been on those three disks, and were
     not made again unless someone read the run, not even after 70 s. The guarantee assumes that witnesses keep their disks, but these two faults could be any
-    time apart. Since 1710e1c a run's keepers take the spare from the catalog. Three trials, with the faults 15 and 70 s apart, then lost nothing, nor did the scene.
+    time apart. Since 1710e1c a run's replicas take the spare from the catalog. Three trials, with the faults 15 and 70 s apart, then lost nothing, nor did the scene.
 13. With 56 workers cut in halves, a follower was once 10 s behind the other clients. This was left.
 14. **A follower can still stall until a partition ends**, so finding 1 is not wholly mended. At 4f5a783, with 56 workers cut in halves, a
     `state --follow` got nothing for 20 s after its run had finished, though it could reach every worker and `results --follow` had every row.
@@ -328,7 +328,7 @@ Three later changes were read, and not run, by someone who wrote none of them.
 | commit | change | verdict |
 | --- | --- | --- |
 | 7c981f6 | Failure B looks when 37, 38 and 39 have each got through with rows, and not when 39 has | The old test was wrong: overlap implies no order, and within one epoch the new one proves as much. **One case was lost:** 38 and 39 work in one epoch, and 37 first in the next, which runs them one by one; `assert moment["epoch"] == firsts[-1]["epoch"]` catches it again, and has been added |
-| d9975bd | The queue's `Hall::wait` steps until no run yields | The old test was wrong: it demanded a seat before the usher had heard of the last yield. **One case was lost:** memory is no longer checked amid a series of yields, so an usher that seats a run before all in its way have left can pass; the property should `check` after every step, and the loop should fail after `runs.len() + 1` rounds, as endless yields would hang it. Both are now done |
+| d9975bd | The queue's `Hall::wait` steps until no run yields | The old test was wrong: it demanded a reservation before the scheduler had heard of the last yield. **One case was lost:** memory is no longer checked amid a series of yields, so a scheduler that reservations a run before all in its way have left can pass; the property should `check` after every step, and the loop should fail after `runs.len() + 1` rounds, as endless yields would hang it. Both are now done |
 | 8ea9642 | Three listings survive a thread, a process or a temporary folder that goes | Races in the tests. The same processes are found, and "version 4" now means a file outside hidden folders; no limit or assertion is touched |
 
 8323cb3 gave `test_slow_worker.py` another workload. The old test was wrong: the slowed worker had no rows, and so nothing to give up.
@@ -341,7 +341,7 @@ The changes from b44b8d8 to 4f5a783 were read, and not run, by someone who wrote
 | --- | --- | --- |
 | 23c581c | The simulator leaves late copies of submissions and lets months pass. A deleted run may be there if the catalog went back amid other faults | Stricter. The old check never ran in that case, and a deleted run may no longer start anew |
 | 4a54452 | The plain way of `run_every_way` also plans again eagerly | The same comparison, bit for bit. Its first random plan may now last for only part of a run |
-| 73e8bc5 | Two tests of plans allow a broadcast in the loop, of one column, from the lead or from a stage with contenders | **Looser**, as contenders need. But it bounds no rows, and holds for `rings`, `daily` and `offices` too: a large table of keys from the lead would pass. It should be allowed only in a plan with contenders |
+| 73e8bc5 | Two tests of plans allow a broadcast in the loop, of one column, from the coordinator or from a stage with top-k candidates | **Looser**, as top-k candidates need. But it bounds no rows, and holds for `rings`, `daily` and `offices` too: a large table of keys from the coordinator would pass. It should be allowed only in a plan with top-k candidates |
 
 ## As a new user
 
@@ -360,7 +360,7 @@ written, but nothing said where `baton` then was. Repeating all the tests found 
 
 - A PostgreSQL URL with a bare `?` in its password was accepted, and an `sslmode` behind it was missed. It is now refused.
 - `memory_is_never_overbooked_and_no_run_starves` draws new cases each time, and one failed. Its stand-ins let only
-  the first of several runs that yield apply again, so it could look when no run had a seat. They now all do; the assertions
+  the first of several runs that yield apply again, so it could look when no run had a reservation. They now all do; the assertions
   are the same, the case is kept, and 100,000 more passed.
 - `test_b_iterations_37_38_and_39_...` looked at the moment when 39 first got through with rows, and so assumed that 37
   had by then. In one trace 39 was 0.08 ms sooner, and all three went on for 50 ms more. It now looks when all three

@@ -89,7 +89,7 @@ would avoid the extra pass for batches, which need no promise about the moment o
 
 ## Streams
 
-A later batch was pinned without being opened. Now the lead gets its digests in the same way, before the version opens
+A later batch was pinned without being opened. Now the coordinator gets its digests in the same way, before the version opens
 and, where it can, while the version before is running. Reading the code for this showed another hole. When saved
 versions are computed again they are compared by their state and their sinks' rows, but not by their carried tables. A
 changed batch whose effect had only reached a carried table passed, and gave mixed output later. The digest of the batch
@@ -110,7 +110,7 @@ folder was really emptied waits, with that reason, until it is cancelled.
 
 Listing has the same problem, and there a partial copy would give a wrong answer and no error. So a submission or a
 batch is compared with two other machines' listings, which on shared storage costs one round trip, and a disagreement
-goes to a vote. A lead that does not see a batch asks others twice a second, or its missing mount would look like a late writer.
+goes to a vote. A coordinator that does not see a batch asks others twice a second, or its missing mount would look like a late writer.
 
 ## Folders
 
@@ -140,7 +140,7 @@ answering its peers, and so nothing moved the run. No test had a call that does 
 
 | option | verdict |
 | --- | --- |
-| The lead ends an epoch that makes no progress | It cannot tell a hang from a long step, and the threads stay lost to every other run. |
+| The coordinator ends an epoch that makes no progress | It cannot tell a hang from a long step, and the threads stay lost to every other run. |
 | A watchdog reports old calls, and the pool replaces their threads | It costs a read nothing. But the stuck thread keeps its lane's memory and locks, and every waiter needs a second way out. |
 | Make the call on a helper thread, and abandon that | **Chosen** (`connectors/src/mount.rs`). The caller gets an ordinary transient error, and all that follows was there already. |
 

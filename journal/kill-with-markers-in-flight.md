@@ -9,7 +9,7 @@ the number of markers cannot matter, and the price is the unsaved versions, whic
 
 **How it is brought about.** `tests/cases/traced/wide.yaml` has 16 iterations in flight and a carried table, on eight workers.
 One worker is frozen first, so a marker that the trace shows as sent to it after that is certainly in flight. Then it is
-killed, or the lead is. The checkpoint of version 21 is held in one phase meanwhile:
+killed, or the coordinator is. The checkpoint of version 21 is held in one phase meanwhile:
 
 | phase | held by |
 | --- | --- |
@@ -24,7 +24,7 @@ oracle's.
 `bench/failures kill`, at 85f1098, three runs each, on a busy 32-core host (load average about 120). All 24 were right,
 and each counted 336 markers in flight. Seconds from the kill until a version after 21 is saved, as median (range):
 
-| phase | another worker is killed | the lead is killed |
+| phase | another worker is killed | the coordinator is killed |
 | --- | --- | --- |
 | open | 0.17 (0.14 to 0.21) | 0.17 (0.16 to 0.17) |
 | writing | 0.13 (0.12 to 0.13) | 0.13 (0.12 to 0.14) |
@@ -32,7 +32,7 @@ and each counted 336 markers in flight. Seconds from the kill until a version af
 | committed | 0.09 (0.06 to 0.13) | 0.06 (0.06 to 0.07) |
 
 The data is small, so these are the cost of noticing and of a new epoch, and not of loading a share. A kill is noticed at
-once, as its sockets close; silence takes longer ([who-leads-a-run.md](who-leads-a-run.md)). The moments between these
+once, as its sockets close; silence takes longer ([who-coordinates-a-run.md](who-coordinates-a-run.md)). The moments between these
 four phases are left to the simulator, which aims faults at a write, an fsync, a proposal, a commit and a claim.
 
 **Test.** `test_c_a_kill_with_200_markers_in_flight_saves_each_version_once`.

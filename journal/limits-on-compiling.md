@@ -14,7 +14,7 @@ that those limits had not thought of.
 2. *Compile only in a child process, and send the plan back.* Not built. Plans hold DataFusion's functions and scalars, which
    have no serial form in the crates that we use.
 3. *A dry run in a child process, and then the same work again in the workers.* Compiling is deterministic, so what a child
-   did within its limits, a worker can do too. It contains causes that no one has thought of, but the crew can no longer
+   did within its limits, a worker can do too. It contains causes that no one has thought of, but the worker group can no longer
    compile while the submission is being checked.
 
 **Chosen: 3**, in `worker`'s `dry_run/`, on the `sandbox` crate. The child reads the YAML, compiles, and makes two plans: the
@@ -47,7 +47,7 @@ average of 130, and the crates without kernels were built at `opt-level = 1`. Th
 
 A first version made its plans one after the other and remembered nothing. It added 24 ms to 52, and 28 ms to 45, at a load of 40.
 Now the child plans on three threads, a worker does not compile again in a child what it has lately checked, and one child is kept
-for ten minutes. On this host the gain from that is within the noise. Two things remain to be tried: the crew could begin to compile
+for ten minutes. On this host the gain from that is within the noise. Two things remain to be tried: the worker group could begin to compile
 as soon as the child has compiled, and an unchanged workflow's YAML need not go to the child again.
 
 **Wrong guesses.**

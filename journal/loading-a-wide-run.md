@@ -4,12 +4,12 @@
 in 1,250 packets an iteration, and `perf` gave the network a quarter of its processor.
 
 **Pieces grew with the square of the shards.** A worker has many shards, so that its share can be spread. But each was a
-lane with a piece for every shard of the crew: by arithmetic, 25,600 batches of ten rows for one exchange at 400 workers.
+lane with a piece for every shard of the worker group: by arithmetic, 25,600 batches of ten rows for one exchange at 400 workers.
 
 1. One shard a worker. Then a dead worker's heir has twice the work, and nothing can leave a slow machine.
 2. Have the planner find the stages that need no shards. That helps some plans only.
 3. Keep rows by the shard, but let the loop work on *parts*, each a union of a worker's shards. A key is still in one
-   part, and the same in every table, so every plan stays right. Chosen (738a1b4). A small crew keeps small parts, whose
+   part, and the same in every table, so every plan stays right. Chosen (738a1b4). A small worker group keeps small parts, whose
    hash tables fit the cache.
 
 On 64 machines a worker then sent 3.7 MB of rows in about 800 packets an iteration. The grid came in at the same time, so
@@ -18,11 +18,11 @@ the gain is of both.
 **The planner broadcast a million rows in every iteration.** On 64 machines and 1.6 billion claims, 30 GiB crossed the
 network in 45 iterations, and the run took 106 s. It had guessed that 30% of providers pass a filter (77% did), and that
 5% of claims are flagged (1% are), which made asking for keys look dear. A broadcast is the one move that gets no cheaper
-with more workers, so a guessed one is now priced up to four times higher on a wide crew (45d17da). With that and the
+with more workers, so a guessed one is now priced up to four times higher on a wide worker group (45d17da). With that and the
 other changes up to 277a857, the run took 77 s. [Planning again](planning-again.md) from counted rows came later.
 
 While there we saw that each worker plans for itself with the platform's `log2` and `pow`, whose last bits differ between
-processors. The planner now uses `libm`, and each worker compares its plan's digest with the lead's. That check later
+processors. The planner now uses `libm`, and each worker compares its plan's digest with the coordinator's. That check later
 exposed [a real case](other-peoples-workflows.md).
 
 **Before the loop** the profile is flat, but for the first touch of memory: a fifth of the processor, on these virtual

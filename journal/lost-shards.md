@@ -14,7 +14,7 @@ a shuffle, and the next saved version has to wait for them.
 
 `bench/cluster recovery rings --claims 10m --workers 8 --cores 16`, three runs each, on a quiet machine:
 
-| | next saved version | the same, the lead killed | whole run | whole run, the lead killed |
+| | next saved version | the same, the coordinator killed | whole run | whole run, the coordinator killed |
 | --- | --- | --- | --- | --- |
 | rescan and filter | 0.159 s (0.147 to 0.169) | 0.166 s | 2.279 s | 2.313 s |
 | spare copy | 0.082 s (0.075 to 0.089) | 0.100 s | 2.220 s | 2.318 s |

@@ -75,7 +75,7 @@ work was tuned on. Each figure is the mean of two turns, and includes reading th
 - **Prefetching in the array of ids**: 2.5 ns a row against 3.0, at 4 MB, in a loop by itself. It was not built.
 - **Moving the threshold first did nothing for `backlog`**, at first: 39.9, against 42.9.
   After a join with a larger carried table, its rows no longer counted as filtered. So the next condition was again guessed
-  to keep 5%, and a million rows of prose went to the lead in each version. Two rules against gathering changed nothing, as
+  to keep 5%, and a million rows of prose went to the coordinator in each version. Two rules against gathering changed nothing, as
   the guess was below both. The guess was mended.
 - **Offering every key of several columns** for sharding changed the plan of `clearinghouse`, and of `rulebook` on 64 workers,
   which would have shuffled all claims by 384 uneven values. Neither was timed. Now the key must have many values, and a

@@ -1,7 +1,7 @@
-# Wide crews: a mesh, or a grid
+# Wide worker groups: a mesh, or a grid
 
 **Problem.** In a mesh every channel sends its own markers, so an all-to-all edge costs each of n workers n packets a
-version, and the lead talks to everyone. At 400 workers with almost no data the lead handled 1,400 packets an iteration.
+version, and the coordinator talks to everyone. At 400 workers with almost no data the coordinator handled 1,400 packets an iteration.
 With all-to-all edges each worker handled 3,800. On a machine whose network shares its one core, that is the iteration.
 
 **Options.**
@@ -13,7 +13,7 @@ With all-to-all edges each worker handled 3,800. On a machine whose network shar
    both full and empty channels.
 4. *Each channel chooses, in each version* (0ba5170). It keeps its rows back until they pass 16 KiB, and then goes direct,
    as in the mesh. Otherwise rows and markers ride together through a relay, which merges those of a row of the grid. A
-   merged marker says how many channels it stands for, so the receiver still counts to n. The lead talks to one hub in
+   merged marker says how many channels it stands for, so the receiver still counts to n. The coordinator talks to one hub in
    each row.
 
 ## Figures
@@ -23,10 +23,10 @@ at 89e0f81. Packets are TCP segments with data, in and out, for one iteration. T
 other work (load average 80 to 180), so trust the counts more than the times. Up to 64 workers, and for 400 in the
 first table, a time is the median of three with its range; the others are single runs.
 
-As the planner runs it, with three edges to the lead and none all-to-all in the loop. A worker that is no hub has 2 to 4
+As the planner runs it, with three edges to the coordinator and none all-to-all in the loop. A worker that is no hub has 2 to 4
 packets and 4 to 5 kB either way.
 
-| workers | | ms an iteration | lead: packets | lead: kB | lead: ms of CPU |
+| workers | | ms an iteration | coordinator: packets | coordinator: kB | coordinator: ms of CPU |
 | --- | --- | --- | --- | --- | --- |
 | 16 | mesh | 6.1 (5.8 to 7.0) | 50 | 423 | 3.3 |
 | | grid | 5.7 (5.4 to 6.2) | 24 | 367 | 2.5 |
@@ -39,7 +39,7 @@ packets and 4 to 5 kB either way.
 
 With `--strategy shuffle`, which makes the loop's edges all-to-all. The last four columns are the median worker's.
 
-| workers | | ms an iteration | lead: packets | packets | kB | ms of CPU | connections |
+| workers | | ms an iteration | coordinator: packets | packets | kB | ms of CPU | connections |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 16 | mesh | 15 (14 to 22) | 161 | 96 | 31 | 3.5 | 31 |
 | | grid | 20 (17 to 22) | 73 | 44 | 24 | 2.9 | 16 |
@@ -56,7 +56,7 @@ measurement was stopped.
 
 With rows to carry (`--claims 10m --workers 100 --iterations 10`, one run each) an iteration took 139 ms in the mesh and
 52 ms in the grid, and the median worker had 573 packets against 115. Its bytes were the same, 210 kB, probably because
-a broadcast crosses only once, and merged markers and shortlists at the relays make up for the rest.
+a broadcast crosses only once, and merged markers and partial top-ks at the relays make up for the rest.
 
 **Chosen: both, with the grid from 48 workers on.** At 16 the grid halves the packets but is no faster, as each exchange
 takes a second hop. At 64 it wins wherever an edge is all-to-all. The 48 is only a number between the two. The mesh costs
@@ -69,20 +69,20 @@ the 16 KiB, which comes from arithmetic (50 MB/s, and 50 to 100 µs a packet) an
   take none. Instead at most `in_flight` + 2 versions are unfinished, and a channel's limit shrinks until all of them fit
   in an eighth of the memory for tables.
 - **Less to send** (99766e8). Each worker sends its first 50 rows of each of 64 regions, so a region's owner got 50 rows
-  from everyone. A relay now applies that shortlist again. At 10m claims on 100 workers, 4.3 million of 8.3 million rows
+  from everyone. A relay now applies that partial top-k again. At 10m claims on 100 workers, 4.3 million of 8.3 million rows
   arrived; with full lists a receiver gets 50 rows from each relay. Partial aggregates are passed on as they are.
 - **Work that is common is sent once a row** (89e0f81). Each worker's first `Open` had its own copy of the lists of all
-  shards, which grows with the square of the crew.
-- **Patience grows with the crew.** Above 125 workers the 1.5 s that a peer may be silent grows in proportion: 4.8 s at
+  shards, which grows with the square of the worker group.
+- **Timeout grows with the worker group.** Above 125 workers the 1.5 s that a peer may be silent grows in proportion: 4.8 s at
   400. One late packet on any of n² links would otherwise end the epoch. The price is that a machine which vanishes
   without closing its sockets is missed that much later. At first it grew with the fleet, and so small runs paid too.
 
-**What we had missed.** The lead still had 1,200 connections at 400 workers after `Stop` went through the hubs (b2dc52c).
+**What we had missed.** The coordinator still had 1,200 connections at 400 workers after `Stop` went through the hubs (b2dc52c).
 Looking for them showed one worker sending a small table to all 400, 38 MB, because that table was one split. At 10
 billion claims `providers` is 20 splits, and each of 20 machines would have sent over a gigabyte. An input that goes to
 everyone is now cut into a piece for each worker (8a187ba).
 
-**What is still linear.** The lead pings every candidate once when it picks a crew. A bulk shuffle opens a connection
+**What is still linear.** The coordinator pings every candidate once when it picks a worker group. A bulk shuffle opens a connection
 to every peer. And a worker cuts and encodes a piece of a hashed batch for each receiver; a profile at 200 workers was
 flat, with the allocator first at 10%.
 

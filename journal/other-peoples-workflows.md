@@ -12,11 +12,11 @@ Then `baton explain`, run on it for another reason, gave another plan in 3 tries
 
 Its query was `SELECT predicate ... ORDER BY frauds * 1000 / (n + 5) LIMIT 1`. DataFusion adds the unselected columns
 `frauds` and `n` in the order of a hash set, which differs between processes. Each worker plans for itself, and an epoch
-ends if a worker's plan is not the lead's. So such a run can start only once all workers have drawn alike, which a wide
-crew never would. `sql/src/query/steady.rs` sorts those columns. Reading DataFusion's planner for other hash sets found
+ends if a worker's plan is not the coordinator's. So such a run can start only once all workers have drawn alike, which a wide
+worker group never would. `sql/src/query/steady.rs` sorts those columns. Reading DataFusion's planner for other hash sets found
 one more, in `GROUP BY unnest(...)`.
 
-Sending the lead's plan to the others would end this whole kind of bug, and was not built: a plan holds DataFusion's
+Sending the coordinator's plan to the others would end this whole kind of bug, and was not built: a plan holds DataFusion's
 functions, and has no wire form.
 
 ## Rewordings that were slow
@@ -28,8 +28,8 @@ range two or three.
 
 | the change | before | after | what was done |
 | --- | --- | --- | --- |
-| Rank all of `judged`, and keep `place <= quota`, from a state table | 118 to 121 | 15.1 | A shortlist's limit can be the greatest value in a column of the state |
-| `JOIN bands ON score >= lo AND score < hi`, with four bands | 18.3 to 18.6 | 7.4 to 8.0 | Each of a few right rows is tried as constants |
+| Rank all of `judged`, and keep `place <= quota`, from a state table | 118 to 121 | 15.1 | A partial top-k's limit can be the greatest value in a column of the state |
+| `JOIN range_buckets ON score >= lo AND score < hi`, with four range buckets | 18.3 to 18.6 | 7.4 to 8.0 | Each of a few right rows is tried as constants |
 | One query, with `amount_cents > cutoff * 10` ahead of the joins with policies and providers | 23.9 to 29.8 | 17.8 | See below |
 | `unnest(rules_hit(rules))` of all rows, filtered in a later step | 11.8 to 12.3 | 7.6 | The filter passes the `unnest` |
 | `array_has(rules_hit(rules), 7)` in the score | 10.5 to 10.8 | 6.1 | It is that rule's mask |
@@ -37,7 +37,7 @@ range two or three.
 | `rules_hit(rules) AS reasons` in `scored`, and not in `flagged` | 7.3 to 7.4 | 5.1 to 5.3 | The lists are written only for the rows that are kept |
 
 In the third, three conditions were guessed to leave under 1% of the rows, and left 65%. The planner gathered them all on
-the lead, to save a few messages. A better guess would only move the cliff. Now rows that have passed a condition in the
+the coordinator, to save a few messages. A better guess would only move the cliff. Now rows that have passed a condition in the
 loop are never gathered just to be looked up in a table that every worker can have. The examples' plans on 1 million
 claims stayed the same, for 4 and for 64 workers. It is still slow, as the two joins run in each iteration.
 
@@ -49,6 +49,6 @@ is written late changes no error, and works through joins too.
 - Several `count(DISTINCT)` in one `GROUP BY` took 13 s where DuckDB took 16, and grouping by a number and a text, with
   millions of groups, 10 against 22 (5 iterations, 8 million claims). The time goes to filling and growing hash tables.
   Both were mended later: [many-groups](many-groups.md).
-- Two rankings of all rows, one after the other, were gathered on the lead with 40 workers and 8 million claims. That
+- Two rankings of all rows, one after the other, were gathered on the coordinator with 40 workers and 8 million claims. That
   ends only at 512 MB an iteration. With 48 MiB a worker and 1 million claims, the same workflow was paused for room.
 - `LIMIT (SELECT size FROM control)` sorts all rows. Only `place <= size` is cut short.

@@ -16,9 +16,9 @@ Times are for 10 million claims on 16 cores; CPU seconds are from a busy host.
 
 | guess | what happened | now |
 | --- | --- | --- |
-| A byte costs 20 ns, as between small machines. | On one host, `quantiles` copied all claims to the lead and sorted them on one thread, to save a shuffle: 9.2 to 9.8 s. | Over loopback a byte costs a tenth: 2.4 s, with [bands](hot-keys.md). |
+| A byte costs 20 ns, as between small machines. | On one host, `quantiles` copied all claims to the coordinator and sorted them on one thread, to save a shuffle: 9.2 to 9.8 s. | Over loopback a byte costs a tenth: 2.4 s, with [range buckets](hot-keys.md). |
 | The groups of a computed key are the product of its parts' values. | `buckets` seemed to have a group for each row, so every claim was shuffled. It has a few thousand. | A large aggregate always has a partial half, which lets rows pass if it finds that it does not help. With faster `\|\|`: 52 CPU seconds before, 14 after. |
-| Each filter in the loop keeps 5%. | After three, `backlog`'s window seemed to have about a thousand rows, and went to the lead. | Only the first keeps 5%, and later ones half. The run's time did not change: it goes into shuffling `notes` once. |
+| Each filter in the loop keeps 5%. | After three, `backlog`'s window seemed to have about a thousand rows, and went to the coordinator. | Only the first keeps 5%, and later ones half. The run's time did not change: it goes into shuffling `notes` once. |
 | Any column may break a window's tie. | A `row_number()` straight over `claims` read, shuffled and kept `notes`: 1.9 GB a worker, 32 CPU seconds. | Only the first tie breaker is kept if the others include prose: 0.34 GB, 9 seconds. A tie that remains starts a new epoch with all of them. |
 
 Sizes come from Parquet footers and from which columns are joined. Once it has counted its rows, a run may
@@ -27,7 +27,7 @@ Sizes come from Parquet footers and from which columns are joined. Once it has c
 ## A search that kept a bad start
 
 Timed against b44b8d8, `watchlist` had become slower: 2.05 s against 1.24 s. Its plan joined all claims
-on the lead before the loop. The search had tried that, which left the loop no way to take the table but to shard it; the
+on the coordinator before the loop. The search had tried that, which left the loop no way to take the table but to shard it; the
 sharding paid, and so both were kept. It now holds the loop as it is at the end, and places what comes before afresh. That
 changed no other plan of `examples/` or `bench/workflows` at 4, 16 or 64 workers. `watchlist` is still a little slower than
 it was (1.11 and 1.17 s against 0.98 and 0.99): it is sharded by provider and specialty, since the planner cannot see that

@@ -6,7 +6,7 @@ were alive and could not be reached, and about an audit of every other way in wh
 ## A run failed although nothing was lost
 
 A stream run had saved version 5, and its first batch had since been removed, as is usual for a stream. Its three
-replicas were cut off for 10 s, or booted 12 s late. The lead found no copy and began to compute the saved versions again,
+replicas were cut off for 10 s, or booted 12 s late. The coordinator found no copy and began to compute the saved versions again,
 which is called a replay. The replay needed the removed batch, so it failed, and the run failed with it: "saved versions
 were lost". They were on three good disks.
 
@@ -21,7 +21,7 @@ The mistake was to conclude something about the copies from the failure of the r
 So only a user can declare a loss certain, by cancelling the run. The price is that a run whose copies and input are both
 gone stays paused, and its followers wait, until someone does so. The reason in `status` names the workers that have not
 answered, or says that all have. The record notes that the replay has failed, so the run holds no workers meanwhile and is
-not replayed in a loop. It goes on when a patrol finds a copy, and `baton resume` tries the replay again.
+not replayed in a loop. It goes on when a reconciler finds a copy, and `baton resume` tries the replay again.
 
 ## The audit
 
@@ -48,7 +48,7 @@ worker would be quick, but each of them searches the whole fleet. Repeating it a
 side is small. None of these was built. Instead reads are hedged in two places, and no attempt is cut short:
 
 - **The client** (`crates/client/src/hedge.rs`). When an answer is late, it asks the other workers for their role in the run,
-  which they know from memory. It repeats the request at up to three of them: the lead, a worker of the run, or a replica.
+  which they know from memory. It repeats the request at up to three of them: the coordinator, a worker of the run, or a replica.
   It does not hedge while an answer is arriving, so a slow line does not carry a large page twice.
 - **The store** (`crates/store/src/search.rs`). After 0.3 s it asks four times as many members every 0.1 s, and it remembers
   who supplied the last file.
@@ -72,8 +72,8 @@ its list, so its figures vary by luck. Nothing was measured above 56 workers.
 Three of my guesses were wrong.
 
 - I took a worker that has a share of the run for one that can serve it. The simulator showed, in 2 seeds of 12, that workers
-  on the losing side keep their shares for 5 s. A worker now claims the role only while it hears from its lead.
-- I took the lead for a worker that has a share. Between two epochs it has none (4 seeds of 100).
+  on the losing side keep their shares for 5 s. A worker now claims the role only while it hears from its coordinator.
+- I took the coordinator for a worker that has a share. Between two epochs it has none (4 seeds of 100).
 - I left the submission unhedged, as it is costly. `run` then waited 6.1 s when it first met a worker without the catalog.
   Asking for a better worker after that failure gave 6.2 s, because the refusal itself takes that long. Now the client asks
   for the run's status while the submission is open, and submits a second time only if another worker answers first: 1.6 s.

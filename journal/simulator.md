@@ -17,7 +17,7 @@ minutes. In 62 runs the catalog and every witness in reach had forgotten the run
 the catalog went back amid other faults ([it no longer does](a-catalog-that-forgets.md)). The sweep before, at 59ba882, failed 4 of 12,000 seeds, by three bugs.
 
 Seeds 20,000 to 24,999 were then run at c968156, and one failed, 23051. A catalog lost a submission in a very short outage
-and was never given it again; later every spare copy was destroyed. By our reading of the code, upkeep had missed the
+and was never given it again; later every spare copy was destroyed. By our reading of the code, repair had missed the
 outage, so it now goes by the catalog's era. Only seeds 0 to 499 were run after that. So more bugs this rare are likely.
 
 ## What it found
@@ -27,13 +27,13 @@ code changes what a seed does, so a fix is not shown by its seed passing, but on
 
 | what happened | mended by |
 | --- | --- |
-| A run was submitted with no keeper in reach, or with the only disk full. Then the catalog was lost, and the submission with it, so even a finished run could never be read | A submission is accepted only once a worker has fsynced it, and whoever holds a run's head also takes a copy |
+| A run was submitted with no replica in reach, or with the only disk full. Then the catalog was lost, and the submission with it, so even a finished run could never be read | A submission is accepted only once a worker has fsynced it, and whoever holds a run's head also takes a copy |
 | One worker paused a run and another resumed it. To the second, the record looked as it had last seen it, so no witness was told. After the catalog went back, the run was paused for good | Every order is news |
 | A cancel was accepted by a catalog that had gone back. Then a witness returned with one more version, and the run was running again | Bringing the catalog forward keeps later orders, and just after a restart an order waits for all witnesses |
 | A client was told that a run was gone before any witness had the tombstone, and the run came back | That answer waits for the witnesses too |
 | A resume was acknowledged with the record's old sequence number, so it was no news, and no witness was waited for | It answers with the record as written |
 | After the catalog went back, an epoch's number was used again, and a worker that remembered the first use removed the second's files | A worker reads the catalog, and so brings it forward, before it removes anything |
-| A lead that was cut off from the catalog was replaced and never heard of it. It kept its seat, and the queue stood still | It asks the witnesses |
+| A coordinator that was cut off from the catalog was replaced and never heard of it. It kept its reservation, and the queue stood still | It asks the witnesses |
 | With one machine left, a resumed run was `queued` for some seconds with no reason | It gives one |
 
 All but the last two need a catalog that goes back in time; see [a-catalog-that-forgets.md](a-catalog-that-forgets.md), which also
@@ -56,12 +56,12 @@ four rows were run at 85f1098, and the others at 59ba882.
 | a neighbour's version applied | 300: promise 1 | caught by `test_a_worker_is_killed`, already in its run without faults |
 | files removed too early | 50: promise 3 | |
 | release before the second fsync | 300: promise 3 | caught by the same test as the first |
-| no epoch fence on the record | 4: each version is saved once, by the epoch's lead | not caught by `test_a_frozen_worker_wakes_just_as_it_is_replaced`; caught, 3 times of 3, by the later `test_fence.py` |
+| no epoch fence on the record | 4: each version is saved once, by the epoch's coordinator | not caught by `test_a_frozen_worker_wakes_just_as_it_is_replaced`; caught, 3 times of 3, by the later `test_fence.py` |
 | no fence on messages | 4: an assertion of the worker's | |
 | lost copies are not made again | 50: that very check, or promise 3 | |
 | a pause without a reason | 10: promise 5 | |
 | a read from the worker's memory | 89: mostly promise 4 | |
 
-No fault test was tried where the cell is empty. The fences are the thin spot: each fails only 4 seeds of 300. An old lead
-usually learns from its crew that its epoch is over, before it gets as far as writing. So `test_fence.py` freezes
-a lead that holds a durable checkpoint, and wakes it where it can hear the catalog and no worker.
+No fault test was tried where the cell is empty. The fences are the thin spot: each fails only 4 seeds of 300. An old coordinator
+usually learns from its worker group that its epoch is over, before it gets as far as writing. So `test_fence.py` freezes
+a coordinator that holds a durable checkpoint, and wakes it where it can hear the catalog and no worker.

@@ -12,7 +12,7 @@ for 25.0 s (`baton explain RUN`).
 3. *Move shards* (738a1b4). Each worker has up to 16, and measures how long a version keeps it busy. If the gain pays
    for it, the fast copy shards from the slow while the loop runs, and a new epoch finds them in place. No protocol is
    new: a copy that fails is only a shard that stays. Splits and streams are then dealt out in the same proportion.
-4. *Let the fast read more* (16e2719). Before a shuffle a worker is given a quarter of its splits, and asks the lead for
+4. *Let the fast read more* (16e2719). Before a shuffle a worker is given a quarter of its splits, and asks the coordinator for
    the rest one by one.
 
 **Chosen: 3 and 4.** `bench/fleet calibrate --claims 1200m --workers 48`, on 48 one-core machines at eebbad1, one run
@@ -32,14 +32,14 @@ each. `yes > /dev/null` took half of one machine, which was already the slowest 
   Since ab22c4b those versions are saved first, and a later move needs a look that is three times as long. Runs now move
   shards once or twice. Whether that gains anything on an even fleet was not measured again.
 - With 120 analysts every worker is slow by turns, and shards moved 92 times in 7 minutes. So they stayed while the
-  lead's worker had another run, and on a busy fleet a slow machine set the pace. The mistake was to count a job's wait
+  coordinator's worker had another run, and on a busy fleet a slow machine set the pace. The mistake was to count a job's wait
   for a thread. Since adfd1b8 only its time on one counts ([a-crowded-fleet.md](a-crowded-fleet.md)).
 
 **Left.** A slow machine must still take in all its shards before the loop, and run the first dozen versions. Two calm
 runs on 64 machines, and the last run above, each lost an epoch with no fault made. In the one whose log we kept, a
 machine was silent for longer than the 1.5 s allowed; we do not know why.
 
-**Again, with a loop a third as long** (the [sieve](sieve.md) and [contenders](contenders.md); 64 machines, 1.6 billion claims).
+**Again, with a loop a third as long** (the [sieve](sieve.md) and [top-k-pushdown](top-k-pushdown.md); 64 machines, 1.6 billion claims).
 The slowest machine was busy twice as long as the median. Moving shards still only broke even: a cold run took 45.7 s with
 moves and 45.3 s without, and warm ones 21.2 and 24.4 s against 19.6 and 20.7. The busiest worker's time fell from 17 s to 13,
 but each new epoch emptied the pipeline and sieved every batch again. The sieve's findings now outlast an epoch (73e8bc5).

@@ -103,8 +103,8 @@ Spilling leaves an eighth of the disk free, and at most 1 GiB, so that runs can 
 memory too is paused. The first limit was 4 GiB, and paused an honest run on a host that had about 5 left.
 
 Such a pause used to last until `baton resume`, even if something else had filled the disks and had since been removed. Now
-the record names the workers that could not spill, the search for runs without a lead asks them to spill 1 MiB, and the run
-is queued again if one can (`lead/full_disks.rs`). A run that fills the disks itself passes that trial at once, so each
+the record names the workers that could not spill, the search for runs without a coordinator asks them to spill 1 MiB, and the run
+is queued again if one can (`coordinator/full_disks.rs`). A run that fills the disks itself passes that trial at once, so each
 attempt that saves nothing doubles the wait before the next. Comparing free bytes with those at the pause would spare such a
 run its attempts, but would miss a disk that was broken rather than full. If all the named workers have left for good, the
 run still needs `baton resume` or more memory.

@@ -9,17 +9,17 @@ sooner than the first, where 10 was asked. Log lines at each step showed this, f
 | compile | 4.8 |
 | plan twice, only to size the run for admission | 1.2, 3.0 |
 | write the submission, and the record | 2.5, 1.8 |
-| read the record twice, ask the usher, call the crew, claim the epoch | 3 to 8 |
+| read the record twice, ask the scheduler, call the worker group, claim the epoch | 3 to 8 |
 | every worker compiles and plans | 9.4 |
 | version 0 | 1.5 |
 
 **Options.**
 
-1. *Send the graph or the plan to the crew.* Not built. They hold DataFusion's functions, scalars and frames, none of which
+1. *Send the graph or the plan to the worker group.* Not built. They hold DataFusion's functions, scalars and frames, none of which
    has a serial form in the crates that we use.
 2. *Write the submission while it is compiled.* Not built. A workflow with a mistake would leave files that no record names.
 3. *Make compiling faster.* Its profile is flat, and nearly all in DataFusion.
-4. *Tell the crew early.* A run that will take the whole fleet knows its crew before it is admitted. So the crew compiles and
+4. *Tell the worker group early.* A run that will take the whole fleet knows its worker group before it is admitted. So the worker group compiles and
    plans while the receiver checks and writes. A wrong guess at the sizing costs only the plan.
 
 **Chosen: 4** (e81512c), with three small things. The id is looked up during the check. The two plans for admission are made
@@ -42,5 +42,5 @@ taken 35 ms, but the first has become faster too.
 
 **Left.** A run on a part of a fleet, or on 48 workers and more, is compiled twice in a row as before.
 
-**Since then** the crew is told only after the workflow's dry run, because one hostile workflow could otherwise kill all of
+**Since then** the worker group is told only after the workflow's dry run, because one hostile workflow could otherwise kill all of
 it. [limits-on-compiling](limits-on-compiling.md) has what that costs.

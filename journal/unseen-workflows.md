@@ -48,8 +48,8 @@ processor. Now the lock is released first, and the check does not wait for it (6
 
 ## Reading a stream ahead
 
-With `in_flight: 1`, `daily` spent 12 ms of an iteration's 29 decoding its batch, on 6 threads of 16. Now the lead tells
-the workers what the next version will probably read, and idle threads decode it (73569b9). It is only a hint: the lead
+With `in_flight: 1`, `daily` spent 12 ms of an iteration's 29 decoding its batch, on 6 threads of 16. Now the coordinator tells
+the workers what the next version will probably read, and idle threads decode it (73569b9). It is only a hint: the coordinator
 lists the batch again when the version opens, and an error waits for that version. It is not done for S3, where a request
 holds a thread, nor in a grid, nor with one thread or little memory.
 

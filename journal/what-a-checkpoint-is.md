@@ -17,7 +17,7 @@ not set the pace. And disks come back old, empty or damaged, so a record of wher
 - **Garbage is decided from a file's name and any record, however old.** The name has the epoch and the version, so a file
   that is neither named by a committed head nor newer than it can never be named again. Nothing is removed because the
   catalog does *not* know of it: a deleted run leaves a tombstone.
-- **Few carried rows ride with `Checkpoint`; many are written by their worker.** Sending all to the lead makes it the
+- **Few carried rows ride with `Checkpoint`; many are written by their worker.** Sending all to the coordinator makes it the
   bottleneck for a large table, and having every worker write costs three fsyncs a worker and iteration for a tiny one.
   Every sixteenth version is a snapshot, which bounds what recovery reads.
 - **What is lost is computed again**, and not waited for. The record has a digest of every row so far, and the replay must

@@ -80,7 +80,7 @@ def data(cache):
     return claims_data(cache, 20_000)
 
 
-def test_runs_that_start_together_prepare_once_on_each_team(tmp_path, data):
+def test_runs_that_start_together_prepare_once_on_each_placement(tmp_path, data):
     with Cluster(tmp_path / "cluster", 6, BATON_TRACE="1") as cluster, ThreadPoolExecutor(12) as analysts:
         office, nodes, ids = Office(cluster, tmp_path, data), cluster.nodes("worker"), [f"run-{n}" for n in range(12)]
         list(analysts.map(lambda n: office.submit(ids[n], ids[n], start=1000 * n, through=nodes[n % 6]), range(12)))
@@ -92,15 +92,15 @@ def test_runs_that_start_together_prepare_once_on_each_team(tmp_path, data):
             before_loop = [event for event in trace.events(workers, id, "operator") if event["version"] == 0]
             return sum(event["rows_in"] for event in before_loop) >= 20_000
 
-        teams = {id: tuple(cluster.status(id)["workers"]) for id in ids}
-        assert len(set(teams.values())) <= 3
-        assert sorted(teams[id] for id in ids if has_read_claims(id)) == sorted(set(teams.values()))
+        placements = {id: tuple(cluster.status(id)["workers"]) for id in ids}
+        assert len(set(placements.values())) <= 3
+        assert sorted(placements[id] for id in ids if has_read_claims(id)) == sorted(set(placements.values()))
 
 
-def test_what_does_not_fit_is_queued_in_turns_and_the_queue_outlives_its_keeper(tmp_path, data):
+def test_what_does_not_fit_is_queued_in_turns_and_the_queue_outlives_its_scheduler(tmp_path, data):
     with Cluster(tmp_path / "cluster", 3, "--memory", "1MiB") as cluster:
         office = Office(cluster, tmp_path, data)
-        usher = min(cluster.nodes("worker"), key=lambda node: node["name"])
+        scheduler = min(cluster.nodes("worker"), key=lambda node: node["name"])
         other = max(cluster.nodes("worker"), key=lambda node: node["name"])
         office.submit("hog", "ann", iterations=ENDLESS, data="synthetic:claims=9000", workers=3)
         cluster.wait_for_version("hog", 1)
@@ -111,7 +111,7 @@ def test_what_does_not_fit_is_queued_in_turns_and_the_queue_outlives_its_keeper(
         assert office.queue() == ["ann-1", "bob-1", "ann-2", "ann-3"]
 
         cluster.command("cancel", "ann-2")
-        os.kill(usher["pid"], signal.SIGKILL)
+        os.kill(scheduler["pid"], signal.SIGKILL)
         wait_for("the same queue", lambda: office.queue() == ["ann-1", "bob-1", "ann-3"])
         cluster.command("cancel", "hog")
         for id in ["ann-1", "bob-1", "ann-3"]:

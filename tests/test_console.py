@@ -9,11 +9,11 @@ from playwright.sync_api import expect, sync_playwright
 
 import oracle
 from harness import Cluster, baton, load_cases
-from harness.command import PATIENCE_S, ROOT
+from harness.command import ROOT, TIMEOUT_S
 from harness.feed import FedRun
 from harness.secured import SecuredCluster
 
-expect.set_options(timeout=PATIENCE_S * 1000)
+expect.set_options(timeout=TIMEOUT_S * 1000)
 
 QUIET = "--disable-gpu --disable-quic --no-first-run --disable-background-networking --disable-component-update"
 MARKUP = '<img src=x onerror="document.title=1">'
@@ -64,7 +64,7 @@ def browser():
 @pytest.fixture
 def page(browser):
     context = browser.new_context(viewport={"width": 1440, "height": 900}, ignore_https_errors=True)
-    context.set_default_timeout(PATIENCE_S * 1000)
+    context.set_default_timeout(TIMEOUT_S * 1000)
     page, problems = context.new_page(), []
     page.on("pageerror", lambda error: problems.append(error.stack))
     page.on("console", lambda line: "Content Security Policy" in line.text and problems.append(line.text))

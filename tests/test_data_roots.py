@@ -45,7 +45,7 @@ def submit(cluster, root, *parts, **more):
 
 def cause(answer):
     assert answer.status == 422, answer.content
-    return answer.json["mistakes"][0]["cause"]
+    return answer.json["diagnostics"][0]["cause"]
 
 
 def test_roots_that_are_not_allowed(confined):

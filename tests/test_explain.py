@@ -62,7 +62,7 @@ def test_a_finished_run_keeps_its_figures_when_every_worker_has_gone(claims, tmp
     assert f"The slowest worker was {figures['in_loop']['workers'][0]['worker']}" in text
 
 
-def test_a_running_run_is_explained_through_a_pause_and_the_death_of_its_lead(tmp_path):
+def test_a_running_run_is_explained_through_a_pause_and_the_death_of_its_coordinator(tmp_path):
     def covered():
         figures = explain(cluster, run.id)
         return figures["first_version"], figures["versions"], len(figures["in_loop"]["workers"])
@@ -80,23 +80,23 @@ def test_a_running_run_is_explained_through_a_pause_and_the_death_of_its_lead(tm
         assert covered() in [(1, versions, 3) for versions in (5, 6, 7)]
 
         # With a third of its workers gone, the run is planned anew.
-        (lead,) = [node for node in cluster.nodes("worker") if node["name"] == status["lead"]]
-        os.kill(lead["pid"], signal.SIGKILL)
+        (coordinator,) = [node for node in cluster.nodes("worker") if node["name"] == status["coordinator"]]
+        os.kill(coordinator["pid"], signal.SIGKILL)
         run.advance(7)
         assert covered() == (6, 2, 2)
         assert "from version 6 on" in cluster.command("explain", run.id).stdout
 
 
-def test_a_wide_crew_is_asked_down_a_tree_and_the_dead_are_named(tmp_path):
+def test_a_wide_worker_group_is_asked_down_a_tree_and_the_dead_are_named(tmp_path):
     with Cluster(tmp_path / "cluster", 40) as cluster:
         run = FedRun(cluster, tmp_path / "run")
         run.advance(2)
         cluster.command("pause", run.id)
-        crew = cluster.status(run.id)["workers"]
-        assert len(explain(cluster, run.id)["in_loop"]["workers"]) == len(crew) == 40
+        worker_group = cluster.status(run.id)["workers"]
+        assert len(explain(cluster, run.id)["in_loop"]["workers"]) == len(worker_group) == 40
 
         # A branch has two workers, so of three in a row one would have asked another.
-        dead = crew[20:23]
+        dead = worker_group[20:23]
         for node in cluster.nodes("worker"):
             if node["name"] in dead:
                 os.kill(node["pid"], signal.SIGKILL)

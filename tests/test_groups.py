@@ -79,7 +79,7 @@ def test_no_link_makes_restricted_rows_look_open(fleet):
         answers += [submit(fleet, token, links, path) for path in ("root/t/", "folder/", "mixed/")]
         answers.append(submit(fleet, token, links / "root"))
     for answer in answers:
-        assert "leads into a restricted folder" in answer.json["mistakes"][0]["cause"]
+        assert "leads into a restricted folder" in answer.json["diagnostics"][0]["cause"]
     assert submit(fleet, fleet.insider, fleet.data / "siu", "outer/").status == 200
 
 

@@ -45,8 +45,8 @@ data: {sales/: "SELECT i AS id, i // 20 AS shop FROM range(300) t(i)"}
 """
 
 
-@pytest.mark.parametrize(("strategy", "joins_contenders"), [("1", False), ("2", True)])
-def test_same_error_when_only_contenders_are_joined(strategy, joins_contenders, tmp_path):
+@pytest.mark.parametrize(("strategy", "pushes_down_top_k"), [("1", False), ("2", True)])
+def test_same_error_when_only_top_k_candidates_are_joined(strategy, pushes_down_top_k, tmp_path):
     workflow, data = Case.parse("overflow", OVERFLOW_BEHIND_THE_QUEUE).write(tmp_path)
     with Cluster(tmp_path / "cluster", 3, BATON_STRATEGY=strategy) as cluster:
         run = cluster.submit(workflow, data)
@@ -57,4 +57,4 @@ def test_same_error_when_only_contenders_are_joined(strategy, joins_contenders, 
         workflow.write_text(workflow.read_text().replace("$iteration = 4", "$iteration = 9"))
         run = cluster.submit(workflow, data)
         cluster.wait_for_phase(run, "finished")
-        assert ("early_place" in cluster.command("explain", run).output) == joins_contenders
+        assert ("early_place" in cluster.command("explain", run).output) == pushes_down_top_k

@@ -100,7 +100,7 @@ def wait_for_tables(database, cluster, run, version):
     assert check_tables(database, uid, want) == version
 
 
-def courier(cluster):
+def sink_writer(cluster):
     """The worker that was the last to say that it delivers."""
 
     def last_claim(node):
@@ -111,7 +111,7 @@ def courier(cluster):
 
 
 @pytest.mark.parametrize("moment", MOMENTS)
-@pytest.mark.parametrize("fault", ["kill_courier", "freeze_courier", "kill_database"])
+@pytest.mark.parametrize("fault", ["kill_sink_writer", "freeze_sink_writer", "kill_database"])
 def test_a_fault_in_mid_transaction(fault, moment, database, cluster, tmp_path):
     database.query(GATE.format(MOMENTS[moment]))
     run = fed_run(cluster, tmp_path)
@@ -124,17 +124,17 @@ def test_a_fault_in_mid_transaction(fault, moment, database, cluster, tmp_path):
     )
     wait_for_tables(database, cluster, run, 4)
 
-    victim = courier(cluster)["pid"]
+    victim = sink_writer(cluster)["pid"]
     if fault == "kill_database":
         database.kill()
         database.start()
     else:
-        os.kill(victim, signal.SIGKILL if fault == "kill_courier" else signal.SIGSTOP)
-        # The next courier has read the progress from before that transaction, which may yet commit.
+        os.kill(victim, signal.SIGKILL if fault == "kill_sink_writer" else signal.SIGSTOP)
+        # The next sink writer has read the progress from before that transaction, which may yet commit.
         wait_for("a rival", lambda: database.query("SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock'"))
     database.query("DELETE FROM gate")
     wait_for_tables(database, cluster, run, 7)
-    if fault == "freeze_courier":
+    if fault == "freeze_sink_writer":
         os.kill(victim, signal.SIGCONT)
     run.finish()
     wait_for_tables(database, cluster, run, run.last)
@@ -185,12 +185,12 @@ def test_a_deleted_run_keeps_what_was_delivered_and_its_id_can_be_used_again(dat
     assert check_tables(database, uid, oracle.read_output(first.want)) == 2
 
 
-def test_a_courier_that_cannot_reach_the_database_makes_way_for_one_that_can(database, tmp_path):
+def test_a_sink_writer_that_cannot_reach_the_database_makes_way_for_one_that_can(database, tmp_path):
     with Cluster(tmp_path / "cluster", 3, BATON_POSTGRES_CLAIMS="postgres://baton@127.0.0.1:1/claims") as cluster:
         run = fed_run(cluster, tmp_path)
         run.finish()
         wait_for_reason(cluster, run.id, "cannot reach the database")
-        other = next(node for node in cluster.nodes("worker") if node != courier(cluster))
+        other = next(node for node in cluster.nodes("worker") if node != sink_writer(cluster))
         os.kill(other["pid"], signal.SIGKILL)
         cluster.processes.env["BATON_POSTGRES_CLAIMS"] = database.url
         cluster.up()
@@ -237,14 +237,14 @@ def test_both_sides_die_at_random_under_load(database, cluster, claims, tmp_path
 
     while feeder.is_alive():
         time.sleep(chance.uniform(0.2, 1))
-        fault = chance.choice(["database", "sessions", "courier", "worker"])
+        fault = chance.choice(["database", "sessions", "sink_writer", "worker"])
         if fault == "database":
             database.kill()
             database.start()
         elif fault == "sessions":
             database.query("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name ~ '^baton'")
         else:
-            victim = courier(cluster) if fault == "courier" else chance.choice(cluster.nodes("worker"))
+            victim = sink_writer(cluster) if fault == "sink_writer" else chance.choice(cluster.nodes("worker"))
             os.kill(victim["pid"], signal.SIGKILL)
             cluster.up()
         look()

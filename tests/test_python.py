@@ -76,7 +76,7 @@ def test_failures_are_exceptions_that_say_what_to_do(cluster, tmp_path):
     client = baton.Cluster(cluster.file)
     with pytest.raises(baton.WorkflowError, match="SELECT nothing") as refused:
         client.submit(COUNT | {"steps": {"one": "SELECT nothing"}}, tmp_path)
-    assert "nothing" in refused.value.mistakes[0].cause
+    assert "nothing" in refused.value.diagnostics[0].cause
 
     run = client.submit(COUNT | {"steps": {"one": "SELECT 1 / (3 - $iteration) AS n"}}, tmp_path, id="-python")
     with pytest.raises(baton.RunError, match="zero") as failed:

@@ -13,7 +13,7 @@ CASE = "loop/two_sinks_fed_by_day"
 
 def wait_until_over_quota(client, run):
     status = client.wait_for_status(run.id, "the pause", lambda status: "over its quota" in (status["reason"] or ""))
-    assert status["phase"] == "paused" and status["lead"] is None
+    assert status["phase"] == "paused" and status["coordinator"] is None
     return status
 
 
@@ -48,9 +48,11 @@ def test_time_adds_up_over_coordinators_and_does_not_count_while_paused(tmp_path
         # No coordinator lasts long enough to see the limit pass by its own clock alone.
         def replace_coordinator():
             status = cluster.status(run.id)
-            if status["lead"]:
+            if status["coordinator"]:
                 time.sleep(4)
-                os.kill(next(it["pid"] for it in cluster.nodes() if it["name"] == status["lead"]), signal.SIGKILL)
+                os.kill(
+                    next(it["pid"] for it in cluster.nodes() if it["name"] == status["coordinator"]), signal.SIGKILL
+                )
                 cluster.up()
             return "over its quota" in (status["reason"] or "")
 

@@ -8,7 +8,7 @@ from harness import Cluster
 from harness.cases import Case
 from harness.feed import FedRun
 
-# A carried table is taken to stay as large as it starts, so the first plan sorts this one on the lead.
+# A carried table is taken to stay as large as it starts, so the first plan sorts this one on the coordinator.
 FLOODED = """
 name: flooded
 inputs:
@@ -49,11 +49,11 @@ def places_of_windows(figures):
     return [stage["title"].split(", ")[1] for stage in stages]
 
 
-def test_a_wrong_guess_is_corrected_and_the_next_lead_keeps_the_better_plan(tmp_path):
+def test_a_wrong_guess_is_corrected_and_the_next_coordinator_keeps_the_better_plan(tmp_path):
     with Cluster(tmp_path / "cluster", 4) as cluster:
         run = FedRun(cluster, tmp_path / "run", case=flooded(200_000))
         run.advance(1)
-        assert places_of_windows(explain(cluster, run)) == ["on the lead worker"]
+        assert places_of_windows(explain(cluster, run)) == ["on the coordinator worker"]
 
         run.advance(3)
         cluster.wait_for_status(run.id, "a second epoch", lambda status: status["epoch"] > 1)
@@ -63,8 +63,8 @@ def test_a_wrong_guess_is_corrected_and_the_next_lead_keeps_the_better_plan(tmp_
         text = cluster.command("explain", run.id).stdout
         assert "Planned again after version 3: carried table `balances` has 200000 rows where 5 were expected" in text
 
-        (lead,) = [node for node in cluster.nodes("worker") if node["name"] == status["lead"]]
-        os.kill(lead["pid"], signal.SIGKILL)
+        (coordinator,) = [node for node in cluster.nodes("worker") if node["name"] == status["coordinator"]]
+        os.kill(coordinator["pid"], signal.SIGKILL)
         run.advance(5)
         assert places_of_windows(explain(cluster, run)) == ["shard by shard"]
         run.finish()

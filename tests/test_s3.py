@@ -130,7 +130,7 @@ def test_an_outage_costs_only_time_and_a_stream_is_waited_for(fault, s3, proxy, 
     oracle.compare(run.want, tmp_path / "got")
 
 
-@pytest.mark.parametrize("who", [0, 1], ids=["lead", "other"])
+@pytest.mark.parametrize("who", [0, 1], ids=["coordinator", "other"])
 def test_a_run_goes_on_without_a_worker_that_the_store_refuses(who, s3, tmp_path):
     bucket, case = s3.new_bucket(), load_case("loop/carry_in_flight")
     workflow, data = case.write(tmp_path)
@@ -143,8 +143,8 @@ def test_a_run_goes_on_without_a_worker_that_the_store_refuses(who, s3, tmp_path
             worker.variables = proxies[worker.name].environment
         stack.enter_context(fleet)
         run = fleet.submit(workflow, f"s3://{bucket}/data")
-        lead = fleet.wait_for_version(run, 1)["lead"]
-        refused = sorted(proxies, key=lambda name: name != lead)[who]
+        coordinator = fleet.wait_for_version(run, 1)["coordinator"]
+        refused = sorted(proxies, key=lambda name: name != coordinator)[who]
         proxies[refused].fault = lambda *_: 403
         shutil.rmtree(data / "days/1")
         s3.upload(data / "days", bucket, "data/days")

@@ -60,9 +60,9 @@ def surprises(answers, data, cluster, folder):
             yield from surprises(half, data, cluster, folder)
     else:
         [(query, _)] = answers
-        mistakes = baton("check", workflow, "--data", data, "--json", check=False)
-        cause = json.loads(mistakes.stdout.splitlines()[0])["cause"] if mistakes.returncode else done.stderr
-        reason = f"{'refused' if mistakes.returncode else 'fails'}: {cause.strip()}"
+        diagnostics = baton("check", workflow, "--data", data, "--json", check=False)
+        cause = json.loads(diagnostics.stdout.splitlines()[0])["cause"] if diagnostics.returncode else done.stderr
+        reason = f"{'refused' if diagnostics.returncode else 'fails'}: {cause.strip()}"
         if not (query.name in REASONS and re.search(REASONS[query.name], reason, re.DOTALL)):
             yield f"{query.name} {reason}\n    {query.sql[:500]!r}"
 

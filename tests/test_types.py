@@ -14,7 +14,7 @@ import pytest
 import yaml
 
 from harness import BATON, Cluster, baton, wait_for
-from harness.command import PATIENCE_S
+from harness.command import TIMEOUT_S
 from harness.postgres import Postgres
 from harness.types import GREATEST, LEAST, NEW_YORK, REFUSED, SUPPORTED, ZONED, duck
 
@@ -310,7 +310,7 @@ def test_a_cast_that_arrow_panics_on_fails_only_its_run(tmp_path):
     """The panic is caught but still logged, so this uses `baton run` on a cluster of its own."""
     workflow = write_workflow(tmp_path, steps={"s": f"SELECT CAST({ODD} AS DATE) AS x"}, sinks={"s": {"from": "s"}})
     command = [BATON, "run", workflow, "--data", tmp_path, "--out", tmp_path / "out"]
-    done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
+    done = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
     assert done.returncode == 1 and "failed: step `s`" in done.stderr and "out of range" in done.stderr
 
 

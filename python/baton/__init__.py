@@ -10,7 +10,7 @@ authenticates exactly as that does.
 """
 
 from ._cluster import Cluster, generate, local
-from ._errors import BatonError, Mistake, RunError, WorkflowError
+from ._errors import BatonError, Diagnostic, RunError, WorkflowError
 from ._rows import Rows
 from ._run import Run
 from ._status import Delivery, Phase, Status
@@ -19,7 +19,7 @@ __all__ = [
     "BatonError",
     "Cluster",
     "Delivery",
-    "Mistake",
+    "Diagnostic",
     "Phase",
     "Rows",
     "Run",

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from ._command import Caller, answers
-from ._errors import BatonError, Mistake, WorkflowError
+from ._errors import BatonError, Diagnostic, WorkflowError
 from ._run import Run
 from ._status import Status
 
@@ -54,8 +54,8 @@ class Cluster:
                 for line in self._caller.answers("submit", *options, "--", file):
                     lines.append(line)
             except BatonError as error:
-                if mistakes := [Mistake(it["line"], it["column"], it["cause"], it["hint"]) for it in lines]:
-                    raise WorkflowError(str(error), mistakes) from None
+                if diagnostics := [Diagnostic(it["line"], it["column"], it["cause"], it["hint"]) for it in lines]:
+                    raise WorkflowError(str(error), diagnostics) from None
                 raise
         return Run(self._caller, Status.parse(lines[0]))
 

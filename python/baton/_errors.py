@@ -10,7 +10,7 @@ class BatonError(Exception):
 
 
 @dataclass(frozen=True)
-class Mistake:
+class Diagnostic:
     """A mistake in a workflow. For a dict, the place is in its JSON form, which the error's message quotes."""
 
     line: int
@@ -22,9 +22,9 @@ class Mistake:
 class WorkflowError(BatonError):
     """A workflow was refused, and nothing was run."""
 
-    def __init__(self, message: str, mistakes: list[Mistake]) -> None:
+    def __init__(self, message: str, diagnostics: list[Diagnostic]) -> None:
         super().__init__(message)
-        self.mistakes = mistakes
+        self.diagnostics = diagnostics
 
 
 class RunError(BatonError):

@@ -12,16 +12,19 @@ SHARDS_MOVE = "shards move"
 PLANNED_AGAIN = "the run is planned again"
 
 
-def _lead_and(trial, others):
-    lead = trial.lead()
-    return [lead, *trial.random.sample([worker for worker in trial.fleet.workers if worker is not lead], others)]
+def _coordinator_and(trial, others):
+    coordinator = trial.coordinator()
+    return [
+        coordinator,
+        *trial.random.sample([worker for worker in trial.fleet.workers if worker is not coordinator], others),
+    ]
 
 
 def killed(others=0, disk=None):
-    """A run's lead, and `others` more."""
+    """A run's coordinator, and `others` more."""
 
     def blow(trial):
-        kill(victims := _lead_and(trial, others))
+        kill(victims := _coordinator_and(trial, others))
         for victim in victims if disk else []:
             victim.wipe() if disk == "empty" else victim.damage(trial.random)
         yield False
@@ -38,9 +41,9 @@ def killed_in_turn(trial):
     start(victims)
 
 
-def frozen(others=0, lead=True):
+def frozen(others=0, coordinator=True):
     def blow(trial):
-        for victim in (victims := _lead_and(trial, others)[not lead :]):
+        for victim in (victims := _coordinator_and(trial, others)[not coordinator :]):
             victim.pause()
         yield False
         for victim in victims:
@@ -71,10 +74,10 @@ def catalog_spoilt(disk):
 
 
 def cut(sides, one_way=False, outage=False):
-    """`sides(fleet, workers)` gets the workers in a random order, a run's lead first."""
+    """`sides(fleet, workers)` gets the workers in a random order, a run's coordinator first."""
 
     def blow(trial):
-        first, *rest = sides(trial.fleet, _lead_and(trial, len(trial.fleet.workers) - 1))
+        first, *rest = sides(trial.fleet, _coordinator_and(trial, len(trial.fleet.workers) - 1))
         for side in rest:
             trial.fleet.cut(first, side, one_way)
             first = first + side
@@ -92,7 +95,7 @@ def two_from_two(_, workers):
     return workers[1:3], workers[3:5]
 
 
-def lead_from_all(fleet, workers):
+def coordinator_from_all(fleet, workers):
     return workers[:1], fleet.others(workers[:1])
 
 
@@ -109,7 +112,7 @@ def every_worker(_, workers):
     return [[worker] for worker in workers]
 
 
-def lead_from_bucket(fleet, workers):
+def coordinator_from_bucket(fleet, workers):
     return workers[:1], [fleet.bucket]
 
 
@@ -126,7 +129,7 @@ def credentials_refused(trial):
 def disks_full(others):
     def blow(trial):
         with contextlib.ExitStack() as stack:
-            for victim in _lead_and(trial, others):
+            for victim in _coordinator_and(trial, others):
                 stack.enter_context(full(victim.small_disk))
             yield False
 

@@ -88,8 +88,8 @@ def three_iterations_at_once(folder, *, workers=4, **variables):
     """Failure B. One worker is frozen for a moment, which keeps iteration 37 open while the others go on."""
     with Fleet(folder, workers, **TRACED, **variables) as fleet:
         run = FedRun(fleet, folder / "run", case="traced/overlap")
-        lead = fleet.worker(run.advance(36)["lead"])
-        laggard = next(worker for worker in fleet.workers if worker is not lead)
+        coordinator = fleet.worker(run.advance(36)["coordinator"])
+        laggard = next(worker for worker in fleet.workers if worker is not coordinator)
 
         def lanes():
             return trace.events(fleet.workers, run.id, "operator")
@@ -140,20 +140,20 @@ class Kill:
     seconds_to_next_version: float
 
 
-def kill_with_markers_in_flight(folder, phase, kill_lead, cache, *, workers=8):
+def kill_with_markers_in_flight(folder, phase, kill_coordinator, cache, *, workers=8):
     """Failure C. The checkpoint of version 21 is held in `phase`, and a worker is killed.
 
     One worker is frozen first, so a marker that is sent to it after that moment is certainly in flight at the kill.
-    Either it is the victim, or the lead is, which must stay awake to open versions.
+    Either it is the victim, or the coordinator is, which must stay awake to open versions.
     """
     with Fleet(folder, workers, **TRACED, **stallable_disks(cache)) as fleet:
         run = FedRun(fleet, folder / "run", case="traced/wide")
         follow = [fleet.binary, "state", run.id, "--follow", "--json", "--cluster", fleet.addresses]
         follower = subprocess.Popen(follow, stdout=subprocess.PIPE, env=fleet.processes.env)
-        lead = fleet.worker(run.advance(20)["lead"])
-        frozen = next(worker for worker in fleet.workers if worker is not lead)
+        coordinator = fleet.worker(run.advance(20)["coordinator"])
+        frozen = next(worker for worker in fleet.workers if worker is not coordinator)
 
-        with _checkpoint_held(fleet, run, lead, phase):
+        with _checkpoint_held(fleet, run, coordinator, phase):
             frozen.pause()
             frozen_at = time.time()
             run.feed(run.last)
@@ -163,10 +163,10 @@ def kill_with_markers_in_flight(folder, phase, kill_lead, cache, *, workers=8):
                 return sum(event["time"] > frozen_at and event["to"] == frozen.name for event in sent)
 
             wait_for("200 markers to be in flight", lambda: in_flight() >= 200, timeout=20)
-            assert _phase_of_21(run, lead) == phase
+            assert _phase_of_21(run, coordinator) == phase
             markers, killed_at = in_flight(), time.time()
-            (lead if kill_lead else frozen).kill()
-            if kill_lead:
+            (coordinator if kill_coordinator else frozen).kill()
+            if kill_coordinator:
                 frozen.wake()
         run.finish()
 
@@ -179,7 +179,7 @@ def kill_with_markers_in_flight(folder, phase, kill_lead, cache, *, workers=8):
 
 
 @contextlib.contextmanager
-def _checkpoint_held(fleet, run, lead, phase):
+def _checkpoint_held(fleet, run, coordinator, phase):
     with contextlib.ExitStack() as release:
         for worker in fleet.workers if phase == "writing" else []:
             worker.stall_disk()
@@ -189,10 +189,10 @@ def _checkpoint_held(fleet, run, lead, phase):
             release.callback(member.wake)
         if phase != "open":
             run.feed(21)
-        wait_for(f"version 21 to be {phase}", lambda: _phase_of_21(run, lead) == phase)
+        wait_for(f"version 21 to be {phase}", lambda: _phase_of_21(run, coordinator) == phase)
         yield
 
 
-def _phase_of_21(run, lead):
-    reached = [event["event"] for event in trace.events([lead], run.id, *PHASES[1:]) if event["first"] == 21]
+def _phase_of_21(run, coordinator):
+    reached = [event["event"] for event in trace.events([coordinator], run.id, *PHASES[1:]) if event["first"] == 21]
     return max(reached, key=PHASES.index, default="open")

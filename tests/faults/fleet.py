@@ -12,7 +12,7 @@ from pathlib import Path
 
 from harness import BATON, Processes, baton, wait_for
 from harness.client import Client
-from harness.command import PATIENCE_S, assert_no_panic
+from harness.command import TIMEOUT_S, assert_no_panic
 from harness.data import made_once
 
 from .damage import damage
@@ -58,7 +58,7 @@ class Node:
 
     def stop(self):
         self.signal(signal.SIGTERM)
-        self.process.wait(PATIENCE_S)
+        self.process.wait(TIMEOUT_S)
         self.process = None
 
     def pause(self):

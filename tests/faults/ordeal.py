@@ -105,7 +105,7 @@ class Ordeal:
     def _strike(self, trial):
         time.sleep(REST_S)
         for kind, blow, seconds in self.scene.faults:
-            trial.lead()
+            trial.coordinator()
             steps = blow(trial)
             fault = fault_log.strike(trial.fault_log, kind, partial(next, steps), seconds, partial(next, steps, None))
             time.sleep(REST_AFTER_OUTAGE_S if fault["outage"] else REST_S)
@@ -118,8 +118,10 @@ class Ordeal:
 
     def judge(self):
         history = History(self.history)
-        crews = (event["value"]["workers"] for run in history.runs for event in run.answered("status"))
-        evidence = self.evidence | {"wide crews": sum(len(crew) >= 48 for crew in crews)}
+        worker_groups = (event["value"]["workers"] for run in history.runs for event in run.answered("status"))
+        evidence = self.evidence | {
+            "wide worker groups": sum(len(worker_group) >= 48 for worker_group in worker_groups)
+        }
         print(check.summary(history), evidence, sep="\n", flush=True)
         broken = check.broken_promises(history, self.data, self.cache) + check.broken_access(history)
         broken += ["a log holds a secret"] * bool(evidence["secrets in logs"])

@@ -90,7 +90,7 @@ class Run:
                 client.result()
 
     def going(self):
-        return not self.ended.is_set() and not self.load.out_of_patience()
+        return not self.ended.is_set() and not self.load.timed_out()
 
     def ask_around(self):
         while self.going():
@@ -153,7 +153,7 @@ class Run:
 
         def watch():
             while process.poll() is None:
-                if self.load.out_of_patience() or (lifetime and time.time() > event["start"] + lifetime):
+                if self.load.timed_out() or (lifetime and time.time() > event["start"] + lifetime):
                     event["killed"] = True
                     process.kill()
                 time.sleep(0.02)
@@ -179,7 +179,7 @@ class Run:
         return event
 
     def insist(self, verb, *arguments, out=None):
-        while self.ask(verb, *arguments, out=out)["exit"] != 0 and not self.load.out_of_patience():
+        while self.ask(verb, *arguments, out=out)["exit"] != 0 and not self.load.timed_out():
             time.sleep(0.1)
 
     def look_back(self):
@@ -212,8 +212,8 @@ class Load:
     def stop(self, *_):
         self.stop_at = min(self.stop_at, time.time())
 
-    def out_of_patience(self):
-        return time.time() > self.stop_at + self.options.patience
+    def timed_out(self):
+        return time.time() > self.stop_at + self.options.time_limit
 
     def analyst(self, number, workflows):
         runs = []
@@ -236,7 +236,7 @@ def main():
     parser.add_argument("--analysts", type=int, default=3)
     parser.add_argument("--standing", type=Path, action="append", default=[], help="has an analyst to itself")
     parser.add_argument("--seconds", type=float, default=float("inf"))
-    parser.add_argument("--patience", type=float, default=240, help="seconds to wait for the last runs")
+    parser.add_argument("--time_limit", type=float, default=240, help="seconds to wait for the last runs")
     parser.add_argument("--seed", type=int, default=1)
     load = Load(parser.parse_args())
     signal.signal(signal.SIGTERM, load.stop)

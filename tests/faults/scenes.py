@@ -37,13 +37,13 @@ class Scene:
 
 
 KILLS = [
-    ("kill: a lead", killed(), SHORT_S),
-    ("pause: a lead", frozen(), SHORT_S),
+    ("kill: a coordinator", killed(), SHORT_S),
+    ("pause: a coordinator", frozen(), SHORT_S),
     ("kill, one after another: 3 workers", blows.killed_in_turn, SHORT_S),
-    ("empty disk: a lead", killed(disk="empty"), SHORT_S),
-    ("pause: 1 worker", frozen(1, lead=False), SHORT_S),
-    ("damaged disk: a lead", killed(disk="damaged"), SHORT_S),
-    ("kill: a lead and 2 workers", killed(2), SHORT_S),
+    ("empty disk: a coordinator", killed(disk="empty"), SHORT_S),
+    ("pause: 1 worker", frozen(1, coordinator=False), SHORT_S),
+    ("damaged disk: a coordinator", killed(disk="damaged"), SHORT_S),
+    ("kill: a coordinator and 2 workers", killed(2), SHORT_S),
 ]
 EVERYONE = ("kill: every node", blows.everyone_killed, SHORT_S)
 HALVES = ("long partition: half the workers from the rest", cut(blows.halves), LONG_S)
@@ -82,7 +82,7 @@ SCENES = {
         ],
         faults=[
             ("damaged spill files: every worker", blows.spill_damaged, 0),
-            ("full disk: a lead", blows.disks_full(0), LONG_S),
+            ("full disk: a coordinator", blows.disks_full(0), LONG_S),
             ("a storm", blows.storm, 0),
             ("damaged spill files: every worker", blows.spill_damaged, 0),
             ("full disk: every worker", blows.disks_full(4), 10),
@@ -99,11 +99,11 @@ SCENES = {
         workflows=[WITNESS, OVERFLOWING, *examples("calibrate", "clearinghouse", "rings")],
         faults=[
             *KILLS,
-            ("long partition: a lead from S3", cut(blows.lead_from_bucket), 4 * LONG_S),
+            ("long partition: a coordinator from S3", cut(blows.coordinator_from_bucket), 4 * LONG_S),
             EVERYONE,
             ("long partition: every worker from S3", cut(blows.workers_from_bucket), LONG_S),
             ("S3 refuses the credentials", blows.credentials_refused, 10),
-            ("kill: a lead", killed(), SHORT_S),
+            ("kill: a coordinator", killed(), SHORT_S),
         ],
         shows=[],
         standing=[ARRIVING],
@@ -116,15 +116,15 @@ SCENES = {
         workflows=[WITNESS, *examples("rings", "bursts"), OVERFLOWING],
         faults=[
             *KILLS,
-            ("kill: a lead and 9 workers", killed(9), SHORT_S),
-            ("pause: 5 workers", frozen(5, lead=False), SHORT_S),
+            ("kill: a coordinator and 9 workers", killed(9), SHORT_S),
+            ("pause: 5 workers", frozen(5, coordinator=False), SHORT_S),
             TWO_FROM_TWO,
             HALVES,
             ALL_FROM_ONE,
             MINORITY,
             EVERYONE,
         ],
-        shows=["wide crews"],
+        shows=["wide worker groups"],
         standing=[ARRIVING],
     ),
     "replanning": Scene(
@@ -138,11 +138,11 @@ SCENES = {
         faults=[
             ("restart at once: 12 times, amid new plans", blows.restarted_amid_new_plans, 0),
             EVERYONE,
-            ("empty disk: a lead and 2 workers", killed(2, disk="empty"), SHORT_S),
+            ("empty disk: a coordinator and 2 workers", killed(2, disk="empty"), SHORT_S),
             ("restart at once: 12 times, amid new plans", blows.restarted_amid_new_plans, 0),
             ("old disk: 3 catalog members", catalog_spoilt("old"), SHORT_S),
             ("a storm", blows.storm, 0),
-            ("pause: a lead", frozen(), SHORT_S),
+            ("pause: a coordinator", frozen(), SHORT_S),
         ],
         shows=["new plans"],
         variables={"BATON_REPLAN": "eagerly", "BATON_STRATEGY": "3"},

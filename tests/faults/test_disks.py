@@ -67,8 +67,8 @@ def test_every_catalog_member_in_turn_comes_back_with_a_bad_disk(how, load, flee
 
 @pytest.mark.parametrize("how", ["old", "empty"])
 def test_a_member_that_has_forgotten_makes_no_quorum_with_one_that_never_knew(how, load, fleet):
-    """Only `keeper` has the newest commits. While it is away, no client may be told of an older past."""
-    lagging, forgetful, keeper = fleet.members
+    """Only `replica` has the newest commits. While it is away, no client may be told of an older past."""
+    lagging, forgetful, replica = fleet.members
     with load(fleet) as trial:
         forgetful.kill()
         forgetful.back_up()
@@ -76,22 +76,22 @@ def test_a_member_that_has_forgotten_makes_no_quorum_with_one_that_never_knew(ho
         fleet.wait_for_member(forgetful)
         lagging.kill()
         trial.outlast()
-        trial.lead()
+        trial.coordinator()
         with trial.fault("a quorum of members that are behind", outage=True):
-            kill([forgetful, keeper])
+            kill([forgetful, replica])
             forgetful.restore() if how == "old" else forgetful.wipe()
             start([lagging, forgetful])
             time.sleep(20)
-        keeper.start()
+        replica.start()
 
 
 def test_a_power_cut_that_costs_one_worker_and_one_member_their_disks(load, fleet):
     with load(fleet) as trial:
         for member in fleet.members[:2]:
-            lead = trial.lead()
+            coordinator = trial.coordinator()
             with trial.fault("kill every node and empty two disks", outage=True):
                 kill(fleet.nodes)
-                lead.wipe()
+                coordinator.wipe()
                 member.wipe()
             start(fleet.nodes)
             trial.outlast()
@@ -110,7 +110,7 @@ def test_the_whole_catalog_goes_back_in_time(how, power_cut, load, fleet):
         start(fleet.members)
         trial.outlast()
         trial.outlast()
-        trial.lead()
+        trial.coordinator()
         with trial.fault(f"every catalog member with an {how} disk", outage=True):
             kill(fleet.nodes if power_cut else fleet.members)
             for member in fleet.members:
@@ -125,7 +125,7 @@ def test_workers_that_spill_are_killed_and_their_files_damaged(load, tmp_path):
     with load(fleet) as trial:
         for _ in range(3):
             with trial.fault("damage a spilling worker's files"):
-                victim = trial.lead()
+                victim = trial.coordinator()
                 victim.pause()
                 victim.damage(trial.random)
                 victim.wake()
@@ -151,7 +151,7 @@ def test_the_disks_of_workers_fill_up(load, cuttable_fleet):
     fleet = cuttable_fleet
     disks = {worker: fleet.network.mount_small_disk(worker.dir, 256) for worker in fleet.workers}
     with load(fleet) as trial:
-        with full(disks[trial.lead()]), trial.fault("a worker's disk is full"):
+        with full(disks[trial.coordinator()]), trial.fault("a worker's disk is full"):
             trial.outlast()
         with contextlib.ExitStack() as stack:
             for disk in disks.values():
@@ -217,11 +217,11 @@ def test_a_pause_names_full_disks_and_not_only_a_worker_that_is_down(cuttable_fl
     disks = [fleet.network.mount_small_disk(worker.dir, 16) for worker in fleet.workers]
     with fleet:
         run = FedRun(fleet, tmp_path / "run")
-        lead = run.advance(2)["lead"]
+        coordinator = run.advance(2)["coordinator"]
         # It is silent, so its failure is the last to be heard of.
-        frozen = next(worker for worker in fleet.workers if worker.name != lead)
+        frozen = next(worker for worker in fleet.workers if worker.name != coordinator)
         frozen.pause()
-        fleet.wait_for_status(run.id, "a smaller crew", lambda status: frozen.name not in status["workers"])
+        fleet.wait_for_status(run.id, "a smaller worker group", lambda status: frozen.name not in status["workers"])
         with contextlib.ExitStack() as stack:
             for disk in disks:
                 stack.enter_context(full(disk))
@@ -243,7 +243,7 @@ def test_the_disk_of_a_catalog_member_fills_up(load, cuttable_fleet):
 
 def test_the_disk_of_a_worker_stalls(load, cache, tmp_path):
     with load(Fleet(tmp_path, **stallable_disks(cache))) as trial:
-        for choose in (trial.lead, trial.any_worker):
+        for choose in (trial.coordinator, trial.any_worker):
             victim = choose()
             with trial.fault("a worker's disk stalls"):
                 victim.stall_disk()

@@ -31,7 +31,7 @@ def test_b_iterations_37_38_and_39_overlap_and_no_record_meets_two_versions(tmp_
     assert feared.three_iterations_at_once(tmp_path).at_once == [37, 38, 39]
 
 
-@pytest.mark.parametrize("kill_lead", [True, False], ids=["lead", "other"])
+@pytest.mark.parametrize("kill_coordinator", [True, False], ids=["coordinator", "other"])
 @pytest.mark.parametrize("phase", feared.PHASES)
-def test_c_a_kill_with_200_markers_in_flight_saves_each_version_once(phase, kill_lead, cache, tmp_path):
-    assert feared.kill_with_markers_in_flight(tmp_path, phase, kill_lead, cache).markers_in_flight >= 200
+def test_c_a_kill_with_200_markers_in_flight_saves_each_version_once(phase, kill_coordinator, cache, tmp_path):
+    assert feared.kill_with_markers_in_flight(tmp_path, phase, kill_coordinator, cache).markers_in_flight >= 200

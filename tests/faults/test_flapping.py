@@ -28,12 +28,12 @@ def restart(fleet, workers):
     time.sleep(2)
 
 
-@pytest.mark.parametrize("victim_leads", [False, True])
-def test_a_machine_that_crashes_every_ten_seconds_costs_a_run_one_epoch(tmp_path, victim_leads):
+@pytest.mark.parametrize("victim_coordinates", [False, True])
+def test_a_machine_that_crashes_every_ten_seconds_costs_a_run_one_epoch(tmp_path, victim_coordinates):
     with Fleet(tmp_path / "fleet", 4, members=1, threads=1) as fleet:
         run, before = waiting_run(fleet, tmp_path / "run")
-        lead = fleet.worker(before["lead"])
-        victim = lead if victim_leads else fleet.others([lead])[-1]
+        coordinator = fleet.worker(before["coordinator"])
+        victim = coordinator if victim_coordinates else fleet.others([coordinator])[-1]
         victim.kill()
         without = fleet.wait_for_status(run.id, "a smaller run", lambda status: victim.name not in status["workers"])
         for _ in range(3):
@@ -99,7 +99,7 @@ def test_with_two_machines_the_failing_one_still_holds_copies_but_ends_no_epoch(
 
 def test_under_load_every_promise_is_kept_while_a_coordinators_machine_keeps_crashing(fleet, load):
     with load(fleet) as trial:
-        victim = trial.lead()
+        victim = trial.coordinator()
         for _ in range(5):
             with trial.fault("crash"):
                 victim.kill()

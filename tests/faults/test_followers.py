@@ -38,7 +38,7 @@ def test_a_follower_whose_list_begins_with_the_wrong_half(commands, loses_catalo
         everyone, fleet.addresses = fleet.addresses, ",".join(worker.address for worker in near)
         fleet.cut(far, fleet.others(far) if loses_catalog else near)
         run = EndlessRun(fleet, claims)
-        if fleet.worker(fleet.wait_for_version(run.id, 20)["lead"]) in far:
+        if fleet.worker(fleet.wait_for_version(run.id, 20)["coordinator"]) in far:
             near, far = far, near
         fleet.addresses = everyone
         assert count_refusing(fleet, far) == 0

@@ -39,12 +39,12 @@ def test_a_cancel_outlives_a_backup_in_which_a_commit_was_pending(namespaces, tm
     with Fleet(tmp_path, 4, members=1, network=namespaces) as fleet:
         fleet.width = 2
         run = FedRun(fleet, tmp_path / "run")
-        crew = [fleet.worker(name) for name in run.advance(3)["workers"]]
-        others = [worker for worker in fleet.workers if worker not in crew]
+        worker_group = [fleet.worker(name) for name in run.advance(3)["workers"]]
+        others = [worker for worker in fleet.workers if worker not in worker_group]
         # Frozen, they cannot take the run over before the backup is made.
         for worker in others:
             worker.pause()
-        fleet.cut(crew, fleet.others(crew))
+        fleet.cut(worker_group, fleet.others(worker_group))
         back_up_running(fleet.members)
         run.feed(run.last)
         for worker in others:
@@ -52,7 +52,7 @@ def test_a_cancel_outlives_a_backup_in_which_a_commit_was_pending(namespaces, tm
         cancelled = json.loads(wait_for("the cancel", lambda: ask(fleet, others, "cancel", run.id).stdout))
         assert (cancelled["phase"], cancelled["saved_version"]) == ("cancelled", 3)
 
-        # The crew reaches the restored catalog before any worker that knows of the cancel does.
+        # The worker group reaches the restored catalog before any worker that knows of the cancel does.
         kill(fleet.members)
         fleet.members[0].restore()
         fleet.network.heal()

@@ -1,4 +1,4 @@
-"""Workers fail under load while markers go through the grid, which only a much larger crew would use by itself.
+"""Workers fail under load while markers go through the grid, which only a much larger worker group would use by itself.
 
 Of seven workers, six are relays and two are hubs.
 """
@@ -21,6 +21,6 @@ def test_a_hub_or_a_relay_fails(how, load, tmp_path):
             victim.start() if how == "kill" else victim.wake()
 
 
-def test_the_lead_is_cut_off_from_a_hub(load, namespaces, tmp_path):
+def test_the_coordinator_is_cut_off_from_a_hub(load, namespaces, tmp_path):
     with load(Fleet(tmp_path, 7, network=namespaces, **GRID)) as trial:
-        survive(trial, ["lead from one worker"], one_way=False)
+        survive(trial, ["coordinator from one worker"], one_way=False)

@@ -89,22 +89,22 @@ def bad_copy(kind, tmp_path):
 def test_workers_that_restart_with_a_bad_mount_cost_only_time(kind, count, tmp_path):
     with mounted_fleet(tmp_path, 5) as fleet:
         run = FedRun(fleet, tmp_path / "run", case=CASE, root=ROOT)
-        lead = fleet.worker(run.advance(3)["lead"])
+        coordinator = fleet.worker(run.advance(3)["coordinator"])
         kill(fleet.workers)
         copy = bad_copy(kind, tmp_path)
-        for worker in sorted(fleet.workers, key=lambda worker: worker is not lead)[:count]:
+        for worker in sorted(fleet.workers, key=lambda worker: worker is not coordinator)[:count]:
             mount(worker, copy)
         start(fleet.workers)
         fleet.wait_for_workers()
         run.finish()
-        Client(lead.address, fleet.width).run(run.workflow, ROOT, tmp_path / "again")
+        Client(coordinator.address, fleet.width).run(run.workflow, ROOT, tmp_path / "again")
         oracle.compare(run.want, tmp_path / "again")
 
 
-def test_a_lead_that_loses_its_mount_does_not_wait_for_a_batch_that_others_see(tmp_path):
+def test_a_coordinator_that_loses_its_mount_does_not_wait_for_a_batch_that_others_see(tmp_path):
     with mounted_fleet(tmp_path, 3) as fleet:
         run = FedRun(fleet, tmp_path / "run", case=CASE, root=ROOT)
-        mount(fleet.worker(run.advance(3)["lead"]), tmp_path / "empty")
+        mount(fleet.worker(run.advance(3)["coordinator"]), tmp_path / "empty")
         run.finish()
 
 
@@ -130,7 +130,7 @@ def test_a_mount_that_comes_and_goes_under_load(load, claims, tmp_path):
         mount(worker, claims)
     with load(fleet, root=ROOT) as trial:
         for restarts in (True, False):
-            worker = trial.lead()
+            worker = trial.coordinator()
             with trial.fault("missing mount"):
                 kill([worker] if restarts else [])
                 mount(worker, tmp_path / "empty")

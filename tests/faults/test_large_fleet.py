@@ -39,13 +39,13 @@ def list_drained_workers(fleet, count):
 
 
 def test_a_small_run_does_not_bear_silence_for_as_long_as_the_whole_fleet_would(tmp_path):
-    """A crew of 5,000 would bear it for forty times as long."""
+    """A worker group of 5,000 would bear it for forty times as long."""
     with Fleet(tmp_path, 3, members=1) as fleet:
         list_drained_workers(fleet, 5000)
         assert fleet.command("status", "--workers", "--json").stdout.count('"draining"') == 5000 + 3
         run = FedRun(fleet, tmp_path / "run")
-        lead = run.advance(2)["lead"]
-        frozen = next(worker for worker in fleet.workers if worker.name != lead)
+        coordinator = run.advance(2)["coordinator"]
+        frozen = next(worker for worker in fleet.workers if worker.name != coordinator)
         frozen.pause()
-        wait_for("a smaller crew", lambda: frozen.name not in fleet.status(run.id)["workers"], timeout=25)
+        wait_for("a smaller worker group", lambda: frozen.name not in fleet.status(run.id)["workers"], timeout=25)
         run.finish()

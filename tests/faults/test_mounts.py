@@ -50,13 +50,13 @@ def spoil(worker, error):
 def test_a_run_does_without_a_worker_that_cannot_read(error, at, cache, tmp_path):
     with spoilable_fleet(tmp_path, cache, 3, at) as fleet:
         run = FedRun(fleet, tmp_path / "run", case=CASE, root=ROOT)
-        lead = fleet.worker(run.advance(3)["lead"])
-        spoil(lead, error)
+        coordinator = fleet.worker(run.advance(3)["coordinator"])
+        spoil(coordinator, error)
         if at == "amounts":
             kill(fleet.workers)
             start(fleet.workers)
         run.finish()
-        Client(lead.address, fleet.width).run(run.workflow, ROOT, tmp_path / "again")
+        Client(coordinator.address, fleet.width).run(run.workflow, ROOT, tmp_path / "again")
         oracle.compare(run.want, tmp_path / "again")
 
 

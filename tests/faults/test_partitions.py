@@ -7,16 +7,16 @@ import pytest
 from .test_processes import OUTAGE_S
 
 
-def cuts(fleet, lead):
+def cuts(fleet, coordinator):
     """For each kind of partition, the senders whose packets are lost, and the receivers."""
-    rest = [worker for worker in fleet.workers if worker is not lead]
-    minority = [lead, rest[0], fleet.members[0]]
+    rest = [worker for worker in fleet.workers if worker is not coordinator]
+    minority = [coordinator, rest[0], fleet.members[0]]
     return {
-        "lead from all": ([lead], fleet.others([lead])),
-        "all from lead": (fleet.others([lead]), [lead]),
-        "lead from the other workers": ([lead], rest),
-        "lead from one worker": ([lead], rest[:1]),
-        "lead from the catalog": ([lead], fleet.members),
+        "coordinator from all": ([coordinator], fleet.others([coordinator])),
+        "all from coordinator": (fleet.others([coordinator]), [coordinator]),
+        "coordinator from the other workers": ([coordinator], rest),
+        "coordinator from one worker": ([coordinator], rest[:1]),
+        "coordinator from the catalog": ([coordinator], fleet.members),
         "a minority from the rest": (minority, fleet.others(minority)),
     }
 
@@ -24,7 +24,7 @@ def cuts(fleet, lead):
 def survive(trial, kinds, one_way):
     fleet = trial.fleet
     for kind in kinds:
-        senders, receivers = cuts(fleet, trial.lead())[kind]
+        senders, receivers = cuts(fleet, trial.coordinator())[kind]
         with trial.fault(f"cut {kind}{', one way' if one_way else ''}"):
             fleet.cut(senders, receivers, one_way)
             trial.outlast()
@@ -35,9 +35,9 @@ def survive(trial, kinds, one_way):
 @pytest.mark.parametrize(
     "kinds",
     [
-        ["lead from all", "a minority from the rest"],
-        ["lead from the other workers", "lead from one worker"],
-        ["lead from the catalog"],
+        ["coordinator from all", "a minority from the rest"],
+        ["coordinator from the other workers", "coordinator from one worker"],
+        ["coordinator from the catalog"],
     ],
     ids=["whole", "between workers", "from the catalog"],
 )
@@ -49,11 +49,11 @@ def test_runs_go_on_across_a_partition(kinds, one_way, load, cuttable_fleet):
 
 def test_a_worker_is_heard_but_hears_nothing(load, cuttable_fleet):
     with load(cuttable_fleet) as trial:
-        survive(trial, ["all from lead"] * 2, one_way=True)
+        survive(trial, ["all from coordinator"] * 2, one_way=True)
 
 
 def test_each_catalog_member_is_cut_off_from_the_others(load, cuttable_fleet):
-    """Workers still reach it, and it may believe that it leads."""
+    """Workers still reach it, and it may believe that it coordinates."""
     fleet = cuttable_fleet
     with load(fleet) as trial:
         for member in fleet.members:
@@ -68,7 +68,7 @@ def test_no_two_workers_reach_each_other(load, cuttable_fleet):
     """Each still reaches the catalog, so all look alive, yet nothing can be put on two machines."""
     fleet = cuttable_fleet
     with load(fleet) as trial:
-        trial.lead()
+        trial.coordinator()
         with trial.fault("cut every worker from every other", outage=True):
             for n, worker in enumerate(fleet.workers[1:], 1):
                 fleet.cut([worker], fleet.workers[:n])

@@ -18,7 +18,7 @@ OUTAGE_S = NOTICING_S + 4
 @pytest.mark.parametrize("strategy", ["cheapest", "shuffle"])
 def test_a_worker_is_killed(strategy, load, tmp_path):
     with load(Fleet(tmp_path, BATON_STRATEGY=strategy)) as trial:
-        for choose in [trial.lead, trial.any_worker] * 3:
+        for choose in [trial.coordinator, trial.any_worker] * 3:
             victim = choose()
             with trial.fault("kill a worker"):
                 victim.kill()
@@ -28,7 +28,7 @@ def test_a_worker_is_killed(strategy, load, tmp_path):
 
 def test_a_worker_is_back_before_anyone_misses_it(load, fleet):
     with load(fleet) as trial:
-        for choose in [trial.lead, trial.any_worker] * 8:
+        for choose in [trial.coordinator, trial.any_worker] * 8:
             victim = choose()
             with trial.fault("kill a worker and restart it at once"):
                 victim.kill()
@@ -40,7 +40,7 @@ def test_a_second_worker_is_killed_during_recovery(load, fleet):
     with load(fleet) as trial:
         for delay_s in (0.005, 0.03, 0.1, 0.3, 1):
             with trial.fault("kill two workers, one after the other"):
-                trial.lead().kill()
+                trial.coordinator().kill()
                 time.sleep(delay_s)
                 trial.any_worker().kill()
                 trial.outlast()
@@ -50,7 +50,7 @@ def test_a_second_worker_is_killed_during_recovery(load, fleet):
 
 def test_a_frozen_worker_wakes_in_an_old_epoch(load, fleet):
     with load(fleet) as trial:
-        for choose in (trial.lead, trial.any_worker, trial.lead):
+        for choose in (trial.coordinator, trial.any_worker, trial.coordinator):
             victim = choose()
             with trial.fault("freeze a worker"):
                 victim.pause()
@@ -62,7 +62,7 @@ def test_a_frozen_worker_wakes_in_an_old_epoch(load, fleet):
 def test_a_frozen_worker_wakes_just_as_it_is_replaced(load, fleet):
     with load(fleet) as trial:
         for frozen_s in (0.2, 0.5, 1, 1.5, 2, 2.5, 3, 4, 5):
-            victim = trial.lead()
+            victim = trial.coordinator()
             with trial.fault("freeze a worker briefly"):
                 victim.pause()
                 time.sleep(frozen_s)
@@ -73,7 +73,7 @@ def test_a_frozen_worker_wakes_just_as_it_is_replaced(load, fleet):
 def test_every_node_is_killed_at_once(load, fleet):
     with load(fleet) as trial:
         for first, then in [(fleet.nodes, []), (fleet.workers, fleet.members), (fleet.members, fleet.workers)]:
-            trial.lead()
+            trial.coordinator()
             with trial.fault("kill every node", outage=True):
                 kill(fleet.nodes)
                 start(first)
@@ -128,7 +128,7 @@ def test_a_minority_of_the_catalog_fails_while_another_catches_up(members, load,
 def test_one_machine_is_too_few(load, tmp_path):
     fleet = Fleet(tmp_path, 6, machines=3)
     with load(fleet) as trial:
-        survivors = fleet.machine(trial.lead().machine)
+        survivors = fleet.machine(trial.coordinator().machine)
         with trial.fault("leave one machine", outage=True):
             kill([worker for worker in fleet.workers if worker not in survivors])
             time.sleep(OUTAGE_S)
@@ -137,7 +137,7 @@ def test_one_machine_is_too_few(load, tmp_path):
 
 def test_the_catalog_loses_its_quorum(load, fleet):
     with load(fleet) as trial:
-        trial.lead()
+        trial.coordinator()
         with trial.fault("no quorum", outage=True):
             kill(fleet.members[:2])
             time.sleep(OUTAGE_S)
@@ -151,7 +151,7 @@ def test_workers_join_and_are_drained(load, tmp_path):
         for leaver, newcomer in zip(fleet.workers[:3], fleet.workers[3:], strict=True):
             newcomer.start()
             fleet.wait_for_workers()
-            trial.lead()
+            trial.coordinator()
             with trial.fault("drain a worker"):
                 fleet.command("drain", leaver.name)
             leaver.stop()

@@ -67,8 +67,8 @@ def test_a_saved_version_outlives_any_one_machine(lost, tmp_path):
 def test_nothing_is_saved_or_released_before_a_second_machine_has_synced(cache, tmp_path):
     with Fleet(tmp_path, 6, machines=3, **stallable_disks(cache)) as fleet:
         run = FedRun(fleet, tmp_path / "run")
-        lead = fleet.worker(run.advance(4)["lead"])
-        stalled = [worker for worker in fleet.workers if worker.machine != lead.machine]
+        coordinator = fleet.worker(run.advance(4)["coordinator"])
+        stalled = [worker for worker in fleet.workers if worker.machine != coordinator.machine]
         for worker in stalled:
             worker.stall_disk()
         run.feed(run.last)
@@ -81,8 +81,8 @@ def test_nothing_is_saved_or_released_before_a_second_machine_has_synced(cache, 
 def test_one_machine_pauses_the_run_with_its_reason(tmp_path):
     with Fleet(tmp_path, 6, machines=3) as fleet:
         run = FedRun(fleet, tmp_path / "run")
-        lead = fleet.worker(run.advance(4)["lead"])
-        kill([worker for worker in fleet.workers if worker.machine != lead.machine])
+        coordinator = fleet.worker(run.advance(4)["coordinator"])
+        kill([worker for worker in fleet.workers if worker.machine != coordinator.machine])
         run.feed(run.last)
         assert_stays_at(run, 4)
         assert "machine" in fleet.wait_for_phase(run.id, "paused")["reason"]
@@ -157,7 +157,7 @@ def test_with_every_copy_gone_for_good_the_rows_are_computed_again(version, tmp_
         run.finish()
 
 
-def test_a_finished_run_outlives_the_loss_of_its_keepers_disks_and_then_of_the_catalog(tmp_path):
+def test_a_finished_run_outlives_the_loss_of_its_replicas_disks_and_then_of_the_catalog(tmp_path):
     with Fleet(tmp_path, 3) as fleet:
         run = FedRun(fleet, tmp_path / "run")
         run.advance(run.last)

@@ -16,13 +16,13 @@ from .trial import HERE
 def test_a_secured_fleet_meets_one_fault_of_each_kind(load, claims, tmp_path):
     fleet = SecuredFleet(tmp_path, claims)
     with load(fleet) as trial:
-        victim = trial.lead()
+        victim = trial.coordinator()
         with trial.fault("kill a worker"):
             victim.kill()
             trial.outlast()
         victim.start()
 
-        victim = trial.lead()
+        victim = trial.coordinator()
         with trial.fault("freeze a worker"):
             victim.pause()
             trial.outlast()
@@ -31,7 +31,7 @@ def test_a_secured_fleet_meets_one_fault_of_each_kind(load, claims, tmp_path):
         come_back_spoilt(trial, fleet.members[0], "empty")
         fleet.wait_for_member(fleet.members[0])
 
-        trial.lead()
+        trial.coordinator()
         with trial.fault("no quorum", outage=True):
             kill(fleet.members[1:])
             time.sleep(OUTAGE_S)

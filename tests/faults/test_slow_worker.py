@@ -58,8 +58,8 @@ def test_shards_move_off_a_slow_worker(tmp_path):
     workflow.write_text(WORKFLOW.format(iterations=1_000_000))
     with Cluster(tmp_path / "cluster", 3, threads=4, BATON_STRATEGY="shuffle") as cluster:
         run = cluster.submit(workflow, data)
-        lead = cluster.wait_for_version(run, 1)["lead"]
-        slow = next(node for node in cluster.nodes("worker") if node["name"] != lead)
+        coordinator = cluster.wait_for_version(run, 1)["coordinator"]
+        slow = next(node for node in cluster.nodes("worker") if node["name"] != coordinator)
 
         def has_moved():
             logs = "".join(log.read_text() for log in (cluster.folder / "logs").glob("*.log"))

@@ -65,11 +65,11 @@ class Trial:
         yield
         fault_log.append(self.fault_log, fault_log.entry(kind, outage, start=start, mending=time.time()))
 
-    def lead(self):
+    def coordinator(self):
         """The worker that holds Loop End for a run that is in progress."""
 
         def probe():
-            names = [status.get("lead") for status in self._going().values() if status["phase"] == "running"]
+            names = [status.get("coordinator") for status in self._going().values() if status["phase"] == "running"]
             return [worker for worker in self.fleet.workers if worker.name in names and worker.process]
 
         return self.random.choice(wait_for("a running run", probe))

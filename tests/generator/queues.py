@@ -4,7 +4,7 @@ from .queries import Queries, Query, _named
 
 
 class Queues(Queries):
-    """Nothing below the ranking can fail, so the planner may join only the contenders."""
+    """Nothing below the ranking can fail, so the planner may join only the top-k candidates."""
 
     def any(self):
         table = self.random.choice([table for table in self.tables if table.rows >= self.tables[0].rows / 2])

@@ -11,7 +11,7 @@ from .command import ROOT
 from .data import write_data
 
 CASES = ROOT / "tests/cases"
-MISTAKE = "<- here"
+DIAGNOSTIC = "<- here"
 
 
 @dataclass
@@ -62,7 +62,7 @@ class Case:
         oracle.compare(want, got, ignore=self.expect, partial=self.fails_at is not None)
 
     def lines_with_mistakes(self):
-        return [number for number, line in enumerate(self.workflow.splitlines(), 1) if MISTAKE in line]
+        return [number for number, line in enumerate(self.workflow.splitlines(), 1) if DIAGNOSTIC in line]
 
 
 def load_case(name):

@@ -13,10 +13,10 @@ TARGET = ROOT / os.environ.get("CARGO_TARGET_DIR", "target")
 BATON = Path(os.environ.get("BATON", TARGET / "release/baton")).resolve()
 
 # Tells a hang from a slow machine. No test asserts a speed.
-PATIENCE_S = 240
+TIMEOUT_S = 240
 
 
-def baton(*arguments, check=True, env=None, timeout=PATIENCE_S, binary=BATON):
+def baton(*arguments, check=True, env=None, timeout=TIMEOUT_S, binary=BATON):
     """Runs one command to its end. Whatever `check` says, a panic or a death by signal fails the test."""
     command = [str(word) for word in (binary, *arguments)]
     done = subprocess.run(command, capture_output=True, text=True, timeout=timeout, env=env, stdin=subprocess.DEVNULL)
@@ -34,7 +34,7 @@ def assert_no_panic(logs):
         assert not panicked, f"{log}: panicked at{cause[:600]}"
 
 
-def wait_for(what, probe, timeout=PATIENCE_S):
+def wait_for(what, probe, timeout=TIMEOUT_S):
     """Returns the first true value of `probe()`."""
     deadline = time.monotonic() + timeout
     while not (value := probe()):

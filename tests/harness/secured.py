@@ -8,7 +8,7 @@ from pathlib import Path
 
 from .client import Client
 from .cluster import Cluster
-from .command import PATIENCE_S, baton
+from .command import TIMEOUT_S, baton
 
 
 def request(address, method, path, *, ca=None, token=None, body=None, headers=None):
@@ -16,9 +16,9 @@ def request(address, method, path, *, ca=None, token=None, body=None, headers=No
     if ca:
         context = ssl.create_default_context(cafile=ca)
         context.verify_flags |= ssl.VERIFY_X509_STRICT
-        connection = http.client.HTTPSConnection(address, timeout=PATIENCE_S, context=context)
+        connection = http.client.HTTPSConnection(address, timeout=TIMEOUT_S, context=context)
     else:
-        connection = http.client.HTTPConnection(address, timeout=PATIENCE_S)
+        connection = http.client.HTTPConnection(address, timeout=TIMEOUT_S)
     headers = (headers or {}) | ({"Authorization": f"Bearer {token}"} if token else {})
     if body is not None and not isinstance(body, bytes):
         body, headers["Content-Type"] = json.dumps(body), "application/json"

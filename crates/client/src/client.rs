@@ -148,7 +148,8 @@ impl Client {
         request.query.extend(read.from.map(|from| ("from", from.to_string())));
         request.limit *= failures.min(10) + 1;
         let addresses = self.back_off(failures).await;
-        let mut hedged = Hedged::new(&self.transport, &addresses, (id, &request), PAGE_HEDGE_DELAY, patience(failures));
+        let mut hedged =
+            Hedged::new(&self.transport, &addresses, (id, &request), PAGE_HEDGE_DELAY, time_limit(failures));
         let mut outage = None;
         while let Some((address, body)) = hedged.next().await {
             match self.settle(address, body, |body| postcard::from_bytes(body).ok()) {
@@ -162,7 +163,7 @@ impl Client {
     async fn attempt_status(&self, id: &str, failures: u32) -> Result<RunStatus, Error> {
         let (request, addresses) = (Request::new(Method::GET, &["v1", "runs", id]), self.back_off(failures).await);
         let mut hedged =
-            Hedged::new(&self.transport, &addresses, (id, &request), STATUS_HEDGE_DELAY, patience(failures));
+            Hedged::new(&self.transport, &addresses, (id, &request), STATUS_HEDGE_DELAY, time_limit(failures));
         let (mut unconfirmed, mut outage) = (None::<RunStatus>, None);
         while let Some((address, body)) = hedged.next().await {
             match self.settle(address, body, |body| serde_json::from_slice::<RunStatus>(body).ok()) {
@@ -184,7 +185,7 @@ impl Client {
     async fn outage(&self, most_telling: Option<Error>, addresses: &[String], failures: u32) -> Error {
         match most_telling.expect("a hedged request makes at least one attempt") {
             // A client gives up early if nothing listens anywhere, so that must not be concluded from a few nodes.
-            Error::Down(address) => match self.transport.first_alive(addresses, patience(failures)).await {
+            Error::Down(address) => match self.transport.first_alive(addresses, time_limit(failures)).await {
                 Ok(alive) => {
                     self.nodes.lock().prefer(alive);
                     Error::Unreachable(format!("no worker is running at {address}"))
@@ -287,7 +288,7 @@ impl Client {
         if failures == 0 && request.method == Method::GET {
             return Ok(addresses[0].clone());
         }
-        self.transport.first_alive(&addresses, patience(failures)).await.map(str::to_owned)
+        self.transport.first_alive(&addresses, time_limit(failures)).await.map(str::to_owned)
     }
 
     async fn send_json<T: DeserializeOwned>(
@@ -296,7 +297,7 @@ impl Client {
         request: &Request,
         failures: u32,
     ) -> Result<T, Error> {
-        let body = self.transport.send(address, request, patience(failures), || ()).await;
+        let body = self.transport.send(address, request, time_limit(failures), || ()).await;
         self.settle(address, body, |body| serde_json::from_slice(body).ok())
     }
 
@@ -326,7 +327,7 @@ impl Client {
 }
 
 /// How long a node may be silent. If every node seems silent they may only be busy, so each failure buys more time.
-fn patience(failures: u32) -> Duration {
+fn time_limit(failures: u32) -> Duration {
     Duration::from_millis(1000 + 500 * u64::from(failures.min(10)))
 }
 

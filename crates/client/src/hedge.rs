@@ -36,7 +36,7 @@ type Attempt<'a> = (&'a str, Result<Vec<u8>, Error>);
 pub(crate) struct Hedged<'a> {
     transport: &'a Transport,
     request: &'a Request,
-    patience: Duration,
+    time_limit: Duration,
     attempts: FuturesUnordered<BoxFuture<'a, Attempt<'a>>>,
     hedges: u32,
     /// It is put off while an answer is arriving, as a second copy would only share the line with it.
@@ -51,11 +51,11 @@ impl<'a> Hedged<'a> {
         addresses: &'a [String],
         (id, request): (&'a str, &'a Request),
         delay: Duration,
-        patience: Duration,
+        time_limit: Duration,
     ) -> Self {
-        let survey = Survey::new(transport, id, &addresses[1..], patience);
+        let survey = Survey::new(transport, id, &addresses[1..], time_limit);
         let (attempts, next_hedge_at) = (FuturesUnordered::new(), Arc::new(Mutex::new(Instant::now() + delay)));
-        let mut hedged = Self { transport, request, patience, attempts, hedges: 0, next_hedge_at, survey };
+        let mut hedged = Self { transport, request, time_limit, attempts, hedges: 0, next_hedge_at, survey };
         hedged.send(&addresses[0]);
         hedged
     }
@@ -64,8 +64,9 @@ impl<'a> Hedged<'a> {
     /// content with the last, so the next hedge is then due at once.
     pub async fn next(&mut self) -> Option<Attempt<'a>> {
         loop {
-            // Any node with a role will nearly always do. But it may be cut off, and the lead of a run that saves is not.
-            let wanted = if self.hedges == 0 { Role::Replica } else { Role::Lead };
+            // Any node with a role will nearly always do. But it may be cut off, and the coordinator of a run that
+            // saves is not.
+            let wanted = if self.hedges == 0 { Role::Replica } else { Role::Coordinator };
             let hedge = async {
                 let due = || *self.next_hedge_at.lock();
                 while Instant::now() < due() {
@@ -95,7 +96,7 @@ impl<'a> Hedged<'a> {
             let mut due = next_hedge_at.lock();
             *due = (Instant::now() + HEDGE_GAP).max(*due);
         };
-        let answer = self.transport.send(address, self.request, self.patience, put_off_hedge);
+        let answer = self.transport.send(address, self.request, self.time_limit, put_off_hedge);
         self.attempts.push(answer.map(move |answer| (address, answer)).boxed());
     }
 }
@@ -104,7 +105,7 @@ impl<'a> Hedged<'a> {
 struct Survey<'a> {
     transport: &'a Transport,
     id: &'a str,
-    patience: Duration,
+    time_limit: Duration,
     unasked: &'a [String],
     asked: FuturesUnordered<BoxFuture<'a, Option<(Role, &'a str)>>>,
     answered: Vec<(Role, &'a str)>,
@@ -113,9 +114,9 @@ struct Survey<'a> {
 }
 
 impl<'a> Survey<'a> {
-    fn new(transport: &'a Transport, id: &'a str, unasked: &'a [String], patience: Duration) -> Self {
+    fn new(transport: &'a Transport, id: &'a str, unasked: &'a [String], time_limit: Duration) -> Self {
         let (asked, answered) = Default::default();
-        Self { transport, id, patience, unasked, asked, answered, wave: FIRST_WAVE, wave_ends_at: Instant::now() }
+        Self { transport, id, time_limit, unasked, asked, answered, wave: FIRST_WAVE, wave_ends_at: Instant::now() }
     }
 
     /// Takes in the answers of those that have been asked, and asks no others.
@@ -149,12 +150,12 @@ impl<'a> Survey<'a> {
     }
 
     fn ask_more(&mut self) {
-        let (transport, id, patience) = (self.transport, self.id, self.patience);
+        let (transport, id, time_limit) = (self.transport, self.id, self.time_limit);
         let (wave, rest) = self.unasked.split_at(self.wave.min(self.unasked.len()));
         for address in wave {
             let ask = async move {
                 let request = Request::new(Method::GET, &["v1", "runs", id, "role"]);
-                let body = transport.send_briefly(address, &request, patience).await.ok()?;
+                let body = transport.send_briefly(address, &request, time_limit).await.ok()?;
                 Some((serde_json::from_slice(&body).ok()?, address.as_str()))
             };
             self.asked.push(ask.boxed());

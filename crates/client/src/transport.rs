@@ -82,35 +82,39 @@ impl Transport {
         self.get(address, "ready", Duration::from_secs(10)).await
     }
 
-    /// Whether the worker at `address` answers within `patience`.
-    pub async fn probe(&self, address: &str, patience: Duration) -> Result<(), Error> {
-        self.get(address, "health", patience).await
+    /// Whether the worker at `address` answers within `time_limit`.
+    pub async fn probe(&self, address: &str, time_limit: Duration) -> Result<(), Error> {
+        self.get(address, "health", time_limit).await
     }
 
-    async fn get(&self, address: &str, path: &str, patience: Duration) -> Result<(), Error> {
-        self.send_briefly(address, &Request::new(Method::GET, &[path]), patience).await.map(drop)
+    async fn get(&self, address: &str, path: &str, time_limit: Duration) -> Result<(), Error> {
+        self.send_briefly(address, &Request::new(Method::GET, &[path]), time_limit).await.map(drop)
     }
 
-    /// The body of the answer, if all of it comes within `patience`.
+    /// The body of the answer, if all of it comes within `time_limit`.
     pub(crate) async fn send_briefly(
         &self,
         address: &str,
         request: &Request,
-        patience: Duration,
+        time_limit: Duration,
     ) -> Result<Vec<u8>, Error> {
-        let answer = timeout(patience, self.exchange(address, request, || ())).await;
-        answer.map_err(|_| silent(address, patience))?
+        let answer = timeout(time_limit, self.exchange(address, request, || ())).await;
+        answer.map_err(|_| silent(address, time_limit))?
     }
 
     /// The first of `addresses` to answer a probe, with the earlier ones favoured.
-    pub(crate) async fn first_alive<'a>(&self, addresses: &'a [String], patience: Duration) -> Result<&'a str, Error> {
+    pub(crate) async fn first_alive<'a>(
+        &self,
+        addresses: &'a [String],
+        time_limit: Duration,
+    ) -> Result<&'a str, Error> {
         let mut untried = addresses.iter();
         let mut probes = FuturesUnordered::new();
         let mut failure = Error::Down(list_briefly(addresses));
         loop {
             // Twice as many each time, so that a thousand silent nodes take no longer than ten.
             for address in untried.by_ref().take(probes.len().clamp(1, 128)) {
-                probes.push(async move { self.probe(address, patience).await.map(|()| address.as_str()) });
+                probes.push(async move { self.probe(address, time_limit).await.map(|()| address.as_str()) });
             }
             match timeout(HEAD_START, probes.next()).await {
                 Ok(Some(Ok(address))) => return Ok(address),
@@ -121,12 +125,12 @@ impl Transport {
         }
     }
 
-    /// The body of the answer, unless the node falls silent for `patience`. Each piece of it is told to `on_bytes`.
+    /// The body of the answer, unless the node falls silent for `time_limit`. Each piece of it is told to `on_bytes`.
     pub(crate) async fn send(
         &self,
         address: &str,
         request: &Request,
-        patience: Duration,
+        time_limit: Duration,
         on_bytes: impl Fn(),
     ) -> Result<Vec<u8>, Error> {
         let heard = Mutex::new(Instant::now());
@@ -137,10 +141,10 @@ impl Transport {
         let watch = async {
             loop {
                 sleep(PROBE_EVERY).await;
-                let probed = self.probe(address, patience).await;
+                let probed = self.probe(address, time_limit).await;
                 // On a slow line a large answer can crowd out the probes, so its own bytes count as signs of life.
                 let quiet = heard.lock().elapsed();
-                if (probed.is_err() && quiet > patience) || quiet > request.limit {
+                if (probed.is_err() && quiet > time_limit) || quiet > request.limit {
                     return silent(address, quiet);
                 }
             }

@@ -25,10 +25,11 @@ use crate::{InputError, error::Result};
 
 /// Waiting is counted in ticks, so that a process that was paused does not blame its mount.
 const TICK: Duration = Duration::from_millis(500);
-const PATIENCE_TICKS: u32 = 20;
+const TIMEOUT_TICKS: u32 = 20;
 /// A call gets one more tick for so many bytes that it reads.
 const BYTES_PER_TICK: u64 = 1 << 20;
-/// If the abandoned calls return after all, the mount may only be slow. Its patience then doubles, so many times at most.
+/// If the abandoned calls return after all, the mount may only be slow. Its timeout then doubles, so many times at
+/// most.
 const MOST_DOUBLINGS: u32 = 5;
 /// A call that is stuck may stay so after the folder has been mounted anew. So a short trial call is made this often.
 const TRIAL_GAP: Duration = Duration::from_secs(30);
@@ -70,7 +71,7 @@ pub(crate) fn call<T: Send + 'static>(
         return work(root, path);
     }
     let hangs = || InputError::unsettled(path, format!("{} does not answer; does its mount hang?", root.display()));
-    let ticks = patience(root, bytes).ok_or_else(hangs)?;
+    let ticks = time_limit(root, bytes).ok_or_else(hangs)?;
     // Without a buffer, the result is either received or known to have come too late.
     let ((sender, receiver), own_root, own_path) = (mpsc::sync_channel(0), root.to_owned(), path.to_owned());
     let job = move || {
@@ -136,14 +137,14 @@ fn start_helper() -> io::Result<mpsc::Sender<Job>> {
 }
 
 /// For how many ticks to wait for a call, if it may be made.
-fn patience(root: &Path, bytes: u64) -> Option<u32> {
+fn time_limit(root: &Path, bytes: u64) -> Option<u32> {
     let (breakers, for_bytes) = (BREAKERS.lock(), (bytes / BYTES_PER_TICK) as u32);
     if breakers.values().map(|breaker| breaker.stuck_calls).sum::<usize>() >= MOST_STUCK {
         return None;
     }
     match breakers.get(root) {
-        None => Some(PATIENCE_TICKS + for_bytes),
-        Some(Breaker { stuck_calls: 0, doublings, .. }) => Some((PATIENCE_TICKS + for_bytes) << doublings),
+        None => Some(TIMEOUT_TICKS + for_bytes),
+        Some(Breaker { stuck_calls: 0, doublings, .. }) => Some((TIMEOUT_TICKS + for_bytes) << doublings),
         Some(breaker) => (Instant::now() >= breaker.next_trial).then_some(TRIAL_TICKS + for_bytes),
     }
 }

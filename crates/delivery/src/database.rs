@@ -1,4 +1,4 @@
-//! Every statement that a courier sends.
+//! Every statement that a sink writer sends.
 
 use std::{collections::BTreeMap, io::Cursor, pin::pin, time::Duration};
 
@@ -15,16 +15,20 @@ use tokio_postgres::{Client, error::SqlState};
 use crate::{
     rows,
     sandboxed::Lines,
-    session::{Setback, promptly, within},
+    session::{RetryableFailure, promptly, within},
 };
 
 /// For one piece of a `COPY`, and for a `COMMIT`.
-const WRITE_PATIENCE: Duration = Duration::from_secs(60);
-/// Shorter than the patience for a statement, so that a lock is told from silence.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Shorter than the timeout for a statement, so that a lock is told from silence.
 const LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '2s'";
 
 /// The newest version that the database has of each of these runs. One that has no progress row is left out.
-pub async fn progress(client: &Client, connection: &str, uids: &[&str]) -> Result<BTreeMap<String, Version>, Setback> {
+pub async fn progress(
+    client: &Client,
+    connection: &str,
+    uids: &[&str],
+) -> Result<BTreeMap<String, Version>, RetryableFailure> {
     let query = format!("SELECT uid, version FROM {PROGRESS_TABLE} WHERE connection = $1 AND uid = ANY($2)");
     let rows = promptly(async {
         match client.query(&query, &[&connection, &uids]).await {
@@ -44,9 +48,9 @@ pub struct Consignment {
 }
 
 impl Consignment {
-    /// Makes the tables and the progress row, unless they are there. It is one message, so that a courier that freezes
-    /// cannot be holding its locks.
-    pub async fn prepare(&self, client: &Client, columns: &SavedVersion) -> Result<(), Setback> {
+    /// Makes the tables and the progress row, unless they are there. It is one message, so that a sink writer that
+    /// freezes cannot be holding its locks.
+    pub async fn prepare(&self, client: &Client, columns: &SavedVersion) -> Result<(), RetryableFailure> {
         let progress = "uid text, connection text, run text NOT NULL, version bigint NOT NULL, \
                         PRIMARY KEY (uid, connection)";
         let mut tables = vec![(PROGRESS_TABLE.to_owned(), progress.to_owned())];
@@ -78,7 +82,7 @@ impl Consignment {
 
     /// Writes a page that begins right after the version `delivered`. Versions without rows share the transaction of
     /// the next that has some.
-    pub async fn write(&self, client: &Client, mut delivered: Version, page: &Page) -> Result<(), Setback> {
+    pub async fn write(&self, client: &Client, mut delivered: Version, page: &Page) -> Result<(), RetryableFailure> {
         for (saved, expected) in page.versions.iter().zip(delivered + 1..) {
             assert_eq!(saved.version, expected, "a page holds consecutive versions from the one asked for");
             let filled = Vec::from_iter(self.sinks.iter().filter(|sink| has_rows(saved, sink)));
@@ -89,14 +93,14 @@ impl Consignment {
             for sink in filled {
                 self.copy(client, saved, sink).await?;
             }
-            within(WRITE_PATIENCE, client.batch_execute("COMMIT")).await?;
+            within(WRITE_TIMEOUT, client.batch_execute("COMMIT")).await?;
             delivered = saved.version;
         }
         Ok(())
     }
 
     /// The fence. A rival waits at the row's lock, and then finds that the version has moved.
-    async fn begin(&self, client: &Client, from: Version, to: Version) -> Result<(), Setback> {
+    async fn begin(&self, client: &Client, from: Version, to: Version) -> Result<(), RetryableFailure> {
         let name = self.session_name();
         promptly(client.batch_execute(&format!("BEGIN; {LOCK_TIMEOUT}; SET LOCAL application_name = '{name}'")))
             .await?;
@@ -104,24 +108,24 @@ impl Consignment {
             format!("UPDATE {PROGRESS_TABLE} SET version = $4 WHERE uid = $1 AND connection = $2 AND version = $3");
         let (from, to) = (from as i64, to as i64);
         let moved = promptly(client.execute(&update, &[&self.uid, &self.connection, &from, &to])).await?;
-        if moved == 1 { Ok(()) } else { Err(Setback::Rival) }
+        if moved == 1 { Ok(()) } else { Err(RetryableFailure::Rival) }
     }
 
-    async fn copy(&self, client: &Client, saved: &SavedVersion, sink: &Delivery) -> Result<(), Setback> {
+    async fn copy(&self, client: &Client, saved: &SavedVersion, sink: &Delivery) -> Result<(), RetryableFailure> {
         let statement = copy_statement(sink, &read(saved, sink)?.schema());
         let prefix = format!("{}\t{}\t{}\t", self.id, self.uid, saved.version);
         let mut lines = Lines::start(stream(saved, sink), prefix).await?;
         let mut copy = pin!(promptly(client.copy_in::<_, Bytes>(&statement)).await?);
         while let Some((piece, rest)) = lines.next().await? {
             lines = rest;
-            within(WRITE_PATIENCE, copy.send(piece.into())).await?;
+            within(WRITE_TIMEOUT, copy.send(piece.into())).await?;
         }
-        within(WRITE_PATIENCE, copy.finish()).await.map(drop)
+        within(WRITE_TIMEOUT, copy.finish()).await.map(drop)
     }
 
-    /// Ends the transaction of an earlier courier that has frozen or been cut off. No timeout of the server's would:
-    /// none is acted on while a `COPY` waits for its client.
-    pub async fn evict_rivals(&self, client: &Client) -> Result<(), Setback> {
+    /// Ends the transaction of an earlier sink writer that has frozen or been cut off. No timeout of the server's
+    /// would: none is acted on while a `COPY` waits for its client.
+    pub async fn evict_rivals(&self, client: &Client) -> Result<(), RetryableFailure> {
         let evict = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = $1";
         promptly(client.execute(evict, &[&self.session_name()])).await.map(drop)
     }
@@ -142,7 +146,7 @@ fn stream(saved: &SavedVersion, sink: &Delivery) -> Bytes {
     saved.sinks.iter().find(|table| table.name == sink.sink).expect("a version has each sink").arrow.clone()
 }
 
-fn read(saved: &SavedVersion, sink: &Delivery) -> Result<rows::Batches, Setback> {
+fn read(saved: &SavedVersion, sink: &Delivery) -> Result<rows::Batches, RetryableFailure> {
     Ok(StreamReader::try_new(Cursor::new(stream(saved, sink)), None)?)
 }
 

@@ -1,4 +1,4 @@
-//! Chooses a connection's courier. Whoever wrote its report last has the post, and keeps it by writing again.
+//! Chooses a connection's sink writer. Whoever wrote its report last has the post, and keeps it by writing again.
 
 use std::{sync::Arc, time::Duration};
 
@@ -10,9 +10,9 @@ use baton_protocol::{
 use baton_worker::Worker;
 use tokio::time::{sleep, timeout};
 
-use crate::{Connection, courier::Courier};
+use crate::{Connection, sink_writer::SinkWriter};
 
-/// A report that has stood still for this long is a dead courier's.
+/// A report that has stood still for this long is a dead sink writer's.
 const LEASE: Duration = Duration::from_secs(3);
 const BEAT: Duration = Duration::from_secs(1);
 /// The least time between two reports.
@@ -20,7 +20,7 @@ const REPORT_GAP: Duration = Duration::from_millis(100);
 /// Each member lengthens the pause between looks by this, so that the catalog's load does not grow with the fleet.
 const PAUSE_PER_MEMBER: Duration = Duration::from_millis(100);
 
-/// Has the worker stand by as the courier of each connection, and be that whenever no other is.
+/// Has the worker stand by as the sink writer of each connection, and be that whenever no other is.
 pub fn start(worker: &Worker, catalog: &Arc<dyn Catalog>, connections: Vec<Connection>) {
     for connection in connections {
         let serving = tokio::spawn(serve(worker.clone(), catalog.clone(), connection));
@@ -58,26 +58,26 @@ impl Post {
             is_taken = entry.as_ref().is_some_and(|entry| entry.revision != first);
         }
         let found = entry.as_ref().map(report).unwrap_or_default();
-        let is_troubled = found.trouble.is_some();
-        let mine = Report { courier: self.name.clone(), ..found };
-        let courier = Courier::new(self.worker.clone(), self.connection.clone(), mine.clone());
-        // A courier that is cut off from the database makes way for one that is not.
-        if is_taken && !(is_troubled && courier.reaches_database().await) {
+        let is_troubled = found.retry_status.is_some();
+        let mine = Report { sink_writer: self.name.clone(), ..found };
+        let sink_writer = SinkWriter::new(self.worker.clone(), self.connection.clone(), mine.clone());
+        // A sink writer that is cut off from the database makes way for one that is not.
+        if is_taken && !(is_troubled && sink_writer.reaches_database().await) {
             return Ok(());
         }
         let expected = entry.map(|entry| entry.revision);
         let Some(revision) = self.catalog.swap(&self.key, expected, codec::encode(&mine)).await? else { return Ok(()) };
         tracing::info!(connection = self.connection.name, "this worker delivers");
         tokio::select! {
-            () = courier.clone().work() => {}
-            () = self.hold(&courier, revision) => {}
+            () = sink_writer.clone().work() => {}
+            () = self.hold(&sink_writer, revision) => {}
         }
         Ok(())
     }
 
-    /// Writes the courier's reports until another worker has the post.
-    async fn hold(&self, courier: &Courier, revision: Revision) {
-        let (mut reports, mut expected) = (courier.report.subscribe(), Some(revision));
+    /// Writes the sink writer's reports until another worker has the post.
+    async fn hold(&self, sink_writer: &SinkWriter, revision: Revision) {
+        let (mut reports, mut expected) = (sink_writer.report.subscribe(), Some(revision));
         loop {
             sleep(REPORT_GAP).await;
             let _ = timeout(BEAT, reports.changed()).await;
@@ -95,7 +95,7 @@ impl Post {
     }
 
     fn is_mine(&self, entry: &Entry) -> bool {
-        report(entry).courier == self.name
+        report(entry).sink_writer == self.name
     }
 }
 

@@ -13,11 +13,11 @@ use tokio_postgres::{
 use crate::Connection;
 
 /// For a statement that moves no rows.
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Why something was not done. The words go into the log and the catalog, so they quote no rows.
 #[derive(Debug, thiserror::Error)]
-pub enum Setback {
+pub enum RetryableFailure {
     #[error("the database does not answer")]
     Silent,
     #[error("another session of the database holds a lock on the table or on the run's progress row")]
@@ -28,7 +28,7 @@ pub enum Setback {
     Other(String),
 }
 
-impl From<tokio_postgres::Error> for Setback {
+impl From<tokio_postgres::Error> for RetryableFailure {
     fn from(error: tokio_postgres::Error) -> Self {
         match (error.as_db_error(), error.source()) {
             (Some(said), _) if *said.code() == SqlState::LOCK_NOT_AVAILABLE => Self::Locked,
@@ -72,7 +72,7 @@ fn without_rows(said: &DbError) -> String {
     format!("the database says: {cause}{name} (SQLSTATE {code}; its own log has the full message)")
 }
 
-impl From<ArrowError> for Setback {
+impl From<ArrowError> for RetryableFailure {
     /// The error's message may quote the value.
     fn from(_: ArrowError) -> Self {
         Self::Other("a value has no form in PostgreSQL".into())
@@ -83,13 +83,15 @@ impl From<ArrowError> for Setback {
 pub async fn within<T>(
     limit: Duration,
     answer: impl Future<Output = Result<T, tokio_postgres::Error>>,
-) -> Result<T, Setback> {
-    Ok(timeout(limit, answer).await.map_err(|_| Setback::Silent)??)
+) -> Result<T, RetryableFailure> {
+    Ok(timeout(limit, answer).await.map_err(|_| RetryableFailure::Silent)??)
 }
 
 /// The same, for a small statement.
-pub async fn promptly<T>(answer: impl Future<Output = Result<T, tokio_postgres::Error>>) -> Result<T, Setback> {
-    within(PATIENCE, answer).await
+pub async fn promptly<T>(
+    answer: impl Future<Output = Result<T, tokio_postgres::Error>>,
+) -> Result<T, RetryableFailure> {
+    within(TIMEOUT, answer).await
 }
 
 /// Dropping it closes the socket, which rolls back what was not committed.
@@ -110,9 +112,13 @@ impl Pool {
     }
 
     /// Lends a session. It is used again only if `work` hands it back, as it may else be in mid-transaction.
-    pub async fn lend<T, F>(&self, connection: &Connection, work: impl FnOnce(Session) -> F) -> Result<T, Setback>
+    pub async fn lend<T, F>(
+        &self,
+        connection: &Connection,
+        work: impl FnOnce(Session) -> F,
+    ) -> Result<T, RetryableFailure>
     where
-        F: Future<Output = Result<(Session, T), Setback>>,
+        F: Future<Output = Result<(Session, T), RetryableFailure>>,
     {
         let _turn = self.turns.acquire().await.expect("the semaphore is never closed");
         let idle = self.idle.lock().pop().filter(|session| !session.client.is_closed());
@@ -127,12 +133,12 @@ impl Pool {
     }
 }
 
-async fn open(connection: &Connection) -> Result<Session, Setback> {
+async fn open(connection: &Connection) -> Result<Session, RetryableFailure> {
     let hosts = connection.config.get_hosts().len().max(1) as u32;
     let mut config = connection.config.clone();
     // So that a silent host leaves time for the next on the list.
-    config.connect_timeout(PATIENCE - Duration::from_secs(1));
-    let (client, socket) = within(PATIENCE * hosts, config.connect(connection.tls.clone())).await?;
+    config.connect_timeout(TIMEOUT - Duration::from_secs(1));
+    let (client, socket) = within(TIMEOUT * hosts, config.connect(connection.tls.clone())).await?;
     let mut task = JoinSet::new();
     task.spawn(async move { drop(socket.await) });
     Ok(Session { client, _socket: task })

@@ -108,7 +108,7 @@ pub trait Runtime: Send + Sync {
     /// Whether some thread is doing work that is [marked](crash::attribute) with this tag.
     fn is_at_work(&self, tag: u64) -> bool;
     /// Times a piece of work that is the same on every machine, and takes about a tenth of a millisecond.
-    fn lap(&self) -> Duration;
+    fn speed_probe(&self) -> Duration;
     /// How many compute threads there are.
     fn threads(&self) -> usize;
     /// How much memory the process really has, if the system tells.

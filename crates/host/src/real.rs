@@ -14,8 +14,8 @@ use tokio::{net::TcpListener, runtime::Handle, sync::mpsc};
 
 use crate::{Host, Runtime, Slot, Socket, Turn, crash, disk::Folder, pool::Pool, resident, tcp::Tcp};
 
-/// A lap is to sort so many.
-const LAP_NUMBERS: u32 = 12_000;
+/// A speed probe is to sort so many.
+const SPEED_PROBE_NUMBERS: u32 = 12_000;
 
 impl Host {
     /// This machine, with tasks on the current tokio runtime, files in `dir` and `threads` compute threads.
@@ -69,10 +69,10 @@ impl Runtime for Threads {
         crash::all_tags().contains(&tag)
     }
 
-    fn lap(&self) -> Duration {
+    fn speed_probe(&self) -> Duration {
         let began = std::time::Instant::now();
         let mut numbers =
-            Vec::from_iter((0..std::hint::black_box(LAP_NUMBERS)).map(|n| (n * n).wrapping_mul(0x9E37_79B9)));
+            Vec::from_iter((0..std::hint::black_box(SPEED_PROBE_NUMBERS)).map(|n| (n * n).wrapping_mul(0x9E37_79B9)));
         numbers.sort_unstable();
         std::hint::black_box(numbers);
         began.elapsed()

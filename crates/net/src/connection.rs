@@ -14,9 +14,9 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::{
     Cause, NetError,
+    failure_detector::FailureDetector,
     frame::{Frame, Kind},
     outbox::Outbox,
-    patience::Patience,
 };
 
 pub(crate) struct Connection {
@@ -120,22 +120,22 @@ impl Connection {
         Ok(())
     }
 
-    pub fn patience(&self) -> Patience {
-        Patience::lasting(*self.silence.lock())
+    pub fn time_limit(&self) -> FailureDetector {
+        FailureDetector::lasting(*self.silence.lock())
     }
 
     /// Ends when the peer has owed something for too long without a sign of life.
     pub async fn fall_silent(&self) {
-        let mut patience = self.patience();
+        let mut detector = self.time_limit();
         loop {
             while !self.owed.lock().is_anything() {
                 self.began_waiting.notified().await;
-                patience = self.patience();
+                detector = self.time_limit();
             }
-            let patient = patience.tick().await;
+            let patient = detector.tick().await;
             let mut owed = self.owed.lock();
             if mem::take(&mut owed.heard) || !owed.is_anything() {
-                patience = self.patience();
+                detector = self.time_limit();
             } else if !patient {
                 return;
             }

@@ -13,10 +13,10 @@ use tokio::{
 
 use crate::{
     Cause, Service,
+    failure_detector::{FailureDetector, TICK},
     frame::{Frame, Kind},
     hello,
     outbox::{self, Outbox},
-    patience::{Patience, TICK},
     reader::Reader,
 };
 
@@ -49,7 +49,7 @@ async fn greet(mut socket: Socket, own_address: &str, mut evicted: oneshot::Rece
     let greeting = tokio::select! {
         biased;
         greeting = hello::expect(&mut socket, own_address) => greeting,
-        () = Patience::lasting(HELLO_WITHIN).run_out() => Err("no hello came".into()),
+        () = FailureDetector::lasting(HELLO_WITHIN).run_out() => Err("no hello came".into()),
         _ = &mut evicted => return None,
     };
     let Err(reason) = greeting else { return Some(socket) };

@@ -7,12 +7,12 @@
 
 mod connection;
 mod error;
+mod failure_detector;
 mod frame;
 mod hello;
 mod inbound;
 mod outbound;
 mod outbox;
-mod patience;
 mod reader;
 
 use std::{
@@ -26,7 +26,7 @@ use baton_host::Host;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::{connection::Connection, patience::SILENCE};
+use crate::{connection::Connection, failure_detector::SILENCE};
 pub use crate::{
     error::{Cause, NetError},
     frame::MAX_MESSAGE_BYTES,
@@ -76,8 +76,8 @@ impl Peers {
     }
 
     /// From now on, a peer may be silent so many times as long as usual.
-    pub fn set_leniency(&self, leniency: f64) {
-        *self.0.silence.lock() = SILENCE.mul_f64(leniency);
+    pub fn set_timeout_scale(&self, timeout_scale: f64) {
+        *self.0.silence.lock() = SILENCE.mul_f64(timeout_scale);
     }
 
     /// Sends a request, and waits for the reply for as long as the peer shows signs of life. After an error, or if

@@ -12,7 +12,7 @@ pub(crate) async fn dial(host: &Host, connection: &Connection) -> Cause {
     let socket = tokio::select! {
         biased;
         socket = greet(host, &connection.address) => socket,
-        () = connection.patience().run_out() => Err(Cause::Silent),
+        () = connection.time_limit().run_out() => Err(Cause::Silent),
     };
     let (mut reading, mut writing) = match socket {
         Ok(socket) => tokio::io::split(socket),

@@ -43,7 +43,7 @@ fn first_key(plan: &Plan, pipes: &[Pipe], origins: &[Option<usize>]) -> Option<V
         Operator::Join(table, join) if plan.tables[*table].placement == Placement::Sharded => {
             key(join.keys.iter().map(|(left, _)| left).collect())
         }
-        Operator::Join(..) | Operator::Filter(_) | Operator::Shortlist { .. } | Operator::UnlessLast => {
+        Operator::Join(..) | Operator::Filter(_) | Operator::PartialTopK { .. } | Operator::UnlessLast => {
             first_key(plan, &pipe.readers, origins)
         }
         Operator::Project(values) => first_key(plan, &pipe.readers, &values.iter().map(origin).collect::<Vec<_>>()),

@@ -12,9 +12,9 @@ use crate::{
     coalesce::{Coalescer, Read, read_by},
     join::{Join, JoinSpec},
     lane::{Node, Operation, Readers},
+    partial_top_k::{PartialTopK, PartialTopKSpec},
     rowwise::{Filter, Pass, Project, Single},
     send::{Sender, SenderSpec},
-    shortlist::{Shortlist, ShortlistSpec},
     sieved::{Sieved, SievedSpec},
     top::{Top, TopSpec},
     unnest::Unnest,
@@ -160,8 +160,8 @@ impl Compiler<'_> {
             Operator::PartialAggregate(aggregation) => aggregate(aggregation, Phase::Partial),
             Operator::MergeAggregate(aggregation) => aggregate(aggregation, Phase::Merge),
             Operator::Window(window) => starter(WindowSpec::new(window, kernels), Window::new),
-            Operator::Shortlist { keys, order_by, limit } => {
-                starter(ShortlistSpec::new(keys, order_by, *limit, kernels), Shortlist::new)
+            Operator::PartialTopK { keys, order_by, limit } => {
+                starter(PartialTopKSpec::new(keys, order_by, *limit, kernels), PartialTopK::new)
             }
             Operator::Unnest(positions) => starter(positions.clone(), Unnest),
             Operator::Top(top) => starter(TopSpec::new(top, kernels), Top::new),

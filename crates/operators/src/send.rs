@@ -68,7 +68,7 @@ impl SenderSpec {
         let (key, shards) = match &plan.edges[edge].route {
             Route::Hash(key) | Route::Ask(key) => (Some(Key::Hashed(key.clone())), plan.sizing.shards),
             Route::Answer => (Some(Key::Asker), plan.sizing.workers),
-            Route::Local | Route::Broadcast | Route::Lead => (None, 1),
+            Route::Local | Route::Broadcast | Route::Coordinator => (None, 1),
         };
         // A dictionary that crosses the network does so with every batch.
         let most_texts = if plan.edges[edge].route == Route::Local { BATCH_ROWS } else { BATCH_ROWS / 8 };

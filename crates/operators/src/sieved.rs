@@ -1,4 +1,4 @@
-//! A projection or a filter that scores only the rows which could reach the bar. See [`baton_columns::Sieve`].
+//! A projection or a filter that scores only the rows which could reach the threshold. See [`baton_columns::Sieve`].
 
 use std::sync::Arc;
 
@@ -10,15 +10,15 @@ use crate::{
     lane::{Downstream, Operation},
 };
 
-/// Every lane reads all its bars, so they must be few beside its rows.
-const MOST_BARS: usize = 64 << 10;
+/// Every lane reads all its thresholds, so they must be few beside its rows.
+const MOST_THRESHOLDS: usize = 64 << 10;
 /// Wider rows hold prose, which is not worth copying.
 const MOST_JOINED_ROW_BYTES: usize = 128;
 
 pub(crate) struct SievedSpec {
     sieve: Arc<Sieve>,
     /// Each with its place among the stage's lookups.
-    bars: Vec<(Option<usize>, Evaluator)>,
+    thresholds: Vec<(Option<usize>, Evaluator)>,
     scoring: Evaluator,
     given_score: Evaluator,
     is_filter: bool,
@@ -44,7 +44,11 @@ impl SievedSpec {
         };
         Self {
             sieve: Arc::new(Sieve::new(sieving)),
-            bars: sieving.bars.iter().map(|bar| (bar.lookup, compile(std::slice::from_ref(&bar.value)))).collect(),
+            thresholds: sieving
+                .thresholds
+                .iter()
+                .map(|threshold| (threshold.lookup, compile(std::slice::from_ref(&threshold.value))))
+                .collect(),
             scoring: compile(exprs),
             given_score: compile(&sieving.given_score),
             is_filter,
@@ -68,18 +72,18 @@ impl Sieved {
     }
 
     /// `None` if there are too many, or if one fails. That is an error only if a row meets it.
-    fn bars(&self, iteration: &Iteration) -> Option<Vec<Column>> {
-        let (mut bars, one_row) = (Vec::new(), [Batch::new(Vec::new(), 1)]);
-        for (lookup, value) in &self.spec.bars {
+    fn thresholds(&self, iteration: &Iteration) -> Option<Vec<Column>> {
+        let (mut thresholds, one_row) = (Vec::new(), [Batch::new(Vec::new(), 1)]);
+        for (lookup, value) in &self.spec.thresholds {
             let table = lookup.map(|lookup| &self.lookups[lookup]);
-            if table.is_some_and(|table| table.rows() > MOST_BARS) {
+            if table.is_some_and(|table| table.rows() > MOST_THRESHOLDS) {
                 return None;
             }
             for batch in table.map_or(&one_row[..], |table| table.batches()) {
-                bars.extend(value.evaluate(batch, iteration).ok()?);
+                thresholds.extend(value.evaluate(batch, iteration).ok()?);
             }
         }
-        Some(bars)
+        Some(thresholds)
     }
 }
 
@@ -91,7 +95,9 @@ impl Operation for Sieved {
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
         let (spec, iteration) = (&self.spec, next.iteration);
         if self.sifter.is_none() {
-            self.sifter = Some(self.bars(iteration).map_or(Ok(None), |bars| spec.sieve.sifter(&bars, iteration))?);
+            self.sifter = Some(
+                self.thresholds(iteration).map_or(Ok(None), |thresholds| spec.sieve.sifter(&thresholds, iteration))?,
+            );
         }
         let sifter = self.sifter.as_mut().and_then(Option::as_mut);
         let Some(Sifted { likely, cleared, low_scores }) = sifter.and_then(|sifter| sifter.sift(&batch, iteration))

@@ -1,7 +1,7 @@
 //! Drops rows on their way down an edge, where those of several workers meet.
 //!
 //! Each of 1,000 workers sends its own first 50 rows of a group, and one worker wants the first 50 of them all. The
-//! same shortlist, applied again at each relay, spares that worker all but one in thirty.
+//! same partial top-k, applied again at each relay, spares that worker all but one in thirty.
 
 use std::sync::Arc;
 
@@ -10,31 +10,31 @@ use baton_plan::{EdgeId, ExprKind, Limit, Operator, Pipe, Plan};
 
 use crate::{
     Result,
-    shortlist::{Shortlist, ShortlistSpec},
+    partial_top_k::{PartialTopK, PartialTopKSpec},
 };
 
 /// See the module.
 #[derive(Clone)]
-pub struct Thinning(Arc<ShortlistSpec>);
+pub struct Thinning(Arc<PartialTopKSpec>);
 
 impl Thinning {
-    /// If the edge's rows come straight from a shortlist that goes by their columns alone, and so needs no state.
+    /// If the edge's rows come straight from a partial top-k that goes by their columns alone, and so needs no state.
     pub fn of(plan: &Plan, edge: EdgeId) -> Option<Self> {
         let pipes = plan.stages[plan.edges[edge].from].operators();
-        let Operator::Shortlist { keys, order_by, limit } = &pipes.iter().find(|pipe| feeds(pipe, edge))?.operator
+        let Operator::PartialTopK { keys, order_by, limit } = &pipes.iter().find(|pipe| feeds(pipe, edge))?.operator
         else {
             return None;
         };
         let mut values = keys.iter().chain(order_by.iter().map(|key| &key.value));
         let is_plain = matches!(limit, Limit::Rows(_)) && values.all(|value| matches!(value.kind, ExprKind::Column(_)));
-        is_plain.then(|| Self(Arc::new(ShortlistSpec::new(keys, order_by, *limit, Kernels::configured()))))
+        is_plain.then(|| Self(Arc::new(PartialTopKSpec::new(keys, order_by, *limit, Kernels::configured()))))
     }
 
     /// Those of the rows that may still matter.
     pub fn apply(&self, batches: Vec<Batch>, iteration: &Iteration) -> Result<Vec<Batch>> {
-        let mut shortlist = Shortlist::new(self.0.clone());
-        batches.into_iter().try_for_each(|batch| shortlist.add(batch, iteration))?;
-        let kept = shortlist.take(iteration)?;
+        let mut partial_top_k = PartialTopK::new(self.0.clone());
+        batches.into_iter().try_for_each(|batch| partial_top_k.add(batch, iteration))?;
+        let kept = partial_top_k.take(iteration)?;
         let rows: usize = kept.iter().map(Batch::rows).sum();
         Ok(if (1..=BATCH_ROWS).contains(&rows) { vec![Batch::concat(&kept)] } else { kept })
     }

@@ -9,12 +9,12 @@ use crate::{
     Result,
     lane::{Downstream, Operation},
     order::{Buckets, Order},
-    shortlist::{Shortlist, ShortlistSpec},
+    partial_top_k::{PartialTopK, PartialTopKSpec},
     waiting::Waiting,
 };
 
 pub(crate) struct TopSpec {
-    order: Arc<ShortlistSpec>,
+    order: Arc<PartialTopKSpec>,
     skip: usize,
     /// The place after the last row that is given, if there is a limit.
     end: Option<usize>,
@@ -23,7 +23,7 @@ pub(crate) struct TopSpec {
 impl TopSpec {
     pub fn new(top: &baton_plan::Top, kernels: Kernels) -> Self {
         let end = top.limit.map(|limit| limit.saturating_add(top.skip));
-        let order = ShortlistSpec::new(&[], &top.order_by, Limit::Rows(end.unwrap_or(usize::MAX)), kernels);
+        let order = PartialTopKSpec::new(&[], &top.order_by, Limit::Rows(end.unwrap_or(usize::MAX)), kernels);
         Self { order: Arc::new(order), skip: top.skip, end }
     }
 }
@@ -35,13 +35,13 @@ pub(crate) struct Top {
 
 enum Rows {
     All(Waiting),
-    Best(Box<Shortlist>),
+    Best(Box<PartialTopK>),
 }
 
 impl Top {
     pub fn new(spec: Arc<TopSpec>) -> Self {
         let rows = match spec.end {
-            Some(_) => Rows::Best(Shortlist::new(spec.order.clone()).into()),
+            Some(_) => Rows::Best(PartialTopK::new(spec.order.clone()).into()),
             None => Rows::All(Waiting::default()),
         };
         Self { spec, rows }
@@ -76,7 +76,7 @@ impl Operation for Top {
                 .map(|pieces| Batch::concat(&pieces)),
         };
         let Some(batch) = batch else { return Ok(()) };
-        let ShortlistSpec { values, directions, kernels, .. } = &*self.spec.order;
+        let PartialTopKSpec { values, directions, kernels, .. } = &*self.spec.order;
         let values = values.evaluate(&batch, next.iteration)?;
         let end = self.spec.end.unwrap_or(usize::MAX).min(batch.rows());
         let mut order = Order::new(&Buckets::single(batch.rows()), end, *kernels);

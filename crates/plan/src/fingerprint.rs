@@ -117,7 +117,7 @@ impl Printer<'_> {
             Operator::MergeAggregate(_) | Operator::Single => Print::new(select(0).rows, &input.columns),
             Operator::UnlessLast => select(0),
             Operator::Window(window) => input.window(window),
-            Operator::Shortlist { keys, order_by, limit } => {
+            Operator::PartialTopK { keys, order_by, limit } => {
                 select(hash((input.exprs(keys), input.order(order_by), limit)))
             }
             Operator::Unnest(lists) => {
@@ -130,7 +130,7 @@ impl Printer<'_> {
                 let Edge { route, from: _, to: _ } = &self.plan.edges[*edge];
                 match route {
                     Route::Hash(keys) => select(hash(each(keys, |key| input.columns[*key]))),
-                    Route::Local | Route::Broadcast | Route::Lead => select(hash(route)),
+                    Route::Local | Route::Broadcast | Route::Coordinator => select(hash(route)),
                     Route::Ask(_) | Route::Answer => unreachable!("nothing asks before the loop"),
                 }
             }

@@ -273,7 +273,7 @@ pub enum WindowFunction {
         ignores_nulls: bool,
     },
     Aggregate(AggregateCall),
-    /// For a band of a partition: a running `sum` or `avg`, as if each frame had `count` more values, which add
+    /// For a range bucket of a partition: a running `sum` or `avg`, as if each frame had `count` more values, which add
     /// up to `sum`. Neither is NULL.
     Continued {
         call: AggregateCall,

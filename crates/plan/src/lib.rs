@@ -20,7 +20,6 @@ mod explain;
 mod expr;
 mod expr_tools;
 mod fingerprint;
-mod gauge;
 mod graph;
 mod graph_tools;
 mod layout;
@@ -28,6 +27,7 @@ mod lineage;
 mod newest_rules;
 mod revision;
 mod rewrite;
+mod row_counter;
 mod sieving;
 mod size;
 mod stage;
@@ -39,12 +39,12 @@ pub use constant::Constant;
 pub use error::*;
 pub use expr::*;
 pub use expr_tools::columns_of;
-pub use gauge::{Count, Gauge, Site};
 pub use graph::*;
 pub use layout::FUNNEL_FACTOR;
 pub use revision::{Improvement, Replanning, Revision, review};
-pub use rewrite::{BAND_FUNCTION, band};
-pub use sieving::{Bar, Exception, Sieving};
+pub use rewrite::{RANGE_BUCKET_FUNCTION, range_bucket};
+pub use row_counter::{Count, RowCounter, Site};
+pub use sieving::{Exception, Sieving, Threshold};
 pub use size::TooLarge;
 pub use stage::*;
 
@@ -57,7 +57,7 @@ pub fn plan(graph: Arc<Graph>, sizing: Sizing) -> Plan {
 pub fn revised_plan(graph: Arc<Graph>, sizing: Sizing, revision: Revision) -> Plan {
     let mut facts = analysis::Facts::of(rewrite::rewrite(&graph, sizing.all_rule_columns, sizing.tracks_errors));
     if revision == Revision::default() {
-        facts = rewrite::join_contenders(facts, sizing);
+        facts = rewrite::push_down_top_k(facts, sizing);
     }
     let facts = settle(facts, sizing, &revision.shaping).counted(&revision.counts);
     let layout = layout::lay_out(&facts, sizing, &revision.picks);
@@ -69,7 +69,7 @@ pub fn revised_plan(graph: Arc<Graph>, sizing: Sizing, revision: Revision) -> Pl
 
 /// Makes the rewrites that go by sizes.
 fn settle(guessed: analysis::Facts, sizing: Sizing, counts: &revision::Counts) -> analysis::Facts {
-    rewrite::cut_into_bands(guessed.counted(counts), sizing)
+    rewrite::cut_into_range_buckets(guessed.counted(counts), sizing)
 }
 
 /// About the most memory that one of the workflow's operators needs, in all its shards together.

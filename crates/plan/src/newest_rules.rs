@@ -1,7 +1,7 @@
 //! Rule sets that a `next` applies while several versions are in flight.
 //!
-//! Those are the rules of the newest state, which only the lead has, and only once the iteration before has made it. So
-//! such an operator runs at the lead, in a stage that waits for that state.
+//! Those are the rules of the newest state, which only the coordinator has, and only once the iteration before has made
+//! it. So such an operator runs at the coordinator, in a stage that waits for that state.
 
 use crate::{Expr, ExprKind, Node, Operator, RuleCall, Stage};
 
@@ -60,7 +60,7 @@ fn exprs(operator: &Operator) -> Vec<&Expr> {
             let keys = window.partition_by.iter().chain(window.order_by.iter().map(|key| &key.value));
             keys.chain(window.calls.iter().flat_map(|call| call.function.arguments())).collect()
         }
-        Shortlist { keys, order_by, .. } => keys.iter().chain(order_by.iter().map(|key| &key.value)).collect(),
+        PartialTopK { keys, order_by, .. } => keys.iter().chain(order_by.iter().map(|key| &key.value)).collect(),
         Top(top) => top.order_by.iter().map(|key| &key.value).collect(),
         Unnest(_) | Single | UnlessLast | Send(_) => vec![],
     }

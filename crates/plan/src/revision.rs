@@ -1,24 +1,25 @@
 //! Planning again, from the rows that a run has counted.
 //!
-//! A plan says where its rows can be counted ([`Gauge`]). Given those counts, [`review`] prices the rest of the run by
-//! the present plan and by the best one that it can find. If that is clearly better it gives a [`Revision`], from which
-//! every worker makes the new plan. Nothing here knows of clocks, so a busy machine changes no plan.
+//! A plan says where its rows can be counted ([`RowCounter`]). Given those counts, [`review`] prices the rest of the
+//! run by the present plan and by the best one that it can find. If that is clearly better it gives a [`Revision`],
+//! from which every worker makes the new plan. Nothing here knows of clocks, so a busy machine changes no plan.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Count, Gauge, Placement, Plan,
+    Count, Placement, Plan, RowCounter,
     analysis::{Facts, Name, Samples},
-    gauge::Subject,
     layout::{self, Outlook, Present, Proposal, Skews},
     rewrite,
+    row_counter::Subject,
 };
 
 /// The rest of the run must be priced at no more than this part of what it is now. Prices are rough.
 const MOST_PRICE_RATIO: f64 = 0.75;
-/// The gain must also pay for a new epoch: so many nanoseconds, and so many more for each worker that the lead calls.
+/// The gain must also pay for a new epoch: so many nanoseconds, and so many more for each worker that the coordinator
+/// calls.
 const EPOCH: f64 = 50e6;
 const EPOCH_PER_WORKER: f64 = 1e6;
 /// And it must be this much in each iteration. Below that, messages decide the time, and their price is the roughest.
@@ -67,25 +68,27 @@ pub struct Improvement {
     pub reason: String,
 }
 
-/// Looks for a better plan for the `iterations` that are left. `shown` has a version's mean at each of the plan's gauges.
+/// Looks for a better plan for the `iterations` that are left. `shown` has a version's mean at each of the plan's row
+/// counters.
 pub fn review(plan: &Plan, shown: &[Count], iterations: u64, replanning: Replanning) -> Option<Improvement> {
     let guessed = Facts::of(rewrite::rewrite(&plan.graph, plan.sizing.all_rule_columns, plan.sizing.tracks_errors));
-    // Most of such a plan is idle in most versions, and its counts have misled the prices. See journal/contenders.md.
-    if plan.revision == Revision::default() && rewrite::has_contenders(&guessed, plan.sizing) {
+    // Most of such a plan is idle in most versions, and its counts have misled the prices. See
+    // journal/top-k-pushdown.md.
+    if plan.revision == Revision::default() && rewrite::has_top_k_pushdown(&guessed, plan.sizing) {
         return None;
     }
     let present = crate::settle(guessed.clone(), plan.sizing, &plan.revision.shaping).counted(&plan.revision.counts);
     let layout = layout::lay_out(&present, plan.sizing, &plan.revision.picks);
 
     let (mut counts, mut samples, mut skews) = (Counts::new(), Samples::new(), plan.revision.skews.clone());
-    for (gauge, count) in plan.gauges.iter().zip(shown) {
-        if let Subject::Output(node) | Subject::Prepared(node) = gauge.subject {
+    for (row_counter, count) in plan.row_counters.iter().zip(shown) {
+        if let Subject::Output(node) | Subject::Prepared(node) = row_counter.subject {
             counts.insert(present.names[node], count.rows.ceil() as u64);
         }
-        if let Subject::Key(node, column) = gauge.subject {
+        if let Subject::Key(node, column) = row_counter.subject {
             samples.extend(count.commonest().map(|share| ((present.names[node], column), share)));
         }
-        count.hottest().into_iter().for_each(|hottest| skews.learn(&present, &layout, gauge.subject, hottest));
+        count.hottest().into_iter().for_each(|hottest| skews.learn(&present, &layout, row_counter.subject, hottest));
     }
     // No one knows when `until` will hold.
     let iterations = (if plan.graph.until.is_some() { iterations / 2 } else { iterations }).min(HORIZON_ITERATIONS);
@@ -114,29 +117,30 @@ pub fn review(plan: &Plan, shown: &[Count], iterations: u64, replanning: Replann
     })
 }
 
-/// What the gauges show that is worth telling: the count that was furthest off, and a hot key.
+/// What the row counters show that is worth telling: the count that was furthest off, and a hot key.
 fn surprise(plan: &Plan, shown: &[Count]) -> String {
     let counted = || {
-        plan.gauges
+        plan.row_counters
             .iter()
             .zip(shown)
-            .filter(|(gauge, count)| count.rows > 0.0 && !matches!(gauge.subject, Subject::Key(..)))
+            .filter(|(row_counter, count)| count.rows > 0.0 && !matches!(row_counter.subject, Subject::Key(..)))
     };
-    let error = |(gauge, count): &(&Gauge, &Count)| {
-        let expected = gauge.expected_rows as f64;
+    let error = |(row_counter, count): &(&RowCounter, &Count)| {
+        let expected = row_counter.expected_rows as f64;
         // Many rows weigh more than few.
         count.rows.max(expected) * libm::log2(count.rows / expected).abs()
     };
-    let outputs = counted().filter(|(gauge, _)| !matches!(gauge.subject, Subject::Hashed(..)));
-    let Some((gauge, count)) = outputs.max_by(|a, b| error(a).total_cmp(&error(b))) else {
+    let outputs = counted().filter(|(row_counter, _)| !matches!(row_counter.subject, Subject::Hashed(..)));
+    let Some((row_counter, count)) = outputs.max_by(|a, b| error(a).total_cmp(&error(b))) else {
         return "the loop has no rows".into();
     };
-    let rows = format!("{} has {:.0} rows where {} were expected", gauge.origin, count.rows, gauge.expected_rows);
-    let sharded = counted().filter(|(gauge, _)| gauge.placement == Placement::Sharded);
+    let rows =
+        format!("{} has {:.0} rows where {} were expected", row_counter.origin, count.rows, row_counter.expected_rows);
+    let sharded = counted().filter(|(row_counter, _)| row_counter.placement == Placement::Sharded);
     match sharded.max_by(|a, b| a.1.most_rows.total_cmp(&b.1.most_rows)) {
-        Some((gauge, count)) if count.hottest() >= Some(NOTABLE_SKEW) => {
+        Some((row_counter, count)) if count.hottest() >= Some(NOTABLE_SKEW) => {
             let percent = 100.0 * count.most_rows / count.rows;
-            format!("{rows}, and one of {:.0} lanes has {percent:.0}% of {}", count.parts, gauge.origin)
+            format!("{rows}, and one of {:.0} lanes has {percent:.0}% of {}", count.parts, row_counter.origin)
         }
         _ => rows,
     }

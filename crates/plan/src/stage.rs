@@ -12,7 +12,7 @@ use std::{fmt::Debug, str::FromStr, sync::Arc};
 use arrow::datatypes::SchemaRef;
 use datafusion_common::ScalarValue;
 
-use crate::{Aggregation, Expr, Gauge, Graph, Join, Revision, SortKey, Top, Window};
+use crate::{Aggregation, Expr, Graph, Join, Revision, RowCounter, SortKey, Top, Window};
 
 /// A position in [`Plan::stages`].
 pub type StageId = usize;
@@ -85,7 +85,7 @@ pub struct Plan {
     /// Every table.
     pub tables: Vec<Table>,
     /// Where the loop's rows can be counted.
-    pub gauges: Vec<Gauge>,
+    pub row_counters: Vec<RowCounter>,
     /// What was known beyond the graph.
     pub revision: Revision,
 }
@@ -111,7 +111,7 @@ pub enum Placement {
     /// Every worker has all rows. A stage has one lane on each, and they all do the same work.
     Replicated,
     /// The worker that holds Loop End has all rows. A stage has one lane there, and its rows keep their order.
-    Lead,
+    Coordinator,
 }
 
 /// Fused operators, between two exchanges.
@@ -138,11 +138,11 @@ pub enum Source {
         columns: Vec<usize>,
     },
     /// A complete table. It is placed as the stage is; but a scattered stage may also read a sharded table, and a
-    /// stage at the lead a replicated one.
+    /// stage at the coordinator a replicated one.
     Table(TableId),
     /// The edges that end in this stage, as their rows arrive. They have the same scope as the stage.
     Edges,
-    /// Constant rows. The stage is replicated, or at the lead.
+    /// Constant rows. The stage is replicated, or at the coordinator.
     Values(SchemaRef, Vec<Vec<ScalarValue>>),
     /// The saved rows of one of [`Graph::carried`], each followed by the version that wrote it, as an `Int64`. The
     /// stage is scattered.
@@ -184,7 +184,7 @@ pub enum Operator {
     Window(Window),
     /// Drops rows that cannot be among the first so many of their group, in the given order. It keeps those that tie
     /// with the last of them, and may keep more.
-    Shortlist {
+    PartialTopK {
         /// What the rows are grouped by.
         keys: Vec<Expr>,
         /// The order within a group.
@@ -244,7 +244,7 @@ pub enum Route {
     /// Every worker.
     Broadcast,
     /// The worker that holds Loop End.
-    Lead,
+    Coordinator,
 }
 
 /// Where an edge ends.
@@ -279,15 +279,15 @@ pub enum Role {
     Rows,
     /// Given by the version's marker. Replicated. Stages of [`Scope::Until`] read it too.
     State(usize),
-    /// Given by Loop End: the state that `next` reads. At the lead.
+    /// Given by Loop End: the state that `next` reads. At the coordinator.
     NewestState(usize),
     /// Given by the worker: what the version before left. Sharded by its key.
     Carried(usize),
-    /// Taken by Loop End: the first versions. Once, at the lead, ordered by all columns.
+    /// Taken by Loop End: the first versions. Once, at the coordinator, ordered by all columns.
     StartState(usize),
-    /// Taken by Loop End: the next version. At the lead, ordered by all columns.
+    /// Taken by Loop End: the next version. At the coordinator, ordered by all columns.
     NextState(usize),
-    /// Taken by Loop End: the rows of `until`. At the lead.
+    /// Taken by Loop End: the rows of `until`. At the coordinator.
     Until,
     /// Taken by the worker, for a run that has saved nothing: the rows of `start`. Once, sharded by the key.
     StartCarried(usize),
@@ -295,7 +295,7 @@ pub enum Role {
     SavedCarried(usize),
     /// Taken by the worker: the rows of `update`, if there is one. Sharded by the key.
     Update(usize),
-    /// Taken by Loop End, to be saved. At the lead, in the sink's order.
+    /// Taken by Loop End, to be saved. At the coordinator, in the sink's order.
     Sink(usize),
 }
 

@@ -26,7 +26,7 @@ impl Plan {
         use Placement::*;
         let stage = &self.stages[id];
         assert!(!stage.pipes.is_empty(), "stage {id} does nothing");
-        assert!(stage.scope != Scope::Until || stage.placement == Lead, "stage {id} is not inside Loop End");
+        assert!(stage.scope != Scope::Until || stage.placement == Coordinator, "stage {id} is not inside Loop End");
         let is_streamed = self.edges.iter().any(|edge| edge.to == Target::Stage(id));
         assert_eq!(is_streamed, matches!(stage.source, Source::Edges), "the edges into stage {id}");
         match &stage.source {
@@ -42,14 +42,14 @@ impl Plan {
             Source::Table(table) => {
                 let (here, there) = (stage.placement, self.readable(id, *table));
                 assert!(
-                    here == there || matches!((here, there), (Scattered, Sharded) | (Lead, Replicated)),
+                    here == there || matches!((here, there), (Scattered, Sharded) | (Coordinator, Replicated)),
                     "stage {id}"
                 );
                 types(&self.tables[*table].schema)
             }
             Source::Edges => all_equal(self.arriving(Target::Stage(id), sent)),
             Source::Values(schema, _) => {
-                assert!(matches!(stage.placement, Replicated | Lead), "stage {id} would repeat its constants");
+                assert!(matches!(stage.placement, Replicated | Coordinator), "stage {id} would repeat its constants");
                 types(schema)
             }
             Source::Checkpoint(carried) => {
@@ -107,7 +107,7 @@ impl Plan {
         use Placement::*;
         let stage = &self.stages[id];
         let typed = |expr: &Expr| check_expr(stage, expr, input);
-        let is_one_lane = matches!(stage.placement, Lead | Replicated);
+        let is_one_lane = matches!(stage.placement, Coordinator | Replicated);
         let check_groups = |keys: &[Expr]| {
             assert!(is_one_lane || (stage.placement == Sharded && !keys.is_empty()), "stage {id} splits a group");
         };
@@ -163,7 +163,7 @@ impl Plan {
                     passing(window.partition_by.iter().chain(window.order_by.iter().map(|key| &key.value)).collect());
                 kept.into_iter().chain(window.calls.iter().map(|call| call.data_type.clone())).collect()
             }
-            Operator::Shortlist { keys, order_by, .. } => {
+            Operator::PartialTopK { keys, order_by, .. } => {
                 passing(keys.iter().chain(order_by.iter().map(|key| &key.value)).collect())
             }
             Operator::Unnest(_) => return None,
@@ -194,7 +194,7 @@ impl Plan {
             Route::Hash(keys) | Route::Ask(keys) => to == Sharded && !keys.is_empty(),
             Route::Answer => to == Scattered && scope == Scope::EachVersion,
             Route::Broadcast => to == Replicated,
-            Route::Lead => to == Lead,
+            Route::Coordinator => to == Coordinator,
         };
         assert!(is_placed, "edge {id} would repeat or misplace rows");
         let is_plain = edge.route == Route::Local && matches!(edge.to, Target::Table(_));

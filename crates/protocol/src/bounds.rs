@@ -17,7 +17,7 @@ pub const MAX_REVISION_BYTES: usize = 64 << 10;
 /// The most runs whose progress one connection's report has.
 pub const MAX_REPORTED_RUNS: usize = 16_000;
 /// The most runs for which that report says why delivery waits.
-pub const MAX_REPORTED_SETBACKS: usize = 500;
+pub const MAX_REPORTED_RETRYABLE_FAILURES: usize = 500;
 /// The longest name or machine label of a worker. The default name is a host's name, of up to 64 bytes, and a port.
 pub const MAX_LABEL_BYTES: usize = 80;
 /// The longest `host:port`.
@@ -44,10 +44,10 @@ mod tests {
         halt::Halt,
         layout::Layout,
         quota::{Resource, Usage},
-        record::{Facts, Lead, RunRecord, Saved},
+        record::{Coordinator, Facts, RunRecord, Saved},
         replans::Replans,
+        retry_status::RetryStatus,
         text::Text,
-        trouble::Trouble,
         view::Phase,
     };
 
@@ -66,14 +66,14 @@ mod tests {
     fn the_largest_record_fits_in_the_catalog() {
         let file = FileName { group: usize::MAX, epoch: MOST, version: MOST, digest: DIGEST };
         let workers = vec![long(MAX_LABEL_BYTES); MAX_RUN_WORKERS];
-        let (mut trouble, mut replans) = (Trouble::default(), Replans::default());
+        let (mut retry_status, mut replans) = (RetryStatus::default(), Replans::default());
         for number in 0..100 {
-            trouble.note_unable(&format!("{number:MAX_LABEL_BYTES$}"), &long(MAX_ENTRY_BYTES));
+            retry_status.note_unable(&format!("{number:MAX_LABEL_BYTES$}"), &long(MAX_ENTRY_BYTES));
             if replans.has_room() {
                 replans.add(MOST - number, MOST, &long(MAX_ENTRY_BYTES), &Bytes::from(vec![255; MAX_REVISION_BYTES]));
             }
         }
-        trouble.full_disks = [trouble.unable.clone(), vec![long(MAX_LABEL_BYTES)]].concat();
+        retry_status.full_disks = [retry_status.unable.clone(), vec![long(MAX_LABEL_BYTES)]].concat();
         let destination = Destination { sink: long(128), connection: long(24), table: long(127) };
         let record = RunRecord {
             run: RunKey { id: long(128), generation: MOST },
@@ -97,9 +97,13 @@ mod tests {
             phase: Phase::Cancelled,
             reason: Some(full()),
             error_file: Some(file),
-            trouble,
+            retry_status,
             epoch: MOST,
-            lead: Some(Lead { name: long(MAX_LABEL_BYTES), address: long(MAX_ADDRESS_BYTES), fence: MOST }),
+            coordinator: Some(Coordinator {
+                name: long(MAX_LABEL_BYTES),
+                address: long(MAX_ADDRESS_BYTES),
+                fence: MOST,
+            }),
             workers: workers.clone(),
             lean_width: Some(usize::MAX),
             layout: Layout {
@@ -133,10 +137,10 @@ mod tests {
     fn the_largest_report_of_deliveries_fits_in_the_catalog() {
         let uid = |number: usize| Digest(u128::MAX - number as u128).to_string();
         let report = Report {
-            courier: long(MAX_LABEL_BYTES),
-            trouble: Some(full()),
+            sink_writer: long(MAX_LABEL_BYTES),
+            retry_status: Some(full()),
             delivered: (0..MAX_REPORTED_RUNS).map(|run| (uid(run), MOST)).collect(),
-            setbacks: (0..MAX_REPORTED_SETBACKS).map(|run| (uid(run), full())).collect(),
+            retryable_failures: (0..MAX_REPORTED_RETRYABLE_FAILURES).map(|run| (uid(run), full())).collect(),
         };
         assert!(codec::encode(&report).len() <= MAX_ENTRY_BYTES);
     }

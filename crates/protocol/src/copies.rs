@@ -40,7 +40,7 @@ pub struct Member {
 
 /// All members, in the order in which they are asked to keep a group of a run's files; those that drain come last.
 /// Everyone works out the same order, and it hardly changes when members come and go, so no one records where files are.
-pub fn keepers<'a>(members: &'a [Member], run: &RunKey, group: usize) -> Vec<&'a Member> {
+pub fn replicas<'a>(members: &'a [Member], run: &RunKey, group: usize) -> Vec<&'a Member> {
     let seed = Digest::of(run.id.as_bytes()).then(Digest(group as u128));
     let mut order: Vec<&Member> = members.iter().collect();
     order.sort_by_cached_key(|member| (member.draining, seed.then(Digest::of(member.name.as_bytes()))));
@@ -57,9 +57,9 @@ pub struct Copies<'a> {
 }
 
 impl<'a> Copies<'a> {
-    /// Will try `keepers`, in order.
-    pub fn new(keepers: Vec<&'a Member>) -> Self {
-        Self { untried: keepers, asked: Vec::new(), fsynced: BTreeSet::new() }
+    /// Will try `replicas`, in order.
+    pub fn new(replicas: Vec<&'a Member>) -> Self {
+        Self { untried: replicas, asked: Vec::new(), fsynced: BTreeSet::new() }
     }
 
     /// Another member to ask, if more copies are wanted than are made or being made.
@@ -83,7 +83,7 @@ impl<'a> Copies<'a> {
     }
 
     /// Those asked so far are slow, so others may be asked too. A late answer still counts.
-    pub fn lose_patience(&mut self) {
+    pub fn give_up_waiting(&mut self) {
         self.asked.clear();
     }
 
@@ -123,7 +123,7 @@ pub(crate) mod tests {
         let members = members("aab");
         let mut copies = Copies::new(members.iter().collect());
         assert_eq!([copies.poll(), copies.poll(), copies.poll()], [Some(&members[0]), Some(&members[2]), None]);
-        copies.lose_patience();
+        copies.give_up_waiting();
         assert_eq!(copies.poll(), Some(&members[1]));
         copies.answered(&members[0], Some("a".into()));
         copies.answered(&members[1], Some("a".into()));

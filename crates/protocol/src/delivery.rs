@@ -1,7 +1,7 @@
 //! Sinks whose rows also go to a table in PostgreSQL, and what the catalog says of how far they have come.
 //!
-//! For each connection one worker is the **courier**. Only the database says what has been delivered: a [`Report`] is
-//! for people to read, and for other workers to see that the courier is alive.
+//! For each connection one worker is the **sink writer**. Only the database says what has been delivered: a [`Report`]
+//! is for people to read, and for other workers to see that the sink writer is alive.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Version, text::Text, view::RunStatus};
 
 /// The catalog has a [`Report`] under this and the connection's name.
-pub const REPORTS: &str = "couriers/";
+pub const REPORTS: &str = "sink_writers/";
 
 /// The table in which a database keeps how far each run has come.
 pub const PROGRESS_TABLE: &str = "baton_progress";
@@ -54,17 +54,17 @@ pub struct Delivery {
     pub reason: Option<String>,
 }
 
-/// What a connection's courier has last found.
+/// What a connection's sink writer has last found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
-    /// The courier's name.
-    pub courier: String,
+    /// The sink writer's name.
+    pub sink_writer: String,
     /// What keeps it from the database.
-    pub trouble: Option<Text<400>>,
+    pub retry_status: Option<Text<400>>,
     /// The newest version in the database, by the run's uid.
     pub delivered: BTreeMap<String, Version>,
     /// Why the next version was not taken, by the run's uid.
-    pub setbacks: BTreeMap<String, Text<400>>,
+    pub retryable_failures: BTreeMap<String, Text<400>>,
 }
 
 impl Destination {
@@ -89,7 +89,7 @@ impl Report {
     pub fn describe(&self, connection: &str, run: &mut RunStatus) {
         let version = self.delivered.get(&run.uid).copied().unwrap_or(0);
         let is_complete = run.phase.has_ended() && version >= run.saved_version;
-        let reason = self.trouble.as_ref().or(self.setbacks.get(&run.uid)).filter(|_| !is_complete);
+        let reason = self.retry_status.as_ref().or(self.retryable_failures.get(&run.uid)).filter(|_| !is_complete);
         for delivery in run.deliveries.iter_mut().filter(|delivery| delivery.connection == connection) {
             (delivery.version, delivery.reason) = (version, reason.map(ToString::to_string));
         }

@@ -1,8 +1,8 @@
-//! The crew as a square, through which any worker reaches any other in two hops, by about `2 * sqrt(n)` links.
+//! The worker group as a square, through which any worker reaches any other in two hops, by about `2 * sqrt(n)` links.
 //!
 //! ```text
 //!   0   1   2          3 reaches 8 along its row to 5, and from there down the column.
-//!   3 ──4─► 5          Each row has a hub, which stands between the row and the lead.
+//!   3 ──4─► 5          Each row has a hub, which stands between the row and the coordinator.
 //!   6   7   8
 //! ```
 
@@ -12,18 +12,18 @@ use crate::Rank;
 #[derive(Clone, Copy, Debug)]
 pub struct Grid {
     workers: usize,
-    lead: Rank,
+    coordinator: Rank,
     width: usize,
     /// Only full rows count. Each worker that is left over joins one of them, and relays nothing.
     rows: usize,
 }
 
 impl Grid {
-    /// The grid of a crew of at least two.
-    pub fn new(workers: usize, lead: Rank) -> Self {
-        assert!(workers >= 2 && lead < workers, "a crew has a lead and another worker");
+    /// The grid of a worker group of at least two.
+    pub fn new(workers: usize, coordinator: Rank) -> Self {
+        assert!(workers >= 2 && coordinator < workers, "a worker group has a coordinator and another worker");
         let width = (workers - 1).isqrt() + 1;
-        Self { workers, lead, width, rows: workers / width }
+        Self { workers, coordinator, width, rows: workers / width }
     }
 
     /// Who passes on what `from` has for `to`. That may be either of them.
@@ -31,7 +31,7 @@ impl Grid {
         self.row(from) * self.width + to % self.width
     }
 
-    /// Who speaks to the lead for the row of `rank`. It is never the lead, which has enough to do.
+    /// Who speaks to the coordinator for the row of `rank`. It is never the coordinator, which has enough to do.
     pub fn hub(&self, rank: Rank) -> Rank {
         self.hub_of_row(self.row(rank))
     }
@@ -54,7 +54,7 @@ impl Grid {
 
     fn hub_of_row(&self, row: usize) -> Rank {
         let first = row * self.width;
-        if first == self.lead { first + 1 } else { first }
+        if first == self.coordinator { first + 1 } else { first }
     }
 }
 
@@ -73,7 +73,7 @@ mod tests {
             assert!(everyone.into_iter().eq(0..workers));
             for rank in 0..workers {
                 let row: BTreeSet<_> = grid.row_of(rank).collect();
-                assert!(row.len() <= side + 2 && row.contains(&grid.hub(rank)) && grid.hub(rank) != grid.lead);
+                assert!(row.len() <= side + 2 && row.contains(&grid.hub(rank)) && grid.hub(rank) != grid.coordinator);
                 assert!((0..workers).all(|to| row.contains(&grid.relay(rank, to))));
                 assert!((0..workers).filter(|&to| grid.relay(rank, to) == rank).count() <= side + 1);
             }

@@ -39,7 +39,7 @@ impl RunRecord {
         let is_news = self.suspicion.newest_crash != Some(newest.id);
         if is_news {
             self.suspicion = Suspicion { newest_crash: Some(newest.id), probation: Some(newest.machine.clone()) };
-            self.lead = None;
+            self.coordinator = None;
             if evidence.is_culprit {
                 self.impose(Halt::Quarantine(evidence.reason().into()), evidence.reason());
             }
@@ -49,7 +49,8 @@ impl RunRecord {
 
     /// Pauses a run that is under way and has passed a limit.
     pub fn enforce(&mut self, quota: &Quota) {
-        if let Some((resource, reason)) = self.usage.excess(quota).filter(|_| self.lead.is_some() && !self.is_stopped())
+        if let Some((resource, reason)) =
+            self.usage.excess(quota).filter(|_| self.coordinator.is_some() && !self.is_stopped())
         {
             self.impose(Halt::OverQuota(resource), reason);
         }
@@ -69,7 +70,7 @@ impl RunRecord {
     }
 
     fn impose(&mut self, halt: Halt, reason: String) {
-        (self.halt, self.lead) = (Some(halt), None);
+        (self.halt, self.coordinator) = (Some(halt), None);
         if !self.phase.has_ended() {
             (self.held, self.phase, self.reason) = (true, Phase::Paused, Some(reason.into()));
         }

@@ -1,8 +1,8 @@
 //! Which worker owns which shard.
 //!
-//! Shards are laid out once, for a run's first crew. When a worker is lost, only its shards move, each to another
-//! heir; so the survivors keep what they have prepared, and share the extra work. Shards also move away from a worker
-//! that is slow.
+//! Shards are laid out once, for a run's first worker group. When a worker is lost, only its shards move, each to
+//! another heir; so the survivors keep what they have prepared, and share the extra work. Shards also move away from a
+//! worker that is slow.
 
 use std::collections::BTreeMap;
 
@@ -22,25 +22,25 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// Whether a crew with these names, in order, is near enough to the first to go on with this layout.
-    pub fn suits(&self, crew: &[String]) -> bool {
-        let at_home = self.homes.iter().filter(|home| crew.binary_search(home).is_ok()).count();
-        crew.len() <= self.homes.len() && 4 * at_home >= 3 * self.homes.len()
+    /// Whether a worker group with these names, in order, is near enough to the first to go on with this layout.
+    pub fn suits(&self, worker_group: &[String]) -> bool {
+        let at_home = self.homes.iter().filter(|home| worker_group.binary_search(home).is_ok()).count();
+        worker_group.len() <= self.homes.len() && 4 * at_home >= 3 * self.homes.len()
     }
 
-    /// The owner of each shard, in a crew that it suits. Everyone owns at least one.
-    pub fn owners(&self, crew: &[String]) -> Vec<Rank> {
-        let ranks = self.ranks(crew);
+    /// The owner of each shard, in a worker group that it suits. Everyone owns at least one.
+    pub fn owners(&self, worker_group: &[String]) -> Vec<Rank> {
+        let ranks = self.ranks(worker_group);
         let owner = |shard: usize| {
             let homes = [self.home(shard), shard % ranks.len()].into_iter().chain(self.heirs(shard));
-            homes.filter_map(|home| ranks[home]).next().expect("a crew has a worker")
+            homes.filter_map(|home| ranks[home]).next().expect("a worker group has a worker")
         };
         (0..self.shards).map(owner).collect()
     }
 
     /// By rank, how many shards are at home on each worker. That is its due share of any other work too.
-    pub fn capacities(&self, crew: &[String]) -> Vec<u64> {
-        let (ranks, mut capacities) = (self.ranks(crew), vec![0; crew.len()]);
+    pub fn capacities(&self, worker_group: &[String]) -> Vec<u64> {
+        let (ranks, mut capacities) = (self.ranks(worker_group), vec![0; worker_group.len()]);
         (0..self.shards).filter_map(|shard| ranks[self.home(shard)]).for_each(|rank| capacities[rank] += 1);
         capacities
     }
@@ -51,8 +51,8 @@ impl Layout {
     }
 
     /// Gives shards new homes.
-    pub fn apply(&mut self, moves: &[Move], crew: &[String]) {
-        let ranks = self.ranks(crew);
+    pub fn apply(&mut self, moves: &[Move], worker_group: &[String]) {
+        let ranks = self.ranks(worker_group);
         for moved in moves {
             let home = ranks.iter().position(|&rank| rank == Some(moved.to)).expect("every worker has a home");
             if self.has_room_for(moved.shard) {
@@ -70,9 +70,10 @@ impl Layout {
     }
 
     /// Who is at each home. A newcomer takes the place of a worker that is gone.
-    fn ranks(&self, crew: &[String]) -> Vec<Option<Rank>> {
-        let mut newcomers = (0..crew.len()).filter(|&rank| self.homes.binary_search(&crew[rank]).is_err());
-        self.homes.iter().map(|home| crew.binary_search(home).ok().or_else(|| newcomers.next())).collect()
+    fn ranks(&self, worker_group: &[String]) -> Vec<Option<Rank>> {
+        let mut newcomers =
+            (0..worker_group.len()).filter(|&rank| self.homes.binary_search(&worker_group[rank]).is_err());
+        self.homes.iter().map(|home| worker_group.binary_search(home).ok().or_else(|| newcomers.next())).collect()
     }
 
     /// The places that a shard goes to if its home is gone, in order. The shards of one home begin at different ones.
@@ -86,12 +87,13 @@ impl Layout {
 mod tests {
     use super::*;
 
-    fn owners(crew: &str, moves: &[Move]) -> String {
+    fn owners(worker_group: &str, moves: &[Move]) -> String {
         let names = |letters: &str| letters.chars().map(String::from).collect::<Vec<_>>();
-        let (mut layout, crew) = (Layout { homes: names("abcd"), shards: 12, ..Layout::default() }, names(crew));
+        let (mut layout, worker_group) =
+            (Layout { homes: names("abcd"), shards: 12, ..Layout::default() }, names(worker_group));
         layout.apply(moves, &names("abcd"));
-        assert!(layout.suits(&crew));
-        layout.owners(&crew).into_iter().map(|rank| &*crew[rank]).collect()
+        assert!(layout.suits(&worker_group));
+        layout.owners(&worker_group).into_iter().map(|rank| &*worker_group[rank]).collect()
     }
 
     #[test]

@@ -10,8 +10,8 @@ use crate::{Version, checkpoint::CarriedRows, failure::Failure};
 const MAX_UNSAVED_VERSIONS: u64 = 256;
 /// It also waits once their output takes this much.
 const MAX_UNSAVED_BYTES: usize = 128 << 20;
-/// On a crew with relays it also waits while this many more than `in_flight` are open on some worker. Relayed rows take
-/// no credit, so this is what bounds them.
+/// On a worker group with relays it also waits while this many more than `in_flight` are open on some worker. Relayed
+/// rows take no credit, so this is what bounds them.
 pub const SPARE_UNFINISHED_VERSIONS: u64 = 2;
 
 /// How a run ends.

@@ -3,7 +3,7 @@
 //! Nothing here opens a socket, reads a clock or knows what a row is. A version's life, in the order of the modules:
 //! Loop End opens it ([`ledger`]); its markers and rows go down channels ([`frame`], [`credit`]) and meet again at each
 //! fan-in ([`align`]); its checkpoint ([`checkpoint`]) is copied to several machines ([`copies`]); and one write to the
-//! run's [`record`] makes it saved. On a wide crew, markers are merged on their way ([`grid`], [`relay`]).
+//! run's [`record`] makes it saved. On a wide worker group, markers are merged on their way ([`grid`], [`relay`]).
 //! Before all that, a run waits for its turn ([`admission`]). A catalog that has restarted is believed again after its
 //! [`recovery`]. A run that [`crashes`] workers or passes its [`quota`] is brought to a [`halt`].
 
@@ -29,16 +29,16 @@ pub mod horizon;
 pub mod layout;
 pub mod ledger;
 pub mod pace;
+pub mod partial_partitions;
 pub mod quota;
 pub mod record;
 pub mod recovery;
 pub mod relay;
 pub mod replans;
+pub mod retry_status;
 pub mod review;
-pub mod rifts;
 pub mod scale_out;
 pub mod text;
-pub mod trouble;
 pub mod view;
 
 pub use digest::Digest;

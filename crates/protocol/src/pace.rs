@@ -52,29 +52,29 @@ pub struct Move {
     pub to: Rank,
 }
 
-/// The moves that even out the crew's pace, or none if they would not pay for themselves.
-pub fn moves(mut crew: Vec<Pace>, outlook: Outlook) -> Vec<Move> {
+/// The moves that even out the worker group's pace, or none if they would not pay for themselves.
+pub fn moves(mut worker_group: Vec<Pace>, outlook: Outlook) -> Vec<Move> {
     let per_shard = |pick: fn(f64, f64) -> f64| -> Vec<f64> {
-        crew.iter().map(|pace| pick(pace.seconds[0], pace.seconds[1]).max(1e-9) / pace.shards as f64).collect()
+        worker_group.iter().map(|pace| pick(pace.seconds[0], pace.seconds[1]).max(1e-9) / pace.shards as f64).collect()
     };
     let (at_best, at_worst) = (per_shard(f64::min), per_shard(f64::max));
-    let shards: usize = crew.iter().map(|pace| pace.shards).sum();
+    let shards: usize = worker_group.iter().map(|pace| pace.shards).sum();
     let even = shards as f64 / at_best.iter().map(|seconds| 1.0 / seconds).sum::<f64>();
-    let slowest = |crew: &[Pace]| {
-        let seconds = (0..crew.len()).map(|rank| (rank, crew[rank].shards as f64 * at_best[rank]));
-        seconds.max_by(|a, b| a.1.total_cmp(&b.1)).expect("a crew has a worker")
+    let slowest = |worker_group: &[Pace]| {
+        let seconds = (0..worker_group.len()).map(|rank| (rank, worker_group[rank].shards as f64 * at_best[rank]));
+        seconds.max_by(|a, b| a.1.total_cmp(&b.1)).expect("a worker group has a worker")
     };
 
-    let (before, mut moves) = (slowest(&crew).1, Vec::new());
+    let (before, mut moves) = (slowest(&worker_group).1, Vec::new());
     let after = loop {
-        let (from, seconds) = slowest(&crew);
-        let with_room = (0..crew.len()).filter(|&rank| crew[rank].shards < outlook.most_shards);
-        let takers = with_room.map(|rank| (rank, (crew[rank].shards + 1) as f64 * at_worst[rank]));
+        let (from, seconds) = slowest(&worker_group);
+        let with_room = (0..worker_group.len()).filter(|&rank| worker_group[rank].shards < outlook.most_shards);
+        let takers = with_room.map(|rank| (rank, (worker_group[rank].shards + 1) as f64 * at_worst[rank]));
         let taker = takers.min_by(|a, b| a.1.total_cmp(&b.1)).filter(|(_, then)| *then < seconds);
         let Some((to, _)) = taker.filter(|_| seconds > even * NEAR_ENOUGH) else { break seconds };
-        let Some(shard) = crew[from].movable.pop() else { break seconds };
-        crew[from].shards -= 1;
-        crew[to].shards += 1;
+        let Some(shard) = worker_group[from].movable.pop() else { break seconds };
+        worker_group[from].shards -= 1;
+        worker_group[to].shards += 1;
         moves.push(Move { shard, from, to });
     };
 

@@ -19,8 +19,8 @@ use crate::{
     quota::Usage,
     recovery::TermNumber,
     replans::Replans,
+    retry_status::RetryStatus,
     text::{Name, Reason},
-    trouble::Trouble,
     view::{Control, Phase, Refusal, RunStatus},
 };
 
@@ -37,7 +37,8 @@ pub struct RunRecord {
     /// The [term](crate::recovery) in which this was written.
     #[serde(default)]
     pub term: TermNumber,
-    /// Counts the writes to this id. It shows that the lead is alive, and that the catalog has not gone back in time.
+    /// Counts the writes to this id. It shows that the coordinator is alive, and that the catalog has not gone back in
+    /// time.
     pub sequence: u64,
     /// Counts what users have asked of this id. See [`RunStatus::orders`].
     pub orders: u64,
@@ -49,11 +50,11 @@ pub struct RunRecord {
     #[serde(default)]
     pub error_file: Option<FileName>,
     /// What has gone wrong since a version was last saved.
-    pub trouble: Trouble,
+    pub retry_status: RetryStatus,
     /// The newest epoch that was begun.
     pub epoch: Epoch,
     /// Who alone may save versions.
-    pub lead: Option<Lead>,
+    pub coordinator: Option<Coordinator>,
     /// The workers of the newest epoch.
     pub workers: Vec<String>,
     /// Set if it was admitted to a crowded fleet: so many workers are all that it may have.
@@ -116,7 +117,7 @@ pub struct Facts {
 
 /// The worker that holds Loop End.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lead {
+pub struct Coordinator {
     /// Its name.
     pub name: String,
     /// Where it listens.
@@ -146,9 +147,9 @@ impl RunRecord {
             phase: Phase::Queued,
             reason: None,
             error_file: None,
-            trouble: Trouble::default(),
+            retry_status: RetryStatus::default(),
             epoch: 0,
-            lead: None,
+            coordinator: None,
             workers: Vec::new(),
             lean_width: None,
             layout: Layout::default(),
@@ -188,15 +189,15 @@ impl RunRecord {
         self.held || self.phase.has_ended()
     }
 
-    /// Whether some worker should be leading it.
-    pub fn wants_lead(&self) -> bool {
+    /// Whether some worker should be coordinating it.
+    pub fn wants_coordinator(&self) -> bool {
         !self.is_deleted() && self.quarantine().is_none() && (self.missing.is_some() || !self.is_stopped())
     }
 
-    /// Whether it must wait for its turn. One that has had a setback has not lost its seat.
+    /// Whether it must wait for its turn. One that has had a retryable failure has not lost its reservation.
     pub fn needs_admission(&self) -> bool {
-        let has_no_seat = self.phase == Phase::Queued || self.workers.is_empty() || self.outgrew.is_some();
-        !self.is_stopped() && self.missing.is_none() && has_no_seat
+        let has_no_reservation = self.phase == Phase::Queued || self.workers.is_empty() || self.outgrew.is_some();
+        !self.is_stopped() && self.missing.is_none() && has_no_reservation
     }
 
     /// Whether it would only run out of memory again with these workers.
@@ -206,10 +207,10 @@ impl RunRecord {
 
     /// Pauses a run that needs more memory than these workers give it, or room on their `full_disks`.
     pub fn outgrow(&mut self, members: &[Member], cause: &str, full_disks: &[String]) {
-        self.lead = None;
+        self.coordinator = None;
         self.outgrew = Some(table_bytes(members));
-        let disk_retries = self.trouble.disk_retries;
-        self.trouble = Trouble { full_disks: full_disks.into(), disk_retries, ..Trouble::default() };
+        let disk_retries = self.retry_status.disk_retries;
+        self.retry_status = RetryStatus { full_disks: full_disks.into(), disk_retries, ..RetryStatus::default() };
         let more = if full_disks.is_empty() { "more memory" } else { "more memory or free disk" };
         let remedy = format!("It goes on when the cluster has {more}, or after `baton resume`");
         self.report(Phase::Paused, Some(format!("too little room: {cause}. {remedy}")));
@@ -217,24 +218,24 @@ impl RunRecord {
 
     /// Pauses a run whose evaluation has crashed or has taken too long, until a user resumes it.
     pub fn halt(&mut self, cause: &str) {
-        self.lead = None;
+        self.coordinator = None;
         self.outgrew = Some(HALTED);
-        self.trouble = Trouble::default();
+        self.retry_status = RetryStatus::default();
         self.report(Phase::Paused, Some(format!("halted: {cause}. `baton resume` tries again")));
     }
 
     /// Sends a run that has paused for full disks back to the queue.
     pub fn retry_with_freed_disks(&mut self) {
         self.outgrew = None;
-        self.trouble.full_disks.clear();
-        self.trouble.disk_retries += 1;
+        self.retry_status.full_disks.clear();
+        self.retry_status.disk_retries += 1;
         self.go_back_to_queue();
     }
 
     /// Ends an epoch that could not compute the saved versions again. That says nothing about their copies, which may
     /// only be away, so the run is paused and not failed. One that is stopped anyway waits for its next reader.
     pub fn give_up_replay(&mut self, error: &str, reason: String) {
-        self.lead = None;
+        self.coordinator = None;
         if self.is_stopped() {
             self.missing = None;
         } else {
@@ -245,23 +246,23 @@ impl RunRecord {
 
     /// Ends the epoch, so that another run can have its memory.
     pub fn go_back_to_queue(&mut self) {
-        self.lead = None;
+        self.coordinator = None;
         self.report(Phase::Queued, None);
     }
 
     /// Whether the epoch with this fence is still the run's own.
     pub fn is_led_under(&self, fence: Fence) -> bool {
-        self.lead.as_ref().is_some_and(|lead| lead.fence == fence)
+        self.coordinator.as_ref().is_some_and(|coordinator| coordinator.fence == fence)
     }
 
     /// Begins a new epoch, which fences off every earlier one.
-    pub fn claim(&mut self, lead: Lead, workers: Vec<String>) {
+    pub fn claim(&mut self, coordinator: Coordinator, workers: Vec<String>) {
         self.epoch += 1;
         self.outgrew = None;
         self.replay_error = None;
-        self.lead = Some(lead);
+        self.coordinator = Some(coordinator);
         self.workers = workers;
-        self.report(Phase::Running, self.trouble.reason());
+        self.report(Phase::Running, self.retry_status.reason());
     }
 
     /// Says how an unfinished run is doing.
@@ -275,13 +276,13 @@ impl RunRecord {
     pub fn commit(&mut self, saved: Saved) {
         assert!(saved.head.version >= self.saved_version(), "a saved version stays saved");
         assert!(saved.head.version == self.saved_version() || !self.is_stopped(), "a stopped run saves nothing new");
-        (self.saved, self.trouble) = (Some(saved), Trouble::default());
+        (self.saved, self.retry_status) = (Some(saved), RetryStatus::default());
         self.report(Phase::Running, None);
     }
 
-    /// The lead's work is done.
+    /// The coordinator's work is done.
     pub fn end(&mut self, ending: Ending) {
-        self.lead = None;
+        self.coordinator = None;
         self.missing = None;
         match ending {
             Ending::Finished => self.report(Phase::Finished, None),
@@ -317,15 +318,15 @@ impl RunRecord {
         self.may_be_slow |= self.outgrew == Some(HALTED);
         (self.held, self.outgrew) = (control == Control::Pause, None);
         self.replay_error = None;
-        // Without its fence, the lead can save nothing from this write on.
-        self.lead = None;
+        // Without its fence, the coordinator can save nothing from this write on.
+        self.coordinator = None;
         Ok(())
     }
 
     /// Deletes the run, whatever its phase.
     pub fn delete(&mut self, now_ms: u64) {
         self.deleted_at_ms = Some(now_ms);
-        self.lead = None;
+        self.coordinator = None;
         self.saved = None;
         self.workers.clear();
         self.layout = Layout::default();
@@ -367,7 +368,7 @@ impl RunRecord {
             place: None,
             iterations: self.facts.iterations,
             epoch: self.epoch,
-            lead: self.lead.as_ref().map(|lead| lead.name.clone()),
+            coordinator: self.coordinator.as_ref().map(|coordinator| coordinator.name.clone()),
             workers: self.workers.clone(),
             submitted_at_ms: self.facts.submitted_at_ms,
             orders: self.orders,
@@ -398,7 +399,7 @@ mod tests {
             sources,
         };
         let mut record = RunRecord::new("run".into(), facts, None, &Horizon::default());
-        record.claim(Lead { name: "a".into(), address: String::new(), fence }, vec![]);
+        record.claim(Coordinator { name: "a".into(), address: String::new(), fence }, vec![]);
         record
     }
 
@@ -407,9 +408,9 @@ mod tests {
         let mut record = led_under(7);
         record.control(Control::Pause).unwrap();
         record.report(Phase::Running, None);
-        assert!(!record.is_led_under(7) && !record.wants_lead() && record.phase == Phase::Paused);
+        assert!(!record.is_led_under(7) && !record.wants_coordinator() && record.phase == Phase::Paused);
         record.control(Control::Resume).unwrap();
-        assert!(!record.is_led_under(7) && record.wants_lead());
+        assert!(!record.is_led_under(7) && record.wants_coordinator());
     }
 
     #[test]
@@ -419,7 +420,7 @@ mod tests {
             let (worker, machine, cause) = Default::default();
             log.add(crate::crashes::Crash { id, worker, machine, cause, at_ms: 0, runs: vec![record.tag()] });
             record.review_crashes(&log);
-            record.wants_lead()
+            record.wants_coordinator()
         };
         assert!(crash(&mut record, 1) && !record.is_led_under(7) && record.suspicion.probation.is_some());
         assert!(!crash(&mut record, 2) && record.phase == Phase::Paused);
@@ -453,9 +454,9 @@ mod tests {
         let mut record = led_under(7);
         record.end(Ending::Finished);
         record.missing = Some(FileName { group: 0, epoch: 1, version: 1, digest: Digest(2) });
-        assert!(record.wants_lead());
+        assert!(record.wants_coordinator());
         record.give_up_replay("an input has changed", String::new());
-        assert!(!record.wants_lead() && record.phase == Phase::Finished);
+        assert!(!record.wants_coordinator() && record.phase == Phase::Finished);
     }
 
     #[test]
@@ -463,8 +464,8 @@ mod tests {
         let mut record = led_under(7);
         record.missing = Some(FileName { group: 0, epoch: 1, version: 1, digest: Digest(2) });
         record.give_up_replay("an input is gone", String::new());
-        assert!(record.wants_lead() && record.phase == Phase::Paused && record.replay_error.is_some());
+        assert!(record.wants_coordinator() && record.phase == Phase::Paused && record.replay_error.is_some());
         record.control(Control::Resume).unwrap();
-        assert!(record.wants_lead() && record.replay_error.is_none());
+        assert!(record.wants_coordinator() && record.replay_error.is_none());
     }
 }

@@ -1,8 +1,8 @@
 //! The end of a version on its way through the [grid](crate::grid), for one edge.
 //!
-//! On a wide crew most channels carry little or nothing in a version. Such a channel is *quiet*: it sends nothing
-//! itself, and its rows and markers go in the one [`Closing`] that its sender has for each relay. A relay waits for
-//! those of all its senders, and gives each of its receivers one [`Merged`].
+//! On a wide worker group most channels carry little or nothing in a version. Such a channel is *quiet*: it sends
+//! nothing itself, and its rows and markers go in the one [`Closing`] that its sender has for each relay. A relay waits
+//! for those of all its senders, and gives each of its receivers one [`Merged`].
 //!
 //! A channel with many rows is *direct* in that version, and sends rows and markers as it would without a grid. So
 //! either way a channel's markers take the same path as its rows, and cannot overtake them.

@@ -1,4 +1,5 @@
-//! The changes of plan that a run has made. They are in its record, so that any later lead goes on by the newest plan.
+//! The changes of plan that a run has made. They are in its record, so that any later coordinator goes on by the newest
+//! plan.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -59,7 +60,7 @@ impl Replans {
         self.revision = Some(revision.clone());
     }
 
-    /// Begins with a first plan again, as what was counted was of another graph, or for another crew.
+    /// Begins with a first plan again, as what was counted was of another graph, or for another worker group.
     pub fn forget(&mut self) {
         self.revision = None;
     }

@@ -114,7 +114,7 @@ pub struct RunStatus {
     /// Its current epoch.
     pub epoch: Epoch,
     /// The worker that holds its Loop End.
-    pub lead: Option<String>,
+    pub coordinator: Option<String>,
     /// The workers of this epoch.
     pub workers: Vec<String>,
     /// When it was accepted, in milliseconds since 1970.
@@ -182,10 +182,10 @@ pub enum Role {
     None,
     /// It has a copy of the newest checkpoint that it has heard of.
     Replica,
-    /// It works on the run, and hears from its lead.
+    /// It works on the run, and hears from its coordinator.
     Worker,
-    /// It leads the run.
-    Lead,
+    /// It coordinates the run.
+    Coordinator,
 }
 
 /// What a user can do to a run.
@@ -253,7 +253,7 @@ pub struct NamedTable {
 
 /// A mistake in a workflow.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mistake {
+pub struct Diagnostic {
     /// Its line in the file, from 1.
     pub line: usize,
     /// Its column in that line, from 1.
@@ -270,7 +270,7 @@ pub struct Mistake {
 pub enum Refusal {
     /// The workflow has mistakes.
     #[error("the workflow has {} mistake(s)", .0.len())]
-    Mistakes(Vec<Mistake>),
+    Diagnostics(Vec<Diagnostic>),
     /// The request makes no sense, or does not fit the run's phase. Asking again will not help.
     #[error("{0}")]
     Invalid(String),

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// How long a client waits for one node.
-const PATIENCE: Duration = Duration::from_secs(20);
+const TIMEOUT: Duration = Duration::from_secs(20);
 /// How long runs wait for the catalog's recovery before an operator looks into it.
 const OPERATOR_DELAY: Duration = Duration::from_secs(20);
 
@@ -23,7 +23,7 @@ pub async fn ask<T: Send + 'static, F: Future<Output = Result<T, Refusal>> + Sen
     node: NodeId,
     request: impl FnOnce(Worker) -> F,
 ) -> Option<Result<T, Refusal>> {
-    timeout(PATIENCE, cluster.request(node, |worker| request(worker).boxed())).await.ok().flatten()
+    timeout(TIMEOUT, cluster.request(node, |worker| request(worker).boxed())).await.ok().flatten()
 }
 
 /// Asks nodes until one gives an answer that is final.

@@ -69,9 +69,13 @@ async fn story(cluster: Arc<Cluster>, seed: u64, comes_back: bool, time_if_dead:
     run.submit().await;
     let began = world.now();
     sleep(chance.millis(500..=10_000)).await;
-    let lead = run.status().await.lead.and_then(|lead| nodes.iter().copied().find(|&node| name(node) == lead));
+    let coordinator = run
+        .status()
+        .await
+        .coordinator
+        .and_then(|coordinator| nodes.iter().copied().find(|&node| name(node) == coordinator));
     // The run's coordinator, the scheduler, or any.
-    let victim = cluster.machine(chance.pick(&[lead.unwrap_or(0), 0, chance.pick(&nodes)]));
+    let victim = cluster.machine(chance.pick(&[coordinator.unwrap_or(0), 0, chance.pick(&nodes)]));
     let fault = chance.pick(&[Fault::Crash, Fault::Crash, Fault::PowerCut, Fault::Pause, Fault::Isolation]);
     let period = Duration::from_secs(chance.pick(&[3, 10, 10, 30]));
 

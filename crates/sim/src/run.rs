@@ -22,7 +22,7 @@ use crate::{
 const RULE: &str = "an accepted run stays, once, until it is deleted";
 const NEWEST: Read = Read { from: None, sinks: false, wait_ms: 0 };
 /// How long a client waits for its first attempt at an order. It is short, so that frozen nodes are left with copies.
-const ORDER_PATIENCE: Duration = Duration::from_secs(1);
+const ORDER_TIMEOUT: Duration = Duration::from_secs(1);
 const LATEST_COPY_MS: u64 = 10_000;
 
 /// One run, and everything that its clients have been told.
@@ -222,16 +222,16 @@ impl Run {
         request: impl Fn(Worker, String, Terms) -> F,
     ) -> Result<T, Refusal> {
         let (cluster, chance) = (&self.cluster, &self.cluster.world.chance);
-        let mut patience = ORDER_PATIENCE;
+        let mut time_limit = ORDER_TIMEOUT;
         loop {
             let status = insist(cluster, |worker| self.with_id(|id| async move { worker.status(&id).await })).await?;
             let attempt =
                 |worker| self.with_id(|id| request(worker, id, Terms { orders: Some(status.orders), owner: None }));
-            match timeout(patience, ask(cluster, chance.pick(&cluster.nodes()), attempt)).await.ok().flatten() {
+            match timeout(time_limit, ask(cluster, chance.pick(&cluster.nodes()), attempt)).await.ok().flatten() {
                 Some(Err(Refusal::Unavailable(_))) | None => sleep(chance.millis(1..=300)).await,
                 Some(answer) => return answer,
             }
-            patience += ORDER_PATIENCE;
+            time_limit += ORDER_TIMEOUT;
         }
     }
 

@@ -32,7 +32,7 @@ fn shards_leave_a_slow_worker_and_every_promise_is_kept() {
 fn runs_change_their_plans_among_the_faults_and_every_promise_is_kept() {
     let summary = sweep(FIRST_REPLANNING_SEED..FIRST_REPLANNING_SEED + 60, None);
     assert!(summary.failures.is_empty(), "{summary}");
-    for what in ["changes of plan", "epochs: after a setback in a run that has changed its plan"] {
+    for what in ["changes of plan", "epochs: after a retryable failure in a run that has changed its plan"] {
         assert!(summary.counts.get(what).is_some_and(|&count| count >= 10), "too few {what}:\n{summary}");
     }
     assert_eq!(simulate(FIRST_REPLANNING_SEED), simulate(FIRST_REPLANNING_SEED));

@@ -11,13 +11,13 @@ mod dialects;
 mod file;
 mod lower;
 mod predicate;
-mod problem;
 mod query;
+mod sql_error;
 mod types;
 
 use arrow::datatypes::SchemaRef;
 use baton_plan::Graph;
-use baton_protocol::{delivery::Destination, view::Mistake};
+use baton_protocol::{delivery::Destination, view::Diagnostic};
 use serde::{Deserialize, Serialize};
 
 use crate::file::{Kind, Sections};
@@ -72,8 +72,8 @@ pub struct InputFacts {
 
 impl Workflow {
     /// Fails only if the text is no workflow at all. Other mistakes wait, to be reported together.
-    pub fn parse(text: &str) -> Result<Self, Vec<Mistake>> {
-        let sections = Sections::read(text).map_err(|mistake| vec![mistake])?;
+    pub fn parse(text: &str) -> Result<Self, Vec<Diagnostic>> {
+        let sections = Sections::read(text).map_err(|diagnostic| vec![diagnostic])?;
         let inputs = sections.tables.iter().filter(|table| table.kind.is_input()).filter_map(|input| {
             let (name, path) = (input.name.value.to_string(), input.source.as_ref()?);
             let is_stream = input.kind == Kind::Stream;
@@ -98,7 +98,7 @@ impl Workflow {
     }
 
     /// The graph, or every mistake, in the order of the file. `facts` has one entry for each of [`Self::inputs`].
-    pub fn compile(&self, facts: &[InputFacts]) -> Result<Graph, Vec<Mistake>> {
+    pub fn compile(&self, facts: &[InputFacts]) -> Result<Graph, Vec<Diagnostic>> {
         self.compile_reporting(&facts.iter().map(Some).collect::<Vec<_>>(), &|_| ())
     }
 
@@ -110,7 +110,7 @@ impl Workflow {
         &self,
         facts: &[Option<&InputFacts>],
         report: &dyn Fn(&Location),
-    ) -> Result<Graph, Vec<Mistake>> {
+    ) -> Result<Graph, Vec<Diagnostic>> {
         assert_eq!(facts.len(), self.inputs.len(), "there are facts for each input");
         query::with_stack_for(self.bytes, || compile::compile(&self.sections, facts, report))
     }

@@ -15,8 +15,8 @@ use datafusion_sql::sqlparser::{
 use crate::{
     algebra::{Column, expr::cast},
     lower,
-    problem::Problem,
     query::{Binder, folded, parse_condition, with_stack_for},
+    sql_error::SqlError,
     types::type_name,
 };
 
@@ -65,18 +65,18 @@ impl Predicates {
 
 impl PredicateParser for Predicates {
     fn parse(&self, text: &str, scope: &Arc<[ScopeColumn]>) -> Result<Expr, EvalError> {
-        with_stack_for(text.len(), || predicate(text, scope)).map_err(|problem| {
+        with_stack_for(text.len(), || predicate(text, scope)).map_err(|sql_error| {
             let shown: String = text.chars().take(200).collect();
-            EvalError::Invalid(format!("bad predicate `{shown}`: {} ({})", problem.cause, problem.hint))
+            EvalError::Invalid(format!("bad predicate `{shown}`: {} ({})", sql_error.cause, sql_error.hint))
         })
     }
 }
 
-fn predicate(text: &str, scope: &[ScopeColumn]) -> Result<Expr, Problem> {
-    let (mut syntax, survey) = parse_condition(text).map_err(|mut problems| problems.swap_remove(0))?;
+fn predicate(text: &str, scope: &[ScopeColumn]) -> Result<Expr, SqlError> {
+    let (mut syntax, survey) = parse_condition(text).map_err(|mut sql_errors| sql_errors.swap_remove(0))?;
     if survey.has_query || !survey.rule_sets.is_empty() || !survey.variables.is_empty() {
         let cause = "a predicate cannot hold a subquery, a rule set, `$iteration` or `$last`";
-        return Err(Problem::new(cause, "compute that in a step, and name its column"));
+        return Err(SqlError::new(cause, "compute that in a step, and name its column"));
     }
     // DataFusion sees only the columns that are named, so a wide `FROM` costs nothing.
     let name_of = |position: usize| match &scope[position] {
@@ -106,12 +106,12 @@ fn predicate(text: &str, scope: &[ScopeColumn]) -> Result<Expr, Problem> {
     match &condition.data_type {
         DataType::Boolean | DataType::Null => Ok(cast(condition, &DataType::Boolean)),
         other => {
-            Err(Problem::new(format!("it is a {}, not a condition", type_name(other)), "compare it with something"))
+            Err(SqlError::new(format!("it is a {}, not a condition", type_name(other)), "compare it with something"))
         }
     }
 }
 
-fn resolve(path: &[Ident], scope: &[ScopeColumn]) -> Result<usize, Problem> {
+fn resolve(path: &[Ident], scope: &[ScopeColumn]) -> Result<usize, SqlError> {
     let mut parts: Vec<_> = path.iter().map(folded).collect();
     let written = parts.join(".");
     let name = parts.pop().unwrap_or_default();
@@ -124,8 +124,8 @@ fn resolve(path: &[Ident], scope: &[ScopeColumn]) -> Result<usize, Problem> {
     match (candidates.next(), candidates.next()) {
         (Some(only), None) => Ok(only),
         (Some(_), Some(_)) => {
-            Err(Problem::new(format!("`{name}` could mean more than one column"), "put its table's name before it"))
+            Err(SqlError::new(format!("`{name}` could mean more than one column"), "put its table's name before it"))
         }
-        (None, _) => Err(Problem::unknown_column(&written, &name, scope.iter().map(|column| column.name.as_str()))),
+        (None, _) => Err(SqlError::unknown_column(&written, &name, scope.iter().map(|column| column.name.as_str()))),
     }
 }

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use baton_plan::{Expr, ExprKind, Graph, Join, JoinKind, PredicateParser, Relation, ScopeColumn};
-use baton_protocol::view::Mistake;
+use baton_protocol::view::Diagnostic;
 use baton_sql::{InputFacts, Predicates, Workflow};
 
-fn compile(sections: &str) -> Result<Graph, Vec<Mistake>> {
+fn compile(sections: &str) -> Result<Graph, Vec<Diagnostic>> {
     let settings = if sections.contains("loop:") { "" } else { "loop: {iterations: 3}" };
     let columns = [("id", DataType::Int64), ("amount", DataType::Int64), ("region", DataType::Utf8)];
     let schema = Arc::new(Schema::new(columns.map(|(name, data_type)| Field::new(name, data_type, true)).to_vec()));
@@ -15,7 +15,7 @@ fn compile(sections: &str) -> Result<Graph, Vec<Mistake>> {
     workflow.compile(&vec![InputFacts { schema, rows: 1000, variety: vec![], fingerprint: 0 }; workflow.inputs().len()])
 }
 
-fn step(sql: &str) -> Result<Graph, Vec<Mistake>> {
+fn step(sql: &str) -> Result<Graph, Vec<Diagnostic>> {
     compile(&format!("steps:\n  only: |\n    {sql}"))
 }
 
@@ -26,7 +26,7 @@ fn joins(sql: &str) -> Vec<Join> {
 
 #[test]
 fn every_mistake_is_reported_where_it_is() {
-    for case in include_str!("mistakes.txt").split("\n\n").skip(1) {
+    for case in include_str!("diagnostics.txt").split("\n\n").skip(1) {
         let (mut lines, mut wanted) = (vec![], vec![]);
         for line in case.lines() {
             match line.strip_prefix('#').and_then(|mark| mark.split_once("^ ")) {
@@ -36,12 +36,13 @@ fn every_mistake_is_reported_where_it_is() {
         }
         let found = compile(&lines.join("\n")).expect_err(case);
         assert_eq!(found.len(), wanted.len(), "{case}\n{found:#?}");
-        for (mistake, (line, column, words)) in found.iter().zip(wanted) {
+        for (diagnostic, (line, column, words)) in found.iter().zip(wanted) {
             let (cause, hint) = words.split_once(" | ").unwrap_or((words, ""));
-            let fits = mistake.cause.contains(cause) && mistake.hint.contains(hint) && !mistake.hint.is_empty();
+            let fits =
+                diagnostic.cause.contains(cause) && diagnostic.hint.contains(hint) && !diagnostic.hint.is_empty();
             assert!(
-                fits && (mistake.line, mistake.column) == (line, column),
-                "want {line}:{column} {words}: {mistake:?}"
+                fits && (diagnostic.line, diagnostic.column) == (line, column),
+                "want {line}:{column} {words}: {diagnostic:?}"
             );
         }
     }
@@ -60,8 +61,8 @@ fn huge_sql_is_a_mistake_and_not_a_crash() {
         format!("SELECT [1]{}", "[1]".repeat(100_000)),
         format!("WITH t0 AS (SELECT 1 AS id), {} SELECT id FROM t39", doubling.join(", ")),
     ] {
-        let mistakes = step(&sql).map(|_| ()).expect_err(&sql[..40]);
-        assert!(mistakes[0].cause.contains("too long or too deeply nested"), "{}: {mistakes:?}", &sql[..40]);
+        let diagnostics = step(&sql).map(|_| ()).expect_err(&sql[..40]);
+        assert!(diagnostics[0].cause.contains("too long or too deeply nested"), "{}: {diagnostics:?}", &sql[..40]);
     }
     step(&format!("SELECT id{} AS total FROM claims", " + id".repeat(900))).unwrap();
 }

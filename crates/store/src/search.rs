@@ -1,4 +1,4 @@
-//! Finding a file on the fleet's shelves.
+//! Finding a file on the fleet's local stores.
 //!
 //! No one records where a file is, and any member may be silent. So a search is hedged: it asks the likeliest member
 //! first, and more and more of the others while the earlier ones may still answer. A copy that is in reach is then
@@ -75,14 +75,14 @@ impl Suppliers {
 impl Store {
     /// The file, from whichever member has it.
     pub async fn get(&self, run: &RunKey, name: FileName) -> Result<Bytes, Missing> {
-        if let Some(contents) = self.shelf.get(run, &name).await {
+        if let Some(contents) = self.local_store.get(run, &name).await {
             return Ok(contents);
         }
-        let (members, supplier) = (self.shelves.members(), self.suppliers.of(run, name.group));
-        let mut order = self.likely_keepers(&members, run, name.group);
-        order.sort_by_key(|member| Some(&member.name) != supplier.as_ref() || self.shelves.is_suspect(member));
+        let (members, supplier) = (self.local_stores.members(), self.suppliers.of(run, name.group));
+        let mut order = self.likely_replicas(&members, run, name.group);
+        order.sort_by_key(|member| Some(&member.name) != supplier.as_ref() || self.local_stores.is_suspect(member));
 
-        let ask = async |member| (member, self.shelves.ask(member, Request::Get(run.clone(), name)).await);
+        let ask = async |member| (member, self.local_stores.ask(member, Request::Get(run.clone(), name)).await);
         let (mut untried, mut asked, mut unheard) = (order.into_iter(), FuturesUnordered::new(), BTreeSet::new());
         let (mut wave, mut next_wave_at) = (1, Instant::now() + FIRST_HEDGE_DELAY);
         asked.extend(untried.next().map(ask));

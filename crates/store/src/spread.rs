@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use baton_host::Host;
 use baton_protocol::{
     checkpoint::{FileName, RunKey},
-    copies::{Copies, DURABLE_COPIES, Member, WANTED_COPIES, keepers},
+    copies::{Copies, DURABLE_COPIES, Member, WANTED_COPIES, replicas},
 };
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::select_ok, stream::FuturesUnordered};
@@ -15,25 +15,25 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{Reply, Request, Shelf, search::Suppliers};
+use crate::{LocalStore, Reply, Request, search::Suppliers};
 
 /// After this long without an answer, another machine is asked as well.
-const PATIENCE: Duration = Duration::from_millis(400);
+const TIMEOUT: Duration = Duration::from_millis(400);
 /// How long the spare copy is waited for once a file is durable. After that it is left to repair.
 const SPARE_COPY_TIME: Duration = Duration::from_secs(5);
-/// Repair passes over a shelf that takes longer than this to answer.
-const REPAIR_PATIENCE: Duration = Duration::from_secs(20);
+/// Repair passes over a local store that takes longer than this to answer.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(20);
 /// A pause's reason names so many of the members that failed.
 const NAMED_FAILURES: usize = 3;
 
-/// The way to the fleet's shelves, this worker's own among them.
+/// The way to the fleet's local stores, this worker's own among them.
 #[async_trait]
-pub trait Shelves: Send + Sync {
+pub trait LocalStores: Send + Sync {
     /// The members, as far as they are known.
     fn members(&self) -> Arc<[Member]>;
     /// Whether the last call to `member` failed.
     fn is_suspect(&self, member: &Member) -> bool;
-    /// Asks a member's shelf. One that is dead or silent gives [`Reply::Failed`].
+    /// Asks a member's local store. One that is dead or silent gives [`Reply::Failed`].
     async fn ask(&self, member: &Member, request: Request) -> Reply;
 }
 
@@ -49,15 +49,15 @@ pub struct NotDurable {
 #[derive(Clone)]
 pub struct Store {
     host: Host,
-    pub(crate) shelf: Arc<Shelf>,
-    pub(crate) shelves: Arc<dyn Shelves>,
+    pub(crate) local_store: Arc<LocalStore>,
+    pub(crate) local_stores: Arc<dyn LocalStores>,
     pub(crate) suppliers: Arc<Suppliers>,
 }
 
 impl Store {
-    /// A store for the worker that has `shelf`.
-    pub fn new(host: Host, shelf: Arc<Shelf>, shelves: Arc<dyn Shelves>) -> Self {
-        Self { host, shelf, shelves, suppliers: Arc::default() }
+    /// A store for the worker that has `local_store`.
+    pub fn new(host: Host, local_store: Arc<LocalStore>, local_stores: Arc<dyn LocalStores>) -> Self {
+        Self { host, local_store, local_stores, suppliers: Arc::default() }
     }
 
     /// Returns once the file is durable. The spare copy is finished in the background.
@@ -67,18 +67,18 @@ impl Store {
         outcome.await.unwrap_or(Err(NotDurable { machines: 0, detail: String::new() }))
     }
 
-    /// The same, but if that takes longer than `patience`, this worker's own disk will do. Repair makes the other
+    /// The same, but if that takes longer than `time_limit`, this worker's own disk will do. Repair makes the other
     /// copies.
     pub async fn put_somewhere(
         &self,
         run: &RunKey,
         name: FileName,
         contents: Bytes,
-        patience: Duration,
+        time_limit: Duration,
     ) -> Result<(), NotDurable> {
         let here = async {
-            sleep(patience).await;
-            match self.shelf.handle(Request::Put(run.clone(), name, contents.clone())).await {
+            sleep(time_limit).await;
+            match self.local_store.handle(Request::Put(run.clone(), name, contents.clone())).await {
                 Reply::Fsynced(_) => Ok(()),
                 _ => Err(NotDurable { machines: 0, detail: String::new() }),
             }
@@ -89,13 +89,13 @@ impl Store {
     /// Sees to it that the first machines in reach have these files of one group, which this worker has. Gives on how
     /// many machines they all are, not counting members that drain.
     pub async fn repair(&self, run: &RunKey, group: usize, names: &[FileName]) -> usize {
-        let members = self.shelves.members();
+        let members = self.local_stores.members();
         let (mut machines, mut complete) = (BTreeSet::new(), 0);
-        for member in keepers(&members, run, group) {
+        for member in replicas(&members, run, group) {
             if machines.len() == WANTED_COPIES || member.draining {
                 break;
             }
-            let is_worth_asking = !machines.contains(&member.machine) && !self.shelves.is_suspect(member);
+            let is_worth_asking = !machines.contains(&member.machine) && !self.local_stores.is_suspect(member);
             if is_worth_asking && let Some(has_all) = self.supply(member, run, names).await {
                 machines.insert(&member.machine);
                 complete += usize::from(has_all);
@@ -106,12 +106,12 @@ impl Store {
 
     /// Gives whether the member now has all the files, or `None` if it takes none.
     async fn supply(&self, member: &Member, run: &RunKey, names: &[FileName]) -> Option<bool> {
-        let ask = |request| timeout(REPAIR_PATIENCE, self.shelves.ask(member, request));
+        let ask = |request| timeout(REPAIR_TIMEOUT, self.local_stores.ask(member, request));
         let Ok(Reply::Lacking(lacking)) = ask(Request::Lacks(run.clone(), names.to_vec())).await else { return None };
         let mut has_all = true;
         for name in lacking {
             // Our own copy is damaged, or cannot be read just now.
-            let Some(contents) = self.shelf.get(run, &name).await else {
+            let Some(contents) = self.local_store.get(run, &name).await else {
                 has_all = false;
                 continue;
             };
@@ -129,25 +129,25 @@ impl Store {
         contents: Bytes,
         report: oneshot::Sender<Result<(), NotDurable>>,
     ) {
-        let members = self.shelves.members();
-        let mut copies = Copies::new(self.likely_keepers(&members, &run, name.group));
+        let members = self.local_stores.members();
+        let mut copies = Copies::new(self.likely_replicas(&members, &run, name.group));
         let mut asked = FuturesUnordered::new();
         let mut failures = Vec::new();
         while !copies.is_durable() && !report.is_closed() {
             while let Some(member) = copies.poll() {
-                let reply = self.shelves.ask(member, Request::Put(run.clone(), name, contents.clone()));
+                let reply = self.local_stores.ask(member, Request::Put(run.clone(), name, contents.clone()));
                 asked.push(async move { (member, reply.await) });
             }
-            match timeout(PATIENCE + Duration::from_micros(contents.len() as u64 / 10), asked.next()).await {
+            match timeout(TIMEOUT + Duration::from_micros(contents.len() as u64 / 10), asked.next()).await {
                 Ok(Some((member, Reply::Fsynced(machine)))) => copies.answered(member, Some(machine)),
                 Ok(Some((member, reply))) => {
                     copies.answered(member, None);
                     if let Reply::Failed(cause) = reply {
-                        failures.push((self.shelves.is_suspect(member), member.name.as_str(), cause));
+                        failures.push((self.local_stores.is_suspect(member), member.name.as_str(), cause));
                     }
                 }
                 Ok(None) => break,
-                Err(_) => copies.lose_patience(),
+                Err(_) => copies.give_up_waiting(),
             }
         }
         let shortfall = NotDurable { machines: copies.machines(), detail: describe(failures) };
@@ -155,10 +155,10 @@ impl Store {
         let _ = timeout(SPARE_COPY_TIME, asked.count()).await;
     }
 
-    /// The keepers in order, but for those that have just failed, which come last.
-    pub(crate) fn likely_keepers<'a>(&self, members: &'a [Member], run: &RunKey, group: usize) -> Vec<&'a Member> {
-        let mut order = keepers(members, run, group);
-        order.sort_by_cached_key(|member| self.shelves.is_suspect(member));
+    /// The replicas in order, but for those that have just failed, which come last.
+    pub(crate) fn likely_replicas<'a>(&self, members: &'a [Member], run: &RunKey, group: usize) -> Vec<&'a Member> {
+        let mut order = replicas(members, run, group);
+        order.sort_by_cached_key(|member| self.local_stores.is_suspect(member));
         order
     }
 }

@@ -5,7 +5,7 @@ use baton_protocol::{
     Digest,
     checkpoint::{FileName, RunKey},
 };
-use baton_store::{Reply, Request, Shelf, path_of};
+use baton_store::{LocalStore, Reply, Request, path_of};
 use bytes::Bytes;
 use proptest::{collection::vec, prelude::*, sample::Index};
 
@@ -35,10 +35,10 @@ fn a_damaged_file_is_never_served_and_is_reported_as_lacking() {
 
         let (served, reply) = runtime.block_on(async {
             host.disk.write(&path_of(&run, &name), damaged.into()).await.unwrap();
-            let shelf = Shelf::new(host.clone(), "machine".into());
-            shelf.discover().await.unwrap();
-            let answers = (shelf.get(&run, &name).await, shelf.handle(Request::Lacks(run.clone(), vec![name])).await);
-            shelf.remove(&run, &name).await;
+            let local_store = LocalStore::new(host.clone(), "machine".into());
+            local_store.discover().await.unwrap();
+            let answers = (local_store.get(&run, &name).await, local_store.handle(Request::Lacks(run.clone(), vec![name])).await);
+            local_store.remove(&run, &name).await;
             answers
         });
         prop_assert!(matches!(reply, Reply::Lacking(lacking) if lacking.is_empty() == wanted.is_some()), "lacking");

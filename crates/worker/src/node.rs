@@ -7,22 +7,24 @@ use baton_connectors::DigestCache;
 use baton_host::Host;
 use baton_net::Peers;
 use baton_protocol::{Fence, access::Clearance, copies::Member, crashes::Crash, quota::Quota};
-use baton_store::{Shelf, Store};
+use baton_store::{LocalStore, Store};
 use parking_lot::Mutex;
 
 use crate::{
     Tuning,
-    admission::Desk,
+    admission::AdmissionQueue,
     clients::Misses,
-    cluster::{self, Fleet, Recovery, Registry, Submissions, Witness, outages::Outages, rifts::Rifts},
-    door::Door,
+    cluster::{
+        self, Fleet, Recovery, Registry, Submissions, Witness, outages::Outages, partial_partitions::PartialPartitions,
+    },
+    coordinator::Duties,
+    dispatch::Dispatcher,
     dry_run::DryRuns,
-    lead::Duties,
+    executor::Executor,
     memory::Memory,
     meter::Meters,
     plans::Plans,
     quarantine::{self, Isolation},
-    share::Share,
     shared::Shared,
 };
 
@@ -43,9 +45,9 @@ pub struct Config {
     pub connections: Vec<String>,
     /// Whether it reports every marker, operator and checkpoint, as `tracing` events with the target `baton::trace`.
     pub trace: bool,
-    /// The sizes that the runs which it leads go by.
+    /// The sizes that the runs which it coordinates go by.
     pub tuning: Tuning,
-    /// The limits on each run that it leads.
+    /// The limits on each run that it coordinates.
     pub quota: Quota,
     /// How its last process died, if that was in a run's work.
     pub last_crash: Option<Crash>,
@@ -61,7 +63,7 @@ pub(crate) struct Node {
     pub catalog: Arc<dyn Catalog>,
     pub meters: Meters,
     pub fleet: Arc<Fleet>,
-    pub rifts: Rifts,
+    pub partial_partitions: PartialPartitions,
     pub outages: Outages,
     pub digests: DigestCache,
     pub recovery: Arc<Recovery>,
@@ -70,17 +72,17 @@ pub(crate) struct Node {
     pub submissions: Submissions,
     pub dry_runs: DryRuns,
     pub plans: Plans,
-    pub shelf: Arc<Shelf>,
+    pub local_store: Arc<LocalStore>,
     pub store: Store,
     pub misses: Misses,
     pub memory: Memory,
-    pub desk: Desk,
+    pub admission_queue: AdmissionQueue,
     pub duties: Duties,
     pub isolation: Isolation,
     /// Whether [`Config::last_crash`], if there is one, is in the catalog.
     pub has_reported_crash: Shared<bool>,
     /// The epochs that this worker is in.
-    pub shares: Mutex<BTreeMap<Fence, Arc<Share>>>,
+    pub executors: Mutex<BTreeMap<Fence, Arc<Executor>>>,
     pub is_registered: Shared<bool>,
 }
 
@@ -111,10 +113,10 @@ impl Worker {
                 failures: Default::default(),
                 gone: false,
             };
-            let peers = Peers::start(host.clone(), me.address.clone(), Arc::new(Door(node.clone())));
+            let peers = Peers::start(host.clone(), me.address.clone(), Arc::new(Dispatcher(node.clone())));
             let fleet = Arc::new(Fleet::new(me, peers, catalog.clone()));
-            let shelf = Arc::new(Shelf::new(host.clone(), config.machine.clone()));
-            let store = Store::new(host.clone(), shelf.clone(), fleet.clone());
+            let local_store = Arc::new(LocalStore::new(host.clone(), config.machine.clone()));
+            let store = Store::new(host.clone(), local_store.clone(), fleet.clone());
             let witness = Arc::new(Witness::new(host.clone(), fleet.clone()));
             let recovery = Recovery::new(host.clone(), catalog.clone(), fleet.clone(), witness.clone());
             Node {
@@ -133,20 +135,20 @@ impl Worker {
                 submissions: Submissions::new(catalog, store.clone(), fleet.clone()),
                 plans: Plans::default(),
                 memory,
-                desk: Desk::new(config.tuning.admission),
+                admission_queue: AdmissionQueue::new(config.tuning.admission),
                 duties: Duties::default(),
                 isolation: Isolation::default(),
                 has_reported_crash: Shared::new(config.last_crash.is_none()),
                 misses: Misses::default(),
-                rifts: Rifts::default(),
+                partial_partitions: PartialPartitions::default(),
                 outages: Outages::default(),
                 digests: DigestCache::default(),
-                shares: Mutex::default(),
+                executors: Mutex::default(),
                 is_registered: Shared::default(),
                 config,
                 host,
                 fleet,
-                shelf,
+                local_store,
                 store,
             }
         });

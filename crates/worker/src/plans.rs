@@ -1,9 +1,9 @@
 //! Compiling and planning, done ahead of time where that can be foreseen.
 //!
-//! Every worker plans for itself, and would begin only when the lead calls it: after the submission's dry run,
+//! Every worker plans for itself, and would begin only when the coordinator calls it: after the submission's dry run,
 //! and three writes to the catalog. But a run that will take the whole fleet knows its
-//! crew from the start. So that crew is told right after the dry run, and has its plans by the time it is called. Nothing depends on
-//! this: a plan that was made for another sizing is not used.
+//! worker group from the start. So that worker group is told right after the dry run, and has its plans by the time it
+//! is called. Nothing depends on this: a plan that was made for another sizing is not used.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -12,7 +12,7 @@ use baton_operators::Program;
 use baton_plan::{Graph, Plan, Revision, Sizing};
 use baton_protocol::{
     Digest,
-    view::{Mistake, Refusal, Submit},
+    view::{Diagnostic, Refusal, Submit},
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -20,8 +20,8 @@ use tokio::sync::OnceCell;
 
 use crate::{
     admission,
+    coordinator::sharding,
     dry_run::{self, Summary},
-    lead::sharding,
     message::Request,
     node::Node,
     submission::Definition,
@@ -41,7 +41,7 @@ pub(crate) struct Plans(Mutex<VecDeque<(Digest, Arc<Made>)>>);
 struct Made {
     /// Once it has passed a dry run here.
     summary: OnceCell<Summary>,
-    graph: OnceCell<Result<Arc<Graph>, Vec<Mistake>>>,
+    graph: OnceCell<Result<Arc<Graph>, Vec<Diagnostic>>>,
     /// For the first sizing that was asked for.
     planned: OnceCell<(Arc<Program>, Arc<Plan>)>,
 }
@@ -83,7 +83,7 @@ pub(crate) async fn check(node: &Node, turn: Turn, definition: &Definition) -> R
 }
 
 /// The workflow's graph, or its mistakes.
-async fn graph(node: &Node, turn: Turn, definition: &Definition) -> Result<Arc<Graph>, Vec<Mistake>> {
+async fn graph(node: &Node, turn: Turn, definition: &Definition) -> Result<Arc<Graph>, Vec<Diagnostic>> {
     let compile = || {
         let definition = definition.clone();
         node.host.compute(turn, move || definition.compile())
@@ -119,17 +119,18 @@ pub(crate) async fn plan(
     Some(if first.1.sizing == sizing { first.clone() } else { plan().await })
 }
 
-/// Tells the crew of a submission, if that is all the workers and they are few.
+/// Tells the worker group of a submission, if that is all the workers and they are few.
 pub(crate) fn foretell(node: &Arc<Node>, request: &Submit, definition: &Definition) {
-    let (crew, rows, tuning) = (node.fleet.known(), definition.rows(), &node.config.tuning);
-    let takes_all = admission::workers(request, rows, tuning) >= crew.len();
-    if !takes_all || crew.len() >= tuning.grid_from_workers || definition.workflow_bytes() > MAX_WORKFLOW_BYTES {
+    let (worker_group, rows, tuning) = (node.fleet.known(), definition.rows(), &node.config.tuning);
+    let takes_all = admission::workers(request, rows, tuning) >= worker_group.len();
+    if !takes_all || worker_group.len() >= tuning.grid_from_workers || definition.workflow_bytes() > MAX_WORKFLOW_BYTES
+    {
         return;
     }
-    let sizing = sharding::sizing(node, &sharding::layout(node, rows, 0, &crew), &crew);
+    let sizing = sharding::sizing(node, &sharding::layout(node, rows, 0, &worker_group), &worker_group);
     let (owner, id, definition) = (request.owner.clone(), request.id.clone(), definition.clone());
     let forecast = Arc::new(Request::Expect(Box::new(Forecast { owner, id, definition, sizing })));
-    for member in crew.iter() {
+    for member in worker_group.iter() {
         let (this, member, forecast) = (node.clone(), member.clone(), forecast.clone());
         node.host.spawn(async move { _ = this.fleet.call(&member, &forecast).await });
     }

@@ -9,7 +9,7 @@ use baton_protocol::{
     access::{Clearance, Sources},
     admission::Demand,
     codec,
-    view::{Mistake, Refusal, SavedVersion, Submit},
+    view::{Diagnostic, Refusal, SavedVersion, Submit},
 };
 use baton_sql::{InputFacts, InputPath, Workflow};
 use futures::future::join_all;
@@ -31,7 +31,7 @@ pub fn check(workflow: &str, data: &str) -> Result<Arc<Graph>, Refusal> {
     let pins = paths.iter().map(|input| baton_connectors::pin(data, &input.path)).collect();
     let (definition, _) = Definition::new(workflow, data, &paths, pins)?;
     dry_run::check(definition.clone())?;
-    definition.compile().map_err(Refusal::Mistakes)
+    definition.compile().map_err(Refusal::Diagnostics)
 }
 
 /// All that it takes to plan a run.
@@ -77,17 +77,17 @@ impl Definition {
         if let Some(Err(outage)) = pins.iter().find(|pin| matches!(pin, Err(InputError::Io { transient: true, .. }))) {
             return Err(Refusal::Unavailable(outage.to_string()));
         }
-        let mistake = |(input, pin): (&InputPath, &Result<Snapshot, InputError>)| {
+        let diagnostic = |(input, pin): (&InputPath, &Result<Snapshot, InputError>)| {
             let cause = format!("input `{}`: {}", input.name, pin.as_ref().err()?);
             let hint = format!("give a Parquet or CSV file, or a folder of them, relative to the data root {data}");
-            Some(Mistake { line: input.line, column: input.column, cause, hint })
+            Some(Diagnostic { line: input.line, column: input.column, cause, hint })
         };
-        let mut mistakes: Vec<_> = paths.iter().zip(&pins).filter_map(mistake).collect();
-        if !mistakes.is_empty() {
+        let mut diagnostics: Vec<_> = paths.iter().zip(&pins).filter_map(diagnostic).collect();
+        if !diagnostics.is_empty() {
             let mut known = Vec::from_iter(pins.into_iter().map(Result::ok));
             known.iter_mut().flatten().for_each(|input| input.files.clear());
-            mistakes.extend(dry_run::mistakes(workflow.into(), known));
-            return Err(Refusal::Mistakes(mistakes));
+            diagnostics.extend(dry_run::diagnostics(workflow.into(), known));
+            return Err(Refusal::Diagnostics(diagnostics));
         }
         let mut inputs: Vec<Snapshot> = pins.into_iter().flatten().collect();
         let take_files = |(input, snapshot): (&InputPath, &mut Snapshot)| PinnedInput {
@@ -124,7 +124,7 @@ impl Definition {
     }
 
     /// Only for a workflow that has passed its dry run.
-    pub fn compile(&self) -> Result<Arc<Graph>, Vec<Mistake>> {
+    pub fn compile(&self) -> Result<Arc<Graph>, Vec<Diagnostic>> {
         let graph = Workflow::parse(&self.workflow)?.compile(&Vec::from_iter(self.inputs.iter().map(facts)))?;
         Ok(Arc::new(Graph { predicates: Arc::new(VettedPredicates), ..graph }))
     }

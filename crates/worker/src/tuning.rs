@@ -1,5 +1,5 @@
 //! Sizes that change how a run goes, and never what it gives. The simulator shrinks them, so that tiny workflows take
-//! the paths of large ones. A crew uses its lead's.
+//! the paths of large ones. A worker group uses its coordinator's.
 
 use std::time::Duration;
 
@@ -16,7 +16,8 @@ pub struct Tuning {
     pub replanning: Replanning,
     /// Whether a run tracks errors from the start, and not only once an expression has failed.
     pub always_tracks_errors: bool,
-    /// A crew of at least so many sends markers and small frames through the grid, and a smaller one sends all direct.
+    /// A worker group of at least so many sends markers and small frames through the grid, and a smaller one sends all
+    /// direct.
     pub grid_from_workers: usize,
     /// In the grid, a channel with more than this in a version sends it direct. A relayed byte crosses the network
     /// twice, and from about here on that costs more than packets, credit and acknowledgements of its own.
@@ -50,7 +51,7 @@ pub struct Tuning {
     /// Whether a large file whose inode, size and times are the same as when it was last read is taken to be unchanged.
     /// Each worker goes by its own.
     pub caches_digests: bool,
-    /// How many runs go at once. The usher's counts.
+    /// How many runs go at once. The scheduler's counts.
     pub admission: Policy,
 }
 
@@ -81,9 +82,9 @@ impl Default for Tuning {
 }
 
 impl Tuning {
-    /// The grid of such a crew, if it has one.
-    pub(crate) fn grid(&self, workers: usize, lead: Rank) -> Option<Grid> {
-        self.has_grid(workers).then(|| Grid::new(workers, lead))
+    /// The grid of such a worker group, if it has one.
+    pub(crate) fn grid(&self, workers: usize, coordinator: Rank) -> Option<Grid> {
+        self.has_grid(workers).then(|| Grid::new(workers, coordinator))
     }
 
     fn has_grid(&self, workers: usize) -> bool {
@@ -96,7 +97,7 @@ impl Tuning {
         Self { credit_bytes: self.credit_bytes.min(most_credit_bytes), ..self }
     }
 
-    /// What a channel of such a crew may send through a relay in one version, if it has relays.
+    /// What a channel of such a worker group may send through a relay in one version, if it has relays.
     pub fn relayed_bytes(&self, workers: usize) -> Option<usize> {
         self.has_grid(workers).then_some(self.quiet_bytes)
     }
@@ -106,7 +107,7 @@ impl Tuning {
     /// - `BATON_STRATEGY` runs small data by the plans that large data gets.
     /// - `BATON_REPLAN` is `never` or `eagerly`.
     /// - `BATON_TRACK_ERRORS=true` starts every run with the plan that tracks errors.
-    /// - `BATON_ROUTING` is `mesh` or `grid`, for crews of any size.
+    /// - `BATON_ROUTING` is `mesh` or `grid`, for worker groups of any size.
     /// - `BATON_QUIET_BYTES`, `BATON_CREDIT_BYTES` and `BATON_PACE_MS` set the fields that they are named after.
     /// - `BATON_LARGE_RUNS` is how many large runs a worker takes at once.
     /// - `BATON_CACHE_DIGESTS=false` has every submission read all of its inputs.

@@ -51,12 +51,12 @@ async fn own(State(metrics): State<Arc<Metrics>>, Extension(worker): Extension<W
     page.sample(&[("worker", &it.name), ("machine", &it.machine), ("version", env!("CARGO_PKG_VERSION"))], 1);
     page.single("baton_worker_joined", "Whether the catalog has listed this worker.", u8::from(it.has_joined));
     page.single("baton_worker_draining", "Whether it has been asked to hand over.", u8::from(it.is_draining));
-    page.single("baton_worker_runs", "The runs that it works on.", it.shares);
+    page.single("baton_worker_runs", "The runs that it works on.", it.executors);
     page.single("baton_memory_budget_bytes", "Its --memory.", it.memory_bytes);
     page.single("baton_table_budget_bytes", "The part of that which is for rows at rest.", it.table_bytes);
     page.single("baton_table_held_bytes", "How much of that part is taken.", it.held_bytes);
     page.single("baton_spilled_bytes_total", "Rows that went to disk for lack of room.", it.spilled_bytes);
-    page.single("baton_saved_versions_total", "Versions that it has saved, as a lead.", it.saved_versions);
+    page.single("baton_saved_versions_total", "Versions that it has saved, as a coordinator.", it.saved_versions);
     page.single("baton_restarts_total", "Epochs that it has begun, other than a run's first.", it.later_epochs);
     page.family("baton_http_responses_total", "Answers to clients, by status.");
     for (status, count) in metrics.answers.lock().iter() {

@@ -7,7 +7,7 @@ use super::{report::Stage, roster::Roster};
 use crate::etcd::gateway::{Gateway, items};
 
 /// A place in the cluster, made for this member as a learner.
-pub(super) struct Seat {
+pub(super) struct Reservation {
     id: Value,
     /// The members at that moment, by their numbers in the roster.
     pub members: Vec<usize>,
@@ -15,7 +15,7 @@ pub(super) struct Seat {
 
 /// Ends this member's former life, and begins a new one. The old id is refused from then on, so no copy of the old
 /// disk can ever vote again.
-pub(super) async fn take_seat(roster: &Roster, through: &Gateway) -> anyhow::Result<Seat> {
+pub(super) async fn reserve(roster: &Roster, through: &Gateway) -> anyhow::Result<Reservation> {
     // The list is the member's own, which is up to date after a linearizable read.
     through.probe().await?;
     let list = through.call("cluster/member/list", &json!({})).await?;
@@ -33,13 +33,13 @@ pub(super) async fn take_seat(roster: &Roster, through: &Gateway) -> anyhow::Res
     let request = json!({ "peerURLs": [roster.peer_url(roster.me)], "isLearner": true });
     let added = through.call("cluster/member/add", &request).await?;
     let members = items(&added["members"]).iter().map(|member| number(roster, member)).collect::<Option<_>>();
-    Ok(Seat {
+    Ok(Reservation {
         id: added["member"]["ID"].clone(),
         members: members.context("etcd has a member that is not on the list")?,
     })
 }
 
-impl Seat {
+impl Reservation {
     /// Asks for the vote. It is also a success if an earlier request, whose answer was lost, has got it.
     pub async fn promote(&self, through: &Gateway) -> bool {
         match through.call("cluster/member/promote", &json!({ "ID": self.id })).await {

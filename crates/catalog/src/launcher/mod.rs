@@ -54,7 +54,7 @@ pub(crate) async fn serve(options: &Options) -> anyhow::Result<()> {
         report,
         most_present: 0,
         waiting_since: Instant::now(),
-        setbacks: 0,
+        retryable_failures: 0,
         has_started_from_disk: false,
     };
     tokio::select! {
@@ -72,7 +72,7 @@ struct Launcher {
     most_present: usize,
     waiting_since: Instant,
     /// The steps that have failed since this member was last part of a quorum.
-    setbacks: u32,
+    retryable_failures: u32,
     /// Whether etcd was started without a quorum to learn from, and no new incarnation has begun since.
     has_started_from_disk: bool,
 }
@@ -99,8 +99,8 @@ impl Launcher {
                     tracing::warn!("etcd member will try again: {last_error}");
                 }
                 // Partly at random, so that two members that got in each other's way do not do so again.
-                self.setbacks += 1;
-                sleep(POLL * (rand::random_range(1..5) + self.setbacks.min(7).pow(2))).await;
+                self.retryable_failures += 1;
+                sleep(POLL * (rand::random_range(1..5) + self.retryable_failures.min(7).pow(2))).await;
             }
         }
     }
@@ -179,7 +179,7 @@ impl Launcher {
                 }
                 self.update(|report| (report.stage, report.exit) = (Stage::Serving, None));
                 (quorum_at, is_rebuilding, left_out_since) = (Instant::now(), false, None);
-                (self.most_present, self.setbacks) = (0, 0);
+                (self.most_present, self.retryable_failures) = (0, 0);
                 sleep(PROBE_EVERY).await;
                 continue;
             }

@@ -41,7 +41,7 @@ const SETTINGS: &[&str] = &[
 /// How etcd finds its cluster.
 pub(super) enum Start {
     New,
-    /// The cluster of these members, which has a seat for this one.
+    /// The cluster of these members, which has a reservation for this one.
     Join(Vec<usize>),
     FromDisk,
     /// From the disk, as the only member.

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{
     LOOK_AROUND_AFTER, Launcher, POLL, PROBE_WITHIN,
     decide::Step,
-    membership::{self, Seat},
+    membership::{self, Reservation},
     process::Start,
     report::Stage,
 };
@@ -24,8 +24,8 @@ impl Launcher {
         self.enter(Stage::Learning);
         let incarnation = self.roster.report(through).await.and_then(|report| report.incarnation);
         let through = self.roster.gateway(through);
-        let seat = timeout(self.change_within(), membership::take_seat(&self.roster, &through)).await;
-        let seat = seat.context("the change of members was not answered")??;
+        let reservation = timeout(self.change_within(), membership::reserve(&self.roster, &through)).await;
+        let reservation = reservation.context("the change of members was not answered")??;
         // Only now: a majority of the others have logged the change, and so all that came before it.
         self.update(|report| report.log = None);
         self.on_disk(|disk| disk.set_aside().and_then(|()| disk.mark_learner(true))).await?;
@@ -48,15 +48,15 @@ impl Launcher {
                     return Ok(());
                 }
             }
-            launcher.vote(&seat, incarnation).await
+            launcher.vote(&reservation, incarnation).await
         };
-        self.run_etcd(Start::Join(seat.members.clone()), first_run).await?;
+        self.run_etcd(Start::Join(reservation.members.clone()), first_run).await?;
         if !is_stalled {
             return Ok(());
         }
         let second_run = async |launcher: &mut Launcher| {
             launcher.catch_up().await?;
-            launcher.vote(&seat, incarnation).await
+            launcher.vote(&reservation, incarnation).await
         };
         self.run_etcd(Start::FromDisk, second_run).await
     }
@@ -64,7 +64,7 @@ impl Launcher {
     /// Raft silently drops a change of members while another is under way, or while it has no leader. So the first wait
     /// is short, and only grows in case the disks are slow.
     fn change_within(&self) -> Duration {
-        Duration::from_millis(500) * 2u32.pow(self.setbacks.min(5))
+        Duration::from_millis(500) * 2u32.pow(self.retryable_failures.min(5))
     }
 
     /// Waits until etcd answers. Its announcement is behind all earlier entries, so it then has them all.
@@ -73,10 +73,10 @@ impl Launcher {
         self.while_there_is_a_quorum(async |_| own.call("maintenance/status", &request).await.is_ok()).await
     }
 
-    async fn vote(&mut self, seat: &Seat, incarnation: Option<u64>) -> anyhow::Result<()> {
+    async fn vote(&mut self, reservation: &Reservation, incarnation: Option<u64>) -> anyhow::Result<()> {
         // Before it has a vote, or an election just afterwards would look like a restart of the cluster.
         self.update(|report| report.incarnation = incarnation);
-        self.while_there_is_a_quorum(async |through| seat.promote(&through).await).await?;
+        self.while_there_is_a_quorum(async |through| reservation.promote(&through).await).await?;
         self.watch(false).await
     }
 

@@ -28,7 +28,7 @@ pub fn check(args: WorkflowArgs, format: Format) -> Result<()> {
 
 pub(super) fn compile(source: &Source, format: Format) -> Result<Arc<Graph>> {
     baton_worker::check(&source.text, &source.data).map_err(|refusal| match refusal {
-        Refusal::Mistakes(mistakes) => show::mistakes(source, &mistakes, format),
+        Refusal::Diagnostics(diagnostics) => show::diagnostics(source, &diagnostics, format),
         other => other.into(),
     })
 }

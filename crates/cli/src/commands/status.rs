@@ -65,9 +65,9 @@ pub fn note_if_on_one_host(mut hosts: impl Iterator<Item = String>) {
 fn describe(status: &RunStatus) -> String {
     let mut text =
         format!("{} ({}, by {}): {}", status.id, escape(&status.name), escape(&status.owner), show::standing(status));
-    if let Some(lead) = status.lead.as_ref().filter(|_| !status.phase.has_ended()) {
+    if let Some(coordinator) = status.coordinator.as_ref().filter(|_| !status.phase.has_ended()) {
         let workers = show::count(status.workers.len(), "worker");
-        text += &format!("\nepoch {}, on {workers}, with Loop End on {lead}", status.epoch);
+        text += &format!("\nepoch {}, on {workers}, with Loop End on {coordinator}", status.epoch);
     }
     text.extend(status.deliveries.iter().map(|delivery| format!("\n{}", show::delivery(delivery))));
     if status.unconfirmed {

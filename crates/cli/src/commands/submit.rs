@@ -33,7 +33,7 @@ pub async fn submit(args: Args, format: Format) -> Result<()> {
 /// Submits, and explains a failure.
 pub async fn send(client: &Client, source: &Source, submission: &Submit, format: Format) -> Result<RunStatus> {
     client.submit(submission).await.map_err(|error| match error {
-        Error::Refused(Refusal::Mistakes(mistakes)) => show::mistakes(source, &mistakes, format),
+        Error::Refused(Refusal::Diagnostics(diagnostics)) => show::diagnostics(source, &diagnostics, format),
         Error::Refused(Refusal::Unavailable(_)) | Error::Unreachable(_) => anyhow::anyhow!(
             "{error}\nthe run may or may not have been accepted; try again with `--id {}`, which starts no second one",
             submission.id

@@ -37,7 +37,7 @@ pub struct Attached {
     workers: Vec<Node>,
     /// For each worker, then the catalog: a message kills it once, and closing kills it for good.
     switches: Vec<mpsc::Sender<()>>,
-    keepers: Mutex<JoinSet<Result<()>>>,
+    supervisors: Mutex<JoinSet<Result<()>>>,
     shared: Arc<Shared>,
     scratch: TempDir,
     _lifeline: io::PipeWriter,
@@ -74,7 +74,7 @@ impl Attached {
         let (root, most_deaths) = (scratch.path().to_owned(), DEATHS_EACH * (workers + 1));
         let shared = Arc::new(Shared { settings, scratch: root.clone(), lifeline, deaths: 0.into(), most_deaths });
         let mut cluster =
-            Self { workers: vec![], switches: vec![], keepers: <_>::default(), shared, scratch, _lifeline };
+            Self { workers: vec![], switches: vec![], supervisors: <_>::default(), shared, scratch, _lifeline };
         cluster.add(Node::catalog(&root, 0, catalog_address), catalog_listener)?;
         for index in 0..workers {
             let (listener, address) = listen().await?;
@@ -86,11 +86,11 @@ impl Attached {
 
     fn add(&mut self, node: Node, listener: TcpListener) -> Result<()> {
         self.workers.extend((node.role == Role::Worker).then(|| node.clone()));
-        let keeper = Keeper { node, listener, shared: self.shared.clone() };
-        let child = keeper.spawn()?;
+        let supervisor = Supervisor { node, listener, shared: self.shared.clone() };
+        let child = supervisor.spawn()?;
         let (switch, orders) = mpsc::channel(1);
         self.switches.push(switch);
-        self.keepers.get_mut().spawn(keeper.keep(child, orders));
+        self.supervisors.get_mut().spawn(supervisor.keep(child, orders));
         Ok(())
     }
 
@@ -113,11 +113,11 @@ impl Attached {
 
     /// What `work` gives, unless the nodes cannot be kept alive.
     pub async fn watch_over<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        let mut keepers = self.keepers.lock().await;
+        let mut supervisors = self.supervisors.lock().await;
         tokio::select! {
             biased;
             outcome = work => outcome,
-            Some(Ok(Err(error))) = keepers.join_next() => Err(error),
+            Some(Ok(Err(error))) = supervisors.join_next() => Err(error),
         }
     }
 
@@ -141,7 +141,7 @@ impl Attached {
             let pool = rayon::ThreadPoolBuilder::new().num_threads(REMOVING_THREADS).build();
             pool.map(|pool| pool.install(|| remove_side_by_side(&folder)))
         });
-        let _ = tokio::join!(self.keepers.into_inner().join_all(), removal);
+        let _ = tokio::join!(self.supervisors.into_inner().join_all(), removal);
         // This takes whatever a node wrote with its last breath.
         drop(self.scratch);
     }
@@ -163,13 +163,13 @@ async fn listen() -> Result<(TcpListener, String)> {
 }
 
 /// Keeps one node running. It holds the node's socket, so that the address stays the same.
-struct Keeper {
+struct Supervisor {
     node: Node,
     listener: TcpListener,
     shared: Arc<Shared>,
 }
 
-impl Keeper {
+impl Supervisor {
     fn spawn(&self) -> Result<Child> {
         let mut command = self.node.command(&self.shared.settings)?;
         Parent::offer(&mut command, &self.listener, self.shared.lifeline.try_clone()?, &self.shared.scratch);

@@ -124,7 +124,7 @@ impl Background {
         Ok(())
     }
 
-    /// Takes in the limits on runs. All workers must have the same, as any of them may lead a run.
+    /// Takes in the limits on runs. All workers must have the same, as any of them may coordinate a run.
     fn settle_quota(&mut self, wishes: &Wishes) -> Result<()> {
         let wished = wishes.quota.or(self.file.quota);
         if self.has_live_workers() && wished.quota() != self.file.quota.quota() {

@@ -1,7 +1,7 @@
 //! What a user sees. Answers go to stdout; progress, notes and errors go to stderr.
 
+mod diagnostics;
 mod explanation;
-mod mistakes;
 mod progress;
 mod table;
 mod terminal;
@@ -14,8 +14,8 @@ use baton_protocol::{
     text::escape,
     view::{Phase, RunStatus},
 };
+pub use diagnostics::diagnostics;
 pub use explanation::explanation;
-pub use mistakes::mistakes;
 pub use progress::Progress;
 use serde_json::json;
 pub use table::{rows, table};

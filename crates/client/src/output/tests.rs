@@ -36,7 +36,7 @@ fn page(uid: &str, versions: RangeInclusive<Version>) -> Page {
         place: None,
         iterations: 100,
         epoch: 1,
-        lead: None,
+        coordinator: None,
         workers: vec![],
         submitted_at_ms: 0,
         orders: 1,

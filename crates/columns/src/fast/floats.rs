@@ -31,10 +31,11 @@ pub(super) fn from_ints(column: &Column) -> Option<Column> {
     Some(Column::from_floats(floats, column.nulls().cloned()))
 }
 
-pub(super) fn band(column: &Column, unit: &Column, bits: &Column) -> Option<Column> {
+pub(super) fn range_bucket(column: &Column, unit: &Column, bits: &Column) -> Option<Column> {
     let (unit, bits) = (f64::try_from(unit.as_constant()?.clone()).ok()?, constant_int(bits.as_constant()?)? as i32);
-    let bands = Ints::new(simd::map(column.floats()?, move |value| baton_plan::band(value, unit, bits)));
-    Some(Column::from_ints(DataType::Int32, bands.narrowed(), column.nulls().cloned()))
+    let range_buckets =
+        Ints::new(simd::map(column.floats()?, move |value| baton_plan::range_bucket(value, unit, bits)));
+    Some(Column::from_ints(DataType::Int32, range_buckets.narrowed(), column.nulls().cloned()))
 }
 
 #[expect(clippy::redundant_closure, reason = "only a closure can be marked to be inlined into the vectorised loop")]

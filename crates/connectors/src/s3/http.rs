@@ -10,9 +10,9 @@ use object_store::{
 };
 use reqwest::{Certificate, Client, redirect::Policy};
 
-const CONNECT_PATIENCE: Duration = Duration::from_secs(5);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// For each byte, and not for the whole answer, so that a slow link is no failure.
-const READ_PATIENCE: Duration = Duration::from_secs(10);
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(super) struct Connector;
@@ -23,8 +23,8 @@ impl HttpConnector for Connector {
         let mut builder = Client::builder()
             .https_only(!["true", "1", "on", "yes"].contains(&allow_http.to_ascii_lowercase().as_str()))
             .redirect(Policy::none())
-            .connect_timeout(CONNECT_PATIENCE)
-            .read_timeout(READ_PATIENCE);
+            .connect_timeout(CONNECT_TIMEOUT)
+            .read_timeout(READ_TIMEOUT);
         // One certificate of the system's that makes no sense must not spoil the others.
         let is_usable = |found: &_| rustls::RootCertStore::empty().add(Clone::clone(found)).is_ok();
         for found in rustls_native_certs::load_native_certs().certs.into_iter().filter(is_usable) {

@@ -145,7 +145,7 @@ impl Runtime for Machine {
 
     fn give_way(&self) {}
 
-    fn lap(&self) -> std::time::Duration {
+    fn speed_probe(&self) -> std::time::Duration {
         unreachable!("the network computes nothing")
     }
 

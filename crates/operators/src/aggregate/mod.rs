@@ -6,7 +6,7 @@ mod extreme;
 mod fold;
 mod grouping;
 mod int_sum;
-mod pile;
+mod radix_partitions;
 mod spec;
 mod sums;
 mod text_extreme;
@@ -21,7 +21,7 @@ use self::{
     call::Call,
     distinct::Distinct,
     grouping::Grouping,
-    pile::{Groups, Pile},
+    radix_partitions::{Groups, RadixPartitions},
 };
 use crate::{
     Result,
@@ -34,7 +34,7 @@ const KEY_BYTES: usize = 64;
 
 /// The operator for one lane.
 pub(crate) fn start(spec: Arc<AggregateSpec>) -> Box<dyn Operation> {
-    match spec.is_distinct() && !spec.starts_with_a_pile() {
+    match spec.is_distinct() && !spec.starts_partitioned() {
         true => Box::new(Distinct::new(spec)),
         false => Box::new(Aggregate::new(spec)),
     }
@@ -45,7 +45,7 @@ struct Aggregate {
     groups: KeyTable,
     calls: Vec<Call>,
     /// Once there is one, it has all groups, and those two have none.
-    pile: Option<Pile>,
+    radix_partitions: Option<RadixPartitions>,
     /// Whether the latest rows met the table in no order.
     is_scattered: bool,
     /// How many rows went into these groups.
@@ -59,12 +59,13 @@ struct Aggregate {
 impl Aggregate {
     fn new(spec: Arc<AggregateSpec>) -> Self {
         let groups = KeyTable::new(spec.aggregation.keys.iter().map(|key| &key.data_type), spec.kernels);
-        let pile = spec.starts_with_a_pile().then(|| Pile::new(&spec, spec.latest_groups().max(BATCH_ROWS)));
+        let radix_partitions =
+            spec.starts_partitioned().then(|| RadixPartitions::new(&spec, spec.latest_groups().max(BATCH_ROWS)));
         Self {
             calls: spec.calls(groups.len()),
             spec,
             groups,
-            pile,
+            radix_partitions,
             is_scattered: false,
             rows: 0,
             passing_rows: 0,
@@ -120,12 +121,12 @@ impl Aggregate {
     /// Gives the groups so far, and forgets them.
     fn flush(&mut self, next: &mut Downstream) -> Result<()> {
         let (spec, rows) = (self.spec.clone(), std::mem::take(&mut self.rows));
-        let Some(pile) = self.pile.take() else {
+        let Some(radix_partitions) = self.radix_partitions.take() else {
             spec.remember(self.groups.len(), rows, self.is_scattered);
             return give(&spec, self.take_groups()?, next);
         };
         let mut count = 0;
-        for groups in pile.into_groups(&spec)? {
+        for groups in radix_partitions.into_groups(&spec)? {
             let groups = groups?;
             count += groups.count;
             give(&spec, groups, next)?;
@@ -161,10 +162,10 @@ impl Operation for Aggregate {
             self.passing_rows = self.passing_rows.saturating_sub(rows);
             return next.emit(self.partials(values)?);
         }
-        let groups = match self.pile.take() {
-            Some(mut pile) => {
-                pile.add(&self.partials(values)?)?;
-                self.pile.insert(pile).settle(&self.spec)?
+        let groups = match self.radix_partitions.take() {
+            Some(mut radix_partitions) => {
+                radix_partitions.add(&self.partials(values)?)?;
+                self.radix_partitions.insert(radix_partitions).settle(&self.spec)?
             }
             None => {
                 self.update(&values)?;
@@ -176,10 +177,10 @@ impl Operation for Aggregate {
         if let Some(passing_rows) = self.spec.verdict(groups, self.rows) {
             self.flush(next)?;
             self.passing_rows = passing_rows;
-        } else if self.pile.is_none() && self.is_scattered && self.spec.suits_a_pile(groups) {
-            let mut pile = Pile::new(&self.spec, groups);
-            pile.add(&self.take_groups()?.into_partials()?)?;
-            self.pile = Some(pile);
+        } else if self.radix_partitions.is_none() && self.is_scattered && self.spec.suits_partitioning(groups) {
+            let mut radix_partitions = RadixPartitions::new(&self.spec, groups);
+            radix_partitions.add(&self.take_groups()?.into_partials()?)?;
+            self.radix_partitions = Some(radix_partitions);
         }
         Ok(())
     }
@@ -187,7 +188,7 @@ impl Operation for Aggregate {
     fn held_bytes(&self) -> usize {
         let keys = self.groups.len() * self.spec.aggregation.keys.len();
         let in_table = KEY_BYTES * keys + self.long_bytes + self.calls.iter().map(Call::held_bytes).sum::<usize>();
-        in_table + self.pile.as_ref().map_or(0, Pile::held_bytes)
+        in_table + self.radix_partitions.as_ref().map_or(0, RadixPartitions::held_bytes)
     }
 
     fn finish(&mut self, next: &mut Downstream) -> Result<()> {

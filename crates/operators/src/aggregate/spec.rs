@@ -33,8 +33,8 @@ pub(crate) struct AggregateSpec {
     pub(super) kernels: Kernels,
     /// How many groups the latest lane had. Versions are much alike, so the next lane makes room for as many.
     latest_groups: AtomicUsize,
-    /// Whether the next lane should have a [`super::pile::Pile`] from the start.
-    starts_with_a_pile: AtomicBool,
+    /// Whether the next lane should have a [`super::radix_partitions::RadixPartitions`] from the start.
+    starts_partitioned: AtomicBool,
     /// For `DISTINCT`, whether a bit for each possible key would have served the latest lane.
     pub(super) were_dense: AtomicBool,
     trials: Trials,
@@ -51,7 +51,7 @@ impl AggregateSpec {
             values: Evaluator::with_kernels(&values, kernels),
             kernels,
             latest_groups: AtomicUsize::new(0),
-            starts_with_a_pile: AtomicBool::new(false),
+            starts_partitioned: AtomicBool::new(false),
             were_dense: AtomicBool::new(false),
             trials: Trials::default(),
         }
@@ -65,12 +65,12 @@ impl AggregateSpec {
         self.kernels == Kernels::Fast && calls.is_empty() && are_exact
     }
 
-    /// Whether so many groups, whose rows come in no order, had better be in a pile.
-    pub(super) fn suits_a_pile(&self, groups: usize) -> bool {
-        groups >= (if self.phase == Phase::Partial { TRIAL_GROUPS } else { MANY_GROUPS }) && self.can_pile()
+    /// Whether so many groups, whose rows come in no order, had better be in a radix partitioning.
+    pub(super) fn suits_partitioning(&self, groups: usize) -> bool {
+        groups >= (if self.phase == Phase::Partial { TRIAL_GROUPS } else { MANY_GROUPS }) && self.can_partition()
     }
 
-    fn can_pile(&self) -> bool {
+    fn can_partition(&self) -> bool {
         let is_small = |value: &Expr| value.data_type.is_primitive() || value.data_type == DataType::Boolean;
         let has_a_small_state = |call: &AggregateCall| {
             !call.distinct && (call.function == AggregateFunction::Count || call.argument.iter().all(is_small))
@@ -82,19 +82,19 @@ impl AggregateSpec {
         self.latest_groups.load(Relaxed)
     }
 
-    pub(super) fn starts_with_a_pile(&self) -> bool {
-        self.starts_with_a_pile.load(Relaxed)
+    pub(super) fn starts_partitioned(&self) -> bool {
+        self.starts_partitioned.load(Relaxed)
     }
 
     /// Notes that a lane has made so many groups of so many rows.
     pub(super) fn remember(&self, groups: usize, rows: usize, were_scattered: bool) {
         let suits = match self.phase {
-            Phase::Partial => self.suits_a_pile(groups) && pays(groups, rows),
+            Phase::Partial => self.suits_partitioning(groups) && pays(groups, rows),
             // A new key costs a table several times what a known one does.
-            _ => self.suits_a_pile(if 2 * groups > rows { 4 * groups } else { groups }),
+            _ => self.suits_partitioning(if 2 * groups > rows { 4 * groups } else { groups }),
         };
         self.latest_groups.store(groups, Relaxed);
-        self.starts_with_a_pile.store(were_scattered && suits, Relaxed);
+        self.starts_partitioned.store(were_scattered && suits, Relaxed);
     }
 
     /// See [`Trials::verdict`]. Only a partial half ever starts afresh.

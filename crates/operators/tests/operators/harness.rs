@@ -69,10 +69,15 @@ impl Chain {
                 table_bytes: 1 << 30,
                 strategy: Strategy::default(),
             },
-            stages: vec![Stage { scope: Scope::EachVersion, placement: Placement::Lead, source: Source::Edges, pipes }],
+            stages: vec![Stage {
+                scope: Scope::EachVersion,
+                placement: Placement::Coordinator,
+                source: Source::Edges,
+                pipes,
+            }],
             edges: vec![Edge { from: 0, route: self.route.clone(), to: Target::Stage(1) }],
             tables: Vec::new(),
-            gauges: Vec::new(),
+            row_counters: Vec::new(),
             revision: Default::default(),
         }
     }

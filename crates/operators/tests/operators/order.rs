@@ -31,7 +31,7 @@ fn top_gives_a_stretch_of_the_order() {
 }
 
 #[test]
-fn a_shortlist_keeps_the_first_rows_and_their_ties() {
+fn a_partial_top_k_keeps_the_first_rows_and_their_ties() {
     for_seeds(1000, |random| {
         let table = any_table(random);
         let (keys, limit) = (random.random_range(0..3), *[1, 3, 20].choose(random).unwrap());
@@ -46,7 +46,7 @@ fn a_shortlist_keeps_the_first_rows_and_their_ties() {
             };
             model::groups(rows, keys).into_iter().flat_map(first).collect::<Vec<_>>()
         };
-        let chain = Chain::new(vec![Operator::Shortlist {
+        let chain = Chain::new(vec![Operator::PartialTopK {
             keys: table.columns(0..keys),
             order_by: order_by.clone(),
             limit: baton_plan::Limit::Rows(limit),

@@ -126,7 +126,7 @@ impl<'a> Partition<'a> {
             }
             WindowFunction::Aggregate(call) => model::aggregate(call, &frame())?,
             WindowFunction::Continued { .. } | WindowFunction::Guarded { .. } => {
-                unreachable!("only bands have these")
+                unreachable!("only range buckets have these")
             }
         })
     }

@@ -67,7 +67,7 @@ impl Estimate {
         let combinations = || expr.children().into_iter().map(|child| self.values(child)).product::<f64>();
         let values = match &expr.kind {
             _ if expr.data_type == DataType::Boolean => 2.0,
-            _ if let Some(bands) = expr.bands() => combinations().min(bands),
+            _ if let Some(range_buckets) = expr.range_buckets() => combinations().min(range_buckets),
             ExprKind::Rules(_) => SCORES,
             ExprKind::Column(column) => self.distinct[*column],
             ExprKind::Case(arms, otherwise) => {

@@ -6,7 +6,7 @@ mod estimate;
 mod footprint;
 mod keys;
 mod needs;
-mod shortlist;
+mod partial_top_k;
 mod variety;
 
 use std::collections::BTreeSet;
@@ -43,7 +43,7 @@ pub(crate) struct Facts {
 impl Facts {
     /// Runs each analysis.
     pub fn of(scoped: Scoped) -> Self {
-        let limits = shortlist::limits(&scoped);
+        let limits = partial_top_k::limits(&scoped);
         Self {
             needs: Needs::of(&scoped.graph),
             estimates: estimate::estimates(&scoped, &limits, estimate::Outlook::Likely, &counted::Known::default()),

@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 
-use super::gauges::Spot;
-use crate::{Edge, Operator, Placement, Role, Route, Scope, Source, StageId, Table, TableId, Target, gauge::Subject};
+use super::row_counters::Spot;
+use crate::{
+    Edge, Operator, Placement, Role, Route, Scope, Source, StageId, Table, TableId, Target, row_counter::Subject,
+};
 
 /// A position in [`Draft::taps`].
 pub(super) type TapId = usize;

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use super::{
     draft::{Draft, TapId},
-    gauges::{Spot, gauges},
+    row_counters::{Spot, row_counters},
 };
 use crate::{
     Edge, Graph, Operator, Pipe, Plan, Revision, Role, Scope, Site, Sizing, Source, Stage, StageId, TableId, Target,
@@ -44,8 +44,8 @@ pub(super) fn finish(draft: Draft, graph: Arc<Graph>, sizing: Sizing, facts: &Fa
     };
     let sites = draft.spots.iter().filter_map(|(subject, spot)| Some((*subject, site(*spot)?)));
     let tables = tables.iter().map(|table| draft.tables[*table].clone()).collect();
-    let plan = Plan { graph, sizing, stages, edges, tables, gauges: Vec::new(), revision: Revision::default() };
-    Plan { gauges: gauges(&plan, facts, sites), ..plan }
+    let plan = Plan { graph, sizing, stages, edges, tables, row_counters: Vec::new(), revision: Revision::default() };
+    Plan { row_counters: row_counters(&plan, facts, sites), ..plan }
 }
 
 fn feeders_first(draft: &Draft) -> Vec<StageId> {

@@ -90,8 +90,8 @@ impl Draft {
         let mut exprs: Vec<Expr> = kept.iter().map(|column| self.column(flow, *column)).collect();
         let (route, placement) = match how {
             Move::Stay => (Route::Local, here),
-            Move::Lead if here == Placement::Lead => (Route::Local, here),
-            Move::Lead => (Route::Lead, Placement::Lead),
+            Move::Coordinator if here == Placement::Coordinator => (Route::Local, here),
+            Move::Coordinator => (Route::Coordinator, Placement::Coordinator),
             Move::Broadcast => (Route::Broadcast, Placement::Replicated),
             Move::Hash(keys) => {
                 let position = |key: &Expr| {

@@ -30,7 +30,7 @@ impl Cutter<'_> {
         let position = |key: &Expr| aggregation.keys.iter().position(|other| other == key).expect("it is a key");
         let (route, placement) = match &method.moves[0] {
             Move::Hash(keys) => (Route::Hash(keys.iter().map(position).collect()), Placement::Sharded),
-            _ => (Route::Lead, Placement::Lead),
+            _ => (Route::Coordinator, Placement::Coordinator),
         };
         let arrived = partial.at(self.draft.stream_tap(partial.tap, route, placement, &self.owner(node)));
         self.produce(node, &arrived, Operator::MergeAggregate(bound), columns)
@@ -78,7 +78,7 @@ impl Cutter<'_> {
         if let Some(limit) = self.facts.limits[node].filter(|_| helps) {
             flow = self.draft.narrow(&flow, kept, &owner);
             let (keys, order_by) = (keys.iter().map(|key| flow.bind(key)).collect(), bind_order(&flow, order_by));
-            flow = self.pass(&flow, Operator::Shortlist { keys, order_by, limit }, &owner);
+            flow = self.pass(&flow, Operator::PartialTopK { keys, order_by, limit }, &owner);
         }
         let flow = self.moved(node, 0, &flow);
         self.draft.narrow(&flow, kept, &owner)

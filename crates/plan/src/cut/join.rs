@@ -4,7 +4,7 @@ use super::{
     Cutter, Home,
     ask::Question,
     flow::{Flow, Stored},
-    gauges::Spot,
+    row_counters::Spot,
 };
 use crate::{
     Aggregation, Expr, Join, JoinKind, NodeId, Operator, Placement, Relation, Role, Scope, Source, TableId,
@@ -72,7 +72,11 @@ impl Cutter<'_> {
             return prepared;
         }
         let how = &self.layout[node].method.moves[side];
-        let home = if *how == Move::Stay && placement != Placement::Lead { Home::EachWorker } else { Home::Lead };
+        let home = if *how == Move::Stay && placement != Placement::Coordinator {
+            Home::EachWorker
+        } else {
+            Home::Coordinator
+        };
         let input = self.graph.nodes[node].relation.inputs()[side];
         let mut flow = self.flow(input, home);
         if *how != Move::Stay
@@ -81,7 +85,7 @@ impl Cutter<'_> {
             flow = self.thinned(node, input, flow);
         }
         let stored = self.draft.store(&flow, &self.facts.needs.inputs[node][side], how, &self.owner(node));
-        self.gauge_arrival(node, side, Spot::Table(stored.table));
+        self.count_arrival(node, side, Spot::Table(stored.table));
         stored
     }
 

@@ -8,10 +8,10 @@ mod deadlock;
 mod draft;
 mod finish;
 mod flow;
-mod gauges;
 mod grouping;
 mod join;
 mod results;
+mod row_counters;
 mod scan;
 
 use std::{collections::HashMap, sync::Arc};
@@ -19,7 +19,7 @@ use std::{collections::HashMap, sync::Arc};
 use self::{
     draft::{Draft, Owner},
     flow::Flow,
-    gauges::Spot,
+    row_counters::Spot,
 };
 use crate::{
     Expr, Graph, NodeId, Operator, Placement, Plan, Relation, Role, Route, Scope, Sizing, Source, TableId, Target,
@@ -35,7 +35,7 @@ pub(crate) fn cut(original: Arc<Graph>, sizing: Sizing, facts: &Facts, layout: &
     cutter.add_given_tables();
     // In order, so that no chain of steps is long enough to exhaust the stack.
     for node in (0..graph.nodes.len()).filter(|node| layout[*node].spread != Spread::Everywhere) {
-        cutter.flow(node, Home::Lead);
+        cutter.flow(node, Home::Coordinator);
     }
     cutter.add_results();
     deadlock::break_cycles(&mut cutter.draft);
@@ -43,10 +43,10 @@ pub(crate) fn cut(original: Arc<Graph>, sizing: Sizing, facts: &Facts, layout: &
 }
 
 /// Where to make rows that any worker could make. No replicated stage sends to another worker, which would get
-/// each row many times; so rows that are to be sent are made at the lead.
+/// each row many times; so rows that are to be sent are made at the coordinator.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Home {
-    Lead,
+    Coordinator,
     EachWorker,
 }
 
@@ -61,12 +61,12 @@ struct Cutter<'a> {
 impl Cutter<'_> {
     /// The rows of a node. `home` matters only if they could be anywhere.
     fn flow(&mut self, node: NodeId, home: Home) -> Flow {
-        let home = if self.layout[node].spread == Spread::Everywhere { home } else { Home::Lead };
+        let home = if self.layout[node].spread == Spread::Everywhere { home } else { Home::Coordinator };
         if let Some(flow) = self.flows.get(&(node, home)) {
             return flow.clone();
         }
         let flow = self.build(node, home);
-        self.gauge(node, flow.tap);
+        self.count_rows(node, flow.tap);
         self.flows.insert((node, home), flow.clone());
         flow
     }
@@ -139,7 +139,7 @@ impl Cutter<'_> {
             Move::Stay => flow.clone(),
             how => self.draft.stream(flow, &self.facts.needs.inputs[node][side], how, &self.owner(node)),
         };
-        self.gauge_arrival(node, side, Spot::Tap(moved.tap));
+        self.count_arrival(node, side, Spot::Tap(moved.tap));
         moved
     }
 
@@ -177,7 +177,7 @@ impl Cutter<'_> {
         let each = Scope::EachVersion;
         for (state, table) in self.graph.state.iter().enumerate() {
             self.draft.add_table(Role::State(state), each, Placement::Replicated, table.schema.clone());
-            self.draft.add_table(Role::NewestState(state), each, Placement::Lead, table.schema.clone());
+            self.draft.add_table(Role::NewestState(state), each, Placement::Coordinator, table.schema.clone());
         }
         for (carried, table) in self.graph.carried.iter().enumerate() {
             self.draft.add_table(Role::Carried(carried), each, Placement::Sharded, table.schema.clone());
@@ -196,7 +196,7 @@ impl Cutter<'_> {
     fn placement(&self, node: NodeId, home: Home) -> Placement {
         match (&self.layout[node].spread, home) {
             (Spread::Everywhere, Home::EachWorker) => Placement::Replicated,
-            (Spread::Everywhere | Spread::Lead, _) => Placement::Lead,
+            (Spread::Everywhere | Spread::Coordinator, _) => Placement::Coordinator,
             (Spread::Scattered, _) => Placement::Scattered,
             (Spread::Sharded(_), _) => Placement::Sharded,
         }

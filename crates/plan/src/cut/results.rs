@@ -20,14 +20,18 @@ impl Cutter<'_> {
         let graph = self.graph;
         for (state, table) in graph.state.iter().enumerate() {
             let (start, next) = (owner("start of", &table.name, false), owner("next of", &table.name, true));
-            let first =
-                self.draft.add_table(Role::StartState(state), Scope::Once, Placement::Lead, table.schema.clone());
+            let first = self.draft.add_table(
+                Role::StartState(state),
+                Scope::Once,
+                Placement::Coordinator,
+                table.schema.clone(),
+            );
             let flow = self.kept_start(table.start, &start);
             self.deliver_sorted(&flow, &[], first, &start);
 
             let role = Role::NextState(state);
-            let later = self.draft.add_table(role, Scope::EachVersion, Placement::Lead, table.schema.clone());
-            let flow = self.at_lead(table.next, &next);
+            let later = self.draft.add_table(role, Scope::EachVersion, Placement::Coordinator, table.schema.clone());
+            let flow = self.at_coordinator(table.next, &next);
             self.deliver_sorted(&flow, &[], later, &next);
         }
         for (carried, table) in graph.carried.iter().enumerate() {
@@ -37,15 +41,23 @@ impl Cutter<'_> {
         }
         for (index, sink) in graph.sinks.iter().enumerate() {
             let owner = owner("sink", &sink.name, false);
-            let table =
-                self.draft.add_table(Role::Sink(index), Scope::EachVersion, Placement::Lead, sink.schema.clone());
-            let flow = self.at_lead(sink.from, &owner);
+            let table = self.draft.add_table(
+                Role::Sink(index),
+                Scope::EachVersion,
+                Placement::Coordinator,
+                sink.schema.clone(),
+            );
+            let flow = self.at_coordinator(sink.from, &owner);
             self.deliver_sorted(&flow, &sink.order_by, table, &owner);
         }
         if let Some(until) = graph.until {
-            let table =
-                self.draft.add_table(Role::Until, Scope::Until, Placement::Lead, graph.nodes[until].schema.clone());
-            let flow = self.flow(until, Home::Lead);
+            let table = self.draft.add_table(
+                Role::Until,
+                Scope::Until,
+                Placement::Coordinator,
+                graph.nodes[until].schema.clone(),
+            );
+            let flow = self.flow(until, Home::Coordinator);
             self.draft.deliver(&flow, &Move::Stay, table, &self.owner(until));
         }
     }
@@ -54,33 +66,33 @@ impl Cutter<'_> {
         (0..self.graph.width(node)).collect()
     }
 
-    fn at_lead(&mut self, node: NodeId, owner: &Owner) -> Flow {
-        let flow = self.flow(node, Home::Lead);
+    fn at_coordinator(&mut self, node: NodeId, owner: &Owner) -> Flow {
+        let flow = self.flow(node, Home::Coordinator);
         match self.layout[node].spread.is_one_lane() {
             true => flow,
-            false => self.draft.stream(&flow, &self.all_columns(node), &Move::Lead, owner),
+            false => self.draft.stream(&flow, &self.all_columns(node), &Move::Coordinator, owner),
         }
     }
 
-    /// A state table's `start`, at the lead. If it reads files it goes by way of a replicated table, which workers keep
-    /// for the next run. That may begin with other constants, so those are added afterwards.
+    /// A state table's `start`, at the coordinator. If it reads files it goes by way of a replicated table, which
+    /// workers keep for the next run. That may begin with other constants, so those are added afterwards.
     fn kept_start(&mut self, node: NodeId, owner: &Owner) -> Flow {
-        let flow = self.flow(node, Home::Lead);
+        let flow = self.flow(node, Home::Coordinator);
         if self.layout[node].spread == Spread::Everywhere {
             return flow;
         }
         if let Relation::Project(input, exprs) = &self.graph.nodes[node].relation
-            && self.layout[node].spread == Spread::Lead
+            && self.layout[node].spread == Spread::Coordinator
         {
             let kept = self.kept_start(*input, owner);
             return self.project(node, &kept, exprs);
         }
         let Stored { table, columns } =
             self.draft.store(&flow, &self.facts.needs.outputs[node], &Move::Broadcast, owner);
-        Flow { tap: self.draft.read(table, Scope::Once, Placement::Lead), columns }
+        Flow { tap: self.draft.read(table, Scope::Once, Placement::Coordinator), columns }
     }
 
-    /// Orders rows at the lead by the `first` columns and then by the others, and puts them in `table`.
+    /// Orders rows at the coordinator by the `first` columns and then by the others, and puts them in `table`.
     fn deliver_sorted(&mut self, flow: &Flow, first: &[usize], table: usize, owner: &Owner) {
         let all: Columns = (0..flow.columns.len()).collect();
         let flow = self.draft.narrow(flow, &all, owner);
@@ -103,7 +115,7 @@ impl Cutter<'_> {
     /// The rows go by way of a sharded table, which workers keep for the next run.
     fn add_carried_start(&mut self, carried: usize, table: &CarriedTable) {
         let owner = owner("start of", &table.name, false);
-        let (flow, how) = (self.flow(table.start, Home::Lead), self.move_to_shards(table.start, table));
+        let (flow, how) = (self.flow(table.start, Home::Coordinator), self.move_to_shards(table.start, table));
         let kept = self.draft.store(&flow, &self.all_columns(table.start), &how, &owner);
         let flow = Flow { tap: self.draft.read(kept.table, Scope::Once, Placement::Sharded), columns: kept.columns };
         let start =
@@ -122,7 +134,7 @@ impl Cutter<'_> {
 
     fn add_carried_update(&mut self, carried: usize, table: &CarriedTable) {
         let Some(node) = table.update else { return };
-        let (flow, how) = (self.flow(node, Home::Lead), self.move_to_shards(node, table));
+        let (flow, how) = (self.flow(node, Home::Coordinator), self.move_to_shards(node, table));
         let update =
             self.draft.add_table(Role::Update(carried), Scope::EachVersion, Placement::Sharded, table.schema.clone());
         self.draft.deliver(&flow, &how, update, &owner("update of", &table.name, true));

@@ -3,13 +3,13 @@
 use super::{
     Cutter, Home,
     flow::{Flow, Stored},
-    gauges::Spot,
+    row_counters::Spot,
 };
 use crate::{
     NodeId, Placement, Relation, Source,
-    gauge::Subject,
     graph_tools::{fields_of, schema_of},
     layout::Move,
+    row_counter::Subject,
 };
 
 impl Cutter<'_> {
@@ -66,7 +66,7 @@ impl Cutter<'_> {
         let how = &self.layout[handover].method.moves[0];
         let stored = self.draft.store(&flow, &self.facts.needs.outputs[handover], how, &self.owner(handover));
         self.draft.spots.push((Subject::Output(handover), Spot::Table(stored.table)));
-        self.gauge_keys(handover, stored.table, |column| stored.columns[column]);
+        self.count_keys(handover, stored.table, |column| stored.columns[column]);
         stored
     }
 
@@ -75,17 +75,17 @@ impl Cutter<'_> {
         let input = self.graph.nodes[join].relation.inputs()[side];
         let (handover, picked) = self.facts.scoped.prepared(input)?;
         let prepared = self.facts.scoped.handed_over(handover)?;
-        let flow = self.flow(prepared, Home::Lead).picking(&picked);
+        let flow = self.flow(prepared, Home::Coordinator).picking(&picked);
         let how = match &self.layout[join].method.moves[side] {
             Move::Stay => return None,
-            // Another epoch may have another lead, and only what every worker has is sure to be there.
-            Move::Lead => &Move::Broadcast,
+            // Another epoch may have another coordinator, and only what every worker has is sure to be there.
+            Move::Coordinator => &Move::Broadcast,
             how => how,
         };
         let stored = self.draft.store(&flow, &self.facts.needs.inputs[join][side], how, &self.owner(handover));
-        self.gauge_arrival(join, side, Spot::Table(stored.table));
+        self.count_arrival(join, side, Spot::Table(stored.table));
         self.draft.spots.push((Subject::Prepared(handover), Spot::Table(stored.table)));
-        self.gauge_keys(handover, stored.table, |column| stored.columns[picked.iter().position(|at| *at == column)?]);
+        self.count_keys(handover, stored.table, |column| stored.columns[picked.iter().position(|at| *at == column)?]);
         Some(stored)
     }
 }

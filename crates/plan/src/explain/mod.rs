@@ -45,7 +45,7 @@ impl Plan {
             Placement::Scattered => "shared among all workers",
             Placement::Sharded => "shard by shard",
             Placement::Replicated => "on each worker alike",
-            Placement::Lead => "on the lead worker",
+            Placement::Coordinator => "on the coordinator worker",
         };
         let source = match &stage.source {
             Source::Inputs { inputs, .. } => {

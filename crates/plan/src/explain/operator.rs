@@ -25,7 +25,7 @@ impl Plan {
             Operator::PartialAggregate(aggregation) => format!("{}, over its own rows", words.aggregation(aggregation)),
             Operator::MergeAggregate(_) => "combine the groups".into(),
             Operator::Window(window) => words.window(window, &pipe.schema),
-            Operator::Shortlist { keys, order_by, limit } => {
+            Operator::PartialTopK { keys, order_by, limit } => {
                 let limit = match limit {
                     Limit::Rows(rows) => rows.to_string(),
                     Limit::State { table, column } => {
@@ -133,7 +133,7 @@ impl Words<'_> {
             Route::Ask(_) => format!("==> {target}, to ask for the rows that match"),
             Route::Answer => format!("==> {target}, to the worker that asked"),
             Route::Broadcast => format!("==> {target}, to every worker"),
-            Route::Lead => format!("==> {target}, to the lead worker"),
+            Route::Coordinator => format!("==> {target}, to the coordinator worker"),
         }
     }
 }

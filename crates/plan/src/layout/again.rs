@@ -153,7 +153,7 @@ impl Search<'_> {
     ) -> Option<(NodeId, usize, &'a Move)> {
         let is_join = matches!(self.facts.graph().nodes[reader].relation, Relation::Join(..));
         match method(reader).and_then(|method| method.moves.get(side)) {
-            Some(Move::Lead) if is_join => Some((reader, side, &Move::Broadcast)),
+            Some(Move::Coordinator) if is_join => Some((reader, side, &Move::Broadcast)),
             Some(how @ (Move::Broadcast | Move::Hash(_))) if is_join => Some((reader, side, how)),
             _ => Some((handover, 0, &method(handover)?.moves[0])),
         }

@@ -34,15 +34,15 @@ impl Chooser<'_> {
             return self.handover(prepared);
         }
         if graph.nodes[self.node].needs_newest_rules() {
-            let how = |input| if self.spread(input).is_one_lane() { Move::Stay } else { Move::Lead };
+            let how = |input| if self.spread(input).is_one_lane() { Move::Stay } else { Move::Coordinator };
             let moves = graph.nodes[self.node].relation.inputs().into_iter().map(how).collect();
-            return vec![Choice::new(Method::moving(moves), Spread::Lead, 0.0)];
+            return vec![Choice::new(Method::moving(moves), Spread::Coordinator, 0.0)];
         }
         let leaf = |spread| vec![Choice::new(Method::moving(vec![]), spread, 0.0)];
         match &graph.nodes[self.node].relation {
             Relation::Input(_) => leaf(Spread::Scattered),
             Relation::State(_) | Relation::Values(_) => leaf(Spread::Everywhere),
-            Relation::NewestState(_) => leaf(Spread::Lead),
+            Relation::NewestState(_) => leaf(Spread::Coordinator),
             Relation::Carried(carried) => {
                 let key: Vec<_> = graph.carried[*carried].key.iter().map(|key| graph.column(self.node, *key)).collect();
                 leaf(Spread::hashed(&key, 0.0))
@@ -79,7 +79,7 @@ impl Chooser<'_> {
         let estimate = &self.facts.estimates[input];
         match how {
             Move::Stay => self.spread(input).clone(),
-            Move::Lead => Spread::Lead,
+            Move::Coordinator => Spread::Coordinator,
             Move::Broadcast => Spread::Everywhere,
             Move::Hash(keys) => self.corrected(input, Spread::hashed(keys, cost::hottest(estimate, keys))),
         }
@@ -103,7 +103,7 @@ impl Chooser<'_> {
     }
 
     /// A prepared table stays where it was made, or is sharded by columns that the loop joins or groups by. It is
-    /// never left at the lead, where no later epoch could use it.
+    /// never left at the coordinator, where no later epoch could use it.
     fn handover(&self, prepared: NodeId) -> Vec<Choice> {
         let from = self.spread(prepared);
         let choice = |how: Move, spread: Spread| {
@@ -114,7 +114,7 @@ impl Chooser<'_> {
         };
         let mut choices = match from {
             Spread::Everywhere => return vec![choice(Move::Stay, Spread::Everywhere)],
-            Spread::Lead => vec![choice(Move::Broadcast, Spread::Everywhere)],
+            Spread::Coordinator => vec![choice(Move::Broadcast, Spread::Everywhere)],
             Spread::Scattered => vec![choice(Move::Stay, Spread::Scattered)],
             Spread::Sharded(_) => vec![choice(Move::Stay, from.clone()), choice(Move::Stay, Spread::Scattered)],
         };
@@ -152,7 +152,7 @@ impl Chooser<'_> {
         if from.is_one_lane() || from.sharded_by(keys).is_some() {
             return vec![Move::Stay];
         }
-        let mut moves = vec![Move::Lead];
+        let mut moves = vec![Move::Coordinator];
         if !keys.is_empty() {
             moves.push(Move::Hash(keys.to_vec()));
         }
@@ -193,7 +193,7 @@ impl Chooser<'_> {
                             cost::hottest(&self.facts.estimates[self.node], &columns.collect::<Vec<_>>()),
                         )
                     }
-                    _ => Spread::Lead,
+                    _ => Spread::Coordinator,
                 };
                 let to = self.corrected(self.node, to.projected(&aggregation.keys));
                 let cost = aggregating(from, load.rows, partials.rows)
@@ -220,24 +220,24 @@ impl Chooser<'_> {
         }
         let choice = |how: Move| {
             let spread = self.after(input, &how);
-            let is_thinned = how == Move::Lead && matches!(self.facts.limits[self.node], Some(Limit::Rows(_)));
+            let is_thinned = how == Move::Coordinator && matches!(self.facts.limits[self.node], Some(Limit::Rows(_)));
             let load =
                 if is_thinned { self.prices.thinned(load, from, self.facts.estimates[self.node].rows) } else { load };
             let cost =
                 self.prices.moving(load, from, &how, &spread) + self.prices.work(&spread, load.rows * cost::SORT);
             Choice::new(Method::moving(vec![how]), spread, cost)
         };
-        // Bands are there to part the rows of a hot key, which sharding by less than all of the key would undo.
-        if partition_by.iter().any(|key| self.is_band(input, key)) && !from.is_one_lane() {
+        // Range buckets are there to part the rows of a hot key, which sharding by less than all of the key would undo.
+        if partition_by.iter().any(|key| self.is_range_bucket(input, key)) && !from.is_one_lane() {
             let is_parted = from.is_hashed_by(partition_by);
             return vec![choice(if is_parted { Move::Stay } else { Move::Hash(partition_by.to_vec()) })];
         }
         self.gatherings(input, partition_by).into_iter().map(choice).collect()
     }
 
-    fn is_band(&self, node: NodeId, key: &Expr) -> bool {
+    fn is_range_bucket(&self, node: NodeId, key: &Expr) -> bool {
         let makers = key.as_column().map(|at| self.facts.graph().makers(node, at)).unwrap_or_default();
-        key.bands().is_some() || makers.first().is_some_and(|(input, made)| self.is_band(*input, made))
+        key.range_buckets().is_some() || makers.first().is_some_and(|(input, made)| self.is_range_bucket(*input, made))
     }
 
     fn union(&self, inputs: &[NodeId]) -> Vec<Choice> {
@@ -245,7 +245,7 @@ impl Chooser<'_> {
         let spread = if spreads().all(|spread| *spread == Spread::Everywhere) {
             Spread::Everywhere
         } else if spreads().all(Spread::is_one_lane) {
-            Spread::Lead
+            Spread::Coordinator
         } else {
             Spread::Scattered
         };
@@ -260,7 +260,7 @@ pub(super) fn deliveries(facts: &Facts, prices: &Prices, placed: &[Choice]) -> f
     let mut cost = 0.0;
     for node in graph.state.iter().map(|table| table.next).chain(graph.sinks.iter().map(|sink| sink.from)) {
         if !placed[node].spread.is_one_lane() && !facts.is_idle[node] {
-            cost += prices.moving(load(node), &placed[node].spread, &Move::Lead, &Spread::Lead);
+            cost += prices.moving(load(node), &placed[node].spread, &Move::Coordinator, &Spread::Coordinator);
         }
     }
     for table in &graph.carried {

@@ -8,15 +8,16 @@ use crate::{Expr, Sizing, analysis::Estimate};
 
 /// A byte sent or received, for a worker of one thread: 50 MB/s. The network is taken to grow with the machine.
 const BYTE: f64 = 20.0;
-/// The same over loopback, for a crew that is not so large that its workers take turns on the host's cores.
+/// The same over loopback, for a worker group that is not so large that its workers take turns on the host's cores.
 const LOOPBACK_BYTE: f64 = 2.0;
 const MOST_LOOPBACK_WORKERS: usize = 32;
 /// Likewise a marker or a small frame.
 const MESSAGE: f64 = 100_000.0;
 /// Cutting, encoding and decoding a piece of a hashed batch that shares its packet with others.
 const RELAYED_PIECE: f64 = 3_000.0;
-/// In a grid, a channel of a broadcast or to the lead stays quiet with so many times the bytes of any other. There a
-/// relay always saves the busiest worker some work, and the limit only keeps large tables flowing while they are made.
+/// In a grid, a channel of a broadcast or to the coordinator stays quiet with so many times the bytes of any other.
+/// There a relay always saves the busiest worker some work, and the limit only keeps large tables flowing while they
+/// are made.
 pub const FUNNEL_FACTOR: usize = 16;
 /// Picking, encoding and decoding a row that is sent.
 const SENT_ROW: f64 = 15.0;
@@ -80,7 +81,7 @@ impl Prices {
     }
 
     /// What to multiply the price of a broadcast by, whose size may be wrong. It alone does not get cheaper with more
-    /// workers, so the wider the crew, the worse it is to have guessed too low.
+    /// workers, so the wider the worker group, the worse it is to have guessed too low.
     pub fn broadcast_risk(&self) -> f64 {
         (self.workers.sqrt() / 2.0).clamp(1.0, 4.0)
     }
@@ -106,9 +107,10 @@ impl Prices {
         if to.is_one_lane() && bytes > self.most_gathered_bytes { time * 1e6 } else { time }
     }
 
-    /// What the lead gets of a shortlist of so many `kept_rows` from each lane. Relays cut the lists of their rows again.
+    /// What the coordinator gets of a partial top-k of so many `kept_rows` from each lane. Relays cut the lists of
+    /// their rows again.
     pub fn thinned(&self, load: Load, from: &Spread, kept_rows: f64) -> Load {
-        match self.relayed(load, from, &Move::Lead, &Spread::Lead) {
+        match self.relayed(load, from, &Move::Coordinator, &Spread::Coordinator) {
             Some(_) => Load { rows: load.rows.min(kept_rows * self.workers.sqrt()), ..load },
             None => load,
         }
@@ -119,7 +121,7 @@ impl Prices {
         let side = self.workers.sqrt();
         let messages = match how {
             _ if self.quiet_bytes.is_none() => 0.0,
-            Move::Lead => side,
+            Move::Coordinator => side,
             // One worker sends to its row, and each of that to its column.
             _ if from.is_one_lane() => side,
             _ => 4.0 * side,
@@ -138,7 +140,7 @@ impl Prices {
                 .then(|| (3.0 * sent + bytes * share(to, self.workers)) * self.byte + pieces * RELAYED_PIECE),
             // A relay gets what its row sends, and gives it to its column.
             Move::Broadcast => is_funnel_quiet.then(|| (2.0 * sent * self.workers.sqrt() + 2.0 * bytes) * self.byte),
-            Move::Stay | Move::Lead => is_funnel_quiet.then_some(bytes * self.byte),
+            Move::Stay | Move::Coordinator => is_funnel_quiet.then_some(bytes * self.byte),
         }
     }
 
@@ -148,14 +150,14 @@ impl Prices {
         let sent = bytes * share(from, self.workers);
         // Each lane's rows for each shard are a frame of their own.
         let frames = match how {
-            Move::Stay | Move::Lead => self.lanes(from),
+            Move::Stay | Move::Coordinator => self.lanes(from),
             Move::Broadcast => self.lanes(from) + self.workers,
             Move::Hash(_) => 2.0 * (self.lanes(from) * self.threads).min(load.rows / self.workers).max(self.workers),
         };
         let traffic = match how {
             Move::Broadcast => sent * self.workers + bytes,
             Move::Hash(_) => sent + bytes * share(to, self.workers),
-            Move::Stay | Move::Lead => bytes,
+            Move::Stay | Move::Coordinator => bytes,
         };
         (frames / self.threads).max(self.workers) * MESSAGE + traffic * self.byte
     }
@@ -164,7 +166,7 @@ impl Prices {
 /// The share of the rows that the busiest of so many `takers` gets.
 fn share(spread: &Spread, takers: f64) -> f64 {
     match spread {
-        Spread::Everywhere | Spread::Lead => 1.0,
+        Spread::Everywhere | Spread::Coordinator => 1.0,
         Spread::Scattered => 1.0 / takers,
         Spread::Sharded(sharding) => sharding.hottest + (1.0 - sharding.hottest) / takers,
     }

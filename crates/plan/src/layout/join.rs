@@ -9,8 +9,8 @@ use super::{
 use crate::{Expr, Join, JoinKind, NodeId, Relation, Scope};
 
 impl Chooser<'_> {
-    /// For each side that can be looked up: all of it to the other's lanes, just the matches to them, both to the lead,
-    /// or both hashed.
+    /// For each side that can be looked up: all of it to the other's lanes, just the matches to them, both to the
+    /// coordinator, or both hashed.
     pub(super) fn join(&self, inputs: [NodeId; 2], join: &Join) -> Vec<Choice> {
         let mut choices = Vec::new();
         for (is_flipped, kind) in [(false, Some(join.kind)), (true, join.kind.flipped())] {
@@ -34,8 +34,9 @@ impl Chooser<'_> {
             |input| *self.spread(input) == Spread::Everywhere || self.facts.scoped.prepared(input).is_some();
         let is_risky = |choice: &Choice| {
             let is_guessed = |side: usize| self.facts.estimates[inputs[side]].is_wild_guess();
-            (0..2)
-                .any(|side| choice.method.moves[side] == Move::Lead && is_guessed(side) && is_at_hand(inputs[1 - side]))
+            (0..2).any(|side| {
+                choice.method.moves[side] == Move::Coordinator && is_guessed(side) && is_at_hand(inputs[1 - side])
+            })
         };
         if !self.takes_risks && !choices.iter().all(is_risky) {
             choices.retain(|choice| !is_risky(choice));
@@ -46,7 +47,8 @@ impl Chooser<'_> {
     /// The moves after which each row of either side is in just one lane, together with all its matches.
     fn meetings(&self, inputs: [NodeId; 2], join: &Join) -> Vec<[Move; 2]> {
         let spreads = inputs.map(|input| self.spread(input));
-        let mut meetings = vec![spreads.map(|spread| if spread.is_one_lane() { Move::Stay } else { Move::Lead })];
+        let mut meetings =
+            vec![spreads.map(|spread| if spread.is_one_lane() { Move::Stay } else { Move::Coordinator })];
         if join.keys.is_empty() || spreads == [&Spread::Everywhere; 2] {
             return meetings;
         }
@@ -121,8 +123,8 @@ impl Chooser<'_> {
         let mut amortised = 0.0;
         for side in [0, 1] {
             let (input, is_prepared) = (inputs[side], self.facts.scoped.prepared(inputs[side]).is_some());
-            // The lead reads a prepared table from a copy that every worker has.
-            let how = if is_prepared && moves[side] == Move::Lead { &Move::Broadcast } else { &moves[side] };
+            // The coordinator reads a prepared table from a copy that every worker has.
+            let how = if is_prepared && moves[side] == Move::Coordinator { &Move::Broadcast } else { &moves[side] };
             let mut effort = self.prices.moving(self.load(input, side), self.spread(input), how, &after[side]);
             if side == lookup {
                 let indexing = self.prices.work(&after[side], rows(input) * cost::INSERT);

@@ -9,7 +9,7 @@ use super::{Choice, Move, Spread, spread::Sharding};
 use crate::{
     Expr, NodeId,
     analysis::{Facts, Name},
-    gauge::Subject,
+    row_counter::Subject,
 };
 
 /// Shares are kept as so many parts of this.
@@ -22,7 +22,7 @@ const WHOLE: f64 = u16::MAX as f64;
 pub(crate) struct Skews(BTreeMap<Name, BTreeMap<u64, u16>>);
 
 impl Skews {
-    /// A gauge of the plan with this `layout` has shown the `hottest` share.
+    /// A row counter of the plan with this `layout` has shown the `hottest` share.
     pub fn learn(&mut self, facts: &Facts, layout: &[Choice], subject: Subject, hottest: f64) {
         let (node, spread) = match subject {
             Subject::Output(node) => (node, layout[node].spread.clone()),

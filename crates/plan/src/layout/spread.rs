@@ -8,7 +8,7 @@ pub(crate) enum Spread {
     /// Any worker can make them all by itself: they come from the state, constants and replicated tables.
     Everywhere,
     /// On the worker that holds Loop End.
-    Lead,
+    Coordinator,
     /// Each on one worker.
     Scattered,
     /// Each in the shard of its key.
@@ -30,7 +30,7 @@ pub(crate) enum Move {
     /// It is used where it is.
     Stay,
     /// To the worker that holds Loop End.
-    Lead,
+    Coordinator,
     /// To every worker.
     Broadcast,
     /// To the shard of these values.
@@ -45,7 +45,7 @@ impl Spread {
 
     /// Whether one lane has all rows.
     pub fn is_one_lane(&self) -> bool {
-        matches!(self, Self::Everywhere | Self::Lead)
+        matches!(self, Self::Everywhere | Self::Coordinator)
     }
 
     /// For each part of the key that placed the rows, its position among `keys`; if all are there.

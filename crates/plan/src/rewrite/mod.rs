@@ -3,11 +3,9 @@
 //! A rewrite may make an expression fail for a row that it need not have seen. That costs the run a second plan, and
 //! never changes its outcome. [`errors`] says what a rewrite must preserve.
 
-mod bands;
 mod builder;
 mod cheap_tests;
 mod constant_keys;
-mod contenders;
 mod descent;
 mod distinct;
 mod errors;
@@ -19,18 +17,20 @@ mod merge;
 mod names;
 mod partition_totals;
 mod pushdown;
+mod range_buckets;
 mod rule_columns;
 mod scopes;
 mod thresholds;
 mod tie_breakers;
+mod top_k_pushdown;
 mod unions;
 
-pub(crate) use bands::cut_into_bands;
-pub use bands::{BAND_FUNCTION, band};
-pub(crate) use contenders::{has_contenders, join_contenders};
 pub(crate) use descent::{inline, try_inline};
 pub(crate) use pushdown::both;
+pub(crate) use range_buckets::cut_into_range_buckets;
+pub use range_buckets::{RANGE_BUCKET_FUNCTION, range_bucket};
 pub(crate) use scopes::Scoped;
+pub(crate) use top_k_pushdown::{has_top_k_pushdown, push_down_top_k};
 
 use crate::{Graph, Node, NodeId};
 

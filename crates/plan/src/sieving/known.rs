@@ -4,7 +4,7 @@ use arrow::datatypes::DataType;
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator as Symbol;
 
-use super::{Bar, score::applies_rules};
+use super::{Threshold, score::applies_rules};
 use crate::{
     Expr, ExprKind, Operator, Pipe, columns_of,
     rewrite::{both, inline, try_inline},
@@ -16,15 +16,15 @@ pub(super) enum Known {
     /// It is this column of the prepared rows, as the sieved operator gets them.
     Fixed(usize),
     /// It is made from one row of a looked-up table.
-    Looked(Bar),
+    Looked(Threshold),
     /// Likewise, or it is NULL for want of a row.
-    Padded(Bar),
+    Padded(Threshold),
     Score,
-    /// It is true only if the score reaches a bar.
+    /// It is true only if the score reaches a threshold.
     Flag,
 }
 
-/// For a filter: a fixed condition that holds of every row which it keeps and which reaches no bar.
+/// For a filter: a fixed condition that holds of every row which it keeps and which reaches no threshold.
 pub(super) fn exception(operator: &Operator, input: &[Known]) -> Option<Expr> {
     let Operator::Filter(condition) = operator else { return None };
     let fixed = |part: &Expr| {
@@ -57,23 +57,23 @@ fn type_of(column: usize, reader: &Expr) -> DataType {
 }
 
 /// What an expression is, if it reads no more than one row of one looked-up table.
-pub(super) fn bar(expr: &Expr, input: &[Known]) -> Option<Known> {
+pub(super) fn threshold(expr: &Expr, input: &[Known]) -> Option<Known> {
     if let ExprKind::Cast(value) = &expr.kind
-        && let Some(Known::Padded(bar)) = value.as_column().map(|column| &input[column])
+        && let Some(Known::Padded(threshold)) = value.as_column().map(|column| &input[column])
     {
-        let value = Expr { kind: ExprKind::Cast(bar.value.clone().into()), data_type: expr.data_type.clone() };
-        return Some(Known::Padded(Bar { lookup: bar.lookup, value }));
+        let value = Expr { kind: ExprKind::Cast(threshold.value.clone().into()), data_type: expr.data_type.clone() };
+        return Some(Known::Padded(Threshold { lookup: threshold.lookup, value }));
     }
     let (mut lookup, mut made) = (None, vec![Expr::literal(false.into()); input.len()]);
     for column in columns_of([expr]) {
-        let Known::Looked(bar) = &input[column] else { return None };
-        if bar.lookup.zip(lookup).is_some_and(|(one, other)| one != other) {
+        let Known::Looked(threshold) = &input[column] else { return None };
+        if threshold.lookup.zip(lookup).is_some_and(|(one, other)| one != other) {
             return None;
         }
-        (lookup, made[column]) = (lookup.or(bar.lookup), bar.value.clone());
+        (lookup, made[column]) = (lookup.or(threshold.lookup), threshold.value.clone());
     }
     let value = try_inline(expr, &made).filter(|_| !applies_rules(expr))?;
-    Some(Known::Looked(Bar { lookup, value }))
+    Some(Known::Looked(Threshold { lookup, value }))
 }
 
 pub(super) fn unknown(pipe: &Pipe) -> Vec<Known> {

@@ -1,4 +1,4 @@
-//! Finds the scores that matter only where they reach a **bar**.
+//! Finds the scores that matter only where they reach a **threshold**.
 //!
 //! Most workflows score every row by a rule set, compare the score with a cutoff, and look at it again only if the row
 //! is flagged. A row that is sure to stay below every cutoff then need not be scored: any low number will do.
@@ -12,7 +12,7 @@ use arrow::datatypes::DataType;
 use self::{known::Known, tracker::Tracker};
 use crate::{Expr, Operator, Pipe, Plan, RuleCall, Scope, Source, StageId};
 
-/// How a projection or a filter can treat the rows whose score is below all of its bars.
+/// How a projection or a filter can treat the rows whose score is below all of its thresholds.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Sieving {
     /// The score is this call, whose arguments are bare columns,
@@ -22,8 +22,8 @@ pub struct Sieving {
     /// `Int64` or `Float64`.
     pub score_type: DataType,
     /// All that the score is compared with, here or further on. There is at least one.
-    pub bars: Vec<Bar>,
-    /// The filters further on that keep some rows below the bar.
+    pub thresholds: Vec<Threshold>,
+    /// The filters further on that keep some rows below the threshold.
     pub exceptions: Vec<Exception>,
     /// The operator's expressions, with the score read from a column that follows the others.
     pub given_score: Vec<Expr>,
@@ -31,14 +31,14 @@ pub struct Sieving {
 
 /// Numbers that a score is compared with.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Bar {
-    /// A position in [`crate::Stage::lookups`]. Without one, the bar reads no column.
+pub struct Threshold {
+    /// A position in [`crate::Stage::lookups`]. Without one, the threshold reads no column.
     pub lookup: Option<usize>,
     /// Over the columns of that table.
     pub value: Expr,
 }
 
-/// Rows that are of interest though they reach no bar, such as those that were audited.
+/// Rows that are of interest though they reach no threshold, such as those that were audited.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Exception {
     /// Over the operator's input. It cannot fail, and is the same in every version.

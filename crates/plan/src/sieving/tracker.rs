@@ -4,24 +4,24 @@ use arrow::datatypes::DataType;
 use datafusion_expr::Operator as Symbol;
 
 use super::{
-    Bar, Exception, Sieving,
-    known::{Known, bar, exception, unknown},
+    Exception, Sieving, Threshold,
+    known::{Known, exception, threshold, unknown},
     score::{applies_rules, first_score, terms},
 };
 use crate::{Expr, ExprKind, Join, JoinKind, Operator, Pipe, Plan};
 
-/// Its methods give `None` once a score that reaches no bar could make a difference.
+/// Its methods give `None` once a score that reaches no threshold could make a difference.
 pub(super) struct Tracker<'a> {
     plan: &'a Plan,
     joins: Vec<&'a Pipe>,
-    bars: Vec<Bar>,
+    thresholds: Vec<Threshold>,
     exceptions: Vec<Exception>,
 }
 
 impl<'a> Tracker<'a> {
     /// `joins` are those of the stage, in order.
     pub fn new(plan: &'a Plan, joins: Vec<&'a Pipe>) -> Self {
-        Self { plan, joins, bars: Vec::new(), exceptions: Vec::new() }
+        Self { plan, joins, thresholds: Vec::new(), exceptions: Vec::new() }
     }
 
     /// Adds an entry for each of `pipes` and all their readers.
@@ -57,16 +57,16 @@ impl<'a> Tracker<'a> {
         let here =
             |(at, known): (usize, &Known)| if let Known::Fixed(_) = known { Known::Fixed(at) } else { known.clone() };
         let input: Vec<_> = input.iter().enumerate().map(here).chain([Known::Score]).collect();
-        (self.bars, self.exceptions) = (Vec::new(), Vec::new());
+        (self.thresholds, self.exceptions) = (Vec::new(), Vec::new());
         self.follow(pipe, &operator, &input)?;
         let (call, bonuses) = terms(&score)?;
-        let (call, bars, exceptions) =
-            (call.clone(), std::mem::take(&mut self.bars), std::mem::take(&mut self.exceptions));
-        (!bars.is_empty()).then_some(Sieving {
+        let (call, thresholds, exceptions) =
+            (call.clone(), std::mem::take(&mut self.thresholds), std::mem::take(&mut self.exceptions));
+        (!thresholds.is_empty()).then_some(Sieving {
             call,
             bonuses,
             score_type: score.data_type,
-            bars,
+            thresholds,
             exceptions,
             given_score,
         })
@@ -74,7 +74,7 @@ impl<'a> Tracker<'a> {
 
     /// Goes through an operator and all that reads it.
     fn follow(&mut self, pipe: &Pipe, operator: &Operator, input: &[Known]) -> Option<()> {
-        let (bars, exceptions) = (self.bars.len(), self.exceptions.len());
+        let (thresholds, exceptions) = (self.thresholds.len(), self.exceptions.len());
         let needs_score = match self.output(pipe, operator, input) {
             Some(None) => return Some(()),
             Some(Some(output)) => {
@@ -85,7 +85,7 @@ impl<'a> Tracker<'a> {
         };
         let Some(condition) = exception(operator, input) else { return (!needs_score).then_some(()) };
         if needs_score {
-            self.bars.truncate(bars);
+            self.thresholds.truncate(thresholds);
             self.exceptions.truncate(exceptions);
         }
         self.exceptions.push(Exception { condition, needs_score });
@@ -100,8 +100,9 @@ impl<'a> Tracker<'a> {
             Operator::Join(table, join) => {
                 let lookup = self.joins.iter().position(|other| std::ptr::eq(*other, pipe));
                 let fields = self.plan.tables[*table].schema.fields().iter().enumerate();
-                let bars = fields.map(|(at, field)| Bar { lookup, value: Expr::column(at, field.data_type().clone()) });
-                self.joined(pipe, join, input, bars.collect())?
+                let thresholds =
+                    fields.map(|(at, field)| Threshold { lookup, value: Expr::column(at, field.data_type().clone()) });
+                self.joined(pipe, join, input, thresholds.collect())?
             }
             Operator::Aggregate(aggregation) | Operator::PartialAggregate(aggregation) => {
                 let arguments = aggregation.calls.iter().flat_map(|call| &call.argument);
@@ -118,12 +119,19 @@ impl<'a> Tracker<'a> {
         })
     }
 
-    fn joined(&mut self, pipe: &Pipe, join: &Join, left: &[Known], right: Vec<Bar>) -> Option<Option<Vec<Known>>> {
+    fn joined(
+        &mut self,
+        pipe: &Pipe,
+        join: &Join,
+        left: &[Known],
+        right: Vec<Threshold>,
+    ) -> Option<Option<Vec<Known>>> {
         join.keys.iter().try_for_each(|(key, _)| self.used(key, left))?;
         let pair: Vec<_> = left.iter().cloned().chain(right.iter().cloned().map(Known::Looked)).collect();
         let is_flag = join.condition.as_ref().map_or(Some(false), |test| self.keeps_only_flagged(test, &pair))?;
-        let pad =
-            |known: &Known| if let Known::Looked(bar) = known { Known::Padded(bar.clone()) } else { known.clone() };
+        let pad = |known: &Known| {
+            if let Known::Looked(threshold) = known { Known::Padded(threshold.clone()) } else { known.clone() }
+        };
         Some(match join.kind {
             JoinKind::Inner | JoinKind::Semi if is_flag => None,
             JoinKind::Inner => Some(pair),
@@ -135,7 +143,8 @@ impl<'a> Tracker<'a> {
         })
     }
 
-    /// What follows a flag may read the score if none of it can fail: a row below the bar is dropped whatever it says.
+    /// What follows a flag may read the score if none of it can fail: a row below the threshold is dropped whatever it
+    /// says.
     fn keeps_only_flagged(&mut self, condition: &Expr, input: &[Known]) -> Option<bool> {
         let (parts, mut is_flagged) = (condition.conjuncts(), false);
         for (at, part) in parts.iter().enumerate() {
@@ -156,8 +165,8 @@ impl<'a> Tracker<'a> {
         use {Known::*, Symbol::*};
         if let Some(column) = expr.as_column() {
             return Some(input[column].clone());
-        } else if let Some(bar) = bar(expr, input) {
-            return Some(bar);
+        } else if let Some(threshold) = threshold(expr, input) {
+            return Some(threshold);
         }
         Some(match &expr.kind {
             ExprKind::Cast(value) if expr.data_type == DataType::Float64 => match self.value(value, input)? {
@@ -166,12 +175,14 @@ impl<'a> Tracker<'a> {
             },
             ExprKind::Binary(symbol, left, right) => {
                 match (symbol, self.value(left, input)?, self.value(right, input)?) {
-                    (Gt | GtEq, Score, Looked(bar) | Padded(bar)) | (Lt | LtEq, Looked(bar) | Padded(bar), Score) => {
-                        self.bars.push(bar);
+                    (Gt | GtEq, Score, Looked(threshold) | Padded(threshold))
+                    | (Lt | LtEq, Looked(threshold) | Padded(threshold), Score) => {
+                        self.thresholds.push(threshold);
                         Flag
                     }
-                    (Lt | LtEq, Score, Looked(bar) | Padded(bar)) | (Gt | GtEq, Looked(bar) | Padded(bar), Score) => {
-                        self.bars.push(bar);
+                    (Lt | LtEq, Score, Looked(threshold) | Padded(threshold))
+                    | (Gt | GtEq, Looked(threshold) | Padded(threshold), Score) => {
+                        self.thresholds.push(threshold);
                         Nothing
                     }
                     (_, Score, _) | (_, _, Score) => return None,

@@ -10,15 +10,16 @@ fn exchanges(plan: &Plan) -> Vec<&Route> {
     in_loop.map(|edge| &edge.route).filter(|route| **route != Route::Local).collect()
 }
 
-/// Whether an iteration sends every worker more than the keys of a queue's contenders, or word that they were too few.
+/// Whether an iteration sends every worker more than the keys of a queue's top-k candidates, or word that they were too
+/// few.
 fn broadcasts_rows(plan: &Plan) -> bool {
-    let has_contenders = |pipe: &Pipe| pipe.schema.index_of("early_place").is_ok();
-    let joins_contenders = plan.stages.iter().flat_map(|stage| stage.operators()).any(has_contenders);
+    let has_top_k_pushdown = |pipe: &Pipe| pipe.schema.index_of("early_place").is_ok();
+    let pushes_down_top_k = plan.stages.iter().flat_map(|stage| stage.operators()).any(has_top_k_pushdown);
     let is_small = |edge: &Edge| {
         let (stage, Target::Table(table)) = (&plan.stages[edge.from], edge.to) else { return false };
-        joins_contenders
+        pushes_down_top_k
             && plan.tables[table].schema.fields().len() <= 1
-            && (stage.placement == Placement::Lead || stage.operators().into_iter().any(has_contenders))
+            && (stage.placement == Placement::Coordinator || stage.operators().into_iter().any(has_top_k_pushdown))
     };
     let in_loop = |edge: &&Edge| plan.stages[edge.from].scope == Scope::EachVersion;
     plan.edges.iter().filter(in_loop).any(|edge| edge.route == Route::Broadcast && !is_small(edge))
@@ -54,13 +55,13 @@ fn calibrate_scans_the_claims_once_and_scores_them_in_one_pass() {
     assert_eq!(stages(&plan, Scope::Once).filter(|stage| matches!(stage.source, Source::Inputs { .. })).count(), 3);
     assert_eq!(passes(&plan), 1);
     assert_eq!(
-        operators(&plan, Scope::EachVersion, |operator| matches!(operator, Operator::Shortlist { .. })).len(),
+        operators(&plan, Scope::EachVersion, |operator| matches!(operator, Operator::PartialTopK { .. })).len(),
         1
     );
 }
 
 #[test]
-fn calibrate_on_a_fleet_joins_contenders_or_sends_keys_and_broadcasts_no_rows_in_the_loop() {
+fn calibrate_on_a_fleet_joins_top_k_candidates_or_sends_keys_and_broadcasts_no_rows_in_the_loop() {
     let wide = |workers: usize| {
         let sizing = Sizing { shards: 16 * workers, threads: 1, quiet_bytes: Some(16 << 10), ..sizing(workers) };
         plan(compile(&example("calibrate"), 25_000_000 * workers as u64), sizing)

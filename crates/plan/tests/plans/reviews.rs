@@ -1,6 +1,8 @@
 //! What a review makes of counted rows.
 
-use baton_plan::{Count, Gauge, Plan, Replanning, Route, Scope, Site, Sizing, Strategy, plan, review, revised_plan};
+use baton_plan::{
+    Count, Plan, Replanning, Route, RowCounter, Scope, Site, Sizing, Strategy, plan, review, revised_plan,
+};
 
 use super::{compile, example, sizing, usual_plan};
 
@@ -9,20 +11,21 @@ const EXAMPLES: [&str; 7] = ["calibrate", "rings", "daily", "offices", "bursts",
 /// Nearly all policies are `good`, where the first plan expects one in twenty.
 const TRUSTED: &str = include_str!("../../../../bench/workflows/trusted.yaml");
 
-/// What the gauges show if each has these `rows`, evenly spread, and the most common value of each sample this `share`.
-fn shown(plan: &Plan, share: f64, rows: impl Fn(&Gauge) -> f64) -> Vec<Count> {
-    let count = |gauge: &Gauge| match gauge.site {
+/// What the row counters show if each has these `rows`, evenly spread, and the most common value of each sample this
+/// `share`.
+fn shown(plan: &Plan, share: f64, rows: impl Fn(&RowCounter) -> f64) -> Vec<Count> {
+    let count = |row_counter: &RowCounter| match row_counter.site {
         Site::Sample(..) => Count { rows: 2000.0, most_rows: 2000.0 * share, parts: 1.0 },
-        _ => Count { rows: rows(gauge), most_rows: rows(gauge) / 32.0, parts: 32.0 },
+        _ => Count { rows: rows(row_counter), most_rows: rows(row_counter) / 32.0, parts: 32.0 },
     };
-    plan.gauges.iter().map(count).collect()
+    plan.row_counters.iter().map(count).collect()
 }
 
 /// The operators give `factor` times the rows that were expected, but no more than there are claims.
-fn times(factor: f64) -> impl Fn(&Gauge) -> f64 {
-    move |gauge| match gauge.site {
-        Site::Table(_) => gauge.expected_rows as f64,
-        _ => (gauge.expected_rows as f64 * factor).min(1e7),
+fn times(factor: f64) -> impl Fn(&RowCounter) -> f64 {
+    move |row_counter| match row_counter.site {
+        Site::Table(_) => row_counter.expected_rows as f64,
+        _ => (row_counter.expected_rows as f64 * factor).min(1e7),
     }
 }
 
@@ -79,7 +82,7 @@ fn any_counts_give_a_valid_plan_and_few_rows_are_no_reason_to_read_the_claims_ag
         let thrifty = revised(&plan, &shown(&plan, 0.1, |_| 100.0), 1, Replanning::Eagerly).unwrap_or(plan.clone());
         assert!(prepared(&thrifty).iter().all(|table| prepared(&plan).contains(table)), "{plan}\n{thrifty}");
         for round in 0..3 {
-            let rows = |gauge: &Gauge| ((gauge.expected_rows + seed + round) % 11).pow(7) as f64;
+            let rows = |row_counter: &RowCounter| ((row_counter.expected_rows + seed + round) % 11).pow(7) as f64;
             plan = revised(&plan, &shown(&plan, 0.1, rows), 100, Replanning::Eagerly).unwrap_or(plan);
         }
     }

@@ -73,17 +73,17 @@ fn a_search_of_a_text_is_prepared_even_behind_a_filter_but_not_behind_a_gate() {
 fn a_ranking_is_cut_short_only_if_nothing_else_reads_it() {
     let ranked =
         "ranked: SELECT claim_id, rank() OVER (PARTITION BY region ORDER BY day + $iteration) AS place FROM claims";
-    let shortlists = |out: &str| {
+    let partial_top_ks = |out: &str| {
         let plan = with_steps(&[ranked, out]);
         operators(&plan, Scope::EachVersion, |operator| {
-            matches!(operator, Operator::Shortlist { limit: baton_plan::Limit::Rows(3), .. })
+            matches!(operator, Operator::PartialTopK { limit: baton_plan::Limit::Rows(3), .. })
         })
         .len()
     };
-    assert_eq!(shortlists("out: SELECT * FROM ranked WHERE place < 4"), 1);
-    assert_eq!(shortlists("out: SELECT * FROM ranked WHERE $last AND claim_id > 9 AND place < 4"), 1);
-    assert_eq!(shortlists("out: SELECT * FROM ranked WHERE place < 4 OR claim_id = 1"), 0);
-    assert_eq!(shortlists("out: SELECT * FROM ranked WHERE place < 4 UNION ALL SELECT * FROM ranked"), 0);
+    assert_eq!(partial_top_ks("out: SELECT * FROM ranked WHERE place < 4"), 1);
+    assert_eq!(partial_top_ks("out: SELECT * FROM ranked WHERE $last AND claim_id > 9 AND place < 4"), 1);
+    assert_eq!(partial_top_ks("out: SELECT * FROM ranked WHERE place < 4 OR claim_id = 1"), 0);
+    assert_eq!(partial_top_ks("out: SELECT * FROM ranked WHERE place < 4 UNION ALL SELECT * FROM ranked"), 0);
 }
 
 #[test]
@@ -106,10 +106,10 @@ fn a_total_over_a_partition_moves_no_rows() {
 }
 
 #[test]
-fn a_large_partition_is_ranked_in_bands() {
+fn a_large_partition_is_ranked_in_range_buckets() {
     let has_bands = |partition: &str| {
         let rank = format!("percent_rank() OVER ({partition} ORDER BY amount_cents + $iteration)");
-        with_steps(&[&format!("out: SELECT {rank} AS x FROM claims")]).to_string().contains("band(")
+        with_steps(&[&format!("out: SELECT {rank} AS x FROM claims")]).to_string().contains("range_bucket(")
     };
     assert_eq!(["", "PARTITION BY confirmed_fraud", "PARTITION BY policy_id"].map(has_bands), [true, true, false]);
 }
@@ -118,7 +118,7 @@ fn a_large_partition_is_ranked_in_bands() {
 fn a_hot_key_is_split_for_running_sums_neighbours_and_dense_ranks() {
     let has_bands = |call: &str, frame: &str| {
         let over = format!("OVER (PARTITION BY confirmed_fraud ORDER BY amount_cents + $iteration {frame})");
-        with_steps(&[&format!("out: SELECT {call} {over} AS x FROM claims")]).to_string().contains("band(")
+        with_steps(&[&format!("out: SELECT {call} {over} AS x FROM claims")]).to_string().contains("range_bucket(")
     };
     for call in ["sum(day)", "avg(day)", "max(day)", "lag(day)", "lead(day, 3)", "dense_rank()"] {
         assert!(has_bands(call, ""), "{call}");
@@ -141,7 +141,7 @@ fn an_order_with_few_values_is_counted_unless_a_call_tells_peers_apart() {
 }
 
 #[test]
-fn a_band_is_settled_only_if_no_reader_needs_the_very_place() {
+fn a_range_bucket_is_settled_only_if_no_reader_needs_the_very_place() {
     let settles = |out: &str| {
         let ranked = "ranked: SELECT region, percent_rank() OVER (ORDER BY amount_cents + $iteration) AS p FROM claims";
         with_steps(&[ranked, &format!("out: SELECT {out}")]).to_string().contains("is_open")

@@ -1,8 +1,8 @@
-//! The workers, what the seated runs of one size take of each, and where one more would go.
+//! The workers, what the admitted runs of one size take of each, and where one more would go.
 
 use std::collections::BTreeSet;
 
-use super::{CHOOSY_FROM_WORKERS, Demand, Lineup, Policy, Team};
+use super::{CHOOSY_FROM_WORKERS, Demand, Lineup, Placement, Policy};
 use crate::{Digest, copies::Member};
 
 /// Beside the tables that it shares, a run is taken to need this part of their size for itself; and so much at least,
@@ -11,31 +11,31 @@ const WORKING_DIVISOR: u64 = 8;
 const LEAST_WORKING_BYTES: u64 = 1 << 20;
 /// How busy a worker counts as, for the run that is being placed and for each other of its size.
 const RUN_WEIGHT: usize = 8;
-/// A small run's lead does most of its work.
+/// A small run's coordinator does most of its work.
 const FOLLOWER_WEIGHT: usize = 4;
 /// A large run gives way on the threads, but its bytes do not; and before its loop it moves a great many.
 const LARGE_WEIGHT: usize = 6;
 const PREPARING_WEIGHT: usize = 12;
-/// Every run waits for the usher, so small runs leave it alone.
-const USHER_WEIGHT: usize = 24;
+/// Every run waits for the scheduler, so small runs leave it alone.
+const SCHEDULER_WEIGHT: usize = 24;
 /// A small run has made its tables before another would have got out of its way.
 const SMALL_COLD_WEIGHT: usize = 1;
 
-/// Stands for a run's tables on one crew, which is given in the order of its names.
-pub(super) fn tables_on(demand: &Demand, crew: &[String]) -> Digest {
-    demand.tables.then(Digest::of_parts(crew))
+/// Stands for a run's tables on one worker group, which is given in the order of its names.
+pub(super) fn tables_on(demand: &Demand, worker_group: &[String]) -> Digest {
+    demand.tables.then(Digest::of_parts(worker_group))
 }
 
-/// Why a run cannot begin on a team.
+/// Why a run cannot begin on a placement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Lack {
     Slots,
     Memory,
 }
 
-/// The team that suits a run best.
+/// The placement that suits a run best.
 pub(super) struct Choice {
-    pub team: Team,
+    pub placement: Placement,
     pub lack: Option<Lack>,
 }
 
@@ -57,7 +57,7 @@ struct Worker {
     taken_bytes: u64,
     taken_slots: usize,
     runs: usize,
-    leads: usize,
+    coordinated: usize,
     slowness: usize,
     /// How much a small run should shun it, for the large ones that it has.
     large_weight: usize,
@@ -79,7 +79,7 @@ impl<'a> Floor<'a> {
             taken_bytes: 0,
             taken_slots: 0,
             runs: 0,
-            leads: 0,
+            coordinated: 0,
             slowness,
             large_weight: 0,
         };
@@ -93,17 +93,17 @@ impl<'a> Floor<'a> {
         }
     }
 
-    /// Counts a run against its crew.
-    pub fn seat(&mut self, demand: &Demand, crew: &[String], lead: &str, takes_a_slot: bool) {
-        let is_shared = !self.counted.insert(tables_on(demand, crew));
+    /// Counts a run against its worker group.
+    pub fn reserve(&mut self, demand: &Demand, worker_group: &[String], coordinator: &str, takes_a_slot: bool) {
+        let is_shared = !self.counted.insert(tables_on(demand, worker_group));
         self.served.extend(takes_a_slot.then(|| demand.analyst.clone()));
-        for name in crew {
+        for name in worker_group {
             if let Ok(position) = self.members.binary_search_by(|member| member.name.cmp(name)) {
                 let worker = &mut self.workers[position];
-                worker.taken_bytes += bytes_each(demand, crew.len(), is_shared);
+                worker.taken_bytes += bytes_each(demand, worker_group.len(), is_shared);
                 worker.taken_slots += usize::from(takes_a_slot);
                 worker.runs += 1;
-                worker.leads += usize::from(name == lead);
+                worker.coordinated += usize::from(name == coordinator);
             }
         }
     }
@@ -113,10 +113,10 @@ impl<'a> Floor<'a> {
         self.served.contains(analyst)
     }
 
-    /// Has small runs shun the crew of a large one.
-    pub fn note_large(&mut self, crew: &[String], is_prepared: bool) {
+    /// Has small runs shun the worker group of a large one.
+    pub fn note_large(&mut self, worker_group: &[String], is_prepared: bool) {
         let weight = if is_prepared { LARGE_WEIGHT } else { PREPARING_WEIGHT };
-        for name in crew {
+        for name in worker_group {
             if let Ok(position) = self.members.binary_search_by(|member| member.name.cmp(name)) {
                 let worker = &mut self.workers[position];
                 worker.large_weight = worker.large_weight.max(weight);
@@ -129,55 +129,60 @@ impl<'a> Floor<'a> {
         self.workers.iter().filter(|worker| worker.is_available).count()
     }
 
-    /// The team that has room and would be quickest. For a large run, one that has its tables or is making them may be
-    /// busier by one run.
+    /// The placement that has room and would be quickest. For a large run, one that has its tables or is making them
+    /// may be busier by one run.
     pub fn choose(&self, demand: &Demand, is_crowded: bool, prepared: impl Fn(Digest) -> bool) -> Choice {
         let slots = self.slots - if self.has_a_slot(&demand.analyst) { self.slots / 3 } else { 0 };
         let (lineup, is_available) =
             (Lineup::new(self.members, demand.data), |it: usize| self.workers[it].is_available);
-        let mut teams = Vec::new();
+        let mut placements = Vec::new();
         if is_crowded && demand.lean_workers < demand.workers {
-            teams = lineup.lean_teams(demand.lean_workers, demand.workers, is_available);
+            placements = lineup.lean_placements(demand.lean_workers, demand.workers, is_available);
         }
-        let is_lean = teams.first().is_some_and(|team| team.len() < demand.workers.min(self.available()));
-        if teams.is_empty() {
-            teams = lineup.teams(demand.workers, is_available);
+        let is_lean =
+            placements.first().is_some_and(|placement| placement.len() < demand.workers.min(self.available()));
+        if placements.is_empty() {
+            placements = lineup.placements(demand.workers, is_available);
         }
         if self.is_small && self.members.len() >= CHOOSY_FROM_WORKERS {
-            teams.extend(lineup.cheapest(demand.workers, is_available, |worker| self.cost(worker, 0)));
+            placements.extend(lineup.cheapest(demand.workers, is_available, |worker| self.cost(worker, 0)));
         }
         let cold_weight = if self.is_small { SMALL_COLD_WEIGHT } else { RUN_WEIGHT };
-        let rate = |team: Vec<usize>| {
-            let crew: Vec<_> = team.iter().map(|&worker| self.members[worker].name.clone()).collect();
-            let workers = || team.iter().map(|&worker| &self.workers[worker]);
-            let tables = tables_on(demand, &crew);
-            let bytes = bytes_each(demand, team.len(), self.counted.contains(&tables));
+        let rate = |placement: Vec<usize>| {
+            let worker_group: Vec<_> = placement.iter().map(|&worker| self.members[worker].name.clone()).collect();
+            let workers = || placement.iter().map(|&worker| &self.workers[worker]);
+            let tables = tables_on(demand, &worker_group);
+            let bytes = bytes_each(demand, placement.len(), self.counted.contains(&tables));
             let lack = workers().map(|worker| worker.lack(bytes, slots)).max().flatten();
             let is_cold = !self.counted.contains(&tables) && !prepared(tables);
-            let cost: usize = team.iter().map(|&worker| self.cost(worker, usize::from(is_cold) * cold_weight)).sum();
-            ((lack, cost, is_cold), crew)
+            let cost: usize =
+                placement.iter().map(|&worker| self.cost(worker, usize::from(is_cold) * cold_weight)).sum();
+            ((lack, cost, is_cold), worker_group)
         };
-        let best = teams.into_iter().map(rate).min_by_key(|(rating, _)| *rating);
-        let (lack, workers) = best.map_or((None, Vec::new()), |((lack, ..), crew)| (lack, crew));
-        Choice { team: Team { workers, is_lean }, lack }
+        let best = placements.into_iter().map(rate).min_by_key(|(rating, _)| *rating);
+        let (lack, workers) = best.map_or((None, Vec::new()), |((lack, ..), worker_group)| (lack, worker_group));
+        Choice { placement: Placement { workers, is_lean }, lack }
     }
 
-    /// The quickest of a crew; among equals the one that leads the fewest runs, and then the applicant.
-    pub fn lead_for(&self, crew: &[String], applicant: &str) -> String {
+    /// The quickest of a worker group; among equals the one that coordinates the fewest runs, and then the applicant.
+    pub fn coordinator_for(&self, worker_group: &[String], applicant: &str) -> String {
         let burden = |name: &&String| {
             let worker = self.members.binary_search_by(|member| member.name.cmp(name)).expect("it is a member");
-            (self.cost(worker, 0), self.workers[worker].leads, *name != applicant)
+            (self.cost(worker, 0), self.workers[worker].coordinated, *name != applicant)
         };
-        crew.iter().min_by_key(burden).map_or(applicant, String::as_str).into()
+        worker_group.iter().min_by_key(burden).map_or(applicant, String::as_str).into()
     }
 
     /// Stands for the time that one more run would take on this worker.
     fn cost(&self, worker: usize, more_weight: usize) -> usize {
-        let Worker { runs, leads, slowness, large_weight, .. } = self.workers[worker];
-        let others =
-            if self.is_small { leads * RUN_WEIGHT + (runs - leads) * FOLLOWER_WEIGHT } else { runs * RUN_WEIGHT };
-        let is_usher = self.is_small && self.members.len() >= CHOOSY_FROM_WORKERS && worker == 0;
-        (RUN_WEIGHT + others + large_weight + usize::from(is_usher) * USHER_WEIGHT + more_weight) * slowness
+        let Worker { runs, coordinated, slowness, large_weight, .. } = self.workers[worker];
+        let others = if self.is_small {
+            coordinated * RUN_WEIGHT + (runs - coordinated) * FOLLOWER_WEIGHT
+        } else {
+            runs * RUN_WEIGHT
+        };
+        let is_scheduler = self.is_small && self.members.len() >= CHOOSY_FROM_WORKERS && worker == 0;
+        (RUN_WEIGHT + others + large_weight + usize::from(is_scheduler) * SCHEDULER_WEIGHT + more_weight) * slowness
     }
 }
 

@@ -1,28 +1,28 @@
 //! Which runs start now, on which workers, and which wait.
 //!
-//! One worker at a time is the **usher**. Whoever would lead a new run applies to it, and gets a **seat** on a **team**
-//! of workers, or a place in the queue. The usher keeps nothing on disk and nothing in the catalog: every applicant and
-//! every lead repeats itself each second, and is forgotten when it stops. So no crash can leak a seat, and a new usher
-//! knows all that the old one did within a second. Two ushers at once admit too much, which costs time and nothing
-//! else.
+//! One worker at a time is the **scheduler**. Whoever would coordinate a new run applies to it, and gets a
+//! **reservation** on a **placement** of workers, or a place in the queue. The scheduler keeps nothing on disk and
+//! nothing in the catalog: every applicant and every coordinator repeats itself each second, and is forgotten when it
+//! stops. So no crash can leak a reservation, and a new scheduler knows all that the old one did within a second. Two
+//! schedulers at once admit too much, which costs time and nothing else.
 
 mod floor;
-mod laps;
+mod placements;
 mod queue;
 mod run;
-mod teams;
+mod scheduler;
+mod speed_probes;
 #[cfg(test)]
 mod tests;
-mod usher;
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::{teams::Lineup, usher::Usher};
+pub use self::{placements::Lineup, scheduler::Scheduler};
 use crate::{Digest, Epoch, checkpoint::RunKey};
 
-/// Applicants and leads repeat themselves at least this often.
+/// Applicants and coordinators repeat themselves at least this often.
 pub const RENEWAL_GAP: Duration = Duration::from_secs(1);
 
 /// From this size on, a fleet has workers enough to keep some for small runs, and to pass over slow ones.
@@ -33,9 +33,9 @@ pub const CHOOSY_FROM_WORKERS: usize = 16;
 pub struct Demand {
     /// Who submitted it.
     pub analyst: String,
-    /// Stands for its largest input. Runs over the same data get the same teams.
+    /// Stands for its largest input. Runs over the same data get the same placements.
     pub data: Digest,
-    /// Stands for the tables that it prepares. Runs that have the same ones, on one team, share them.
+    /// Stands for the tables that it prepares. Runs that have the same ones, on one placement, share them.
     pub tables: Digest,
     /// A guess at the size of those tables, on all workers together.
     pub bytes: u64,
@@ -47,14 +47,14 @@ pub struct Demand {
 
 /// The workers that a run is given.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Team {
+pub struct Placement {
     /// Their names, in order.
     pub workers: Vec<String>,
     /// Whether they are fewer than it would like because the fleet is crowded, so that it must not look for more.
     pub is_lean: bool,
 }
 
-/// Asks for a seat, or to keep one.
+/// Asks for a reservation, or to keep one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Application {
     /// For which run.
@@ -72,12 +72,12 @@ pub struct Application {
 /// How far a run has come.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
-    /// It has waited so long. A new usher puts the queue in order by this.
+    /// It has waited so long. A new scheduler puts the queue in order by this.
     Waiting(Duration),
-    /// It runs on these workers, whatever any usher has said: recovery does not queue.
+    /// It runs on these workers, whatever any scheduler has said: recovery does not queue.
     Running {
         /// See there.
-        team: Team,
+        placement: Placement,
         /// Whether its tables are made.
         is_prepared: bool,
         /// Whether at its pace it is within a few turns of its end.
@@ -93,14 +93,14 @@ pub enum Verdict {
     /// Begin.
     Go {
         /// See there.
-        team: Team,
-        /// The one of them that should lead.
-        lead: String,
+        placement: Placement,
+        /// The one of them that should coordinate.
+        coordinator: String,
     },
     /// Go on.
     Stay {
-        /// So many runs have a seat.
-        seated: usize,
+        /// So many runs have a reservation.
+        admitted: usize,
         /// It has had its turn, and another run needs its memory, or it could be wider: it should go back to the queue.
         must_yield: bool,
     },
@@ -117,7 +117,7 @@ pub struct Place {
     pub reason: String,
 }
 
-/// The sizes that an usher goes by.
+/// The sizes that a scheduler goes by.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Policy {
     /// A run whose tables take no more is small. Small runs never wait for large ones, nor large for small.

@@ -28,8 +28,8 @@ pub(super) fn in_turn<'a, T: Ord>(
 /// What a run is waiting for.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Obstacle {
-    /// The usher is new, and has not heard from every lead yet.
-    NewUsher,
+    /// The scheduler is new, and has not heard from every coordinator yet.
+    NewScheduler,
     /// The run with this id is making the same tables.
     Preparing(String),
     Slots,
@@ -42,7 +42,7 @@ pub(super) enum Obstacle {
 impl Obstacle {
     pub fn describe(&self, place: usize) -> String {
         let cause = match self {
-            Self::NewUsher => "the queue has just moved to another worker".into(),
+            Self::NewScheduler => "the queue has just moved to another worker".into(),
             Self::Preparing(id) => format!("run {id} is preparing the tables that it will share"),
             Self::Slots => "its workers are busy with the runs before it".into(),
             Self::Memory { bytes_each, workers } => format!(

@@ -1,8 +1,8 @@
-//! What the usher knows of one run.
+//! What the scheduler knows of one run.
 
 use std::time::Duration;
 
-use super::{Demand, Team, floor::tables_on, queue::Obstacle};
+use super::{Demand, Placement, floor::tables_on, queue::Obstacle};
 use crate::{Digest, Epoch};
 
 /// A run need not yield until it has run this many times as long as it prepared, as it may have to prepare again.
@@ -21,13 +21,13 @@ pub(super) struct Run {
 #[derive(Debug)]
 pub(super) enum State {
     Waiting { arrived: Duration, place: Option<(usize, Obstacle)> },
-    Seated(Seat),
+    Admitted(Reservation),
 }
 
 #[derive(Debug)]
-pub(super) struct Seat {
-    pub team: Team,
-    pub lead: String,
+pub(super) struct Reservation {
+    pub placement: Placement,
+    pub coordinator: String,
     pub tables: Digest,
     pub since: Duration,
     pub prepared_at: Option<Duration>,
@@ -38,8 +38,8 @@ pub(super) struct Seat {
 }
 
 impl Run {
-    pub fn seat(&self) -> Option<&Seat> {
-        if let State::Seated(seat) = &self.state { Some(seat) } else { None }
+    pub fn reservation(&self) -> Option<&Reservation> {
+        if let State::Admitted(reservation) = &self.state { Some(reservation) } else { None }
     }
 
     pub fn arrived(&self) -> Option<Duration> {
@@ -47,12 +47,12 @@ impl Run {
     }
 }
 
-impl Seat {
-    pub fn new(now: Duration, demand: &Demand, team: Team, lead: String) -> Self {
+impl Reservation {
+    pub fn new(now: Duration, demand: &Demand, placement: Placement, coordinator: String) -> Self {
         Self {
-            tables: tables_on(demand, &team.workers),
-            team,
-            lead,
+            tables: tables_on(demand, &placement.workers),
+            placement,
+            coordinator,
             since: now,
             prepared_at: None,
             is_cold: true,

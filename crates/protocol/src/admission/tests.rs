@@ -9,9 +9,9 @@ const MIB: u64 = 1 << 20;
 /// Each worker has room for 300 MiB of large runs.
 const TABLE_BYTES: u64 = 400 * MIB;
 
-/// An usher, and applicants and leads that do as they are told.
+/// A scheduler, and applicants and coordinators that do as they are told.
 struct Hall {
-    usher: Usher,
+    scheduler: Scheduler,
     members: Vec<Member>,
     absent: BTreeSet<String>,
     now: Duration,
@@ -40,7 +40,7 @@ impl Hall {
             gone: false,
         };
         Self {
-            usher: Usher::new(Policy::default()),
+            scheduler: Scheduler::new(Policy::default()),
             members: (0..workers).map(member).collect(),
             absent: BTreeSet::new(),
             now: Duration::from_secs(1000),
@@ -70,7 +70,7 @@ impl Hall {
 
     fn end(&mut self, id: &str) {
         let (application, _) = self.runs.remove(id).unwrap();
-        self.usher.leave(&application.run, application.epoch);
+        self.scheduler.leave(&application.run, application.epoch);
         self.step(Duration::from_millis(1));
     }
 
@@ -99,14 +99,14 @@ impl Hall {
                 Standing::Waiting(waited) => *waited = self.now - *since,
                 Standing::Running { is_prepared, .. } => *is_prepared |= self.prepares_at_once,
             }
-            self.usher.hear(self.now, application.clone());
+            self.scheduler.hear(self.now, application.clone());
         }
-        self.usher.expire(self.now);
-        self.usher.admit(self.now, &self.members, &self.absent);
+        self.scheduler.expire(self.now);
+        self.scheduler.admit(self.now, &self.members, &self.absent);
         for (application, since) in self.runs.values_mut() {
-            match self.usher.verdict(application) {
-                Verdict::Go { team, .. } => {
-                    application.standing = Standing::Running { team, is_prepared: false, ends_soon: false }
+            match self.scheduler.verdict(application) {
+                Verdict::Go { placement, .. } => {
+                    application.standing = Standing::Running { placement, is_prepared: false, ends_soon: false }
                 }
                 Verdict::Stay { must_yield: true, .. } => {
                     (application.standing, *since) = (Standing::Waiting(Duration::ZERO), self.now);
@@ -118,16 +118,20 @@ impl Hall {
         }
     }
 
-    fn crew(&self, id: &str) -> Option<Vec<String>> {
-        if let Standing::Running { team, .. } = &self.runs[id].0.standing { Some(team.workers.clone()) } else { None }
+    fn worker_group(&self, id: &str) -> Option<Vec<String>> {
+        if let Standing::Running { placement, .. } = &self.runs[id].0.standing {
+            Some(placement.workers.clone())
+        } else {
+            None
+        }
     }
 
     fn running(&self) -> String {
-        Vec::from_iter(self.runs.keys().filter(|id| self.crew(id).is_some()).cloned()).join(" ")
+        Vec::from_iter(self.runs.keys().filter(|id| self.worker_group(id).is_some()).cloned()).join(" ")
     }
 
     fn queue(&self) -> String {
-        let queue: BTreeMap<_, _> = self.usher.queue(None).map(|place| (place.place, place.id)).collect();
+        let queue: BTreeMap<_, _> = self.scheduler.queue(None).map(|place| (place.place, place.id)).collect();
         Vec::from_iter(queue.into_values()).join(" ")
     }
 }
@@ -138,10 +142,10 @@ fn runs_over_the_same_data_share_a_team_and_one_of_them_prepares() {
     hall.prepares_at_once = false;
     hall.submit("a", 1, 200, 5);
     hall.submit("b", 1, 200, 5);
-    assert!(hall.usher.queue(None).next().unwrap().reason.contains("run a is preparing"));
+    assert!(hall.scheduler.queue(None).next().unwrap().reason.contains("run a is preparing"));
     hall.prepares_at_once = true;
     hall.wait(1);
-    assert_eq!(hall.crew("a"), hall.crew("b"), "twice 200 MiB fit, as the tables count once");
+    assert_eq!(hall.worker_group("a"), hall.worker_group("b"), "twice 200 MiB fit, as the tables count once");
 }
 
 #[test]
@@ -149,35 +153,35 @@ fn many_small_runs_spread_over_the_fleet() {
     let mut hall = Hall::new(20);
     (0..20).for_each(|number| hall.submit(&format!("a{number}"), 1, 1, 2));
     hall.wait(1);
-    let places: Vec<_> = hall.runs.keys().flat_map(|id| hall.crew(id).unwrap()).collect();
+    let places: Vec<_> = hall.runs.keys().flat_map(|id| hall.worker_group(id).unwrap()).collect();
     let runs = |member: &Member| places.iter().filter(|name| **name == member.name).count();
-    assert_eq!(runs(&hall.members[0]), 0, "the usher is spared");
+    assert_eq!(runs(&hall.members[0]), 0, "the scheduler is spared");
     assert!(hall.members[1..].iter().all(|member| (2..=3).contains(&runs(member))));
 }
 
 #[test]
-fn a_death_changes_only_the_team_that_it_hits() {
-    let crews = |absent: &[&str]| {
+fn a_death_changes_only_the_placement_that_it_hits() {
+    let worker_groups = |absent: &[&str]| {
         let mut hall = Hall::new(20);
         hall.absent = absent.iter().map(|name| name.to_string()).collect();
         ('a'..='l').for_each(|analyst| hall.submit(&analyst.to_string(), 1, 100, 5));
         hall.wait(1);
-        BTreeSet::from_iter(hall.runs.keys().filter_map(|id| hall.crew(id)))
+        BTreeSet::from_iter(hall.runs.keys().filter_map(|id| hall.worker_group(id)))
     };
-    assert_eq!(crews(&[]).intersection(&crews(&["w007"])).count(), 3);
+    assert_eq!(worker_groups(&[]).intersection(&worker_groups(&["w007"])).count(), 3);
 }
 
 #[test]
-fn a_crowded_fleet_gives_lean_teams_and_a_run_that_outlasts_the_crowd_gets_its_width() {
+fn a_crowded_fleet_gives_lean_placements_and_a_run_that_outlasts_the_crowd_gets_its_width() {
     let mut hall = Hall::new(20);
     hall.lean_divisor = 4;
     ["a", "b", "c", "d"].into_iter().for_each(|id| hall.submit(id, 1, 10, 20));
-    assert_eq!(["a", "b", "c", "d"].map(|id| hall.crew(id).unwrap().len()), [20, 20, 6, 6]);
+    assert_eq!(["a", "b", "c", "d"].map(|id| hall.worker_group(id).unwrap().len()), [20, 20, 6, 6]);
     ["a", "b", "c"].into_iter().for_each(|id| hall.end(id));
     hall.wait(20);
-    assert_eq!(hall.crew("d").unwrap().len(), 6);
+    assert_eq!(hall.worker_group("d").unwrap().len(), 6);
     hall.wait(20);
-    assert_eq!(hall.crew("d").unwrap().len(), 20);
+    assert_eq!(hall.worker_group("d").unwrap().len(), 20);
 }
 
 #[test]
@@ -187,10 +191,10 @@ fn small_runs_go_where_no_lean_run_does() {
     let large = ["a", "b", "c", "d", "e"];
     large.into_iter().for_each(|id| hall.submit(id, 1, 10, 20));
     ["a", "b"].into_iter().for_each(|id| hall.end(id));
-    let taken = BTreeSet::from_iter(large[2..].iter().flat_map(|id| hall.crew(id).unwrap()));
+    let taken = BTreeSet::from_iter(large[2..].iter().flat_map(|id| hall.worker_group(id).unwrap()));
     assert_eq!(taken.len(), 12);
     hall.submit("s", 2, 1, 2);
-    assert!(hall.crew("s").unwrap().iter().all(|worker| !taken.contains(worker)));
+    assert!(hall.worker_group("s").unwrap().iter().all(|worker| !taken.contains(worker)));
 }
 
 #[test]
@@ -198,11 +202,14 @@ fn a_small_run_shuns_slow_workers() {
     let mut hall = Hall::new(20);
     let is_fast = |name: &str| name.ends_with(['1', '2', '3', '4']);
     for member in &hall.members {
-        hall.usher.note_lap(member.name.clone(), Duration::from_micros(if is_fast(&member.name) { 100 } else { 200 }));
+        hall.scheduler.note_speed_probe(
+            member.name.clone(),
+            Duration::from_micros(if is_fast(&member.name) { 100 } else { 200 }),
+        );
     }
     for id in ["a", "b", "c", "d"] {
         hall.submit(id, 1, 1, 2);
-        assert!(hall.crew(id).unwrap().iter().all(|worker| is_fast(worker)));
+        assert!(hall.worker_group(id).unwrap().iter().all(|worker| is_fast(worker)));
     }
 }
 
@@ -271,13 +278,13 @@ fn an_endless_run_gives_up_its_slot_and_takes_turns_with_its_memory() {
 }
 
 #[test]
-fn a_new_usher_hears_everyone_first_and_keeps_the_order() {
+fn a_new_scheduler_hears_everyone_first_and_keeps_the_order() {
     let mut hall = Hall::new(2);
     for (id, data) in ["c", "b", "a"].into_iter().zip(1..) {
         hall.submit(id, data, 200, 2);
         hall.wait(1);
     }
-    hall.usher = Usher::new(Policy::default());
+    hall.scheduler = Scheduler::new(Policy::default());
     let late = hall.runs.remove("c").unwrap();
     hall.step(Duration::ZERO);
     hall.runs.insert("c".into(), late);
@@ -290,13 +297,14 @@ fn a_silent_run_is_reported_once_and_then_forgotten() {
     let mut hall = Hall::new(2);
     hall.submit("a", 1, 200, 2);
     let at = |seconds| hall.now + Duration::from_secs(seconds);
-    assert_eq!([2, 3, 4].map(at).map(|now| hall.usher.expire(now).len()), [0, 1, 0]);
-    hall.usher.expire(hall.now + Duration::from_secs(6));
-    assert!(hall.usher.is_idle());
+    assert_eq!([2, 3, 4].map(at).map(|now| hall.scheduler.expire(now).len()), [0, 1, 0]);
+    hall.scheduler.expire(hall.now + Duration::from_secs(6));
+    assert!(hall.scheduler.is_idle());
 }
 
 proptest! {
-    /// Whatever is submitted and however often the usher dies, memory is not promised twice and every run gets its turn.
+    /// Whatever is submitted and however often the scheduler dies, memory is not promised twice and every run gets its
+    /// turn.
     #[test]
     fn memory_is_never_overbooked_and_no_run_starves(
         runs in prop::collection::vec((0..4_u8, 40..400_u64, 2..8_usize, 0..8_u8), 1..30),
@@ -304,7 +312,7 @@ proptest! {
         let mut hall = Hall::new(7);
         hall.check = |hall| {
             for member in &hall.members {
-                let here = hall.runs.iter().filter(|(id, _)| hall.crew(id).is_some_and(|crew| crew.contains(&member.name)));
+                let here = hall.runs.iter().filter(|(id, _)| hall.worker_group(id).is_some_and(|worker_group| worker_group.contains(&member.name)));
                 let bytes: Vec<_> = here.map(|(_, (run, _))| run.demand.bytes / run.demand.workers as u64).collect();
                 assert!(bytes.len() == 1 || bytes.iter().sum::<u64>() <= TABLE_BYTES / 4 * 3);
             }
@@ -312,16 +320,16 @@ proptest! {
         for (number, &(analyst, mib_each, workers, event)) in runs.iter().enumerate() {
             hall.submit(&format!("{analyst}-{number}"), number as u128, mib_each, workers);
             match event {
-                0 => hall.usher = Usher::new(Policy::default()),
+                0 => hall.scheduler = Scheduler::new(Policy::default()),
                 1 => hall.wait(20),
                 _ => {}
             }
         }
         for _ in &runs {
             hall.wait(3);
-            let first = hall.runs.keys().find(|id| hall.crew(id).is_some()).expect("some run has a seat").clone();
+            let first = hall.runs.keys().find(|id| hall.worker_group(id).is_some()).expect("some run has a reservation").clone();
             hall.end(&first);
         }
-        prop_assert!(hall.usher.is_idle());
+        prop_assert!(hall.scheduler.is_idle());
     }
 }

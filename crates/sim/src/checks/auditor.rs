@@ -25,7 +25,7 @@ use crate::{
     world::{Moment, NodeId, World},
 };
 
-const RULE: &str = "each version is saved once, by the epoch's lead";
+const RULE: &str = "each version is saved once, by the epoch's coordinator";
 const DELETED_RULE: &str = "a deleted run stays deleted";
 const TIDY_RULE: &str = "old checkpoints are removed";
 
@@ -39,7 +39,8 @@ pub struct Auditor {
     pub recovery: Option<(Duration, Duration)>,
     /// The ids that a client has been told are deleted, and that none has submitted since.
     pub deleted: BTreeSet<String>,
-    /// The digest of every record that has been written, less its lead. One that comes again is a witness's copy.
+    /// The digest of every record that has been written, less its coordinator. One that comes again is a witness's
+    /// copy.
     written: BTreeSet<Digest>,
     /// By their uids.
     runs: BTreeMap<String, Books>,
@@ -70,16 +71,16 @@ impl Auditor {
         let Some(new) = record(new) else { return Ok(()) };
         // Until the catalog has recovered no one goes by it, and a worker that has not noticed its restart may write once.
         let is_late = term != Some(new.term);
-        let is_copy = !self.written.insert(Digest::of(&codec::encode(&RunRecord { lead: None, ..new.clone() })));
+        let is_copy = !self.written.insert(Digest::of(&codec::encode(&RunRecord { coordinator: None, ..new.clone() })));
         let RunRecord { run, phase, epoch, reason, missing, workers, .. } = &new;
         let deleted = new.is_deleted();
-        let (lead, saved) = (new.lead.as_ref().map(|lead| &lead.name), new.saved_version());
+        let (coordinator, saved) = (new.coordinator.as_ref().map(|coordinator| &coordinator.name), new.saved_version());
         let missing = missing.map(|file| path_of(run, &file));
         tracing::info!(
             ?phase,
             epoch,
             saved,
-            lead,
+            coordinator,
             ?workers,
             reason = reason.as_deref(),
             missing,
@@ -233,11 +234,11 @@ fn check_step(old: &RunRecord, new: &RunRecord) -> Verdict {
 
 fn check_commit(writer: NodeId, old: Option<&RunRecord>, new: &RunRecord, saved: Saved) -> Verdict {
     let (id, FileName { version, epoch, .. }) = (&new.run.id, saved.head);
-    let lead = old.and_then(|old| Some((old.lead.as_ref()?.name.clone(), old.epoch)));
+    let coordinator = old.and_then(|old| Some((old.coordinator.as_ref()?.name.clone(), old.epoch)));
     require!(
         RULE,
-        lead == Some((name(writer), epoch)),
-        "{id}: w{writer} of epoch {epoch} saved {version} under {lead:?}"
+        coordinator == Some((name(writer), epoch)),
+        "{id}: w{writer} of epoch {epoch} saved {version} under {coordinator:?}"
     );
     let may_save = old.is_some_and(|old| !old.is_stopped() || old.saved_version() == version);
     require!(RULE, may_save, "{id} was paused or had ended, and version {version} was saved");
@@ -260,7 +261,7 @@ fn note_recovery(world: &World, writer: NodeId, old: &RunRecord, new: &RunRecord
         world.count("changes of plan");
     }
     if new.epoch > old.epoch && new.replans.changes().last().is_some_and(|change| change.epoch < old.epoch) {
-        world.count("epochs: after a setback in a run that has changed its plan");
+        world.count("epochs: after a retryable failure in a run that has changed its plan");
     }
     if new.missing.is_some() && old.missing.is_none() {
         world.count("reports that every copy of a file is out of reach");

@@ -1,4 +1,4 @@
-//! Admission: a run that waits is told where and why, and no seat outlives its run.
+//! Admission: a run that waits is told where and why, and no reservation outlives its run.
 //!
 //! That it changes no answer, and starves no one, follows from the other checks.
 

@@ -1,7 +1,8 @@
 //! Half of a wide run's workers are cut off from the other half, and the run goes on with one side.
 //!
 //! The client that chooses among workers speaks HTTP and is not simulated. This checks what it relies on: some worker
-//! says that it leads the run, and each that says that it works on the run serves it promptly, from its first version.
+//! says that it coordinates the run, and each that says that it works on the run serves it promptly, from its first
+//! version.
 
 use std::{sync::Arc, time::Duration};
 
@@ -46,8 +47,8 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
 
     let status = run.status().await;
     let roles = join_all(cluster.nodes().into_iter().map(|node| check_worker(&cluster, node))).await;
-    if !roles.contains(&Role::Lead) {
-        world.violate(RULE, format!("no worker says that it leads {status:?}"));
+    if !roles.contains(&Role::Coordinator) {
+        world.violate(RULE, format!("no worker says that it coordinates {status:?}"));
     }
 
     world.wires.lock().cuts.clear();

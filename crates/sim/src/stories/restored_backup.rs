@@ -25,16 +25,17 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     let deliver = |day| stream.deliver(day).expect("/tmp can be written");
     (2..=SAVED).for_each(deliver);
     let run = Run::new(&cluster, "run".into(), workflows::named("history"), stream.root(), Some(2));
-    let crew = in_time(&cluster, "the first versions", async {
+    let worker_group = in_time(&cluster, "the first versions", async {
         run.submit().await;
         while run.status().await.saved_version < SAVED {
             sleep(Duration::from_millis(200)).await;
         }
         run.status().await.workers
     });
-    let crew = crew.await;
+    let worker_group = worker_group.await;
 
-    let (near, far): (Vec<_>, Vec<_>) = cluster.nodes().into_iter().partition(|&node| crew.contains(&name(node)));
+    let (near, far): (Vec<_>, Vec<_>) =
+        cluster.nodes().into_iter().partition(|&node| worker_group.contains(&name(node)));
     let far = Vec::from_iter(far.into_iter().map(|node| cluster.machine(node)).chain([CATALOG]));
     for near in near.into_iter().map(|node| cluster.machine(node)) {
         world.wires.lock().cuts.extend(far.iter().flat_map(|&far| [(near, far), (far, near)]));
@@ -50,7 +51,7 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     world.dawdle(chance.any_scale(10_000)).await;
     world.catalog.lock().go_back_to(backup);
     world.auditor.lock().catalog_went_back();
-    // The catalog first, so that no witness tells the lead of the order.
+    // The catalog first, so that no witness tells the coordinator of the order.
     world.wires.lock().cuts.retain(|&(from, to)| from != CATALOG && to != CATALOG);
     world.mended();
     world.dawdle(chance.any_scale(10_000)).await;

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 use super::{CATALOG, Moment, Owner, Process, World};
 
 /// How long a client waits for an answer.
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_VALUE_BYTES: usize = 1 << 20;
 
 /// Everything in the catalog.
@@ -93,13 +93,13 @@ impl Process {
             world.dawdle(slowness).await;
             (!is_unlucky() && world.wires.lock().is_open(CATALOG, machine)).then_some(answer)
         });
-        match timeout(PATIENCE, answer).await {
+        match timeout(TIMEOUT, answer).await {
             Ok(Some(Some(answer))) => {
                 // As with a real catalog, a process learns of a restart only from an answer.
                 self.era.lock().note(restarts + 1);
                 return Ok(answer);
             }
-            Ok(_) => sleep(self.world.chance.pick(&[Duration::from_millis(1), PATIENCE / 10, PATIENCE])).await,
+            Ok(_) => sleep(self.world.chance.pick(&[Duration::from_millis(1), TIMEOUT / 10, TIMEOUT])).await,
             Err(_) => {}
         }
         Err(Unavailable::no_quorum("no answer".into()))

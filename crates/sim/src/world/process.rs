@@ -90,7 +90,7 @@ impl Runtime for Process {
         self.world.runaway.lock().is_some_and(|runaway| runaway.run == tag && runaway.on == Some(self.id.node))
     }
 
-    fn lap(&self) -> Duration {
+    fn speed_probe(&self) -> Duration {
         self.world.chance.millis(1..=3)
     }
 

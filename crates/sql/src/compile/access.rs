@@ -2,8 +2,8 @@
 
 use crate::{
     file::{Definition, Kind},
-    problem::Problem,
     query::Mention,
+    sql_error::SqlError,
 };
 
 /// The part that a query plays in the loop.
@@ -29,7 +29,7 @@ impl Role {
     }
 
     /// `varies_with` names something in the loop that a step depends on, if there is any.
-    pub fn check_table(self, table: &Definition, varies_with: Option<&str>) -> Result<(), Problem> {
+    pub fn check_table(self, table: &Definition, varies_with: Option<&str>) -> Result<(), SqlError> {
         let hint = match (self, table.kind) {
             (Self::Step | Self::Update, _) | (Self::Next | Self::Until, Kind::State) => return Ok(()),
             (Self::Next, Kind::Step) | (Self::Start, Kind::FixedInput) => return Ok(()),
@@ -42,15 +42,15 @@ impl Role {
         };
         let reason = varies_with.filter(|_| self == Self::Start).map(|cause| format!(", which depends on `{cause}`"));
         let (noun, name) = (table.kind.noun(), &table.name.value);
-        Err(Problem::new(format!("it cannot read the {noun} `{name}`{}", reason.unwrap_or_default()), hint))
+        Err(SqlError::new(format!("it cannot read the {noun} `{name}`{}", reason.unwrap_or_default()), hint))
     }
 
-    pub fn check_variable(self, variable: &Mention) -> Result<(), Problem> {
+    pub fn check_variable(self, variable: &Mention) -> Result<(), SqlError> {
         let hint = match variable.name.as_str() {
             "$last" if self != Self::Step => "`$last` is allowed only in steps",
             "$iteration" if self == Self::Start => "`start` runs before the first iteration; write a number",
             _ => return Ok(()),
         };
-        Err(Problem::new(format!("it cannot use `{}`", variable.name), hint).at(variable.span))
+        Err(SqlError::new(format!("it cannot use `{}`", variable.name), hint).at(variable.span))
     }
 }

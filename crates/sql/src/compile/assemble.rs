@@ -73,7 +73,7 @@ impl Compiler<'_> {
         let (definition, table) = (&self.sections.tables[position], self.table(position));
         let update = self.feedback(position, Role::Update, table.as_ref().map(|table| &table.schema));
         let (name, table) = (&definition.name.value, table?);
-        let key = tables::positions(&definition.key, name, &table.schema, &mut self.mistakes);
+        let key = tables::positions(&definition.key, name, &table.schema, &mut self.diagnostics);
         Some(CarriedTable {
             name: name.to_string(),
             schema: table.schema.clone(),
@@ -91,7 +91,7 @@ impl Compiler<'_> {
         let query = self.parse(sql, &origin)?;
         let (lowered, schema) = (self.lower(query, role, sql, &origin)?, schema?);
         let values =
-            tables::conform(lowered.values, schema).map_err(|problem| self.report(sql, &origin, [problem])).ok()?;
+            tables::conform(lowered.values, schema).map_err(|sql_error| self.report(sql, &origin, [sql_error])).ok()?;
         let first = self.nodes.len();
         let result = Emitter::new(&mut self.nodes, &origin, true).project(&lowered.rel, &values, schema.clone());
         if role == Role::Next && self.sections.in_flight > 1 {
@@ -106,7 +106,7 @@ impl Compiler<'_> {
         let origin = Role::Until.origin("");
         let query = self.parse(sql, &origin)?;
         let mut lowered = self.lower(query, Role::Until, sql, &origin)?;
-        tables::check_until(&lowered.values).map_err(|problem| self.report(sql, &origin, [problem])).ok()?;
+        tables::check_until(&lowered.values).map_err(|sql_error| self.report(sql, &origin, [sql_error])).ok()?;
         let value = cast(lowered.values.remove(0), &DataType::Boolean);
         let schema = tables::schema([(&"until".to_owned(), DataType::Boolean)]);
         Some(Emitter::new(&mut self.nodes, &origin, false).project(&lowered.rel, &[value], schema))
@@ -114,12 +114,14 @@ impl Compiler<'_> {
 
     fn sink(&mut self, sink: &SinkSection) -> Option<Sink> {
         let (origin, from) = (format!("sink `{}`", sink.name.value), &sink.from);
-        let position = self.find(&from.value).map_err(|problem| self.report(from, &origin, [problem])).ok()?;
+        let position = self.find(&from.value).map_err(|sql_error| self.report(from, &origin, [sql_error])).ok()?;
         let table = self.table(position)?;
         let schema = self.nodes[table.node].schema.clone();
-        let order_by = tables::positions(&sink.order_by, &from.value, &schema, &mut self.mistakes);
-        tables::check_output(&table.names, &schema).map_err(|problem| self.report(from, &origin, [problem])).ok()?;
-        self.mistakes.extend(sink.destination.as_ref().and_then(|destination| destination.check_columns(&schema)));
+        let order_by = tables::positions(&sink.order_by, &from.value, &schema, &mut self.diagnostics);
+        tables::check_output(&table.names, &schema)
+            .map_err(|sql_error| self.report(from, &origin, [sql_error]))
+            .ok()?;
+        self.diagnostics.extend(sink.destination.as_ref().and_then(|destination| destination.check_columns(&schema)));
         Some(Sink { name: sink.name.value.to_string(), schema, from: table.node, order_by })
     }
 }

@@ -10,7 +10,7 @@ use std::{collections::HashMap, rc::Rc};
 
 use arrow::datatypes::{DataType, SchemaRef};
 use baton_plan::{Expr, Graph, Node, NodeId, Relation};
-use baton_protocol::view::Mistake;
+use baton_protocol::view::Diagnostic;
 use baton_types::in_plan;
 
 use self::access::Role;
@@ -19,8 +19,8 @@ use crate::{
     algebra::{Emitter, Rel, expr::stored},
     file::{Definition, Kind, Sections, Text},
     lower,
-    problem::{Problem, suggest},
     query::{Binder, Mention, Query, RuleSetFunction},
+    sql_error::{SqlError, suggest},
     types::storable,
 };
 
@@ -28,13 +28,13 @@ pub fn compile(
     sections: &Sections,
     facts: &[Option<&InputFacts>],
     progress: &dyn Fn(&Location),
-) -> Result<Graph, Vec<Mistake>> {
+) -> Result<Graph, Vec<Diagnostic>> {
     let mut compiler = Compiler::new(sections, facts, progress);
     let graph = compiler.graph().inspect(|graph| compiler.check_size(graph));
-    let mut mistakes = compiler.mistakes;
-    mistakes.sort_by_key(|mistake| (mistake.line, mistake.column));
-    mistakes.dedup();
-    graph.filter(|_| mistakes.is_empty()).ok_or(mistakes)
+    let mut diagnostics = compiler.diagnostics;
+    diagnostics.sort_by_key(|diagnostic| (diagnostic.line, diagnostic.column));
+    diagnostics.dedup();
+    graph.filter(|_| diagnostics.is_empty()).ok_or(diagnostics)
 }
 
 /// Tables go by their position in [`Sections::tables`].
@@ -54,7 +54,7 @@ struct Compiler<'a> {
     /// The tables that are being compiled, each waiting for the next.
     waiting: Vec<usize>,
     nodes: Vec<Node>,
-    mistakes: Vec<Mistake>,
+    diagnostics: Vec<Diagnostic>,
 }
 
 /// A table that queries can read.
@@ -90,7 +90,7 @@ impl<'a> Compiler<'a> {
             tables: HashMap::new(),
             waiting: vec![],
             nodes: vec![],
-            mistakes: sections.mistakes.clone(),
+            diagnostics: sections.diagnostics.clone(),
         };
         for table in &sections.tables {
             let sql = table.source.as_ref().filter(|_| !table.kind.is_input());
@@ -104,7 +104,7 @@ impl<'a> Compiler<'a> {
     fn parse(&mut self, sql: &Text, origin: &str) -> Option<Query> {
         self.sources.insert(origin.into(), sql.clone());
         self.begin(sql, origin.into());
-        Query::parse(&sql.value).map_err(|problems| self.report(sql, origin, problems)).ok()
+        Query::parse(&sql.value).map_err(|sql_errors| self.report(sql, origin, sql_errors)).ok()
     }
 
     fn begin(&self, sql: &Text, origin: String) {
@@ -123,8 +123,8 @@ impl<'a> Compiler<'a> {
         }
     }
 
-    fn report(&mut self, sql: &Text, origin: &str, problems: impl IntoIterator<Item = Problem>) {
-        self.mistakes.extend(problems.into_iter().map(|problem| sql.locate(origin, problem)));
+    fn report(&mut self, sql: &Text, origin: &str, sql_errors: impl IntoIterator<Item = SqlError>) {
+        self.diagnostics.extend(sql_errors.into_iter().map(|sql_error| sql.locate(origin, sql_error)));
     }
 
     fn find_varying_steps(&mut self) {
@@ -201,7 +201,7 @@ impl<'a> Compiler<'a> {
         let types: Vec<DataType> = values.iter().map(|value| value.data_type.clone()).collect();
         let schema = tables::schema(distinct.iter().zip(types.iter().map(storable)));
         if table.kind == Kind::State {
-            tables::check_output(&names, &schema).map_err(|problem| self.report(sql, &origin, [problem])).ok()?;
+            tables::check_output(&names, &schema).map_err(|sql_error| self.report(sql, &origin, [sql_error])).ok()?;
         }
         let values: Vec<_> = values.into_iter().map(stored).collect();
         let start = Emitter::new(&mut self.nodes, &origin, false).project(&rel, &values, schema.clone());
@@ -227,7 +227,7 @@ impl<'a> Compiler<'a> {
 
     fn lower(&mut self, query: Query, role: Role, sql: &Text, origin: &str) -> Option<Lowered> {
         let (mut binder, mut nodes, mut is_broken) = (Binder::default(), HashMap::new(), false);
-        let mut problems: Vec<_> =
+        let mut sql_errors: Vec<_> =
             query.survey.variables.iter().filter_map(|it| role.check_variable(it).err()).collect();
         for mention in &query.survey.tables {
             match self.read(mention, role) {
@@ -236,7 +236,7 @@ impl<'a> Compiler<'a> {
                     nodes.insert(mention.name.clone(), if role == Role::Next { table.newest } else { table.node });
                 }
                 Ok(None) => is_broken = true,
-                Err(problem) => problems.push(problem.at(mention.span)),
+                Err(sql_error) => sql_errors.push(sql_error.at(mention.span)),
             }
         }
         for mention in &query.survey.rule_sets {
@@ -245,53 +245,53 @@ impl<'a> Compiler<'a> {
                     binder.rule_functions.extend(RuleSetFunction::both(&mention.name, state, &weight))
                 }
                 Ok(None) => is_broken = true,
-                Err(problem) => problems.push(problem.at(mention.span)),
+                Err(sql_error) => sql_errors.push(sql_error.at(mention.span)),
             }
         }
-        if is_broken || !problems.is_empty() {
-            self.report(sql, origin, problems);
+        if is_broken || !sql_errors.is_empty() {
+            self.report(sql, origin, sql_errors);
             return None;
         }
         self.begin(sql, origin.into());
         let lowered = binder.query(query).and_then(|plan| {
             let (rel, values) =
-                lower::query(&plan, &|name| nodes.get(name).copied()).map_err(|problem| vec![problem])?;
+                lower::query(&plan, &|name| nodes.get(name).copied()).map_err(|sql_error| vec![sql_error])?;
             Ok(Lowered {
                 rel,
                 values,
                 names: plan.schema().fields().iter().map(|field| field.name().clone()).collect(),
             })
         });
-        lowered.map_err(|problems| self.report(sql, origin, problems)).ok()
+        lowered.map_err(|sql_errors| self.report(sql, origin, sql_errors)).ok()
     }
 
-    fn find(&self, name: &str) -> Result<usize, Problem> {
+    fn find(&self, name: &str) -> Result<usize, SqlError> {
         self.positions.get(name).copied().ok_or_else(|| {
             let known = self.sections.tables.iter().map(|table| &*table.name.value);
-            Problem::new(format!("there is no table `{name}`"), suggest(name, "tables", known))
+            SqlError::new(format!("there is no table `{name}`"), suggest(name, "tables", known))
         })
     }
 
     /// The table that a query names, or `None` if that is broken.
-    fn read(&mut self, mention: &Mention, role: Role) -> Result<Option<Rc<Table>>, Problem> {
+    fn read(&mut self, mention: &Mention, role: Role) -> Result<Option<Rc<Table>>, SqlError> {
         let (position, tables) = (self.find(&mention.name)?, &self.sections.tables);
         role.check_table(&tables[position], self.varies_with[position].as_deref())?;
         if let Some(first) = self.waiting.iter().position(|waiting| *waiting == position) {
             let cycle: Vec<_> =
                 self.waiting[first..].iter().chain([&position]).map(|at| &*tables[*at].name.value).collect();
             let hint = "only `state` and `carry` can take a result into the next iteration";
-            return Err(Problem::new(format!("the steps form a cycle: {}", cycle.join(" -> ")), hint));
+            return Err(SqlError::new(format!("the steps form a cycle: {}", cycle.join(" -> ")), hint));
         }
         Ok(self.table(position))
     }
 
     /// A rule set's position in the state, and the type of its weights.
-    fn rule_set(&mut self, mention: &Mention, role: Role) -> Result<Option<(usize, DataType)>, Problem> {
+    fn rule_set(&mut self, mention: &Mention, role: Role) -> Result<Option<(usize, DataType)>, SqlError> {
         let (name, position) = (&mention.name, self.find(&mention.name)?);
         let definition = &self.sections.tables[position];
         if definition.kind != Kind::State {
             let cause = format!("a rule set is a state table, and `{name}` is not");
-            return Err(Problem::new(cause, "define it under `state`, with its query as `start`"));
+            return Err(SqlError::new(cause, "define it under `state`, with its query as `start`"));
         }
         let Some(table) = self.read(mention, role)? else { return Ok(None) };
         Ok(Some((self.ordinal(position), tables::check_rule_set(name, &table.schema)?)))

@@ -7,12 +7,12 @@ use arrow::{
     datatypes::{DataType, Field, Schema, SchemaRef},
 };
 use baton_plan::Expr;
-use baton_protocol::view::Mistake;
+use baton_protocol::view::Diagnostic;
 
 use crate::{
     algebra::expr::cast,
     file::Text,
-    problem::{Problem, suggest},
+    sql_error::{SqlError, suggest},
     types::type_name,
 };
 
@@ -33,32 +33,32 @@ pub fn distinct_names(names: &[String]) -> Vec<String> {
 }
 
 /// Checks the columns of a table that is written to files.
-pub fn check_output(names: &[String], schema: &Schema) -> Result<(), Problem> {
+pub fn check_output(names: &[String], schema: &Schema) -> Result<(), SqlError> {
     for field in schema.fields() {
         baton_types::in_file(field.data_type()).map_err(|unsupported| {
-            Problem::new(format!("its column `{}` has {unsupported}", field.name()), "cast it to a number or to text")
+            SqlError::new(format!("its column `{}` has {unsupported}", field.name()), "cast it to a number or to text")
         })?;
     }
     if names.iter().any(|name| name == "_version") {
         let hint = "the output adds a column of that name; rename this one with AS";
-        return Err(Problem::new("it has a column `_version`", hint).near("_version"));
+        return Err(SqlError::new("it has a column `_version`", hint).near("_version"));
     }
     match names.iter().enumerate().find(|(at, name)| names[..*at].contains(name)) {
         Some((_, name)) => {
-            Err(Problem::new(format!("it has two columns called `{name}`"), "rename one with AS, or leave it out"))
+            Err(SqlError::new(format!("it has two columns called `{name}`"), "rename one with AS, or leave it out"))
         }
-        None if names.is_empty() => Err(Problem::new("it has no columns", "select at least one")),
+        None if names.is_empty() => Err(SqlError::new("it has no columns", "select at least one")),
         None => Ok(()),
     }
 }
 
 /// Casts the columns of a `next` or `update` to those of its table, by position.
-pub fn conform(values: Vec<Expr>, table: &Schema) -> Result<Vec<Expr>, Problem> {
+pub fn conform(values: Vec<Expr>, table: &Schema) -> Result<Vec<Expr>, SqlError> {
     let fields = table.fields();
     if values.len() != fields.len() {
         let names: Vec<_> = fields.iter().map(|field| field.name().as_str()).collect();
         let cause = format!("it gives {} column(s), but `start` gives {}", values.len(), fields.len());
-        return Err(Problem::new(cause, format!("select {}, in this order", names.join(", "))));
+        return Err(SqlError::new(cause, format!("select {}, in this order", names.join(", "))));
     }
     let convert = |(value, field): (Expr, &Arc<Field>)| {
         if can_cast_types(&value.data_type, field.data_type()) {
@@ -66,30 +66,30 @@ pub fn conform(values: Vec<Expr>, table: &Schema) -> Result<Vec<Expr>, Problem> 
         }
         let (from, to) = (type_name(&value.data_type), type_name(field.data_type()));
         let cause = format!("it gives a {from} for `{}`, which is a {to}", field.name());
-        Err(Problem::new(cause, "columns go by position, and keep the types that `start` gave them"))
+        Err(SqlError::new(cause, "columns go by position, and keep the types that `start` gave them"))
     };
     values.into_iter().zip(fields).map(convert).collect()
 }
 
-pub fn check_until(values: &[Expr]) -> Result<(), Problem> {
+pub fn check_until(values: &[Expr]) -> Result<(), SqlError> {
     match values {
         [only] if matches!(only.data_type, DataType::Boolean | DataType::Null) => Ok(()),
         _ => {
             let hint = "select one condition, as in `SELECT max(cutoff) > 900 FROM thresholds`";
-            Err(Problem::new("it must give exactly one boolean column", hint))
+            Err(SqlError::new("it must give exactly one boolean column", hint))
         }
     }
 }
 
 /// The type of a rule set's weights.
-pub fn check_rule_set(name: &str, table: &Schema) -> Result<DataType, Problem> {
+pub fn check_rule_set(name: &str, table: &Schema) -> Result<DataType, SqlError> {
     let column = |column: &str, kind: &str, fits: fn(&DataType) -> bool| {
         let cause = match table.field_with_name(column).map(Field::data_type) {
             Ok(data_type) if fits(data_type) => return Ok(data_type.clone()),
             Ok(other) => format!("the `{column}` of the rule set `{name}` is a {}, not {kind}", type_name(other)),
             Err(_) => format!("`{name}` is not a rule set: it has no column `{column}`"),
         };
-        Err(Problem::new(cause, "a rule set has an integer `rule_id`, a text `predicate` and a numeric `weight`"))
+        Err(SqlError::new(cause, "a rule set has an integer `rule_id`, a text `predicate` and a numeric `weight`"))
     };
     column("rule_id", "an integer", DataType::is_integer)?;
     column("predicate", "text", DataType::is_string)?;
@@ -97,17 +97,18 @@ pub fn check_rule_set(name: &str, table: &Schema) -> Result<DataType, Problem> {
 }
 
 /// The positions of a `key` or an `order_by`.
-pub fn positions(columns: &[Text], table: &str, schema: &Schema, mistakes: &mut Vec<Mistake>) -> Vec<usize> {
+pub fn positions(columns: &[Text], table: &str, schema: &Schema, diagnostics: &mut Vec<Diagnostic>) -> Vec<usize> {
     let mut positions = vec![];
     for column in columns {
         match schema.index_of(&column.value) {
             Ok(position) if positions.contains(&position) => {
-                mistakes.push(column.mistake(format!("`{}` is listed twice", column.value), "list each column once"));
+                diagnostics
+                    .push(column.diagnostic(format!("`{}` is listed twice", column.value), "list each column once"));
             }
             Ok(position) => positions.push(position),
             Err(_) => {
                 let hint = suggest(&column.value, "columns", schema.fields().iter().map(|field| field.name().as_str()));
-                mistakes.push(column.mistake(format!("`{table}` has no column `{}`", column.value), hint));
+                diagnostics.push(column.diagnostic(format!("`{table}` has no column `{}`", column.value), hint));
             }
         }
     }

@@ -4,7 +4,7 @@ use arrow::datatypes::Schema;
 use baton_protocol::{
     bounds::MAX_DESTINATIONS,
     delivery::{ADDED_COLUMNS, PROGRESS_TABLE, is_valid_connection},
-    view::Mistake,
+    view::Diagnostic,
 };
 
 use super::Text;
@@ -20,14 +20,14 @@ pub struct DestinationSection {
 
 impl DestinationSection {
     /// What is wrong with the names, given the destinations of the sinks before.
-    pub fn mistakes<'a>(&self, mut earlier: impl Iterator<Item = &'a Self> + Clone) -> Vec<Mistake> {
+    pub fn diagnostics<'a>(&self, mut earlier: impl Iterator<Item = &'a Self> + Clone) -> Vec<Diagnostic> {
         let Self { connection, table } = self;
-        let mut mistakes = vec![];
+        let mut diagnostics = vec![];
         // The value is not repeated: it may be a URL with a password.
         if !is_valid_connection(&connection.value) {
             let hint = "give the name by which the workers know the database, and never a URL: \
                         at most 24 lower case letters, digits and underscores";
-            mistakes.push(connection.mistake("this is not a connection's name", hint));
+            diagnostics.push(connection.diagnostic("this is not a connection's name", hint));
         }
         let is_name = |name: &str| {
             (1..=MAX_NAME_BYTES).contains(&name.len())
@@ -35,27 +35,27 @@ impl DestinationSection {
         };
         if !table.value.splitn(2, '.').all(is_name) || table.value.rsplit('.').next() == Some(PROGRESS_TABLE) {
             let hint = "write `table` or `schema.table`, each at most 63 lower case letters, digits and underscores";
-            mistakes.push(table.mistake(format!("a sink cannot go to the table `{}`", table.value), hint));
+            diagnostics.push(table.diagnostic(format!("a sink cannot go to the table `{}`", table.value), hint));
         }
         if earlier.clone().count() >= MAX_DESTINATIONS {
             let cause = format!("more than {MAX_DESTINATIONS} sinks go to PostgreSQL");
-            mistakes.push(connection.mistake(cause, "join sinks with UNION ALL, or split the workflow"));
+            diagnostics.push(connection.diagnostic(cause, "join sinks with UNION ALL, or split the workflow"));
         }
         let is_same = |other: &&Self| other.connection.value == connection.value && other.table.value == table.value;
         if let Some(other) = earlier.find(is_same) {
             let cause = format!("the sink on line {} goes to `{}` already", other.table.line, table.value);
-            mistakes.push(table.mistake(cause, "give each sink a table of its own, or join them with UNION ALL"));
+            diagnostics.push(table.diagnostic(cause, "give each sink a table of its own, or join them with UNION ALL"));
         }
-        mistakes
+        diagnostics
     }
 
     /// The first of a sink's columns that a table cannot have, as a mistake.
-    pub fn check_columns(&self, schema: &Schema) -> Option<Mistake> {
+    pub fn check_columns(&self, schema: &Schema) -> Option<Diagnostic> {
         let is_unfit = |name: &&str| {
             ADDED_COLUMNS.contains(name) || !(1..=MAX_NAME_BYTES).contains(&name.len()) || name.contains('\0')
         };
         let name = schema.fields().iter().map(|field| field.name().as_str()).find(is_unfit)?;
         let hint = format!("rename it with AS: at most 63 bytes, and none of {}", ADDED_COLUMNS.join(", "));
-        Some(self.table.mistake(format!("the table cannot have a column `{name}`"), hint))
+        Some(self.table.diagnostic(format!("the table cannot have a column `{name}`"), hint))
     }
 }

@@ -3,14 +3,14 @@
 use std::ops::RangeInclusive;
 
 use baton_plan::Graph;
-use baton_protocol::{text::Name, view::Mistake};
+use baton_protocol::{text::Name, view::Diagnostic};
 
 use super::{
     Text,
     destination::DestinationSection,
     yaml::{self, Shape, Yaml},
 };
-use crate::problem::suggest;
+use crate::sql_error::suggest;
 
 const MAX_FILE_BYTES: usize = 4 << 20;
 const MAX_TABLES: usize = 2000;
@@ -29,7 +29,7 @@ pub struct Sections {
     /// Everything that SQL can name, each kind in the order of the file.
     pub tables: Vec<Definition>,
     pub sinks: Vec<SinkSection>,
-    pub mistakes: Vec<Mistake>,
+    pub diagnostics: Vec<Diagnostic>,
 }
 
 /// An input, state table, carried table or step.
@@ -78,15 +78,15 @@ pub struct SinkSection {
 }
 
 impl Sections {
-    pub fn read(source: &str) -> Result<Self, Mistake> {
+    pub fn read(source: &str) -> Result<Self, Diagnostic> {
         if source.len() > MAX_FILE_BYTES {
             let (cause, hint) =
                 ("the file is larger than 4 MiB".into(), "put large tables of values in an input".into());
-            return Err(Mistake { line: 1, column: 1, cause, hint });
+            return Err(Diagnostic { line: 1, column: 1, cause, hint });
         }
         let root = yaml::parse(source.trim_start_matches('\u{feff}'))?;
         if !matches!(root.shape, Shape::Mapping(_)) {
-            return Err(root.text.mistake("this is not a workflow", "start from one of the workflows in examples/"));
+            return Err(root.text.diagnostic("this is not a workflow", "start from one of the workflows in examples/"));
         }
         let mut sections = Self { name: "workflow".into(), ..Self::default() };
         let keys = ["name", "inputs", "loop", "state", "carry", "steps", "sinks"];
@@ -111,8 +111,11 @@ impl Sections {
         let [iterations, in_flight, until, state_bytes] = self.fields(settings, "`loop`", keys);
         if iterations.is_none() {
             let place = settings.map_or(file, |settings| &settings.text);
-            self.mistakes.push(
-                place.mistake("`loop.iterations` is missing", "add `loop: {iterations: 10}`, or however many may run"),
+            self.diagnostics.push(
+                place.diagnostic(
+                    "`loop.iterations` is missing",
+                    "add `loop: {iterations: 10}`, or however many may run",
+                ),
             );
         }
         self.iterations = self.number(iterations, "iterations", 1..=Graph::MAX_ITERATIONS).unwrap_or(1);
@@ -160,9 +163,9 @@ impl Sections {
         let connection = self.required(&owner, "connection", connection).and_then(|it| self.scalar(it, "a name"))?;
         let table = table.map_or(Some(sink.clone()), |table| self.scalar(table, "a table's name"))?;
         let destination = DestinationSection { connection, table };
-        let mistakes = destination.mistakes(self.sinks.iter().filter_map(|sink| sink.destination.as_ref()));
-        let is_sound = mistakes.is_empty();
-        self.mistakes.extend(mistakes);
+        let diagnostics = destination.diagnostics(self.sinks.iter().filter_map(|sink| sink.destination.as_ref()));
+        let is_sound = diagnostics.is_empty();
+        self.diagnostics.extend(diagnostics);
         is_sound.then_some(destination)
     }
 
@@ -173,8 +176,8 @@ impl Sections {
                     if other.name.line <= table.name.line { (other, &table) } else { (&table, other) };
                 let (name, noun, line) = (&first.name.value, first.kind.noun(), first.name.line);
                 let cause = format!("`{name}` is already the name of the {noun} on line {line}");
-                self.mistakes
-                    .push(second.name.mistake(cause, "inputs, state, carried tables and steps need distinct names"));
+                self.diagnostics
+                    .push(second.name.diagnostic(cause, "inputs, state, carried tables and steps need distinct names"));
             }
             None => self.tables.push(table),
         }
@@ -186,7 +189,7 @@ impl Sections {
             let is_allowed = |it: char| it.is_ascii_lowercase() || it.is_ascii_digit() || it == '_' || it == '-';
             if name.value.is_empty() || name.value.len() > 128 || !name.value.chars().all(is_allowed) {
                 let hint = "a name is lower case letters, digits and underscores, at most 128 of them";
-                self.mistakes.push(name.mistake(format!("`{}` is not a valid name", name.value), hint));
+                self.diagnostics.push(name.diagnostic(format!("`{}` is not a valid name", name.value), hint));
             }
             // Readers of a name in capitals get no second complaint.
             read(self, &Text { value: name.value.to_ascii_lowercase().into(), ..name.clone() }, value);
@@ -199,7 +202,7 @@ impl Sections {
             Some(Yaml { shape: Shape::Mapping(items), .. }) if items.len() <= 2 * MAX_TABLES => items,
             Some(other) => {
                 let cause = format!("{what} must be a mapping, of at most {MAX_TABLES} entries");
-                self.mistakes.push(other.text.mistake(cause, "write `key: value` on each line, indented"));
+                self.diagnostics.push(other.text.diagnostic(cause, "write `key: value` on each line, indented"));
                 return vec![];
             }
         };
@@ -208,7 +211,7 @@ impl Sections {
             match entries.iter().find(|(earlier, _)| earlier.value == key.text.value) {
                 Some((earlier, _)) => {
                     let cause = format!("`{}` is already given on line {}", earlier.value, earlier.line);
-                    self.mistakes.push(key.text.mistake(cause, "remove or rename one of the two"));
+                    self.diagnostics.push(key.text.diagnostic(cause, "remove or rename one of the two"));
                 }
                 None => entries.push((&key.text, value)),
             }
@@ -233,7 +236,7 @@ impl Sections {
                     .iter()
                     .position(|known| hint.contains(&format!("`{known}`")))
                     .filter(|at| values[*at].is_none());
-                self.mistakes.push(key.mistake(format!("unknown key `{}` in {what}", key.value), hint));
+                self.diagnostics.push(key.diagnostic(format!("unknown key `{}` in {what}", key.value), hint));
             }
             if let Some(position) = position.filter(|_| !matches!(value.shape, Shape::Null)) {
                 values[position] = Some(value);
@@ -244,8 +247,8 @@ impl Sections {
 
     fn required<'a>(&mut self, owner: &Text, key: &str, value: Option<&'a Yaml>) -> Option<&'a Yaml> {
         if value.is_none() {
-            self.mistakes
-                .push(owner.mistake(format!("`{}` has no `{key}`", owner.value), format!("add `{key}: ...` to it")));
+            self.diagnostics
+                .push(owner.diagnostic(format!("`{}` has no `{key}`", owner.value), format!("add `{key}: ...` to it")));
         }
         value
     }
@@ -255,7 +258,7 @@ impl Sections {
             return Some(value.text.clone());
         }
         let hint = "write it as plain text, in quotes if it starts with `{` or `[`";
-        self.mistakes.push(value.text.mistake(format!("expected {what} here"), hint));
+        self.diagnostics.push(value.text.diagnostic(format!("expected {what} here"), hint));
         None
     }
 
@@ -272,7 +275,7 @@ impl Sections {
         let number = text.value.parse().ok().filter(|number| range.contains(number));
         if number.is_none() {
             let hint = format!("give a whole number from {} to {}", range.start(), range.end());
-            self.mistakes.push(text.mistake(format!("`{key}` cannot be `{}`", text.value), hint));
+            self.diagnostics.push(text.diagnostic(format!("`{key}` cannot be `{}`", text.value), hint));
         }
         number
     }

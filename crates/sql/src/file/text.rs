@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use baton_protocol::view::Mistake;
+use baton_protocol::view::Diagnostic;
 
-use crate::problem::{Place, Problem};
+use crate::sql_error::{Place, SqlError};
 
 /// A YAML scalar, or the start of a list or mapping.
 #[derive(Clone, Debug)]
@@ -17,14 +17,14 @@ pub struct Text {
 }
 
 impl Text {
-    pub fn mistake(&self, cause: impl Into<String>, hint: impl Into<String>) -> Mistake {
-        Mistake { line: self.line, column: self.column, cause: cause.into(), hint: hint.into() }
+    pub fn diagnostic(&self, cause: impl Into<String>, hint: impl Into<String>) -> Diagnostic {
+        Diagnostic { line: self.line, column: self.column, cause: cause.into(), hint: hint.into() }
     }
 
     /// A problem in this SQL, as a mistake in the file. `origin` names the query.
-    pub fn locate(&self, origin: &str, problem: Problem) -> Mistake {
-        let (line, column) = self.position(self.offset(&problem.place));
-        Mistake { line, column, cause: format!("{origin}: {}", problem.cause), hint: problem.hint }
+    pub fn locate(&self, origin: &str, sql_error: SqlError) -> Diagnostic {
+        let (line, column) = self.position(self.offset(&sql_error.place));
+        Diagnostic { line, column, cause: format!("{origin}: {}", sql_error.cause), hint: sql_error.hint }
     }
 
     /// The number of characters of the value before `place`.

@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, rc::Rc};
 
-use baton_protocol::view::Mistake;
+use baton_protocol::view::Diagnostic;
 use granit_parser::{Event, Parser, ScalarStyle, Span};
 
 use super::Text;
@@ -33,10 +33,10 @@ struct Open {
     items: Vec<Yaml>,
 }
 
-pub fn parse(source: &str) -> Result<Yaml, Mistake> {
+pub fn parse(source: &str) -> Result<Yaml, Diagnostic> {
     let (mut open, mut anchors, mut root) = (Vec::<Open>::new(), HashMap::<usize, Yaml>::new(), None);
     for next in Parser::new_from_str(source) {
-        let (event, span) = next.map_err(|error| Mistake {
+        let (event, span) = next.map_err(|error| Diagnostic {
             line: error.marker().line(),
             column: error.marker().col() + 1,
             cause: format!("bad YAML: {}", error.info()),
@@ -50,14 +50,15 @@ pub fn parse(source: &str) -> Result<Yaml, Mistake> {
                 (Yaml { text: text(source, span, &value), shape }, anchor_id)
             }
             Event::Alias { anchor_id, .. } => {
-                let circular = || text(source, span, "").mistake("this alias is inside its own anchor", "write it out");
+                let circular =
+                    || text(source, span, "").diagnostic("this alias is inside its own anchor", "write it out");
                 (anchors.get(&anchor_id).cloned().ok_or_else(circular)?, 0)
             }
             Event::SequenceStart { anchor_id, .. } | Event::MappingStart { anchor_id, .. } => {
                 let text = text(source, span, "");
                 if open.len() == MAX_DEPTH {
                     return Err(
-                        text.mistake("this is nested too deeply", "docs/workflows.md shows a workflow's sections")
+                        text.diagnostic("this is nested too deeply", "docs/workflows.md shows a workflow's sections")
                     );
                 }
                 open.push(Open { text, anchor: anchor_id, items: vec![] });
@@ -82,11 +83,13 @@ pub fn parse(source: &str) -> Result<Yaml, Mistake> {
             Some(parent) => parent.items.push(node),
             None if root.is_none() => root = Some(node),
             None if matches!(node.shape, Shape::Null) => {}
-            None => return Err(node.text.mistake("a second YAML document starts here", "a file holds one workflow")),
+            None => {
+                return Err(node.text.diagnostic("a second YAML document starts here", "a file holds one workflow"));
+            }
         }
     }
     let (cause, hint) = ("the file is empty".into(), "start from one of the workflows in examples/".into());
-    root.ok_or(Mistake { line: 1, column: 1, cause, hint })
+    root.ok_or(Diagnostic { line: 1, column: 1, cause, hint })
 }
 
 fn text(source: &str, span: Span, value: &str) -> Text {

@@ -8,8 +8,8 @@ use datafusion_expr::{self as df, GroupingSet, utils::grouping_set_to_exprlist};
 use super::{Lowered, Lowering, Result, Site};
 use crate::{
     algebra::{Column, Op, Rel, expr::*},
-    problem::Problem,
     query::aggregate_named,
+    sql_error::SqlError,
     types::storable,
 };
 
@@ -38,7 +38,7 @@ impl Lowering<'_> {
         let mut outputs: Vec<_> = (0..hidden).map(|_| Output::Grouping(vec![])).collect();
         for (call, field) in plan.aggr_expr.iter().zip(&fields[keys.len() + hidden..]) {
             let df::Expr::AggregateFunction(call) = unaliased(call) else {
-                return Err(Problem::unsupported(&format!("`{call}`")));
+                return Err(SqlError::unsupported(&format!("`{call}`")));
             };
             let params = &call.params;
             outputs.push(if call.func.name() == "grouping" {
@@ -82,21 +82,21 @@ impl Site<'_, '_> {
         filter: Option<&df::Expr>,
         data_type: &DataType,
     ) -> Result<AggregateCall> {
-        let function = aggregate_named(name).ok_or_else(|| Problem::unknown_aggregate(name).near(name))?;
+        let function = aggregate_named(name).ok_or_else(|| SqlError::unknown_aggregate(name).near(name))?;
         let data_type = storable(&in_plan(data_type));
         let mut argument = match &self.exprs(arguments)?[..] {
             [] => integer(1),
             [only] if only.data_type.is_null() => null(&data_type),
             [only] => only.clone(),
-            _ => return Err(Problem::unsupported(&format!("`{name}` of several arguments")).near(name)),
+            _ => return Err(SqlError::unsupported(&format!("`{name}` of several arguments")).near(name)),
         };
         if function == AggregateFunction::Sum && matches!(data_type, DataType::Interval(_)) {
-            return Err(Problem::unsupported("`sum` of an INTERVAL").near(name));
+            return Err(SqlError::unsupported("`sum` of an INTERVAL").near(name));
         }
         // SQL gives such an aggregate to the outer query, and DataFusion to this one.
         if !columns_of(&argument).is_empty() && !self.rel.feeds(&argument) {
             let cause = format!("this `{name}` in a subquery names only columns of the outer query");
-            return Err(Problem::new(cause, "compute it in the outer query, or in a step of its own").near(name));
+            return Err(SqlError::new(cause, "compute it in the outer query, or in a step of its own").near(name));
         }
         // DataFusion averages integers as floats. Their own sum is as exact, and far cheaper.
         if let (AggregateFunction::Avg, DataType::Float64, baton_plan::ExprKind::Cast(integers)) =
@@ -146,7 +146,7 @@ fn aggregate_set(input: &Rel, keys: &[(Column, Expr)], set: &[usize], outputs: &
 fn positions(of: &[df::Expr], keys: &[&df::Expr]) -> Result<Vec<usize>> {
     let position = |wanted: &df::Expr| {
         keys.iter().position(|key| unaliased(key) == unaliased(wanted)).ok_or_else(|| {
-            Problem::new(format!("`{wanted}` is not in the GROUP BY"), "give `grouping` only keys").near("grouping")
+            SqlError::new(format!("`{wanted}` is not in the GROUP BY"), "give `grouping` only keys").near("grouping")
         })
     };
     of.iter().map(position).collect()
@@ -154,7 +154,7 @@ fn positions(of: &[df::Expr], keys: &[&df::Expr]) -> Result<Vec<usize>> {
 
 /// The positions of the keys in each set.
 fn grouping_sets(group_by: &[df::Expr], keys: &[&df::Expr]) -> Result<Vec<Vec<usize>>> {
-    let too_many = || Problem::unsupported(&format!("a GROUP BY with over {MAX_GROUPING_SETS} sets")).near("group");
+    let too_many = || SqlError::unsupported(&format!("a GROUP BY with over {MAX_GROUPING_SETS} sets")).near("group");
     let sets: Vec<_> = match group_by {
         [df::Expr::GroupingSet(GroupingSet::Rollup(of))] => {
             let of = positions(of, keys)?;

@@ -9,7 +9,7 @@ use datafusion_expr::{self as df, Distinct, JoinConstraint, JoinType, LogicalPla
 use super::{Lowered, Lowering, Result, Scope, Site};
 use crate::{
     algebra::{Column, Rel, expr::*},
-    problem::Problem,
+    sql_error::SqlError,
 };
 
 impl Lowering<'_> {
@@ -43,7 +43,7 @@ impl Lowering<'_> {
             JoinType::LeftAnti => (JoinKind::Anti, left, right),
             JoinType::RightSemi => (JoinKind::Semi, right, left),
             JoinType::RightAnti => (JoinKind::Anti, right, left),
-            JoinType::LeftMark | JoinType::RightMark => return Err(Problem::unsupported("a mark join")),
+            JoinType::LeftMark | JoinType::RightMark => return Err(SqlError::unsupported("a mark join")),
         };
         let rel = self.join_on(first.rel, second.rel, kind, on, join.filter.as_ref(), &both)?;
         let scope = if matches!(kind, JoinKind::Semi | JoinKind::Anti) { first.scope } else { both };
@@ -75,7 +75,7 @@ impl Lowering<'_> {
         }
         let (first, second) = (site.left.expect("it was set above"), site.rel);
         match (kind, second.depends_on(&first)) {
-            (JoinKind::Full, true) => Err(Problem::unsupported("a subquery that names both sides of a FULL JOIN")),
+            (JoinKind::Full, true) => Err(SqlError::unsupported("a subquery that names both sides of a FULL JOIN")),
             (JoinKind::Right, true) => Ok(first.lateral_join(second, JoinKind::Left, on, None)),
             (JoinKind::Right, false) => Ok(second.join(first, kind, on, None)),
             _ => Ok(first.lateral_join(second, kind, on, None)),

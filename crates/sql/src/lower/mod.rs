@@ -25,10 +25,10 @@ use datafusion_expr::LogicalPlan;
 
 use crate::{
     algebra::{Column, Rel, expr::cast},
-    problem::Problem,
+    sql_error::SqlError,
 };
 
-type Result<T> = std::result::Result<T, Problem>;
+type Result<T> = std::result::Result<T, SqlError>;
 
 /// The rows of `plan`, and the value of each of its columns. `node_of` finds a table in the graph.
 pub fn query(plan: &LogicalPlan, node_of: &dyn Fn(&str) -> Option<NodeId>) -> Result<(Rel, Vec<Expr>)> {
@@ -36,7 +36,7 @@ pub fn query(plan: &LogicalPlan, node_of: &dyn Fn(&str) -> Option<NodeId>) -> Re
     let values = lowered.scope.values();
     match lowered.rel.free.is_empty() {
         true => Ok((lowered.rel, values)),
-        false => Err(Problem::unsupported("a subquery that names the outer query from this place")),
+        false => Err(SqlError::unsupported("a subquery that names the outer query from this place")),
     }
 }
 

@@ -12,7 +12,7 @@ use datafusion_common::ScalarValue;
 use datafusion_expr::{Operator, binary::BinaryTypeCoercer};
 
 use super::{Result, interval::comparable, row::compare};
-use crate::{algebra::expr::*, problem::Problem, types::type_name};
+use crate::{algebra::expr::*, sql_error::SqlError, types::type_name};
 
 const MOST_FIXED_BYTES: i32 = 1024;
 
@@ -20,7 +20,7 @@ const MOST_FIXED_BYTES: i32 = 1024;
 const MAX_REPEATED_SIZE: usize = 50_000;
 
 pub(super) fn repeatable(value: Expr, times: usize) -> Result<Expr> {
-    if size(&value) * times > MAX_REPEATED_SIZE { Err(Problem::too_large()) } else { Ok(value) }
+    if size(&value) * times > MAX_REPEATED_SIZE { Err(SqlError::too_large()) } else { Ok(value) }
 }
 
 pub(super) fn check_cast(from: &DataType, to: &DataType) -> Result<()> {
@@ -28,7 +28,7 @@ pub(super) fn check_cast(from: &DataType, to: &DataType) -> Result<()> {
         DataType::FixedSizeBinary(bytes) if *bytes > MOST_FIXED_BYTES => {
             let cause =
                 format!("a type may fix a size of {MOST_FIXED_BYTES} bytes at most, which even a NULL then takes");
-            Err(Problem::new(cause, "use `Binary`").near("cast"))
+            Err(SqlError::new(cause, "use `Binary`").near("cast"))
         }
         _ => Ok(leaf.clone()),
     })?;
@@ -36,7 +36,7 @@ pub(super) fn check_cast(from: &DataType, to: &DataType) -> Result<()> {
         return Ok(());
     }
     let cause = format!("{} cannot be cast to {}", type_name(from), type_name(to));
-    Err(Problem::new(cause, "check the types of the values, or convert with a function").near("cast"))
+    Err(SqlError::new(cause, "check the types of the values, or convert with a function").near("cast"))
 }
 
 pub(super) fn try_cast(value: Expr, data_type: DataType) -> Result<Expr> {
@@ -60,8 +60,8 @@ pub(super) fn negative(value: Expr) -> Result<Expr> {
     })
 }
 
-fn wrong_types(cause: String) -> Problem {
-    Problem::new(cause, "check the types here; CAST converts a value")
+fn wrong_types(cause: String) -> SqlError {
+    SqlError::new(cause, "check the types here; CAST converts a value")
 }
 
 pub(super) fn binary(left: Expr, operator: Operator, right: Expr) -> Result<Expr> {
@@ -78,13 +78,13 @@ pub(super) fn binary(left: Expr, operator: Operator, right: Expr) -> Result<Expr
         // DataFusion's result is a date, without the hours.
         Plus | Minus if data_type == DataType::Date32 && (has_part_of_a_day(&left) || has_part_of_a_day(&right)) => {
             let cause = "a DATE cannot hold the part of a day that this INTERVAL has";
-            return Err(Problem::new(cause, "cast the date to TIMESTAMP first").near("interval"));
+            return Err(SqlError::new(cause, "cast the date to TIMESTAMP first").near("interval"));
         }
         Plus | Minus | Multiply | Divide | Modulo | StringConcat => {}
         RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch => {}
         LikeMatch | ILikeMatch | NotLikeMatch | NotILikeMatch => {}
         BitwiseAnd | BitwiseOr | BitwiseXor | BitwiseShiftLeft | BitwiseShiftRight => {}
-        other => return Err(Problem::unsupported(&format!("the operator `{other}`")).near(&other.to_string())),
+        other => return Err(SqlError::unsupported(&format!("the operator `{other}`")).near(&other.to_string())),
     }
     if left.data_type.is_null() || right.data_type.is_null() {
         return Ok(null(&data_type));

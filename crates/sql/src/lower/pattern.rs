@@ -7,7 +7,7 @@ use datafusion_expr::{Like, Operator};
 use super::{Result, Site};
 use crate::{
     algebra::expr::{cast, constant_of, not, test},
-    problem::Problem,
+    sql_error::SqlError,
 };
 
 impl Site<'_, '_> {
@@ -29,7 +29,7 @@ impl Site<'_, '_> {
         let (value, mut pattern) = (cast(self.expr(&like.expr)?, &text), cast(self.expr(&like.pattern)?, &text));
         if let Some(translate) = translate {
             let Some(ScalarValue::Utf8(written)) = constant_of(&pattern) else {
-                return Err(Problem::unsupported("SIMILAR TO or ESCAPE with a pattern that is not constant"));
+                return Err(SqlError::unsupported("SIMILAR TO or ESCAPE with a pattern that is not constant"));
             };
             pattern = Expr::literal(ScalarValue::Utf8(written.as_deref().map(translate)));
         }

@@ -9,7 +9,7 @@ use datafusion_expr::{self as df, Distinct, LogicalPlan, Operator};
 use super::{Lowered, Lowering, Result, aggregate::unaliased};
 use crate::{
     algebra::{Column, Op, Rel, expr::*},
-    problem::Problem,
+    sql_error::SqlError,
     types::storable,
 };
 
@@ -18,7 +18,8 @@ impl Lowering<'_> {
         let schema = plan.schema();
         match plan {
             LogicalPlan::TableScan(scan) => {
-                let node = (self.node_of)(scan.table_name.table()).ok_or_else(|| Problem::unsupported("this table"))?;
+                let node =
+                    (self.node_of)(scan.table_name.table()).ok_or_else(|| SqlError::unsupported("this table"))?;
                 let columns = new_columns(plan);
                 Ok(Lowered::table(Rel::new(Op::Node(node, columns.clone())), schema.clone(), columns))
             }
@@ -61,8 +62,8 @@ impl Lowering<'_> {
             LogicalPlan::Join(join) => self.join(join),
             LogicalPlan::Aggregate(aggregate) => self.aggregate(aggregate),
             LogicalPlan::Window(window) => self.window(window),
-            LogicalPlan::AsOfJoin(_) => Err(Problem::unsupported("ASOF JOIN").near("asof")),
-            other => Err(Problem::unsupported(&format!("`{}`", other.display()))),
+            LogicalPlan::AsOfJoin(_) => Err(SqlError::unsupported("ASOF JOIN").near("asof")),
+            other => Err(SqlError::unsupported(&format!("`{}`", other.display()))),
         }
     }
 
@@ -129,7 +130,7 @@ impl Lowering<'_> {
     fn limit(&mut self, limit: &df::Limit) -> Result<Lowered> {
         let input = self.relation(&limit.input)?;
         if input.order.is_empty() {
-            return Err(Problem::unordered_limit().near("limit"));
+            return Err(SqlError::unordered_limit().near("limit"));
         }
         let mut site = self.site(&input);
         let mut rows = |clause: &Option<Box<df::Expr>>| clause.as_ref().map(|rows| site.expr(rows)).transpose();
@@ -152,7 +153,7 @@ impl Lowering<'_> {
 
     fn unnest(&mut self, unnest: &df::Unnest) -> Result<Lowered> {
         if !unnest.struct_type_columns.is_empty() || unnest.options.null_handling != NullHandling::Drop {
-            return Err(Problem::unsupported("`unnest` of a struct, or `unnest_outer`,").near("unnest"));
+            return Err(SqlError::unsupported("`unnest` of a struct, or `unnest_outer`,").near("unnest"));
         }
         let input = self.relation(&unnest.input)?;
         let lists = &unnest.list_type_columns;
@@ -203,7 +204,7 @@ fn row_count(rows: Option<&Expr>) -> Result<Option<Option<usize>>> {
         None | Some(Some(ScalarValue::Int64(None))) => Ok(Some(None)),
         Some(Some(&ScalarValue::Int64(Some(rows)))) if rows >= 0 => Ok(Some(Some(rows as usize))),
         Some(Some(other)) => {
-            Err(Problem::new(format!("`{other}` is not a number of rows"), "give LIMIT and OFFSET 0 or more")
+            Err(SqlError::new(format!("`{other}` is not a number of rows"), "give LIMIT and OFFSET 0 or more")
                 .near("limit"))
         }
         Some(None) => Ok(None),

@@ -20,8 +20,8 @@ use super::{
 };
 use crate::{
     algebra::{Column, Rel, expr::*},
-    problem::Problem,
     query::{FIRST, RuleSetFunction, SIDE},
+    sql_error::SqlError,
 };
 
 /// The functions that DataFusion cannot call, and expects to be rewritten as `CASE` or `CAST`.
@@ -76,7 +76,7 @@ impl Site<'_, '_> {
             ScalarSubquery(it) => self.scalar_subquery(it)?,
             AggregateFunction(call) => return Err(misplaced(call.func.name())),
             WindowFunction(call) => return Err(misplaced(call.fun.name())),
-            other => return Err(Problem::unsupported(&format!("`{other}` in this place"))),
+            other => return Err(SqlError::unsupported(&format!("`{other}` in this place"))),
         })
     }
 
@@ -164,7 +164,7 @@ impl Site<'_, '_> {
             return Ok(cast(self.side(&call.args[0])?, data_type));
         }
         if call.func.signature().volatility != Volatility::Immutable {
-            return Err(Problem::unrepeatable(name).near(name));
+            return Err(SqlError::unrepeatable(name).near(name));
         }
         if name == "coalesce" || name == "nvl" {
             let mut values = self.exprs(&call.args)?.into_iter().map(|value| cast(value, data_type));
@@ -180,7 +180,7 @@ impl Site<'_, '_> {
             let context = SimplifyContext::builder().with_schema(self.scope.schema.clone()).build();
             return match call.func.simplify(call.args.clone(), &context)? {
                 ExprSimplifyResult::Simplified(simple) => Ok(cast(self.expr(&simple)?, data_type)),
-                ExprSimplifyResult::Original(_) => Err(Problem::unsupported(&format!("this `{name}`")).near(name)),
+                ExprSimplifyResult::Original(_) => Err(SqlError::unsupported(&format!("this `{name}`")).near(name)),
             };
         }
         if data_type.is_null() {
@@ -199,8 +199,8 @@ impl Site<'_, '_> {
         let from = scopes.find_map(|scope| scope.from.as_deref());
         if from.is_some_and(<[_]>::is_empty) {
             let cause = format!("`{}` is about one row, but here the rows are already grouped", call.name);
-            let problem = Problem::new(cause, format!("put it inside an aggregate, as in `sum({})`", call.name));
-            return Err(problem.near(call.name.split('(').next().unwrap_or_default()));
+            let sql_error = SqlError::new(cause, format!("put it inside an aggregate, as in `sum({})`", call.name));
+            return Err(sql_error.near(call.name.split('(').next().unwrap_or_default()));
         }
         let from = from.unwrap_or_default();
         let scope = from.iter().map(|(name, _)| name.clone()).collect();
@@ -226,12 +226,12 @@ fn readable(name: &str) -> &str {
     if name.starts_with("__unnest_placeholder") { "list" } else { name }
 }
 
-fn misplaced(function: &str) -> Problem {
-    Problem::new(format!("`{function}` cannot be used here"), "compute it in a subquery or a step of its own")
+fn misplaced(function: &str) -> SqlError {
+    SqlError::new(format!("`{function}` cannot be used here"), "compute it in a subquery or a step of its own")
         .near(function)
 }
 
-fn out_of_reach(column: &datafusion_common::Column) -> Problem {
+fn out_of_reach(column: &datafusion_common::Column) -> SqlError {
     let hint = "after a GROUP BY, only its keys and aggregates can be named";
-    Problem::new(format!("the column `{column}` cannot be named here"), hint).near(&column.name)
+    SqlError::new(format!("the column `{column}` cannot be named here"), hint).near(&column.name)
 }

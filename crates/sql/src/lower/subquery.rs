@@ -11,7 +11,7 @@ use datafusion_expr::{
 use super::{Lowered, Result, Site, interval::comparable};
 use crate::{
     algebra::{Rel, expr::*},
-    problem::Problem,
+    sql_error::SqlError,
 };
 
 impl Site<'_, '_> {
@@ -61,7 +61,7 @@ impl Site<'_, '_> {
 
     pub(super) fn scalar_subquery(&mut self, subquery: &df::Subquery) -> Result<Expr> {
         let Lowered { rel, scope, .. } = self.subquery(subquery)?;
-        let column = scope.columns.first().ok_or_else(|| Problem::unsupported("a subquery without columns"))?;
+        let column = scope.columns.first().ok_or_else(|| SqlError::unsupported("a subquery without columns"))?;
         let value = self.attach(&rel, &[], |outer| outer.scalar(rel.clone(), column));
         Ok(cast(value, &scope.value(0).data_type))
     }
@@ -81,7 +81,7 @@ impl Site<'_, '_> {
         let is_all = comparison.quantifier == SetQuantifier::All;
         let operator = if is_all { comparison.op.negate() } else { Some(comparison.op) };
         let Some(operator @ (Eq | NotEq | Lt | LtEq | Gt | GtEq)) = operator else {
-            return Err(Problem::unsupported(&format!("`{}` with ANY or ALL", comparison.op)));
+            return Err(SqlError::unsupported(&format!("`{}` with ANY or ALL", comparison.op)));
         };
         let value = [self.operand(&comparison.expr)?];
         let Lowered { rel, scope, .. } = self.subquery(&comparison.subquery)?;

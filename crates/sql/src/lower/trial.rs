@@ -19,8 +19,8 @@ use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, TypeSignatur
 use super::Result;
 use crate::{
     algebra::expr::{columns_of, constant_of},
-    problem::Problem,
     query::options,
+    sql_error::SqlError,
 };
 
 /// Refuses a call that fails whatever the rows are.
@@ -69,6 +69,6 @@ fn try_without_values(
     };
     let Some(error) = error_on(0).and_then(|_| error_on(1)) else { return Ok(()) };
     let name = function.name();
-    let cause = format!("`{name}` cannot take these arguments: {}", Problem::from(error).cause);
-    Err(Problem::new(cause, "check them against DataFusion's description of the function").near(name))
+    let cause = format!("`{name}` cannot take these arguments: {}", SqlError::from(error).cause);
+    Err(SqlError::new(cause, "check them against DataFusion's description of the function").near(name))
 }

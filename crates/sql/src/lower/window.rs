@@ -9,7 +9,7 @@ use datafusion_expr::{self as df, WindowFunctionDefinition, expr::NullTreatment}
 use super::{Lowered, Lowering, Result, Site, aggregate::unaliased};
 use crate::{
     algebra::{Column, Op, Rel, expr::*},
-    problem::Problem,
+    sql_error::SqlError,
     types::storable,
 };
 
@@ -21,7 +21,7 @@ impl Lowering<'_> {
         let mut windows: Vec<(Window, Vec<Column>)> = vec![];
         for (written, field) in plan.window_expr.iter().zip(&plan.schema.fields()[columns.len()..]) {
             let df::Expr::WindowFunction(written) = unaliased(written) else {
-                return Err(Problem::unsupported(&format!("`{written}`")));
+                return Err(SqlError::unsupported(&format!("`{written}`")));
             };
             let partition_by: Vec<_> = site.exprs(&written.params.partition_by)?.into_iter().map(stored).collect();
             let order_by = site.sort_keys(&written.params.order_by)?;
@@ -63,10 +63,10 @@ impl Site<'_, '_> {
             let filter = params.filter.as_deref();
             WindowFunction::Aggregate(self.aggregate_call(name, &params.args, params.distinct, filter, &data_type)?)
         } else if params.filter.is_some() || params.distinct {
-            return Err(Problem::unsupported(&format!("`{name}` with FILTER or DISTINCT")).near(name));
+            return Err(SqlError::unsupported(&format!("`{name}` with FILTER or DISTINCT")).near(name));
         } else {
             window_function(name, &self.exprs(&params.args)?, ignores_nulls, &data_type)
-                .map_err(|problem| problem.near(name))?
+                .map_err(|sql_error| sql_error.near(name))?
         };
         if let WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank | WindowFunction::Ntile(_) =
             function
@@ -88,7 +88,10 @@ fn window_function(
         Some(&ScalarValue::Int64(Some(number))) if number >= least && value.data_type.is_integer() => Ok(number),
         _ => {
             let kind = if least > 0 { "positive whole" } else { "whole" };
-            Err(Problem::new(format!("`{name}` needs a constant, {kind} number"), "write the number itself, such as 4"))
+            Err(SqlError::new(
+                format!("`{name}` needs a constant, {kind} number"),
+                "write the number itself, such as 4",
+            ))
         }
     };
     Ok(match (name, arguments) {
@@ -111,7 +114,7 @@ fn window_function(
                 whole(nth, -i64::MAX).and_then(|position| if position == 0 { whole(nth, 1) } else { Ok(position) })?;
             WindowFunction::NthValue { value: typed(value), position, ignores_nulls }
         }
-        _ => return Err(Problem::unsupported(&format!("`{name}` with {} argument(s)", arguments.len()))),
+        _ => return Err(SqlError::unsupported(&format!("`{name}` with {} argument(s)", arguments.len()))),
     })
 }
 

@@ -24,7 +24,7 @@ use datafusion_sql::{
 };
 
 use super::{Query, functions::REGISTRY, steady::steady};
-use crate::problem::{Place, Problem};
+use crate::sql_error::{Place, SqlError};
 
 /// The tables and rule sets that one query reads.
 #[derive(Default)]
@@ -34,16 +34,16 @@ pub struct Binder {
 }
 
 impl Binder {
-    pub fn query(&self, query: Query) -> Result<LogicalPlan, Vec<Problem>> {
+    pub fn query(&self, query: Query) -> Result<LogicalPlan, Vec<SqlError>> {
         let plan = SqlToRel::new(self).sql_statement_to_plan(ast::Statement::Query(query.syntax)).and_then(steady);
-        let plan = plan.map_err(|errors| errors.iter().map(Problem::from).collect::<Vec<_>>())?;
+        let plan = plan.map_err(|errors| errors.iter().map(SqlError::from).collect::<Vec<_>>())?;
         TypeCoercion::new().analyze(plan.clone(), &REGISTRY.options).map_err(|error| {
-            let problem = Problem::from(error);
-            vec![Problem { place: place_of_type_error(&plan).unwrap_or(problem.place), ..problem }]
+            let sql_error = SqlError::from(error);
+            vec![SqlError { place: place_of_type_error(&plan).unwrap_or(sql_error.place), ..sql_error }]
         })
     }
 
-    pub fn expression(&self, syntax: ast::Expr, schema: &DFSchema) -> Result<Expr, Problem> {
+    pub fn expression(&self, syntax: ast::Expr, schema: &DFSchema) -> Result<Expr, SqlError> {
         let expr = SqlToRel::new(self).sql_to_expr(syntax, schema, &mut PlannerContext::new())?;
         Ok(expr.rewrite(&mut TypeCoercionRewriter::new(schema))?.data)
     }

@@ -12,7 +12,7 @@ use std::{
 use datafusion_sql::sqlparser::ast::{self, Ident, Visit, Visitor, visit_expressions};
 
 use super::{FIRST, argument, call, folded, folded_path, number, take};
-use crate::problem::Problem;
+use crate::sql_error::SqlError;
 
 /// Names each computed item as it is written. Repeats, as in `SELECT id, 0, 0`, also get their position.
 pub fn name_items(items: &mut [ast::SelectItem]) {
@@ -56,7 +56,7 @@ pub fn order_by_names(items: &[ast::SelectItem], order_by: &mut ast::OrderBy) {
 }
 
 /// Puts the item in place of its position in `DISTINCT ON (1)`, which DataFusion would take for a constant.
-pub fn distinct_on_positions(select: &mut ast::Select) -> Result<(), Problem> {
+pub fn distinct_on_positions(select: &mut ast::Select) -> Result<(), SqlError> {
     use ast::SelectItem::{ExprWithAlias, UnnamedExpr};
     let Some(ast::Distinct::On(keys)) = &mut select.distinct else { return Ok(()) };
     for key in keys {
@@ -69,7 +69,7 @@ pub fn distinct_on_positions(select: &mut ast::Select) -> Result<(), Problem> {
         });
         let Some(item) = items.zip(1..).find_map(|(item, own)| (own == position).then_some(item)) else {
             let cause = format!("`DISTINCT ON ({position})` is not the position of an item that comes before any `*`");
-            return Err(Problem::new(cause, "write the column's name").at(value.span));
+            return Err(SqlError::new(cause, "write the column's name").at(value.span));
         };
         *key = item.clone();
     }

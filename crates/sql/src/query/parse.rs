@@ -8,7 +8,7 @@ use datafusion_sql::sqlparser::{
 };
 
 use super::{Survey, rewrite::rewrite};
-use crate::problem::{Place, Problem};
+use crate::sql_error::{Place, SqlError};
 
 const MAX_SQL_BYTES: usize = 1 << 20;
 /// Of parentheses and subqueries. Chains such as `a + b + c` are bounded by the [`Survey`].
@@ -22,7 +22,7 @@ pub struct Query {
 }
 
 impl Query {
-    pub fn parse(sql: &str) -> Result<Self, Vec<Problem>> {
+    pub fn parse(sql: &str) -> Result<Self, Vec<SqlError>> {
         let mut syntax = parse(sql, "a query is one SELECT", Parser::parse_query)?;
         let survey = Survey::of(&syntax)?;
         rewrite(&mut syntax)?;
@@ -31,7 +31,7 @@ impl Query {
 }
 
 /// A rule's predicate, fit for DataFusion's planner.
-pub fn parse_condition(sql: &str) -> Result<(ast::Expr, Survey), Vec<Problem>> {
+pub fn parse_condition(sql: &str) -> Result<(ast::Expr, Survey), Vec<SqlError>> {
     let mut syntax = parse(sql, "a predicate is one condition, as after WHERE", Parser::parse_expr)?;
     let survey = Survey::of(&syntax)?;
     rewrite(&mut syntax)?;
@@ -48,14 +48,14 @@ fn parse<T>(
     sql: &str,
     hint: &str,
     rule: impl FnOnce(&mut Parser<'static>) -> Result<T, ParserError>,
-) -> Result<T, Vec<Problem>> {
+) -> Result<T, Vec<SqlError>> {
     if sql.len() > MAX_SQL_BYTES {
-        return Err(vec![Problem::too_large()]);
+        return Err(vec![SqlError::too_large()]);
     }
-    let syntax = |error| vec![syntax_problem(error, hint)];
+    let syntax = |error| vec![syntax_sql_error(error, hint)];
     let tokens = Tokenizer::new(&GenericDialect, sql).tokenize_with_location().map_err(|error| syntax(error.into()))?;
     if most_brackets_in_a_row(&tokens) > MAX_NESTING {
-        return Err(vec![Problem::too_large()]);
+        return Err(vec![SqlError::too_large()]);
     }
     let mut parser = Parser::new(&GenericDialect).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
     let parsed = rule(&mut parser).map_err(syntax)?;
@@ -79,9 +79,9 @@ fn most_brackets_in_a_row(tokens: &[TokenWithSpan]) -> usize {
     most
 }
 
-fn syntax_problem(error: ParserError, hint: &str) -> Problem {
+fn syntax_sql_error(error: ParserError, hint: &str) -> SqlError {
     let (ParserError::ParserError(message) | ParserError::TokenizerError(message)) = error else {
-        return Problem::too_large();
+        return SqlError::too_large();
     };
     // The parser gives its position only as text.
     let located = message.rsplit_once(" at Line: ").and_then(|(cause, position)| {
@@ -92,5 +92,5 @@ fn syntax_problem(error: ParserError, hint: &str) -> Problem {
     let cause =
         cause.replace("Expected: ", "expected ").replace("found: EOF", "found the end").replace("found: ", "found ");
     let hint = format!("look for a misspelt keyword, or a missing comma, quote or parenthesis; {hint}");
-    Problem { place, ..Problem::new(format!("bad SQL: {cause}"), hint) }
+    SqlError { place, ..SqlError::new(format!("bad SQL: {cause}"), hint) }
 }

@@ -14,10 +14,10 @@ use super::{
     survey::rule_set_of,
     take, using,
 };
-use crate::problem::Problem;
+use crate::sql_error::SqlError;
 
-pub fn rewrite(syntax: &mut impl VisitMut) -> Result<(), Vec<Problem>> {
-    syntax.visit(&mut Rewriter::default()).break_value().map_or(Ok(()), |problem| Err(vec![problem]))
+pub fn rewrite(syntax: &mut impl VisitMut) -> Result<(), Vec<SqlError>> {
+    syntax.visit(&mut Rewriter::default()).break_value().map_or(Ok(()), |sql_error| Err(vec![sql_error]))
 }
 
 #[derive(Default)]
@@ -27,9 +27,9 @@ struct Rewriter {
 }
 
 impl VisitorMut for Rewriter {
-    type Break = Problem;
+    type Break = SqlError;
 
-    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Problem> {
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<SqlError> {
         // The `ORDER BY` may repeat a key, and a `SELECT` alone does not see it.
         if let (ast::SetExpr::Select(select), Some(order_by)) = (&mut *query.body, &mut query.order_by) {
             name_items(&mut select.projection);
@@ -38,7 +38,7 @@ impl VisitorMut for Rewriter {
         ControlFlow::Continue(())
     }
 
-    fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Problem> {
+    fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<SqlError> {
         if let Some(fetch) = query.fetch.take() {
             let limit = Some(fetch.quantity.unwrap_or(number(1)));
             let offset = match query.limit_clause.take() {
@@ -55,7 +55,7 @@ impl VisitorMut for Rewriter {
         ControlFlow::Continue(())
     }
 
-    fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Problem> {
+    fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<SqlError> {
         for join in select.from.iter_mut().flat_map(|from| &mut from.joins) {
             match &join.join_operator {
                 ast::JoinOperator::Semi(on) => join.join_operator = ast::JoinOperator::LeftSemi(on.clone()),
@@ -71,12 +71,12 @@ impl VisitorMut for Rewriter {
         distinct_on_positions(select).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 
-    fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Problem> {
+    fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<SqlError> {
         lift_above_unnest(select);
         using::mark_select(select).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 
-    fn post_visit_table_factor(&mut self, table: &mut ast::TableFactor) -> ControlFlow<Problem> {
+    fn post_visit_table_factor(&mut self, table: &mut ast::TableFactor) -> ControlFlow<SqlError> {
         if let ast::TableFactor::UNNEST { array_exprs: lists, .. } = table
             && lists.len() > 1
         {
@@ -115,7 +115,7 @@ impl VisitorMut for Rewriter {
         ControlFlow::Continue(())
     }
 
-    fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Problem> {
+    fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<SqlError> {
         match expr {
             // DataFusion's variables have a type and are never taken for constants.
             ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), span }) => {

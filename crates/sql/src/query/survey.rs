@@ -12,7 +12,7 @@ use super::{
     folded, folded_path,
     functions::{REGISTRY, SERIES, aggregate_named, rule_function_named},
 };
-use crate::problem::{Problem, suggest};
+use crate::sql_error::{SqlError, suggest};
 
 /// Of expressions in each other, and of set operations in a row.
 const MAX_DEPTH: usize = 1000;
@@ -41,19 +41,19 @@ pub struct Survey {
 }
 
 impl Survey {
-    pub fn of(syntax: &impl Visit) -> Result<Self, Vec<Problem>> {
+    pub fn of(syntax: &impl Visit) -> Result<Self, Vec<SqlError>> {
         let mut surveyor = Surveyor::default();
         if syntax.visit(&mut surveyor).is_break() {
-            return Err(vec![Problem::too_large()]);
+            return Err(vec![SqlError::too_large()]);
         }
-        if surveyor.problems.is_empty() { Ok(surveyor.survey) } else { Err(surveyor.problems) }
+        if surveyor.sql_errors.is_empty() { Ok(surveyor.survey) } else { Err(surveyor.sql_errors) }
     }
 }
 
 #[derive(Default)]
 struct Surveyor {
     survey: Survey,
-    problems: Vec<Problem>,
+    sql_errors: Vec<SqlError>,
     queries: Vec<Enclosing>,
     depth: usize,
     tables: usize,
@@ -78,7 +78,7 @@ impl Visitor for Surveyor {
         self.survey.has_query = true;
         use ast::SetExpr::{Query, Select, SetOperation, Values};
         if !matches!(*query.body, Select(_) | Query(_) | SetOperation { .. } | Values(_)) {
-            self.problems.push(Problem::new("this is not a SELECT", "select the rows that the table should have"));
+            self.sql_errors.push(SqlError::new("this is not a SELECT", "select the rows that the table should have"));
         }
         let names = query.with.iter().flat_map(|with| &with.cte_tables).map(|cte| folded(&cte.alias.name));
         self.queries.push(Enclosing { coming: names.collect(), defined: vec![], tables_before: self.tables });
@@ -96,14 +96,14 @@ impl Visitor for Surveyor {
         }
         if let Some(with) = query.with.as_ref().filter(|with| with.recursive) {
             let hint = "the workflow's loop does the recursion: keep what has been found so far in a carried table";
-            self.problems.push(Problem::new("WITH RECURSIVE is not supported", hint).at(with.with_token.0.span));
+            self.sql_errors.push(SqlError::new("WITH RECURSIVE is not supported", hint).at(with.with_token.0.span));
         }
         if query.order_by.is_none() && (query.limit_clause.is_some() || query.fetch.is_some()) {
             let span = query.limit_clause.as_ref().map_or(Span::empty(), Spanned::span);
-            self.problems.push(Problem::unordered_limit().near("fetch").at(span));
+            self.sql_errors.push(SqlError::unordered_limit().near("fetch").at(span));
         }
         if query.fetch.as_ref().is_some_and(|fetch| fetch.with_ties || fetch.percent) {
-            self.problems.push(Problem::unsupported("FETCH with PERCENT or WITH TIES").near("fetch"));
+            self.sql_errors.push(SqlError::unsupported("FETCH with PERCENT or WITH TIES").near("fetch"));
         }
         ControlFlow::Continue(())
     }
@@ -118,7 +118,7 @@ impl Visitor for Surveyor {
             (has_modifiers, "GROUP BY ... WITH"),
         ];
         for (_, clause) in clauses.into_iter().filter(|(is_there, _)| *is_there) {
-            self.problems.push(Problem::unsupported(clause).at(select.select_token.0.span));
+            self.sql_errors.push(SqlError::unsupported(clause).at(select.select_token.0.span));
         }
         self.tables += usize::from(select.from.is_empty());
         stop_if(
@@ -129,7 +129,7 @@ impl Visitor for Surveyor {
     fn pre_visit_table_factor(&mut self, table: &ast::TableFactor) -> ControlFlow<()> {
         match table {
             ast::TableFactor::Table { sample: Some(_), .. } | ast::TableFactor::Derived { sample: Some(_), .. } => {
-                self.problems.push(Problem::unrepeatable("TABLESAMPLE").near("tablesample"));
+                self.sql_errors.push(SqlError::unrepeatable("TABLESAMPLE").near("tablesample"));
             }
             ast::TableFactor::Table { name, args: None, .. } => {
                 let mention = Mention { name: folded_path(name), span: name.span() };
@@ -141,7 +141,7 @@ impl Visitor for Surveyor {
             }
             ast::TableFactor::Table { name, with_ordinality: false, .. } if SERIES.contains(&&*folded_path(name)) => {}
             ast::TableFactor::Table { name, .. } | ast::TableFactor::Function { name, .. } => {
-                self.problems.push(Problem::unsupported(&format!("the table function `{name}`")).at(name.span()));
+                self.sql_errors.push(SqlError::unsupported(&format!("the table function `{name}`")).at(name.span()));
             }
             _ => {}
         }
@@ -160,7 +160,7 @@ impl Visitor for Surveyor {
             }
             _ => Ok(()),
         };
-        self.problems.extend(checked.err());
+        self.sql_errors.extend(checked.err());
         self.depth += 1;
         stop_if(self.depth > MAX_DEPTH)
     }
@@ -172,53 +172,53 @@ impl Visitor for Surveyor {
 }
 
 impl Surveyor {
-    fn variable(&mut self, name: &str, span: Span) -> Result<(), Problem> {
+    fn variable(&mut self, name: &str, span: Span) -> Result<(), SqlError> {
         let known = ["$iteration", "$last"];
         if !known.contains(&name) {
             return Err(
-                Problem::new(format!("there is no variable `{name}`"), suggest(name, "variables", known)).at(span)
+                SqlError::new(format!("there is no variable `{name}`"), suggest(name, "variables", known)).at(span)
             );
         }
         self.survey.variables.push(Mention { name: name.into(), span });
         Ok(())
     }
 
-    fn function(&mut self, function: &ast::Function) -> Result<(), Problem> {
+    fn function(&mut self, function: &ast::Function) -> Result<(), SqlError> {
         let name = folded_path(&function.name);
         if rule_function_named(&name).is_some() {
             let hint = format!("write `{name}(rules)`, where `rules` is a state table");
             let table =
-                rule_set_of(function).ok_or_else(|| Problem::new(format!("`{name}` takes a rule set"), hint))?;
+                rule_set_of(function).ok_or_else(|| SqlError::new(format!("`{name}` takes a rule set"), hint))?;
             self.survey.rule_sets.push(Mention { name: folded(table), span: table.span });
         } else if let Some(scalar) = REGISTRY.scalars.get(&name) {
             // The version names the processor's architecture.
             if scalar.signature().volatility != Volatility::Immutable || name == "version" {
-                return Err(Problem::unrepeatable(&name));
+                return Err(SqlError::unrepeatable(&name));
             }
             if function.over.is_some() || function.filter.is_some() {
-                return Err(Problem::new(format!("`{name}` is not an aggregate"), "remove its OVER or FILTER"));
+                return Err(SqlError::new(format!("`{name}` is not an aggregate"), "remove its OVER or FILTER"));
             }
         } else if REGISTRY.windows.contains_key(&name) {
             if function.over.is_none() {
-                return Err(Problem::new(format!("`{name}` is a window function"), "add OVER (ORDER BY ...)"));
+                return Err(SqlError::new(format!("`{name}` is a window function"), "add OVER (ORDER BY ...)"));
             }
         } else if let Some(aggregate) = REGISTRY.aggregates.get(&name) {
             if aggregate_named(aggregate.name()).is_none() && name != "grouping" {
-                return Err(Problem::unknown_aggregate(&name));
+                return Err(SqlError::unknown_aggregate(&name));
             }
             check_wildcard(function, &name)?;
         } else if !["unnest", "make_map"].contains(&&*name) && function.args != ast::FunctionArguments::None {
             let hint = Some(suggest(&name, "functions", REGISTRY.names())).filter(|hint| hint.starts_with("did you"));
             let hint = crate::dialects::instead_of(&name).or(hint);
             let hint = hint.unwrap_or("the functions are those of DataFusion; see docs/workflows.md".into());
-            return Err(Problem::new(format!("there is no function `{name}`"), hint));
+            return Err(SqlError::new(format!("there is no function `{name}`"), hint));
         }
         Ok(())
     }
 }
 
 /// DataFusion reads any `*` in a call as a constant, so `count(t.*)` would count the rows that an outer join has padded.
-fn check_wildcard(function: &ast::Function, name: &str) -> Result<(), Problem> {
+fn check_wildcard(function: &ast::Function, name: &str) -> Result<(), SqlError> {
     use ast::{FunctionArg::Unnamed, FunctionArgExpr::*};
     let ast::FunctionArguments::List(list) = &function.args else { return Ok(()) };
     let is_distinct = list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct);
@@ -227,7 +227,7 @@ fn check_wildcard(function: &ast::Function, name: &str) -> Result<(), Problem> {
         [Unnamed(Wildcard)] if is_distinct => ("DISTINCT *".into(), "list the columns, as in `count(DISTINCT (a, b))`"),
         _ => return Ok(()),
     };
-    Err(Problem::new(format!("`{name}({written})` is not supported"), hint))
+    Err(SqlError::new(format!("`{name}({written})` is not supported"), hint))
 }
 
 /// The table in `rule_score(table)`.

@@ -11,9 +11,9 @@ use datafusion_sql::sqlparser::ast::{
 };
 
 use super::{SIDE, argument, call, folded, folded_path, take};
-use crate::problem::Problem;
+use crate::sql_error::SqlError;
 
-pub fn mark_select(select: &mut ast::Select) -> Result<(), Problem> {
+pub fn mark_select(select: &mut ast::Select) -> Result<(), SqlError> {
     let Some(mut joins) = Joins::of(select) else { return Ok(()) };
     let mut items = vec![];
     for item in std::mem::take(&mut select.projection) {
@@ -23,7 +23,7 @@ pub fn mark_select(select: &mut ast::Select) -> Result<(), Problem> {
             {
                 if joins.is_opaque || joins.keeps_right_rows || options.opt_replace.is_some() {
                     let cause = format!("`{table}.*` is not supported for this side of an outer join with USING");
-                    return Err(Problem::new(cause, "list the columns, or join with ON").at(table.span()));
+                    return Err(SqlError::new(cause, "list the columns, or join with ON").at(table.span()));
                 }
                 options.opt_replace = Some(joins.own_columns(&folded_path(&table)));
                 items.push(SelectItem::QualifiedWildcard(ObjectName(table), options));
@@ -31,7 +31,7 @@ pub fn mark_select(select: &mut ast::Select) -> Result<(), Problem> {
             // DataFusion puts a shared column where the table that is first by the alphabet has it.
             SelectItem::Wildcard(options) if joins.is_natural && !joins.tables.is_sorted_by_key(|table| &table.0) => {
                 let cause = "`*` is not supported for this NATURAL join";
-                return Err(Problem::new(cause, "list the columns, or join with USING").at(options.span()));
+                return Err(SqlError::new(cause, "list the columns, or join with USING").at(options.span()));
             }
             SelectItem::Wildcard(options) if options == Default::default() && !joins.is_opaque => {
                 items.extend(joins.wildcards())

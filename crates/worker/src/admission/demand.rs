@@ -38,14 +38,14 @@ pub(crate) fn workers(request: &Submit, rows: u64, tuning: &Tuning) -> usize {
 }
 
 /// How many workers a run gets, if so many could each have the fewest rows that are worth a worker. What a worker
-/// spends on markers grows with the crew, so in a wider crew each needs more rows; up to 20 times as many, from where
-/// the grid keeps that cost down.
+/// spends on markers grows with the worker group, so in a wider worker group each needs more rows; up to 20 times as
+/// many, from where the grid keeps that cost down.
 fn width(most: u64) -> usize {
     (4 * most).isqrt().max(most / 20).min(most) as usize
 }
 
-/// Workflows whose loops read the same prepared tables with one size of crew and one strategy do so with any. This
-/// strategy needs no search.
+/// Workflows whose loops read the same prepared tables with one size of worker group and one strategy do so with any.
+/// This strategy needs no search.
 pub(crate) fn prepared_tables(graph: Arc<Graph>) -> Digest {
     let sizing = Sizing {
         workers: 2,

@@ -1,5 +1,5 @@
-//! What every worker knows of sinks that go to PostgreSQL: which connections exist, and what their couriers report.
-//! The couriers themselves are in `baton-delivery`, and read a run as any client does.
+//! What every worker knows of sinks that go to PostgreSQL: which connections exist, and what their sink writers report.
+//! The sink writers themselves are in `baton-delivery`, and read a run as any client does.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -8,7 +8,7 @@ use baton_protocol::{
     codec,
     delivery::{Destination, REPORTS, Report, variable},
     record::RunRecord,
-    view::{Mistake, Refusal, RunStatus},
+    view::{Diagnostic, Refusal, RunStatus},
 };
 use tokio::time::timeout;
 
@@ -18,25 +18,25 @@ use crate::{
     node::Node,
 };
 
-const COURIER_PATIENCE: Duration = Duration::from_millis(500);
+const SINK_WRITER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Where a workflow's sinks go, given each with its line and column. A connection that no worker has ever had is a mistake.
 pub(super) async fn destinations(
     node: &Node,
     named: Vec<(Destination, usize, usize)>,
 ) -> Result<Vec<Destination>, Refusal> {
-    let mut mistakes = Vec::new();
+    let mut diagnostics = Vec::new();
     for (Destination { connection, .. }, line, column) in &named {
         if !node.config.connections.contains(connection)
             && report(node, connection).await.map_err(unavailable)?.is_none()
         {
             let cause = format!("no worker has a connection called `{connection}`");
             let hint = format!("an operator sets {}=postgres://... for the workers", variable(connection));
-            mistakes.push(Mistake { line: *line, column: *column, cause, hint });
+            diagnostics.push(Diagnostic { line: *line, column: *column, cause, hint });
         }
     }
     let destinations = named.into_iter().map(|(destination, ..)| destination).collect();
-    if mistakes.is_empty() { Ok(destinations) } else { Err(Refusal::Mistakes(mistakes)) }
+    if diagnostics.is_empty() { Ok(destinations) } else { Err(Refusal::Diagnostics(diagnostics)) }
 }
 
 /// Says how far the sinks of these runs have been delivered. It costs nothing if none goes to a database.
@@ -71,19 +71,21 @@ pub(crate) fn require_delivered(record: &RunRecord, reports: &BTreeMap<String, R
     )))
 }
 
-/// A dead courier cannot say that it is, so it is called.
+/// A dead sink writer cannot say that it is, so it is called.
 async fn current_report(node: &Node, connection: &str) -> Report {
-    let troubled = |trouble: String, report| Report { trouble: Some(trouble.into()), ..report };
+    let troubled = |retry_status: String, report| Report { retry_status: Some(retry_status.into()), ..report };
     let report = match report(node, connection).await {
         Ok(Some(report)) => report,
         Ok(None) => return troubled("no worker with this connection has come forward yet".into(), Report::default()),
         Err(no_quorum) => return troubled(no_quorum.to_string(), Report::default()),
     };
     let members = node.fleet.known();
-    let Some(courier) = members.iter().find(|member| member.name == report.courier) else { return report };
-    match timeout(COURIER_PATIENCE, node.fleet.call(courier, &Request::Ping)).await {
+    let Some(sink_writer) = members.iter().find(|member| member.name == report.sink_writer) else { return report };
+    match timeout(SINK_WRITER_TIMEOUT, node.fleet.call(sink_writer, &Request::Ping)).await {
         Ok(Ok(Reply::Alive { .. })) => report,
-        _ => troubled(format!("{} does not answer; any worker with the connection takes over", courier.name), report),
+        _ => {
+            troubled(format!("{} does not answer; any worker with the connection takes over", sink_writer.name), report)
+        }
     }
 }
 

@@ -18,7 +18,7 @@ use super::unavailable;
 use crate::{
     Worker, admission,
     cluster::run_errors,
-    ipc, lead,
+    coordinator, ipc,
     message::{Reply, Request},
     submission::Submission,
 };
@@ -29,7 +29,7 @@ const PAGE_BYTES: usize = 8 << 20;
 const QUICK_BYTES: usize = 64 << 10;
 /// A client that wants to wait for longer asks again, which shows that it is still there.
 const MAX_WAIT: Duration = Duration::from_secs(30);
-/// How often the catalog is read for a client that waits, if the lead cannot say when something has changed.
+/// How often the catalog is read for a client that waits, if the coordinator cannot say when something has changed.
 const POLL: Duration = Duration::from_millis(100);
 /// A search that has failed for so long is not made again. Workers are silent, and the client had better ask another.
 const SEARCH_TIME: Duration = Duration::from_secs(1);
@@ -59,8 +59,9 @@ impl Worker {
         let deadline = Instant::now() + Duration::from_millis(read.wait_ms).min(MAX_WAIT);
         let mut search_began = None;
         // A follower has just had all that there is, and the catalog need not be asked to say so again.
-        let is_awaited =
-            |seen: &RunRecord| seen.lead.is_some() && !seen.phase.has_ended() && read.from > Some(seen.saved_version());
+        let is_awaited = |seen: &RunRecord| {
+            seen.coordinator.is_some() && !seen.phase.has_ended() && read.from > Some(seen.saved_version())
+        };
         if let Some(seen) =
             node.witness.recall(id).await.filter(is_awaited).filter(|seen| read.wait_ms > 0 && self.may_read(seen))
         {
@@ -107,14 +108,14 @@ impl Worker {
         }
     }
 
-    /// Has the run's lead look for the file, and compute the saved versions again if it finds none either.
+    /// Has the run's coordinator look for the file, and compute the saved versions again if it finds none either.
     async fn report_missing(&self, run: &RunKey, file: FileName) -> Result<(), Refusal> {
-        // The search may have taken seconds, and a lead writes more often than that.
+        // The search may have taken seconds, and a coordinator writes more often than that.
         let entry = self.0.registry.get(&run.id).await.map_err(unavailable)?;
         if let Some(record) = entry.live().filter(|record| record.run == *run && record.missing.is_none()) {
             let noted = RunRecord { missing: Some(file), ..record.clone() };
             self.0.registry.swap(&entry, noted).await.map_err(unavailable)?;
-            lead::consider(&self.0, &run.id);
+            coordinator::consider(&self.0, &run.id);
         }
         Ok(())
     }
@@ -141,21 +142,24 @@ impl Worker {
     /// Returns when the record may have changed.
     async fn await_change(&self, record: &RunRecord) {
         let (node, id) = (&self.0, &record.run.id);
-        let hear_from_lead = async {
+        let hear_from_coordinator = async {
             let watch = Request::Watch(id.clone(), record.sequence);
-            let Some(lead) = &record.lead else {
+            let Some(coordinator) = &record.coordinator else {
                 // A run may stand in the queue for minutes, and most of its followers ask the worker that stands for it.
                 node.duties.until_laid_down(id).await;
                 return sleep(POLL).await;
             };
-            if !matches!(node.fleet.call_at(&lead.name, &lead.address, &watch).await, Ok(Reply::Yes | Reply::No)) {
+            if !matches!(
+                node.fleet.call_at(&coordinator.name, &coordinator.address, &watch).await,
+                Ok(Reply::Yes | Reply::No)
+            ) {
                 sleep(POLL).await;
             }
         };
         tokio::select! {
             biased;
             () = node.witness.watch(id, record.sequence) => {}
-            () = hear_from_lead => {}
+            () = hear_from_coordinator => {}
         }
     }
 }

@@ -6,7 +6,7 @@ use baton_protocol::{
 };
 
 use super::{deliveries, unavailable};
-use crate::{Worker, admission, cluster::run_errors, lead, meter};
+use crate::{Worker, admission, cluster::run_errors, coordinator, meter};
 
 /// What must be true of a run for a pause, resume, cancel or delete to be carried out.
 #[derive(Clone, Debug, Default)]
@@ -50,20 +50,25 @@ impl Worker {
     /// What this worker has to do with a run. It calls no one, so it answers at once even if it is cut off.
     pub async fn role(&self, id: &str) -> Role {
         let node = &self.0;
-        let has_head = |record: RunRecord| record.saved.is_some_and(|saved| node.shelf.lists(&record.run, &saved.head));
+        let has_head =
+            |record: RunRecord| record.saved.is_some_and(|saved| node.local_store.lists(&record.run, &saved.head));
         let record = node.witness.recall(id).await;
         if record.as_ref().is_some_and(|record| !self.may_read(record)) {
             return Role::None;
         }
-        // Between two of its epochs, as when a run is planned again, a lead has no share.
-        let lead = record.as_ref().and_then(|record| record.lead.as_ref());
-        if node.duties.is_leading(id) && lead.is_some_and(|lead| lead.name == node.config.name) {
-            return Role::Lead;
+        // Between two of its epochs, as when a run is planned again, a coordinator has no share.
+        let coordinator = record.as_ref().and_then(|record| record.coordinator.as_ref());
+        if node.duties.is_coordinating(id)
+            && coordinator.is_some_and(|coordinator| coordinator.name == node.config.name)
+        {
+            return Role::Coordinator;
         }
         let at_rest = if record.is_some_and(has_head) { Role::Replica } else { Role::None };
-        let shares = node.shares.lock();
-        let own = shares.values().filter(|share| share.start.run.id == id && !share.doubts_lead());
-        own.map(|share| if share.loop_end.is_some() { Role::Lead } else { Role::Worker }).max().unwrap_or(at_rest)
+        let executors = node.executors.lock();
+        let own = executors.values().filter(|executor| executor.start.run.id == id && !executor.doubts_coordinator());
+        own.map(|executor| if executor.loop_end.is_some() { Role::Coordinator } else { Role::Worker })
+            .max()
+            .unwrap_or(at_rest)
     }
 
     /// Every run that the client may read, by id. A failed one has only the summary of its error.
@@ -95,10 +100,10 @@ impl Worker {
             record.control(control)
         };
         let record = self.change(id, terms, change).await?;
-        if record.wants_lead() {
-            lead::consider(&self.0, id);
+        if record.wants_coordinator() {
+            coordinator::consider(&self.0, id);
         } else if record.phase.has_ended() {
-            // A run that was paused has no lead to do it.
+            // A run that was paused has no coordinator to do it.
             meter::archive(&self.0, id);
         }
         self.0.registry.confirm(&record).await.map_err(unavailable)?;
@@ -148,7 +153,7 @@ impl Worker {
             // As it was written: with the old sequence number it would be no news, and no witness would be waited for.
             if let Some(written) = self.0.registry.swap(&entry, record).await.map_err(unavailable)? {
                 let written = written.record.expect("a record was written");
-                if !written.wants_lead() {
+                if !written.wants_coordinator() {
                     admission::withdraw(&self.0, before).await;
                 }
                 return Ok(written);

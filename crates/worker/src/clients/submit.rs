@@ -14,7 +14,7 @@ use super::{deliveries, unavailable};
 use crate::{
     Worker,
     cluster::{Entry, run_errors},
-    lead,
+    coordinator,
     node::Node,
     submission::Submission,
 };
@@ -60,8 +60,8 @@ impl Worker {
         let entry = create(node, entry, &record).await.map_err(unavailable)?;
         let live = entry.live().cloned().ok_or(Refusal::Outdated(entry.orders()));
         match live.as_ref().ok().filter(|live| live.facts == record.facts) {
-            Some(own) if own.epoch == 0 => lead::begin(node, id, entry),
-            Some(_) => lead::consider(node, id),
+            Some(own) if own.epoch == 0 => coordinator::begin(node, id, entry),
+            Some(_) => coordinator::consider(node, id),
             None => node.submissions.remove(record.facts.submission).await.map_err(unavailable)?,
         }
         self.show_as_asked(&live?, &request).await

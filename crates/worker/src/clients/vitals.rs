@@ -16,7 +16,7 @@ pub struct Vitals {
     /// Whether it has been asked to hand over.
     pub is_draining: bool,
     /// The runs that it works on.
-    pub shares: usize,
+    pub executors: usize,
     /// Its memory budget.
     pub memory_bytes: u64,
     /// The part of that which is for rows at rest.
@@ -25,28 +25,28 @@ pub struct Vitals {
     pub held_bytes: u64,
     /// The rows that have gone to disk for lack of room, by their size in memory.
     pub spilled_bytes: u64,
-    /// The versions that it has saved, as a lead.
+    /// The versions that it has saved, as a coordinator.
     pub saved_versions: u64,
-    /// The epochs that it has begun, but for each run's first: after a failure, a pause or a change of crew.
+    /// The epochs that it has begun, but for each run's first: after a failure, a pause or a change of worker group.
     pub later_epochs: u64,
 }
 
 impl Worker {
     /// See [`Vitals`].
     pub fn vitals(&self) -> Vitals {
-        let (node, chronicle) = (&self.0, &self.0.registry.chronicle);
+        let (node, event_log) = (&self.0, &self.0.registry.event_log);
         Vitals {
             name: node.config.name.clone(),
             machine: node.config.machine.clone(),
             has_joined: node.is_registered.peek(|is_registered| *is_registered),
             is_draining: node.fleet.is_draining(),
-            shares: node.shares.lock().len(),
+            executors: node.executors.lock().len(),
             memory_bytes: node.config.memory_bytes,
             table_bytes: node.memory.table_bytes(),
             held_bytes: node.memory.held_bytes(),
             spilled_bytes: node.memory.spilled_bytes.load(Relaxed),
-            saved_versions: chronicle.saved_versions.load(Relaxed),
-            later_epochs: chronicle.later_epochs.load(Relaxed),
+            saved_versions: event_log.saved_versions.load(Relaxed),
+            later_epochs: event_log.later_epochs.load(Relaxed),
         }
     }
 }

@@ -17,11 +17,11 @@ use baton_protocol::{
     codec,
     copies::Member,
 };
-use baton_store::Shelves;
+use baton_store::LocalStores;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use super::leniency::Leniency;
+use super::timeout_scale::TimeoutScale;
 use crate::message::{Reply, Request};
 
 const PREFIX: &str = "members/";
@@ -29,18 +29,18 @@ const PREFIX: &str = "members/";
 const ROSTER: &str = "roster";
 const SHORT_LIST: usize = 6;
 /// A worker whose last call failed gets only this long to answer, so that recovery does not wait for the dead twice.
-const SUSPECT_PATIENCE: Duration = Duration::from_millis(50);
+const SUSPECT_TIMEOUT: Duration = Duration::from_millis(50);
 
 pub(crate) struct Fleet {
     pub me: Member,
     pub peers: Peers,
-    pub leniency: Arc<Leniency>,
+    pub timeout_scale: Arc<TimeoutScale>,
     catalog: Arc<dyn Catalog>,
     /// By name. No one is ever dropped, so a catalog that has lost its list does not take ours with it.
     members: Mutex<Arc<[Member]>>,
     /// What [`ROSTER`] was at, before they were read.
     roster: Mutex<Option<Revision>>,
-    /// The [`Member::life`] of each worker when it was last in a crew with this one.
+    /// The [`Member::life`] of each worker when it was last in a worker group with this one.
     lives: Mutex<BTreeMap<String, u64>>,
     suspects: Mutex<BTreeSet<String>>,
     backoff: Mutex<Backoff>,
@@ -63,7 +63,7 @@ impl Fleet {
         Self {
             members: Mutex::new(Arc::new([me.clone()])),
             me,
-            leniency: Leniency::new(peers.clone()),
+            timeout_scale: TimeoutScale::new(peers.clone()),
             peers,
             catalog,
             roster: Mutex::default(),
@@ -110,8 +110,8 @@ impl Fleet {
         Ok(members)
     }
 
-    /// Adds the members of a crew, and drops what is left of the connections to those that have restarted. Each of these
-    /// would end an epoch, and every worker has its own.
+    /// Adds the members of a worker group, and drops what is left of the connections to those that have restarted. Each
+    /// of these would end an epoch, and every worker has its own.
     pub fn learn(&self, members: &[Member]) {
         for member in members {
             if self.lives.lock().insert(member.name.clone(), member.life).is_some_and(|life| life != member.life) {
@@ -243,8 +243,11 @@ impl Fleet {
     }
 
     pub async fn call_at(&self, name: &str, address: &str, request: &Request) -> Result<Reply, NetError> {
-        let traffic =
-            if matches!(request, Request::Shelf(_) | Request::Rows { .. }) { Traffic::Bulk } else { Traffic::Control };
+        let traffic = if matches!(request, Request::LocalStore(_) | Request::Rows { .. }) {
+            Traffic::Bulk
+        } else {
+            Traffic::Control
+        };
         let answer = self.peers.call(address, traffic, codec::encode(request)).await;
         match answer {
             Ok(_) => drop(self.suspects.lock().remove(name)),
@@ -258,11 +261,13 @@ impl Fleet {
         matches!(self.call(member, &Request::Ping).await, Ok(Reply::Alive { draining: false, .. }))
     }
 
-    /// The same, with little patience for a suspect. If so, gives the workers that it cannot reach, and the data roots.
+    /// The same, with little timeout for a suspect. If so, gives the workers that it cannot reach, and the data roots.
     pub async fn enlist(&self, member: &Member) -> Option<(Vec<String>, Vec<String>)> {
-        let patience = if self.is_suspect(member) { SUSPECT_PATIENCE } else { Duration::MAX };
-        match timeout(patience, self.call(member, &Request::Ping)).await {
-            Ok(Ok(Reply::Alive { draining: false, rifts, outages, .. })) => Some((rifts, outages)),
+        let time_limit = if self.is_suspect(member) { SUSPECT_TIMEOUT } else { Duration::MAX };
+        match timeout(time_limit, self.call(member, &Request::Ping)).await {
+            Ok(Ok(Reply::Alive { draining: false, partial_partitions, outages, .. })) => {
+                Some((partial_partitions, outages))
+            }
             _ => None,
         }
     }
@@ -278,7 +283,7 @@ impl Fleet {
 }
 
 #[async_trait]
-impl Shelves for Fleet {
+impl LocalStores for Fleet {
     fn members(&self) -> Arc<[Member]> {
         self.known()
     }
@@ -288,8 +293,8 @@ impl Shelves for Fleet {
     }
 
     async fn ask(&self, member: &Member, request: baton_store::Request) -> baton_store::Reply {
-        match self.call(member, &Request::Shelf(request)).await {
-            Ok(Reply::Shelf(reply)) => reply,
+        match self.call(member, &Request::LocalStore(request)).await {
+            Ok(Reply::LocalStore(reply)) => reply,
             Ok(_) => baton_store::Reply::Failed("it did not understand".into()),
             Err(error) => baton_store::Reply::Failed(error.to_string()),
         }

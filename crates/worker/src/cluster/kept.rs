@@ -90,7 +90,7 @@ impl KeptRecords {
         for lock in next {
             let Some(kept) = lock.upgrade().and_then(|lock| lock.try_lock_owned().ok()) else { continue };
             // A run that is going is soon written again, and its clients should not wait for this.
-            let Some(record) = kept.record.as_ref().filter(|record| record.lead.is_none()) else { continue };
+            let Some(record) = kept.record.as_ref().filter(|record| record.coordinator.is_none()) else { continue };
             let other = kept.is_in_both.then_some(!kept.is_in_second_file);
             for path in
                 [kept.is_in_second_file].into_iter().chain(other).map(|is_second| path(&record.run.id, is_second))

@@ -1,6 +1,6 @@
-//! The data that this worker cannot read just now. Leads ask, so that no other run has to find that out again, which
-//! takes it many seconds. An outage is of a whole data root, or only of one set of pinned inputs if the worker's copy
-//! of those differs.
+//! The data that this worker cannot read just now. Coordinators ask, so that no other run has to find that out again,
+//! which takes it many seconds. An outage is of a whole data root, or only of one set of pinned inputs if the worker's
+//! copy of those differs.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 

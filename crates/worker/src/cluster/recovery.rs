@@ -26,7 +26,7 @@ const KEY: &str = "term";
 /// How often those that have not answered are called again.
 const RETRY: Duration = Duration::from_millis(250);
 /// A caller is told after this long what the recovery is waiting for. The recovery goes on.
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 const NAMES_SHOWN: usize = 20;
 
 pub(crate) struct Recovery {
@@ -104,7 +104,7 @@ impl Recovery {
                 this.awaited.update(|awaited| *awaited = None);
             });
         }
-        let _ = timeout(PATIENCE, self.awaited.until(Option::is_none)).await;
+        let _ = timeout(TIMEOUT, self.awaited.until(Option::is_none)).await;
         Ok(self.awaited.peek(|awaited| awaited.clone().unwrap_or_default()))
     }
 

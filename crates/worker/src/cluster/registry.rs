@@ -19,17 +19,17 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
-use super::{Fleet, Recovery, Witness, chronicle::Chronicle, horizon::StoredHorizon, witness::Shortfall};
+use super::{Fleet, Recovery, Witness, event_log::EventLog, horizon::StoredHorizon, witness::Shortfall};
 
 const PREFIX: &str = "runs/";
-/// So that a patrol is not kept from its other work for long.
+/// So that a reconciler is not kept from its other work for long.
 const MAX_SWEPT: usize = 256;
 const RESTORED_AT_ONCE: usize = 16;
 /// In a larger fleet, a recovery would take long if every worker read every record.
 const MAX_LISTING_MEMBERS: usize = 64;
 /// How long a reader waits for the witnesses, and how long if they are known to be out of reach.
-const READ_PATIENCE: Duration = Duration::from_secs(2);
-const LONE_READ_PATIENCE: Duration = Duration::from_millis(100);
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
+const LONE_READ_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// What the catalog has under one id.
 #[derive(Clone, Debug, Default)]
@@ -53,7 +53,7 @@ impl Entry {
 }
 
 pub(crate) struct Registry {
-    pub chronicle: Chronicle,
+    pub event_log: EventLog,
     host: Host,
     catalog: Arc<dyn Catalog>,
     fleet: Arc<Fleet>,
@@ -72,8 +72,8 @@ impl Registry {
         witness: Arc<Witness>,
         recovery: Arc<Recovery>,
     ) -> Self {
-        let (chronicle, horizon) = (Chronicle::default(), StoredHorizon::new(catalog.clone()));
-        Self { chronicle, host, catalog, fleet, witness, recovery, horizon, refusals: Mutex::default() }
+        let (event_log, horizon) = (EventLog::default(), StoredHorizon::new(catalog.clone()));
+        Self { event_log, host, catalog, fleet, witness, recovery, horizon, refusals: Mutex::default() }
     }
 
     /// A linearizable read. Before a client is told of it, see [`Registry::confirm`].
@@ -107,8 +107,8 @@ impl Registry {
     /// The same, for a client that only reads. If no two machines take the record, it is shown all the same: a run must
     /// be able to say why it has paused, and what is saved must be readable from the last machine.
     pub async fn confirm_if_possible(&self, record: &RunRecord) -> Result<(), Unavailable> {
-        let patience = if self.witness.is_alone() { LONE_READ_PATIENCE } else { READ_PATIENCE };
-        match timeout(patience, self.witness.vouch(record)).await {
+        let time_limit = if self.witness.is_alone() { LONE_READ_TIMEOUT } else { READ_TIMEOUT };
+        match timeout(time_limit, self.witness.vouch(record)).await {
             Ok(Err(Shortfall::Outdated)) => Err(self.refuse(Shortfall::Outdated)),
             _ => Ok(()),
         }
@@ -171,8 +171,8 @@ impl Registry {
                 return Ok(entry);
             }
             tracing::warn!(run = id, "the catalog has gone back in time; bringing it forward");
-            // Its lead may have saved more than this, and must not build on that.
-            self.write(entry.revision, &RunRecord { lead: None, ..seen }).await?;
+            // Its coordinator may have saved more than this, and must not build on that.
+            self.write(entry.revision, &RunRecord { coordinator: None, ..seen }).await?;
         }
     }
 
@@ -228,10 +228,10 @@ impl Registry {
         if self.catalog.era() != trust.era {
             return Err(restarted());
         }
-        self.chronicle.note(entry.record.as_ref(), &record);
+        self.event_log.note(entry.record.as_ref(), &record);
         self.witness.see(record.clone());
-        // So that the witnesses have it by the time that a client asks, or if none does. What a lead is about to save
-        // waits for them too.
+        // So that the witnesses have it by the time that a client asks, or if none does. What a coordinator is about to
+        // save waits for them too.
         if entry.record.as_ref().is_none_or(|old| !old.has_gist_of(&record) || old.epoch != record.epoch) {
             let (witness, record) = (self.witness.clone(), record.clone());
             self.host.spawn(async move { _ = witness.vouch(&record).await });

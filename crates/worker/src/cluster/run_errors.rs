@@ -13,7 +13,7 @@ use baton_protocol::{
 };
 use tokio::time::timeout;
 
-use super::witness::WITNESS_PATIENCE;
+use super::witness::WITNESS_TIMEOUT;
 use crate::node::Node;
 
 /// How long a status waits for the message, if the workers that have it are silent.
@@ -24,7 +24,7 @@ pub(crate) async fn save(node: &Node, run: &RunKey, epoch: Epoch, version: Versi
     // The record has the digest. Without the random number, guesses at a quoted value could be checked against it.
     let contents = codec::encode(&(node.host.runtime.random(), failure.message_with_data()));
     let name = FileName { group: 0, epoch, version, digest: Digest::of(&contents) };
-    if let Err(error) = node.store.put_somewhere(run, name, contents, WITNESS_PATIENCE).await {
+    if let Err(error) = node.store.put_somewhere(run, name, contents, WITNESS_TIMEOUT).await {
         tracing::warn!(run = run.id, %error, "cannot save the full message of the run's error");
     }
     name

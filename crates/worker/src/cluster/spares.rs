@@ -1,8 +1,8 @@
-//! Gives a run's keepers its spare submission again, once all who had one have lost their disks or are gone.
+//! Gives a run's replicas its spare submission again, once all who had one have lost their disks or are gone.
 //!
-//! Copies are made by those who have one (`upkeep`), so after such a loss only the catalog has the submission and the
+//! Copies are made by those who have one (`repair`), so after such a loss only the catalog has the submission and the
 //! record, and its own loss would be the run's end. With a file of the run, a worker also keeps its record. A
-//! deleted run has no files, so there the keepers take the tombstone alone.
+//! deleted run has no files, so there the replicas take the tombstone alone.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,7 +11,7 @@ use std::{
 };
 
 use baton_protocol::{
-    copies::{DURABLE_COPIES, WANTED_COPIES, keepers},
+    copies::{DURABLE_COPIES, WANTED_COPIES, replicas},
     record::RunRecord,
 };
 use baton_store::Request;
@@ -22,13 +22,13 @@ use crate::node::Node;
 const PAUSE: Duration = Duration::from_secs(2);
 /// Each member lengthens the pause after a run by this, as it is one more to put in order.
 const PAUSE_PER_MEMBER: Duration = Duration::from_micros(20);
-/// So many of a run's keepers look after it. Any more would have every worker of a large fleet call every other.
-const CARING_KEEPERS: usize = 4 * WANTED_COPIES;
+/// So many of a run's replicas look after it. Any more would have every worker of a large fleet call every other.
+const CARING_REPLICAS: usize = 4 * WANTED_COPIES;
 
 pub(super) async fn run(node: Arc<Node>) {
     loop {
         sleep(PAUSE).await;
-        let held = BTreeMap::from_iter(node.shelf.inventory());
+        let held = BTreeMap::from_iter(node.local_store.inventory());
         let kept = BTreeSet::from_iter(node.witness.kept_ids().await);
         let lacks_spare = |record: &RunRecord| match record.is_deleted() {
             true => !kept.contains(&record.run.id),
@@ -44,18 +44,18 @@ pub(super) async fn run(node: Arc<Node>) {
                 && let Ok(Some(bytes)) = node.submissions.read(record.facts.submission).await
                 && !node.fleet.is_draining()
             {
-                node.shelf.handle(Request::Put(record.run.clone(), record.submission_file(), bytes)).await;
+                node.local_store.handle(Request::Put(record.run.clone(), record.submission_file(), bytes)).await;
             }
             sleep(PAUSE_PER_MEMBER * node.fleet.known().len() as u32).await;
         }
     }
 }
 
-/// Whether this worker is one of the run's first two keepers that answer, of which one may have a full disk.
+/// Whether this worker is one of the run's first two replicas that answer, of which one may have a full disk.
 async fn is_due_to_keep(node: &Node, record: &RunRecord, are_available: &mut BTreeMap<String, bool>) -> bool {
     let members = node.fleet.known();
-    let order = keepers(&members, &record.run, 0);
-    let own = order.iter().take(CARING_KEEPERS).position(|member| member.name == node.config.name);
+    let order = replicas(&members, &record.run, 0);
+    let own = order.iter().take(CARING_REPLICAS).position(|member| member.name == node.config.name);
     let Some(own) = own else { return false };
     let mut ahead = 0;
     for member in &order[..own] {

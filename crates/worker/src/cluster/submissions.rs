@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::join, stream};
 use parking_lot::Mutex;
 
-use super::{Fleet, machines, witness::WITNESS_PATIENCE};
+use super::{Fleet, machines, witness::WITNESS_TIMEOUT};
 use crate::submission::Submission;
 
 /// A value in the catalog is at most 1 MiB, and the list of a large input's files is more.
@@ -44,7 +44,7 @@ impl Submissions {
         }
         let spare = async {
             match is_one_machine() {
-                true => self.store.put_somewhere(run, file, bytes.clone(), WITNESS_PATIENCE).await,
+                true => self.store.put_somewhere(run, file, bytes.clone(), WITNESS_TIMEOUT).await,
                 false => self.store.put(run, file, bytes.clone()).await,
             }
         };

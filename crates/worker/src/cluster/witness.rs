@@ -1,7 +1,7 @@
 //! What workers remember of the runs' records, in case the catalog goes back in time.
 //!
 //! A worker remembers the newest record that it has seen of each run, and the run's **witnesses** keep it on disk.
-//! They are the first three machines that answer, in the order of the run's keepers. A change is acknowledged once two
+//! They are the first three machines that answer, in the order of the run's replicas. A change is acknowledged once two
 //! of them have fsynced it: see [`baton_protocol::recovery`].
 
 use std::{
@@ -16,10 +16,10 @@ use std::{
 use baton_host::Host;
 use baton_protocol::{
     checkpoint::{RunKey, is_valid_id},
-    copies::{Copies, DURABLE_COPIES, Member, WANTED_COPIES, keepers},
+    copies::{Copies, DURABLE_COPIES, Member, WANTED_COPIES, replicas},
     record::RunRecord,
 };
-use baton_store::Shelves;
+use baton_store::LocalStores;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -30,7 +30,7 @@ use crate::{
     shared::Shared,
 };
 
-pub(super) const WITNESS_PATIENCE: Duration = Duration::from_millis(500);
+pub(super) const WITNESS_TIMEOUT: Duration = Duration::from_millis(500);
 /// A witness that has not answered after this long is given up on.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 /// A larger fleet is not called in full for one client.
@@ -97,7 +97,7 @@ impl Witness {
     pub async fn consult(&self, id: &str) -> Option<RunRecord> {
         let request = Request::Recall(id.into());
         let ask = async |witness: Member| {
-            let reply = timeout(WITNESS_PATIENCE, self.fleet.call(&witness, &request)).await;
+            let reply = timeout(WITNESS_TIMEOUT, self.fleet.call(&witness, &request)).await;
             if let Ok(Ok(Reply::Record(Some(record)))) = reply {
                 self.see(*record);
             }
@@ -117,7 +117,7 @@ impl Witness {
         if members.len() > MAX_CANVASSED {
             return None;
         }
-        let ask = |member| timeout(WITNESS_PATIENCE, self.fleet.call(member, &request));
+        let ask = |member| timeout(WITNESS_TIMEOUT, self.fleet.call(member, &request));
         for (member, reply) in members.iter().zip(join_all(members.iter().map(ask).collect::<Vec<_>>()).await) {
             match reply.ok()? {
                 Ok(Reply::Record(record)) => record.into_iter().for_each(|record| self.see(*record)),
@@ -126,7 +126,7 @@ impl Witness {
             }
         }
         let was_asked = |name: &String| members.iter().any(|member| member.name == *name);
-        // Our list of members may be as old as the record. A crew that is all in it vouches for the rest.
+        // Our list of members may be as old as the record. A worker group that is all in it vouches for the rest.
         self.recall(id).await.filter(|record| !record.workers.is_empty() && record.workers.iter().all(was_asked))
     }
 
@@ -161,7 +161,7 @@ impl Witness {
         let mut copies = Copies::new(self.in_order(&members, id).into_iter().take(most).collect());
         let ask = async |member| (member, timeout(GIVE_UP_AFTER, self.fleet.call(member, request)).await);
         let mut calls = FuturesUnordered::new();
-        let mut widen_at = Instant::now() + WITNESS_PATIENCE;
+        let mut widen_at = Instant::now() + WITNESS_TIMEOUT;
         while copies.machines() < needed {
             calls.extend(std::iter::from_fn(|| copies.poll()).map(ask));
             match timeout_at(widen_at, calls.next()).await {
@@ -170,8 +170,8 @@ impl Witness {
                 Ok(Some((member, _))) => copies.answered(member, None),
                 Ok(None) => return Err(Shortfall::TooFewMachines),
                 Err(_) => {
-                    copies.lose_patience();
-                    widen_at = Instant::now() + WITNESS_PATIENCE;
+                    copies.give_up_waiting();
+                    widen_at = Instant::now() + WITNESS_TIMEOUT;
                 }
             }
         }
@@ -187,7 +187,7 @@ impl Witness {
     /// Acts as a witness of `record`.
     pub async fn acknowledge(&self, record: RunRecord) -> Reply {
         let term = record.term;
-        let is_kept = timeout(WITNESS_PATIENCE, self.state.until_enrolled()).await.is_ok() && self.keep(record).await;
+        let is_kept = timeout(WITNESS_TIMEOUT, self.state.until_enrolled()).await.is_ok() && self.keep(record).await;
         // Only now: a recovery or a drain that begins after this will find the record.
         if term < self.state.promised() {
             Reply::Outdated
@@ -269,7 +269,7 @@ impl Witness {
     }
 
     fn in_order<'a>(&self, members: &'a [Member], id: &str) -> Vec<&'a Member> {
-        let mut order = keepers(members, &RunKey { id: id.into(), generation: 0 }, 0);
+        let mut order = replicas(members, &RunKey { id: id.into(), generation: 0 }, 0);
         order.retain(|member| !member.gone);
         order.sort_by_cached_key(|member| self.fleet.is_suspect(member));
         order

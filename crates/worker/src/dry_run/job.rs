@@ -9,7 +9,7 @@ use baton_plan::{Graph, Sizing, Strategy};
 use baton_protocol::{
     Digest, codec,
     delivery::Destination,
-    view::{Mistake, NamedTable, SavedVersion},
+    view::{Diagnostic, NamedTable, SavedVersion},
 };
 use baton_sandbox::{Task, report_progress};
 use baton_sql::{InputPath, Location, Workflow};
@@ -29,16 +29,16 @@ pub const DRY_RUN_TASK: Task = Task { name: "dry run", run: serve };
 const STACK_BYTES: usize = 16 << 20;
 /// Each is listed and read by the worker that takes the submission.
 const MAX_INPUTS: usize = 256;
-const MAX_MISTAKES: usize = 100;
+const MAX_DIAGNOSTICS: usize = 100;
 /// Of a mistake's cause, and of its hint. Either may quote the workflow.
 const MAX_MESSAGE_BYTES: usize = 2000;
-/// The largest crew that Baton is made for.
+/// The largest worker group that Baton is made for.
 const MOST_WORKERS: usize = 1000;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Job {
     Inputs(String),
-    Mistakes(String, Vec<Option<Snapshot>>),
+    Diagnostics(String, Vec<Option<Snapshot>>),
     Check { definition: Definition, is_sandboxed: bool },
     Predicates(NewPredicates),
 }
@@ -68,11 +68,11 @@ fn serve(request: Vec<u8>) -> Vec<u8> {
 }
 
 impl Job {
-    /// Gives an encoded `Result<_, Vec<Mistake>>`.
+    /// Gives an encoded `Result<_, Vec<Diagnostic>>`.
     fn run(self) -> Bytes {
         match self {
             Self::Inputs(workflow) => reply(inputs(&workflow)),
-            Self::Mistakes(workflow, inputs) => {
+            Self::Diagnostics(workflow, inputs) => {
                 reply(Workflow::parse(&workflow).and_then(|workflow| compile(&workflow, &inputs)).map(drop))
             }
             Self::Check { definition, is_sandboxed } => reply(check(definition, is_sandboxed)),
@@ -84,10 +84,10 @@ impl Job {
     }
 }
 
-fn reply<T: Serialize>(mut outcome: Result<T, Vec<Mistake>>) -> Bytes {
-    if let Err(mistakes) = &mut outcome {
-        mistakes.truncate(MAX_MISTAKES);
-        let texts = mistakes.iter_mut().flat_map(|mistake| [&mut mistake.cause, &mut mistake.hint]);
+fn reply<T: Serialize>(mut outcome: Result<T, Vec<Diagnostic>>) -> Bytes {
+    if let Err(diagnostics) = &mut outcome {
+        diagnostics.truncate(MAX_DIAGNOSTICS);
+        let texts = diagnostics.iter_mut().flat_map(|diagnostic| [&mut diagnostic.cause, &mut diagnostic.hint]);
         for text in texts.filter(|text| text.len() > MAX_MESSAGE_BYTES) {
             text.replace_range(text.floor_char_boundary(MAX_MESSAGE_BYTES).., "...");
         }
@@ -95,15 +95,15 @@ fn reply<T: Serialize>(mut outcome: Result<T, Vec<Mistake>>) -> Bytes {
     codec::encode(&outcome)
 }
 
-fn inputs(workflow: &str) -> Result<Vec<InputPath>, Vec<Mistake>> {
+fn inputs(workflow: &str) -> Result<Vec<InputPath>, Vec<Diagnostic>> {
     let parsed = Workflow::parse(workflow)?;
     let Some(extra) = parsed.inputs().get(MAX_INPUTS) else { return Ok(parsed.inputs().to_vec()) };
     let cause = format!("a workflow can have at most {MAX_INPUTS} inputs");
     let hint = "files with the same columns can be one input: name their folder".into();
-    Err(vec![Mistake { line: extra.line, column: extra.column, cause, hint }])
+    Err(vec![Diagnostic { line: extra.line, column: extra.column, cause, hint }])
 }
 
-fn check(definition: Definition, is_sandboxed: bool) -> Result<Summary, Vec<Mistake>> {
+fn check(definition: Definition, is_sandboxed: bool) -> Result<Summary, Vec<Diagnostic>> {
     let workflow = Workflow::parse(&definition.workflow)?;
     let graph = Arc::new(compile(&workflow, &Vec::from_iter(definition.inputs.into_iter().map(Some)))?);
     let footprint_bytes = || baton_plan::footprint_bytes(&graph);
@@ -125,14 +125,14 @@ fn side_by_side<A: Send, B>(one: impl FnOnce() -> A + Send, other: impl FnOnce()
     })
 }
 
-fn compile(workflow: &Workflow, inputs: &[Option<Snapshot>]) -> Result<Graph, Vec<Mistake>> {
+fn compile(workflow: &Workflow, inputs: &[Option<Snapshot>]) -> Result<Graph, Vec<Diagnostic>> {
     let known = Vec::from_iter(inputs.iter().map(|input| input.as_ref().map(facts)));
     let report = |location: &Location| report_progress(&codec::encode(location));
     workflow.compile_reporting(&Vec::from_iter(known.iter().map(Option::as_ref)), &report)
 }
 
 /// Makes and explains a plan like the largest that the run may come to: with every column, with errors as values, and
-/// for the widest crew. The summary has had the usual rewrites made, which are the other extreme.
+/// for the widest worker group. The summary has had the usual rewrites made, which are the other extreme.
 fn try_later_plan(graph: &Arc<Graph>) {
     let sizing = Sizing {
         workers: MOST_WORKERS,

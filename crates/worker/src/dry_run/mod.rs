@@ -14,7 +14,7 @@ use std::time::Duration;
 use baton_connectors::Snapshot;
 use baton_protocol::{
     codec,
-    view::{Mistake, Refusal},
+    view::{Diagnostic, Refusal},
 };
 use baton_sandbox::{Limits, Stop};
 use baton_sql::{InputPath, Location};
@@ -35,9 +35,9 @@ pub(crate) fn inputs(workflow: String) -> Result<Vec<InputPath>, Refusal> {
 }
 
 /// The mistakes that can be found although the inputs with a `None` could not be read.
-pub(crate) fn mistakes(workflow: String, inputs: Vec<Option<Snapshot>>) -> Vec<Mistake> {
-    match run::<()>(&Job::Mistakes(workflow, inputs)) {
-        Err(Refusal::Mistakes(mistakes)) => mistakes,
+pub(crate) fn diagnostics(workflow: String, inputs: Vec<Option<Snapshot>>) -> Vec<Diagnostic> {
+    match run::<()>(&Job::Diagnostics(workflow, inputs)) {
+        Err(Refusal::Diagnostics(diagnostics)) => diagnostics,
         _ => Vec::new(),
     }
 }
@@ -51,7 +51,7 @@ fn run<T: DeserializeOwned>(job: &Job) -> Result<T, Refusal> {
     let mut progress = Vec::new();
     let reply = baton_sandbox::call_with_progress(DRY_RUN_TASK, LIMITS, &codec::encode(job), &mut progress);
     let reply = reply.map_err(|stop| refusal(&stop, codec::decode(&progress).ok()))?;
-    codec::decode::<Result<T, _>>(&reply.bytes).expect("this same program has encoded it").map_err(Refusal::Mistakes)
+    codec::decode::<Result<T, _>>(&reply.bytes).expect("this same program has encoded it").map_err(Refusal::Diagnostics)
 }
 
 fn refusal(stop: &Stop, reached: Option<Location>) -> Refusal {
@@ -65,5 +65,5 @@ fn refusal(stop: &Stop, reached: Option<Location>) -> Refusal {
     let Location { line, column, origin } =
         reached.unwrap_or(Location { line: 1, column: 1, origin: "the file".into() });
     let cause = format!("{origin}: checking it {stop}");
-    Refusal::Mistakes(vec![Mistake { line, column, cause, hint: hint.into() }])
+    Refusal::Diagnostics(vec![Diagnostic { line, column, cause, hint: hint.into() }])
 }

@@ -16,7 +16,7 @@ const SMALL_BYTES: u64 = 64 << 20;
 /// One job on a compute thread reads about this much, so that other runs get the thread in between.
 const JOB_BYTES: u64 = 256 << 20;
 /// A worker that takes longer than this, plus its bytes at the slowest rate, is done without.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 const SLOWEST_BYTES_PER_S: u64 = 5 << 20;
 
 fn is_small(files: &[File]) -> bool {
@@ -37,7 +37,7 @@ pub(super) async fn digest(root: DataRoot<'_>, listed: Vec<File>, may_cache: boo
     }
     let fleet = &root.node.fleet;
     let mut helpers = fleet.known().to_vec();
-    helpers.retain(|member| !member.draining && !baton_store::Shelves::is_suspect(&**fleet, member));
+    helpers.retain(|member| !member.draining && !baton_store::LocalStores::is_suspect(&**fleet, member));
     let (mut left, mut pinned) = (listed, Vec::new());
     // The second round gives the files of those who failed to those who did not.
     for _ in 0..2 {
@@ -45,9 +45,9 @@ pub(super) async fn digest(root: DataRoot<'_>, listed: Vec<File>, may_cache: boo
             break;
         }
         let ask = async |(helper, listed): (usize, Vec<File>)| {
-            let patience = PATIENCE + Duration::from_secs(bytes_of(&listed) / SLOWEST_BYTES_PER_S);
+            let time_limit = TIMEOUT + Duration::from_secs(bytes_of(&listed) / SLOWEST_BYTES_PER_S);
             let question = Question::Digest { listed: listed.clone(), block_bytes, may_cache };
-            (helper, listed, timeout(patience, root.ask(&helpers[helper], question)).await)
+            (helper, listed, timeout(time_limit, root.ask(&helpers[helper], question)).await)
         };
         let asked = Vec::from_iter(share_out(std::mem::take(&mut left), &helpers).into_iter().map(ask));
         for (helper, listed, answer) in join_all(asked).await.into_iter().rev() {
@@ -69,13 +69,13 @@ pub(super) async fn digest(root: DataRoot<'_>, listed: Vec<File>, may_cache: boo
 fn share_out(files: Vec<File>, helpers: &[Member]) -> BTreeMap<usize, Vec<File>> {
     let number = |name: &str| Digest::of(name.as_bytes()).0 as u64;
     let names = Vec::from_iter(helpers.iter().map(|helper| number(&helper.name)));
-    let mut shares = BTreeMap::<_, Vec<_>>::new();
+    let mut executors = BTreeMap::<_, Vec<_>>::new();
     for file in files {
         let path = number(&file.path);
         let helper = (0..names.len()).max_by_key(|&helper| xxh3_64(&(names[helper] ^ path).to_le_bytes()));
-        shares.entry(helper.expect("there is a helper")).or_default().push(file);
+        executors.entry(helper.expect("there is a helper")).or_default().push(file);
     }
-    shares
+    executors
 }
 
 /// Pins the files on this worker. Those that were cached come first, and the others keep their order.

@@ -16,9 +16,9 @@ use crate::cluster::{machines, outages};
 
 /// The first worker that can do the read ends the inquiry, so a few are usually enough.
 const ASKED_AT_ONCE: usize = 32;
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 /// Workers that are slow to note their outage are found out by the next epoch.
-const NOTING_PATIENCE: Duration = Duration::from_secs(1);
+const NOTING_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A read that has failed on one worker.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,18 +32,19 @@ pub(crate) struct Doubt {
 pub(crate) enum Verdict {
     /// The input has changed for everyone, in this way.
     Certain(InputError),
-    /// Those of the crew that cannot do the read now have an outage, so the next crew does without them.
+    /// Those of the worker group that cannot do the read now have an outage, so the next worker group does without
+    /// them.
     Local,
 }
 
 /// `scope` names the outage of a worker whose copy differs. Runs that were pinned to that copy can still use it.
-pub(crate) async fn inquire(root: DataRoot<'_>, crew: &[Member], probe: &Probe, scope: String) -> Verdict {
+pub(crate) async fn inquire(root: DataRoot<'_>, worker_group: &[Member], probe: &Probe, scope: String) -> Verdict {
     if let Some(error) = certain_error(root, probe).await {
         return Verdict::Certain(error);
     }
     let question = Question::Check { probe: probe.clone(), scope: Some(scope) };
-    let asked = Vec::from_iter(crew.iter().map(|member| root.ask(member, question.clone())));
-    let _ = timeout(NOTING_PATIENCE, join_all(asked)).await;
+    let asked = Vec::from_iter(worker_group.iter().map(|member| root.ask(member, question.clone())));
+    let _ = timeout(NOTING_TIMEOUT, join_all(asked)).await;
     Verdict::Local
 }
 
@@ -52,7 +53,7 @@ async fn certain_error(root: DataRoot<'_>, probe: &Probe) -> Option<InputError> 
     let mut asked = Vec::new();
     for member in members.iter() {
         let question = Question::Check { probe: probe.clone(), scope: None };
-        asked.push(async move { (member, timeout(PATIENCE, root.ask(member, question)).await) });
+        asked.push(async move { (member, timeout(TIMEOUT, root.ask(member, question)).await) });
     }
     let mut answers = stream::iter(asked).buffer_unordered(ASKED_AT_ONCE);
     let (mut witnesses, mut found) = (BTreeSet::new(), None);

@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use baton_connectors::{File, InputError, Snapshot};
 use baton_protocol::{Digest, Version, codec, copies::Member};
-use baton_store::Shelves;
+use baton_store::LocalStores;
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -20,7 +20,7 @@ use crate::cluster::machines;
 const FIRST_VOTERS: usize = 2;
 const MOST_VOTERS: usize = 8;
 /// If no vote comes for so long, more machines are asked.
-const VOTE_PATIENCE: Duration = Duration::from_secs(2);
+const VOTE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How soon a batch that only one machine sees is looked for again.
 const RETRY_GAP: Duration = Duration::from_millis(100);
 
@@ -82,10 +82,10 @@ pub(crate) async fn pin_input(root: DataRoot<'_>, path: &str) -> Result<Snapshot
     }
 }
 
-/// Pins a stream's batch, or gives `None` if it is not complete yet. The `crew` are asked first.
+/// Pins a stream's batch, or gives `None` if it is not complete yet. The `worker_group` are asked first.
 pub(crate) async fn pin_batch(
     root: DataRoot<'_>,
-    crew: &[Member],
+    worker_group: &[Member],
     path: &str,
     version: Version,
     asking: Asking,
@@ -95,7 +95,7 @@ pub(crate) async fn pin_batch(
     loop {
         let (own, fleet) = (list(root, &source).await, root.node.fleet.known());
         let asks = !is_bucket && (asking == Asking::Always || own != Ok(None));
-        let voters = if asks { voters(root, &[crew, &fleet]) } else { Vec::new() };
+        let voters = if asks { voters(root, &[worker_group, &fleet]) } else { Vec::new() };
         match pin(root, &source, own, &voters).await? {
             Some(Pinned::Batch(files)) => return Ok(files),
             Some(Pinned::Input(_)) => {
@@ -148,7 +148,7 @@ async fn majority<'a>(
     let (first, mut more) = voters.split_at(voters.len().min(FIRST_VOTERS));
     let mut votes = FuturesUnordered::from_iter(first.iter().map(ask));
     loop {
-        let Ok(Some((voter, answer))) = timeout(VOTE_PATIENCE, votes.next()).await else {
+        let Ok(Some((voter, answer))) = timeout(VOTE_TIMEOUT, votes.next()).await else {
             // The batch is simply not there yet, and the next look asks other machines.
             let is_early = groups.is_empty() && *own == Ok(None);
             let size = |place: usize| groups.get(place).map_or(0, |(_, group)| group.len());

@@ -8,7 +8,7 @@ mod prepared;
 mod pressure;
 mod rest;
 mod rules;
-mod stash;
+mod spill_buffer;
 
 use std::sync::{
     Arc,
@@ -21,11 +21,11 @@ use baton_operators::Part;
 use baton_plan::{Placement, Plan, Scope, TableId};
 use parking_lot::Mutex;
 
-use self::{prepared::Prepared, pressure::Pressure, stash::Counted};
+use self::{prepared::Prepared, pressure::Pressure, spill_buffer::Counted};
 pub(crate) use self::{
     prepared::{Pinned, is_kept, is_split_wise, split_key},
     rest::rest_when_idle,
-    stash::{Parts, Stash, Stored},
+    spill_buffer::{Parts, SpillBuffer, Stored},
 };
 
 /// What the process takes apart from its tables: its code, and the rows in motion. And what each compute thread needs.
@@ -59,7 +59,7 @@ impl Keeping {
         let is_looked_up = plan.stages.iter().any(|stage| stage.lookups().contains(&id));
         let up_to_percent = match (table.placement, table.scope) {
             // Every lane needs all of it at once. The planner makes such a table only of what it expects to be small.
-            (Placement::Replicated | Placement::Lead, _) if is_looked_up => Self::RESIDENT.up_to_percent,
+            (Placement::Replicated | Placement::Coordinator, _) if is_looked_up => Self::RESIDENT.up_to_percent,
             (_, Scope::Once) => 75,
             _ => Self::PASSING.up_to_percent,
         };
@@ -162,18 +162,19 @@ impl Memory {
     }
 
     /// Puts a batch to rest. This may write to disk, so it belongs on a compute thread unless there is room.
-    pub fn stash(&self, batch: Batch, keeping: Keeping) -> Arc<Stash> {
+    pub fn buffer(&self, batch: Batch, keeping: Keeping) -> Arc<SpillBuffer> {
         let (rows, bytes) = (batch.rows(), batch.bytes());
         while !self.is_within_count(bytes, keeping) && self.prepared.evict_one() {}
         // With a full disk the rows stay in memory after all: that may cost time, where giving up would cost the run.
         if let Some(spilled) = (!self.has_room(bytes, keeping)).then(|| self.spill(&batch)).flatten() {
-            return Stash::on_disk(rows, bytes, spilled);
+            return SpillBuffer::on_disk(rows, bytes, spilled);
         }
-        let stash = Stash::in_memory(batch, bytes, Counted::new(bytes as u64 * keeping.weight, &self.held_bytes));
+        let spill_buffer =
+            SpillBuffer::in_memory(batch, bytes, Counted::new(bytes as u64 * keeping.weight, &self.held_bytes));
         if keeping.may_spill() {
-            self.pressure.note(&stash);
+            self.pressure.note(&spill_buffer);
         }
-        stash
+        spill_buffer
     }
 
     fn spill(&self, batch: &Batch) -> Option<Box<dyn Spilled>> {
@@ -186,7 +187,7 @@ impl Memory {
 
     /// Puts a whole part to rest. If it fits, it stays the very part that it is, with its indexes.
     pub fn store(&self, part: Part, keeping: Keeping) -> Arc<Stored> {
-        let stashes = part.batches().iter().map(|batch| self.stash(batch.clone(), keeping)).collect();
-        Stored::of_part(part, stashes)
+        let spill_buffers = part.batches().iter().map(|batch| self.buffer(batch.clone(), keeping)).collect();
+        Stored::of_part(part, spill_buffers)
     }
 }

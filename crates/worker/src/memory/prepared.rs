@@ -17,7 +17,7 @@ use crate::message::{Holding, Holdings};
 const ENTRY_BYTES: u64 = 4 << 10;
 
 /// Whether each of the table's rows comes from one split, on the worker that read it. Such a table is kept split by
-/// split, so that a change of crew rebuilds only the splits that change hands.
+/// split, so that a change of worker group rebuilds only the splits that change hands.
 pub(crate) fn is_split_wise(plan: &Plan, table: TableId) -> bool {
     let edges: Vec<_> = plan.edges.iter().filter(|edge| edge.to == Target::Table(table)).collect();
     let [edge] = edges[..] else { return false };
@@ -45,7 +45,7 @@ pub(crate) fn is_kept(plan: &Plan, table: TableId) -> bool {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Extent {
-    /// This worker's whole share, in the crew with this digest if that matters.
+    /// This worker's whole share, in the worker group with this digest if that matters.
     Whole(Digest),
     Split(Digest),
     /// Of so many shards, this one.
@@ -53,9 +53,9 @@ enum Extent {
 }
 
 impl Extent {
-    fn whole(plan: &Plan, table: TableId, crew: &[Member]) -> Self {
+    fn whole(plan: &Plan, table: TableId, worker_group: &[Member]) -> Self {
         let is_scattered = plan.tables[table].placement == Placement::Scattered;
-        Self::Whole(Digest::of_parts(crew.iter().filter(|_| is_scattered).map(|member| &member.name)))
+        Self::Whole(Digest::of_parts(worker_group.iter().filter(|_| is_scattered).map(|member| &member.name)))
     }
 }
 
@@ -98,7 +98,7 @@ impl Prepared {
         Self { budget_bytes, cache: Mutex::default() }
     }
 
-    pub fn pin(&self, plan: &Plan, crew: &[Member]) -> Pinned {
+    pub fn pin(&self, plan: &Plan, worker_group: &[Member]) -> Pinned {
         let shards = plan.sizing.shards;
         let cache = &mut *self.cache.lock();
         cache.uses += 1;
@@ -109,7 +109,7 @@ impl Prepared {
             } else if plan.tables[table].placement == Placement::Sharded {
                 (Extent::Shard(shards, 0), Extent::Shard(shards, shards))
             } else {
-                (Extent::whole(plan, table, crew), Extent::whole(plan, table, crew))
+                (Extent::whole(plan, table, worker_group), Extent::whole(plan, table, worker_group))
             };
             let fingerprint = plan.tables[table].fingerprint;
             for ((_, extent), entry) in cache.entries.range_mut((fingerprint, first)..=(fingerprint, last)) {
@@ -120,9 +120,13 @@ impl Prepared {
         pinned
     }
 
-    pub fn keep_whole(&self, plan: &Plan, table: TableId, crew: &[Member], built_by: Fence, parts: &Parts) {
+    pub fn keep_whole(&self, plan: &Plan, table: TableId, worker_group: &[Member], built_by: Fence, parts: &Parts) {
         if is_kept(plan, table) {
-            self.keep(plan.tables[table].fingerprint, built_by, [(Extent::whole(plan, table, crew), parts.clone())]);
+            self.keep(
+                plan.tables[table].fingerprint,
+                built_by,
+                [(Extent::whole(plan, table, worker_group), parts.clone())],
+            );
         }
     }
 

@@ -16,7 +16,7 @@ use baton_host::Runtime;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{Memory, Stash};
+use super::{Memory, SpillBuffer};
 
 /// The system is asked no more often.
 const LOOK_GAP_MICROSECONDS: u64 = 1000;
@@ -40,7 +40,7 @@ pub(super) struct Pressure {
     least_bytes: AtomicU64,
     making_room: Mutex<()>,
     /// The oldest first. Those are prepared rows, which are written once, where a version's would be written each time.
-    spillable: Mutex<VecDeque<Weak<Stash>>>,
+    spillable: Mutex<VecDeque<Weak<SpillBuffer>>>,
 }
 
 impl Pressure {
@@ -76,20 +76,20 @@ impl Pressure {
         resident_bytes
     }
 
-    /// The stash may be sent to disk later.
-    pub fn note(&self, stash: &Arc<Stash>) {
+    /// The spill buffer may be sent to disk later.
+    pub fn note(&self, spill_buffer: &Arc<SpillBuffer>) {
         let mut spillable = self.spillable.lock();
         if spillable.len() == spillable.capacity() {
-            spillable.retain(|stash| stash.strong_count() > 0);
+            spillable.retain(|spill_buffer| spill_buffer.strong_count() > 0);
             let alive = spillable.len();
             spillable.reserve(alive);
         }
-        spillable.push_back(Arc::downgrade(stash));
+        spillable.push_back(Arc::downgrade(spill_buffer));
     }
 
-    fn oldest(&self) -> Option<Arc<Stash>> {
+    fn oldest(&self) -> Option<Arc<SpillBuffer>> {
         let mut spillable = self.spillable.lock();
-        std::iter::from_fn(|| spillable.pop_front()).find_map(|stash| stash.upgrade())
+        std::iter::from_fn(|| spillable.pop_front()).find_map(|spill_buffer| spill_buffer.upgrade())
     }
 
     fn trim(&self) {
@@ -123,14 +123,14 @@ impl Memory {
             freed_bytes = before.saturating_sub(self.held_bytes());
         }
         while freed_bytes < bytes
-            && let Some(stash) = self.pressure.oldest()
+            && let Some(spill_buffer) = self.pressure.oldest()
         {
-            let Some(spilled) = stash.batch().and_then(|batch| self.spill(&batch)) else {
-                self.pressure.note(&stash);
+            let Some(spilled) = spill_buffer.batch().and_then(|batch| self.spill(&batch)) else {
+                self.pressure.note(&spill_buffer);
                 break;
             };
-            stash.move_to(spilled);
-            freed_bytes += stash.bytes as u64;
+            spill_buffer.move_to(spilled);
+            freed_bytes += spill_buffer.bytes as u64;
         }
         freed_bytes > 0
     }

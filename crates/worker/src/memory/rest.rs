@@ -21,7 +21,7 @@ pub(crate) async fn rest_when_idle(node: Arc<Node>) {
     let mut idle_at = None;
     loop {
         tokio::time::sleep(REST_AFTER).await;
-        let now = node.shares.lock().is_empty().then(|| node.memory.epochs.load(Relaxed));
+        let now = node.executors.lock().is_empty().then(|| node.memory.epochs.load(Relaxed));
         let has_been_idle = std::mem::replace(&mut idle_at, now) == now && now.is_some();
         if has_been_idle {
             node.memory.left_rules.lock().take();

@@ -16,10 +16,11 @@ use baton_protocol::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Piece, Setback};
+use super::{Piece, RetryableFailure};
 use crate::{
-    Tuning, admission, inputs,
-    lead::Offer,
+    Tuning, admission,
+    coordinator::Offer,
+    inputs,
     meter::{Reading, Survey},
     plans::Forecast,
     quarantine::Custody,
@@ -38,20 +39,21 @@ pub(crate) enum Request {
     Expect(Box<Forecast>),
     /// Join an epoch. Gets [`Reply::Started`].
     Start(Box<Start>),
-    /// The lead is alive. Gets [`Reply::Alive`] from a worker that is still in the epoch, and else [`Reply::No`].
+    /// The coordinator is alive. Gets [`Reply::Alive`] from a worker that is still in the epoch, and else
+    /// [`Reply::No`].
     Beat(Fence),
-    /// To the usher, from a worker that knows of so many members. Gets [`Reply::Verdict`], perhaps after a while.
+    /// To the scheduler, from a worker that knows of so many members. Gets [`Reply::Verdict`], perhaps after a while.
     Apply(Box<Application>, usize),
-    /// To the usher: this epoch needs no seat. Gets [`Reply::Yes`].
+    /// To the scheduler: this epoch needs no reservation. Gets [`Reply::Yes`].
     Leave(RunKey, Epoch),
-    /// To the usher: the standard piece of work has lately taken this worker so long. Gets [`Reply::Yes`].
-    Lap(String, Duration),
-    /// To the usher: where the run with this id stands, or all that wait. Gets [`Reply::Queue`].
+    /// To the scheduler: the standard piece of work has lately taken this worker so long. Gets [`Reply::Yes`].
+    SpeedProbe(String, Duration),
+    /// To the scheduler: where the run with this id stands, or all that wait. Gets [`Reply::Queue`].
     Queue(Option<String>),
-    /// Lead the run with this id, if no one does. Gets [`Reply::Yes`] if the worker will try.
-    Lead(String, Option<Offer>),
-    /// Whether the worker is leading the run with this id.
-    Leads(String),
+    /// Coordinator the run with this id, if no one does. Gets [`Reply::Yes`] if the worker will try.
+    Coordinate(String, Option<Offer>),
+    /// Whether the worker is coordinating the run with this id.
+    Coordinates(String),
     /// Keep this record, in case the catalog goes back in time. Gets [`Reply::Fsynced`], or [`Reply::Outdated`].
     Witness(Box<RunRecord>),
     /// Keep this new worker in mind, in case the catalog forgets it. Gets [`Reply::Fsynced`] from a witness.
@@ -73,7 +75,7 @@ pub(crate) enum Request {
     Watch(String, u64),
     /// How busy the epoch has kept the worker. Gets [`Reply::Efforts`].
     Effort(Fence),
-    /// To the lead: one more split for this stage to read before the loop. Gets [`Reply::Leftover`].
+    /// To the coordinator: one more split for this stage to read before the loop. Gets [`Reply::Leftover`].
     Leftover(Fence, StageId),
     /// Copy this shard from its owner, so as to own it in the next epoch. Gets [`Reply::Yes`] once that is done.
     Adopt(Fence, usize),
@@ -84,13 +86,13 @@ pub(crate) enum Request {
         shard: usize,
         from_batch: usize,
     },
-    Shelf(baton_store::Request),
+    LocalStore(baton_store::Request),
     /// About the files below this data root, for the run with this tag or else 0. Gets [`Reply::Input`].
     Input(String, Box<inputs::Question>, RunTag),
     /// What these workers have done in an epoch. Gets [`Reply::Reading`].
     Survey(Survey),
     /// How many rows this stretch of the epoch has had. Gets [`Reply::Counts`].
-    Census(Fence, u32),
+    Statistics(Fence, u32),
     /// Whether this run may yet crash the worker, or has done so and that is not reported yet.
     IsAtWork(RunTag),
     /// Whether the worker's disk has room for spilled rows.
@@ -105,7 +107,7 @@ pub(crate) enum Reply {
         draining: bool,
         idle: bool,
         /// The workers that it is known not to reach.
-        rifts: Vec<String>,
+        partial_partitions: Vec<String>,
         /// The data roots that it cannot read.
         outages: Vec<String>,
     },
@@ -129,11 +131,11 @@ pub(crate) enum Reply {
         name: String,
         is_durable: bool,
     },
-    Shelf(baton_store::Reply),
+    LocalStore(baton_store::Reply),
     Input(Box<inputs::Answer>),
     Reading(Option<Box<Reading>>),
     Failed(String),
-    /// By gauge of the plan: its own, and if it is a hub, added to those of its row.
+    /// By row counter of the plan: its own, and if it is a hub, added to those of its row.
     Counts(Vec<Count>),
 }
 
@@ -154,8 +156,8 @@ pub(crate) struct Start {
     pub epoch: Epoch,
     pub fence: Fence,
     /// By rank.
-    pub crew: Vec<Member>,
-    pub lead: Rank,
+    pub worker_group: Vec<Member>,
+    pub coordinator: Rank,
     pub definition: Definition,
     pub demand: Demand,
     pub sizing: Sizing,
@@ -179,7 +181,7 @@ impl Start {
     /// A place in the queue for the compute threads. Of this run's jobs, the one with the least `rank` goes first.
     pub fn turn(&self, rank: u64) -> Turn {
         Turn {
-            workers: self.crew.len() as u32,
+            workers: self.worker_group.len() as u32,
             is_brief: self.demand.bytes <= self.tuning.admission.small_bytes,
             rank,
             ..admission::turn(&self.demand.analyst, &self.run.id)
@@ -187,8 +189,8 @@ impl Start {
     }
 }
 
-/// What a worker holds, and if it is a hub, each of its row. Or else a setback, and who reports it.
-pub(crate) type Joined = Result<Vec<(Rank, Holdings)>, (Rank, Setback)>;
+/// What a worker holds, and if it is a hub, each of its row. Or else a retryable failure, and who reports it.
+pub(crate) type Joined = Result<Vec<(Rank, Holdings)>, (Rank, RetryableFailure)>;
 
 /// The prepared tables that a worker has from earlier epochs and runs.
 pub(crate) type Holdings = BTreeMap<TableId, Holding>;

@@ -43,7 +43,7 @@ pub(crate) enum Body {
     Checkpoint { version: Version, workers: usize, carried: Vec<CarriedRows> },
     /// To Loop End, in place of that.
     Fault(Version, Fault),
-    /// From the lead: the epoch is over.
+    /// From the coordinator: the epoch is over.
     Stop,
 }
 
@@ -73,9 +73,9 @@ impl Open {
 pub(crate) struct Work {
     /// What each stage reads. Before the loop, a stage runs only if it is listed, be it with nothing to read.
     pub stages: BTreeMap<StageId, Vec<Piece>>,
-    /// Before the loop: the stages for which the lead has more splits, for whoever is done with its own.
+    /// Before the loop: the stages for which the coordinator has more splits, for whoever is done with its own.
     pub with_leftovers: BTreeSet<StageId>,
-    /// Before the loop: the digest of the lead's plan, which all these numbers refer to.
+    /// Before the loop: the digest of the coordinator's plan, which all these numbers refer to.
     pub plan: Option<Digest>,
     /// Before the loop: the tables that are needed.
     pub tables: BTreeMap<TableId, Supply>,

@@ -17,14 +17,14 @@ pub(crate) enum Fault {
     /// may evaluate what the run does not need.
     Evaluation(RunError),
     /// Another epoch may do better.
-    Setback(Setback),
-    /// A read has failed. It is one or the other, and the lead finds out which.
+    RetryableFailure(RetryableFailure),
+    /// A read has failed. It is one or the other, and the coordinator finds out which.
     Doubt(Box<Doubt>),
 }
 
 /// An error that the run would also meet on a healthy fleet. It is the only thing that fails a run, and only this file
 /// can make one, from the errors of evaluation and of inputs. So every other error, and any new one, has to become a
-/// [`Setback`], which costs time and no more.
+/// [`RetryableFailure`], which costs time and no more.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RunError(Failure);
 
@@ -36,7 +36,7 @@ impl From<RunError> for Failure {
 
 /// Why an epoch has to end. It is logged, and may go into the run's record, so it must not quote the run's data.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Setback {
+pub(crate) enum RetryableFailure {
     /// A worker is dead, or else is out of reach.
     Lost { worker: Rank, is_dead: bool, cause: String },
     /// No one in reach has this file of the checkpoint.
@@ -64,7 +64,7 @@ pub(crate) enum Setback {
 impl Fault {
     /// Bytes from a peer that make no sense. That is never the workflow's fault.
     pub fn garbled(error: impl std::fmt::Display) -> Self {
-        Self::Setback(Setback::Local(error.to_string()))
+        Self::RetryableFailure(RetryableFailure::Local(error.to_string()))
     }
 
     /// An error in reading a split of the input with this name.
@@ -78,7 +78,7 @@ impl Fault {
     /// An error about the input with this name that needs no second opinion, or has had one.
     pub fn of_input(name: &str, error: &InputError) -> Self {
         if let InputError::TooCostly { .. } = error {
-            return Self::Setback(Setback::Halted(format!("input `{name}`: {}", error.summary())));
+            return Self::RetryableFailure(RetryableFailure::Halted(format!("input `{name}`: {}", error.summary())));
         }
         if error.is_local() {
             return Self::unreadable(name, error);
@@ -89,7 +89,7 @@ impl Fault {
 
     /// An error about the input with this name that only some workers have.
     pub fn unreadable(name: &str, error: &InputError) -> Self {
-        Self::Setback(Setback::Unreadable(format!("input `{name}`: {}", error.summary())))
+        Self::RetryableFailure(RetryableFailure::Unreadable(format!("input `{name}`: {}", error.summary())))
     }
 }
 
@@ -99,10 +99,10 @@ impl From<EvalError> for Fault {
             EvalError::Invalid(cause) | EvalError::Carried(cause) => {
                 Self::Evaluation(RunError(Failure::of_evaluation(&cause)))
             }
-            EvalError::NoRoom(cause) => Self::Setback(Setback::NoRoom(cause)),
-            EvalError::Halted(cause) => Self::Setback(Setback::Halted(cause)),
-            EvalError::Interrupted(cause) => Self::Setback(Setback::Local(cause)),
-            EvalError::PrunedColumn(_) => Self::Setback(Setback::PrunedColumn),
+            EvalError::NoRoom(cause) => Self::RetryableFailure(RetryableFailure::NoRoom(cause)),
+            EvalError::Halted(cause) => Self::RetryableFailure(RetryableFailure::Halted(cause)),
+            EvalError::Interrupted(cause) => Self::RetryableFailure(RetryableFailure::Local(cause)),
+            EvalError::PrunedColumn(_) => Self::RetryableFailure(RetryableFailure::PrunedColumn),
         }
     }
 }
@@ -113,7 +113,7 @@ impl From<ArrowError> for Fault {
     }
 }
 
-impl Setback {
+impl RetryableFailure {
     pub fn lost(worker: Rank, error: &baton_net::NetError) -> Self {
         Self::Lost { worker, is_dead: error.is_gone(), cause: error.to_string() }
     }

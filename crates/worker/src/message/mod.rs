@@ -7,7 +7,7 @@ mod fault;
 pub(crate) use self::{
     call::{Effort, Holding, Holdings, Joined, Reply, Request, Start},
     epoch::{Body, Message, Open, Piece, Supply, Work},
-    fault::{Fault, Setback},
+    fault::{Fault, RetryableFailure},
 };
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! Puts a crew's reading beside the plan that it is of.
+//! Puts a worker group's reading beside the plan that it is of.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -41,10 +41,11 @@ impl Worker {
 }
 
 async fn plan_of(node: &Node, record: &RunRecord, reading: &Reading) -> Result<Arc<Plan>, Refusal> {
-    let shares = node.shares.lock().values().cloned().collect::<Vec<_>>();
-    let share = shares.iter().find(|share| share.start.run == record.run && share.start.epoch == reading.epoch);
-    let plan = match share {
-        Some(share) => Some(share.plan.clone()),
+    let executors = node.executors.lock().values().cloned().collect::<Vec<_>>();
+    let executor =
+        executors.iter().find(|executor| executor.start.run == record.run && executor.start.epoch == reading.epoch);
+    let plan = match executor {
+        Some(executor) => Some(executor.plan.clone()),
         None => {
             let submission = node.submissions.load(record).await.map_err(Refusal::Unavailable)?;
             let (sizing, revision) = (reading.sizing, reading.revision.clone());
@@ -131,14 +132,15 @@ impl Figures<'_> {
         let (stage, figures) = (&self.plan.stages[id], &self.reading.stages[id]);
         let operators = stage.operators().into_iter().zip(self.plan.describe_operators(id)).zip(&figures.operators);
         let operators = operators.enumerate().map(|(at, ((pipe, line), figures))| {
-            let gauge = self.plan.gauges.iter().find(|gauge| gauge.site == Site::Operator(id, at));
+            let row_counter =
+                self.plan.row_counters.iter().find(|row_counter| row_counter.site == Site::Operator(id, at));
             let edge = if let Operator::Send(edge) = pipe.operator { Some(edge) } else { None };
             explanation::Operator {
                 line,
                 step: pipe.origin.to_string(),
                 rows_in: figures.rows_in,
                 rows_out: figures.rows_out,
-                expected_rows: gauge.map(|gauge| gauge.expected_rows),
+                expected_rows: row_counter.map(|row_counter| row_counter.expected_rows),
                 busy_s: figures.busy_s + edge.map_or(0.0, |edge| self.reading.edges[edge].encoding_s),
                 edge,
             }

@@ -1,7 +1,7 @@
-//! Collects the readings of a crew, and keeps those of a run that has ended.
+//! Collects the readings of a worker group, and keeps those of a run that has ended.
 //!
 //! The question goes down a tree, and the readings are merged on the way up: with 1,000 workers no one makes more than
-//! 32 calls. The lead has no part in it, but that it archives the reading once the last version is saved.
+//! 32 calls. The coordinator has no part in it, but that it archives the reading once the last version is saved.
 
 use std::sync::Arc;
 

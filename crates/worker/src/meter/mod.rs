@@ -81,7 +81,7 @@ impl Meters {
         let (reading, worker) = match earlier.filter(has_same_plan) {
             Some(Counts { reading, worker, .. }) => (reading.continued(start.epoch), worker),
             None => {
-                let worker = WorkerReading { name: start.crew[rank].name.clone(), ..WorkerReading::default() };
+                let worker = WorkerReading { name: start.worker_group[rank].name.clone(), ..WorkerReading::default() };
                 (Reading::new(plan, start.epoch, start.first), worker)
             }
         };

@@ -1,4 +1,4 @@
-//! What a meter shows. Two readings merge into one, so a crew's is little larger than one worker's.
+//! What a meter shows. Two readings merge into one, so a worker group's is little larger than one worker's.
 //!
 //! Times are floats, and ranks that were picked by time are of fixed width. So no time can change the size of a
 //! message, which would keep the simulator from replaying it.

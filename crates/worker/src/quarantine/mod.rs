@@ -16,7 +16,7 @@ use baton_protocol::{
 use tokio::time::sleep;
 
 pub(crate) use self::isolation::{Custody, Isolation};
-use crate::{Worker, admission, lead, node::Node};
+use crate::{Worker, admission, coordinator, node::Node};
 
 const RETRY: Duration = Duration::from_millis(200);
 /// After a crash, a worker looks this often, and so many times, for a culprit that would clear its machine.
@@ -50,7 +50,7 @@ pub(crate) fn is_at_work(node: &Node, run: RunTag) -> bool {
     let unreported = node.config.last_crash.as_ref().filter(|_| !node.has_reported_crash.peek(|it| *it));
     unreported.is_some_and(|crash| crash.runs.contains(&run))
         || node.host.runtime.is_at_work(run)
-        || node.shares.lock().values().any(|share| share.start.custody.tag == run)
+        || node.executors.lock().values().any(|executor| executor.start.custody.tag == run)
 }
 
 /// Sees to the crash of this worker's last process, if it left a note.
@@ -88,8 +88,8 @@ async fn review(node: &Arc<Node>, id: &str, log: &CrashLog) -> Result<Option<Run
         if !record.review_crashes(log) {
             return Ok(Some(record));
         } else if node.registry.swap(&entry, record.clone()).await?.is_some() {
-            match record.wants_lead() {
-                true => lead::consider(node, id),
+            match record.wants_coordinator() {
+                true => coordinator::consider(node, id),
                 false => admission::withdraw(node, before).await,
             }
             return Ok(Some(record));

@@ -151,10 +151,11 @@ impl Assassin {
             return;
         }
         // In turn the worker that holds Loop End, which is the worst to lose, and another.
-        let wants_lead = self.kills.is_multiple_of(2);
-        let victim = status.workers.iter().find(|&worker| (status.lead.as_ref() == Some(worker)) == wants_lead);
+        let wants_coordinator = self.kills.is_multiple_of(2);
+        let victim =
+            status.workers.iter().find(|&worker| (status.coordinator.as_ref() == Some(worker)) == wants_coordinator);
         let Some(victim) = victim else { return };
-        let role = if wants_lead { ", which holds Loop End" } else { "" };
+        let role = if wants_coordinator { ", which holds Loop End" } else { "" };
         show::note(format_args!("  version {version}: killing {victim}{role}"));
         cluster.kill(victim);
         self.kills += 1;

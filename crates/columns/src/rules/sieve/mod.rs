@@ -1,9 +1,9 @@
-//! Scores only the rows that could reach the bar.
+//! Scores only the rows that could reach the threshold.
 //!
 //! Rules mostly change a little at a time, and few rows come anywhere near the cutoff. So once in a while a batch is
 //! scored by an **envelope**: the rules of the day, with room for their bounds to move. Its few **likely** rows are
 //! copied. The others are **cleared**, and only the greatest of their scores is kept. Each version works out from its
-//! own rules how high a cleared row could now score. If that is not below the bar, the batch is sieved again.
+//! own rules how high a cleared row could now score. If that is not below the threshold, the batch is sieved again.
 
 mod bounds;
 mod envelope;
@@ -30,7 +30,7 @@ const LEAST_ROWS: usize = 4096;
 /// Sieving a batch takes as long as scoring it about three times. A split that is used for fewer versions than this has
 /// hardly paid, so the next attempt waits; each time for so many times longer.
 const PAYING_VERSIONS: u64 = 5;
-const PATIENCE_FACTOR: u64 = 3;
+const BACKOFF_FACTOR: u64 = 3;
 
 /// One score of a plan. What it learns is kept with the run, so several runs can share it.
 #[derive(Debug)]
@@ -62,7 +62,7 @@ struct Finding {
     /// When it was last sieved, or that was tried.
     version: u64,
     /// For how many versions to do without, once that has failed.
-    patience: u64,
+    backoff: u64,
 }
 
 /// A sieve in one lane of one version.
@@ -70,7 +70,7 @@ pub struct Sifter {
     sieve: Arc<Sieve>,
     rules: Arc<RuleSet>,
     findings: Arc<Mutex<Findings>>,
-    bar: f64,
+    threshold: f64,
     /// Of this version's rules over each envelope that the lane has met.
     excesses: Vec<(Arc<Envelope>, Option<Excess>)>,
 }
@@ -79,7 +79,7 @@ pub struct Sifter {
 pub struct Sifted {
     /// They must be scored.
     pub likely: Batch,
-    /// None of these can reach the bar, and scoring them could not fail.
+    /// None of these can reach the threshold, and scoring them could not fail.
     pub cleared: Batch,
     /// For each of those, a score that does not reach it either.
     pub low_scores: Column,
@@ -111,14 +111,14 @@ impl Sieve {
         }
     }
 
-    /// For a lane that compares the score with nothing but the values in `bars`. `None` if there is no use in it.
-    pub fn sifter(self: &Arc<Self>, bars: &[Column], iteration: &Iteration) -> Result<Option<Sifter>, EvalError> {
+    /// For a lane that compares the score with nothing but the values in `thresholds`. `None` if there is no use in it.
+    pub fn sifter(self: &Arc<Self>, thresholds: &[Column], iteration: &Iteration) -> Result<Option<Sifter>, EvalError> {
         let (rules, findings) = (self.site.bind(iteration)?, iteration.cache().findings(&self.sieving));
         findings.lock().movements.note(iteration.version(), &rules);
         // Nothing reaches a NULL or a NaN, and `min` skips them.
-        let least = |least: f64, bar: &Column| Some(numbers(bar)?.into_iter().fold(least, f64::min));
-        let bar = bars.iter().try_fold(f64::INFINITY, least).filter(|bar| bar.is_finite());
-        Ok(bar.map(|bar| Sifter { sieve: self.clone(), rules, findings, bar, excesses: Vec::new() }))
+        let least = |least: f64, threshold: &Column| Some(numbers(threshold)?.into_iter().fold(least, f64::min));
+        let threshold = thresholds.iter().try_fold(f64::INFINITY, least).filter(|threshold| threshold.is_finite());
+        Ok(threshold.map(|threshold| Sifter { sieve: self.clone(), rules, findings, threshold, excesses: Vec::new() }))
     }
 }
 
@@ -138,23 +138,22 @@ impl Sifter {
         }
 
         let split = match found.split {
-            None if version < found.version + found.patience => return None,
+            None if version < found.version + found.backoff => return None,
             // A later version has overtaken this one.
             Some(_) if version <= found.version => return None,
             Some(_) if version < found.version + PAYING_VERSIONS => None,
             _ => {
                 let envelope = self.findings.lock().movements.envelope(version, &self.rules)?;
-                Split::new(&self.sieve, envelope, batch, &serials, self.bar, iteration).map(Arc::new)
+                Split::new(&self.sieve, envelope, batch, &serials, self.threshold, iteration).map(Arc::new)
             }
         };
         let sifted = split.as_ref().and_then(|split| self.apply(split, batch, &serials));
-        let patience =
-            if split.is_some() { found.patience } else { PAYING_VERSIONS.max(found.patience * PATIENCE_FACTOR) };
-        self.findings.lock().batches.insert(key, Finding { split, version, patience });
+        let backoff = if split.is_some() { found.backoff } else { PAYING_VERSIONS.max(found.backoff * BACKOFF_FACTOR) };
+        self.findings.lock().batches.insert(key, Finding { split, version, backoff });
         sifted
     }
 
-    /// `None` if a cleared row might reach the bar.
+    /// `None` if a cleared row might reach the threshold.
     fn apply(&mut self, split: &Split, batch: &Batch, serials: &[Option<Serial>]) -> Option<Sifted> {
         let known = self.excesses.iter().position(|(envelope, _)| Arc::ptr_eq(envelope, &split.envelope));
         let known = known.unwrap_or_else(|| {
@@ -162,7 +161,7 @@ impl Sifter {
             self.excesses.len() - 1
         });
         let most = self.excesses[known].1.as_ref()?.most_score(split.ceiling, split.least_bonus);
-        (most < self.bar).then(|| {
+        (most < self.threshold).then(|| {
             let (likely, cleared) = split.parts(batch, serials);
             let low: ScalarValue = if self.sieve.is_float { most.into() } else { (most.floor() as i64).into() };
             Sifted { likely, low_scores: Column::constant(low, cleared.rows()), cleared }

@@ -15,9 +15,9 @@ use parking_lot::Mutex;
 use super::{Sieve, envelope::Envelope};
 use crate::{Batch, Column, Int, Iteration, Kernels, Selection, column::Serial, simd, with_ints};
 
-/// One row in so many is likely: the first of these that leaves the others well below the bar.
+/// One row in so many is likely: the first of these that leaves the others well below the threshold.
 const LIKELY_GAPS: [usize; 3] = [16, 8, 4];
-/// That is, by this part of the way from the bar to the middle row.
+/// That is, by this part of the way from the threshold to the middle row.
 const LEAST_MARGIN: f64 = 0.25;
 /// Rows that need no score are not made likely if they are more than one in so many.
 const EXCEPTION_GAP: usize = 32;
@@ -57,14 +57,14 @@ enum Cleared {
 }
 
 impl Split {
-    /// `None` if too many rows are near the bar, if the run has no room, or if a row fails. Whether that row fails by
-    /// the true rules too is found when it is scored.
+    /// `None` if too many rows are near the threshold, if the run has no room, or if a row fails. Whether that row
+    /// fails by the true rules too is found when it is scored.
     pub fn new(
         sieve: &Sieve,
         envelope: Arc<Envelope>,
         batch: &Batch,
         serials: &[Option<Serial>],
-        bar: f64,
+        threshold: f64,
         iteration: &Iteration,
     ) -> Option<Self> {
         let room = iteration.cache().room().clone();
@@ -76,14 +76,15 @@ impl Split {
         let mut scores = numbers(&envelope.rules.apply(RuleFunction::Score, &scope, iteration, Kernels::Fast).ok()?)?;
         let mut bonuses = vec![0.0; batch.rows()];
         for (bonus, sign) in sieve.bonuses.evaluate(batch, iteration).ok()?.iter().zip(&sieve.signs) {
-            // A row with a NULL, or with a number that is too large to reason about, gets a NaN. That is below no bar.
+            // A row with a NULL, or with a number that is too large to reason about, gets a NaN. That is below no
+            // threshold.
             let add =
                 |(sum, term): (&mut f64, f64)| *sum += if term.abs() <= LARGEST_BONUS { sign * term } else { f64::NAN };
             bonuses.iter_mut().zip(numbers(bonus)?).for_each(add);
         }
         scores.iter_mut().zip(&bonuses).for_each(|(score, bonus)| *score += bonus);
 
-        let ceiling = ceiling(&scores, bar)?;
+        let ceiling = ceiling(&scores, threshold)?;
         let mut is_cleared = simd::bits(&scores, |score| score <= ceiling);
         for (condition, needs_score) in &sieve.exceptions {
             let rows = condition.evaluate(batch, iteration).ok()?[0].true_rows();
@@ -151,12 +152,12 @@ impl Drop for Split {
     }
 }
 
-fn ceiling(scores: &[f64], bar: f64) -> Option<f64> {
+fn ceiling(scores: &[f64], threshold: f64) -> Option<f64> {
     let high_if_nan = |score: &f64| if score.is_nan() { f64::INFINITY } else { *score };
     let mut sample: Vec<f64> = scores.iter().step_by(SAMPLE_GAP).map(high_if_nan).collect();
     sample.sort_unstable_by(|a, b| b.total_cmp(a));
-    let most = bar - LEAST_MARGIN * (bar - sample[sample.len() / 2]);
-    LIKELY_GAPS.iter().map(|gap| sample[sample.len() / gap]).find(|ceiling| *ceiling < most.min(bar))
+    let most = threshold - LEAST_MARGIN * (threshold - sample[sample.len() / 2]);
+    LIKELY_GAPS.iter().map(|gap| sample[sample.len() / gap]).find(|ceiling| *ceiling < most.min(threshold))
 }
 
 /// The values of a column of numbers, with NaN for NULL.

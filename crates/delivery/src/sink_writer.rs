@@ -1,0 +1,192 @@
+//! A sink writer's work: finding the runs that the database is behind on, and bringing it up to date.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use baton_protocol::{
+    bounds::{MAX_REPORTED_RETRYABLE_FAILURES, MAX_REPORTED_RUNS},
+    delivery::Report,
+    text::Text,
+    view::{Read, Refusal, RunStatus},
+};
+use baton_worker::Worker;
+use tokio::{
+    sync::watch,
+    task::{AbortHandle, JoinSet},
+    time::sleep,
+};
+
+use crate::{
+    Connection,
+    database::{self, Consignment},
+    session::{Pool, RetryableFailure, Session},
+};
+
+/// So many runs are written at once. Each holds one page in memory, and gives up its turn after it.
+const WRITERS: usize = 4;
+/// Between rounds, while some run is going or behind.
+const BUSY_PAUSE: Duration = Duration::from_millis(200);
+const IDLE_PAUSE: Duration = Duration::from_secs(1);
+const FIRST_RETRY: Duration = Duration::from_millis(100);
+const LAST_RETRY: Duration = Duration::from_secs(5);
+
+pub struct SinkWriter {
+    pub worker: Worker,
+    pub connection: Arc<Connection>,
+    pub report: watch::Sender<Report>,
+    /// It has a session of its own, so that the report stays fresh while every writer is busy.
+    asker: Pool,
+    writers: Pool,
+}
+
+impl SinkWriter {
+    pub fn new(worker: Worker, connection: Arc<Connection>, report: Report) -> Arc<Self> {
+        let (asker, writers) = (Pool::new(1), Pool::new(WRITERS));
+        Arc::new(Self { worker, connection, report: watch::Sender::new(report), asker, writers })
+    }
+
+    /// Goes on for ever. A run that is complete is still asked about, as the database may go back to a backup.
+    pub async fn work(self: Arc<Self>) {
+        let mut tasks = JoinSet::new();
+        let mut under_way = BTreeMap::<String, AbortHandle>::new();
+        loop {
+            let Ok(mut runs) = self.worker.runs().await else {
+                sleep(IDLE_PAUSE).await;
+                continue;
+            };
+            runs.iter_mut().for_each(|run| run.deliveries.retain(|it| it.connection == self.connection.name));
+            runs.retain(|run| !run.deliveries.is_empty());
+            let behind = self.find_behind(&runs).await;
+
+            while let Some(ended) = tasks.try_join_next() {
+                assert!(!ended.is_err_and(|error| error.is_panic()), "a delivery has broken an invariant");
+            }
+            let is_deleted = |uid: &String| runs.iter().all(|run| run.uid != *uid);
+            let is_over = |uid: &String, task: &mut AbortHandle| task.is_finished() || is_deleted(uid);
+            under_way.extract_if(.., is_over).for_each(|(_, task)| task.abort());
+            for run in &behind {
+                let start = || tasks.spawn(self.clone().catch_up(self.consignment(run)));
+                under_way.entry(run.uid.clone()).or_insert_with(start);
+            }
+            let is_busy = !behind.is_empty() || runs.iter().any(|run| !run.phase.has_ended());
+            sleep(if is_busy && self.report.borrow().retry_status.is_none() { BUSY_PAUSE } else { IDLE_PAUSE }).await;
+        }
+    }
+
+    /// Whether this worker could do the job.
+    pub async fn reaches_database(&self) -> bool {
+        self.progress(&[]).await.is_ok()
+    }
+
+    async fn progress(&self, uids: &[&str]) -> Result<BTreeMap<String, u64>, RetryableFailure> {
+        let ask = |session: Session| async move {
+            let progress = database::progress(&session.client, &self.connection.name, uids).await?;
+            Ok((session, progress))
+        };
+        self.asker.lend(&self.connection, ask).await
+    }
+
+    /// Asks the database, and reports what it says.
+    async fn find_behind<'a>(&self, runs: &'a [RunStatus]) -> Vec<&'a RunStatus> {
+        let uids = Vec::from_iter(runs.iter().map(|run| run.uid.as_str()));
+        let found = if runs.is_empty() { Ok(BTreeMap::new()) } else { self.progress(&uids).await };
+        let Ok(mut delivered) = found.map_err(|retryable_failure| self.note_retry_status(&retryable_failure)) else {
+            return Vec::new();
+        };
+        let is_behind = |run: &&RunStatus| delivered.get(&run.uid).copied().unwrap_or(0) < run.saved_version;
+        let behind = Vec::from_iter(runs.iter().filter(is_behind));
+        if runs.len() > MAX_REPORTED_RUNS {
+            // The oldest are still delivered, but their status no longer says how far.
+            let mut by_age = Vec::from_iter(runs);
+            by_age.sort_by_key(|run| run.submitted_at_ms);
+            by_age[..runs.len() - MAX_REPORTED_RUNS].iter().for_each(|run| _ = delivered.remove(&run.uid));
+        }
+        self.report.send_if_modified(|report| {
+            let mut retryable_failures = report.retryable_failures.clone();
+            retryable_failures.retain(|uid, _| behind.iter().any(|run| run.uid == *uid));
+            let now =
+                Report { sink_writer: report.sink_writer.clone(), retry_status: None, delivered, retryable_failures };
+            std::mem::replace(report, now) != *report
+        });
+        behind
+    }
+
+    fn note_retry_status(&self, retryable_failure: &RetryableFailure) {
+        let retry_status = Text::from(retryable_failure.to_string());
+        if self.report.send_if_modified(|report| {
+            report.retry_status.replace(retry_status.clone()).as_ref() != Some(&retry_status)
+        }) {
+            tracing::warn!(connection = self.connection.name, retry_status = &*retry_status, "delivery waits");
+        }
+    }
+
+    fn consignment(&self, run: &RunStatus) -> Consignment {
+        let (id, uid, connection) = (run.id.clone(), run.uid.clone(), self.connection.name.clone());
+        Consignment { id, uid, connection, sinks: run.deliveries.clone() }
+    }
+
+    /// Returns when the database has all that is saved.
+    async fn catch_up(self: Arc<Self>, run: Consignment) {
+        let (mut retry, mut was_locked) = (FIRST_RETRY, false);
+        loop {
+            let send = |session| async {
+                let sent = self.worker.on_behalf_of(&run.id, &run.uid, self.send_page(session, &run, was_locked)).await;
+                sent.map_err(RetryableFailure::Other)?
+            };
+            let outcome = self.writers.lend(&self.connection, send).await;
+            was_locked = matches!(outcome, Err(RetryableFailure::Locked));
+            self.note_retryable_failure(&run, outcome.as_ref().err());
+            match outcome {
+                Ok(false) => return,
+                Ok(true) => retry = FIRST_RETRY,
+                Err(_) => {
+                    sleep(retry).await;
+                    retry = LAST_RETRY.min(retry * 2);
+                }
+            }
+        }
+    }
+
+    /// Gives whether more is saved.
+    async fn send_page(
+        &self,
+        session: Session,
+        run: &Consignment,
+        evict: bool,
+    ) -> Result<(Session, bool), RetryableFailure> {
+        let client = &session.client;
+        if evict {
+            run.evict_rivals(client).await?;
+        }
+        // Never from memory: a commit may have worked though its answer was lost, or been undone by a restore.
+        let delivered = database::progress(client, &run.connection, &[&run.uid]).await?.remove(&run.uid).unwrap_or(0);
+        let page = match self.worker.read(&run.id, Read { from: Some(delivered + 1), sinks: true, wait_ms: 0 }).await {
+            Ok(page) if page.status.uid == run.uid => page,
+            // The run is deleted, and its id may be another's by now.
+            Ok(_) | Err(Refusal::NotFound(_)) => return Ok((session, false)),
+            // Its words are meant for a reader of the rows, and may quote them.
+            Err(Refusal::Invalid(_)) => return Err(RetryableFailure::Other("the saved rows cannot be read".into())),
+            Err(refusal) => return Err(RetryableFailure::Other(refusal.to_string())),
+        };
+        if delivered == 0 {
+            run.prepare(client, &page.columns).await?;
+        }
+        run.write(client, delivered, &page).await?;
+        Ok((session, page.versions.last().is_some_and(|last| last.version < page.status.saved_version)))
+    }
+
+    fn note_retryable_failure(&self, run: &Consignment, retryable_failure: Option<&RetryableFailure>) {
+        let reason = retryable_failure.map(|retryable_failure| Text::from(retryable_failure.to_string()));
+        let is_news = self.report.send_if_modified(|report| {
+            let before = report.retryable_failures.remove(&run.uid);
+            if let Some(reason) =
+                reason.clone().filter(|_| report.retryable_failures.len() < MAX_REPORTED_RETRYABLE_FAILURES)
+            {
+                report.retryable_failures.insert(run.uid.clone(), reason);
+            }
+            before != reason
+        });
+        if is_news && let Some(reason) = reason {
+            tracing::warn!(run = run.id, connection = run.connection, reason = &*reason, "delivery waits");
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! Keeps the rows that may be among the first few of their group, and forgets the others as early as it can.
+
+mod thresholds;
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{AsArray, BooleanBufferBuilder},
+    buffer::BooleanBuffer,
+    compute,
+    datatypes::{DataType, Int64Type},
+};
+use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels};
+use baton_plan::{Expr, Limit, SortKey};
+
+use self::thresholds::Thresholds;
+use crate::{
+    Result,
+    keys::{Id, KeyTable},
+    lane::{Downstream, Operation},
+    order::{Buckets, Direction, Order},
+};
+
+/// Fewer candidates than this are not worth a sort before the end.
+const FEW_ROWS: usize = 4096;
+/// The operator gives its candidates and starts afresh when it has kept this many.
+const MOST_KEPT_ROWS: usize = 16 * BATCH_ROWS;
+/// If so many rows of a batch pass the threshold, most of them probably tie with it, as scores do.
+const MANY_TIES: usize = 64;
+/// Each unread piece keeps a whole batch alive.
+const MOST_UNREAD_PIECES: usize = 8;
+
+pub(crate) struct PartialTopKSpec {
+    /// The keys, then the values of the order.
+    pub values: Evaluator,
+    /// The keys and the order's first value, which decide about most rows; and any later value that can fail.
+    leading: Evaluator,
+    key_types: Vec<DataType>,
+    pub directions: Vec<Direction>,
+    limit: Limit,
+    pub kernels: Kernels,
+}
+
+impl PartialTopKSpec {
+    pub fn new(keys: &[Expr], order_by: &[SortKey], limit: Limit, kernels: Kernels) -> Self {
+        let values: Vec<Expr> = keys.iter().chain(order_by.iter().map(|key| &key.value)).cloned().collect();
+        let leading = values.iter().enumerate().filter(|(at, value)| *at <= keys.len() || value.can_fail());
+        Self {
+            leading: Evaluator::with_kernels(&Vec::from_iter(leading.map(|(_, value)| value.clone())), kernels),
+            values: Evaluator::with_kernels(&values, kernels),
+            key_types: keys.iter().map(|key| key.data_type.clone()).collect(),
+            directions: order_by.iter().map(Direction::of).collect(),
+            limit,
+            kernels,
+        }
+    }
+
+    fn limit(&self, iteration: &Iteration) -> usize {
+        match self.limit {
+            Limit::Rows(rows) => rows,
+            Limit::State { table, column } => {
+                let quotas = compute::cast(iteration.state()[table].column(column), &DataType::Int64);
+                let quotas = quotas.expect("the planner takes only signed integers");
+                compute::max(quotas.as_primitive::<Int64Type>()).map_or(1, |most| most.max(1) as usize)
+            }
+        }
+    }
+}
+
+pub(crate) struct PartialTopK {
+    spec: Arc<PartialTopKSpec>,
+    groups: KeyTable,
+    pieces: Vec<Piece>,
+    /// How many candidates the last pruning left.
+    kept_rows: usize,
+    thresholds: Thresholds,
+}
+
+/// Candidates from one batch. Most will be dropped, so their columns are left unread for a while.
+struct Piece {
+    rows: Batch,
+    groups: Vec<Id>,
+    is_materialised: bool,
+}
+
+impl Piece {
+    /// Without `groups` there is only one.
+    fn of(rows: &Batch, groups: Option<&[Id]>, mask: &BooleanBuffer) -> Self {
+        let groups = match groups {
+            Some(groups) => mask.set_indices().map(|row| groups[row]).collect(),
+            None => vec![0; mask.count_set_bits()],
+        };
+        Self { rows: rows.filter(mask), groups, is_materialised: false }
+    }
+
+    fn filter(&self, mask: &BooleanBuffer) -> Self {
+        Self::of(&self.rows, Some(&self.groups), mask)
+    }
+}
+
+impl PartialTopK {
+    pub fn new(spec: Arc<PartialTopKSpec>) -> Self {
+        let groups = KeyTable::new(&spec.key_types, spec.kernels);
+        let thresholds = Thresholds::new(if spec.kernels == Kernels::Fast { &spec.directions } else { &[] });
+        Self { spec, groups, pieces: Vec::new(), kept_rows: 0, thresholds }
+    }
+
+    pub fn add(&mut self, rows: Batch, iteration: &Iteration) -> Result<()> {
+        let limit = self.spec.limit(iteration);
+        let values = self.spec.leading.evaluate(&rows, iteration)?;
+        let (keys, order) = values.split_at(self.spec.key_types.len());
+        let groups = if keys.is_empty() { None } else { Some(self.groups.insert(keys, rows.rows())?) };
+        self.thresholds.resize(self.groups.len());
+        let first = order.first().filter(|_| self.kept_rows > 0 || limit == 1);
+        // If only the first row of a group matters, its best standing is its threshold, and that needs no sort.
+        first.filter(|_| limit == 1).inspect(|first| self.thresholds.lower_to_best(groups.as_deref(), first));
+        let mut piece = match first.and_then(|first| self.thresholds.chances(groups.as_deref(), first)) {
+            Some(has_chance) => Piece::of(&rows, groups.as_deref(), &has_chance),
+            None => Piece { groups: groups.unwrap_or_else(|| vec![0; rows.rows()]), rows, is_materialised: false },
+        };
+        if piece.groups.len() > MANY_TIES && self.kept_rows > 0 {
+            let values = self.spec.values.evaluate(&piece.rows, iteration)?;
+            if let Some(has_chance) = self.thresholds.chances_of_ties(&piece.groups, &values[keys.len()..]) {
+                piece = piece.filter(&has_chance);
+            }
+        }
+        self.pieces.extend((piece.rows.rows() > 0).then_some(piece));
+        let room = self.kept_rows.max(limit.saturating_mul(self.groups.len()).min(MOST_KEPT_ROWS / 2));
+        if self.rows() >= FEW_ROWS + 2 * room {
+            self.prune(iteration)?;
+        }
+        if self.pieces.iter().filter(|piece| !piece.is_materialised).count() > MOST_UNREAD_PIECES {
+            let (done, unread) = std::mem::take(&mut self.pieces).into_iter().partition(|piece| piece.is_materialised);
+            let (rows, groups): (Vec<_>, Vec<_>) =
+                Vec::into_iter(unread).map(|piece: Piece| (piece.rows, piece.groups)).unzip();
+            self.pieces = done;
+            self.pieces.push(Piece { rows: Batch::concat(&rows), groups: groups.concat(), is_materialised: true });
+        }
+        Ok(())
+    }
+
+    /// The candidates. It starts afresh.
+    pub fn take(&mut self, iteration: &Iteration) -> Result<Vec<Batch>> {
+        if self.rows() > self.kept_rows.max(self.spec.limit(iteration)).max(self.groups.len()) {
+            self.prune(iteration)?;
+        }
+        let old = std::mem::replace(self, Self::new(self.spec.clone()));
+        Ok(old.pieces.into_iter().map(|piece| piece.rows).collect())
+    }
+
+    fn rows(&self) -> usize {
+        self.pieces.iter().map(|piece| piece.groups.len()).sum()
+    }
+
+    /// Keeps the first rows of each group, and those that tie with them. Tightens the thresholds.
+    fn prune(&mut self, iteration: &Iteration) -> Result<()> {
+        let PartialTopKSpec { values, key_types, directions, kernels, .. } = &*self.spec;
+        let limit = self.spec.limit(iteration);
+        let values =
+            self.pieces.iter().map(|piece| values.evaluate(&piece.rows, iteration)).collect::<Result<Vec<_>>>()?;
+        let column = |at: usize| match &values[..] {
+            [only] => only[key_types.len() + at].clone(),
+            all => Column::concat(&all.iter().map(|values| values[key_types.len() + at].clone()).collect::<Vec<_>>()),
+        };
+        let groups: Vec<Id> = self.pieces.iter().flat_map(|piece| &piece.groups).copied().collect();
+        let buckets = Buckets::new(&groups, self.groups.len());
+        let leading: Vec<Column> = (0..directions.len().min(2)).map(column).collect();
+        let mut order = Order::new(&buckets, limit, *kernels);
+        order
+            .refine(leading.iter().cloned().chain((2..directions.len()).map(column)).zip(directions.iter().copied()))?;
+        let (is_tied, rows) = (order.is_tied(), order.into_rows());
+        let mut last_rows = Vec::new();
+        let mut is_kept = BooleanBufferBuilder::new(rows.len());
+        is_kept.append_n(rows.len(), false);
+        for (group, ends) in buckets.starts.windows(2).enumerate() {
+            let (start, end) = (ends[0] as usize, ends[1] as usize);
+            let count = (end - start).min(limit);
+            let tied = is_tied[start + count..end].iter().take_while(|&&is_tied| is_tied).count();
+            rows[start..start + count + tied].iter().for_each(|&row| is_kept.set_bit(row as usize, true));
+            last_rows.extend((count == limit && count > 0).then(|| (group, rows[start + count - 1] as usize)));
+        }
+        self.thresholds.lower_to(&last_rows, &leading);
+        self.keep(&is_kept.finish());
+        Ok(())
+    }
+
+    fn keep(&mut self, mask: &BooleanBuffer) {
+        let mut offset = 0;
+        for piece in &mut self.pieces {
+            let own = mask.slice(offset, piece.groups.len());
+            offset += own.len();
+            if own.has_false() {
+                *piece = piece.filter(&own);
+            }
+        }
+        self.pieces.retain(|piece| !piece.groups.is_empty());
+        self.kept_rows = self.rows();
+    }
+}
+
+impl Operation for PartialTopK {
+    fn bind(&self, iteration: &Iteration) -> Result<()> {
+        self.spec.values.bind(iteration)
+    }
+
+    fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
+        self.add(batch, next.iteration)?;
+        if self.kept_rows >= MOST_KEPT_ROWS { self.finish(next) } else { Ok(()) }
+    }
+
+    fn held_bytes(&self) -> usize {
+        let row_bytes = self.pieces.first().map_or(0, |piece| piece.rows.bytes() / piece.rows.rows().max(1));
+        self.rows() * (2 * row_bytes + 24)
+    }
+
+    fn finish(&mut self, next: &mut Downstream) -> Result<()> {
+        self.take(next.iteration)?.into_iter().try_for_each(|batch| next.emit(batch))
+    }
+}

@@ -1,0 +1,49 @@
+//! What has kept a run from saving, as far as its next coordinator and its users need to know.
+
+use serde::{Deserialize, Serialize};
+
+use crate::text::Reason;
+
+/// If more than these cannot read an input, it is hardly their fault.
+const MAX_UNABLE: usize = 4;
+
+/// It stays in the run's record until a version is saved.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetryStatus {
+    /// Why the last epoch ended, if that was a worker's own trouble or its loss.
+    pub cause: Option<Reason>,
+    /// The workers that last failed to read an input, or to spill. Others are tried in their place.
+    pub unable: Vec<String>,
+    /// The workers for whose full disks the run has paused.
+    pub full_disks: Vec<String>,
+    /// How often it has been tried again after such a pause.
+    pub disk_retries: u32,
+}
+
+impl RetryStatus {
+    /// Whether the run may do better without this worker: it is not the second time that it is unable, and only a few
+    /// others have been.
+    pub fn is_worth_replacing(&self, worker: &str) -> bool {
+        self.unable.len() < MAX_UNABLE && self.unable.iter().all(|other| other != worker)
+    }
+
+    /// A worker could not read an input, or could not spill.
+    pub fn note_unable(&mut self, worker: &str, cause: &str) {
+        self.cause = Some(format!("{worker}: {cause}").into());
+        self.unable.retain(|other| other != worker);
+        self.unable.insert(0, worker.into());
+        self.unable.truncate(MAX_UNABLE);
+    }
+
+    /// A worker of the last epoch has failed. An input that cannot be read stays the more useful thing to tell.
+    pub fn note_lost(&mut self, worker: &str) {
+        if self.unable.is_empty() {
+            self.cause = Some(format!("{worker} was lost, so the run goes on from what is saved").into());
+        }
+    }
+
+    /// What a run's status says of it.
+    pub fn reason(&self) -> Option<String> {
+        self.cause.as_ref().map(|cause| format!("retrying: {cause}"))
+    }
+}

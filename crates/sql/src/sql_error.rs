@@ -1,0 +1,185 @@
+//! What is wrong with a piece of SQL, before it is known where in the file that SQL stands.
+
+use datafusion_common::{DataFusionError, SchemaError};
+use datafusion_sql::sqlparser::tokenizer::Span;
+
+/// A mistake in one query or predicate.
+#[derive(Clone, Debug)]
+pub struct SqlError {
+    pub place: Place,
+    pub cause: String,
+    pub hint: String,
+}
+
+/// Where in the SQL a [`SqlError`] is.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Place {
+    /// Nowhere in particular.
+    Start,
+    /// At this line and column of the SQL, both from 1.
+    At(usize, usize),
+    /// Where this word first appears. DataFusion's plans keep few positions.
+    Near(String),
+    /// At its last character.
+    End,
+}
+
+impl SqlError {
+    pub fn new(cause: impl Into<String>, hint: impl Into<String>) -> Self {
+        Self { place: Place::Start, cause: cause.into(), hint: hint.into() }
+    }
+
+    pub fn at(self, span: Span) -> Self {
+        match span.start.line {
+            0 => self,
+            line => Self { place: Place::At(line as usize, span.start.column as usize), ..self },
+        }
+    }
+
+    pub fn near(self, word: &str) -> Self {
+        Self { place: Place::Near(word.into()), ..self }
+    }
+
+    pub fn unsupported(what: &str) -> Self {
+        Self::new(format!("{what} is not supported"), "say it another way; docs/workflows.md lists the SQL that runs")
+    }
+
+    pub fn unrepeatable(function: &str) -> Self {
+        let hint = "a run's output may depend only on its input: use a constant, a column or `$iteration`";
+        Self::new(format!("`{function}` could give another value in another run"), hint)
+    }
+
+    pub fn unknown_aggregate(function: &str) -> Self {
+        let hint =
+            "build it from count, sum, avg, min, max, bool_and and bool_or, which do not depend on the rows' order";
+        Self::new(
+            format!("the aggregate `{function}` is not supported"),
+            crate::dialects::instead_of(function).unwrap_or(hint.into()),
+        )
+    }
+
+    pub fn unordered_limit() -> Self {
+        Self::new(
+            "LIMIT or OFFSET without ORDER BY could give other rows in another run",
+            "add an ORDER BY to this query",
+        )
+    }
+
+    pub fn too_large() -> Self {
+        Self::new("the SQL is too long or too deeply nested", "split it into several steps")
+    }
+
+    /// `known` are the columns that could have been meant.
+    pub fn unknown_column<'a>(written: &str, name: &str, known: impl Iterator<Item = &'a str> + Clone) -> Self {
+        let hint = match known.clone().find(|column| column.eq_ignore_ascii_case(name)) {
+            Some(column) if column != name => format!("did you mean \"{column}\"? Capitals need double quotes"),
+            Some(column) => format!("there is a column `{column}`; check the table's name or alias before it"),
+            None => suggest(name, "columns", known),
+        };
+        Self::new(format!("there is no column `{written}`"), hint)
+    }
+}
+
+/// A hint for the unknown name `wrong`: the nearest of the `known` ones, or else a list of these `things`.
+pub fn suggest<'a>(wrong: &str, things: &str, known: impl IntoIterator<Item = &'a str>) -> String {
+    const LISTED: usize = 20;
+    let mut names: Vec<&str> = vec![];
+    known.into_iter().for_each(|name| names.extend((!names.contains(&name)).then_some(name)));
+    let wrong = wrong.to_lowercase();
+    let distances = names.iter().map(|name| (strsim::osa_distance(&wrong, &name.to_lowercase()), name));
+    let close = distances.min().filter(|(distance, _)| *distance <= wrong.len().div_ceil(3)).map(|(_, name)| name);
+    match close.or_else(|| names.iter().find(|name| wrong.len() >= 4 && name.starts_with(&wrong))) {
+        Some(name) => format!("did you mean `{name}`?"),
+        None if names.is_empty() => format!("there are no {things} here"),
+        None if names.len() > LISTED => format!("the {things} are {}, and more", names[..LISTED].join(", ")),
+        None => format!("the {things} are {}", names.join(", ")),
+    }
+}
+
+impl From<baton_plan::TooLarge> for SqlError {
+    fn from(error: baton_plan::TooLarge) -> Self {
+        Self::new(error.to_string(), "nest it less deeply, or split it into several columns or steps")
+    }
+}
+
+impl From<DataFusionError> for SqlError {
+    fn from(error: DataFusionError) -> Self {
+        Self::from(&error)
+    }
+}
+
+impl From<&DataFusionError> for SqlError {
+    fn from(error: &DataFusionError) -> Self {
+        let mut sql_error = match error.find_root() {
+            DataFusionError::SchemaError(error, _) => from_schema_error(error),
+            DataFusionError::NotImplemented(what) if what.starts_with("Unsupported interval argument") => {
+                Self::new("an INTERVAL must be a constant", "to add days to a date, write `date + days`")
+                    .near("interval")
+            }
+            DataFusionError::NotImplemented(what) if what.starts_with("Operator DIV ") => {
+                Self::new("there is no operator `//` or DIV", "write `/`, which truncates when both sides are integers")
+            }
+            DataFusionError::NotImplemented(what) => {
+                Self { cause: format!("this is not supported: {}", shorten(what)), ..Self::unsupported("") }
+            }
+            other => from_message(&other.message()),
+        };
+        if let Some(diagnostic) = error.diagnostic() {
+            if let Some(span) = diagnostic.span.or_else(|| diagnostic.notes.iter().find_map(|note| note.span)) {
+                sql_error.place = Place::At(span.start.line as usize, span.start.column as usize);
+            }
+            if let Some(help) = diagnostic.helps.first() {
+                sql_error.hint = help.message.clone();
+            }
+        }
+        sql_error
+    }
+}
+
+fn from_schema_error(error: &SchemaError) -> SqlError {
+    let repeated = |name: &str| {
+        let hint = "give each table, and each column that is selected, a name of its own with AS";
+        SqlError::new(format!("two columns are called `{name}`"), hint)
+    };
+    match error {
+        SchemaError::FieldNotFound { field, valid_fields } => {
+            let known = valid_fields.iter().map(|column| column.name.as_str());
+            SqlError::unknown_column(&field.flat_name(), &field.name, known).near(&field.name)
+        }
+        SchemaError::AmbiguousReference { field } => {
+            let hint = format!("put its table's name before it, as in `t.{}`, or rename one with AS", field.name);
+            SqlError::new(format!("`{field}` could mean more than one column"), hint).near(&field.name)
+        }
+        SchemaError::DuplicateQualifiedField { qualifier, name } => {
+            repeated(&format!("{qualifier}.{name}")).near(qualifier.table())
+        }
+        SchemaError::DuplicateUnqualifiedField { name } => repeated(name).near(name),
+    }
+}
+
+fn from_message(message: &str) -> SqlError {
+    let (cause, candidates) = message.split_once("Candidate functions:").unwrap_or((message, ""));
+    let cause =
+        cause.rsplit_once("No function matches").map_or(cause.into(), |(_, rest)| format!("no function matches{rest}"));
+    let hint = match candidates.split_whitespace().collect::<Vec<_>>().join(" ") {
+        forms if !forms.is_empty() => format!("it takes: {}", shorten(&forms)),
+        _ if cause.contains("GROUP BY clause") => {
+            "add it to the GROUP BY, or put it inside an aggregate such as min".into()
+        }
+        _ if cause.contains("oerce") || cause.contains("type") => "check the types here; CAST converts a value".into(),
+        _ => "correct the query; docs/workflows.md describes the SQL".into(),
+    };
+    // Such messages quote the function first: 'abs(Utf8)'.
+    let quoted = cause.split('\'').nth(1).and_then(|quoted| quoted.split('(').next());
+    SqlError::new(shorten(&cause), hint).near(quoted.unwrap_or_default())
+}
+
+/// The first line, within reason: some messages print a whole syntax tree.
+fn shorten(message: &str) -> String {
+    const LONGEST: usize = 300;
+    let line = message.trim().lines().next().unwrap_or_default();
+    match line.char_indices().nth(LONGEST) {
+        Some((cut, _)) => format!("{}...", &line[..cut]),
+        None => line.trim_end_matches('.').into(),
+    }
+}

@@ -1,0 +1,81 @@
+"""Cuts between workers that last. The catalog and the clients reach everyone."""
+
+import json
+import subprocess
+
+import pytest
+
+from harness import baton, wait_for
+
+from .fleet import Fleet
+from .trial import HERE
+
+
+@pytest.fixture
+def endless(tmp_path):
+    """A workflow that is always saving, and that outlasts the test."""
+    path = tmp_path / "endless.yaml"
+    path.write_text((HERE / "witness.yaml").read_text().replace("iterations: 300", "iterations: 1000000"))
+    return path
+
+
+def test_a_follower_leaves_workers_that_reach_no_copy(endless, claims, namespaces, tmp_path):
+    with Fleet(tmp_path, 6, network=namespaces) as fleet:
+        fleet.cut(fleet.workers[:3], fleet.workers[3:])
+        run = fleet.submit(endless, claims)
+        status = fleet.wait_for_version(run, 20)
+        cut_off = fleet.workers[3:] if fleet.worker(status["coordinator"]) in fleet.workers[:3] else fleet.workers[:3]
+        addresses = ",".join(worker.address for worker in sorted(fleet.workers, key=lambda it: it not in cut_off))
+
+        follow = [fleet.binary, "state", run, "--follow", "--json", "--cluster", addresses]
+        with (tmp_path / "followed").open("w") as out:
+            follower = subprocess.Popen(follow, stdout=out, env=fleet.processes.env)
+
+        def has_followed():
+            assert "computed again" not in (fleet.status(run)["reason"] or "")
+            return (tmp_path / "followed").read_text().count("\n") >= 20
+
+        wait_for("the follower to get versions", has_followed, timeout=60)
+        follower.kill()
+        follower.wait()
+        lines = (tmp_path / "followed").read_text().splitlines()[:20]
+        assert [json.loads(line)["version"] for line in lines] == list(range(1, 21))
+
+        refused = baton("state", run, "--timeout", 1, "--cluster", cut_off[0].address, check=False, binary=fleet.binary)
+        assert refused.returncode != 0 and f"{cut_off[0].name} reaches no copy" in refused.stderr
+        assert fleet.status(run)["coordinator"] == status["coordinator"]
+
+
+def test_two_workers_cut_from_two_others_cost_one_epoch_in_all(endless, claims, namespaces, tmp_path):
+    def losses():
+        return sum(log.read_text().count("cause=Lost") for log in (tmp_path / "logs").iterdir())
+
+    with Fleet(tmp_path, 7, network=namespaces) as fleet:
+        first = fleet.submit(endless, claims)
+        before = fleet.wait_for_version(first, 1)
+        others = [worker for worker in fleet.workers if worker.name != before["coordinator"]]
+        fleet.cut(others[:2], others[2:4])
+        cut_at = fleet.wait_for_status(first, "another epoch", lambda _: losses())["saved_version"]
+        assert len(fleet.wait_for_version(first, cut_at + 20)["workers"]) == 5
+        fleet.command("cancel", first)
+
+        for _ in range(3):
+            run = fleet.submit(endless, claims)
+            assert len(fleet.wait_for_version(run, 20)["workers"]) == 5
+            fleet.command("cancel", run)
+        assert losses() == 1
+
+        fleet.network.heal()
+        run = fleet.submit(endless, claims)
+        fleet.wait_for_status(run, "the whole worker group", lambda status: len(status["workers"]) == 7)
+
+
+def test_a_worker_that_a_partial_partition_kept_out_comes_back_when_it_mends(endless, claims, namespaces, tmp_path):
+    with Fleet(tmp_path, 7, network=namespaces) as fleet:
+        run = fleet.submit(endless, claims)
+        coordinator = fleet.wait_for_version(run, 1)["coordinator"]
+        others = [worker for worker in fleet.workers if worker.name != coordinator]
+        fleet.cut(others[:1], others[1:3])
+        fleet.wait_for_status(run, "a smaller worker group", lambda status: len(status["workers"]) == 6)
+        fleet.network.heal()
+        wait_for("the whole worker group", lambda: len(fleet.status(run)["workers"]) == 7, timeout=60)
