@@ -71,7 +71,8 @@ finished the run's jobs, or have died and had 5 s to report.
   less than it takes the run to fill another machine. For a delivery to PostgreSQL it must take under the 3 s after which
   another worker takes the delivery over.
 - A run that holds most of the memory, but is on no thread in the last sample, is not named. Its neighbour may be.
-- Work that is not for an accepted run is not marked: checking a submission, and a client's reads.
+- Work that is not for an accepted run is not marked: checking a submission, and a client's reads. Nor is
+  work on the threads that fetch from S3, or that help to go through a long list of files.
 - No test lets the real out-of-memory killer strike, as that would endanger the host. The test supplies the kernel's count.
 
 ## Tests

@@ -85,7 +85,7 @@ class WiredFleet(Fleet):
     [
         pytest.param("compute", "DEADLY-302", "overflow", signal.SIGSEGV, id="evaluating"),
         pytest.param("baton-io", "_SUCCESS in days/4", "abort", signal.SIGABRT, id="coordinating"),
-        pytest.param("compute", "bad/data/days/4/", "abort", signal.SIGABRT, id="pinning"),
+        pytest.param("mount", "bad/data/days/4/", "abort", signal.SIGABRT, id="pinning"),
     ],
 )
 def test_a_run_that_crashes_workers_is_paused_after_two_though_none_restarts(

@@ -19,6 +19,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use baton_host::crash;
 use parking_lot::Mutex;
 
 use crate::{InputError, error::Result};
@@ -74,8 +75,9 @@ pub(crate) fn call<T: Send + 'static>(
     let ticks = time_limit(root, bytes).ok_or_else(hangs)?;
     // Without a buffer, the result is either received or known to have come too late.
     let ((sender, receiver), own_root, own_path) = (mpsc::sync_channel(0), root.to_owned(), path.to_owned());
+    let tag = crash::current_tag();
     let job = move || {
-        if sender.send(work(&own_root, &own_path)).is_err() {
+        if sender.send(crash::attribute(tag, || work(&own_root, &own_path))).is_err() {
             note_return(&own_root);
         }
     };
