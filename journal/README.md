@@ -13,9 +13,9 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 ## Saving and recovery
 
 - [what-a-checkpoint-is](what-a-checkpoint-is.md): One checkpoint at a time, in files named by their digests, committed by one swap.
-- [who-coordinates-a-run](who-coordinates-a-run.md): No coordinator: any worker may claim a run, and its fence decides.
+- [who-coordinates-a-run](who-coordinates-a-run.md): The cluster has no leader: any worker may claim a run, and its fence decides.
 - [lost-shards](lost-shards.md): A lost shard is scanned again. A spare copy was quicker, and not worth its memory.
-- [peer-connections](peer-connections.md): No heartbeats between pairs: a sign of life is owed only while something is outstanding.
+- [peer-connections](peer-connections.md): No heartbeats between pairs: one is owed only while something is outstanding.
 - [a-worker-that-cannot-read](a-worker-that-cannot-read.md): It remembers the data root, and every coordinator leaves it out until that answers.
 - [a-machine-that-keeps-failing](a-machine-that-keeps-failing.md): It is left out for twice as long each time, and a run grows only when that pays.
 - [a-run-that-crashes-workers](a-run-that-crashes-workers.md): A dying worker reports whose work it was doing, and a run that two crashes single out is paused.
@@ -48,7 +48,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [bottlenecks](bottlenecks.md): Each bottleneck since, in turn.
 - [unseen-workflows](unseen-workflows.md): Eight new workflows, four held out by lot; what the other four showed to be slow.
 - [rule-evaluation](rule-evaluation.md): Vectorised kernels, against compiled code and remembered results.
-- [many-groups](many-groups.md): Keys in order need no table, and groups in no order are piled up and grouped in the cache.
+- [many-groups](many-groups.md): Keys in order need no table, and groups in no order are radix partitioned and grouped in the cache.
 - [sieve](sieve.md): Only the rows that could reach the cutoff are scored.
 - [top-k-pushdown](top-k-pushdown.md): A queue ranks first, and joins only the rows that are near its top.
 - [hot-keys](hot-keys.md): Hot keys are not detected: each operator has a way in which they do not matter.
@@ -74,7 +74,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [delivering-to-postgresql](delivering-to-postgresql.md): One sink writer for each connection; the database itself says what has arrived.
 - [types](types.md): A column keeps its unit and time zone from an input to every output, or is refused by name.
 - [access](access.md): Full ports close the heaviest caller's connections, no route can skip the audit, and runs are judged by the names of their inputs.
-- [security](security.md): TLS below the seam, signed tokens, and links judged after opening.
+- [security](security.md): TLS below the `Host` interface, signed tokens, and links judged after opening.
 - [errors-are-data](errors-are-data.md): An error's message is kept with the run's files; the catalog, logs and terminals get bounded text.
 - [python-client](python-client.md): The Python client runs the command.
 - [explaining-a-run](explaining-a-run.md): Workers count for themselves, and send nothing until asked.

@@ -114,7 +114,7 @@ tombstone, would have missed a copy that sleeps through two runs of that id, or 
 
 ## When a tombstone may go
 
-At first they stayed for ever, and every reconciler reads them all. A disk of any age may come back with the live record, and
+At first they stayed for ever, and every pass of the reconciler reads them all. A disk of any age may come back with the live record, and
 to its worker a catalog without the run looks just like one that has forgotten it. Only the last of these was built:
 
 | option | what is wrong with it |

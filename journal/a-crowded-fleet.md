@@ -1,5 +1,9 @@
 # A fleet that 120 analysts share
 
+This entry continues [admission.md](admission.md). Its benchmark is a closed loop: each of 120 simulated analysts
+submits a workflow, waits for it, thinks, and submits the next. Most runs are small and a few are very large. The aim is
+a high throughput, and a short wait for the small runs.
+
 **Problem.** In the closed loop, a small run's 99th percentile was 5.3 and 5.7 times its time alone, large runs waited three
 minutes, and 58 machines did 8,000 workflows an hour. We had guessed at the threads that move bytes
 ([admission.md](admission.md)). This time each machine's processor time was sampled, and the slowest runs were explained.
@@ -27,7 +31,7 @@ minutes, and 58 machines did 8,000 workflows an hour. We had guessed at the thre
 - **Shards move among other runs** (adfd1b8), as pace now counts only a job's time on a thread.
 - **A run that will soon end keeps its slot** (5bcf9b4).
 - **A small run's job begins beside a large one's** (498e27f), which stops at its next chance.
-- **A small run waits 0.4 s for a silent worker** before it takes another (eefc526), and never for a new scheduler's hush.
+- **A small run waits 0.4 s for a silent worker** before it takes another (eefc526), and never for a new scheduler to hear from everyone.
 
 ## The loops
 

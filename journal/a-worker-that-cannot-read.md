@@ -1,7 +1,11 @@
 # One worker cannot read the input
 
+Every worker reads its part of a run's input by itself, from a shared folder or from S3. This entry is about what a run
+does when one worker cannot, while the others can. [inputs-by-content.md](inputs-by-content.md) later extended it to
+missing mounts and stale copies.
+
 **Problem.** An independent check cut one of five workers off from S3 for 88 s. Every run that had it in its worker group stood
-still throughout, and said `running`. A failed read was the worker's "own trouble": two of those had it left out, and four
+still throughout, and said `running`. A failed read counted as a retryable failure of that worker: two of those had it left out, and four
 made a coordinator resign. But each took 17 to 28 s to time out, and the worker was the coordinator.
 
 All three rows are single runs of `python -m faults.ordeal s3`, on a busy 32-core host.

@@ -1,8 +1,12 @@
 # Who runs now, and where
 
+Many analysts share one fleet, so something must decide which runs start now, which wait, and which workers each gets.
+That is the scheduler. This entry explains where it keeps its queue, and how it places runs so that those over the same
+data can share the tables that were prepared from it.
+
 **Problem.** Every run began at once, on the worker that got its submission and others chosen by its id. So runs over the
 same claims seldom met each other's prepared tables, nothing held memory back, and no one could say who was waiting.
-There is no coordinator to ask, by choice ([who-coordinates-a-run.md](who-coordinates-a-run.md)).
+There is no leader of the cluster to ask, by choice ([who-coordinates-a-run.md](who-coordinates-a-run.md)).
 
 ## Where the queue is kept
 
@@ -80,8 +84,8 @@ answers and no usable times: small runs took 2 to 8 times their time alone at th
 
 ## The catalog
 
-Every worker read every record twice in each reconciler, and the list of members for each run that it first heard of. Now the
-pause between reconcilers grows with what the last one read, and a small entry says whether the members have changed. An index
+Every worker read every record twice in each pass of its reconciler, and the list of members for each run that it first heard of. Now the
+pause between passes grows with what the last one read, and a small entry says whether the members have changed. An index
 of live runs was the other way; it is a second key that must agree with the record through every crash. We can do without,
 as the scheduler notices a silent run within 3 s.
 
@@ -92,6 +96,6 @@ as the scheduler notices a silent run within 3 s.
 | before | 35.5 MB/s | 2.30 | 294 |
 | after | 2.0 MB/s | 0.59 | 297 |
 
-With 1,000 workers and 3,000 finished runs it was 0.9 MB/s, 0.63 and 297. The writes are the coordinators' signs of life. Checkpoints add at most 200 a second, as each coordinator saves less often when the scheduler
-says that many runs are going. The price: with 1,000 workers and 5,000 records, a reconciler comes only every 3 to 6 s (by
+With 1,000 workers and 3,000 finished runs it was 0.9 MB/s, 0.63 and 297. The writes are the coordinators' heartbeats. Checkpoints add at most 200 a second, as each coordinator saves less often when the scheduler
+says that many runs are going. The price: with 1,000 workers and 5,000 records, a pass comes only every 3 to 6 s (by
 arithmetic), and a worker that is no witness of a deleted run may keep its files for an hour.

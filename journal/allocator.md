@@ -1,5 +1,8 @@
 # The allocator
 
+This entry is about the memory allocator in Baton's workers. It matters for speed, because expressions are evaluated by
+kernels, small loops over one batch of a column, which allocate and free buffers all the time.
+
 Every kernel allocates its result, and most results live for a microsecond. Baton uses mimalloc, with three changes.
 
 **No pages of 4 MiB** (aa9c20d, `.cargo/config.toml`). Turning them off cut resident memory by 100 to 220 MB a worker, and

@@ -1,5 +1,9 @@
 # One run must not hurt the others
 
+Several runs share each worker's threads and memory. This entry explains how a worker keeps a run with an enormous join
+or aggregate from starving or killing the others. [containing-a-run.md](containing-a-run.md) later extended that to
+single expressions, and [quotas.md](quotas.md) to time and disk.
+
 **Problem.** A compute thread ran a step to its end, and a step is at least one batch. In a join that multiplies rows, one
 batch can take days, could not be cancelled, and piles up its output until the process is killed. Its run then recovers on
 the next worker, and kills that. And threads were shared between runs, so an analyst with 100 runs had 100 shares.

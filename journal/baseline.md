@@ -1,5 +1,8 @@
 # The baseline
 
+This entry records the starting point against which later work on speed is measured. `calibrate` is the example workflow
+that stands for the main job: it scores insurance claims 100 times while it adjusts its rules.
+
 The first version that ran the main job from start to finish is commit 547f81d, tagged `baseline`. It had the marker
 engine, saving and recovery, and evaluated every expression with Arrow's and DataFusion's kernels.
 

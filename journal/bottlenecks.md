@@ -1,5 +1,9 @@
 # Bottlenecks, in turn
 
+This is the history of making Baton fast on one machine: each bottleneck that a profile showed, what was done about it,
+and what it gained. The main job is `examples/calibrate.yaml`; the other names are workflows in `examples/` and
+`bench/workflows`.
+
 From the [baseline](baseline.md)'s 9.1 s to the figures in [docs/performance.md](../docs/performance.md). The tools were
 `perf record` over a whole `baton run`, and later `baton run --explain`. Times are for 10 million claims on 16 cores of a
 quiet host, and CPU seconds are from a busy one.

@@ -1,5 +1,9 @@
 # The catalog: revisions, and moving between etcd members
 
+The catalog is the small, consistent store in which Baton keeps one record for each run. It is etcd on a fleet, and an
+embedded database on one host. Its only write is a compare-and-swap, called a swap here. This entry explains what a swap
+compares, and how the client fails over between etcd members without reporting a false result.
+
 Figures are from one 32-core machine that was busy with other work (load average 120 to 170), on loopback.
 
 ## Revisions are random numbers

@@ -1,5 +1,9 @@
 # The console, and "why was this claim flagged?"
 
+Every worker serves a web console that shows runs, their state and their output. `baton why` answers an investigator's
+question about one flagged claim: in which iterations it was flagged, and by which rules and thresholds. This entry
+gives the design of both.
+
 Neither may slow the main job or show what is not saved. Only the designs that were chosen were built.
 
 ## `why` searches, and has no index

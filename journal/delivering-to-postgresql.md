@@ -1,5 +1,9 @@
 # Delivering to PostgreSQL
 
+A workflow's sink can be a table in PostgreSQL, where investigators work through the review queue. This entry explains
+which process writes to the database, and how each iteration's rows arrive exactly once although workers and the
+database can fail.
+
 Each saved version must arrive in one transaction, exactly once and in order, and the run must not wait for that. Only
 the chosen design was built: the others were rejected by argument, and have no figures.
 
@@ -21,7 +25,7 @@ A lost answer to `COMMIT`, a rival and a restore are then one case: ask again.
 
 The row is keyed by the run's uid, which a reused id does not share, and which a rebuilt catalog cannot repeat as it can a
 generation. What `status` shows is kept apart from the run's record: a write there would collide with the coordinator's commits,
-and would look like a sign of life from a dead coordinator.
+and would look like a heartbeat from a dead coordinator.
 
 A sink writer that freezes in mid-transaction keeps the row locked. `idle_in_transaction_session_timeout` does not cover a
 `COPY` that waits for its client. So each transaction is named after its run, and a sink writer that has waited 2 s for the

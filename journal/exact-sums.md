@@ -1,5 +1,9 @@
 # Exact sums
 
+Baton promises the same output, bit for bit, on any number of workers. Floating-point addition gives different results
+in different orders, so an ordinary parallel `sum` would break that promise. This entry explains how sums are made
+independent of order.
+
 A float `sum` must not depend on the order of its rows, to the last bit. Otherwise one bit in a gradient changes a
 threshold, and a run on 7 workers flags other claims than on 2. DataFusion's `sum` does depend on it.
 

@@ -1,5 +1,8 @@
 # Explaining a run
 
+`baton explain RUN` is Baton's `EXPLAIN ANALYZE`: it shows the rows, bytes and time of each operator of a running or
+finished run. This entry is about collecting those figures from many workers without slowing the run.
+
 `baton explain RUN` and the console need rows, bytes and time from every worker. A run may have 1,000, and what reaches
 the coordinator in each iteration is what limits its width. Figures are from a busy 32-core host, at a load average of 80 to 290.
 
@@ -9,7 +12,7 @@ Only the third of these was built; the others were dropped on arithmetic.
 
 1. Counts ride on each worker's `Checkpoint`. That is no new packet, but calibrate has about 60 operators: some 1 MB an
    iteration into the coordinator at 1,000 workers, whether or not anyone looks.
-2. They ride on the answers to the coordinator's beats. That no longer grows with the iterations, but still goes to the coordinator.
+2. They ride on the answers to the coordinator's heartbeats. That no longer grows with the iterations, but still goes to the coordinator.
 3. Each worker keeps its own counts, and whichever worker is asked collects them (4ef0976). Nothing is sent while no one
    looks, and a run without a coordinator can be explained. The question goes down a tree of 32 branches, and readings merge on
    the way up: only a few numbers for each worker stay apart.
@@ -51,7 +54,7 @@ and so has the rank of a worker that was picked by time.
   nearly all of it was inside lanes: 38% with 8 threads a worker, and in a later run 8% with one. So it has a line of its
   own, "setting up lanes". It is what remains of a stage's time after its operators', and is not measured by itself.
 - An edge that had carried 104 KiB showed 37 ms of waiting for credit, which it cannot have lacked. By the code, version
-  2 could begin before version 1 and be taken for the oldest, so that waiting for its turn counted as back-pressure.
+  2 could begin before version 1 and be taken for the oldest, so that waiting for its turn counted as backpressure.
 - The figures began anew with each epoch. But shards now leave a slow worker by a new epoch, which would throw away the very
   figures that said why. A worker now goes on counting while the plan stays the same (877478a). Work that is done again
   counts again: after a quick pause and resume, a test found 7 iterations behind 5 saved versions.

@@ -1,5 +1,9 @@
 # Following a run, and writing its output
 
+`baton run` and `baton results --follow` download each iteration's rows as soon as they are saved, and write them to a
+folder of Parquet files. This entry covers the design of that client: how it keeps its place across failures, how it
+tells a frozen worker from a slow one, and how it cuts and encodes its files.
+
 A client must miss and repeat nothing while nodes fail and while it is itself killed, and its last file is the end of
 the time that we measure. Figures are from a shared 32-core machine at a load average of about 200.
 

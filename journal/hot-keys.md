@@ -1,5 +1,9 @@
 # Hot keys
 
+A hot key is one value of a grouping, join or window key that has a large part of all rows. Baton partitions rows by the
+hash of their key, and each partition is processed by one thread (a lane), so a hot key can leave all other threads
+idle. This entry says how each operator avoids that.
+
 Hashing puts all rows of a key in one lane. If a key has a third of the rows, 16 cores are then as fast as 3, and 400
 machines too. The usual cure is to detect hot keys and salt them. That needs statistics before the loop, and a key that
 is computed from the state can become hot in any iteration. So instead the planner assumes that any key with many rows
@@ -48,7 +52,7 @@ that only lend themselves to a neighbour's frame, was found by `tests/cases/sql/
 first a binary column, which every step copied: 18.2 processor seconds for a running sum over all claims. As a text it
 is a code in a dictionary: 15.6 (one run each).
 
-`budgets` has a running sum, a `lag` and a `dense_rank`, and a third of the claims on one admission queue. With range buckets it takes 1.65 to
+`budgets` has a running sum, a `lag` and a `dense_rank`, and a third of the claims on one desk of the insurer. With range buckets it takes 1.65 to
 1.71 s against 4.07 to 4.29 ([conditions](sorting-less.md)). But they cost 1.6 times the processor time, and so gain nothing
 on a host with no idle core: 8.3 to 12.4 s against 8.1 to 8.8, at a load of 140.
 

@@ -1,5 +1,9 @@
 # An independent check of the promises, on real machines
 
+Baton makes [five promises](../docs/guarantees.md) about its output under failures. In an independent check, someone who
+did not write the engine records everything that clients send and receive while machines are killed, paused and cut off,
+and then checks that record against each promise. This entry is the log of those checks, and of what they found.
+
 The list and the checker were made from the README, `docs/` and the requirements, without reading the engine's code.
 [tests/README.md](../tests/README.md#on-a-fleet) has the commands. Partitions, power losses, slow disks and replacements
 were made by the fleet's own controls, and need the like on yours.
@@ -328,7 +332,7 @@ Three later changes were read, and not run, by someone who wrote none of them.
 | commit | change | verdict |
 | --- | --- | --- |
 | 7c981f6 | Failure B looks when 37, 38 and 39 have each got through with rows, and not when 39 has | The old test was wrong: overlap implies no order, and within one epoch the new one proves as much. **One case was lost:** 38 and 39 work in one epoch, and 37 first in the next, which runs them one by one; `assert moment["epoch"] == firsts[-1]["epoch"]` catches it again, and has been added |
-| d9975bd | The queue's `Hall::wait` steps until no run yields | The old test was wrong: it demanded a reservation before the scheduler had heard of the last yield. **One case was lost:** memory is no longer checked amid a series of yields, so a scheduler that reservations a run before all in its way have left can pass; the property should `check` after every step, and the loop should fail after `runs.len() + 1` rounds, as endless yields would hang it. Both are now done |
+| d9975bd | The queue's `Hall::wait` steps until no run yields | The old test was wrong: it demanded a reservation before the scheduler had heard of the last yield. **One case was lost:** memory is no longer checked amid a series of yields, so a scheduler that admits a run before all in its way have left can pass; the property should `check` after every step, and the loop should fail after `runs.len() + 1` rounds, as endless yields would hang it. Both are now done |
 | 8ea9642 | Three listings survive a thread, a process or a temporary folder that goes | Races in the tests. The same processes are found, and "version 4" now means a file outside hidden folders; no limit or assertion is touched |
 
 8323cb3 gave `test_slow_worker.py` another workload. The old test was wrong: the slowed worker had no rows, and so nothing to give up.

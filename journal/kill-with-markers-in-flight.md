@@ -1,5 +1,10 @@
 # Failure C: a kill with 200 markers in flight
 
+Markers are the control messages that open and close each iteration in every channel between workers, so hundreds of
+them are on their way at any time. This entry says what happens to them when a worker is killed, and how that is tested.
+An epoch is one attempt at a run; a failure ends it, and the next starts from the last checkpoint. It is the third of
+three failure scenarios, A to C, that the first design had to survive.
+
 **Problem.** A worker dies while markers of many versions are on their way, and a checkpoint is half made. A version
 might then be saved twice or never, or a carried update be applied twice.
 
@@ -31,7 +36,7 @@ and each counted 336 markers in flight. Seconds from the kill until a version af
 | durable | 0.17 (0.10 to 0.18) | 0.17 (0.16 to 0.18) |
 | committed | 0.09 (0.06 to 0.13) | 0.06 (0.06 to 0.07) |
 
-The data is small, so these are the cost of noticing and of a new epoch, and not of loading a share. A kill is noticed at
+The data is small, so these are the cost of noticing and of a new epoch, and not of loading the tables. A kill is noticed at
 once, as its sockets close; silence takes longer ([who-coordinates-a-run.md](who-coordinates-a-run.md)). The moments between these
 four phases are left to the simulator, which aims faults at a write, an fsync, a proposal, a commit and a claim.
 

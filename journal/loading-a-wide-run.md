@@ -1,5 +1,9 @@
 # What a run of billions of claims spent its time on
 
+This entry reports the first runs on dozens of real machines, and the costs that showed only there. A shard is a
+partition of a table by the hash of a key, and an exchange sends rows from every shard to the shard that owns their next
+key.
+
 **Problem.** The first run on real machines (25 of one core, 625 million claims, a39f181) took 67 s. A worker sent 8 MB
 in 1,250 packets an iteration, and `perf` gave the network a quarter of its processor.
 

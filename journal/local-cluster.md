@@ -1,5 +1,8 @@
 # Starting and stopping a cluster on one host
 
+On one host, `baton run` and `baton up` start a catalog and several workers as separate processes. This entry is about
+starting and stopping those quickly, and about never leaving one behind.
+
 `baton run` without `--cluster` starts a catalog and workers, and stops them again. For a run of about a second, that is
 a real share of the wait. `baton up` has the opposite problem: its nodes must be found again, much later.
 

@@ -1,5 +1,8 @@
 # Restoring a lost shard
 
+Before its loop, a run reads and joins its inputs once, and keeps the result in the workers' memory as prepared tables,
+partitioned into shards by a key. This entry compares ways to rebuild the shards that are lost when a worker dies.
+
 **Problem.** A dead worker takes its shards of the prepared tables with it. Their rows came from every worker, through
 a shuffle, and the next saved version has to wait for them.
 

@@ -1,5 +1,9 @@
 # From SQL to the graph
 
+Each step of a workflow is a SQL query, and Baton turns all of them into one dataflow graph. It uses Apache DataFusion,
+a SQL engine for Rust, for part of that. This entry says which part, and why the rest is our own. The rule that it gives
+for expressions that can fail was later replaced: see [errors-as-values.md](errors-as-values.md).
+
 The starting design had DataFusion parse, type *and optimise* each query. Only the first two are used now.
 
 ## Why not its optimizer

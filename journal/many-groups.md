@@ -1,5 +1,9 @@
 # Millions of groups, and joins with large tables
 
+Some workflows group or join nearly all claims in every iteration, by keys with millions of values. Hash tables of that
+size do not fit the processor's cache. This entry lists what was done to the aggregate and join operators about that.
+The names in the tables are workflows in `examples/` and `bench/workflows`.
+
 **Problem.** `reach` (four `count(DISTINCT)`), `labels`, `ledger` and `backlog` were only 2.8 to 4.5 times as fast as
 DuckDB. In `reach`, `perf` found 35% of the samples in filling and growing tables of ids, and 18% in the kernel, zeroing
 pages for them. Once that was mended, single queries were written to look further. On four that regroup all claims
@@ -49,9 +53,9 @@ work was tuned on. Each figure is the mean of two turns, and includes reading th
    back if the order breaks. An integer in a later column is packed as it is, and no longer numbered first.
 2. **`DISTINCT` wants no ids** (034055e; `keys/set.rs`). It keeps a bit for each possible key while those are dense enough,
    and gives a row as soon as it is new. With 1, `reach` went from 51.6 to 27.1, one run each.
-3. **Groups in no order are piled up** (b2d1e28, 19ddcc6; `aggregate/pile.rs`). Beyond 65,536 groups a lane keeps its rows,
+3. **Groups in no order are radix partitioned** (b2d1e28, 19ddcc6; `aggregate/radix_partitions.rs`). Beyond 65,536 groups a lane keeps its rows,
    packs each key into one word, splits the rows into buckets of 16,000, and groups each bucket in the cache, with no branch
-   that depends on the keys. A full pile is grouped early, so its size follows the groups and not the rows. It takes less
+   that depends on the keys. Full partitions are grouped early, so their size follows the groups and not the rows. It takes less
    memory too: with `--memory 256MiB`, the largest process of `two_numbers` peaked at 193 MiB, where it had 415. A lane
    starts as the one before it ended. After a partial half has failed its trial, the next trials take one batch and not three.
 4. **A prepared table may be sharded by a key of several columns** (dd6305a). Then nothing is sent in the loop, and 1 applies.

@@ -1,5 +1,10 @@
 # Wide worker groups: a mesh, or a grid
 
+In each iteration, every channel between two workers carries markers that open and close the iteration, even if it
+carries no rows. With hundreds of workers those small messages cost more than the work. This entry compares sending them
+directly between all pairs (a mesh) with arranging the workers in rows and columns, and merging the markers on the way
+(a grid).
+
 **Problem.** In a mesh every channel sends its own markers, so an all-to-all edge costs each of n workers n packets a
 version, and the coordinator talks to everyone. At 400 workers with almost no data the coordinator handled 1,400 packets an iteration.
 With all-to-all edges each worker handled 3,800. On a machine whose network shares its one core, that is the iteration.
@@ -73,7 +78,7 @@ the 16 KiB, which comes from arithmetic (50 MB/s, and 50 to 100 µs a packet) an
   arrived; with full lists a receiver gets 50 rows from each relay. Partial aggregates are passed on as they are.
 - **Work that is common is sent once a row** (89e0f81). Each worker's first `Open` had its own copy of the lists of all
   shards, which grows with the square of the worker group.
-- **Timeout grows with the worker group.** Above 125 workers the 1.5 s that a peer may be silent grows in proportion: 4.8 s at
+- **The timeout grows with the worker group.** Above 125 workers the 1.5 s that a peer may be silent grows in proportion: 4.8 s at
   400. One late packet on any of n² links would otherwise end the epoch. The price is that a machine which vanishes
   without closing its sockets is missed that much later. At first it grew with the fleet, and so small runs paid too.
 

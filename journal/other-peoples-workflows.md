@@ -1,5 +1,8 @@
 # Workflows that the engine was not tuned on
 
+This entry reports what happened when someone who had not worked on the engine wrote new workflows for it: one defect,
+and several wordings of the main job that ran far slower than the original.
+
 The planner and the kernels were made while watching four examples. An independent check wrote 18 other fraud workflows
 (z-scores, percentiles, duplicate claims, connected components, mined rules, budgets and so on), 20 rewordings of
 `examples/calibrate.yaml`, and 185 single queries. It compared their output with a sequential program on DuckDB: on 1
@@ -29,7 +32,7 @@ range two or three.
 | the change | before | after | what was done |
 | --- | --- | --- | --- |
 | Rank all of `judged`, and keep `place <= quota`, from a state table | 118 to 121 | 15.1 | A partial top-k's limit can be the greatest value in a column of the state |
-| `JOIN range_buckets ON score >= lo AND score < hi`, with four range buckets | 18.3 to 18.6 | 7.4 to 8.0 | Each of a few right rows is tried as constants |
+| `JOIN bands ON score >= lo AND score < hi`, with four bands | 18.3 to 18.6 | 7.4 to 8.0 | Each of a few right rows is tried as constants |
 | One query, with `amount_cents > cutoff * 10` ahead of the joins with policies and providers | 23.9 to 29.8 | 17.8 | See below |
 | `unnest(rules_hit(rules))` of all rows, filtered in a later step | 11.8 to 12.3 | 7.6 | The filter passes the `unnest` |
 | `array_has(rules_hit(rules), 7)` in the score | 10.5 to 10.8 | 6.1 | It is that rule's mask |

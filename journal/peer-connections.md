@@ -1,5 +1,8 @@
 # Connections: noticing silence without heartbeats
 
+Workers talk to each other over TCP. This entry is about the failure detector on those connections: how a worker notices
+that a peer has stopped answering, without every pair of workers exchanging heartbeats.
+
 ## The problem
 
 Recovery starts when a failure is noticed, so that must be quick. But heartbeats between all pairs of 1,000 workers are
@@ -11,7 +14,7 @@ dead costs a whole recovery.
 | heartbeats on every connection | quadratic, even when idle |
 | TCP keepalive or `TCP_USER_TIMEOUT` | the kernel of a paused process goes on acknowledging |
 | a timeout on each call | too short for a large checkpoint on a slow disk, or too long for a vote |
-| **a sign of life, owed only while something is outstanding** | chosen; the others were not built |
+| **a heartbeat, owed only while something is outstanding** | chosen; the others were not built |
 
 The end that accepted acknowledges the bytes that it has read, at most every 250 ms, and keeps doing so while it works on
 a request. The end that dialled gives up after 1.5 s without progress. A burst of 500 messages and then an idle hour cost

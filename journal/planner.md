@@ -1,5 +1,9 @@
 # The planner
 
+The planner turns a workflow's dataflow graph into stages, and decides for each join and aggregate whether rows stay
+where they are, are shuffled by a key, or are broadcast. This entry gives its principles, and the estimates that turned
+out to be wrong. Names such as `quantiles` are workflows in `bench/workflows`.
+
 DataFusion's optimiser plans one query, once. Here the same queries run a hundred times, and the question is what need
 not be done again and which rows need not move. So `crates/plan` has its own rewrites, and prices the whole run.
 

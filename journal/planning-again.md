@@ -1,5 +1,8 @@
 # Planning again
 
+The planner chooses how to run a workflow from estimates of its tables' sizes. This entry is about adaptive replanning:
+a run counts its real rows in its first iterations, and changes to a better plan if the estimates were far off.
+
 **Problem.** The planner guesses sizes, and a loop pays for a wrong guess up to 150 times. One such guess
 [sent 30 GiB](loading-a-wide-run.md) over a fleet's network. The first iteration knows the truth.
 

@@ -1,5 +1,8 @@
 # The Python client runs the command
 
+Analysts can submit workflows and read results from Python. This entry explains why that package starts the `baton`
+command as a subprocess, and does not speak to the cluster by itself.
+
 The hard part of a client is what it does when nodes fail: it probes a silent node on a second connection, takes a second
 opinion on a status without quorum, and numbers its orders so that a frozen node's late copy is void. The fault tests
 check all that, of the `baton` command.

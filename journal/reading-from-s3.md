@@ -1,5 +1,9 @@
 # Reading from S3
 
+A workflow's inputs can be objects in S3. This entry explains how a run makes sure of reading the objects as they were
+when it was submitted (pinning), how it keeps the number of requests low, and what it does when requests fail. moto is
+an S3 server for tests.
+
 Figures are from `bench/connectors s3 --claims 1m --latency-ms 20`: 4 workers read six of the columns through a proxy that adds
 20 ms to each request, from moto. One run each, on a 32-core host that was very busy (load average 110 to 140). moto is
 slow, so the requests and bytes say more than the times. Amazon's S3 was not tried.

@@ -1,5 +1,8 @@
 # Reading inputs
 
+A run's input is a set of Parquet or CSV files, which are cut into splits so that many threads can read them. When a run
+is submitted its inputs are pinned: Baton records exactly which files it will read.
+
 Two questions: where to cut files, and how to type CSV. How a changed file is noticed is in
 [inputs-by-content.md](inputs-by-content.md), which came later and added to the cost of pinning and reading. Every figure is from
 `cargo run --release -p baton-connectors --example scan -- ROOT PATH THREADS SPLIT_BYTES COLUMN...`, the median of five,

@@ -72,8 +72,8 @@ its list, so its figures vary by luck. Nothing was measured above 56 workers.
 Three of my guesses were wrong.
 
 - I took a worker that has a share of the run for one that can serve it. The simulator showed, in 2 seeds of 12, that workers
-  on the losing side keep their shares for 5 s. A worker now claims the role only while it hears from its coordinator.
-- I took the coordinator for a worker that has a share. Between two epochs it has none (4 seeds of 100).
+  on the losing side keep their executors for 5 s. A worker now claims the role only while it hears from its coordinator.
+- I took the coordinator for a worker that has an executor. Between two epochs it has none (4 seeds of 100).
 - I left the submission unhedged, as it is costly. `run` then waited 6.1 s when it first met a worker without the catalog.
   Asking for a better worker after that failure gave 6.2 s, because the refusal itself takes that long. Now the client asks
   for the run's status while the submission is open, and submits a second time only if another worker answers first: 1.6 s.

@@ -1,5 +1,8 @@
 # Bringing back an etcd member whose disk cannot be trusted
 
+The catalog, which holds each run's record, is an etcd cluster. Baton starts each etcd member through a launcher of its
+own. This entry explains why: a member that comes back with an old, empty or damaged disk must catch up before it votes.
+
 Figures are from one 32-core machine that was busy with other work (load average 50 to 210), with etcd 3.4.23.
 
 ## The problem

@@ -1,5 +1,8 @@
 # Evaluating rules
 
+A rule set is a table of SQL conditions with weights, which is part of the loop's state. A claim's score is the sum of
+the weights of the rules that are true of it. This entry compares three ways to compute those scores.
+
 A rule set is data, and may change in every version. Scoring is the largest step of the main job: 45% of the loop's busy
 time even now (`baton run --explain`). Three designs were built in commit b326fd6, and two removed in 3af4fcd.
 

@@ -1,9 +1,13 @@
 # Security: where TLS goes, what it costs, and what a token is
 
+On a secured cluster all connections use TLS, analysts sign in with tokens, and workflows can read only from allowed
+folders. This entry gives the design choices behind those three, and what TLS costs. `Host` is the interface through
+which a worker gets its sockets, disk and threads, so that a simulator can replace them.
+
 Figures are from a busy 32-core host (load average 60 to 160), on loopback, with an incremental build. Times there swing
 fourfold, so processor seconds are the better guide. Each is a median, with its range. Nothing was measured on a fleet.
 
-## TLS is below the seam
+## TLS is below the `Host` interface
 
 `Host` hands out sockets, so TLS wraps them there, and neither `net` nor the simulator knows of it. Peers and clients
 still share one port: the protocol that a caller names in its first message (ALPN) decides whether it must show a

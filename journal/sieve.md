@@ -1,5 +1,9 @@
 # Not scoring the rows that cannot be flagged
 
+In the main job, `calibrate`, every iteration scores all claims by a set of rules, and flags the one in a hundred whose
+score passes a cutoff. The rules and cutoffs change only a little between iterations. The sieve uses that: it proves
+that most claims cannot be flagged, and does not score them. This entry explains how.
+
 **Problem.** Scoring was 41 to 49% of the main job's loop, and fetching the flagged rows' columns 15% more, a cache miss
 each (`baton explain RUN`). The kernels were as fast as [a loop written by hand](rule-evaluation.md), so tuning had nothing
 left to give. But 99 rows in 100 are scored only to learn that they are below the cutoff, as they were the time before.

@@ -1,5 +1,9 @@
 # The simulator, and what it found
 
+Baton is tested by deterministic simulation, as FoundationDB and TigerBeetle are: the real worker code runs against a
+simulated network, disks and clock, and a random seed decides every delay and every fault. This entry says what the
+simulator covers, what it has found, and how we know that it can find bugs.
+
 **Problem.** Real processes cannot be killed between two chosen instructions, do not lose unsynced writes, and do not fail
 the same way twice. `crates/sim` runs the real worker on one thread, with a paused clock, and draws the order of all
 tasks, every delay and every fault from a seed. Its checkers see what clients get, what the catalog is told and what is

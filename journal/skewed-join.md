@@ -1,5 +1,10 @@
 # Failure A: a join with 64 inputs, one of them skewed
 
+A join in Baton receives rows from every upstream worker, and can finish an iteration only when all of them have
+finished it. This entry is about the flow control that keeps the join's memory bounded when one sender is much slower or
+larger than the others. Baton uses credit: a receiver tells each sender how many bytes it may send. It is the first of
+three failure scenarios, A to C, that the first design had to survive.
+
 **Problem.** A join cannot finish a version until its slowest input has closed it. Meanwhile the other 63 run ahead, and
 the textbook answer, to buffer them, holds more the more data there is. The bound to keep is 32 MiB a worker.
 

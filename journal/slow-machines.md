@@ -1,5 +1,9 @@
 # One slow machine
 
+A straggler is a machine that is slower than the others. As each iteration of a loop waits for all workers, one
+straggler sets the pace of the whole run. This entry compares ways to give it less work. A shard is a partition of the
+tables that a run keeps in memory, and an epoch is one attempt at a run with a fixed assignment of shards.
+
 **Problem.** Every iteration waits for its slowest worker. On 25 one-core machines of one kind, the same work kept one
 always busy and left another idle half of the time. On 64, the slowest was busy for 42.7 s of the loop and the median
 for 25.0 s (`baton explain RUN`).

@@ -1,5 +1,10 @@
 # Sorting less
 
+Window functions such as `rank` and `ntile` normally sort all their rows, in every iteration. Often the query uses the
+rank only coarsely, for example to keep the top hundredth. This entry explains how Baton avoids most of the sorting
+then. It builds on range buckets, which partition a window's rows by their `ORDER BY` value. Names such as `quantiles`
+are workflows in `bench/workflows`.
+
 `quantiles` was 1.6 times DuckDB's speed and `percentile` 3.3. Both were already spread over all lanes by
 [range buckets](hot-keys.md). `baton run --explain` showed where a claim's 185 ns in each iteration of `quantiles` went: 99 to the
 window, 29 to sending the row, 20 to adding its range bucket's offset, and 16 to the aggregate that followed. And all of that was

@@ -1,5 +1,9 @@
 # Spilling
 
+Each worker has a memory budget. When a run needs more, the worker writes some of its rows to local disk and reads them
+back when they are needed, which is called spilling. This entry describes that mechanism, and how the budget was made to
+hold for the real size of the process.
+
 The aim: with a quarter of the memory that a run would like, the same answer, within the budget, in at most 3 times the
 time. [docs/performance.md](../docs/performance.md) has the result.
 

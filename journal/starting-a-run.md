@@ -1,5 +1,8 @@
 # The time before the first iteration
 
+Between `baton submit` and the first iteration, a workflow is checked, saved, admitted and planned. For a small run over
+data that is already in memory, that is much of the wait. This entry says where the time went, and what was shortened.
+
 **Problem.** A second run over the same claims finds its tables made, and still took 35 ms to start iterating: 8.5 times
 sooner than the first, where 10 was asked. Log lines at each step showed this, for one run of calibrate on a busy host:
 
@@ -23,7 +26,7 @@ sooner than the first, where 10 was asked. Log lines at each step showed this, f
    plans while the receiver checks and writes. A wrong guess at the sizing costs only the plan.
 
 **Chosen: 4** (e81512c), with three small things. The id is looked up during the check. The two plans for admission are made
-side by side, one of them without a search. And the receiver leads from the entry that it has just written; if that is stale,
+side by side, one of them without a search. And the receiver coordinates from the entry that it has just written; if that is stale,
 the claim's compare-and-swap fails. Every write and every fsync is still there, in the same order.
 
 Five turns on a quiet 8-core machine: 10 million claims, 4 workers, 20 iterations. It was timed from the trace as

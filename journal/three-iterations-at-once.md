@@ -1,5 +1,9 @@
 # Failure B: iterations 37, 38 and 39 at once
 
+A workflow with `in_flight: 3` runs three iterations at the same time, each with its own version of the loop's state.
+This entry describes the test that forces such an overlap and shows that no row meets another iteration's state. It is
+the second of three failure scenarios, A to C, that the first design had to survive.
+
 **Problem.** When iterations overlap, a row on the wrong side of a boundary meets its neighbour's rules. A test can pass
 without showing anything: the iterations may never have overlapped, the rules may be too alike for a stray row to
 matter, or an operator in the middle may err where the sink cannot see it.

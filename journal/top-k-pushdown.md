@@ -1,5 +1,9 @@
 # Ranking first, and joining after
 
+A review queue is usually the first few rows of a ranking, with details joined on. Written in SQL, the join comes first
+and the ranking after. This entry describes top-k pushdown, the rewrite that swaps the two, so that only the rows near
+the top are joined.
+
 **Problem.** On 64 one-core machines and 1.6 billion claims, an iteration of `calibrate` sent 210 MB and spent a third of
 its busy time on totals for 1.6 million providers, and on joining them to 15 million flagged claims. The kernel and the
 network took a further quarter of each machine. All that was for a queue of 3,200 rows, whose order those totals have no

@@ -1,5 +1,8 @@
 # Eight workflows written from the documents, and four of them held out
 
+An engine that is tuned on its own benchmarks may be fast only on those. This entry describes an experiment to find out:
+new workflows were written, half were used to find and fix slow paths, and half were kept aside to measure the result.
+
 Every workflow in the repository had been tuned on, so none could say how the next one would run. Eight more were written
 from README.md and docs/workflows.md, before their writer had read the engine (34491ec, in `bench/workflows`). A lot,
 drawn before any was timed, divided them.

@@ -1,5 +1,10 @@
 # How a version reaches an operator
 
+Baton runs a workflow's loop on many workers at once. Each iteration has its own version of the loop's state, which is
+announced by an `Open` marker that travels ahead of the iteration's rows in every channel, and a `Close` marker that
+follows them. This entry is about how a worker makes sure that an operator applies that version, and no other, to those
+rows.
+
 **Problem.** Three iterations run at once, and no row may meet two versions of the state. Texera's loop bugs are all of
 this kind: state delivered twice, dropped, or overwritten by other state.
 

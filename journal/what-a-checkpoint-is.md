@@ -1,5 +1,9 @@
 # What a checkpoint is, and where it is kept
 
+Baton releases an iteration's output only after a checkpoint that contains it is on the disks of two machines. The
+checkpoint's files are on the workers. The catalog (etcd) holds one small record for each run, which names the newest
+checkpoint. This entry explains how checkpoints are cut, named, placed and removed.
+
 **Problem.** An iteration takes a few milliseconds, and a durable write with a commit takes as long or longer. Saving must
 not set the pace. And disks come back old, empty or damaged, so a record of where copies are is soon false.
 

@@ -1,5 +1,10 @@
 # Who coordinates a run, and who notices a failure
 
+Each run has a coordinator: one of its workers, which picks the others, starts each iteration and commits checkpoints.
+The cluster as a whole has no leader. This entry explains how a worker becomes a run's coordinator and how it is
+replaced. The run's record is its entry in the catalog (etcd), and the fence is a token in that record which every write
+of the current coordinator must match.
+
 **Problem.** Someone must pick a run's workers, notice a death and start the next epoch; and that someone can die, freeze
 or be cut off too. etcd's shortest lease is 2 s, which is the whole of our budget for recovery.
 
@@ -9,12 +14,12 @@ or be cut off too. etcd's shortest lease is 2 s, which is the whole of our budge
    worker that reaches etcd but not its peers would count as alive.
 2. One elected coordinator for the cluster. It would have a view of everything, which admission wants. But it is a second
    kind of leader with its own takeover, and one that is cut off from the workers but not from etcd stalls every run.
-3. No coordinator. Any worker may claim a run by a compare-and-swap of its record, and then does everything for that run.
+3. No leader for the cluster. Any worker may claim a run by a compare-and-swap of its record, and then does everything for that run.
 
 **Chosen: 3.** There is one mechanism, and safety does not rest on any of its timing: the fence in the record decides.
 
 - A broken link says that a process is dead at once. Silence takes about 1.5 s.
-- A coordinator writes its record at least every 0.4 s. It is replaced if it is dead or says that it is not leading; if it is
+- A coordinator writes its record at least every 0.4 s. It is replaced if it is dead or says that it is not coordinating; if it is
   silent and its record stands still for 1.2 s; or if it answers but its record stands still for 5 s, which means that it
   has lost the catalog. Since a coordinator that works keeps its record moving, two sides of a partition cannot take a run from
   each other in turn.
