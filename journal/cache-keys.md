@@ -69,8 +69,8 @@ way is taken, and not the rows.
 | DataFusion's computed columns | a query | their names | **fixed**, but see below |
 | graphs and plans (`worker/src/plans.rs`) | the process | digest of the serialized workflow and inputs; the whole `Sizing`; a revised plan is not kept | exact |
 | submissions (`worker/src/cluster/submissions.rs`), checkpoint files | the process, the disk | digest of their bytes | exact |
-| equal operators (`sql/src/algebra/emit.rs`, `plan/src/rewrite/merge.rs`, `cut/draft.rs`) | a plan | the whole operator with its inputs and types, by derived equality | exact |
-| equal expressions (`columns/src/eval/dag.rs`, `plan/src/rewrite/hoist.rs`) | a plan | the whole expression with its type; floats compare by their bits | exact |
+| equal operators (`sql/src/algebra/emit.rs`, `optimizer/src/rewrite/merge.rs`, `cut/draft.rs`) | a plan | the whole operator with its inputs and types, by derived equality | exact |
+| equal expressions (`columns/src/eval/dag.rs`, `optimizer/src/rewrite/hoist.rs`) | a plan | the whole expression with its type; floats compare by their bits | exact |
 | join indexes (`operators/src/part.rs`) | the table's part | the key's expressions, none of which depends on the version, and the kernels | exact |
 | parsed predicates, and bound rule sets (`columns/src/rules/cache.rs`, `eval/iteration.rs`) | a run, a version | the text or the state table, and the names and types of the columns in scope | exact |
 | rows of an unchanged rule (`rules/predicate.rs`) | a run | the predicate, and its columns' serial numbers, which are never reused; a predicate cannot read `$iteration` | exact |
@@ -83,7 +83,7 @@ way is taken, and not the rows.
 | the console's tables, the Python client's runs | a page, an object | the uid | exact |
 | S3 clients and read-ahead (`connectors/src/s3/`) | the process, an open object | the bucket; an offset in one pinned version | exact |
 | group counts, trials and join screens (`operators/src/aggregate/`, `join/screen.rs`), the order of a prepared shard | a plan, an index | the operator | speed only |
-| row counts and skews (`plan/src/revision.rs`) | a run | the node, and 64 bits of the key | speed only |
+| row counts and skews (`optimizer/src/replan.rs`) | a run | the node, and 64 bits of the key | speed only |
 | which runs prepare the same tables (`worker/src/admission/demand.rs`) | the queue | digest of the fingerprints | speed only |
 | `why` | | It keeps nothing, and reads the saved versions each time. | |
 

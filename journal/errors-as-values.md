@@ -54,7 +54,7 @@ To carry errors in every batch would touch each operator, the wire form and the 
 that have none. So a run has two plans, as a JIT compiler has optimized code and a fallback.
 
 The first plan is the one that we had. It stops at any expression that fails, but that now only ends the epoch. The next
-epoch goes on from the last saved version, with a plan of a rewritten graph (`plan/src/rewrite/errors/`). There each
+epoch goes on from the last saved version, with a plan of a rewritten graph (`optimizer/src/rewrite/errors/`). There each
 column that may hold errors has a second column of messages, and so has each row that may have failed. Only this plan can
 fail a run. It consists of ordinary operators, and goes through the same rewrites as any other. The evaluator learned
 three expressions for it (`columns/src/eval/attempt.rs`). It finds the rows that fail by halving the batch, except for

@@ -23,7 +23,7 @@ for each value may have 30% of them on one, and has a way for each operator in w
 
 `row_number`, `rank`, `percent_rank`, `cume_dist` and `ntile` need only how many rows come first. So a partition is cut
 by the leading bits of its first `ORDER BY` value, each range bucket is ranked on its own shard, and the sizes of the range buckets before
-are added (`plan/src/rewrite/range_buckets`). Leading bits need no sample, as the splitters of a range partition would.
+are added (`optimizer/src/rewrite/range_buckets`). Leading bits need no sample, as the splitters of a range partition would.
 
 The whole command, 10 million claims, 16 cores of a quiet host, two runs unless it says otherwise:
 

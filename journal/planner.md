@@ -5,7 +5,7 @@ where they are, are shuffled by a key, or are broadcast. This entry gives its pr
 out to be wrong. Names such as `quantiles` are workflows in `bench/workflows`.
 
 DataFusion's optimiser plans one query, once. Here the same queries run a hundred times, and the question is what need
-not be done again and which rows need not move. So `crates/plan` has its own rewrites, and prices the whole run.
+not be done again and which rows need not move. So `crates/optimizer` has its own rewrites, and prices the whole run.
 
 - **What does not depend on the version is done once**, down to parts of one expression. A part that can fail leaves the
   loop only if every row would have met it, since a rewrite may never add an error.

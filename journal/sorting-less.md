@@ -36,7 +36,7 @@ seconds, from a host with a load of 50 to 110.
 | **Count the range buckets once, and sort only those in which the order shows** | Kept (525e3bd). |
 | **Count each group of peers**, where there are few | Kept (af2548a). |
 
-**Settled range buckets** (`plan/src/rewrite/range_buckets/settling`). The count of each range bucket was there already, and gives its first and
+**Settled range buckets** (`optimizer/src/rewrite/range_buckets/settling`). The count of each range bucket was there already, and gives its first and
 last place. The planner follows the rank to all its readers, through comparisons, `floor` and arithmetic with constants,
 and writes two conditions over the table of range buckets: can any reader tell those two places apart, and can any row pass the
 filters? A threshold in the state counts as the range of its values. In `quantiles` 0.3% of the rows are still sorted, and

@@ -24,7 +24,7 @@ The first version was right and slow. `calibrate`, 4 workers of 4 threads, CPU s
 - **The disk was not the trouble; the shards were.** Their number came from the size of the input, which gave 256. Each
   exchange in the loop then had 256 × 256 pieces of a few rows, and the profile was all allocation. But `calibrate` only
   scans its claims. The number now comes from what the largest join, aggregate or window could hold if no filter dropped a
-  row (`plan/src/analysis/footprint.rs`).
+  row (`optimizer/src/analysis/footprint.rs`).
 - **Decoding cost as much as reading**: each was 12% of the profile. The wire form subtracts each column's least value. A
   spilled batch now has its columns as they lie in memory, and they are used in the buffer that they are read into.
 - **A prepared shard was spilled in the small pieces that it came in**, and read so in every iteration. It is now joined

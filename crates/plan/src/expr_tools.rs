@@ -1,14 +1,17 @@
 //! What the planner asks of an expression, and how it moves one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use arrow::datatypes::DataType;
 use datafusion_expr::Operator;
 
-use crate::{Expr, ExprKind};
+use crate::{Expr, ExprKind, size::MAX_EXPR_DEPTH};
+
+/// How much one inlining may add to an expression, besides one copy of the largest thing that it puts in.
+const MAX_GROWTH: usize = 1000;
 
 /// A set of column positions.
-pub(crate) type Columns = BTreeSet<usize>;
+pub type Columns = BTreeSet<usize>;
 
 /// The columns that any of `exprs` reads.
 pub fn columns_of<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> Columns {
@@ -21,7 +24,7 @@ pub fn columns_of<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> Columns {
 
 impl Expr {
     /// The [`Expr::effort`] of a function, a division of integers, or anything done to text.
-    pub(crate) const CALL_EFFORT: usize = 4;
+    pub const CALL_EFFORT: usize = 4;
 
     /// Its position, if it is a bare column.
     pub fn as_column(&self) -> Option<usize> {
@@ -29,24 +32,24 @@ impl Expr {
     }
 
     /// Calls `visitor` on itself and on everything below it.
-    pub(crate) fn visit<'a>(&'a self, visitor: &mut impl FnMut(&'a Expr)) {
+    pub fn visit<'a>(&'a self, visitor: &mut impl FnMut(&'a Expr)) {
         visitor(self);
         self.children().into_iter().for_each(|child| child.visit(visitor));
     }
 
     /// Calls `visitor` on everything below it, and then on itself.
-    pub(crate) fn visit_mut(&mut self, visitor: &mut impl FnMut(&mut Expr)) {
+    pub fn visit_mut(&mut self, visitor: &mut impl FnMut(&mut Expr)) {
         self.children_mut().into_iter().for_each(|child| child.visit_mut(visitor));
         visitor(self);
     }
 
     /// Whether `test` holds of it or of anything below it.
-    pub(crate) fn any(&self, test: &impl Fn(&Expr) -> bool) -> bool {
+    pub fn any(&self, test: &impl Fn(&Expr) -> bool) -> bool {
         test(self) || self.children().into_iter().any(|child| child.any(test))
     }
 
     /// The same expression over columns that have moved.
-    pub(crate) fn renumbered(&self, position: impl Fn(usize) -> usize) -> Expr {
+    pub fn renumbered(&self, position: impl Fn(usize) -> usize) -> Expr {
         let mut moved = self.clone();
         moved.visit_mut(&mut |part| {
             if let ExprKind::Column(column) = &mut part.kind {
@@ -57,17 +60,17 @@ impl Expr {
     }
 
     /// Whether one row can give different values in different versions.
-    pub(crate) fn depends_on_version(&self) -> bool {
+    pub fn depends_on_version(&self) -> bool {
         self.any(&|part| matches!(part.kind, ExprKind::Iteration | ExprKind::Last | ExprKind::Rules(_)))
     }
 
     /// Whether values that fall in one group are the same in every way. The two zeros of a float are not.
-    pub(crate) fn groups_exactly(&self) -> bool {
+    pub fn groups_exactly(&self) -> bool {
         !self.data_type.is_floating() && !self.data_type.is_nested()
     }
 
     /// About how many additions it is worth.
-    pub(crate) fn effort(&self) -> usize {
+    pub fn effort(&self) -> usize {
         let own = match &self.kind {
             ExprKind::Column(_) | ExprKind::Literal(_) => 0,
             ExprKind::Cast(value) if value.data_type.is_numeric() && self.data_type.is_numeric() => 0,
@@ -85,7 +88,7 @@ impl Expr {
     }
 
     /// The operands of its outermost `AND`s, in the order in which they are evaluated.
-    pub(crate) fn conjuncts(&self) -> Vec<&Expr> {
+    pub fn conjuncts(&self) -> Vec<&Expr> {
         match &self.kind {
             ExprKind::Binary(Operator::And, left, right) => [left.conjuncts(), right.conjuncts()].concat(),
             _ => vec![self],
@@ -94,10 +97,47 @@ impl Expr {
 }
 
 /// Whether values of this type hold text.
-pub(crate) fn holds_text(data_type: &DataType) -> bool {
+pub fn holds_text(data_type: &DataType) -> bool {
     match data_type {
         DataType::List(item) => holds_text(item.data_type()),
         DataType::Struct(fields) => fields.iter().any(|field| holds_text(field.data_type())),
         other => *other == DataType::Utf8,
     }
+}
+
+/// [`inline`], unless the result would be too deep, or much larger than `expr` and the largest thing put into it.
+///
+/// Whatever inlines through one projection after another must use this, so that an expression grows by addition only. A
+/// chain of steps that each name a column twice, or each mix two columns, would otherwise double it with each step.
+pub fn try_inline(expr: &Expr, made: &[Expr]) -> Option<Expr> {
+    let mut uses = BTreeMap::<usize, usize>::new();
+    expr.visit(&mut |part| part.as_column().into_iter().for_each(|column| *uses.entry(column).or_default() += 1));
+    let (mut added, mut largest, mut deepest) = (0, 0, 0);
+    for (column, count) in uses {
+        let (size, depth) = (made[column].size() - 1, made[column].depth() - 1);
+        (added, largest, deepest) = (added + count * size, largest.max(size), deepest.max(depth));
+    }
+    let fits = added - largest <= MAX_GROWTH && (deepest == 0 || expr.depth() + deepest <= MAX_EXPR_DEPTH);
+    fits.then(|| inline(expr, made))
+}
+
+/// An expression with each column replaced by what it is `made` of.
+pub fn inline(expr: &Expr, made: &[Expr]) -> Expr {
+    let mut inlined = expr.clone();
+    inlined.visit_mut(&mut |part| {
+        if let ExprKind::Column(column) = part.kind {
+            *part = made[column].clone();
+        }
+    });
+    inlined
+}
+
+/// `first AND second`.
+pub fn both(first: Expr, second: Expr) -> Expr {
+    Expr { data_type: first.data_type.clone(), kind: ExprKind::Binary(Operator::And, first.into(), second.into()) }
+}
+
+/// The value as another type, unless it has that type already.
+pub fn cast(value: Expr, to: &DataType) -> Expr {
+    if value.data_type == *to { value } else { Expr { kind: ExprKind::Cast(value.into()), data_type: to.clone() } }
 }

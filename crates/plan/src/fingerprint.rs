@@ -32,7 +32,7 @@ struct Print {
 }
 
 /// Gives each prepared table its fingerprint.
-pub(crate) fn fingerprint_tables(plan: &mut Plan) {
+pub fn fingerprint_tables(plan: &mut Plan) {
     let mut printer = Printer { plan, sent: vec![None; plan.edges.len()] };
     for (id, Stage { scope, placement, source, pipes }) in plan.stages.iter().enumerate() {
         if *scope == Scope::Once {

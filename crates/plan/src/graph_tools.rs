@@ -5,54 +5,60 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion_expr::WindowFrameUnits;
 
-use crate::{Expr, Graph, JoinKind, NodeId, Relation, WindowCall, WindowFunction};
+use crate::{Expr, Graph, JoinKind, Node, NodeId, Relation, WindowCall, WindowFunction};
 
 /// A schema of nullable columns.
-pub(crate) fn schema_of(columns: impl IntoIterator<Item = (String, DataType)>) -> SchemaRef {
+pub fn schema_of(columns: impl IntoIterator<Item = (String, DataType)>) -> SchemaRef {
     let fields = columns.into_iter().map(|(name, data_type)| Field::new(name, data_type, true));
     Arc::new(Schema::new(fields.collect::<Vec<_>>()))
 }
 
 /// The name and the type of each column.
-pub(crate) fn fields_of(schema: &Schema) -> Vec<(String, DataType)> {
+pub fn fields_of(schema: &Schema) -> Vec<(String, DataType)> {
     schema.fields().iter().map(|field| (field.name().clone(), field.data_type().clone())).collect()
 }
 
 impl Graph {
+    /// Adds a node after all others.
+    pub fn add(&mut self, node: Node) -> NodeId {
+        self.nodes.push(node);
+        self.nodes.len() - 1
+    }
+
     /// The most that [`Self::iterations`] may be.
     pub const MAX_ITERATIONS: u64 = 1_000_000_000;
 
     /// How many columns a node has.
-    pub(crate) fn width(&self, node: NodeId) -> usize {
+    pub fn width(&self, node: NodeId) -> usize {
         self.nodes[node].schema.fields().len()
     }
 
     /// One of a node's columns, as its readers name it.
-    pub(crate) fn column(&self, node: NodeId, position: usize) -> Expr {
+    pub fn column(&self, node: NodeId, position: usize) -> Expr {
         Expr::column(position, self.nodes[node].schema.field(position).data_type().clone())
     }
 
     /// All of a node's columns, as its readers name them.
-    pub(crate) fn columns(&self, node: NodeId) -> Vec<Expr> {
+    pub fn columns(&self, node: NodeId) -> Vec<Expr> {
         (0..self.width(node)).map(|position| self.column(node, position)).collect()
     }
 
     /// The nodes whose rows are a result: of a `start`, a `next`, an `update`, a sink or `until`.
-    pub(crate) fn roots(&self) -> Vec<NodeId> {
+    pub fn roots(&self) -> Vec<NodeId> {
         let state = self.state.iter().flat_map(|table| [table.start, table.next]);
         let carried = self.carried.iter().flat_map(|table| [table.start].into_iter().chain(table.update));
         state.chain(carried).chain(self.sinks.iter().map(|sink| sink.from)).chain(self.until).collect()
     }
 
     /// [`Graph::roots`], to rewrite.
-    pub(crate) fn roots_mut(&mut self) -> Vec<&mut NodeId> {
+    pub fn roots_mut(&mut self) -> Vec<&mut NodeId> {
         let state = self.state.iter_mut().flat_map(|table| [&mut table.start, &mut table.next]);
         let carried = self.carried.iter_mut().flat_map(|table| [&mut table.start].into_iter().chain(&mut table.update));
         state.chain(carried).chain(self.sinks.iter_mut().map(|sink| &mut sink.from)).chain(&mut self.until).collect()
     }
 
     /// For each node, how many times it is read, by other nodes or as a root.
-    pub(crate) fn reader_counts(&self) -> Vec<usize> {
+    pub fn reader_counts(&self) -> Vec<usize> {
         let mut counts = vec![0; self.nodes.len()];
         let reads = self.nodes.iter().flat_map(|node| node.relation.inputs()).chain(self.roots());
         reads.for_each(|node| counts[node] += 1);
@@ -60,7 +66,7 @@ impl Graph {
     }
 
     /// What one column of a node is made of: expressions, each over one of the node's inputs.
-    pub(crate) fn makers(&self, node: NodeId, position: usize) -> Vec<(NodeId, Expr)> {
+    pub fn makers(&self, node: NodeId, position: usize) -> Vec<(NodeId, Expr)> {
         use Relation::*;
         let passed = |input: NodeId, position: usize| (input, self.column(input, position));
         match &self.nodes[node].relation {
@@ -86,7 +92,7 @@ impl Graph {
 
 impl Relation {
     /// The nodes that it reads.
-    pub(crate) fn inputs(&self) -> Vec<NodeId> {
+    pub fn inputs(&self) -> Vec<NodeId> {
         use Relation::*;
         match self {
             Input(_) | State(_) | NewestState(_) | Carried(_) | Values(_) => vec![],
@@ -99,7 +105,7 @@ impl Relation {
     }
 
     /// [`Relation::inputs`], to rewrite.
-    pub(crate) fn inputs_mut(&mut self) -> Vec<&mut NodeId> {
+    pub fn inputs_mut(&mut self) -> Vec<&mut NodeId> {
         use Relation::*;
         match self {
             Input(_) | State(_) | NewestState(_) | Carried(_) | Values(_) => vec![],
@@ -112,7 +118,7 @@ impl Relation {
     }
 
     /// Every expression that it evaluates.
-    pub(crate) fn exprs(&self) -> Vec<&Expr> {
+    pub fn exprs(&self) -> Vec<&Expr> {
         use Relation::*;
         match self {
             Input(_) | State(_) | NewestState(_) | Carried(_) | Values(_) | Unnest(..) | Union(_) | Single(_) => vec![],
@@ -133,7 +139,7 @@ impl Relation {
     }
 
     /// [`Relation::exprs`], to rewrite.
-    pub(crate) fn exprs_mut(&mut self) -> Vec<&mut Expr> {
+    pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
         use Relation::*;
         match self {
             Input(_) | State(_) | NewestState(_) | Carried(_) | Values(_) | Unnest(..) | Union(_) | Single(_) => vec![],
@@ -155,7 +161,7 @@ impl Relation {
     }
 
     /// Its input and the columns that it picks, if that is all that it does.
-    pub(crate) fn as_renaming(&self) -> Option<(NodeId, Vec<usize>)> {
+    pub fn as_renaming(&self) -> Option<(NodeId, Vec<usize>)> {
         let Relation::Project(input, exprs) = self else { return None };
         Some((*input, exprs.iter().map(Expr::as_column).collect::<Option<_>>()?))
     }
@@ -191,7 +197,7 @@ impl WindowFunction {
     }
 
     /// [`WindowFunction::arguments`], to rewrite.
-    pub(crate) fn arguments_mut(&mut self) -> Vec<&mut Expr> {
+    pub fn arguments_mut(&mut self) -> Vec<&mut Expr> {
         match self {
             Self::Shift { value, default, .. } => vec![value, default],
             Self::NthValue { value, .. } => vec![value],
@@ -207,17 +213,17 @@ impl WindowFunction {
 
 impl JoinKind {
     /// Whether the right's columns come out.
-    pub(crate) fn gives_right_columns(self) -> bool {
+    pub fn gives_right_columns(self) -> bool {
         matches!(self, Self::Inner | Self::Left | Self::Right | Self::Full)
     }
 
     /// Whether a right row without a match comes out.
-    pub(crate) fn keeps_right_rows(self) -> bool {
+    pub fn keeps_right_rows(self) -> bool {
         matches!(self, Self::Right | Self::Full)
     }
 
     /// The kind that gives the same rows when the sides change places, if there is one.
-    pub(crate) fn flipped(self) -> Option<Self> {
+    pub fn flipped(self) -> Option<Self> {
         match self {
             Self::Inner | Self::Full => Some(self),
             Self::Left => Some(Self::Right),

@@ -17,7 +17,8 @@ impl Node {
         }
     }
 
-    pub(crate) fn needs_newest_rules(&self) -> bool {
+    /// Whether it applies the newest rules, which only the coordinator has.
+    pub fn needs_newest_rules(&self) -> bool {
         self.relation.exprs().into_iter().any(needs_newest_rules)
     }
 }

@@ -23,8 +23,9 @@ pub struct RowCounter {
     /// How many the plan was made for.
     pub expected_rows: u64,
     /// The query that they come from; see [`crate::Node::origin`].
-    pub(crate) origin: Arc<str>,
-    pub(crate) subject: Subject,
+    pub origin: Arc<str>,
+    /// Which rows it counts.
+    pub subject: Subject,
 }
 
 /// Where a [`RowCounter`] is.
@@ -42,7 +43,7 @@ pub enum Site {
 
 /// Which rows those are, in the graph that the plan was cut from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Subject {
+pub enum Subject {
     /// A node's own.
     Output(NodeId),
     /// A handover's, in a table that is not placed as the handover is.
@@ -86,31 +87,31 @@ impl Count {
     }
 
     /// Of a sample: the share of the most common value, on the worker where that is greatest.
-    pub(crate) fn commonest(self) -> Option<f64> {
+    pub fn commonest(self) -> Option<f64> {
         let share = if self.most_rows > CHANCE_REPEATS { self.most_rows * self.parts / self.rows } else { 0.0 };
         (self.rows > 0.0).then(|| share.min(1.0))
     }
 
     /// The share of the rows that one key would have, if it alone made the fullest part so full.
-    pub(crate) fn hottest(self) -> Option<f64> {
+    pub fn hottest(self) -> Option<f64> {
         let share = (self.most_rows * self.parts - self.rows) / (self.rows * (self.parts - 1.0));
         (self.rows > 0.0 && self.parts > 1.0).then(|| share.clamp(0.0, 1.0))
     }
 }
 
 impl Plan {
-    /// Whether what the row counters show is worth a [`crate::review`], which takes some milliseconds. `reviewed` is
-    /// what they showed at the last one of this plan, which found nothing better for more iterations than are left now.
-    pub fn is_news(&self, shown: &[Count], reviewed: Option<&[Count]>) -> bool {
+    /// Whether what the row counters show is worth replanning, which takes some milliseconds. `before` is
+    /// what they showed at the last attempt with this plan, which found nothing better for more iterations than are left now.
+    pub fn is_news(&self, shown: &[Count], before: Option<&[Count]>) -> bool {
         let has_moved = |now: f64, then: f64| now.max(then) > LEAST_CHANGE * now.min(then).max(FEW_ROWS);
-        match reviewed {
+        match before {
             None => self
                 .row_counters
                 .iter()
                 .zip(shown)
                 .any(|(row_counter, now)| now.rows.max(row_counter.expected_rows as f64) > FEW_ROWS),
             // Where no rows were counted the guess still stood, so the first few are news too.
-            Some(reviewed) => shown.iter().zip(reviewed).any(|(now, then)| {
+            Some(before) => shown.iter().zip(before).any(|(now, then)| {
                 has_moved(now.rows, then.rows)
                     || has_moved(now.most_rows, then.most_rows)
                     || (then.rows == 0.0 && now.rows > 0.0)

@@ -12,7 +12,7 @@ use std::{fmt::Debug, str::FromStr, sync::Arc};
 use arrow::datatypes::SchemaRef;
 use datafusion_common::ScalarValue;
 
-use crate::{Aggregation, Expr, Graph, Join, Revision, RowCounter, SortKey, Top, Window};
+use crate::{Aggregation, Expr, Graph, Join, Replan, RowCounter, SortKey, Top, Window};
 
 /// A position in [`Plan::stages`].
 pub type StageId = usize;
@@ -20,6 +20,11 @@ pub type StageId = usize;
 pub type EdgeId = usize;
 /// A position in [`Plan::tables`].
 pub type TableId = usize;
+
+/// In a grid, a channel of a broadcast or to the coordinator stays quiet with so many times the bytes of any other.
+/// There a relay always saves the busiest worker some work, and the limit only keeps large tables flowing while they
+/// are made.
+pub const FUNNEL_FACTOR: usize = 16;
 
 /// What the planner is told about the run. All its workers use the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -87,7 +92,7 @@ pub struct Plan {
     /// Where the loop's rows can be counted.
     pub row_counters: Vec<RowCounter>,
     /// What was known beyond the graph.
-    pub revision: Revision,
+    pub replan: Replan,
 }
 
 /// How often a stage runs, or a table is filled.

@@ -26,7 +26,7 @@ mod shared;
 mod submission;
 mod tuning;
 
-pub use baton_plan::Replanning;
+pub use baton_optimizer::Replanning;
 pub use clients::{Terms, Vitals};
 pub use dry_run::DRY_RUN_TASK;
 pub use ipc::decode as decode_table;

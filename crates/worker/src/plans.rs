@@ -9,7 +9,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use baton_host::Turn;
 use baton_operators::Program;
-use baton_plan::{Graph, Plan, Revision, Sizing};
+use baton_plan::{Graph, Plan, Replan, Sizing};
 use baton_protocol::{
     Digest,
     view::{Diagnostic, Refusal, Submit},
@@ -97,13 +97,13 @@ pub(crate) async fn plan(
     turn: Turn,
     definition: &Definition,
     sizing: Sizing,
-    revision: &Revision,
+    revision: &Replan,
 ) -> Option<(Arc<Program>, Arc<Plan>)> {
     let graph = graph(node, turn, definition).await.ok()?;
     let plan = || {
         let (graph, revision) = (graph.clone(), revision.clone());
         node.host.compute(turn, move || {
-            let plan = Arc::new(baton_plan::revised_plan(graph, sizing, revision));
+            let plan = Arc::new(baton_optimizer::replanned(graph, sizing, revision));
             (Program::new(plan.clone()), plan)
         })
     };
@@ -111,7 +111,7 @@ pub(crate) async fn plan(
     if is_large {
         node.plans.forget(definition);
     }
-    if is_large || *revision != Revision::default() {
+    if is_large || *revision != Replan::default() {
         return Some(plan().await);
     }
     let made = node.plans.made_of(definition);
@@ -138,5 +138,5 @@ pub(crate) fn foretell(node: &Arc<Node>, request: &Submit, definition: &Definiti
 
 /// Plans a run that is foretold.
 pub(crate) async fn expect(node: &Node, Forecast { owner, id, definition, sizing }: Forecast) {
-    plan(node, admission::turn(&owner, &id), &definition, sizing, &Revision::default()).await;
+    plan(node, admission::turn(&owner, &id), &definition, sizing, &Replan::default()).await;
 }

@@ -57,7 +57,7 @@ pub(crate) struct Submission {
     /// About how many rows the run works on at a time.
     pub rows: u64,
     pub demand: Demand,
-    /// See [`baton_plan::footprint_bytes`].
+    /// See [`baton_optimizer::footprint_bytes`].
     pub footprint_bytes: u64,
     /// The state tables and the sinks, without rows.
     pub columns: SavedVersion,

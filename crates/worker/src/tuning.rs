@@ -3,7 +3,8 @@
 
 use std::time::Duration;
 
-use baton_plan::{Replanning, Strategy};
+use baton_optimizer::Replanning;
+use baton_plan::Strategy;
 use baton_protocol::{Rank, admission::Policy, grid::Grid};
 use serde::{Deserialize, Serialize};
 

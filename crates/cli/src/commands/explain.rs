@@ -68,7 +68,7 @@ fn explain_file(workflow: WorkflowArgs, workers: usize, threads: usize, format: 
         table_bytes: 2 << 30,
         strategy: Strategy::default(),
     };
-    let plan = baton_plan::plan(graph, sizing).to_string();
+    let plan = baton_optimizer::plan(graph, sizing).to_string();
     format.answer(json!({ "plan": plan }), plan.trim_end());
     Ok(())
 }

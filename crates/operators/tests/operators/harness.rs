@@ -78,7 +78,7 @@ impl Chain {
             edges: vec![Edge { from: 0, route: self.route.clone(), to: Target::Stage(1) }],
             tables: Vec::new(),
             row_counters: Vec::new(),
-            revision: Default::default(),
+            replan: Default::default(),
         }
     }
 

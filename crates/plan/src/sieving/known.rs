@@ -5,10 +5,7 @@ use datafusion_common::ScalarValue;
 use datafusion_expr::Operator as Symbol;
 
 use super::{Threshold, score::applies_rules};
-use crate::{
-    Expr, ExprKind, Operator, Pipe, columns_of,
-    rewrite::{both, inline, try_inline},
-};
+use crate::{Expr, ExprKind, Operator, Pipe, both, columns_of, inline, try_inline};
 
 #[derive(Clone)]
 pub(super) enum Known {

@@ -58,7 +58,7 @@ pub(crate) fn prepared_tables(graph: Arc<Graph>) -> Digest {
         table_bytes: u64::MAX,
         strategy: Strategy::Shuffle,
     };
-    let plan = baton_plan::plan(graph, sizing);
+    let plan = baton_optimizer::plan(graph, sizing);
     let read = plan.tables_read_in_loop();
     let prepared =
         read.map(|id| &plan.tables[id]).filter(|table| table.scope == Scope::Once && table.role == Role::Rows);

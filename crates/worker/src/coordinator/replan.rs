@@ -5,7 +5,8 @@
 
 use std::{future::pending, sync::Arc};
 
-use baton_plan::{Replanning, Revision, Strategy};
+use baton_optimizer::Replanning;
+use baton_plan::{Replan, Strategy};
 use baton_protocol::{bounds::MAX_REVISION_BYTES, codec, ledger::Ledger, record::RunRecord, replans::stretch_of};
 
 use super::{
@@ -16,7 +17,7 @@ use super::{
 use crate::executor::Executor;
 
 /// What the record says that the plan is made from.
-pub(super) fn revision(record: &RunRecord) -> Revision {
+pub(super) fn revision(record: &RunRecord) -> Replan {
     record.replans.revision().and_then(|revision| codec::decode(revision).ok()).unwrap_or_default()
 }
 
@@ -50,9 +51,9 @@ pub(super) async fn improve(lease: &Lease, loop_end: &LoopEnd, executor: &Arc<Ex
             continue;
         }
         reviewed = Some(counts.clone());
-        let review = move || baton_plan::review(&plan, &counts, iterations, replanning);
+        let review = move || baton_optimizer::replan(&plan, &counts, iterations, replanning);
         let Some(better) = node.host.compute(start.turn(0), review).await else { continue };
-        let revision = codec::encode(&better.revision);
+        let revision = codec::encode(&better.replan);
         if revision.len() > MAX_REVISION_BYTES {
             return pending().await;
         }

@@ -52,7 +52,7 @@ pub(crate) struct Summary {
     pub rows: u64,
     /// The fingerprint of the input with the most rows.
     pub largest_input: Digest,
-    /// See [`baton_plan::footprint_bytes`].
+    /// See [`baton_optimizer::footprint_bytes`].
     pub footprint_bytes: u64,
     /// See [`admission::prepared_tables`].
     pub prepared_tables: Digest,
@@ -106,7 +106,7 @@ fn inputs(workflow: &str) -> Result<Vec<InputPath>, Vec<Diagnostic>> {
 fn check(definition: Definition, is_sandboxed: bool) -> Result<Summary, Vec<Diagnostic>> {
     let workflow = Workflow::parse(&definition.workflow)?;
     let graph = Arc::new(compile(&workflow, &Vec::from_iter(definition.inputs.into_iter().map(Some)))?);
-    let footprint_bytes = || baton_plan::footprint_bytes(&graph);
+    let footprint_bytes = || baton_optimizer::footprint_bytes(&graph);
     let prepared_tables = || admission::prepared_tables(graph.clone());
     // Without a sandbox, as in the simulator, there are no threads, and a further plan would protect nothing.
     let (footprint_bytes, prepared_tables) = match is_sandboxed {
@@ -145,7 +145,7 @@ fn try_later_plan(graph: &Arc<Graph>) {
         table_bytes: 1 << 30,
         strategy: Strategy::Cheapest,
     };
-    let plan = Arc::new(baton_plan::plan(graph.clone(), sizing));
+    let plan = Arc::new(baton_optimizer::plan(graph.clone(), sizing));
     _ = write!(String::new(), "{plan}");
     Program::new(plan);
 }

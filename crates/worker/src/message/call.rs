@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use baton_host::Turn;
-use baton_plan::{Count, Revision, Sizing, StageId, TableId};
+use baton_plan::{Count, Replan, Sizing, StageId, TableId};
 use baton_protocol::{
     Digest, Epoch, Fence, Rank, Version,
     admission::{Application, Demand, Place, Verdict},
@@ -161,7 +161,7 @@ pub(crate) struct Start {
     pub definition: Definition,
     pub demand: Demand,
     pub sizing: Sizing,
-    pub revision: Revision,
+    pub revision: Replan,
     /// The owner of each shard.
     pub owners: Vec<Rank>,
     /// By rank, each worker's due share of the work that is not sharded.

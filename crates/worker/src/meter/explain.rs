@@ -50,7 +50,7 @@ async fn plan_of(node: &Node, record: &RunRecord, reading: &Reading) -> Result<A
             let submission = node.submissions.load(record).await.map_err(Refusal::Unavailable)?;
             let (sizing, revision) = (reading.sizing, reading.revision.clone());
             let plan = move || {
-                Some(Arc::new(baton_plan::revised_plan(submission.definition.compile().ok()?, sizing, revision)))
+                Some(Arc::new(baton_optimizer::replanned(submission.definition.compile().ok()?, sizing, revision)))
             };
             node.host.compute(admission::turn(&record.facts.owner, &record.run.id), plan).await
         }

@@ -77,7 +77,7 @@ impl Meters {
         let earlier = meters.iter().position(|other| other.run == start.run && other.epoch <= start.epoch);
         let earlier = earlier.and_then(|earlier| meters.remove(earlier)).map(|meter| meter.counts.lock().clone());
         let has_same_plan =
-            |Counts { reading, .. }: &Counts| reading.sizing == plan.sizing && reading.revision == plan.revision;
+            |Counts { reading, .. }: &Counts| reading.sizing == plan.sizing && reading.revision == plan.replan;
         let (reading, worker) = match earlier.filter(has_same_plan) {
             Some(Counts { reading, worker, .. }) => (reading.continued(start.epoch), worker),
             None => {

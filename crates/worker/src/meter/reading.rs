@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_plan::{Plan, Revision, Sizing, Stage};
+use baton_plan::{Plan, Replan, Sizing, Stage};
 use baton_protocol::{Epoch, Rank, Version};
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +17,7 @@ pub(crate) struct Reading {
     pub(super) epochs: u64,
     /// With the submission, these give the plan that the lists below follow.
     pub(super) sizing: Sizing,
-    pub(super) revision: Revision,
+    pub(super) revision: Replan,
     pub(super) stages: Vec<StageReading>,
     pub(super) tables: Vec<Standing>,
     pub(super) edges: Vec<EdgeReading>,
@@ -100,7 +100,7 @@ impl Reading {
             first,
             epochs: 1,
             sizing: plan.sizing,
-            revision: plan.revision.clone(),
+            revision: plan.replan.clone(),
             stages: plan.stages.iter().map(stage).collect(),
             tables: vec![Standing::default(); plan.tables.len()],
             edges: vec![EdgeReading::default(); plan.edges.len()],

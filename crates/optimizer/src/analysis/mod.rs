@@ -1,0 +1,67 @@
+//! What the planner works out about each node before it places any.
+
+mod counted;
+mod domains;
+mod estimate;
+mod footprint;
+mod keys;
+mod needs;
+mod partial_top_k;
+mod variety;
+
+use std::collections::BTreeSet;
+
+pub(crate) use baton_plan::NodeName as Name;
+use baton_plan::{Graph, Limit, NodeId};
+pub(crate) use counted::Samples;
+pub(crate) use estimate::{Estimate, is_free_text};
+pub(crate) use needs::Needs;
+
+use crate::rewrite::Scoped;
+
+/// A rewritten graph, and what is known or guessed of its nodes.
+#[derive(Clone)]
+pub(crate) struct Facts {
+    /// The graph.
+    pub scoped: Scoped,
+    /// The columns that matter.
+    pub needs: Needs,
+    /// The size of each node.
+    pub estimates: Vec<Estimate>,
+    /// For a window or a top: how many rows of each partition, from its start, can reach any reader.
+    pub limits: Vec<Option<Limit>>,
+    /// For each node, the columns that a later node joins, groups or partitions by.
+    pub keys: Vec<BTreeSet<keys::Key>>,
+    /// The name of each node.
+    pub names: Vec<Name>,
+    /// Whether a node has been counted, and had no rows.
+    pub is_idle: Vec<bool>,
+}
+
+impl Facts {
+    /// Runs each analysis.
+    pub fn of(scoped: Scoped) -> Self {
+        let limits = partial_top_k::limits(&scoped);
+        Self {
+            needs: Needs::of(&scoped.graph),
+            estimates: estimate::estimates(&scoped, &limits, estimate::Outlook::Likely, &counted::Known::default()),
+            limits,
+            keys: keys::key_columns(&scoped.graph),
+            names: (0..scoped.scopes.len()).map(|node| (node, 0)).collect(),
+            is_idle: vec![false; scoped.scopes.len()],
+            scoped,
+        }
+    }
+
+    /// The graph.
+    pub fn graph(&self) -> &Graph {
+        &self.scoped.graph
+    }
+
+    /// About how many bytes a row has when `reader` takes it from its input at position `side`.
+    pub fn row_bytes(&self, reader: NodeId, side: usize) -> f64 {
+        let input = self.graph().nodes[reader].relation.inputs()[side];
+        let schema = &self.graph().nodes[input].schema;
+        self.needs.inputs[reader][side].iter().map(|column| estimate::value_bytes(schema.field(*column))).sum()
+    }
+}

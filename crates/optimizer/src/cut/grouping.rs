@@ -1,0 +1,91 @@
+//! The operators that need all rows of a group in one lane. Each first shrinks what it has to send.
+
+use baton_plan::{
+    AggregateCall, Aggregation, Expr, NodeId, Operator, Placement, Relation, Route, SortKey, Top, Window, WindowCall,
+};
+
+use super::{Cutter, Home, flow::Flow};
+use crate::layout::Move;
+
+impl Cutter<'_> {
+    /// `GROUP BY`, with only the calls that are needed.
+    pub(super) fn aggregate(&mut self, node: NodeId, input: NodeId, aggregation: &Aggregation, home: Home) -> Flow {
+        let method = &self.layout[node].method;
+        let flow = if method.is_partial { self.flow(input, home) } else { self.arrive(node, 0, home) };
+        let key_count = aggregation.keys.len();
+        let called: Vec<usize> = self.facts.needs.outputs[node].range(key_count..).copied().collect();
+        let bind_call = |column: &usize| {
+            let call = &aggregation.calls[column - key_count];
+            AggregateCall { argument: call.argument.as_ref().map(|argument| flow.bind(argument)), ..call.clone() }
+        };
+        let bound = Aggregation {
+            keys: aggregation.keys.iter().map(|key| flow.bind(key)).collect(),
+            calls: called.iter().map(bind_call).collect(),
+        };
+        let columns: Vec<usize> = (0..key_count).chain(called).collect();
+        if !method.is_partial {
+            return self.produce(node, &flow, Operator::Aggregate(bound), columns);
+        }
+
+        let partial = self.produce(node, &flow, Operator::PartialAggregate(bound.clone()), columns.clone());
+        let position = |key: &Expr| aggregation.keys.iter().position(|other| other == key).expect("it is a key");
+        let (route, placement) = match &method.moves[0] {
+            Move::Hash(keys) => (Route::Hash(keys.iter().map(position).collect()), Placement::Sharded),
+            _ => (Route::Coordinator, Placement::Coordinator),
+        };
+        let arrived = partial.at(self.draft.stream_tap(partial.tap, route, placement, &self.owner(node)));
+        self.produce(node, &arrived, Operator::MergeAggregate(bound), columns)
+    }
+
+    /// Window functions, with only the calls that are needed.
+    pub(super) fn window(&mut self, node: NodeId, input: NodeId, window: &Window, home: Home) -> Flow {
+        let flow = self.gather(node, input, &window.partition_by, &window.order_by, home);
+        let width = self.graph.width(input);
+        let called: Vec<usize> = self.facts.needs.outputs[node].range(width..).copied().collect();
+        if called.is_empty() {
+            return Flow { tap: flow.tap, columns: [flow.columns, vec![None; window.calls.len()]].concat() };
+        }
+        let bind_call = |column: &usize| {
+            let mut call: WindowCall = window.calls[column - width].clone();
+            call.function.arguments_mut().into_iter().for_each(|argument| *argument = flow.bind(argument));
+            call
+        };
+        let bound = Window {
+            partition_by: window.partition_by.iter().map(|key| flow.bind(key)).collect(),
+            order_by: bind_order(&flow, &window.order_by),
+            tie_breakers: window.tie_breakers.iter().map(|column| flow.position(*column)).collect(),
+            pruned: window.pruned.clone(),
+            calls: called.iter().map(bind_call).collect(),
+        };
+        let columns = self.facts.needs.inputs[node][0].iter().copied().chain(called).collect();
+        self.produce(node, &flow, Operator::Window(bound), columns)
+    }
+
+    /// `ORDER BY ... LIMIT`.
+    pub(super) fn top(&mut self, node: NodeId, input: NodeId, top: &Top, home: Home) -> Flow {
+        let flow = self.gather(node, input, &[], &top.order_by, home);
+        let operator = Operator::Top(Top { order_by: bind_order(&flow, &top.order_by), ..*top });
+        self.pass(&flow, operator, &self.owner(node))
+    }
+
+    /// Exactly the columns that a window or a top needs, of the rows that can matter, in the stage where it runs.
+    fn gather(&mut self, node: NodeId, input: NodeId, keys: &[Expr], order_by: &[SortKey], home: Home) -> Flow {
+        let (kept, owner) = (&self.facts.needs.inputs[node][0], self.owner(node));
+        let mut flow = self.flow(input, home);
+        // A top drops rows early by itself.
+        let is_top = matches!(self.graph.nodes[node].relation, Relation::Top(..));
+        let is_local_top = is_top && self.layout[node].method.moves[0] == Move::Stay;
+        let helps = !order_by.is_empty() && !is_local_top;
+        if let Some(limit) = self.facts.limits[node].filter(|_| helps) {
+            flow = self.draft.narrow(&flow, kept, &owner);
+            let (keys, order_by) = (keys.iter().map(|key| flow.bind(key)).collect(), bind_order(&flow, order_by));
+            flow = self.pass(&flow, Operator::PartialTopK { keys, order_by, limit }, &owner);
+        }
+        let flow = self.moved(node, 0, &flow);
+        self.draft.narrow(&flow, kept, &owner)
+    }
+}
+
+fn bind_order(flow: &Flow, order_by: &[SortKey]) -> Vec<SortKey> {
+    order_by.iter().map(|key| SortKey { value: flow.bind(&key.value), ..*key }).collect()
+}

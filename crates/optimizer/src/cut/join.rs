@@ -1,0 +1,135 @@
+//! A join: one side becomes a table, and the other side's stage looks its rows up there.
+
+use baton_plan::{
+    Aggregation, Expr, Join, JoinKind, NodeId, Operator, Placement, Relation, Role, Scope, Source, TableId, fields_of,
+    schema_of,
+};
+
+use super::{
+    Cutter, Home,
+    ask::Question,
+    flow::{Flow, Stored},
+    row_counters::Spot,
+};
+use crate::layout::Move;
+
+impl Cutter<'_> {
+    /// Adds the join to the stage of its probing side.
+    pub(super) fn join(&mut self, node: NodeId, join: &Join, home: Home) -> Flow {
+        let is_flipped = self.layout[node].method.is_flipped;
+        let (probe_side, lookup_side) = if is_flipped { (1, 0) } else { (0, 1) };
+        let placement = self.placement(node, home);
+        let mut stored = self.lookup_table(node, lookup_side, placement);
+        let probe = match self.prepare_moved(node, probe_side) {
+            Some(Stored { table, columns }) => {
+                Flow { tap: self.draft.read(table, self.scope(node), placement), columns }
+            }
+            None => self.arrive(node, probe_side, home),
+        };
+        if let Some(sharded_by) = &self.layout[node].method.asks_by {
+            let sides = join.keys.iter().map(|(left, right)| if is_flipped { (right, left) } else { (left, right) });
+            let (probe_keys, lookup_keys) = sides.unzip();
+            let question = Question { probe_keys, lookup_keys, sharded_by, nulls_match: join.nulls_match };
+            stored = self.ask(node, lookup_side, &probe, &stored, question);
+        }
+        let probe = self.free_to_wait(node, probe_side, probe, stored.table);
+        self.look_up(node, join, probe, stored)
+    }
+
+    /// Adds the operator, and finds the node's columns among those that it gives.
+    fn look_up(&mut self, node: NodeId, join: &Join, probe: Flow, stored: Stored) -> Flow {
+        let is_flipped = self.layout[node].method.is_flipped;
+        let mut fields = fields_of(&self.draft.taps[probe.tap].schema);
+        let probe_width = fields.len();
+        let lookup = Flow { tap: probe.tap, columns: stored.columns };
+        let looked_up: Vec<_> = lookup.columns.iter().map(|column| column.map(|at| at + probe_width)).collect();
+        let pair = if is_flipped { [looked_up, probe.columns.clone()] } else { [probe.columns.clone(), looked_up] };
+        let pair = Flow { tap: probe.tap, columns: pair.concat() };
+        let key = |(left, right): &(_, _)| match is_flipped {
+            false => (probe.bind(left), lookup.bind(right)),
+            true => (probe.bind(right), lookup.bind(left)),
+        };
+        let bound = Join {
+            kind: if is_flipped { join.kind.flipped().expect("the layout flipped it") } else { join.kind },
+            keys: join.keys.iter().map(key).collect(),
+            nulls_match: join.nulls_match,
+            condition: join.condition.as_ref().map(|condition| pair.bind(condition)),
+        };
+
+        let mut columns = if join.kind.gives_right_columns() { pair.columns } else { probe.columns };
+        if join.kind.gives_right_columns() {
+            fields.extend(fields_of(&self.draft.tables[stored.table].schema));
+        } else if join.kind == JoinKind::Mark {
+            fields.extend(fields_of(&self.graph.nodes[node].schema).pop());
+            columns.push(Some(probe_width));
+        }
+        let operator = Operator::Join(stored.table, bound);
+        Flow { tap: self.draft.attach(probe.tap, operator, schema_of(fields), &self.owner(node)), columns }
+    }
+
+    /// The rows of the input at position `side`, in a table that a stage with this placement can look them up in.
+    fn lookup_table(&mut self, node: NodeId, side: usize, placement: Placement) -> Stored {
+        if let Some(prepared) = self.prepare_moved(node, side) {
+            return prepared;
+        }
+        let how = &self.layout[node].method.moves[side];
+        let home = if *how == Move::Stay && placement != Placement::Coordinator {
+            Home::EachWorker
+        } else {
+            Home::Coordinator
+        };
+        let input = self.graph.nodes[node].relation.inputs()[side];
+        let mut flow = self.flow(input, home);
+        if *how != Move::Stay
+            && matches!(&self.graph.nodes[node].relation, Relation::Join(_, _, join) if !join.kind.gives_right_columns())
+        {
+            flow = self.thinned(node, input, flow);
+        }
+        let stored = self.draft.store(&flow, &self.facts.needs.inputs[node][side], how, &self.owner(node));
+        self.count_arrival(node, side, Spot::Table(stored.table));
+        stored
+    }
+
+    /// For a join that only asks whether there is a match: its right side, less the repeats that each lane sees.
+    fn thinned(&mut self, node: NodeId, right: NodeId, flow: Flow) -> Flow {
+        let kept = &self.facts.needs.inputs[node][1];
+        let columns: Vec<Expr> = kept.iter().map(|column| self.graph.column(right, *column)).collect();
+        let estimate = &self.facts.estimates[right];
+        if estimate.rows < 4.0 * estimate.groups(&columns) || !columns.iter().all(Expr::groups_exactly) {
+            return flow;
+        }
+        let keys = columns.iter().map(|column| flow.bind(column)).collect();
+        let fields = fields_of(&self.graph.nodes[right].schema);
+        let schema = schema_of(kept.iter().map(|column| fields[*column].clone()));
+        let distinct = Operator::PartialAggregate(Aggregation { keys, calls: vec![] });
+        Flow::having(
+            self.draft.attach(flow.tap, distinct, schema, &self.owner(node)),
+            fields.len(),
+            kept.iter().copied(),
+        )
+    }
+
+    /// The probing rows, in a stage that may wait for `table`.
+    fn free_to_wait(&mut self, node: NodeId, side: usize, probe: Flow, table: TableId) -> Flow {
+        let (kept, owner) = (&self.facts.needs.inputs[node][side], self.owner(node));
+        let own_stage = self.draft.taps[probe.tap].stage;
+        let stage = self.draft.stage(probe.tap);
+        let (scope, placement, is_scan) = (stage.scope, stage.placement, matches!(stage.source, Source::Inputs { .. }));
+        if self.draft.any_upstream(table, |stage| stage == own_stage) {
+            // A diamond: the table is complete only once the probing rows have all been made, so they must be kept.
+            let Stored { table, columns } = self.draft.store(&probe, kept, &Move::Stay, &owner);
+            return Flow { tap: self.draft.read(table, scope, placement), columns };
+        }
+        if is_scan && scope == Scope::EachVersion && self.follows_carried(table) {
+            // The next day's files can be decoded while this day's update is still under way.
+            return self.draft.stream(&probe, kept, &Move::Stay, &owner);
+        }
+        probe
+    }
+
+    /// Whether a table must wait for the iteration before.
+    fn follows_carried(&self, table: TableId) -> bool {
+        let is_carried = |table: TableId| matches!(self.draft.tables[table].role, Role::Carried(_));
+        is_carried(table) || self.draft.any_upstream(table, |stage| self.draft.awaited(stage).any(is_carried))
+    }
+}

@@ -1,0 +1,277 @@
+//! The ways in which each kind of node can run. Every one of them gives the right answer.
+
+use std::collections::BTreeSet;
+
+use baton_plan::{Aggregation, Expr, Limit, NodeId, Relation, columns_of};
+
+use super::{
+    Choice, Method, Skews,
+    cost::{self, Load, Prices},
+    spread::{Move, Spread},
+};
+use crate::analysis::Facts;
+
+/// Lists the choices of one node.
+pub(super) struct Chooser<'a> {
+    /// The graph.
+    pub facts: &'a Facts,
+    /// The cluster.
+    pub prices: &'a Prices,
+    /// What the run has shown of hot keys, if it has begun.
+    pub skews: Option<&'a Skews>,
+    /// The choices of the nodes before it.
+    pub placed: &'a [Choice],
+    /// The node.
+    pub node: NodeId,
+    /// For pricing the plan that a run has: lists even the ways that are never chosen for such rows, as it may have
+    /// taken one for others, and adds nothing for a risk.
+    pub takes_risks: bool,
+}
+
+impl Chooser<'_> {
+    /// At least one.
+    pub fn choices(&self) -> Vec<Choice> {
+        let graph = self.facts.graph();
+        if let Some(prepared) = self.facts.scoped.handed_over(self.node) {
+            return self.handover(prepared);
+        }
+        if graph.nodes[self.node].needs_newest_rules() {
+            let how = |input| if self.spread(input).is_one_lane() { Move::Stay } else { Move::Coordinator };
+            let moves = graph.nodes[self.node].relation.inputs().into_iter().map(how).collect();
+            return vec![Choice::new(Method::moving(moves), Spread::Coordinator, 0.0)];
+        }
+        let leaf = |spread| vec![Choice::new(Method::moving(vec![]), spread, 0.0)];
+        match &graph.nodes[self.node].relation {
+            Relation::Input(_) => leaf(Spread::Scattered),
+            Relation::State(_) | Relation::Values(_) => leaf(Spread::Everywhere),
+            Relation::NewestState(_) => leaf(Spread::Coordinator),
+            Relation::Carried(carried) => {
+                let key: Vec<_> = graph.carried[*carried].key.iter().map(|key| graph.column(self.node, *key)).collect();
+                leaf(Spread::hashed(&key, 0.0))
+            }
+            Relation::Project(input, exprs) => self.row_by_row(*input, self.spread(*input).projected(exprs)),
+            Relation::Filter(input, _) => self.row_by_row(*input, self.spread(*input).clone()),
+            Relation::Unnest(input, lists) => {
+                let is_kept = |expr: &&Expr| !lists.iter().any(|list| columns_of([*expr]).contains(list));
+                self.row_by_row(
+                    *input,
+                    self.spread(*input).renamed(|part| part.iter().filter(is_kept).cloned().collect()),
+                )
+            }
+            Relation::Join(left, right, join) => self.join([*left, *right], join),
+            Relation::Aggregate(input, aggregation) => self.aggregate(*input, aggregation),
+            Relation::Window(input, window) => self.sorted(*input, &window.partition_by),
+            Relation::Top(input, _) | Relation::Single(input) => self.sorted(*input, &[]),
+            Relation::Union(inputs) => self.union(inputs),
+        }
+    }
+
+    /// Where the rows of an earlier node are.
+    pub fn spread(&self, node: NodeId) -> &Spread {
+        &self.placed[node].spread
+    }
+
+    /// The rows that the node takes from its input at position `side`.
+    pub fn load(&self, input: NodeId, side: usize) -> Load {
+        Load { rows: self.facts.estimates[input].rows, row_bytes: self.facts.row_bytes(self.node, side) }
+    }
+
+    /// Where the rows of `input` are after a move.
+    pub fn after(&self, input: NodeId, how: &Move) -> Spread {
+        let estimate = &self.facts.estimates[input];
+        match how {
+            Move::Stay => self.spread(input).clone(),
+            Move::Coordinator => Spread::Coordinator,
+            Move::Broadcast => Spread::Everywhere,
+            Move::Hash(keys) => self.corrected(input, Spread::hashed(keys, cost::hottest(estimate, keys))),
+        }
+    }
+
+    /// A spread of the rows of `node`, as uneven as the run has shown it to be.
+    pub fn corrected(&self, node: NodeId, mut spread: Spread) -> Spread {
+        self.skews.inspect(|skews| skews.correct(self.facts, node, &mut spread));
+        spread
+    }
+
+    /// What a cost that is paid before the loop comes to in each iteration.
+    pub fn amortised(&self, cost: f64) -> f64 {
+        cost / self.facts.graph().iterations.max(1) as f64
+    }
+
+    fn row_by_row(&self, input: NodeId, spread: Spread) -> Vec<Choice> {
+        let steps: usize = self.facts.graph().nodes[self.node].relation.exprs().into_iter().map(Expr::effort).sum();
+        let cost = self.prices.work(&spread, self.facts.estimates[input].rows * steps as f64 * cost::STEP);
+        vec![Choice::new(Method::moving(vec![Move::Stay]), spread, cost)]
+    }
+
+    /// A prepared table stays where it was made, or is sharded by columns that the loop joins or groups by. It is
+    /// never left at the coordinator, where no later epoch could use it.
+    fn handover(&self, prepared: NodeId) -> Vec<Choice> {
+        let from = self.spread(prepared);
+        let choice = |how: Move, spread: Spread| {
+            let load = Load { rows: self.facts.estimates[self.node].rows, ..self.load(prepared, 0) };
+            let cost = self.amortised(self.prices.moving(load, from, &how, &spread));
+            let keeps_shards = matches!(spread, Spread::Sharded(_));
+            Choice { method: Method { keeps_shards, ..Method::moving(vec![how]) }, spread, cost, amortised: cost }
+        };
+        let mut choices = match from {
+            Spread::Everywhere => return vec![choice(Move::Stay, Spread::Everywhere)],
+            Spread::Coordinator => vec![choice(Move::Broadcast, Spread::Everywhere)],
+            Spread::Scattered => vec![choice(Move::Stay, Spread::Scattered)],
+            Spread::Sharded(_) => vec![choice(Move::Stay, from.clone()), choice(Move::Stay, Spread::Scattered)],
+        };
+        for columns in self.keys_to_shard_by() {
+            let key: Vec<Expr> = columns.iter().map(|column| self.facts.graph().column(prepared, *column)).collect();
+            if !from.is_hashed_by(&key) {
+                let how = Move::Hash(key);
+                choices.push(choice(how.clone(), self.after(self.node, &how)));
+            }
+        }
+        choices
+    }
+
+    /// Each column of a later key. And several together, if a good share of the rows meet that key, and it has so many
+    /// values that a partial aggregate would not help.
+    fn keys_to_shard_by(&self) -> BTreeSet<Vec<usize>> {
+        let (own, needed) = (&self.facts.estimates[self.node], &self.facts.needs.outputs[self.node]);
+        let mut keys = BTreeSet::new();
+        for key in &self.facts.keys[self.node] {
+            let columns: Vec<usize> = key.columns.iter().copied().filter(|column| needed.contains(column)).collect();
+            let values: Vec<Expr> =
+                columns.iter().map(|column| self.facts.graph().column(self.node, *column)).collect();
+            keys.extend(columns.iter().map(|column| vec![*column]));
+            let is_fine = own.groups(&values) * cost::CROWDED_ROWS_PER_KEY > own.rows;
+            if columns.len() > 1 && is_fine && 4.0 * self.facts.estimates[key.keyed].rows > own.rows {
+                keys.insert(columns);
+            }
+        }
+        keys
+    }
+
+    /// The moves that bring the rows with equal `keys` into one lane.
+    fn gatherings(&self, input: NodeId, keys: &[Expr]) -> Vec<Move> {
+        let from = self.spread(input);
+        if from.is_one_lane() || from.sharded_by(keys).is_some() {
+            return vec![Move::Stay];
+        }
+        let mut moves = vec![Move::Coordinator];
+        if !keys.is_empty() {
+            moves.push(Move::Hash(keys.to_vec()));
+        }
+        if keys.len() > 1 {
+            // A part of the key will do, and may be what a later node needs.
+            moves.extend(keys.iter().map(|key| Move::Hash(vec![key.clone()])));
+        }
+        moves
+    }
+
+    fn aggregate(&self, input: NodeId, aggregation: &Aggregation) -> Vec<Choice> {
+        let (from, load) = (self.spread(input), self.load(input, 0));
+        let groups = self.facts.estimates[self.node].rows;
+        let aggregating = |spread: &Spread, rows: f64, groups: f64| {
+            let probe = cost::probe(aggregation.keys.len(), groups / self.prices.lanes(spread));
+            self.prices.work(spread, rows * probe + groups * cost::INSERT)
+        };
+        let (mut choices, has_few_repeats) = (Vec::new(), load.rows < groups * 2.0);
+        for how in self.gatherings(input, &aggregation.keys) {
+            let (method, to) = (Method::moving(vec![how.clone()]), self.after(input, &how));
+            let cost = self.prices.moving(load, from, &how, &to) + aggregating(&to, load.rows, groups);
+            let whole = Choice::new(method.clone(), to.projected(&aggregation.keys), cost);
+            if how != Move::Stay {
+                // Where partial groups are many they have few rows each, so their integers are narrow. A first
+                // plan does not count on that, as it does not know how many they will be.
+                let integer = if self.skews.is_some() { 3.0 } else { 8.0 };
+                let calls =
+                    aggregation.calls.iter().map(|call| if call.data_type.is_integer() { integer } else { 8.0 });
+                let row_bytes = 4.0 * aggregation.keys.len() as f64 + calls.sum::<f64>();
+                let partials = Load { rows: load.rows.min(groups * self.prices.lanes(from)), row_bytes };
+                let to = match &how {
+                    Move::Hash(keys) => {
+                        let position = |key| aggregation.keys.iter().position(|other| other == key);
+                        let columns =
+                            keys.iter().filter_map(position).map(|at| self.facts.graph().column(self.node, at));
+                        Spread::hashed(
+                            keys,
+                            cost::hottest(&self.facts.estimates[self.node], &columns.collect::<Vec<_>>()),
+                        )
+                    }
+                    _ => Spread::Coordinator,
+                };
+                let to = self.corrected(self.node, to.projected(&aggregation.keys));
+                let cost = aggregating(from, load.rows, partials.rows)
+                    + self.prices.moving(partials, from, &how, &to)
+                    + aggregating(&to, partials.rows, groups);
+                let method = Method { is_partial: true, ..method.clone() };
+                // Where it does not help, it soon lets the rows pass as they are.
+                let cost = if has_few_repeats { cost.min(whole.cost * cost::PASSING) } else { cost };
+                choices.push(Choice::new(method, to, cost));
+            }
+            // Only partial aggregation is safe from a hot key, and from far fewer groups than were guessed.
+            if how == Move::Stay || self.takes_risks || (has_few_repeats && load.rows < cost::FEW_ROWS) {
+                choices.push(whole);
+            }
+        }
+        choices
+    }
+
+    /// A window, a top or a single row: each partition is put in order in one lane.
+    fn sorted(&self, input: NodeId, partition_by: &[Expr]) -> Vec<Choice> {
+        let (from, mut load) = (self.spread(input), self.load(input, 0));
+        if self.facts.limits[self.node].is_some() {
+            load.rows = load.rows.min(self.facts.estimates[self.node].rows * self.prices.lanes(from));
+        }
+        let choice = |how: Move| {
+            let spread = self.after(input, &how);
+            let is_thinned = how == Move::Coordinator && matches!(self.facts.limits[self.node], Some(Limit::Rows(_)));
+            let load =
+                if is_thinned { self.prices.thinned(load, from, self.facts.estimates[self.node].rows) } else { load };
+            let cost =
+                self.prices.moving(load, from, &how, &spread) + self.prices.work(&spread, load.rows * cost::SORT);
+            Choice::new(Method::moving(vec![how]), spread, cost)
+        };
+        // Range buckets are there to part the rows of a hot key, which sharding by less than all of the key would undo.
+        if partition_by.iter().any(|key| self.is_range_bucket(input, key)) && !from.is_one_lane() {
+            let is_parted = from.is_hashed_by(partition_by);
+            return vec![choice(if is_parted { Move::Stay } else { Move::Hash(partition_by.to_vec()) })];
+        }
+        self.gatherings(input, partition_by).into_iter().map(choice).collect()
+    }
+
+    fn is_range_bucket(&self, node: NodeId, key: &Expr) -> bool {
+        let makers = key.as_column().map(|at| self.facts.graph().makers(node, at)).unwrap_or_default();
+        key.range_buckets().is_some() || makers.first().is_some_and(|(input, made)| self.is_range_bucket(*input, made))
+    }
+
+    fn union(&self, inputs: &[NodeId]) -> Vec<Choice> {
+        let spreads = || inputs.iter().map(|input| self.spread(*input));
+        let spread = if spreads().all(|spread| *spread == Spread::Everywhere) {
+            Spread::Everywhere
+        } else if spreads().all(Spread::is_one_lane) {
+            Spread::Coordinator
+        } else {
+            Spread::Scattered
+        };
+        vec![Choice::new(Method::moving(vec![Move::Stay; inputs.len()]), spread, 0.0)]
+    }
+}
+
+/// The time, in each iteration, to take the results where they are wanted.
+pub(super) fn deliveries(facts: &Facts, prices: &Prices, placed: &[Choice]) -> f64 {
+    let graph = facts.graph();
+    let load = |node: NodeId| Load { rows: facts.estimates[node].rows, row_bytes: 4.0 * graph.width(node) as f64 };
+    let mut cost = 0.0;
+    for node in graph.state.iter().map(|table| table.next).chain(graph.sinks.iter().map(|sink| sink.from)) {
+        if !placed[node].spread.is_one_lane() && !facts.is_idle[node] {
+            cost += prices.moving(load(node), &placed[node].spread, &Move::Coordinator, &Spread::Coordinator);
+        }
+    }
+    for table in &graph.carried {
+        let Some(node) = table.update else { continue };
+        let key: Vec<_> = table.key.iter().map(|key| graph.column(node, *key)).collect();
+        if !placed[node].spread.is_hashed_by(&key) && !facts.is_idle[node] {
+            cost +=
+                prices.moving(load(node), &placed[node].spread, &Move::Hash(key.clone()), &Spread::hashed(&key, 0.0));
+        }
+    }
+    cost
+}

@@ -1,0 +1,190 @@
+//! About how long things take, in nanoseconds on the busiest worker. Only the ratios matter.
+//!
+//! Every worker must come to the same plan, so logarithms and powers are `libm`'s: the platform's differ in their last
+//! bits from one processor to another.
+
+use baton_plan::{Expr, FUNNEL_FACTOR, Sizing};
+
+use super::spread::{Move, Spread};
+use crate::analysis::Estimate;
+
+/// A byte sent or received, for a worker of one thread: 50 MB/s. The network is taken to grow with the machine.
+const BYTE: f64 = 20.0;
+/// The same over loopback, for a worker group that is not so large that its workers take turns on the host's cores.
+const LOOPBACK_BYTE: f64 = 2.0;
+const MOST_LOOPBACK_WORKERS: usize = 32;
+/// Likewise a marker or a small frame.
+const MESSAGE: f64 = 100_000.0;
+/// Cutting, encoding and decoding a piece of a hashed batch that shares its packet with others.
+const RELAYED_PIECE: f64 = 3_000.0;
+/// Picking, encoding and decoding a row that is sent.
+const SENT_ROW: f64 = 15.0;
+/// Opening and closing a stage.
+pub(super) const STAGE: f64 = 50_000.0;
+/// One addition or comparison, for one row.
+pub(super) const STEP: f64 = 0.3;
+/// One key of a row that finds its one match, or its group, among few.
+const PROBE: f64 = 2.0;
+/// A table of more entries than this is out of the fast caches.
+const CACHED_ENTRIES: f64 = 16_000.0;
+/// A row that comes out of a join with several matches to a key. All its columns are copied.
+pub(super) const PAIR: f64 = 12.0;
+/// A row that is put in a join's index, or that starts a group.
+pub(super) const INSERT: f64 = 20.0;
+/// An aggregation whose partial half lets the rows pass, against one without that half.
+pub(super) const PASSING: f64 = 1.2;
+/// A wrong guess about so few rows cannot cost much.
+pub(super) const FEW_ROWS: f64 = 100_000.0;
+/// A row that is sorted.
+pub(super) const SORT: f64 = 80.0;
+/// One column of a row that is read from its file.
+pub(super) const DECODED_VALUE: f64 = 25.0;
+/// A row of a carried table that is read from a checkpoint, sent to its shard and indexed.
+pub(super) const RESTORED_ROW: f64 = 300.0;
+
+/// A table beyond this may not fit on one worker, beside that worker's own share of the rows.
+const MOST_GATHERED_BYTES: f64 = 512e6;
+/// A key with more rows than this for each value is a category, and some of its values may be hot.
+pub(super) const CROWDED_ROWS_PER_KEY: f64 = 64.0;
+/// The share of the rows that one value of a category may have, however many values there are.
+const HOT_SHARE: f64 = 0.3;
+
+/// Prices work on one cluster.
+pub(super) struct Prices {
+    /// How many workers there are.
+    pub workers: f64,
+    threads: f64,
+    byte: f64,
+    most_gathered_bytes: f64,
+    quiet_bytes: Option<f64>,
+}
+
+/// Rows to move.
+#[derive(Clone, Copy)]
+pub(super) struct Load {
+    /// How many.
+    pub rows: f64,
+    /// The size of each.
+    pub row_bytes: f64,
+}
+
+impl Prices {
+    /// For the cluster of a run.
+    pub fn new(sizing: Sizing) -> Self {
+        let workers = sizing.workers.max(1) as f64;
+        let most_gathered_bytes = MOST_GATHERED_BYTES.min(sizing.table_bytes as f64 / 4.0);
+        let byte = if sizing.is_loopback && sizing.workers <= MOST_LOOPBACK_WORKERS { LOOPBACK_BYTE } else { BYTE };
+        let quiet_bytes = sizing.quiet_bytes.map(|bytes| bytes as f64);
+        Self { most_gathered_bytes, quiet_bytes, byte, workers, threads: sizing.threads.max(1) as f64 }
+    }
+
+    /// What to multiply the price of a broadcast by, whose size may be wrong. It alone does not get cheaper with more
+    /// workers, so the wider the worker group, the worse it is to have guessed too low.
+    pub fn broadcast_risk(&self) -> f64 {
+        (self.workers.sqrt() / 2.0).clamp(1.0, 4.0)
+    }
+
+    /// How many lanes have some of the rows.
+    pub fn lanes(&self, spread: &Spread) -> f64 {
+        if spread.is_one_lane() { 1.0 } else { self.workers * self.threads }
+    }
+
+    /// Spending `nanoseconds` in all, on rows that are spread in this way.
+    pub fn work(&self, spread: &Spread, nanoseconds: f64) -> f64 {
+        nanoseconds * share(spread, self.lanes(spread))
+    }
+
+    /// Taking rows from one place to another.
+    pub fn moving(&self, load: Load, from: &Spread, how: &Move, to: &Spread) -> f64 {
+        if *how == Move::Stay {
+            return 0.0;
+        }
+        let bytes = load.rows * load.row_bytes.max(1.0);
+        let network = self.relayed(load, from, how, to).unwrap_or_else(|| self.direct(load, from, how, to));
+        let time = STAGE + (self.markers(from, how) + network) / self.threads + self.work(from, load.rows * SENT_ROW);
+        if to.is_one_lane() && bytes > self.most_gathered_bytes { time * 1e6 } else { time }
+    }
+
+    /// What the coordinator gets of a partial top-k of so many `kept_rows` from each lane. Relays cut the lists of
+    /// their rows again.
+    pub fn thinned(&self, load: Load, from: &Spread, kept_rows: f64) -> Load {
+        match self.relayed(load, from, &Move::Coordinator, &Spread::Coordinator) {
+            Some(_) => Load { rows: load.rows.min(kept_rows * self.workers.sqrt()), ..load },
+            None => load,
+        }
+    }
+
+    /// In a grid every version's markers go along a row and down a column, with rows or without.
+    fn markers(&self, from: &Spread, how: &Move) -> f64 {
+        let side = self.workers.sqrt();
+        let messages = match how {
+            _ if self.quiet_bytes.is_none() => 0.0,
+            Move::Coordinator => side,
+            // One worker sends to its row, and each of that to its column.
+            _ if from.is_one_lane() => side,
+            _ => 4.0 * side,
+        };
+        messages * MESSAGE
+    }
+
+    /// The rows ride with those markers, if each channel has few. A hashed row then crosses the network twice.
+    fn relayed(&self, load: Load, from: &Spread, how: &Move, to: &Spread) -> Option<f64> {
+        let bytes = load.rows * load.row_bytes.max(1.0);
+        let (sent, quiet_bytes) = (bytes * share(from, self.workers), self.quiet_bytes?);
+        let pieces = (load.rows * share(from, self.workers)).min(self.workers * self.threads);
+        let is_funnel_quiet = sent <= quiet_bytes * FUNNEL_FACTOR as f64;
+        match how {
+            Move::Hash(_) => (sent / self.workers <= quiet_bytes)
+                .then(|| (3.0 * sent + bytes * share(to, self.workers)) * self.byte + pieces * RELAYED_PIECE),
+            // A relay gets what its row sends, and gives it to its column.
+            Move::Broadcast => is_funnel_quiet.then(|| (2.0 * sent * self.workers.sqrt() + 2.0 * bytes) * self.byte),
+            Move::Stay | Move::Coordinator => is_funnel_quiet.then_some(bytes * self.byte),
+        }
+    }
+
+    /// Each channel has packets of its own.
+    fn direct(&self, load: Load, from: &Spread, how: &Move, to: &Spread) -> f64 {
+        let bytes = load.rows * load.row_bytes.max(1.0);
+        let sent = bytes * share(from, self.workers);
+        // Each lane's rows for each shard are a frame of their own.
+        let frames = match how {
+            Move::Stay | Move::Coordinator => self.lanes(from),
+            Move::Broadcast => self.lanes(from) + self.workers,
+            Move::Hash(_) => 2.0 * (self.lanes(from) * self.threads).min(load.rows / self.workers).max(self.workers),
+        };
+        let traffic = match how {
+            Move::Broadcast => sent * self.workers + bytes,
+            Move::Hash(_) => sent + bytes * share(to, self.workers),
+            Move::Stay | Move::Coordinator => bytes,
+        };
+        (frames / self.threads).max(self.workers) * MESSAGE + traffic * self.byte
+    }
+}
+
+/// The share of the rows that the busiest of so many `takers` gets.
+fn share(spread: &Spread, takers: f64) -> f64 {
+    match spread {
+        Spread::Everywhere | Spread::Coordinator => 1.0,
+        Spread::Scattered => 1.0 / takers,
+        Spread::Sharded(sharding) => sharding.hottest + (1.0 - sharding.hottest) / takers,
+    }
+}
+
+/// Finding a row's match, or its group, by so many `keys` among so many `entries`.
+pub(super) fn probe(keys: usize, entries: f64) -> f64 {
+    let misses_cache = libm::log2(entries / CACHED_ENTRIES).clamp(0.0, 4.0);
+    PROBE * keys.max(1) as f64 * (1.0 + misses_cache)
+}
+
+/// The share of the rows that the most common value of `keys` may have. Fewer values are always worse.
+pub(super) fn hottest(estimate: &Estimate, keys: &[Expr]) -> f64 {
+    let values = estimate.groups(keys);
+    let of_category = |key: &Expr| HOT_SHARE + (1.0 - HOT_SHARE) / estimate.groups([key]).sqrt();
+    let is_crowded = estimate.rows > 2.0 * values && estimate.rows * estimate.batches > values * CROWDED_ROWS_PER_KEY;
+    let sampled = |key: &Expr| estimate.commonest(key).map(|share| share.max(1.0 / estimate.groups([key])));
+    match keys.iter().map(sampled).product::<Option<f64>>() {
+        Some(share) => share.max(1.0 / values),
+        None if is_crowded => keys.iter().map(|key| sampled(key).unwrap_or_else(|| of_category(key))).product(),
+        None => 1.0 / values,
+    }
+}

@@ -1,0 +1,170 @@
+//! Chooses where each node runs, and so which rows cross the network.
+//!
+//! Each node offers its [`Choice`]s, given where its inputs are, and takes the cheapest. That is short-sighted: to
+//! shard a prepared table costs something now, and pays only in a later join. So each other choice is then tried in
+//! turn, and kept if the whole run becomes cheaper.
+
+mod again;
+mod choices;
+mod cost;
+mod join;
+mod skew;
+mod spread;
+
+pub(crate) use again::{Outlook, Present, Proposal};
+use baton_plan::{NodeId, Scope, Sizing, Strategy};
+pub(crate) use skew::Skews;
+pub(crate) use spread::{Move, Spread};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use self::{again::Underway, choices::Chooser, cost::Prices};
+use crate::analysis::Facts;
+
+/// How many nodes the search may place before it settles for what it has; some tens of milliseconds.
+const SEARCH_BUDGET: usize = 50_000;
+
+/// One way to run a node.
+#[derive(Clone, Debug)]
+pub(crate) struct Choice {
+    /// What is done.
+    pub method: Method,
+    /// Where its rows then are.
+    pub spread: Spread,
+    /// The time that it takes, each time that the node runs.
+    cost: f64,
+    /// The part of that which stands for work before the loop.
+    amortised: f64,
+}
+
+/// How a node gets its inputs.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Method {
+    /// How each input reaches it.
+    pub moves: Vec<Move>,
+    /// For a join: that its left input is the one that is looked up.
+    pub is_flipped: bool,
+    /// For a join whose probing rows stay and ask for their matches: the keys that the other side is sharded by.
+    pub asks_by: Option<Vec<usize>>,
+    /// For an aggregate: that each lane aggregates its rows before it sends them.
+    pub is_partial: bool,
+    /// For a handover: that the loop reads the prepared table shard by shard.
+    pub keeps_shards: bool,
+}
+
+impl Method {
+    fn moving(moves: Vec<Move>) -> Self {
+        Self { moves, is_flipped: false, asks_by: None, is_partial: false, keeps_shards: false }
+    }
+}
+
+impl Choice {
+    fn new(method: Method, spread: Spread, cost: f64) -> Self {
+        Self { method, spread, cost, amortised: 0.0 }
+    }
+}
+
+/// The choice for each node: as in `picks`, if the run has been planned again.
+pub(crate) fn lay_out(facts: &Facts, sizing: Sizing, picks: &[usize]) -> Vec<Choice> {
+    let (search, count) = (Search::new(facts, sizing), facts.graph().nodes.len());
+    match sizing.strategy {
+        _ if picks.len() == count => search.complete(Vec::new(), |node, choices| picks[node] % choices.len()),
+        Strategy::Cheapest => search.with_best_preparation(search.cheapest(vec![None; count])),
+        Strategy::Shuffle => search.complete(Vec::new(), |_, choices| {
+            let is_hashed = |choice: &Choice| matches!(choice.spread, Spread::Sharded(_));
+            cheapest(choices, |choice| (!is_hashed(choice), choice.cost))
+        }),
+        Strategy::Random(seed) => search.complete(Vec::new(), |node, choices| {
+            (xxh3_64_with_seed(&(node as u64).to_le_bytes(), seed) % choices.len() as u64) as usize
+        }),
+    }
+}
+
+struct Search<'a> {
+    facts: &'a Facts,
+    prices: Prices,
+    /// Set if the run has begun.
+    underway: Option<Underway<'a>>,
+    /// See [`Chooser::takes_risks`].
+    takes_risks: bool,
+}
+
+impl<'a> Search<'a> {
+    fn new(facts: &'a Facts, sizing: Sizing) -> Self {
+        Self { facts, prices: Prices::new(sizing), underway: None, takes_risks: false }
+    }
+
+    fn cheapest(&self, mut pinned: Vec<Option<Method>>) -> Vec<Choice> {
+        let count = self.facts.graph().nodes.len();
+        let mut best = self.with_pins(Vec::new(), &pinned);
+        let mut budget = SEARCH_BUDGET;
+        let mut has_improved = true;
+        while std::mem::take(&mut has_improved) {
+            for node in (0..count).filter(|node| !self.is_fixed(*node)) {
+                for choice in self.choices(node, &best) {
+                    if choice.method == best[node].method {
+                        continue;
+                    }
+                    let Some(left) = budget.checked_sub(count) else { return best };
+                    budget = left;
+                    let before = pinned[node].replace(choice.method);
+                    let tried = self.with_pins(best[..node].to_vec(), &pinned);
+                    if self.total(&tried) < self.total(&best) * 0.999 {
+                        (best, has_improved) = (tried, true);
+                    } else {
+                        pinned[node] = before;
+                    }
+                }
+            }
+        }
+        best
+    }
+
+    /// The search may have kept a dear choice before the loop only because a good one in the loop followed from it. So
+    /// the loop is held as it is, and what comes before it is placed afresh.
+    fn with_best_preparation(&self, found: Vec<Choice>) -> Vec<Choice> {
+        let in_loop = |(choice, scope): (&Choice, &Scope)| (*scope != Scope::Once).then(|| choice.method.clone());
+        let pinned: Vec<_> = found.iter().zip(&self.facts.scoped.scopes).map(in_loop).collect();
+        let tried = self.with_pins(Vec::new(), &pinned);
+        if self.total(&tried) < self.total(&found) * 0.999 { tried } else { found }
+    }
+
+    /// Places the remaining nodes: each as it is pinned, if that is still on offer, and else in the cheapest way.
+    fn with_pins(&self, placed: Vec<Choice>, pinned: &[Option<Method>]) -> Vec<Choice> {
+        self.complete(placed, |node, choices| {
+            let is_unpinned = |choice: &Choice| pinned[node].as_ref() != Some(&choice.method);
+            cheapest(choices, |choice| ((is_unpinned(choice), self.undoes_pin(node, choice, pinned)), choice.cost))
+        })
+    }
+
+    fn complete(&self, mut placed: Vec<Choice>, pick: impl Fn(NodeId, &[Choice]) -> usize) -> Vec<Choice> {
+        for node in placed.len()..self.facts.graph().nodes.len() {
+            let mut choices = self.choices(node, &placed);
+            placed.push(choices.swap_remove(pick(node, &choices)));
+        }
+        placed
+    }
+
+    fn choices(&self, node: NodeId, placed: &[Choice]) -> Vec<Choice> {
+        let (Self { facts, prices, takes_risks, .. }, skews) = (self, self.underway.as_ref().map(|run| run.skews));
+        let chooser = Chooser { facts, prices, skews, placed, node, takes_risks: *takes_risks };
+        let correct = |choice: Choice| Choice { spread: chooser.corrected(node, choice.spread), ..choice };
+        chooser.choices().into_iter().map(correct).collect()
+    }
+
+    /// The time of the whole run, or of what is left of it.
+    fn total(&self, placed: &[Choice]) -> f64 {
+        if let Some(underway) = &self.underway {
+            return self.rest(underway, placed);
+        }
+        let iterations = self.facts.graph().iterations as f64;
+        let times = |node: NodeId| if self.facts.scoped.scopes[node] == Scope::Once { 1.0 } else { iterations };
+        let nodes: f64 = placed.iter().enumerate().map(|(node, choice)| choice.cost * times(node)).sum();
+        nodes + choices::deliveries(self.facts, &self.prices, placed) * iterations
+    }
+}
+
+/// The position of the first choice with the least `rank`.
+fn cheapest<T: Ord>(choices: &[Choice], rank: impl Fn(&Choice) -> (T, f64)) -> usize {
+    let ranks = choices.iter().map(rank).enumerate();
+    ranks.min_by(|(_, a), (_, b)| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).expect("every node can run somehow").0
+}

@@ -1,0 +1,126 @@
+//! Planning again, from the rows that a run has counted.
+//!
+//! A plan says where its rows can be counted ([`RowCounter`]). Given those counts, [`replan`] prices the rest of the
+//! run by the present plan and by the best one that it can find. If that is clearly better it gives a [`Replan`],
+//! from which every worker makes the new plan. Nothing here knows of clocks, so a busy machine changes no plan.
+
+use baton_plan::{Count, Counts, Placement, Plan, Replan, RowCounter, Subject};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    analysis::{Facts, Samples},
+    layout::{self, Outlook, Present, Proposal, Skews},
+    rewrite,
+};
+
+/// The rest of the run must be priced at no more than this part of what it is now. Prices are rough.
+const MOST_PRICE_RATIO: f64 = 0.75;
+/// The gain must also pay for a new epoch: so many nanoseconds, and so many more for each worker that the coordinator
+/// calls.
+const EPOCH: f64 = 50e6;
+const EPOCH_PER_WORKER: f64 = 1e6;
+/// And it must be this much in each iteration. Below that, messages decide the time, and their price is the roughest.
+const LEAST_ITERATION_GAIN: f64 = 750e3;
+/// Counts say little about iterations that are further off than this.
+const HORIZON_ITERATIONS: u64 = 200;
+/// A key with a smaller share of the rows than this is not mentioned.
+const NOTABLE_SKEW: f64 = 0.15;
+
+/// When a run changes its plan.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Replanning {
+    /// It keeps its first.
+    Never,
+    /// For a clear gain.
+    #[default]
+    IfItPays,
+    /// For any gain, so that tiny runs do it too.
+    Eagerly,
+}
+
+/// A better way to go on.
+#[derive(Clone, Debug)]
+pub struct Improvement {
+    /// What to make the plan from.
+    pub replan: Replan,
+    /// Why, for the analyst.
+    pub reason: String,
+}
+
+/// Looks for a better plan for the `iterations` that are left. `shown` has a version's mean at each of the plan's row
+/// counters.
+pub fn replan(plan: &Plan, shown: &[Count], iterations: u64, replanning: Replanning) -> Option<Improvement> {
+    let guessed = Facts::of(rewrite::rewrite(&plan.graph, plan.sizing.all_rule_columns, plan.sizing.tracks_errors));
+    // Most of such a plan is idle in most versions, and its counts have misled the prices. See
+    // journal/top-k-pushdown.md.
+    if plan.replan == Replan::default() && rewrite::has_top_k_pushdown(&guessed, plan.sizing) {
+        return None;
+    }
+    let present = crate::settle(guessed.clone(), plan.sizing, &plan.replan.shaping).counted(&plan.replan.counts);
+    let layout = layout::lay_out(&present, plan.sizing, &plan.replan.picks);
+
+    let (mut counts, mut samples, mut skews) = (Counts::new(), Samples::new(), Skews(plan.replan.hot_keys.clone()));
+    for (row_counter, count) in plan.row_counters.iter().zip(shown) {
+        if let Subject::Output(node) | Subject::Prepared(node) = row_counter.subject {
+            counts.insert(present.names[node], count.rows.ceil() as u64);
+        }
+        if let Subject::Key(node, column) = row_counter.subject {
+            samples.extend(count.commonest().map(|share| ((present.names[node], column), share)));
+        }
+        count.hottest().into_iter().for_each(|hottest| skews.learn(&present, &layout, row_counter.subject, hottest));
+    }
+    // No one knows when `until` will hold.
+    let iterations = (if plan.graph.until.is_some() { iterations / 2 } else { iterations }).min(HORIZON_ITERATIONS);
+    let outlook = Outlook { sizing: plan.sizing, iterations, skews: &skews };
+    let (present, reshaped) = (present.counted(&counts), crate::settle(guessed, plan.sizing, &counts).counted(&counts));
+    let [present, reshaped] = [present, reshaped].map(|facts| facts.sampled(&samples));
+    let going_on = Present::new(&present, &layout, outlook);
+    let mut proposals = vec![(going_on.propose(&present), &plan.replan.shaping)];
+    if reshaped.names != present.names {
+        proposals.push((going_on.propose(&reshaped), &counts));
+    }
+    let (Proposal { picks, price }, shaping) = proposals.into_iter().min_by(|a, b| a.0.price.total_cmp(&b.0.price))?;
+    let (present_price, shaping) = (going_on.price(), shaping.clone());
+
+    let least_gain =
+        (EPOCH + EPOCH_PER_WORKER * plan.sizing.workers as f64).max(LEAST_ITERATION_GAIN * iterations as f64);
+    let pays = match replanning {
+        Replanning::Never => false,
+        Replanning::IfItPays => price <= present_price * MOST_PRICE_RATIO && present_price - price >= least_gain,
+        Replanning::Eagerly => price < present_price,
+    };
+    let percent = 100.0 * price / present_price;
+    pays.then(|| Improvement {
+        reason: format!("{}; the rest of the run is priced at {percent:.0}% of what it was", surprise(plan, shown)),
+        replan: Replan { counts, shaping, hot_keys: skews.0, picks },
+    })
+}
+
+/// What the row counters show that is worth telling: the count that was furthest off, and a hot key.
+fn surprise(plan: &Plan, shown: &[Count]) -> String {
+    let counted = || {
+        plan.row_counters
+            .iter()
+            .zip(shown)
+            .filter(|(row_counter, count)| count.rows > 0.0 && !matches!(row_counter.subject, Subject::Key(..)))
+    };
+    let error = |(row_counter, count): &(&RowCounter, &Count)| {
+        let expected = row_counter.expected_rows as f64;
+        // Many rows weigh more than few.
+        count.rows.max(expected) * libm::log2(count.rows / expected).abs()
+    };
+    let outputs = counted().filter(|(row_counter, _)| !matches!(row_counter.subject, Subject::Hashed(..)));
+    let Some((row_counter, count)) = outputs.max_by(|a, b| error(a).total_cmp(&error(b))) else {
+        return "the loop has no rows".into();
+    };
+    let rows =
+        format!("{} has {:.0} rows where {} were expected", row_counter.origin, count.rows, row_counter.expected_rows);
+    let sharded = counted().filter(|(row_counter, _)| row_counter.placement == Placement::Sharded);
+    match sharded.max_by(|a, b| a.1.most_rows.total_cmp(&b.1.most_rows)) {
+        Some((row_counter, count)) if count.hottest() >= Some(NOTABLE_SKEW) => {
+            let percent = 100.0 * count.most_rows / count.rows;
+            format!("{rows}, and one of {:.0} lanes has {percent:.0}% of {}", count.parts, row_counter.origin)
+        }
+        _ => rows,
+    }
+}

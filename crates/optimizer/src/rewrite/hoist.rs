@@ -1,0 +1,207 @@
+//! Computes once the costly parts of an expression that do not depend on the version.
+//!
+//! In `rule_score(rules) + least(99, amount_cents / 10000)` the second term becomes a column of the prepared table,
+//! and is passed up through whatever lies between. A part that can fail moves only if the first iteration would have
+//! evaluated it for every prepared row anyway.
+
+use arrow::datatypes::DataType;
+use baton_plan::{Expr, ExprKind, Graph, JoinKind, Node, NodeId, Relation, columns_of};
+use datafusion_expr::Operator;
+
+use super::{
+    descent::{Descent, append, cut_back, descend, widen},
+    rebuild,
+    scopes::varying_nodes,
+};
+
+/// A prepared column takes memory, and must be read. It has to save at least this many simple steps.
+const LEAST_EFFORT: usize = Expr::CALL_EFFORT;
+/// If a filter keeps one row in twenty, so many iterations see as many rows as there are.
+const LEAST_ITERATIONS_PAST_FILTER: u64 = 20;
+
+/// Moves such parts into the nodes that run once.
+pub(super) fn hoist_fixed_parts(mut graph: Graph) -> Graph {
+    if graph.iterations <= 1 {
+        return graph;
+    }
+    let nodes = graph.nodes.iter().zip(varying_nodes(&graph));
+    let is_prepared = nodes.map(|(node, varies)| !varies && node.relation.as_renaming().is_none()).collect();
+    let mut hoister = Hoister { is_prepared, extras: vec![Vec::new(); graph.nodes.len()] };
+    let mut reads_extras = vec![false; graph.nodes.len()];
+    let mut rewritten = graph.nodes.clone();
+    for (id, node) in rewritten.iter_mut().enumerate() {
+        if let Relation::Project(input, _) | Relation::Filter(input, _) | Relation::Aggregate(input, _) = node.relation
+            && !hoister.is_prepared[id]
+        {
+            for expr in node.relation.exprs_mut() {
+                reads_extras[id] |= hoister.replace_parts(&graph, id, input, expr, true);
+            }
+        }
+    }
+    graph.nodes = rewritten;
+
+    let originals = graph.nodes.clone();
+    let mut wide: Vec<NodeId> = Vec::new();
+    rebuild(graph, |graph, old, node| {
+        let wide_inputs: Vec<NodeId> = originals[old].relation.inputs().iter().map(|input| wide[*input]).collect();
+        let (narrow, with_extras) = hoister.build(graph, &originals, old, node, &wide_inputs, reads_extras[old]);
+        wide.push(with_extras);
+        narrow
+    })
+}
+
+/// A value that a node is to give after its own columns.
+#[derive(Clone, PartialEq)]
+enum Extra {
+    /// The node runs once. This is computed from its columns, for the given reader.
+    Computed(Expr, NodeId),
+    /// It passes on the extra at this position of the input at this side.
+    Passed { side: usize, position: usize },
+}
+
+struct Hoister {
+    /// Whether each node runs once. One that only picks columns is left with its reader, and does not count.
+    is_prepared: Vec<bool>,
+    extras: Vec<Vec<Extra>>,
+}
+
+impl Hoister {
+    /// Replaces the largest parts that can move by extras of `input`, and says whether there were any.
+    fn replace_parts(
+        &mut self,
+        graph: &Graph,
+        reader: NodeId,
+        input: NodeId,
+        expr: &mut Expr,
+        is_certain: bool,
+    ) -> bool {
+        if !expr.depends_on_version()
+            && expr.effort() >= LEAST_EFFORT
+            && !columns_of([&*expr]).is_empty()
+            && let Some(position) = self.request(graph, reader, input, expr.clone(), is_certain)
+        {
+            *expr = Expr::column(graph.width(input) + position, expr.data_type.clone());
+            return true;
+        }
+        // Only the first operand of these is evaluated for every row, and a rule's argument perhaps for none.
+        let certain_children = match expr.kind {
+            ExprKind::Case(..) | ExprKind::Binary(Operator::And | Operator::Or, ..) => 1,
+            ExprKind::Rules(_) | ExprKind::Try(_) | ExprKind::ErrorOf(..) => 0,
+            _ => usize::MAX,
+        };
+        let mut has_changed = false;
+        for (position, child) in expr.children_mut().into_iter().enumerate() {
+            has_changed |= self.replace_parts(graph, reader, input, child, is_certain && position < certain_children);
+        }
+        has_changed
+    }
+
+    /// Has `node` give the value of `expr` as an extra, if it can be computed once. Gives its position among the
+    /// extras. `is_certain` says that it is now evaluated for each of the node's rows.
+    fn request(&mut self, graph: &Graph, reader: NodeId, node: NodeId, expr: Expr, is_certain: bool) -> Option<usize> {
+        let extra = if !self.is_prepared[node] {
+            if let Relation::Filter(_, condition) = &graph.nodes[node].relation
+                && !is_worth_all_rows(graph, &expr, condition)
+            {
+                return None;
+            }
+            let Descent { side, input, mut exprs } = descend(graph, node, &[expr], |made| !made.depends_on_version())?;
+            let keeps_rows = keeps_rows_at_first(graph, node, side);
+            Extra::Passed {
+                side,
+                position: self.request(graph, reader, input, exprs.pop()?, is_certain && keeps_rows)?,
+            }
+        } else if is_certain || !expr.can_fail() {
+            let known =
+                self.extras[node].iter().find(|extra| matches!(extra, Extra::Computed(known, _) if *known == expr));
+            known.cloned().unwrap_or(Extra::Computed(expr, reader))
+        } else {
+            return None;
+        };
+        let extras = &mut self.extras[node];
+        Some(extras.iter().position(|known| *known == extra).unwrap_or_else(|| {
+            extras.push(extra);
+            extras.len() - 1
+        }))
+    }
+
+    /// Adds a node, and gives it twice: with its own columns, and with its extras too.
+    fn build(
+        &self,
+        graph: &mut Graph,
+        originals: &[Node],
+        old: NodeId,
+        mut node: Node,
+        wide_inputs: &[NodeId],
+        reads_extras: bool,
+    ) -> (NodeId, NodeId) {
+        if self.is_prepared[old] && !self.extras[old].is_empty() {
+            let narrow = graph.add(node.clone());
+            // One at a time, so that each error names its own step.
+            let wide = self.extras[old].iter().fold(narrow, |wide, extra| match extra {
+                Extra::Computed(expr, reader) => append(graph, &originals[*reader], wide, std::slice::from_ref(expr)),
+                Extra::Passed { .. } => unreachable!("a node that runs once computes its extras"),
+            });
+            // All readers go by way of the wide node, so that they share one prepared table.
+            return (cut_back(graph, &node, wide), wide);
+        }
+        if self.extras[old].is_empty() && !reads_extras {
+            let narrow = graph.add(node);
+            return (narrow, narrow);
+        }
+        if let Relation::Aggregate(input, _) = &mut node.relation {
+            *input = wide_inputs[0];
+            let narrow = graph.add(node);
+            return (narrow, narrow);
+        }
+        let all = widen(graph, &node, wide_inputs);
+        (cut_back(graph, &node, all), self.pick_extras(graph, originals, old, all))
+    }
+
+    /// A node's own columns and its extras, from the node that also has `all` extras of its inputs.
+    fn pick_extras(&self, graph: &mut Graph, originals: &[Node], old: NodeId, all: NodeId) -> NodeId {
+        let own = originals[old].schema.fields().len();
+        let of_left = self.extras[originals[old].relation.inputs()[0]].len();
+        let position = |extra: &Extra| match extra {
+            Extra::Passed { side, position } => own + side * of_left + position,
+            Extra::Computed(..) => unreachable!("a node that varies passes its extras on"),
+        };
+        let picked: Vec<usize> = (0..own).chain(self.extras[old].iter().map(position)).collect();
+        let relation = Relation::Project(all, picked.iter().map(|column| graph.column(all, *column)).collect());
+        let schema = graph.nodes[all].schema.project(&picked).expect("it has them").into();
+        graph.add(Node { relation, schema, ..originals[old].clone() })
+    }
+}
+
+/// Few rows may pass a filter, so a column for all of them mostly costs more than it saves. But what is found in a
+/// text is far smaller than the text, which then need not be kept. A gate may let no row pass until the end.
+fn is_worth_all_rows(graph: &Graph, expr: &Expr, filter: &Expr) -> bool {
+    let reads_text = expr.any(&|part| part.as_column().is_some() && part.data_type == DataType::Utf8);
+    let has_gate = filter.conjuncts().into_iter().any(|part| columns_of([part]).is_empty());
+    reads_text && expr.data_type == DataType::Boolean && !has_gate && graph.iterations >= LEAST_ITERATIONS_PAST_FILTER
+}
+
+/// Whether, in the first iteration, each row of a node's input at position `side` comes out of it.
+fn keeps_rows_at_first(graph: &Graph, node: NodeId, side: usize) -> bool {
+    let relation = &graph.nodes[node].relation;
+    let Relation::Join(left, right, join) = relation else { return matches!(relation, Relation::Project(..)) };
+    match join.kind {
+        JoinKind::Left | JoinKind::Mark => side == 0,
+        JoinKind::Inner if join.keys.is_empty() && join.condition.is_none() => {
+            has_a_row_at_first(graph, *[right, left][side])
+        }
+        _ => false,
+    }
+}
+
+fn has_a_row_at_first(graph: &Graph, mut node: NodeId) -> bool {
+    loop {
+        node = match &graph.nodes[node].relation {
+            Relation::State(state) | Relation::NewestState(state) => graph.state[*state].start,
+            Relation::Project(input, _) => *input,
+            Relation::Values(rows) => return !rows.is_empty(),
+            Relation::Aggregate(_, aggregation) => return aggregation.keys.is_empty(),
+            relation => return matches!(relation, Relation::Single(_)),
+        }
+    }
+}

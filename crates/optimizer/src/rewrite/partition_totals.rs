@@ -1,0 +1,53 @@
+//! Turns `avg(x) OVER (PARTITION BY k)` into a `GROUP BY` and a join back.
+//!
+//! A window brings each partition into one lane, so it moves every row, and a large partition is one thread's work.
+//! The totals can be added up where the rows are, and only the totals move.
+
+use baton_plan::{
+    AggregateCall, Aggregation, Expr, ExprKind, Graph, Join, JoinKind, Node, NodeId, Relation, Window, WindowCall,
+    WindowFunction, fields_of, schema_of,
+};
+use datafusion_expr::{WindowFrameBound::CurrentRow, WindowFrameUnits};
+
+use super::rebuild;
+
+/// Replaces each window whose calls all aggregate their whole partition.
+pub(super) fn join_partition_totals(graph: Graph) -> Graph {
+    rebuild(graph, |graph, _, node| {
+        if let Relation::Window(input, window) = &node.relation
+            && let Some(calls) = window.calls.iter().map(|call| total(window, call)).collect()
+        {
+            return join_totals(graph, &node, *input, Aggregation { keys: window.partition_by.clone(), calls });
+        }
+        graph.add(node)
+    })
+}
+
+/// The aggregate that a call is, if it sees its whole partition from every row.
+fn total(window: &Window, call: &WindowCall) -> Option<AggregateCall> {
+    let WindowFunction::Aggregate(aggregate) = &call.function else { return None };
+    let all_are_peers = window.order_by.is_empty() && call.frame.units != WindowFrameUnits::Rows;
+    let bounds = [&call.frame.start_bound, &call.frame.end_bound];
+    let is_whole = bounds.into_iter().all(|bound| bound.is_unbounded() || (all_are_peers && *bound == CurrentRow));
+    // The totals do not evaluate the order, but an error in it spoils the partition.
+    let has_order = window.order_by.iter().any(|key| !matches!(key.value.kind, ExprKind::Literal(_)));
+    (is_whole && !has_order && aggregate.data_type == call.data_type).then(|| aggregate.clone())
+}
+
+fn join_totals(graph: &mut Graph, node: &Node, input: NodeId, aggregation: Aggregation) -> NodeId {
+    let (width, keys) = (graph.width(input), aggregation.keys.clone());
+    let mut fields = fields_of(&node.schema);
+    let name = |key: &Expr| key.as_column().map_or("key".into(), |column| fields[column].0.clone());
+    let key_fields: Vec<_> = keys.iter().map(|key| (name(key), key.data_type.clone())).collect();
+    fields.splice(width..width, key_fields);
+
+    let schema = schema_of(fields[width..].to_vec());
+    let totals = graph.add(Node { relation: Relation::Aggregate(input, aggregation), schema, ..node.clone() });
+    let kept: Vec<usize> = (0..width).chain(width + keys.len()..fields.len()).collect();
+    let keys = keys.into_iter().zip(graph.columns(totals)).collect();
+    let join = Join { kind: JoinKind::Inner, keys, nulls_match: true, condition: None };
+    let joined =
+        graph.add(Node { relation: Relation::Join(input, totals, join), schema: schema_of(fields), ..node.clone() });
+    let exprs = kept.into_iter().map(|column| graph.column(joined, column)).collect();
+    graph.add(Node { relation: Relation::Project(joined, exprs), ..node.clone() })
+}

@@ -1,0 +1,168 @@
+//! Spreads a window over a large partition across all shards.
+//!
+//! A window sorts each partition in one lane, so a hot key, or no `PARTITION BY` at all, leaves the others idle. Here a
+//! partition is cut into **range buckets** of its first `ORDER BY` value, and each range bucket is sorted by itself.
+//! Peers are never parted. What a call needs from the other range buckets is little, and comes in one of the [`Way`]s.
+//!
+//! Often no row need be sorted at all, or only a few: see [`peers`] and [`settling`].
+
+mod neighbours;
+mod peers;
+mod places;
+mod running;
+mod settling;
+mod split;
+
+use baton_plan::{AggregateCall, Expr, NodeId, Relation, Scope, Sizing, Strategy, Window, WindowCall, WindowFunction};
+use datafusion_common::ScalarValue;
+use datafusion_expr::{WindowFrameBound as Bound, WindowFrameUnits};
+
+use self::{neighbours::Reach, settling::Settling};
+use super::{Scoped, builder::Builder, descent::descend, rebuild};
+use crate::analysis::Facts;
+
+/// With fewer rows in all, or in the average partition, the counting costs more than it can save.
+const LEAST_ROWS: f64 = 200_000.0;
+const LEAST_PARTITION_ROWS: f64 = 16_000.0;
+/// A prepared table is sharded and sorted once, and range buckets are in each iteration. It takes so many lanes for
+/// that to be faster than one lane with a third of the rows.
+const LEAST_LANES_TO_SORT_AGAIN: usize = 32;
+/// Each doubling of the values gets a range bucket for every 2^this rows of the average partition. Those of a hot key
+/// should still fit the cache.
+const RANGE_BUCKET_ROWS_BITS: i32 = 12;
+
+/// Peers are counted only if each lane is likely to see each group many times, and their table is small.
+const LEAST_PEERS: f64 = 64.0;
+const MOST_GROUPS: f64 = 500_000.0;
+
+/// What takes a window's place.
+enum Method {
+    /// Counting its peers, for the calls at these positions.
+    Count(Vec<usize>),
+    Cut(Box<Bucketing>),
+}
+
+/// How a call's result is had from that within its range bucket.
+enum Way {
+    /// From the row's place, to which the rows of the earlier range buckets are added.
+    Place,
+    /// `dense_rank`: the earlier range buckets' groups of peers are added, once they are sorted.
+    Dense,
+    /// An aggregate of all rows so far goes on from that of the earlier range buckets.
+    Running(AggregateCall),
+    /// It sees only a few rows, and is right but near the ends of its range bucket.
+    Near(Reach),
+}
+
+/// How one window is to be cut.
+struct Bucketing {
+    /// How many leading bits make a range bucket.
+    bits: i32,
+    /// The positions of the calls that any reader needs, and their ways.
+    ways: Vec<(usize, Way)>,
+    settling: Option<Settling>,
+}
+
+/// Cuts windows into range buckets wherever that is likely to pay; or, to test it, wherever it can be done.
+pub(crate) fn cut_into_range_buckets(facts: Facts, sizing: Sizing) -> Facts {
+    let methods: Vec<_> = (0..facts.graph().nodes.len()).map(|node| Method::of(&facts, node, sizing)).collect();
+    if methods.iter().all(Option::is_none) {
+        return facts;
+    }
+    let (mut scopes, mut names) = (Vec::new(), Vec::new());
+    let graph = rebuild(facts.scoped.graph, |graph, old, node| {
+        let new = match (&node.relation, &methods[old]) {
+            (Relation::Window(input, window), Some(Method::Count(needed))) => {
+                peers::count_peers(Builder { graph, owner: &node }, *input, window, needed)
+            }
+            (Relation::Window(input, window), Some(Method::Cut(bucketing))) => {
+                split::split(Builder { graph, owner: &node }, *input, window, bucketing)
+            }
+            _ => graph.add(node),
+        };
+        scopes.resize(graph.nodes.len(), facts.scoped.scopes[old]);
+        names.extend((names.len()..graph.nodes.len()).map(|added| (facts.names[old].0, new - added)));
+        new
+    });
+    assert_eq!(scopes.len(), graph.nodes.len(), "every node is still read");
+    Facts { names, ..Facts::of(Scoped { graph, scopes }) }
+}
+
+impl Method {
+    fn of(facts: &Facts, node: NodeId, sizing: Sizing) -> Option<Self> {
+        let Relation::Window(input, window) = &facts.graph().nodes[node].relation else { return None };
+        let width = facts.graph().width(*input);
+        let needed: Vec<usize> = facts.needs.outputs[node].range(width..).map(|column| column - width).collect();
+        if window.order_by.is_empty() || needed.is_empty() || facts.scoped.scopes[node] == Scope::Until {
+            return None;
+        }
+        let (must_count, must_cut) = match sizing.strategy {
+            Strategy::Cheapest => (false, false),
+            Strategy::Shuffle => (false, true),
+            Strategy::Random(seed) => (seed % 4 == 3, seed % 2 == 1),
+        };
+        let estimate = &facts.estimates[*input];
+        // Of a ranking that is cut short, few rows are sent at all.
+        let is_large = estimate.rows >= LEAST_ROWS && facts.limits[node].is_none();
+
+        let keys = || window.partition_by.iter().chain(window.order_by.iter().map(|key| &key.value));
+        let has_few_groups = facts.most_groups(*input, keys()) <= MOST_GROUPS.min(estimate.rows / LEAST_PEERS);
+        if (must_count || (is_large && has_few_groups))
+            && needed.iter().all(|at| peers::can_count(&window.calls[*at]))
+            && keys().all(|key| !key.data_type.is_nested())
+        {
+            return Some(Self::Count(needed));
+        }
+
+        let ways: Vec<_> =
+            needed.into_iter().map(|at| Some((at, Way::of(&window.calls[at])?))).collect::<Option<_>>()?;
+        let are_places = ways.iter().all(|(_, way)| matches!(way, Way::Place));
+        let settling = are_places.then(|| Settling::of(facts, node, window)).flatten();
+        let partition_rows = estimate.rows / estimate.groups(&window.partition_by);
+        let beats_prepared = settling.is_some()
+            || sizing.workers * sizing.threads >= LEAST_LANES_TO_SORT_AGAIN
+            || !has_prepared_order(facts, *input, window);
+        let pays = is_large && partition_rows >= LEAST_PARTITION_ROWS && beats_prepared;
+        let bits = (partition_rows.log2() as i32 - RANGE_BUCKET_ROWS_BITS).clamp(3, 12);
+        let is_possible = baton_plan::has_range_buckets(&window.order_by[0].value.data_type);
+        (is_possible && (pays || must_cut)).then_some(Self::Cut(Bucketing { bits, ways, settling }.into()))
+    }
+}
+
+/// The window's columns over its `input`, with NULL for each call until it is given a result.
+fn outputs(builder: &Builder, input: NodeId, window: &Window) -> Vec<Expr> {
+    let null =
+        |call: &WindowCall| Expr::literal(ScalarValue::try_new_null(&call.data_type).expect("any column can be NULL"));
+    builder.graph.columns(input).into_iter().chain(window.calls.iter().map(null)).collect()
+}
+
+/// Whether the partitions, and the first value of the order, are columns of a prepared table that can be kept so.
+fn has_prepared_order(facts: &Facts, mut node: NodeId, window: &Window) -> bool {
+    if window.partition_by.is_empty() || window.order_by[0].descending {
+        return false;
+    }
+    let mut keys: Vec<Expr> = window.partition_by.iter().chain([&window.order_by[0].value]).cloned().collect();
+    while facts.scoped.handed_over(node).is_none() {
+        let Some(descent) = descend(facts.graph(), node, &keys, |_| false) else { return false };
+        (node, keys) = (descent.input, descent.exprs);
+    }
+    keys.iter().all(|key| key.as_column().is_some())
+}
+
+impl Way {
+    fn of(call: &WindowCall) -> Option<Self> {
+        use WindowFunction::*;
+        let frame = &call.frame;
+        let ends_here = frame.end_bound == Bound::CurrentRow
+            || (frame.units == WindowFrameUnits::Rows && neighbours::offset(&frame.end_bound) == Some(-1));
+        match &call.function {
+            RowNumber | Rank | PercentRank | CumeDist | Ntile(_) => Some(Self::Place),
+            DenseRank => Some(Self::Dense),
+            Aggregate(aggregate) if frame.start_bound.is_unbounded() && ends_here => {
+                let is_possible = running::can_go_on(aggregate) && aggregate.data_type == call.data_type;
+                is_possible.then(|| Self::Running(aggregate.clone()))
+            }
+            _ => Reach::of(call).map(Self::Near),
+        }
+    }
+}

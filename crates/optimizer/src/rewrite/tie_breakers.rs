@@ -1,0 +1,21 @@
+//! Leaves out the columns that could break a window's ties, and are unlikely to.
+//!
+//! A `row_number()` straight over an input has all its columns for tie breakers, prose included, which may be ten times
+//! the rest. But the first column is nearly always an id. A wrong guess costs time only: see
+//! [`baton_plan::EvalError::PrunedColumn`].
+
+use baton_plan::{Graph, Relation};
+
+use crate::analysis::is_free_text;
+
+/// Keeps only the first tie breaker of each window that has prose among the others.
+pub(super) fn prune_tie_breakers(graph: &mut Graph) {
+    for node in &mut graph.nodes {
+        let Relation::Window(_, window) = &mut node.relation else { continue };
+        let others = || window.tie_breakers.iter().skip(1).map(|&column| node.schema.field(column));
+        if others().any(|field| is_free_text(field.name(), field.data_type())) {
+            window.pruned = others().next().map(|field| field.name().clone());
+            window.tie_breakers.truncate(1);
+        }
+    }
+}

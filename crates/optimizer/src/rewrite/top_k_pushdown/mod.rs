@@ -1,0 +1,120 @@
+//! Ranks first, and joins after.
+//!
+//! A review queue is the first few rows of a ranking, and its rows have often been through a large join that has no
+//! say in their order. So only the **top-k candidates** are joined: in each partition, the first rows of what goes into
+//! the join, twice as many as the queue takes. If the other side is an aggregate, only their groups of it are computed.
+//!
+//! The join may drop rows. A partition that is left with too few is **short**, and goes through a second copy of the
+//! join with all its rows. That copy is idle while no partition is short.
+
+mod path;
+mod totals;
+
+use arrow::datatypes::DataType;
+use baton_plan::{Expr, JoinKind, Node, NodeId, Relation, Sizing, Strategy, Window, WindowFunction};
+use datafusion_expr::Operator;
+
+use self::path::{Path, Step};
+use super::{
+    builder::{Builder, binary, count, integer, numbering},
+    rebuild_scoped,
+};
+use crate::analysis::Facts;
+
+/// Whether [`push_down_top_k`] would change anything.
+pub(crate) fn has_top_k_pushdown(facts: &Facts, sizing: Sizing) -> bool {
+    paths(facts, sizing).iter().any(Option::is_some)
+}
+
+fn paths(facts: &Facts, sizing: Sizing) -> Vec<Option<Path>> {
+    let is_forced = matches!(sizing.strategy, Strategy::Random(seed) if seed % 4 >= 2);
+    Path::all(facts, (sizing.workers * sizing.threads) as f64, is_forced)
+}
+
+/// Joins only the top-k candidates wherever that is likely to pay; or, to test it, wherever it can be done. No error is
+/// lost or added, so this rewrite may go by the size of the worker group.
+pub(crate) fn push_down_top_k(facts: Facts, sizing: Sizing) -> Facts {
+    let paths = paths(&facts, sizing);
+    if paths.iter().all(Option::is_none) {
+        return facts;
+    }
+    Facts::of(rebuild_scoped(facts.scoped, |graph, old, mut node| {
+        if let Some(path) = &paths[old] {
+            let input = node.relation.inputs()[0];
+            *node.relation.inputs_mut()[0] = Builder { graph, owner: &node }.enough_rows(input, path);
+        }
+        graph.add(node)
+    }))
+}
+
+impl Builder<'_> {
+    /// Rows of `end`, where the path ends, among which are the first of each partition.
+    fn enough_rows(&mut self, end: NodeId, path: &Path) -> NodeId {
+        let (mut base, mut steps) = (end, Vec::new());
+        for step in &path.steps {
+            steps.insert(0, (self.graph.nodes[base].clone(), step));
+            base = self.graph.nodes[base].relation.inputs()[step.side];
+        }
+
+        let top_k_candidates = self.top_k_candidates(base, path);
+        let survivors = self.follow(top_k_candidates, &steps, Self::for_keys_of);
+        // A partition with fewer top-k candidates has no other rows.
+        let were_cut = self.partitions_with(top_k_candidates, &path.partition_by, path.top_k_candidates);
+        let are_full = self.partitions_with(survivors, &path.partition_by_at_end, path.limit);
+        let partition = self.graph.columns(were_cut)[..path.partition_by.len()].to_vec();
+        let short = self.among(JoinKind::Anti, were_cut, &partition, are_full);
+
+        let of_others = self.among(JoinKind::Anti, survivors, &path.partition_by_at_end, short);
+        let of_short = self.among(JoinKind::Semi, base, &path.partition_by, short);
+        let of_short = self.follow(of_short, &steps, |builder, join, step| builder.only_if_any(short, join, step));
+        self.add(Relation::Union(vec![of_others, of_short]), self.fields(end))
+    }
+
+    /// `rank` parts no peers, so any row that is left out comes after all that are not.
+    fn top_k_candidates(&mut self, base: NodeId, path: &Path) -> NodeId {
+        let shape = Window {
+            partition_by: path.partition_by.clone(),
+            order_by: path.order_by.clone(),
+            tie_breakers: Vec::new(),
+            pruned: None,
+            calls: Vec::new(),
+        };
+        let mut ranked = base;
+        let place = self.window(&mut ranked, shape, vec![("early_place".into(), numbering(WindowFunction::Rank))]);
+        let first = self.filter(ranked, binary(Operator::LtEq, &place[0], &integer(path.top_k_candidates as i64)));
+        self.add(Relation::Project(first, self.graph.columns(base)), self.fields(base))
+    }
+
+    /// Copies the steps, for these rows. `narrow` gives a join another other side.
+    fn follow(
+        &mut self,
+        mut rows: NodeId,
+        steps: &[(Node, &Step)],
+        narrow: impl Fn(&mut Self, &Relation, &Step) -> NodeId,
+    ) -> NodeId {
+        for (node, step) in steps {
+            let mut node = node.clone();
+            *node.relation.inputs_mut()[step.side] = rows;
+            if step.totals.is_some() {
+                *node.relation.inputs_mut()[1 - step.side] = narrow(self, &node.relation, step);
+            }
+            rows = self.graph.add(node);
+        }
+        rows
+    }
+
+    /// The partitions that have at least so many rows, each followed by how many.
+    fn partitions_with(&mut self, mut rows: NodeId, partition_by: &[Expr], least: usize) -> NodeId {
+        let keys = self.append(&mut rows, partition_by.iter().map(|key| ("partition".into(), key.clone())).collect());
+        let sizes = self.aggregate(rows, &keys, vec![("rows".into(), count())]);
+        let size = Expr::column(keys.len(), DataType::Int64);
+        self.filter(sizes, binary(Operator::GtEq, &size, &integer(least as i64)))
+    }
+
+    /// The rows for which some row of `table` begins with `keys`; or, as an anti join, for which none does.
+    fn among(&mut self, kind: JoinKind, rows: NodeId, keys: &[Expr], table: NodeId) -> NodeId {
+        let keys = keys.iter().cloned().zip(self.graph.columns(table)).collect();
+        let join = baton_plan::Join { kind, keys, nulls_match: true, condition: None };
+        self.add(Relation::Join(rows, table, join), self.fields(rows))
+    }
+}

@@ -1,0 +1,89 @@
+//! What replanning makes of counted rows.
+
+use baton_optimizer::{Replanning, plan, replan, replanned};
+use baton_plan::{Count, Plan, Route, RowCounter, Scope, Site, Sizing, Strategy};
+
+use super::{compile, example, sizing, usual_plan};
+
+const EXAMPLES: [&str; 7] = ["calibrate", "rings", "daily", "offices", "bursts", "clearinghouse", "upcoding"];
+
+/// Nearly all policies are `good`, where the first plan expects one in twenty.
+const TRUSTED: &str = include_str!("../../../../bench/workflows/trusted.yaml");
+
+/// What the row counters show if each has these `rows`, evenly spread, and the most common value of each sample this
+/// `share`.
+fn shown(plan: &Plan, share: f64, rows: impl Fn(&RowCounter) -> f64) -> Vec<Count> {
+    let count = |row_counter: &RowCounter| match row_counter.site {
+        Site::Sample(..) => Count { rows: 2000.0, most_rows: 2000.0 * share, parts: 1.0 },
+        _ => Count { rows: rows(row_counter), most_rows: rows(row_counter) / 32.0, parts: 32.0 },
+    };
+    plan.row_counters.iter().map(count).collect()
+}
+
+/// The operators give `factor` times the rows that were expected, but no more than there are claims.
+fn times(factor: f64) -> impl Fn(&RowCounter) -> f64 {
+    move |row_counter| match row_counter.site {
+        Site::Table(_) => row_counter.expected_rows as f64,
+        _ => (row_counter.expected_rows as f64 * factor).min(1e7),
+    }
+}
+
+fn improved(plan: &Plan, shown: &[Count], iterations: u64, replanning: Replanning) -> Option<Plan> {
+    let better = replan(plan, shown, iterations, replanning)?;
+    Some(replanned(plan.graph.clone(), plan.sizing, better.replan))
+}
+
+fn hashes_in_loop(plan: &Plan) -> bool {
+    let mut in_loop = plan.edges.iter().filter(|edge| plan.stages[edge.from].scope == Scope::EachVersion);
+    in_loop.any(|edge| matches!(edge.route, Route::Hash(_)))
+}
+
+#[test]
+fn a_plan_stays_if_its_guesses_were_right_or_it_has_seen_no_rows() {
+    for name in EXAMPLES {
+        let plan = usual_plan(&example(name));
+        for factor in [1.0, 0.0] {
+            let better = replan(&plan, &shown(&plan, 0.3, times(factor)), 100, Replanning::IfItPays);
+            assert!(better.is_none(), "{name}: {better:?}");
+        }
+    }
+}
+
+#[test]
+fn a_small_run_is_never_replanned_and_a_steady_one_once() {
+    let small = plan(compile(&example("calibrate"), 5000), sizing(4));
+    assert!(!small.is_news(&shown(&small, 0.0, times(1.0)), None));
+
+    let plan = usual_plan(&example("calibrate"));
+    let [none, usual, nearly, twice] = [0.0, 1.0, 1.2, 2.0].map(|factor| shown(&plan, 0.0, times(factor)));
+    assert!(plan.is_news(&usual, None) && !plan.is_news(&nearly, Some(&usual)));
+    assert!(plan.is_news(&twice, Some(&usual)) && plan.is_news(&shown(&plan, 0.0, |_| 1.0), Some(&none)));
+}
+
+#[test]
+fn claims_are_prepared_anew_only_for_an_even_key_and_enough_iterations() {
+    let plan = usual_plan(TRUSTED);
+    let after =
+        |share, iterations| improved(&plan, &shown(&plan, share, times(19.0)), iterations, Replanning::IfItPays);
+    assert!(hashes_in_loop(&plan) && !hashes_in_loop(&after(0.01, 58).unwrap()));
+    assert!(after(0.9, 58).is_none() && after(0.01, 1).is_none());
+}
+
+#[test]
+fn any_counts_give_a_valid_plan_and_few_rows_are_no_reason_to_read_the_claims_again() {
+    let prepared = |plan: &Plan| {
+        let tables = plan.tables_read_in_loop().map(|table| &plan.tables[table]);
+        let of_claims = tables.filter(|table| table.scope == Scope::Once && table.schema.index_of("claim_id").is_ok());
+        of_claims.map(|table| table.fingerprint).collect::<Vec<_>>()
+    };
+    for (seed, name) in (0..40).zip(EXAMPLES.into_iter().cycle()) {
+        let sizing = Sizing { strategy: Strategy::Random(seed), ..sizing(2 + seed as usize) };
+        let mut plan = plan(compile(&example(name), 10_000_000), sizing);
+        let thrifty = improved(&plan, &shown(&plan, 0.1, |_| 100.0), 1, Replanning::Eagerly).unwrap_or(plan.clone());
+        assert!(prepared(&thrifty).iter().all(|table| prepared(&plan).contains(table)), "{plan}\n{thrifty}");
+        for round in 0..3 {
+            let rows = |row_counter: &RowCounter| ((row_counter.expected_rows + seed + round) % 11).pow(7) as f64;
+            plan = improved(&plan, &shown(&plan, 0.1, rows), 100, Replanning::Eagerly).unwrap_or(plan);
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Which expressions and nodes can fail. When in doubt, they can.
+
+use arrow::datatypes::DataType;
+use datafusion_common::ScalarValue;
+use datafusion_expr::Operator;
+
+use crate::{AggregateFunction, Expr, ExprKind, Graph, Node, Relation};
+
+/// Functions that have a result for any arguments.
+const TOTAL: [&str; 20] = [
+    "strpos",
+    "left",
+    "right",
+    "reverse",
+    "least",
+    "greatest",
+    "nullif",
+    "lower",
+    "upper",
+    "btrim",
+    "ltrim",
+    "rtrim",
+    "concat",
+    "character_length",
+    "starts_with",
+    "ends_with",
+    "contains",
+    "to_bits",
+    "from_bits",
+    "interval_length",
+];
+/// Functions that have one if it is a floating-point number, which may be NaN or infinite.
+const TOTAL_ON_FLOATS: [&str; 11] =
+    ["abs", "floor", "ceil", "exp", "ln", "log2", "log10", "sin", "cos", "atan", "tanh"];
+
+impl Expr {
+    /// Whether there may be a row for which it is an error.
+    pub fn can_fail(&self) -> bool {
+        !self.catches_errors() && (!is_total(self) || self.children().into_iter().any(Expr::can_fail))
+    }
+
+    /// Whether it turns the errors below it into values. No part that can fail may be taken out of it.
+    pub fn catches_errors(&self) -> bool {
+        matches!(self.kind, ExprKind::Try(_) | ExprKind::ErrorOf(..))
+    }
+}
+
+impl Node {
+    /// Whether a row of its input may make it fail.
+    pub fn can_fail(&self) -> bool {
+        use AggregateFunction::{Avg, Sum};
+        let adds_up = match &self.relation {
+            Relation::Aggregate(_, aggregation) => {
+                aggregation.calls.iter().any(|call| matches!(call.function, Sum | Avg))
+            }
+            Relation::Window(..) | Relation::Single(_) => true,
+            _ => false,
+        };
+        adds_up || self.relation.exprs().into_iter().any(Expr::can_fail)
+    }
+}
+
+/// Whether the outermost step of an expression has a result for any arguments.
+fn is_total(expr: &Expr) -> bool {
+    use ExprKind::*;
+    match &expr.kind {
+        Column(_) | Literal(_) | Iteration | Last | Not(_) | IsNull(_) | TryCast(_) | Case(..) | InList(..) => true,
+        Negate(_) => expr.data_type.is_floating(),
+        Cast(value) => always_fits(&value.data_type, &expr.data_type),
+        Binary(Operator::Plus | Operator::Minus | Operator::Multiply, ..) if expr.data_type == DataType::Int64 => {
+            magnitude(expr).is_some()
+        }
+        Function(function, arguments) if function.name() == "substr" => arguments[1..].iter().all(is_positive),
+        Binary(operator, _, right) => is_total_operator(*operator, right, &expr.data_type),
+        Function(function, _) => {
+            TOTAL.contains(&function.name())
+                || (expr.data_type.is_floating() && TOTAL_ON_FLOATS.contains(&function.name()))
+        }
+        Try(_) | ErrorOf(..) => true,
+        Rules(_) | Raise(..) => false,
+    }
+}
+
+fn is_total_operator(operator: Operator, right: &Expr, result: &DataType) -> bool {
+    use Operator::*;
+    let constant = if let ExprKind::Literal(value) = &right.kind { Some(value) } else { None };
+    match operator {
+        Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom | And | Or | StringConcat => true,
+        Plus | Minus | Multiply | Divide | Modulo if result.is_floating() => true,
+        Divide | Modulo if result.is_integer() => is_positive(right),
+        LikeMatch | ILikeMatch | NotLikeMatch | NotILikeMatch => {
+            matches!(constant, Some(ScalarValue::Utf8(Some(pattern))) if !pattern.contains('\\'))
+        }
+        _ => false,
+    }
+}
+
+fn is_positive(expr: &Expr) -> bool {
+    let ExprKind::Literal(value) = &expr.kind else { return false };
+    matches!(value.cast_to(&DataType::Int64), Ok(ScalarValue::Int64(Some(1..))))
+}
+
+/// How far from zero an integer can be, if that is known to fit a `BIGINT`.
+fn magnitude(expr: &Expr) -> Option<i64> {
+    use ExprKind::*;
+    match (&expr.kind, &expr.data_type) {
+        (_, DataType::Int8 | DataType::Int16 | DataType::Int32) => Some(1 << 31),
+        (Literal(ScalarValue::Int64(Some(value))), _) => value.checked_abs(),
+        (Iteration, _) => Some(Graph::MAX_ITERATIONS as i64),
+        (Cast(value), DataType::Int64) => magnitude(value),
+        (Binary(Operator::Plus | Operator::Minus, a, b), DataType::Int64) => magnitude(a)?.checked_add(magnitude(b)?),
+        (Binary(Operator::Multiply, a, b), DataType::Int64) => magnitude(a)?.checked_mul(magnitude(b)?),
+        _ => None,
+    }
+}
+
+fn always_fits(from: &DataType, to: &DataType) -> bool {
+    let is_plain = from.is_integer() || from.is_floating() || *from == DataType::Boolean;
+    match to {
+        DataType::Float32 | DataType::Float64 if from.is_numeric() => true,
+        DataType::Float64 | DataType::Utf8 => is_plain,
+        _ if to.is_signed_integer() && from.is_integer() => from.primitive_width() < to.primitive_width(),
+        _ => to.is_integer() && *from == DataType::Boolean,
+    }
+}
