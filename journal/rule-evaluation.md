@@ -35,4 +35,4 @@ Remembering came back where that trade is good (56a3030, `column/answers.rs`). A
 conditions that rules put to it alone, since a search costs far more than a bit and the bit is small beside the text.
 Later it came back for any rule that stands still, bounded to 64 rules: [unseen-workflows.md](unseen-workflows.md).
 
-With AVX2 alone (`BATON_SIMD=avx2`) the kernels took 2.64, 57.9 and 57.4 ns: no slower, on this processor.
+With AVX2 alone (the benchmark's `--avx2`) the kernels took 2.64, 57.9 and 57.4 ns: no slower, on this processor.

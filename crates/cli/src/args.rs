@@ -9,6 +9,8 @@ use baton_protocol::{
     view::Submit,
 };
 
+use crate::config;
+
 /// How long a command that does not follow a run tries to get an answer.
 pub const DEFAULT_TIMEOUT_S: u64 = 15;
 
@@ -24,8 +26,13 @@ pub struct ClusterArgs {
 
 impl ClusterArgs {
     pub fn client(&self) -> Result<Client> {
-        Ok(Client::new(&self.cluster, Duration::from_secs(self.timeout))?)
+        connect(&self.cluster, self.timeout)
     }
+}
+
+/// A client with the configured certificate authority and token.
+pub fn connect(cluster: &str, timeout_s: u64) -> Result<Client> {
+    Ok(Client::new(cluster, config::get().identity(), Duration::from_secs(timeout_s))?)
 }
 
 #[derive(clap::Args)]
@@ -71,10 +78,7 @@ impl Source {
             id: id.unwrap_or_else(|| format!("run-{:012x}", rand::random::<u64>() >> 16)),
             workflow: self.text.clone(),
             data: self.data.clone(),
-            owner: ["BATON_OWNER", "USER", "LOGNAME"]
-                .into_iter()
-                .find_map(|name| std::env::var(name).ok())
-                .unwrap_or_else(|| "anonymous".into()),
+            owner: config::get().owner(),
             workers,
         }
     }

@@ -9,7 +9,6 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use baton_connectors::AllowedRoots;
 use baton_security::Credentials;
-use clap::builder::FalseyValueParser;
 
 #[derive(clap::Args)]
 pub struct Exposure {
@@ -23,8 +22,17 @@ pub struct Exposure {
 #[derive(clap::Args)]
 pub struct Insecure {
     /// Listen beyond loopback without authentication: anyone on the network can read and change everything
-    #[arg(long, env = "BATON_INSECURE", value_parser = FalseyValueParser::new())]
+    #[arg(long, env = "BATON_INSECURE", value_name = "BOOLEAN", value_parser = parse_insecure)]
     pub insecure: bool,
+}
+
+/// A misspelt `false` must not open a node to the network.
+fn parse_insecure(text: &str) -> Result<bool, &'static str> {
+    match text {
+        "true" | "1" => Ok(true),
+        "false" | "0" | "" => Ok(false),
+        _ => Err("set BATON_INSECURE to true or false"),
+    }
 }
 
 #[derive(clap::Args)]

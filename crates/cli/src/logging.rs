@@ -44,7 +44,7 @@ enum LogFormat {
 impl Logging {
     /// Each event of the trace is one unbuffered write, so the file is complete up to a kill.
     pub fn start(&self, trace: Option<File>) {
-        let level = std::env::var("BATON_LOG").unwrap_or_else(|_| "info".into());
+        let level = &crate::config::get().log;
         let format = self.log_format;
         let log = fmt::layer().with_ansi(false).log_internal_errors(false).with_writer(move || SafeLine(format));
         let log = match format {

@@ -5,6 +5,7 @@
 
 mod args;
 mod commands;
+mod config;
 mod crash;
 mod exposure;
 mod interrupt;
@@ -95,6 +96,8 @@ enum Command {
     Completions(describe::CompletionsArgs),
     /// Print the JSON Schema of a workflow file, for an editor
     Schema,
+    /// Print the reference of every environment variable that Baton reads
+    Config,
 }
 
 /// All that a child process of this program can be asked to do.
@@ -108,9 +111,16 @@ const SANDBOX_TASKS: &[baton_sandbox::Task] = &[
 
 fn main() {
     baton_columns::use_sandboxes(baton_sql::scalar_function);
+    // A sandbox needs the settings too. A bad one is reported later, so that `--help` works in spite of it.
+    let loaded = config::load();
     baton_sandbox::init(SANDBOX_TASKS);
-    let cli = Cli::parse();
-    let Err(error) = dispatch(cli.command, if cli.json { Format::Json } else { Format::Text }) else { return };
+    let Cli { command, json } = Cli::parse();
+    let checked = match command {
+        Command::Config => Ok(()),
+        _ => loaded.and_then(|()| config::refuse_unknown_variables(&Cli::command())),
+    };
+    let format = if json { Format::Json } else { Format::Text };
+    let Err(error) = checked.and_then(|()| dispatch(command, format)) else { return };
     show::note(format_args!("error: {error:#}"));
     std::process::exit(error.downcast_ref::<interrupt::Interrupted>().map_or(1, interrupt::Interrupted::exit_code));
 }
@@ -144,6 +154,7 @@ fn dispatch(command: Command, format: Format) -> Result<()> {
         Command::Catalog(args) => node::catalog(args),
         Command::Completions(args) => describe::completions(args, Cli::command()),
         Command::Schema => describe::schema(format),
+        Command::Config => describe::config(&Cli::command(), format),
     }
 }
 

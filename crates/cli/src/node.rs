@@ -18,7 +18,7 @@ use tokio::net::TcpListener;
 
 use crate::{
     args::{parse_count, parse_size},
-    crash,
+    config, crash,
     exposure::{AllowData, Exposure},
     launch::{Parent, resources},
     logging::{Logging, open_trace},
@@ -28,14 +28,13 @@ use crate::{
 };
 
 #[derive(clap::Args)]
-#[command(after_help = "BATON_POSTGRES_NAME=postgres://... gives sinks a connection called `name`.\n\
-    BATON_LOG=debug logs more. BATON_TRACE=1 writes every marker to DIR/trace.jsonl.")]
+#[command(after_help = "`baton config` lists the environment variables, such as BATON_POSTGRES_<NAME> and BATON_LOG.")]
 pub struct WorkerArgs {
     /// The folder for all that it keeps on disk
     #[arg(long)]
     dir: PathBuf,
-    /// embedded://HOST:PORT, or etcd://HOST:PORT,HOST:PORT,...
-    #[arg(long, env = "BATON_CATALOG")]
+    /// The catalog's address: embedded://HOST:PORT, or etcd://HOST:PORT,HOST:PORT,... with every member
+    #[arg(long, value_name = "URL", env = "BATON_CATALOG")]
     catalog: String,
     /// Where clients and other workers connect. Beyond loopback it needs --tls
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7420")]
@@ -62,7 +61,7 @@ pub struct WorkerArgs {
     report_crash: Option<SocketAddr>,
     #[command(flatten)]
     exposure: Exposure,
-    /// A further host name by which clients reach a worker without --tls, such as a proxy's. Give it once for each
+    /// Further host names by which clients reach a worker without --tls, such as a proxy's, with commas between them
     #[arg(long, value_name = "NAME", env = "BATON_ALLOW_HOST", value_delimiter = ',')]
     allow_host: Vec<String>,
     #[command(flatten)]
@@ -113,7 +112,7 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
         report_crash(&args, bound);
     }
     let inherited = args.parent.attach()?;
-    let trace = std::env::var_os("BATON_TRACE").is_some_and(|value| !value.is_empty() && value != "0");
+    let trace = config::get().trace;
     stamp::check_format(&args.dir)?;
     args.logging.start(trace.then(|| open_trace(&args.dir)).transpose()?);
     let threads = args.threads.unwrap_or_else(|| resources::threads_each(1));
@@ -130,7 +129,8 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
                 .await
                 .with_context(|| format!("cannot listen on {}; choose another --listen", args.listen))?,
         };
-        let connections = Connection::from_env()?;
+        let connections = config::get().postgres.iter().map(|(name, url)| Connection::new(name, url));
+        let connections = connections.collect::<Result<Vec<_>, _>>()?;
         let bound = listener.local_addr()?;
         let mut config = configure(&args, bound, trace);
         check_names(&config)?;
@@ -217,7 +217,7 @@ fn configure(args: &WorkerArgs, bound: SocketAddr, trace: bool) -> Config {
         host_name,
         connections: Vec::new(),
         trace,
-        tuning: baton_worker::Tuning::from_env(),
+        tuning: config::get().tuning(),
         quota: args.quota.quota(),
         last_crash: None,
     }

@@ -1,13 +1,18 @@
 //! What a client needs for a secured cluster: the authority that it trusts, and its token.
 
-use std::{
-    env,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use reqwest::header::HeaderValue;
 
 use crate::Error;
+
+/// What a user has configured for a secured cluster. It has no `Debug`, as it holds a token.
+pub struct Identity {
+    /// The fleet's `ca.pem`.
+    pub authority: Option<PathBuf>,
+    /// A token that this authority made.
+    pub token: Option<String>,
+}
 
 /// With the default, a client speaks plain HTTP. A token is only ever sent over TLS.
 #[derive(Default)]
@@ -23,24 +28,27 @@ impl Access {
         Ok(Self { tls: Some(tls), authorization: None })
     }
 
-    /// For workers that were listed by hand: `BATON_CA` and `BATON_TOKEN`.
-    pub(crate) fn from_env() -> Result<Self, Error> {
-        match (variable("BATON_CA"), variable("BATON_TOKEN")) {
-            (None, Some(_)) => Err(Error::Access(
-                "a token is sent only over TLS; set BATON_CA to the fleet's ca.pem, or unset BATON_TOKEN".into(),
-            )),
-            (authority, _) => Self::listed(authority.map(PathBuf::from), None),
+    /// For workers that were listed by hand.
+    pub(crate) fn of(Identity { authority, token }: Identity) -> Result<Self, Error> {
+        if authority.is_none() && token.is_some() {
+            let why = "a token is sent only over TLS; set BATON_CA to the fleet's ca.pem, or unset BATON_TOKEN";
+            return Err(Error::Access(why.into()));
         }
+        Self::listed(authority, token, None)
     }
 
-    /// As a `cluster.json` says. An analyst's own `BATON_TOKEN` goes before the file's.
-    pub(crate) fn listed(authority: Option<PathBuf>, token_file: Option<PathBuf>) -> Result<Self, Error> {
+    /// As a `cluster.json` says. An analyst's own `token` overrides the file's.
+    pub(crate) fn listed(
+        authority: Option<PathBuf>,
+        token: Option<String>,
+        token_file: Option<PathBuf>,
+    ) -> Result<Self, Error> {
         let Some(authority) = authority else { return Ok(Self::default()) };
         let read = |path: PathBuf| {
             let unreadable = |error| Error::Access(format!("cannot read {}: {error}; set BATON_TOKEN", path.display()));
             std::fs::read_to_string(&path).map_err(unreadable)
         };
-        let token = variable("BATON_TOKEN").map(Ok).or_else(|| token_file.map(read)).transpose()?;
+        let token = token.map(Ok).or_else(|| token_file.map(read)).transpose()?;
         Ok(Self { authorization: token.as_deref().map(bearer).transpose()?, ..Self::trusting(&authority)? })
     }
 }
@@ -50,8 +58,4 @@ fn bearer(token: &str) -> Result<HeaderValue, Error> {
     let mut value = value.map_err(|_| Error::Access("the token has characters that no token has".into()))?;
     value.set_sensitive(true);
     Ok(value)
-}
-
-fn variable(name: &str) -> Option<String> {
-    env::var(name).ok().filter(|value| !value.is_empty())
 }

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Access, Error,
+    Access, Error, Identity,
     hedge::Hedged,
     nodes::Nodes,
     transport::{Request, Transport, stranger},
@@ -38,9 +38,13 @@ pub struct Client {
 
 impl Client {
     /// `cluster` is `host:port,host:port` or the path of a `cluster.json`. No attempt begins after `give_up_after`.
-    pub fn new(cluster: &str, give_up_after: Duration) -> Result<Self, Error> {
+    pub fn new(cluster: &str, identity: Identity, give_up_after: Duration) -> Result<Self, Error> {
         let nodes = Nodes::parse(cluster)?;
-        Ok(Self { transport: Transport::new(nodes.access()?), nodes: Arc::new(Mutex::new(nodes)), give_up_after })
+        Ok(Self {
+            transport: Transport::new(nodes.access(identity)?),
+            nodes: Arc::new(Mutex::new(nodes)),
+            give_up_after,
+        })
     }
 
     /// A client of workers that are known not to be secured, whatever the environment says of another cluster.

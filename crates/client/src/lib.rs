@@ -16,7 +16,7 @@ mod transport;
 mod versions;
 mod watch;
 
-pub use access::Access;
+pub use access::{Access, Identity};
 pub use client::Client;
 pub use download::Download;
 pub use error::Error;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use rand::seq::SliceRandom;
 use serde::Deserialize;
 
-use crate::{Access, Error};
+use crate::{Access, Error, Identity};
 
 /// Whom to ask, best first.
 pub struct Nodes {
@@ -49,11 +49,11 @@ impl Nodes {
     }
 
     /// How they are spoken to.
-    pub fn access(&self) -> Result<Access, Error> {
-        let Some(file) = &self.file else { return Access::from_env() };
+    pub fn access(&self, identity: Identity) -> Result<Access, Error> {
+        let Some(file) = &self.file else { return Access::of(identity) };
         let ClusterFile { ca, token_file, .. } = read(file)?;
         let beside_file = |path| file.with_file_name("").join::<PathBuf>(path);
-        Access::listed(ca.map(beside_file), token_file.map(beside_file))
+        Access::listed(ca.map(beside_file), identity.token, token_file.map(beside_file))
     }
 
     /// Every address, best first. There is at least one.

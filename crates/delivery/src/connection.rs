@@ -25,15 +25,9 @@ pub struct BadConnection {
 }
 
 impl Connection {
-    /// One for each `BATON_POSTGRES_NAME=postgres://...`. An argument would show in the list of processes.
-    pub fn from_env() -> Result<Vec<Self>, BadConnection> {
-        let prefix = variable("");
-        let read = |(key, url): (std::ffi::OsString, std::ffi::OsString)| {
-            let key = key.into_string().ok()?;
-            let parsed = Self::parse(&key.strip_prefix(&prefix)?.to_ascii_lowercase(), &url.to_string_lossy());
-            Some(parsed.map_err(|cause| BadConnection { variable: key, cause }))
-        };
-        std::env::vars_os().filter_map(read).collect()
+    /// From the `url` in the variable `BATON_POSTGRES_<NAME>`. An argument would show in the list of processes.
+    pub fn new(name: &str, url: &str) -> Result<Self, BadConnection> {
+        Self::parse(name, url).map_err(|cause| BadConnection { variable: variable(name), cause })
     }
 
     /// The name that workflows use.

@@ -102,45 +102,4 @@ impl Tuning {
     pub fn relayed_bytes(&self, workers: usize) -> Option<usize> {
         self.has_grid(workers).then_some(self.quiet_bytes)
     }
-
-    /// The defaults, but for what tests and benchmarks set:
-    ///
-    /// - `BATON_STRATEGY` runs small data by the plans that large data gets.
-    /// - `BATON_REPLAN` is `never` or `eagerly`.
-    /// - `BATON_TRACK_ERRORS=true` starts every run with the plan that tracks errors.
-    /// - `BATON_ROUTING` is `mesh` or `grid`, for worker groups of any size.
-    /// - `BATON_QUIET_BYTES`, `BATON_CREDIT_BYTES` and `BATON_PACE_MS` set the fields that they are named after.
-    /// - `BATON_LARGE_RUNS` is how many large runs a worker takes at once.
-    /// - `BATON_CACHE_DIGESTS=false` has every submission read all of its inputs.
-    pub fn from_env() -> Self {
-        fn setting<T: std::str::FromStr>(name: &str) -> Option<T> {
-            std::env::var(name).ok()?.parse().ok()
-        }
-        let defaults = Self::default();
-        Self {
-            strategy: setting("BATON_STRATEGY").unwrap_or(defaults.strategy),
-            replanning: match setting::<String>("BATON_REPLAN").as_deref() {
-                Some("never") => Replanning::Never,
-                Some("eagerly") => Replanning::Eagerly,
-                _ => defaults.replanning,
-            },
-            always_tracks_errors: setting("BATON_TRACK_ERRORS").unwrap_or(defaults.always_tracks_errors),
-            grid_from_workers: match setting::<String>("BATON_ROUTING").as_deref() {
-                Some("grid") => 0,
-                Some("mesh") => usize::MAX,
-                _ => defaults.grid_from_workers,
-            },
-            quiet_bytes: setting("BATON_QUIET_BYTES").unwrap_or(defaults.quiet_bytes),
-            credit_bytes: setting("BATON_CREDIT_BYTES").unwrap_or(defaults.credit_bytes),
-            pace_time: setting("BATON_PACE_MS").map_or(defaults.pace_time, Duration::from_millis),
-            caches_digests: setting("BATON_CACHE_DIGESTS").unwrap_or(defaults.caches_digests),
-            admission: Policy {
-                large_slots: setting("BATON_LARGE_RUNS")
-                    .filter(|&runs| runs > 0)
-                    .unwrap_or(defaults.admission.large_slots),
-                ..defaults.admission
-            },
-            ..defaults
-        }
-    }
 }

@@ -1,7 +1,5 @@
 //! `explain`: the plan of a workflow file, or that of a run with its figures.
 
-use std::time::Duration;
-
 use anyhow::{Result, anyhow};
 use baton_client::Client;
 use baton_plan::{Sizing, Strategy};
@@ -10,7 +8,7 @@ use serde_json::json;
 
 use super::check::compile;
 use crate::{
-    args::{DEFAULT_TIMEOUT_S, WorkflowArgs, parse_count, parse_id},
+    args::{DEFAULT_TIMEOUT_S, WorkflowArgs, connect, parse_count, parse_id},
     launch::resources,
     show::{self, Format},
 };
@@ -42,7 +40,7 @@ pub async fn explain(args: Args, format: Format) -> Result<()> {
         return explain_file(WorkflowArgs { file: args.subject.into(), data }, args.workers, threads, format);
     }
     let (id, cluster) = parse_id(&args.subject).ok().zip(args.cluster).ok_or_else(|| anyhow!(USAGE))?;
-    let explanation = Client::new(&cluster, Duration::from_secs(DEFAULT_TIMEOUT_S))?.explain(&id).await?;
+    let explanation = connect(&cluster, DEFAULT_TIMEOUT_S)?.explain(&id).await?;
     format.answer(&explanation, show::explanation(&explanation));
     Ok(())
 }

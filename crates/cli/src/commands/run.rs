@@ -11,7 +11,7 @@ use baton_protocol::view::{RunStatus, Submit};
 
 use super::{explain, results::Outcome, status::note_if_on_one_host, submit};
 use crate::{
-    args::{DEFAULT_TIMEOUT_S, Source, WorkflowArgs, parse_count, parse_id, parse_size},
+    args::{DEFAULT_TIMEOUT_S, Source, WorkflowArgs, connect, parse_count, parse_id, parse_size},
     interrupt::{Interrupt, Interrupted},
     launch::{Attached, ONE_HOST, resources},
     show::{self, Format, Progress},
@@ -112,7 +112,7 @@ impl Job<'_> {
     }
 
     async fn run_on(self, cluster: &str, interrupt: &mut Interrupt) -> Result<Outcome> {
-        let client = Client::new(cluster, Duration::from_secs(DEFAULT_TIMEOUT_S))?;
+        let client = connect(cluster, DEFAULT_TIMEOUT_S)?;
         let id = &self.submission.id;
         let asker = client.clone();
         let hosts = tokio::spawn(async move {

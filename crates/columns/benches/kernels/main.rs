@@ -1,12 +1,12 @@
 //! Nanoseconds a row of expressions and rule sets, on one thread, over more claims than the caches hold.
 //!
-//! `cargo bench -p baton-columns -- [NAME]`; `BATON_KERNELS=plain` and `BATON_SIMD=avx2` or `baseline` apply.
+//! `cargo bench -p baton-columns -- [NAME] [--plain] [--avx2 | --baseline]`
 
 mod claims;
 
 use std::{hint::black_box, sync::Arc, time::Instant};
 
-use baton_columns::{BATCH_ROWS, Batch, Evaluator, Iteration, Kernels, RuleCache};
+use baton_columns::{BATCH_ROWS, Batch, Evaluator, Iteration, Kernels, RuleCache, simd::Level};
 
 #[global_allocator]
 static ALLOCATOR: baton_columns::Allocator = baton_columns::Allocator;
@@ -36,6 +36,14 @@ const CASES: [Case; 15] = [
 ];
 
 fn main() {
+    for argument in std::env::args() {
+        match argument.as_str() {
+            "--plain" => Kernels::Plain.use_everywhere(),
+            "--avx2" => Level::Avx2.use_at_most(),
+            "--baseline" => Level::Baseline.use_at_most(),
+            _ => {}
+        }
+    }
     let wanted = std::env::args().skip(1).find(|argument| !argument.starts_with('-')).unwrap_or_default();
     let batches: Vec<Batch> = (0..BATCHES).map(claims::batch).collect();
     for (name, text, filter, rules) in CASES.into_iter().filter(|case| case.0.contains(&wanted)) {

@@ -8,7 +8,7 @@ mod frame;
 mod iteration;
 mod terms;
 
-use std::sync::LazyLock;
+use std::sync::OnceLock;
 
 pub(crate) use attempt::values_and_errors;
 use baton_plan::{EvalError, Expr};
@@ -36,11 +36,17 @@ pub enum Kernels {
     Plain,
 }
 
+static CONFIGURED: OnceLock<Kernels> = OnceLock::new();
+
 impl Kernels {
-    /// Fast, unless the environment has `BATON_KERNELS=plain`.
+    /// Those that this process uses: fast, unless it began with [`Self::use_everywhere`].
     pub fn configured() -> Self {
-        static IS_PLAIN: LazyLock<bool> = LazyLock::new(|| std::env::var("BATON_KERNELS").is_ok_and(|v| v == "plain"));
-        if *IS_PLAIN { Self::Plain } else { Self::Fast }
+        *CONFIGURED.get_or_init(|| Self::Fast)
+    }
+
+    /// Chooses for the whole process. Call it before any expression is compiled.
+    pub fn use_everywhere(self) {
+        CONFIGURED.set(self).expect("the kernels are chosen once, before their first use");
     }
 }
 

@@ -7,7 +7,7 @@ mod lookup;
 mod loops;
 mod masks;
 
-use std::sync::LazyLock;
+use std::sync::OnceLock;
 
 pub(crate) use bitwise::{and, not, or};
 pub(crate) use compress::{compress, compress_bits};
@@ -37,22 +37,33 @@ pub fn vectorised<R>(kernel: impl FnOnce(Simd) -> R) -> R {
 #[derive(Clone, Copy, Debug)]
 pub struct Simd(Level);
 
+/// A set of vector instructions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Level {
+pub enum Level {
+    /// What every processor of this architecture has.
     Baseline,
+    /// 256 bits wide.
     Avx2,
+    /// 512 bits wide.
     Avx512,
+}
+
+impl Level {
+    /// Holds the whole process to this level, even if its processor has more. Call it before any kernel runs.
+    pub fn use_at_most(self) {
+        LEVEL.set(detect().min(self)).expect("the level is chosen once, before its first use");
+    }
 }
 
 #[cfg(not(test))]
 #[inline]
 fn level() -> Level {
-    *LEVEL
+    *LEVEL.get_or_init(detect)
 }
 
 #[cfg(test)]
 fn level() -> Level {
-    LIMIT.get().min(*LEVEL)
+    LIMIT.get().min(*LEVEL.get_or_init(detect))
 }
 
 #[cfg(test)]
@@ -67,12 +78,7 @@ pub(crate) fn at_each_level(mut check: impl FnMut()) {
     }
 }
 
-/// `BATON_SIMD=baseline` or `avx2` holds a process below what its processor has, to compare the levels.
-static LEVEL: LazyLock<Level> = LazyLock::new(|| match std::env::var("BATON_SIMD").as_deref() {
-    Ok("baseline") => Level::Baseline,
-    Ok("avx2") => detect().min(Level::Avx2),
-    _ => detect(),
-});
+static LEVEL: OnceLock<Level> = OnceLock::new();
 
 #[cfg(target_arch = "x86_64")]
 fn detect() -> Level {

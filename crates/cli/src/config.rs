@@ -1,0 +1,211 @@
+//! Every setting that comes from the environment. Other crates are handed typed values, and read no `BATON_` variable.
+//!
+//! To add a setting, add a field to [`Config`], and run `baton config > docs/configuration.md`. Its doc comment is what
+//! users read.
+
+use std::{collections::BTreeMap, env, path::PathBuf, sync::OnceLock, time::Duration};
+
+use anyhow::{Result, anyhow, bail};
+use baton_client::Identity;
+use baton_columns::{Kernels, simd::Level};
+use baton_optimizer::Replanning;
+use baton_plan::Strategy;
+use baton_protocol::{admission::Policy, delivery};
+use baton_worker::Tuning;
+use clap::{
+    Arg, ArgAction, Command, CommandFactory, FromArgMatches, Parser,
+    builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser},
+    error::{ContextKind, ContextValue},
+};
+use tracing_subscriber::filter::Targets;
+
+use crate::args::{parse_count, parse_size};
+
+/// Variables with these prefixes belong to the tests and the benchmarks, which start `baton` with them set.
+const FOREIGN_PREFIXES: [&str; 2] = ["BATON_TEST_", "BATON_BENCH_"];
+
+const CLIENTS: &str = "Clients";
+const NODES: &str = "Nodes";
+const EXPERIMENTS: &str = "Tests and benchmarks";
+
+static CONFIG: OnceLock<Config> = OnceLock::new();
+
+/// It has no `Debug`, as it holds a token and passwords.
+#[derive(Parser)]
+pub struct Config {
+    /// The `ca.pem` of a secured cluster. It is not needed with the cluster's `cluster.json`
+    #[arg(long, env = "BATON_CA", value_name = "FILE", help_heading = CLIENTS)]
+    ca: Option<PathBuf>,
+    /// A token from `baton token`, which is only ever sent over TLS. It overrides the one that a `cluster.json` names
+    #[arg(long, env = "BATON_TOKEN", help_heading = CLIENTS)]
+    token: Option<String>,
+    /// The owner of submitted runs, by default `USER` or `LOGNAME`. A secured cluster uses the token's name instead
+    #[arg(long, env = "BATON_OWNER", value_name = "NAME", help_heading = CLIENTS)]
+    owner: Option<String>,
+
+    /// How much a node logs: `error`, `warn`, `info`, `debug` or `trace`, or by module, as in `info,baton_net=debug`
+    #[arg(long, env = "BATON_LOG", value_name = "LEVEL", default_value = "info", help_heading = NODES)]
+    #[arg(value_parser = parse_log)]
+    pub log: String,
+    /// How many large runs a worker takes at once. Give every worker the same number
+    #[arg(long, env = "BATON_LARGE_RUNS", value_name = "N", help_heading = NODES)]
+    #[arg(default_value_t = Policy::default().large_slots, value_parser = parse_count)]
+    large_runs: usize,
+    /// Whether a large input file is taken to be unchanged if its inode, size and times are. If not, every submission
+    /// reads all of its inputs
+    #[arg(long, env = "BATON_CACHE_DIGESTS", help_heading = NODES, default_value_t = Tuning::default().caches_digests)]
+    #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new())]
+    cache_digests: bool,
+    /// When a run changes its plan after counting its rows: never, for a clear gain, or for any gain
+    #[arg(long, env = "BATON_REPLAN", default_value = "auto", help_heading = NODES)]
+    #[arg(value_parser = one_of(&[
+        ("never", Replanning::Never), ("auto", Replanning::IfItPays), ("eagerly", Replanning::Eagerly),
+    ]))]
+    replan: Replanning,
+    /// The URL in each `BATON_POSTGRES_<NAME>`, by the name that workflows use.
+    #[arg(skip)]
+    pub postgres: BTreeMap<String, String>,
+
+    /// Whether a worker writes every marker to `trace.jsonl` in its folder
+    #[arg(long, env = "BATON_TRACE", default_value = "false", help_heading = EXPERIMENTS)]
+    #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new())]
+    pub trace: bool,
+    /// How the planner places rows: `cheapest` by its cost model, `shuffle` as if no table were small, or at random
+    /// from a seed, which is a number
+    #[arg(long, env = "BATON_STRATEGY", default_value = "cheapest", help_heading = EXPERIMENTS)]
+    strategy: Strategy,
+    /// Whether a run starts with the plan that tracks errors, instead of changing to it once an expression has failed
+    #[arg(long, env = "BATON_TRACK_ERRORS", default_value = "false", help_heading = EXPERIMENTS)]
+    #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new())]
+    track_errors: bool,
+    /// Whether markers and small frames go directly (`mesh`) or through relays (`grid`). Left out, the number of a
+    /// run's workers decides
+    #[arg(long, env = "BATON_ROUTING", help_heading = EXPERIMENTS)]
+    #[arg(value_parser = one_of(&[("mesh", usize::MAX), ("grid", 0)]))]
+    grid_from_workers: Option<usize>,
+    /// In the grid, a channel that carries more bytes than this in a version sends them directly
+    #[arg(long, env = "BATON_QUIET_BYTES", value_name = "N", default_value_t = Tuning::default().quiet_bytes)]
+    #[arg(help_heading = EXPERIMENTS)]
+    quiet_bytes: usize,
+    /// The sum of the flow-control windows of all channels into one worker. A small `--memory` lowers it
+    #[arg(long, env = "BATON_CREDIT_BYTES", value_name = "SIZE", help_heading = EXPERIMENTS)]
+    #[arg(default_value_t = Tuning::default().credit_bytes as u64, value_parser = parse_size)]
+    credit_bytes: u64,
+    /// For how many milliseconds, at least, workers are timed before shards are moved off a straggler
+    #[arg(long, env = "BATON_PACE_MS", value_name = "N", help_heading = EXPERIMENTS)]
+    #[arg(default_value_t = Tuning::default().pace_time.as_millis() as u64)]
+    pace_ms: u64,
+    /// Whether expressions use Baton's own kernels where it has any, or only those of Arrow and DataFusion
+    #[arg(long, env = "BATON_KERNELS", default_value = "fast", help_heading = EXPERIMENTS)]
+    #[arg(value_parser = one_of(&[("fast", Kernels::Fast), ("plain", Kernels::Plain)]))]
+    kernels: Kernels,
+    /// The widest vector instructions that are used, if the processor has them
+    #[arg(long, env = "BATON_SIMD", default_value = "avx512", help_heading = EXPERIMENTS)]
+    #[arg(value_parser = one_of(&[("baseline", Level::Baseline), ("avx2", Level::Avx2), ("avx512", Level::Avx512)]))]
+    simd: Level,
+}
+
+/// Reads the environment, once, and applies the settings that hold for the whole process.
+pub fn load() -> Result<()> {
+    let config = Config::from_env()?;
+    config.kernels.use_everywhere();
+    config.simd.use_at_most();
+    CONFIG.get_or_init(|| config);
+    Ok(())
+}
+
+/// What [`load`] read.
+pub fn get() -> &'static Config {
+    CONFIG.get().expect("main loads the configuration")
+}
+
+/// Every variable: those of [`Config`], and those that stand in for an option of one of `cli`'s commands.
+pub fn variables(cli: &Command) -> BTreeMap<String, Arg> {
+    let own = Config::command();
+    let options = cli.get_subcommands().chain([&own]).flat_map(Command::get_arguments);
+    let mut variables = BTreeMap::new();
+    for (name, option) in options.filter_map(|option| Some((option.get_env()?, option))) {
+        variables.entry(name.to_string_lossy().into_owned()).or_insert_with(|| option.clone());
+    }
+    variables
+}
+
+/// A misspelt name must not pass for a setting that has taken effect. No value is quoted, as it may be a secret.
+pub fn refuse_unknown_variables(cli: &Command) -> Result<()> {
+    let (known, postgres) = (variables(cli), delivery::variable(""));
+    let is_exempt = |name: &str| FOREIGN_PREFIXES.iter().chain([&&*postgres]).any(|prefix| name.starts_with(prefix));
+    let is_unknown = |name: &String| name.starts_with("BATON_") && !known.contains_key(name) && !is_exempt(name);
+    let Some(name) = environment().map(|(name, _)| name).find(is_unknown) else { return Ok(()) };
+    let distance = |known: &&String| strsim::damerau_levenshtein(known, &name);
+    match known.keys().min_by_key(distance).filter(|nearest| distance(nearest) <= 3) {
+        Some(nearest) => bail!("the variable {name} is not a setting of Baton; did you mean {nearest}?"),
+        None => bail!("the variable {name} is not a setting of Baton; unset it, or see `baton config` for the list"),
+    }
+}
+
+impl Config {
+    fn from_env() -> Result<Self> {
+        // An empty variable counts as unset.
+        let is_set = |name: &std::ffi::OsStr| env::var_os(name).is_some_and(|value| !value.is_empty());
+        let mut command = Self::command()
+            .disable_help_flag(true)
+            .mut_args(|option| if option.get_env().is_some_and(is_set) { option } else { option.env(None) });
+        let matches = command.try_get_matches_from_mut(["baton"]).map_err(|error| bad_value(&command, error))?;
+        let prefix = delivery::variable("");
+        let postgres = environment().filter_map(|(name, url)| Some((name.strip_prefix(&prefix)?.to_lowercase(), url)));
+        Ok(Self { postgres: postgres.collect(), ..Self::from_arg_matches(&matches)? })
+    }
+
+    pub fn identity(&self) -> Identity {
+        Identity { authority: self.ca.clone(), token: self.token.clone() }
+    }
+
+    pub fn owner(&self) -> String {
+        let login = || ["USER", "LOGNAME"].into_iter().find_map(|name| env::var(name).ok());
+        self.owner.clone().or_else(login).unwrap_or_else(|| "anonymous".into())
+    }
+
+    pub fn tuning(&self) -> Tuning {
+        let defaults = Tuning::default();
+        Tuning {
+            strategy: self.strategy,
+            replanning: self.replan,
+            always_tracks_errors: self.track_errors,
+            grid_from_workers: self.grid_from_workers.unwrap_or(defaults.grid_from_workers),
+            quiet_bytes: self.quiet_bytes,
+            credit_bytes: self.credit_bytes as usize,
+            pace_time: Duration::from_millis(self.pace_ms),
+            caches_digests: self.cache_digests,
+            admission: Policy { large_slots: self.large_runs, ..defaults.admission },
+            ..defaults
+        }
+    }
+}
+
+/// The variables that are set, and not empty.
+fn environment() -> impl Iterator<Item = (String, String)> {
+    let variables = env::vars_os().filter(|(_, value)| !value.is_empty());
+    variables.map(|(name, value)| (name.to_string_lossy().into(), value.to_string_lossy().into()))
+}
+
+/// Clap's message, with the variable's name in place of an option's.
+fn bad_value(command: &Command, mut error: clap::Error) -> anyhow::Error {
+    let shown = error.get(ContextKind::InvalidArg).map(ToString::to_string);
+    if let Some(name) = command.get_arguments().find(|it| Some(it.to_string()) == shown).and_then(Arg::get_env) {
+        error.insert(ContextKind::InvalidArg, ContextValue::String(name.to_string_lossy().into()));
+    }
+    anyhow!("{}", error.to_string().trim_start_matches("error: ").trim_end())
+}
+
+fn one_of<T: Copy + Send + Sync>(choices: &'static [(&str, T)]) -> impl TypedValueParser<Value = T> {
+    PossibleValuesParser::new(choices.iter().map(|(name, _)| *name))
+        .map(|text| choices.iter().find(|(name, _)| *name == text).expect("clap has checked it").1)
+}
+
+/// The library takes any word that is no level for a module, so `debgu` would turn the whole log off.
+fn parse_log(text: &str) -> Result<String, &'static str> {
+    let is_valid = text.parse::<Targets>().is_ok_and(|it| it.iter().all(|(module, _)| module.starts_with("baton")));
+    is_valid
+        .then(|| text.to_owned())
+        .ok_or("give error, warn, info, debug or trace, or the like of `info,baton_net=debug`")
+}
