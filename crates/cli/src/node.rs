@@ -11,6 +11,7 @@ use baton_host::{
 };
 use baton_protocol::{
     bounds::{MAX_ADDRESS_BYTES, MAX_LABEL_BYTES},
+    recovery::DEFAULT_BOOTSTRAP_EXPECT,
     text::{Text, escape},
 };
 use baton_worker::{Config, Worker};
@@ -48,6 +49,9 @@ pub struct WorkerArgs {
     /// Workers that can fail together get one label, and count as one copy [default: the host's name]
     #[arg(long, value_name = "LABEL")]
     machine: Option<String>,
+    /// How many workers the fleet has. Until so many have answered, workers with empty disks found no new cluster
+    #[arg(long, value_name = "N", value_parser = parse_count, default_value_t = DEFAULT_BOOTSTRAP_EXPECT)]
+    bootstrap_expect: usize,
     /// Its memory budget [default: most of the machine's]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<u64>,
@@ -215,6 +219,7 @@ fn configure(args: &WorkerArgs, bound: SocketAddr, trace: bool) -> Config {
         address: args.advertise.clone().unwrap_or_else(|| format!("{host}:{}", bound.port())),
         memory_bytes: args.memory.unwrap_or_else(|| resources::memory_each(1)),
         host_name,
+        bootstrap_expect: args.bootstrap_expect,
         connections: Vec::new(),
         trace,
         tuning: config::get().tuning(),

@@ -9,6 +9,10 @@
 //! Any two machines and all machines but one have a machine in common, so nothing that was acknowledged is lost. As in
 //! Paxos, each **recovery** begins a new [`Term`], and a witness that has taken part refuses records of earlier terms.
 //! A change that was under way is thus either found by the recovery, or never acknowledged.
+//!
+//! The witnesses also remember who the machines are. If every worker that answers has an empty disk, no one does, and
+//! the fleet may be new or may have lost its catalog. So each worker is told how many workers to expect, as with Consul's
+//! `bootstrap_expect`, and a cluster is founded only when so many have answered.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +22,9 @@ use crate::{
     checkpoint::RunKey,
     copies::{DURABLE_COPIES, Member},
 };
+
+/// How many workers it takes to found a cluster, unless an operator says otherwise. One lost disk then never founds one.
+pub const DEFAULT_BOOTSTRAP_EXPECT: usize = DURABLE_COPIES;
 
 /// Orders terms. The upper half counts them. The lower half differs each time, so that a catalog which has forgotten a
 /// term does not use its number again.
@@ -32,8 +39,9 @@ pub struct Term {
     pub incarnation: u64,
     /// Whether enough witnesses have been heard.
     pub is_recovered: bool,
-    /// Random numbers, each drawn by a recovery in which no one remembered an earlier one. Workers with empty disks may
-    /// take an emptied catalog for a new cluster, and by this the others can tell that they were not asked.
+    /// Random numbers, each drawn by a recovery in which no one remembered an earlier one. Workers with empty disks that
+    /// expect too few others may take an emptied catalog for a new cluster, and by this the others can tell that they
+    /// were not asked.
     pub origins: BTreeSet<u64>,
     /// The latest [horizon](crate::horizon) that a witness has seen.
     pub horizon_ms: u64,
@@ -118,6 +126,10 @@ pub struct Quorum {
     heard: BTreeMap<String, bool>,
     /// Whether any witness has remembered who the others are.
     has_recalled: bool,
+    /// The most workers that any has been told to expect.
+    expected: usize,
+    /// Those that have shown an empty disk, or have been declared gone.
+    without_data: BTreeSet<String>,
 }
 
 #[derive(Debug)]
@@ -137,12 +149,19 @@ impl Quorum {
         term.overlooked.iter().for_each(|member| self.listing(member).is_recalled = true);
         members.iter().for_each(|member| self.listing(member).member = member.clone());
         self.members.iter_mut().for_each(|(name, listing)| listing.is_excused = term.excused.contains(name));
+        self.without_data.extend(term.excused.iter().cloned());
+    }
+
+    /// Notes how many workers one of them has been told to expect.
+    pub fn expect(&mut self, workers: usize) {
+        self.expected = self.expected.max(workers);
     }
 
     /// Notes what a witness has on its disk.
     pub fn recall(&mut self, name: &str, state: &WitnessState) {
         state.members.iter().for_each(|member| self.listing(member).is_recalled = true);
         self.has_recalled |= state.is_enrolled;
+        self.without_data.extend((!state.is_enrolled).then(|| name.into()));
         self.members.get_mut(name).into_iter().for_each(|listing| listing.has_empty_disk = !state.is_enrolled);
     }
 
@@ -161,6 +180,11 @@ impl Quorum {
         self.witnesses().map(|listing| &listing.member).filter(|member| !self.heard.contains_key(&member.name))
     }
 
+    /// How many more workers must answer, though no one knows their names. Any of them may have the cluster's data.
+    pub fn unnamed(&self) -> usize {
+        if self.has_recalled { 0 } else { self.expected.saturating_sub(self.without_data.len()) }
+    }
+
     /// Whether any two machines include one that has been heard. A witness that has lost its disk is as good as
     /// absent. But if all have answered there is no one left to wait for.
     pub fn is_reached(&self) -> bool {
@@ -170,7 +194,7 @@ impl Quorum {
         };
         let missed = BTreeSet::from_iter(self.witnesses().filter(is_missed).map(|listing| &listing.member.machine));
         let has_another = self.witnesses().any(|listing| !missed.contains(&listing.member.machine));
-        self.absent().next().is_none() || (missed.len() < DURABLE_COPIES && has_another)
+        self.unnamed() == 0 && (self.absent().next().is_none() || (missed.len() < DURABLE_COPIES && has_another))
     }
 
     fn witnesses(&self) -> impl Iterator<Item = &Listing> {
@@ -214,6 +238,18 @@ mod tests {
         }
         for (machines, answers) in [("abcd", "gg--"), ("abc", "ge-"), ("abc", "gf-"), ("ab", "e-"), ("aa", "g-")] {
             assert!(!quorum(machines, answers).is_reached(), "{machines} {answers}");
+        }
+    }
+
+    #[test]
+    fn empty_disks_found_a_cluster_only_if_they_are_all_that_is_expected() {
+        for (machines, answers, is_reached) in [("ab", "ee", false), ("abc", "eee", true), ("ab", "eg", true)] {
+            let mut quorum = quorum(machines, answers);
+            quorum.expect(3);
+            quorum.expect(2);
+            assert_eq!(quorum.is_reached(), is_reached, "{answers}");
+            quorum.list(&[], &Term { excused: ["lost".into()].into(), ..Term::default() });
+            assert!(quorum.is_reached());
         }
     }
 

@@ -9,7 +9,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     cluster::{Cluster, Role, name},
-    world::{Drive, NodeId, Owner},
+    faults::Fault,
+    world::{NodeId, Owner},
 };
 
 /// How long a client waits for one node.
@@ -65,7 +66,8 @@ pub fn drain(cluster: &Arc<Cluster>, node: NodeId) {
 }
 
 /// What an operator does when the catalog has restarted and runs wait: declare gone the workers that have lost their
-/// disks for good. A worker that is only away is never declared gone, unless another has a new or damaged disk.
+/// disks for good. Any other is declared gone only where the rule itself cannot be met, so a recovery that hangs by
+/// mistake is not hidden.
 pub async fn forget_lost_workers(cluster: Arc<Cluster>) {
     let (world, mut waiting_since) = (&cluster.world, Duration::ZERO);
     loop {
@@ -73,11 +75,8 @@ pub async fn forget_lost_workers(cluster: Arc<Cluster>) {
         if world.catalog.lock().recovered_term().is_some() {
             waiting_since = world.now();
         } else if world.now() > waiting_since + OPERATOR_DELAY {
-            let (nodes, has_lost_disk) = (cluster.nodes(), world.drives.lock().iter().any(Drive::has_destroyed_any));
-            let is_overdue =
-                (has_lost_disk || cluster.has_new_disk()) && world.now() > waiting_since + 4 * OPERATOR_DELAY;
-            let count = world.drives.lock().len();
-            for node in (0..count).filter(|node| !nodes.contains(node) || is_overdue) {
+            let (nodes, count) = (cluster.nodes(), world.drives.lock().len());
+            for node in (0..count).filter(|&node| !nodes.contains(&node) || is_second_loss(&cluster, node)) {
                 let forget = async move |worker: Worker| worker.forget(&name(node)).await;
                 if let Some(Ok(())) = ask(&cluster, world.chance.pick(&nodes), forget).await {
                     world.count("workers that an operator declared gone");
@@ -85,4 +84,14 @@ pub async fn forget_lost_workers(cluster: Arc<Cluster>) {
             }
         }
     }
+}
+
+/// Whether this node is away for as long as the runs last, while another machine has an empty disk. A recovery can do
+/// without one machine, but not without two.
+fn is_second_loss(cluster: &Cluster, node: NodeId) -> bool {
+    let Some((fault, victim)) = *cluster.lasting_fault.lock() else { return false };
+    let machine = cluster.machine(node);
+    // Either end of a broken path may be the one that is not heard.
+    let is_away = machine == victim || fault == Fault::BrokenPath;
+    is_away && cluster.machines_with_new_disks().iter().any(|&other| other != machine)
 }

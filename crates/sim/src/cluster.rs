@@ -11,7 +11,10 @@ use baton_worker::{Config, Tuning, Worker};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
-use crate::world::{Drive, MachineId, NodeId, Owner, Process, ProcessId, World};
+use crate::{
+    faults::Fault,
+    world::{Drive, MachineId, NodeId, Owner, Process, ProcessId, World},
+};
 
 pub struct Cluster {
     pub world: Arc<World>,
@@ -21,6 +24,10 @@ pub struct Cluster {
     pub least_memory_bytes: Mutex<u64>,
     /// Whether every worker starts with the smaller budget.
     pub has_little_memory: Mutex<bool>,
+    /// What workers are told in place of the number of nodes.
+    pub bootstrap_expect: Mutex<Option<usize>>,
+    /// The fault that lasts until the runs have ended, and its machine.
+    pub lasting_fault: Mutex<Option<(Fault, MachineId)>>,
 }
 
 struct Node {
@@ -57,6 +64,8 @@ impl Cluster {
             nodes: Mutex::default(),
             least_memory_bytes: Mutex::default(),
             has_little_memory: Mutex::default(),
+            bootstrap_expect: Mutex::default(),
+            lasting_fault: Mutex::default(),
         })
     }
 
@@ -71,6 +80,7 @@ impl Cluster {
 
     /// Starts a worker on the node's disk, unless one is running.
     pub fn start(&self, node: NodeId) {
+        let bootstrap_expect = self.bootstrap_expect.lock().unwrap_or(self.nodes.lock().len());
         let state = &mut self.nodes.lock()[node];
         if state.worker.is_some() || state.role == Role::Gone {
             return;
@@ -85,6 +95,7 @@ impl Cluster {
             host_name: machine.clone(),
             machine,
             address: address(node),
+            bootstrap_expect,
             // With the smaller budget nearly every table is spilled.
             memory_bytes: self.world.chance.pick(&budgets).max(*self.least_memory_bytes.lock()),
             connections: Vec::new(),
@@ -152,13 +163,13 @@ impl Cluster {
         self.nodes.lock().iter().enumerate().filter(|(_, node)| node.role != Role::Gone).map(|(id, _)| id).collect()
     }
 
-    /// Whether some node's disk does not say that it is a witness.
-    pub fn has_new_disk(&self) -> bool {
+    /// The machines with a node whose disk does not say that it is a witness.
+    pub fn machines_with_new_disks(&self) -> Vec<MachineId> {
         let is_enrolled = |node: NodeId, file: u64| {
             let bytes = self.world.drives.lock()[node].durable(&format!("records/witness-state/{file}")).cloned();
             bytes.and_then(|bytes| codec::unseal::<(u64, WitnessState)>(&bytes)).is_some_and(|(_, it)| it.is_enrolled)
         };
-        self.nodes().into_iter().any(|node| !is_enrolled(node, 0) && !is_enrolled(node, 1))
+        self.machines_of(|node| !is_enrolled(node, 0) && !is_enrolled(node, 1))
     }
 
     pub fn nodes_on(&self, machine: MachineId) -> Vec<NodeId> {

@@ -161,8 +161,7 @@ impl Saboteur {
                 false => strike_nodes(&self.cluster, Blackout, node),
             };
             let backup = &self.backups[world.chance.below(self.backups.len())].0;
-            // To a new worker, an empty catalog is a new cluster's.
-            let is_emptied = world.chance.one_in(3) && !self.cluster.has_new_disk();
+            let is_emptied = world.chance.one_in(3);
             world.catalog.lock().go_back_to(if is_emptied { Entries::new() } else { backup.clone() });
             world.auditor.lock().catalog_went_back();
             return remedy;
@@ -236,8 +235,6 @@ fn strike_nodes(cluster: &Arc<Cluster>, fault: Fault, node: NodeId) -> Remedy {
             world.drives.lock()[node].replace(Files::new());
         }
         Drain if is_spare => crate::clients::drain(cluster, node),
-        // To a new worker, an empty catalog is a new cluster's.
-        Join | Drain if !world.catalog.lock().entries.keys().any(|key| key.starts_with("members/")) => {}
         Join | Drain => {
             cluster.add(if world.chance.one_in(3) { cluster.machine(node) } else { cluster.new_machine() });
         }

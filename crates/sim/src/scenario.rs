@@ -150,6 +150,7 @@ pub async fn stormy_story(cluster: Arc<Cluster>, seed: u64, is_catalog_failing: 
     let can_do_without = cluster.staying_machines(|node| cluster.machine(node) != cluster.machine(victim)).len() >= 2;
     let lasting = (can_do_without && chance.one_in(2)).then(|| chance.pick(&Fault::LASTING));
     let remedy = lasting.map(|fault| saboteur.strike(fault, victim));
+    *cluster.lasting_fault.lock() = lasting.map(|fault| (fault, cluster.machine(victim)));
     tracing::info!("CALM, but for {lasting:?}");
     office.demand.close();
     world.auditor.lock().recovery = Some((world.now(), Duration::ZERO));
@@ -159,6 +160,7 @@ pub async fn stormy_story(cluster: Arc<Cluster>, seed: u64, is_catalog_failing: 
         world.count(format!("recoveries in under {seconds:2} s"));
     }
     remedy.into_iter().for_each(|remedy| remedy(&cluster));
+    *cluster.lasting_fault.lock() = None;
     aftermath(&office, is_catalog_failing).await;
 }
 

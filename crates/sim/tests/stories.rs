@@ -58,3 +58,8 @@ fn a_run_that_crashes_workers_is_paused_and_its_neighbour_is_not() {
 fn an_accepted_submission_outlives_the_catalog_and_the_machine_that_took_it() {
     check("lone_submission", 60, ("submissions that met a lone machine", 60));
 }
+
+#[test]
+fn workers_with_empty_disks_do_not_take_an_emptied_catalog_for_a_new_cluster() {
+    check("blank_workers", 20, ("workers with empty disks that said why they wait", 20));
+}

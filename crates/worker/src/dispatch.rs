@@ -111,7 +111,11 @@ impl Node {
             },
             Request::Revoke(list) => revocations::acknowledge(&self, &list).await,
             Request::Recover => self.recovery.coordinate().await.map_or(Reply::No, Reply::Awaited),
-            Request::Inquire => Reply::State(self.config.name.clone(), Box::new(self.witness.state.get().await)),
+            Request::Inquire => Reply::State {
+                name: self.config.name.clone(),
+                state: Box::new(self.witness.state.get().await),
+                bootstrap_expect: self.config.bootstrap_expect,
+            },
             Request::Promise(term) => match self.registry.promise(&term).await {
                 Ok(is_durable) => Reply::Promised { name: self.config.name.clone(), is_durable },
                 Err(error) => Reply::Failed(error.to_string()),

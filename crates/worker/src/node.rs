@@ -39,6 +39,8 @@ pub struct Config {
     pub host_name: String,
     /// Where its peers reach it.
     pub address: String,
+    /// If no worker that answers has its disk, so many must answer before the catalog is believed.
+    pub bootstrap_expect: usize,
     /// Its memory budget.
     pub memory_bytes: u64,
     /// The names of the PostgreSQL connections that it has been given.

@@ -63,6 +63,7 @@ impl Attached {
         let (lifeline, _lifeline) = io::pipe()?;
         let settings = Settings {
             catalog: format!("embedded://{catalog_address}"),
+            workers,
             memory_bytes: memory_bytes.unwrap_or_else(|| resources::memory_each(workers)),
             threads: resources::threads_each(workers),
             tls: None,

@@ -87,6 +87,7 @@ impl Background {
         let workers = self.file.with_role(Role::Worker).count().max(wishes.workers.unwrap_or(0));
         let settings = Settings {
             catalog: self.file.catalog.clone(),
+            workers,
             memory_bytes: self.file.memory_bytes.unwrap_or_else(|| resources::memory_each(workers)),
             threads: self.file.threads.unwrap_or_else(|| resources::threads_each(workers)),
             tls: self.file.secured.as_ref().map(|secured| secured.tls.clone()),

@@ -49,6 +49,8 @@ pub struct Node {
 pub struct Settings {
     /// How workers reach the catalog.
     pub catalog: String,
+    /// How many workers the cluster has.
+    pub workers: usize,
     pub memory_bytes: u64,
     pub threads: usize,
     /// The nodes' credentials.
@@ -78,6 +80,7 @@ impl Node {
             Role::Worker => command
                 .args(["worker", "--name", &self.name, "--machine", &self.machine, "--catalog", &settings.catalog])
                 .args(["--memory", &settings.memory_bytes.to_string(), "--threads", &settings.threads.to_string()])
+                .args(["--bootstrap-expect", &settings.workers.to_string()])
                 .args(settings.quota.arguments())
                 .args(settings.allow_data.iter().flat_map(|root| ["--allow-data", root]))
                 .args(settings.restrict.arguments()),

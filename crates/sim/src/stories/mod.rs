@@ -5,6 +5,7 @@
 
 mod absent_replicas;
 mod bad_mounts;
+mod blank_workers;
 mod half_cut_off;
 mod late_witnesses;
 mod lone_submission;
@@ -39,6 +40,7 @@ const STORIES: &[(&str, Story)] = &[
     ("failing_catalog", |cluster, seed| stormy_story(cluster, seed, true).boxed()),
     ("runaway_run", |cluster, seed| runaway_run::story(cluster, seed).boxed()),
     ("lone_submission", |cluster, seed| lone_submission::story(cluster, seed).boxed()),
+    ("blank_workers", |cluster, seed| blank_workers::story(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

@@ -65,11 +65,6 @@ impl Drive {
         self.destroyed.contains(path)
     }
 
-    /// Whether a fault has destroyed any durable file here.
-    pub fn has_destroyed_any(&self) -> bool {
-        !self.destroyed.is_empty()
-    }
-
     /// Each change that was not fsynced is kept, undone or torn.
     pub fn cut_power(&mut self, chance: &Chance) {
         let unsynced = self.files.keys().chain(self.before.keys()).filter(|path| !self.fsynced.contains(*path));

@@ -25,6 +25,8 @@ use crate::{
 const KEY: &str = "term";
 /// How often those that have not answered are called again.
 const RETRY: Duration = Duration::from_millis(250);
+/// While a new fleet starts, its list of workers is read this often at first, so that the last is noticed at once.
+const FIRST_RETRY: Duration = Duration::from_millis(2);
 /// A caller is told after this long what the recovery is waiting for. The recovery goes on.
 const TIMEOUT: Duration = Duration::from_secs(1);
 const NAMES_SHOWN: usize = 20;
@@ -36,8 +38,8 @@ pub(crate) struct Recovery {
     witness: Arc<Witness>,
     /// The term that was last found recovered, and the era in which it was read.
     trusted: Mutex<Option<Trust>>,
-    /// Set while this worker calls the witnesses: the names of those that have not answered.
-    awaited: Shared<Option<Vec<String>>>,
+    /// Set while this worker calls the witnesses: what it is waiting for, once it has had to wait.
+    awaited: Shared<Option<Option<String>>>,
 }
 
 /// A reason to believe the catalog's answers, for as long as its era is this one.
@@ -89,13 +91,13 @@ impl Recovery {
         }
     }
 
-    /// Calls the witnesses, unless this worker is doing so already. Gives those that it still waits for after a while.
-    pub async fn coordinate(self: &Arc<Self>) -> Result<Vec<String>, Unavailable> {
+    /// Calls the witnesses, unless this worker is doing so already. Gives what it still waits for after a while.
+    pub async fn coordinate(self: &Arc<Self>) -> Result<Option<String>, Unavailable> {
         // A worker that cannot reach the catalog must leave this to another.
         if self.current_term().await?.0.is_recovered {
-            return Ok(Vec::new());
+            return Ok(None);
         }
-        if self.awaited.update(|awaited| awaited.is_none() && awaited.replace(Vec::new()).is_none()) {
+        if self.awaited.update(|awaited| awaited.is_none() && awaited.replace(None).is_none()) {
             let this = self.clone();
             self.host.spawn(async move {
                 if let Err(error) = this.recover().await {
@@ -105,21 +107,22 @@ impl Recovery {
             });
         }
         let _ = timeout(TIMEOUT, self.awaited.until(Option::is_none)).await;
-        Ok(self.awaited.peek(|awaited| awaited.clone().unwrap_or_default()))
+        Ok(self.awaited.peek(|awaited| awaited.clone().flatten()))
     }
 
     /// Leaves the calls to the first worker that can make them, or else each of n workers would make n. Several at
     /// once do no harm.
     async fn delegate(self: &Arc<Self>) -> Result<(), Unavailable> {
+        let refuse_for = |reason: Option<String>| reason.map_or(Ok(()), |reason| Err(Unavailable(reason)));
         let members = self.fleet.known();
         for member in members.iter().take_while(|member| member.name != self.fleet.me.name) {
             if !member.gone
-                && let Ok(Reply::Awaited(names)) = self.fleet.call(member, &Request::Recover).await
+                && let Ok(Reply::Awaited(reason)) = self.fleet.call(member, &Request::Recover).await
             {
-                return refuse_for(&names);
+                return refuse_for(reason);
             }
         }
-        refuse_for(&self.coordinate().await?)
+        refuse_for(self.coordinate().await?)
     }
 
     /// Returns when the term is recovered, or has been replaced.
@@ -150,6 +153,7 @@ impl Recovery {
     async fn round(&self, term: &mut Term, quorum: &mut Quorum, request: Request) -> Result<bool, Unavailable> {
         let call = async |member: Member| (self.fleet.call(&member, &request).await, member.name);
         let (mut calls, mut called, mut failed) = (FuturesUnordered::new(), BTreeSet::new(), Vec::new());
+        let began = Instant::now();
         loop {
             let (found, ..) = self.current_term().await?;
             if found.number != term.number || found.is_recovered {
@@ -157,7 +161,8 @@ impl Recovery {
             }
             quorum.list(&self.fleet.refresh().await?, &found);
             failed.drain(..).for_each(|name: String| _ = called.remove(&name));
-            let retry_at = Instant::now() + RETRY;
+            let gap = if term.origins.is_empty() { (began.elapsed() / 16).clamp(FIRST_RETRY, RETRY) } else { RETRY };
+            let retry_at = Instant::now() + gap;
             loop {
                 if quorum.is_reached() {
                     return Ok(true);
@@ -167,7 +172,8 @@ impl Recovery {
                 let Ok(Some((reply, asked))) = timeout_at(retry_at, next).await else { break };
                 match reply {
                     // Another worker may have taken over the address.
-                    Ok(Reply::State(name, state)) if name == asked => {
+                    Ok(Reply::State { name, state, bootstrap_expect }) if name == asked => {
+                        quorum.expect(bootstrap_expect);
                         self.witness.state.raise_promise(state.promised);
                         quorum.recall(&name, &state);
                         quorum.hear(&name, true);
@@ -181,7 +187,7 @@ impl Recovery {
                     _ => failed.push(asked),
                 }
             }
-            self.awaited.update(|awaited| *awaited = Some(quorum.absent().map(|it| it.name.clone()).collect()));
+            self.awaited.update(|awaited| *awaited = Some(reason_to_wait(quorum)));
         }
     }
 
@@ -210,16 +216,23 @@ impl Recovery {
     }
 }
 
-fn refuse_for(awaited: &[String]) -> Result<(), Unavailable> {
+fn reason_to_wait(quorum: &Quorum) -> Option<String> {
+    let awaited = Vec::from_iter(quorum.absent().map(|member| member.name.as_str()));
     if awaited.is_empty() {
-        return Ok(());
+        return (quorum.unnamed() > 0).then(|| {
+            format!(
+                "too few workers: all that answer have empty disks, so this is a new cluster or one whose other machines \
+                 have its data. Start at least {} more, or give the workers a lower --bootstrap-expect",
+                quorum.unnamed()
+            )
+        });
     }
     let mut names = awaited[..awaited.len().min(NAMES_SHOWN)].join(", ");
     if awaited.len() > NAMES_SHOWN {
         names += &format!(" and {} more", awaited.len() - NAMES_SHOWN);
     }
-    Err(Unavailable(format!(
+    Some(format!(
         "the catalog has restarted and may have lost writes, so runs wait for the workers that would know: {names}. \
          Start them, or run `baton forget WORKER` for each that is gone for good"
-    )))
+    ))
 }

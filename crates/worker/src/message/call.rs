@@ -123,10 +123,14 @@ pub(crate) enum Reply {
     Fsynced(String),
     /// The witness has promised a later term.
     Outdated,
-    /// The witnesses that have not answered. If there are none, the term is worth reading again.
-    Awaited(Vec<String>),
-    /// The worker's name, and its state.
-    State(String, Box<WitnessState>),
+    /// What the recovery is waiting for. If nothing, the term is worth reading again.
+    Awaited(Option<String>),
+    State {
+        name: String,
+        state: Box<WitnessState>,
+        /// See [`Config::bootstrap_expect`](crate::Config::bootstrap_expect).
+        bootstrap_expect: usize,
+    },
     Promised {
         name: String,
         is_durable: bool,
