@@ -97,16 +97,31 @@ impl Guard {
             self.revoked.check(bearer)?;
             return Ok(next.run(request).await);
         }
-        // Side by side, so that a token costs a follower no time. Without a quorum, the list that we have must do:
-        // analysts are owed the reason for the pause, and no rows can be read then.
-        let (response, refreshed) = tokio::join!(next.run(request), self.revoked.refresh_if_stale());
-        if refreshed.is_ok() {
-            // The request may have waited long.
-            let _ = self.revoked.refresh_if_stale().await;
-        }
+        let answer = with_fresh_list(next.run(request), || self.revoked.refresh_if_stale()).await;
         self.revoked.check(bearer)?;
-        Ok(response)
+        answer
     }
+}
+
+/// Marks a response that took nothing from the catalog, and has no rows or state.
+#[derive(Clone, Copy)]
+pub(crate) struct WithoutCatalog;
+
+/// Gives a read's response once the list of revocations is fresh. Only for one that needed no catalog must an old list
+/// do, as analysts are owed the reason for a pause.
+async fn with_fresh_list<F: Future<Output = Result<(), Refusal>>>(
+    read: impl Future<Output = Response>,
+    refresh_if_stale: impl Fn() -> F,
+) -> Result<Response, Refusal> {
+    // Side by side, so that a token costs a follower no time.
+    let (response, refreshed) = tokio::join!(read, refresh_if_stale());
+    // The read may have waited long, or have found a catalog that was out of reach or recovering a moment before.
+    if response.status().is_success() && response.extensions().get::<WithoutCatalog>().is_none() {
+        refresh_if_stale().await?;
+    } else if refreshed.is_ok() {
+        let _ = refresh_if_stale().await;
+    }
+    Ok(response)
 }
 
 impl Gate {
@@ -169,4 +184,28 @@ pub(crate) async fn admit(State(gate): State<Arc<Gate>>, request: Request, next:
     // In its own task a request runs to its end though its client has gone, so no change is left half made. A panic
     // there is a broken invariant, and must not end one connection only.
     Ok(tokio::spawn(serve).await.unwrap_or_else(|_| std::process::abort()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_read_that_meets_the_end_of_a_recovery_waits_for_the_revocations() {
+        for (is_from_catalog, failures, is_given, refreshes) in
+            [(true, 1, true, 2), (true, 2, false, 2), (false, 2, true, 1)]
+        {
+            let mut response = Response::default();
+            if !is_from_catalog {
+                response.extensions_mut().insert(WithoutCatalog);
+            }
+            let calls = std::cell::Cell::new(0);
+            let refresh = async || match calls.replace(calls.get() + 1) < failures {
+                true => Err(Refusal::Unavailable("the catalog is recovering".into())),
+                false => Ok(()),
+            };
+            let answer = with_fresh_list(async { response }, refresh).await;
+            assert_eq!((answer.is_ok(), calls.get()), (is_given, refreshes));
+        }
+    }
 }

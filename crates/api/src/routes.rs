@@ -25,7 +25,7 @@ use serde_json::{Value, json};
 
 use crate::{
     answer::{Answer, Refused},
-    guard::{self, Caller, Gate, Guard},
+    guard::{self, Caller, Gate, Guard, WithoutCatalog},
     metrics::{self, Metrics},
     render::{View, render},
 };
@@ -43,20 +43,21 @@ pub fn router(worker: Worker, guard: Option<Arc<Guard>>) -> Router {
 }
 
 fn guarded(guard: Option<Arc<Guard>>, metrics: Arc<Metrics>) -> Router {
+    let without_catalog = middleware::map_response(async |response: Response| (Extension(WithoutCatalog), response));
     Router::new()
-        .merge(metrics.routes())
+        .merge(metrics.routes().layer(without_catalog.clone()))
         .route("/v1/runs", get(runs).post(submit))
         .route("/v1/runs/{id}", get(status).delete(delete))
         .route("/v1/runs/{id}/state", get(state))
         .route("/v1/runs/{id}/explain", get(explain))
-        .route("/v1/runs/{id}/role", get(role))
+        .route("/v1/runs/{id}/role", get(role).layer(without_catalog.clone()))
         .route("/v1/runs/{id}/page", get(page))
         .route("/v1/runs/{id}/{control}", post(control))
         .route("/v1/whereabouts", get(whereabouts))
         .route("/v1/workers", get(workers))
         .route("/v1/workers/{name}/drain", post(drain))
         .route("/v1/workers/{name}/forget", post(forget))
-        .route("/v1/whoami", get(whoami))
+        .route("/v1/whoami", get(whoami).layer(without_catalog))
         .route("/v1/tokens/revoke", post(revoke).with_state(guard))
         .merge(crate::review::routes())
         .fallback(unknown)
@@ -83,8 +84,12 @@ async fn runs(Extension(worker): Extension<Worker>) -> Answer<Json<Vec<RunStatus
     Ok(Json(worker.runs().await?))
 }
 
-async fn status(Extension(worker): Extension<Worker>, Path(id): Path<String>) -> Answer<Json<RunStatus>> {
-    Ok(Json(worker.status(&id).await?))
+async fn status(
+    Extension(worker): Extension<Worker>,
+    Path(id): Path<String>,
+) -> Answer<(Option<Extension<WithoutCatalog>>, Json<RunStatus>)> {
+    let status = worker.status(&id).await?;
+    Ok((status.unconfirmed.then_some(Extension(WithoutCatalog)), Json(status)))
 }
 
 async fn role(Extension(worker): Extension<Worker>, Path(id): Path<String>) -> Json<Role> {
