@@ -5,7 +5,8 @@
 //! fan-in ([`align`]); its checkpoint ([`checkpoint`]) is copied to several machines ([`copies`]); and one write to the
 //! run's [`record`] makes it saved. On a wide worker group, markers are merged on their way ([`grid`], [`relay`]).
 //! Before all that, a run waits for its turn ([`admission`]). A catalog that has restarted is believed again after its
-//! [`recovery`]. A run that [`crashes`] workers or passes its [`quota`] is brought to a [`halt`].
+//! [`recovery`], and readers see a run up to its high [`watermark`].
+//! A run that [`crashes`] workers or passes its [`quota`] is brought to a [`halt`].
 
 pub mod access;
 pub mod admission;
@@ -40,6 +41,7 @@ pub mod review;
 pub mod scale_out;
 pub mod text;
 pub mod view;
+pub mod watermark;
 
 pub use digest::Digest;
 

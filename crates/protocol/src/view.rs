@@ -128,6 +128,18 @@ pub struct RunStatus {
     pub unconfirmed: bool,
 }
 
+impl RunStatus {
+    /// The run as it may be shown if its [high watermark](crate::watermark) is at this version.
+    pub fn up_to(mut self, watermark: Version) -> Self {
+        if watermark < self.saved_version && self.phase.has_ended() {
+            let reason = "too few workers: two machines must have the run's last version on disk before it is shown";
+            (self.phase, self.reason) = (Phase::Paused, Some(reason.into()));
+        }
+        self.saved_version = self.saved_version.min(watermark);
+        self
+    }
+}
+
 /// Where a worker is, whether it is up or not.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Whereabouts {

@@ -60,7 +60,8 @@ pub fn lose_catalog(world: &World) {
 fn has_trace(cluster: &Cluster, id: &str) -> bool {
     let (world, in_path) = (&cluster.world, format!("/{id}@"));
     let is_on = |node: usize| world.drives.lock()[node].paths().any(|path| path.contains(&in_path));
-    world.catalog.lock().entries.contains_key(&format!("runs/{id}")) || cluster.nodes().into_iter().any(is_on)
+    let is_in_catalog = |prefix| world.catalog.lock().entries.contains_key(&format!("{prefix}/{id}"));
+    is_in_catalog("runs") || is_in_catalog("watermarks") || cluster.nodes().into_iter().any(is_on)
 }
 
 async fn until(condition: impl Fn() -> bool) {

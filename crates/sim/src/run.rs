@@ -1,6 +1,6 @@
 //! What clients do with one run. Each answer is checked as it arrives.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use baton_protocol::{
     Version,
@@ -16,11 +16,11 @@ use crate::{
     clients::{ask, insist},
     cluster::Cluster,
     workflows::Workflow,
-    world::Owner,
+    world::{NodeId, Owner},
 };
 
 const RULE: &str = "an accepted run stays, once, until it is deleted";
-const NEWEST: Read = Read { from: None, sinks: false, wait_ms: 0 };
+pub const NEWEST: Read = Read { from: None, sinks: false, wait_ms: 0 };
 /// How long a client waits for its first attempt at an order. It is short, so that frozen nodes are left with copies.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(1);
 const LATEST_COPY_MS: u64 = 10_000;
@@ -38,8 +38,6 @@ pub struct Run {
 struct Told {
     last: Option<RunStatus>,
     seen: Seen,
-    /// The versions that were shown while two machines had the record of them.
-    witnessed: BTreeSet<Version>,
     has_asked_to_cancel: bool,
     has_asked_to_delete: bool,
 }
@@ -109,6 +107,20 @@ impl Run {
     /// Checks the answer to a submission that a story has sent itself.
     pub fn note_accepted(&self, status: &RunStatus) {
         self.cluster.world.report(self.check_status(status, &Seen::default()));
+    }
+
+    /// Asks one node for the status, and checks the answer if there is one.
+    pub async fn status_at(&self, node: NodeId) -> Option<RunStatus> {
+        let seen = &self.seen();
+        let status = ask(&self.cluster, node, |worker| self.with_id(|id| async move { worker.status(&id).await }));
+        Some(self.accept(Ok(status.await?.ok()?), |status| self.check_status(status, seen)).await)
+    }
+
+    /// The same, for a page.
+    pub async fn read_at(&self, node: NodeId, read: Read) -> Option<Page> {
+        let seen = &self.seen();
+        let page = ask(&self.cluster, node, |worker| self.with_id(|id| async move { worker.read(&id, read).await }));
+        Some(self.accept(Ok(page.await?.ok()?), |page| self.check_page(read, page, seen)).await)
     }
 
     /// An attempt that its client has given up on, and that some node gets round to.
@@ -256,23 +268,14 @@ impl Run {
         self.told.lock().seen.clone()
     }
 
-    /// The least version that may be shown.
-    fn floor(&self, seen: &Seen) -> Version {
-        match self.cluster.world.auditor.lock().may_have_forgotten {
-            true => self.told.lock().witnessed.range(..=seen.version).next_back().copied().unwrap_or(0),
-            false => seen.version,
-        }
-    }
-
     fn check_status(&self, status: &RunStatus, seen: &Seen) -> Verdict {
         tracing::debug!(?status.phase, status.saved_version, status.reason, status.unconfirmed, "told of {}", status.id);
-        let floor = self.floor(seen);
         let mut told = self.told.lock();
         let uid = told.last.as_ref().map_or(&status.uid, |last| &last.uid);
         require!(RULE, *uid == status.uid, "{} has become another run", status.id);
         let saved = self.cluster.world.auditor.lock().saved_version(uid);
         durable::check_released(&status.id, status.saved_version, saved)?;
-        in_order::check_status(status, floor)?;
+        in_order::check_status(status, seen.version)?;
         seen.order.iter().try_for_each(|(control, order)| orders::check(status, *control, order))?;
         pauses::check_reason(status)?;
         queue::check_place(status)?;
@@ -283,16 +286,13 @@ impl Run {
         if status.phase == Phase::Paused && told.last.as_ref().is_some_and(|last| last.phase != Phase::Paused) {
             self.cluster.world.count("pauses that a client saw");
         }
-        if orders::is_witnessed(&self.cluster.world.drives.lock(), &status.id, status.saved_version) {
-            told.witnessed.insert(status.saved_version);
-        }
         (told.seen.version, told.last) = (told.seen.version.max(status.saved_version), Some(status.clone()));
         Ok(())
     }
 
     fn check_page(&self, read: Read, page: &Page, seen: &Seen) -> Verdict {
         self.check_status(&page.status, seen)?;
-        in_order::check_page(read, page, if self.gone.is_cancelled() { 0 } else { self.floor(seen) })?;
+        in_order::check_page(read, page, if self.gone.is_cancelled() { 0 } else { seen.version })?;
         for version in &page.versions {
             one_version::check(self.workflow, version)?;
             same_output::check_version(self.workflow, version, read.sinks)?;

@@ -63,3 +63,8 @@ fn an_accepted_submission_outlives_the_catalog_and_the_machine_that_took_it() {
 fn workers_with_empty_disks_do_not_take_an_emptied_catalog_for_a_new_cluster() {
     check("blank_workers", 20, ("workers with empty disks that said why they wait", 20));
 }
+
+#[test]
+fn what_the_last_machine_has_shown_is_never_taken_back() {
+    check("lone_reader", 20, ("versions that were withheld for lack of witnesses", 10));
+}

@@ -123,9 +123,12 @@ impl Node {
             Request::Canvass(_, members) if !self.witness.has_seen_all() || self.fleet.known().len() > members => {
                 Reply::No
             }
-            Request::Recall(id) | Request::Canvass(id, _) => {
-                Reply::Record(self.witness.recall(&id).await.map(Box::new))
-            }
+            Request::Canvass(id, _) => Reply::Canvassed {
+                record: self.witness.recall(&id).await.map(Box::new),
+                watermark: self.witness.watermarks.known(&id),
+                promised: self.witness.state.promised(),
+            },
+            Request::Recall(id) => Reply::Record(self.witness.recall(&id).await.map(Box::new)),
             Request::Watch(id, sequence) => {
                 yes_or_no(timeout(WATCH_TIME, self.witness.watch(&id, sequence)).await.is_ok())
             }

@@ -119,7 +119,7 @@ impl Worker {
             let fleet = Arc::new(Fleet::new(me, peers, catalog.clone()));
             let local_store = Arc::new(LocalStore::new(host.clone(), config.machine.clone()));
             let store = Store::new(host.clone(), local_store.clone(), fleet.clone());
-            let witness = Arc::new(Witness::new(host.clone(), fleet.clone()));
+            let witness = Arc::new(Witness::new(host.clone(), fleet.clone(), catalog.clone()));
             let recovery = Recovery::new(host.clone(), catalog.clone(), fleet.clone(), witness.clone());
             Node {
                 catalog: catalog.clone(),

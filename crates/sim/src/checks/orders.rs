@@ -1,7 +1,7 @@
 //! An acknowledged order is never undone, whatever becomes of the catalog.
 
 use baton_protocol::{
-    Version, codec,
+    codec,
     record::RunRecord,
     view::{Control, Phase, RunStatus},
 };
@@ -29,11 +29,4 @@ pub fn check(status: &RunStatus, control: Control, order: &RunStatus) -> Verdict
 pub fn records_on<'a>(drive: &'a Drive, id: &str) -> impl Iterator<Item = RunRecord> + use<'a> {
     let paths = [0, 1].map(|file| format!("records-4/{id}@{file}"));
     paths.into_iter().filter_map(|path| codec::unseal(drive.durable(&path)?))
-}
-
-/// Whether two machines have a record that says that this version is saved.
-pub fn is_witnessed(drives: &[Drive], id: &str, version: Version) -> bool {
-    let has_it = |drive: &&Drive| records_on(drive, id).any(|record| record.saved_version() >= version);
-    let mut machines = drives.iter().filter(has_it).map(|drive| drive.machine);
-    machines.next().is_some_and(|first| machines.any(|other| other != first))
 }

@@ -8,6 +8,7 @@ mod bad_mounts;
 mod blank_workers;
 mod half_cut_off;
 mod late_witnesses;
+mod lone_reader;
 mod lone_submission;
 mod old_records;
 mod restored_backup;
@@ -41,6 +42,7 @@ const STORIES: &[(&str, Story)] = &[
     ("runaway_run", |cluster, seed| runaway_run::story(cluster, seed).boxed()),
     ("lone_submission", |cluster, seed| lone_submission::story(cluster, seed).boxed()),
     ("blank_workers", |cluster, seed| blank_workers::story(cluster, seed).boxed()),
+    ("lone_reader", |cluster, seed| lone_reader::story(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

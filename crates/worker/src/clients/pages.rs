@@ -1,5 +1,6 @@
 //! Gives saved versions to clients. This is the only way out for state and rows, and it starts from a linearizable read
-//! of the run's record: so whichever worker is asked, a client sees only what is saved, and never less than before.
+//! of the run's record: so whichever worker is asked, a client sees only what is saved, and never less than before. It ends
+//! at the run's [high watermark](baton_protocol::watermark).
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -70,7 +71,7 @@ impl Worker {
         loop {
             let entry = node.registry.get(id).await.map_err(unavailable)?;
             let record = self.existing(&entry, id).await?;
-            let from = read.from.unwrap_or(record.saved_version()).max(1);
+            let mut from = read.from.unwrap_or(record.saved_version()).max(1);
             if from > record.saved_version() && !record.phase.has_ended() && Instant::now() < deadline {
                 let _ = timeout_at(deadline, self.await_change(record)).await;
                 continue;
@@ -78,16 +79,24 @@ impl Worker {
 
             let submission = node.submissions.load(record).await.map_err(Refusal::Unavailable)?;
             let search_began = *search_began.get_or_insert_with(Instant::now);
-            let confirmed = node.registry.confirm_if_possible(record);
-            let (outputs, confirmed) = join(versions_from(&node.store, record, from), confirmed).await;
-            confirmed.map_err(unavailable)?;
+            let (mut outputs, visible) =
+                join(versions_from(&node.store, record, from), node.registry.visible_version(record)).await;
+            let visible = visible.map_err(unavailable)?;
+            if visible < record.saved_version() && read.from.is_none() {
+                from = visible.max(1);
+                outputs = versions_from(&node.store, record, from).await;
+            } else if visible < record.saved_version() && from > visible {
+                // The version is withheld for now, and a follower asks again as soon as it is answered.
+                let _ = timeout_at(deadline, sleep(POLL)).await;
+            }
             match outputs {
                 Ok(outputs) => {
                     let columns = submission.columns.clone();
                     let expand = |(version, output)| self.expand(record, &submission, version, output, read.sinks);
-                    let versions = try_join_all((from..).zip(outputs).map(expand).collect::<Vec<_>>()).await?;
-                    let mut status =
-                        run_errors::status_with_data(node, &node.registry.with_refusal(&entry, record)).await;
+                    let versions = try_join_all((from..=visible).zip(outputs).map(expand).collect::<Vec<_>>()).await?;
+                    let mut status = run_errors::status_with_data(node, &node.registry.with_refusal(&entry, record))
+                        .await
+                        .up_to(visible);
                     admission::add_places(node, std::slice::from_mut(&mut status)).await;
                     return Ok(Page { status, columns, versions });
                 }

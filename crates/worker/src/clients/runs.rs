@@ -23,9 +23,10 @@ impl Worker {
         match self.0.registry.get(id).await {
             Ok(entry) => {
                 let record = self.existing(&entry, id).await?;
-                self.0.registry.confirm_if_possible(record).await.map_err(unavailable)?;
-                let mut status =
-                    run_errors::status_with_data(&self.0, &self.0.registry.with_refusal(&entry, record)).await;
+                let visible = self.0.registry.visible_version(record).await.map_err(unavailable)?;
+                let mut status = run_errors::status_with_data(&self.0, &self.0.registry.with_refusal(&entry, record))
+                    .await
+                    .up_to(visible);
                 deliveries::describe(&self.0, std::slice::from_mut(&mut status)).await;
                 admission::add_places(&self.0, std::slice::from_mut(&mut status)).await;
                 // This may last, if workers cannot reach each other. A follower is spared it, as it seldom does.
@@ -35,12 +36,14 @@ impl Worker {
                 Ok(status)
             }
             Err(no_quorum) => {
-                let remembered = self.0.witness.canvass(id).await.filter(|record| !record.is_deleted());
-                let mut record = remembered.ok_or_else(|| unavailable(no_quorum.clone()))?;
+                let remembered = self.0.witness.canvass(id).await.filter(|(record, _)| !record.is_deleted());
+                let (mut record, visible) = remembered.ok_or_else(|| unavailable(no_quorum.clone()))?;
                 self.check_access(&record)?;
-                self.0.registry.confirm_if_possible(&record).await.map_err(|_| unavailable(no_quorum.clone()))?;
                 record.report(Phase::Paused, Some(no_quorum.to_string()));
                 let mut status = RunStatus { unconfirmed: true, ..run_errors::status_without_data(&record) };
+                if visible < status.saved_version {
+                    status = RunStatus { reason: Some(no_quorum.to_string()), ..status.up_to(visible) };
+                }
                 status.deliveries.iter_mut().for_each(|delivery| delivery.reason = Some(no_quorum.to_string()));
                 Ok(status)
             }

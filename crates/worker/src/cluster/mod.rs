@@ -16,6 +16,7 @@ pub(crate) mod run_errors;
 mod spares;
 mod submissions;
 mod timeout_scale;
+mod watermarks;
 mod witness;
 mod witness_state;
 

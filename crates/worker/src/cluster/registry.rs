@@ -9,10 +9,12 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use baton_catalog::{Catalog, Era, Revision, Unavailable};
 use baton_host::Host;
 use baton_protocol::{
+    Version,
     horizon::Horizon,
     record::RunRecord,
     recovery::{Term, TermNumber},
     view::Phase,
+    watermark::HighWatermark,
 };
 use futures::{StreamExt, TryStreamExt, future::join, stream};
 use parking_lot::Mutex;
@@ -27,7 +29,8 @@ const MAX_SWEPT: usize = 256;
 const RESTORED_AT_ONCE: usize = 16;
 /// In a larger fleet, a recovery would take long if every worker read every record.
 const MAX_LISTING_MEMBERS: usize = 64;
-/// How long a reader waits for the witnesses, and how long if they are known to be out of reach.
+/// How long a reader waits for the witnesses, and how long if they are known to be out of reach. These decide only
+/// whether it is shown the newest version or an earlier one.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 const LONE_READ_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -95,23 +98,35 @@ impl Registry {
         }
     }
 
-    /// Returns once two machines have fsynced `record`, after which no restart of the catalog can take it back.
+    /// Returns once two machines have fsynced `record`, after which no restart of the catalog can take it back, and its
+    /// watermark says so.
     pub async fn confirm(&self, record: &RunRecord) -> Result<(), Unavailable> {
         // One machine will do only if there is no other, and another may just have joined.
         if self.witness.is_alone() {
             self.fleet.refresh().await?;
         }
-        self.witness.vouch(record).await.map_err(|shortfall| self.refuse(shortfall))
+        self.witness.vouch(record).await.map_err(|shortfall| self.refuse(shortfall))?;
+        self.witness.watermarks.raise(record).await
     }
 
-    /// The same, for a client that only reads. If no two machines take the record, it is shown all the same: a run must
-    /// be able to say why it has paused, and what is saved must be readable from the last machine.
-    pub async fn confirm_if_possible(&self, record: &RunRecord) -> Result<(), Unavailable> {
+    /// For a client that only reads: the newest of the record's versions that may be shown. If no two witnesses take the
+    /// record soon, that is the run's watermark. So a run can say why it has paused, and the last machine can give its rows.
+    pub async fn visible_version(&self, record: &RunRecord) -> Result<Version, Unavailable> {
         let time_limit = if self.witness.is_alone() { LONE_READ_TIMEOUT } else { READ_TIMEOUT };
-        match timeout(time_limit, self.witness.vouch(record)).await {
-            Ok(Err(Shortfall::Outdated)) => Err(self.refuse(Shortfall::Outdated)),
-            _ => Ok(()),
+        let obstacle = match timeout(time_limit, self.witness.vouch(record)).await {
+            Ok(Ok(())) => match self.witness.watermarks.raise(record).await {
+                Ok(()) => return Ok(record.saved_version()),
+                Err(error) if error.is_refusal() => error,
+                Err(error) => return Err(error),
+            },
+            Ok(Err(Shortfall::Outdated)) => return Err(self.refuse(Shortfall::Outdated)),
+            _ => Unavailable("too few workers: two machines must have a version on disk before it is shown".into()),
+        };
+        let watermark = self.witness.watermarks.read(&record.run.id).await?;
+        if self.term() != Some(record.term) {
+            return Err(restarted());
         }
+        HighWatermark::visible(watermark, record, record.term).ok_or(obstacle)
     }
 
     fn refuse(&self, shortfall: Shortfall) -> Unavailable {
@@ -188,6 +203,9 @@ impl Registry {
         let gets = Vec::from_iter(behind.iter().map(|id| self.get(id)));
         let entries: Vec<Entry> = stream::iter(gets).buffer_unordered(RESTORED_AT_ONCE).try_collect().await?;
         records.extend(entries.into_iter().filter_map(|entry| entry.record).map(by_id));
+        if !self.witness.has_seen_all() {
+            self.witness.watermarks.read_all().await?;
+        }
         self.witness.see_all(records.values());
         Ok(records.into_values().collect())
     }
@@ -234,7 +252,11 @@ impl Registry {
         // save waits for them too.
         if entry.record.as_ref().is_none_or(|old| !old.has_gist_of(&record) || old.epoch != record.epoch) {
             let (witness, record) = (self.witness.clone(), record.clone());
-            self.host.spawn(async move { _ = witness.vouch(&record).await });
+            self.host.spawn(async move {
+                if witness.vouch(&record).await.is_ok() {
+                    let _ = witness.watermarks.raise(&record).await;
+                }
+            });
         }
         Ok(Some(Entry { record: Some(record), revision: Some(revision), term: entry.term }))
     }
@@ -277,6 +299,7 @@ impl Registry {
                 && horizon.replaces(&parse(&found)?)
                 && self.catalog.era() == era
             {
+                self.witness.watermarks.remove(tombstone).await?;
                 self.catalog.remove_at(&key, found.revision).await?;
             }
         }

@@ -13,18 +13,21 @@ use std::{
     time::Duration,
 };
 
+use baton_catalog::Catalog;
 use baton_host::Host;
 use baton_protocol::{
+    Version,
     checkpoint::{RunKey, is_valid_id},
     copies::{Copies, DURABLE_COPIES, Member, WANTED_COPIES, replicas},
     record::RunRecord,
+    watermark::HighWatermark,
 };
 use baton_store::LocalStores;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::{Fleet, kept::KeptRecords, machines, witness_state::StoredState};
+use super::{Fleet, kept::KeptRecords, machines, watermarks::Watermarks, witness_state::StoredState};
 use crate::{
     message::{Reply, Request},
     shared::Shared,
@@ -46,6 +49,7 @@ pub(super) enum Shortfall {
 
 pub(crate) struct Witness {
     pub state: StoredState,
+    pub watermarks: Watermarks,
     fleet: Arc<Fleet>,
     seen: Shared<BTreeMap<String, RunRecord>>,
     has_read_disk: Shared<bool>,
@@ -56,7 +60,7 @@ pub(crate) struct Witness {
 }
 
 impl Witness {
-    pub fn new(host: Host, fleet: Arc<Fleet>) -> Self {
+    pub fn new(host: Host, fleet: Arc<Fleet>, catalog: Arc<dyn Catalog>) -> Self {
         let (seen, has_read_disk, has_seen_all, vouched) = Default::default();
         Self {
             fleet,
@@ -64,6 +68,7 @@ impl Witness {
             has_read_disk,
             has_seen_all,
             state: StoredState::new(host.disk.clone()),
+            watermarks: Watermarks::new(catalog),
             kept: KeptRecords::new(host.disk),
             vouched,
         }
@@ -109,25 +114,32 @@ impl Witness {
         self.recall(id).await
     }
 
-    /// Without the catalog: a record that is as new as any that a client has been shown, if every member answers. One
-    /// that is silent, dead or just started may have been the only one to see it.
-    pub async fn canvass(&self, id: &str) -> Option<RunRecord> {
+    /// Without the catalog: a record and a version that are as new as any that a client has been shown, if every member
+    /// answers. One that is silent, dead or just started may have been the only one to see them.
+    pub async fn canvass(&self, id: &str) -> Option<(RunRecord, Version)> {
         let members = self.fleet.known();
         let request = Request::Canvass(id.into(), members.len());
         if members.len() > MAX_CANVASSED {
             return None;
         }
         let ask = |member| timeout(WITNESS_TIMEOUT, self.fleet.call(member, &request));
+        let (mut watermarks, mut term) = (Vec::new(), 0);
         for (member, reply) in members.iter().zip(join_all(members.iter().map(ask).collect::<Vec<_>>()).await) {
             match reply.ok()? {
-                Ok(Reply::Record(record)) => record.into_iter().for_each(|record| self.see(*record)),
+                Ok(Reply::Canvassed { record, watermark, promised }) => {
+                    record.into_iter().for_each(|record| self.see(*record));
+                    watermarks.extend(watermark);
+                    term = promised.max(term);
+                }
                 Err(error) if error.is_gone() && member.draining => {}
                 _ => return None,
             }
         }
         let was_asked = |name: &String| members.iter().any(|member| member.name == *name);
         // Our list of members may be as old as the record. A worker group that is all in it vouches for the rest.
-        self.recall(id).await.filter(|record| !record.workers.is_empty() && record.workers.iter().all(was_asked))
+        let record = self.recall(id).await.filter(|it| !it.workers.is_empty() && it.workers.iter().all(was_asked))?;
+        let highest = watermarks.into_iter().max_by_key(|watermark| watermark.age);
+        HighWatermark::visible(highest, &record, term.max(record.term)).map(|version| (record, version))
     }
 
     /// Notes all the catalog's records.
@@ -248,6 +260,9 @@ impl Witness {
         };
         forget(&mut self.vouched.lock());
         self.kept.remove(id, || self.seen.update(forget)).await;
+        if !self.seen.peek(|seen| seen.contains_key(id)) {
+            self.watermarks.forget(id);
+        }
     }
 
     /// Recalls what an earlier process kept. Nothing else here answers until this is done.

@@ -11,7 +11,8 @@ use baton_protocol::{
     copies::Member,
     crashes::RunTag,
     record::RunRecord,
-    recovery::{Revocations, Term, WitnessState},
+    recovery::{Revocations, Term, TermNumber, WitnessState},
+    watermark::HighWatermark,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -68,8 +69,8 @@ pub(crate) enum Request {
     Promise(Box<Term>),
     /// The newest record of this id that the worker has seen. Gets [`Reply::Record`].
     Recall(String),
-    /// The same, but gets [`Reply::No`] from a worker that has not read the catalog since it started, or that knows of
-    /// more members than this.
+    /// The same, but gets [`Reply::Canvassed`], or [`Reply::No`] from a worker that has not read the catalog since it
+    /// started, or that knows of more members than this.
     Canvass(String, usize),
     /// Answers [`Reply::Yes`] once the record of this id is past this sequence number, or [`Reply::No`] after a while.
     Watch(String, u64),
@@ -119,6 +120,12 @@ pub(crate) enum Reply {
     Verdict(Verdict),
     Queue(Vec<Place>),
     Record(Option<Box<RunRecord>>),
+    /// The newest record, watermark and term that a worker knows of.
+    Canvassed {
+        record: Option<Box<RunRecord>>,
+        watermark: Option<HighWatermark>,
+        promised: TermNumber,
+    },
     /// On the machine with this label.
     Fsynced(String),
     /// The witness has promised a later term.

@@ -34,8 +34,9 @@ impl Worker {
         // A large plan is too much for the stack of a thread that does I/O, and for those who wait behind it.
         let (turn, shown) = (admission::turn(&record.facts.owner, id), record.clone());
         let explain = move || Figures { plan: &plan, reading: &reading }.explanation(&shown);
-        let explanation = node.host.compute(turn, explain).await;
-        node.registry.confirm_if_possible(record).await.map_err(unavailable)?;
+        let mut explanation = node.host.compute(turn, explain).await;
+        explanation.status =
+            explanation.status.up_to(node.registry.visible_version(record).await.map_err(unavailable)?);
         Ok(explanation)
     }
 }
