@@ -111,6 +111,31 @@ def test_runs_wait_for_witnesses_that_start_late_after_a_power_cut(how, tmp_path
         assert any(all(worker.name in reason for worker in late) for reason in reasons), reasons
 
 
+@pytest.mark.parametrize("new, options", [(1, []), (2, ["--bootstrap-expect", "5"])], ids=["one", "two"])
+def test_workers_with_empty_disks_do_not_take_an_emptied_catalog_for_a_new_cluster(new, options, tmp_path):
+    with Fleet(tmp_path, 3, spares=new, members=1) as fleet:
+        old, blank = fleet.workers[:3], fleet.workers[3:]
+        run = FedRun(fleet, tmp_path / "run")
+        uid = run.advance(3)["uid"]
+        fleet.command("cancel", run.id)
+        kill(fleet.nodes)
+        fleet.members[0].wipe()
+        for worker in blank:
+            worker.arguments += options
+        start(fleet.members + blank)
+
+        def has_said_why():
+            refusal = ask(fleet, blank, "status", run.id).stderr
+            assert "there is no run" not in refusal
+            return "empty disks" in refusal
+
+        wait_for("the reason", has_said_why)
+        assert ask(fleet, blank, "submit", run.workflow, "--data", run.data, "--id", run.id).returncode != 0
+        start(old)
+        status = fleet.status(run.id)
+        assert (status["uid"], status["phase"], status["saved_version"]) == (uid, "cancelled", 3)
+
+
 def delivered(fleet, run):
     return fleet.status(run.id)["deliveries"][0]["version"]
 
