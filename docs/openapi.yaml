@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Baton
-  version: "1"
+  version: "2"
   description: |
     Every worker serves all of this, so a client may ask any of them. Only after the status 503 is it worth asking
     again, there or elsewhere, and every request is safe to repeat. Each answer has the header `Baton-Api`, with this
@@ -182,12 +182,12 @@ paths:
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Why"}}}}
         default: {$ref: "#/components/responses/Refused"}
-  /v1/whereabouts:
+  /v1/addresses:
     get:
-      operationId: whereabouts
+      operationId: addresses
       summary: "Where every worker is. None of them is called, so this is cheap in a fleet of any size."
       responses:
-        "200": {description: Done., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Whereabouts"}}}}}
+        "200": {description: Done., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/WorkerAddress"}}}}}
         default: {$ref: "#/components/responses/Refused"}
   /v1/workers:
     get:
@@ -254,9 +254,9 @@ components:
         forbidden: {type: string, description: "403. Only the run's owner, an admin or certain groups may do that; or the request is from another site's page."}
         not_found: {type: string, description: 404. There is no such thing.}
         outdated: {type: integer, description: "409. A deleted run had the id. To use it again, quote this number as `orders`."}
-        diagnostics: {type: array, items: {$ref: "#/components/schemas/Diagnostic"}, description: 422. The workflow has mistakes.}
+        diagnostics: {type: array, items: {$ref: "#/components/schemas/Diagnostic"}, description: 422. The workflow has errors.}
         unavailable: {type: string, description: 503. This worker cannot answer now.}
-    Mistake:
+    Diagnostic:
       type: object
       required: [line, column, cause, hint]
       properties:
@@ -305,7 +305,7 @@ components:
         place: {type: [integer, "null"], description: "Its place in the queue, from 1."}
         iterations: {type: integer, description: The most that may run.}
         epoch: {type: integer}
-        coordinator: {type: [string, "null"], description: The worker that holds Loop End.}
+        coordinator: {type: [string, "null"], description: The worker that coordinates the run and holds its Loop End.}
         workers: {type: array, items: {type: string}}
         submitted_at_ms: {type: integer}
         orders: {type: integer, description: "How many submissions, pauses, resumes, cancels and deletes this id has had."}
@@ -320,7 +320,7 @@ components:
         table: {type: string}
         version: {type: integer, description: "The newest that PostgreSQL was seen to have, or 0."}
         reason: {type: [string, "null"], description: Why delivery waits.}
-    Whereabouts:
+    WorkerAddress:
       type: object
       required: [host, address]
       properties:

@@ -197,9 +197,9 @@ def test_a_token_is_asked_for_and_an_outage_is_waited_out(page, tmp_path):
         expect(card(page, "Workers")).to_contain_text("2 up of 2")
 
         baton("down", "--dir", cluster.folder)
-        expect(page.locator("#trouble")).to_contain_text("Trying again")
+        expect(page.locator("#outage")).to_contain_text("Trying again")
         cluster.up()
-        expect(page.locator("#trouble")).to_be_empty()
+        expect(page.locator("#outage")).to_be_empty()
         page.get_by_role("button", name="Sign out").click()
         expect(page.get_by_label("Token")).to_be_visible()
 

@@ -75,7 +75,7 @@ class Describer:
 def test_every_answer_is_as_described(secured, claims):
     ask, ann = Describer(secured), secured.token("ann")
     assert yaml.safe_load(ask("openapi")) == API
-    for name in ("health", "ready", "whoami", "whereabouts", "workers"):
+    for name in ("health", "ready", "whoami", "addresses", "workers"):
         ask(name)
     submission = {"id": "a", "workflow": (ROOT / "examples/calibrate.yaml").read_text(), "data": str(claims)}
     ask("submit", submission)

@@ -3,7 +3,7 @@
 import { askForToken, token } from "./token.js";
 
 const RETRY_MS = 1000;
-const trouble = document.getElementById("trouble");
+const outage = document.getElementById("outage");
 
 /** The cluster's own words. Asking again will not help. */
 export class Refusal extends Error {}
@@ -18,7 +18,7 @@ export async function get(path, query, signal) {
     signal.throwIfAborted();
     const cause = () => String(Object.values(body ?? {})[0] ?? "This worker does not answer");
     const isOutage = !body || status >= 500;
-    trouble.textContent = isOutage ? `${cause()}. Trying again…` : "";
+    outage.textContent = isOutage ? `${cause()}. Trying again…` : "";
     if (isOutage) await sleep(RETRY_MS, signal);
     else if (status === 200) return body;
     else if (status !== 401) throw new Refusal(cause());

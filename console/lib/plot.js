@@ -21,8 +21,8 @@ export function plot(lines, pointed, point) {
 
   const onpointermove = ({ clientX, clientY, currentTarget }) => {
     const at = new DOMPoint(clientX, clientY).matrixTransform(currentTarget.getScreenCTM().inverse());
-    const share = Math.max(0, Math.min(1, (at.x - LEFT) / (RIGHT - LEFT)));
-    const version = Math.round(versions[0] + share * (versions[1] - versions[0]));
+    const fraction = Math.max(0, Math.min(1, (at.x - LEFT) / (RIGHT - LEFT)));
+    const version = Math.round(versions[0] + fraction * (versions[1] - versions[0]));
     const distances = lines.map((_, line) => Math.abs(y(valueAt(line, version) ?? Infinity) - at.y));
     const line = distances.indexOf(Math.min(...distances));
     if (line !== pointed?.line || version !== pointed?.version) point({ line, version });

@@ -49,9 +49,9 @@ function listRuns(runs) {
 
 function listWorkers(workers, runs) {
   const state = (worker) => (worker.drained ? "drained" : !worker.up ? "down" : worker.draining ? "draining" : "up");
-  const shares = new Map();
+  const runCounts = new Map();
   for (const name of runs.filter((run) => run.phase === "running").flatMap((run) => run.workers)) {
-    shares.set(name, (shares.get(name) ?? 0) + 1);
+    runCounts.set(name, (runCounts.get(name) ?? 0) + 1);
   }
   // Among a thousand, those that need looking at come first.
   const byName = new Intl.Collator("en", { numeric: true });
@@ -62,7 +62,7 @@ function listWorkers(workers, runs) {
     ["Machine", (worker) => worker.machine],
     ["Host", (worker) => worker.host],
     ["Address", (worker) => worker.address],
-    ["Runs", (worker) => shares.get(worker.name) ?? 0, "number"],
+    ["Runs", (worker) => runCounts.get(worker.name) ?? 0, "number"],
   ];
   const machines = new Set(workers.map((worker) => worker.machine)).size;
   const up = workers.filter((worker) => worker.up).length;

@@ -41,7 +41,7 @@ class Cluster:
     def submit(
         self, workflow: Place | Mapping[str, Any], data: Place, *, id: str | None = None, workers: int | None = None
     ) -> Run:
-        """Returns once the submission is durable, or raises a `WorkflowError` with every mistake.
+        """Returns once the submission is durable, or raises a `WorkflowError` with every diagnostic.
 
         `workflow` is the path of a YAML file, or a dict with the same keys. `data` is a folder that the workers see, or
         `s3://bucket/prefix`. The same `id` again starts no second run. `workers` is how many to spread the run over.

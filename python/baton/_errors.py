@@ -11,7 +11,7 @@ class BatonError(Exception):
 
 @dataclass(frozen=True)
 class Diagnostic:
-    """A mistake in a workflow. For a dict, the place is in its JSON form, which the error's message quotes."""
+    """An error in a workflow. For a dict, the place is in its JSON form, which the error's message quotes."""
 
     line: int
     column: int

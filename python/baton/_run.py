@@ -53,7 +53,7 @@ class Run:
                 reasons = filter(None, [status.reason, *(delivery.reason for delivery in status.deliveries)])
                 bar.update(status.saved_version - bar.n)
                 line = ": ".join([status.phase, *reasons]).partition("\n")[0]
-                # An error may quote data, which must not be able to steer a terminal.
+                # An error may quote data, which must not be able to control a terminal.
                 bar.set_postfix_str("".join(it if it.isprintable() else ascii(it)[1:-1] for it in line))
         return status
 

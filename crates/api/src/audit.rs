@@ -181,7 +181,7 @@ impl Event {
     }
 }
 
-/// The log itself escapes what could forge a line or steer a terminal.
+/// The log itself escapes what could forge a line or control a terminal.
 fn short(text: &str) -> String {
     cut(text, MAX_FIELD_BYTES).into_owned()
 }

@@ -17,7 +17,7 @@ const POLLED: [&str; 8] = [
     "/v1/runs",
     "/v1/runs/{id}",
     "/v1/runs/{id}/role",
-    "/v1/whereabouts",
+    "/v1/addresses",
     "/v1/whoami",
     "/v1/workers",
 ];

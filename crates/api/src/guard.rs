@@ -56,7 +56,7 @@ impl Caller {
         self.0.as_ref().map_or(&[], |bearer| &bearer.groups)
     }
 
-    /// The one owner whose runs this caller may steer, unless they may steer all.
+    /// The one owner whose runs this caller may control, unless they may control all.
     pub fn confined_to(&self) -> Option<&str> {
         self.0.as_ref().filter(|bearer| !bearer.admin).map(|bearer| bearer.name.as_str())
     }

@@ -53,7 +53,7 @@ fn guarded(guard: Option<Arc<Guard>>, metrics: Arc<Metrics>) -> Router {
         .route("/v1/runs/{id}/role", get(role).layer(without_catalog.clone()))
         .route("/v1/runs/{id}/page", get(page))
         .route("/v1/runs/{id}/{control}", post(control))
-        .route("/v1/whereabouts", get(whereabouts))
+        .route("/v1/addresses", get(addresses))
         .route("/v1/workers", get(workers))
         .route("/v1/workers/{name}/drain", post(drain))
         .route("/v1/workers/{name}/forget", post(forget))
@@ -141,7 +141,7 @@ async fn delete(
     Ok(Json(worker.delete(&id, OrderQuery { orders }.terms(&caller), force).await?))
 }
 
-async fn whereabouts(Extension(worker): Extension<Worker>) -> Answer<Json<Vec<Whereabouts>>> {
+async fn addresses(Extension(worker): Extension<Worker>) -> Answer<Json<Vec<Whereabouts>>> {
     Ok(Json(worker.whereabouts().await?))
 }
 

@@ -46,7 +46,7 @@ enum Command {
     Demo(demo::Args),
     /// Write the claims tables from a seed
     Gen(generate::Args),
-    /// Validate a workflow, and point at each mistake
+    /// Validate a workflow, and point at each error
     Check(args::WorkflowArgs),
     /// Show a workflow's stages and where rows cross the network; for a run, with rows, bytes and time
     Explain(explain::Args),
@@ -68,7 +68,7 @@ enum Command {
     Digest(digest::Args),
     /// Stop a run at a saved version
     Pause(args::RunArgs),
-    /// Let a paused run go on
+    /// Continue a paused run
     Resume(args::RunArgs),
     /// End a run at a saved version; what it released stays
     Cancel(args::RunArgs),
@@ -78,21 +78,21 @@ enum Command {
     Up(up::UpArgs),
     /// Stop a cluster that `up` started
     Down(up::DownArgs),
-    /// Move work and copies off a worker, so that it can be stopped
+    /// Move work and replicas off a worker, so that it can be stopped
     Drain(control::DrainArgs),
     /// Declare a dead worker gone for good, so that runs do not wait for it when the catalog restarts
     Forget(control::ForgetArgs),
-    /// Make a fleet's authority, and the certificates of its machines
+    /// Make a fleet's certificate authority, and the certificates of its machines
     Certs(trust::CertsArgs),
     /// Print a new token for an analyst or an admin
     Token(trust::TokenArgs),
     /// Revoke every token that has been made for someone
     Revoke(trust::RevokeArgs),
-    /// Be one worker of a fleet
+    /// Run one worker of a fleet
     Worker(node::WorkerArgs),
-    /// Be a fleet's catalog, or one etcd member of it
+    /// Run a fleet's catalog, or one etcd member of it
     Catalog(node::CatalogArgs),
-    /// Print the script with which a shell completes these commands
+    /// Print a shell completion script
     Completions(describe::CompletionsArgs),
     /// Print the JSON Schema of a workflow file, for an editor
     Schema,

@@ -31,7 +31,7 @@ use crate::{
 #[derive(clap::Args)]
 #[command(after_help = "`baton config` lists the environment variables, such as BATON_POSTGRES_<NAME> and BATON_LOG.")]
 pub struct WorkerArgs {
-    /// The folder for all that it keeps on disk
+    /// The folder for everything that this node keeps on disk
     #[arg(long)]
     dir: PathBuf,
     /// The catalog's address: embedded://HOST:PORT, or etcd://HOST:PORT,HOST:PORT,... with every member
@@ -43,19 +43,19 @@ pub struct WorkerArgs {
     /// The address by which others reach it [default: as --listen, with the host's name in place of 0.0.0.0]
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
-    /// Its name, unique in the cluster and the same after a restart [default: HOST-PORT]
+    /// The worker's name, unique in the cluster and the same after a restart [default: HOST-PORT]
     #[arg(long)]
     name: Option<String>,
-    /// Workers that can fail together get one label, and count as one copy [default: the host's name]
+    /// Workers that can fail together get one label, and count as one replica [default: the host's name]
     #[arg(long, value_name = "LABEL")]
     machine: Option<String>,
-    /// How many workers the fleet has. Until so many have answered, workers with empty disks found no new cluster
+    /// How many workers the fleet has. Workers with empty disks start a new cluster only once this many answer
     #[arg(long, value_name = "N", value_parser = parse_count, default_value_t = DEFAULT_BOOTSTRAP_EXPECT)]
     bootstrap_expect: usize,
-    /// Its memory budget [default: most of the machine's]
+    /// The worker's memory budget [default: most of the machine's]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<u64>,
-    /// Its compute threads [default: one for each core]
+    /// The worker's compute threads [default: one for each core]
     #[arg(long, value_name = "N", value_parser = parse_count)]
     threads: Option<usize>,
     #[command(flatten)]
@@ -80,7 +80,7 @@ pub struct WorkerArgs {
 
 #[derive(clap::Args)]
 pub struct CatalogArgs {
-    /// The folder for all that it keeps on disk
+    /// The folder for everything that this node keeps on disk
     #[arg(long)]
     dir: PathBuf,
     /// Where workers connect. An etcd member also takes the next two ports, for its peers
@@ -145,7 +145,7 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
             .with_context(|| format!("cannot use the folder {}", args.dir.display()))?;
         config.last_crash = Note::read(&args.dir).map(|note| crash::describe(&note, &config));
         if let Err(error) = leave_notes(&args.dir, config.memory_bytes, &format!("--report-crash={bound}")) {
-            tracing::warn!(%error, "this worker cannot note its crashes, so no run will be blamed for them");
+            tracing::warn!(%error, "this worker cannot record its crashes, so no run will be blamed for them");
         }
         let private = Vec::from_iter([args.dir.as_path()].into_iter().chain(args.exposure.folder()));
         let mut roots = args.data.roots(credentials.is_some(), &private)?;

@@ -1,7 +1,7 @@
 //! Keeps a node out of a folder that it would misread, or take for empty.
 //!
 //! A stamp is the name of an empty file, such as `.format=1`. So damage to the folder's contents, which the node
-//! mends by itself, is never mistaken for another release's files, which it must leave alone.
+//! repairs by itself, is never mistaken for another release's files, which it must leave alone.
 
 use std::{fs, path::Path};
 

@@ -17,7 +17,7 @@ use crate::{
     Access, Error, Identity,
     hedge::Hedged,
     nodes::Nodes,
-    transport::{Request, Transport, stranger},
+    transport::{Request, Transport, not_a_worker},
 };
 
 /// How long to go on trying when no address has anything listening. That is seldom a passing state.
@@ -100,8 +100,8 @@ impl Client {
     }
 
     /// Where every worker is. None of them is called.
-    pub async fn whereabouts(&self) -> Result<Vec<Whereabouts>, Error> {
-        self.call(Request::new(Method::GET, &["v1", "whereabouts"])).await
+    pub async fn worker_addresses(&self) -> Result<Vec<Whereabouts>, Error> {
+        self.call(Request::new(Method::GET, &["v1", "addresses"])).await
     }
 
     /// Pauses, resumes or cancels a run.
@@ -157,7 +157,7 @@ impl Client {
         let mut outage = None;
         while let Some((address, body)) = hedged.next().await {
             match self.settle(address, body, |body| postcard::from_bytes(body).ok()) {
-                Err(error) if error.is_outage() => outage = Some(most_telling(outage, error)),
+                Err(error) if error.is_outage() => outage = Some(most_informative(outage, error)),
                 outcome => return outcome,
             }
         }
@@ -175,7 +175,7 @@ impl Client {
                     Some(first) => return Ok(std::cmp::max_by_key(status, first, |status| status.saved_version)),
                     None => unconfirmed = Some(status),
                 },
-                Err(error) if error.is_outage() => outage = Some(most_telling(outage, error)),
+                Err(error) if error.is_outage() => outage = Some(most_informative(outage, error)),
                 outcome => return outcome,
             }
         }
@@ -186,8 +186,8 @@ impl Client {
     }
 
     /// The error for a hedged request of which every attempt has failed.
-    async fn outage(&self, most_telling: Option<Error>, addresses: &[String], failures: u32) -> Error {
-        match most_telling.expect("a hedged request makes at least one attempt") {
+    async fn outage(&self, most_informative: Option<Error>, addresses: &[String], failures: u32) -> Error {
+        match most_informative.expect("a hedged request makes at least one attempt") {
             // A client gives up early if nothing listens anywhere, so that must not be concluded from a few nodes.
             Error::Down(address) => match self.transport.first_alive(addresses, time_limit(failures)).await {
                 Ok(alive) => {
@@ -206,7 +206,7 @@ impl Client {
             return;
         }
         loop {
-            let workers = self.whereabouts().await.unwrap_or_default();
+            let workers = self.worker_addresses().await.unwrap_or_default();
             let pause = Duration::from_secs(if workers.is_empty() { 1 } else { 30 });
             self.nodes.lock().learn(workers.into_iter().map(|worker| worker.address));
             sleep(pause).await;
@@ -237,7 +237,7 @@ impl Client {
             if !matches!(error, Error::Down(_)) {
                 limit = self.give_up_after;
             }
-            let error = most_telling(explanation.take(), error);
+            let error = most_informative(explanation.take(), error);
             if started.elapsed() >= limit {
                 return Err(error);
             }
@@ -321,7 +321,7 @@ impl Client {
         body: Result<Vec<u8>, Error>,
         decode: fn(&[u8]) -> Option<T>,
     ) -> Result<T, Error> {
-        let outcome = body.and_then(|body| decode(&body).ok_or_else(|| stranger(address)));
+        let outcome = body.and_then(|body| decode(&body).ok_or_else(|| not_a_worker(address)));
         match &outcome {
             Err(error) if error.is_outage() => self.nodes.lock().avoid(address),
             _ => self.nodes.lock().prefer(address),
@@ -336,7 +336,7 @@ fn time_limit(failures: u32) -> Duration {
 }
 
 /// Of two outages, the one to report. A node's own words say more than another's silence.
-fn most_telling(earlier: Option<Error>, later: Error) -> Error {
+fn most_informative(earlier: Option<Error>, later: Error) -> Error {
     match earlier {
         Some(said @ Error::Refused(_)) if !matches!(later, Error::Refused(_)) => said,
         _ => later,

@@ -41,7 +41,7 @@ pub(crate) struct Hedged<'a> {
     hedges: u32,
     /// It is put off while an answer is arriving, as a second copy would only share the line with it.
     next_hedge_at: Arc<Mutex<Instant>>,
-    survey: Survey<'a>,
+    role_probe: RoleProbe<'a>,
 }
 
 impl<'a> Hedged<'a> {
@@ -53,9 +53,9 @@ impl<'a> Hedged<'a> {
         delay: Duration,
         time_limit: Duration,
     ) -> Self {
-        let survey = Survey::new(transport, id, &addresses[1..], time_limit);
+        let role_probe = RoleProbe::new(transport, id, &addresses[1..], time_limit);
         let (attempts, next_hedge_at) = (FuturesUnordered::new(), Arc::new(Mutex::new(Instant::now() + delay)));
-        let mut hedged = Self { transport, request, time_limit, attempts, hedges: 0, next_hedge_at, survey };
+        let mut hedged = Self { transport, request, time_limit, attempts, hedges: 0, next_hedge_at, role_probe };
         hedged.send(&addresses[0]);
         hedged
     }
@@ -70,9 +70,9 @@ impl<'a> Hedged<'a> {
             let hedge = async {
                 let due = || *self.next_hedge_at.lock();
                 while Instant::now() < due() {
-                    self.survey.listen_until(due()).await;
+                    self.role_probe.listen_until(due()).await;
                 }
-                self.survey.take_best(wanted).await
+                self.role_probe.take_best(wanted).await
             };
             tokio::select! {
                 biased;
@@ -102,7 +102,7 @@ impl<'a> Hedged<'a> {
 }
 
 /// Finds out the nodes' roles in a run, and asks no more of them than it has to.
-struct Survey<'a> {
+struct RoleProbe<'a> {
     transport: &'a Transport,
     id: &'a str,
     time_limit: Duration,
@@ -113,7 +113,7 @@ struct Survey<'a> {
     wave_ends_at: Instant,
 }
 
-impl<'a> Survey<'a> {
+impl<'a> RoleProbe<'a> {
     fn new(transport: &'a Transport, id: &'a str, unasked: &'a [String], time_limit: Duration) -> Self {
         let (asked, answered) = Default::default();
         Self { transport, id, time_limit, unasked, asked, answered, wave: FIRST_WAVE, wave_ends_at: Instant::now() }

@@ -41,7 +41,7 @@ impl ReadAhead {
         }
     }
 
-    /// The page that begins with `version`, if it was asked for and has come. Any trouble is left to an ordinary read.
+    /// The page that begins with `version`, if it was asked for and has come. Any error is left to an ordinary read.
     pub async fn take(&mut self, version: Version) -> Option<Page> {
         self.requests.retain(|(from, _)| *from >= version);
         let (_, mut request) = self.requests.pop_front_if(|(from, _)| *from == version)?;

@@ -1,8 +1,8 @@
 //! One attempt at one request.
 //!
 //! No time limit fits both a frozen node, which should cost a second or two, and a submission that has a million
-//! files to look at. So while a request is open we ask the node for its health on another connection, and give up
-//! only when that goes unanswered too.
+//! files to look at. So while a request is open we run health checks on another connection, and give up
+//! only when those go unanswered too.
 
 use std::{error::Error as _, time::Duration};
 
@@ -177,12 +177,12 @@ impl Transport {
         if response.status().is_success() {
             return Ok(body);
         }
-        Err(serde_json::from_slice::<Refusal>(&body).map_or_else(|_| stranger(address), Error::Refused))
+        Err(serde_json::from_slice::<Refusal>(&body).map_or_else(|_| not_a_worker(address), Error::Refused))
     }
 }
 
 /// The error for an answer that makes no sense.
-pub(crate) fn stranger(address: &str) -> Error {
+pub(crate) fn not_a_worker(address: &str) -> Error {
     Error::Unreachable(format!("what answers at {address} is not a worker of this version of Baton; check --cluster"))
 }
 

@@ -76,13 +76,13 @@ impl Client {
             let page = self.attempt_read(id, read, failures).await?;
             // An earlier reader may have seen a later version than this node knows of.
             let is_stale = may_be_behind(&page.status) || (page.versions.is_empty() && page.status.saved_version > 0);
-            if is_stale { Err(self.pass_over(&page.status)) } else { Ok(page) }
+            if is_stale { Err(self.reject_stale(&page.status)) } else { Ok(page) }
         })
         .await
     }
 
     /// Leaves a node whose answer was of no use.
-    fn pass_over(&self, status: &RunStatus) -> Error {
+    fn reject_stale(&self, status: &RunStatus) -> Error {
         self.move_on();
         let fallback = if status.unconfirmed { "no catalog quorum" } else { "a saved version is out of reach" };
         Refusal::Unavailable(status.reason.clone().unwrap_or_else(|| fallback.to_owned())).into()
@@ -130,7 +130,7 @@ impl Versions {
         let status = &page.status;
         let is_stuck = page.versions.is_empty() && (may_be_behind(status) || status.saved_version >= self.next);
         let cannot_tell_the_end = self.until == Until::Saved && self.last.is_none() && may_be_behind(status);
-        if is_stuck || cannot_tell_the_end { Err(self.client.pass_over(status)) } else { Ok(page) }
+        if is_stuck || cannot_tell_the_end { Err(self.client.reject_stale(status)) } else { Ok(page) }
     }
 }
 

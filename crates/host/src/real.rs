@@ -14,7 +14,7 @@ use tokio::{net::TcpListener, runtime::Handle, sync::mpsc};
 
 use crate::{Host, Runtime, Slot, Socket, Turn, crash, disk::Folder, pool::Pool, resident, tcp::Tcp};
 
-/// A speed probe is to sort so many.
+/// The speed probe sorts this many numbers.
 const SPEED_PROBE_NUMBERS: u32 = 12_000;
 
 impl Host {

@@ -47,7 +47,7 @@ pub(crate) struct Tcp {
 }
 
 /// Where accepted connections go.
-struct Sorter {
+struct Demultiplexer {
     peers: mpsc::Sender<Socket>,
     clients: mpsc::Sender<(Socket, Slot)>,
     credentials: Option<Arc<Credentials>>,
@@ -61,12 +61,13 @@ impl Tcp {
     ) -> (Tcp, mpsc::Receiver<(Socket, Slot)>) {
         let (to_peers, peers) = mpsc::channel(BACKLOG as usize);
         let (to_clients, clients) = mpsc::channel(BACKLOG as usize);
-        let sorter = Arc::new(Sorter { peers: to_peers, clients: to_clients, credentials: credentials.clone() });
+        let demultiplexer =
+            Arc::new(Demultiplexer { peers: to_peers, clients: to_clients, credentials: credentials.clone() });
         tokio::spawn(async move {
             tokio::select! {
                 biased;
-                _ = async { tokio::join!(sorter.peers.closed(), sorter.clients.closed()) } => {}
-                _ = accept_all(listener, LIMITS, |stream, slot| sorter.clone().take(stream, slot)) => {}
+                _ = async { tokio::join!(demultiplexer.peers.closed(), demultiplexer.clients.closed()) } => {}
+                _ = accept_all(listener, LIMITS, |stream, slot| demultiplexer.clone().take(stream, slot)) => {}
             }
         });
         (Tcp { peers: Mutex::new(peers), credentials }, clients)
@@ -101,7 +102,7 @@ enum Sorted {
     Client(Socket),
 }
 
-impl Sorter {
+impl Demultiplexer {
     async fn take(self: Arc<Self>, stream: TcpStream, slot: Slot) {
         match self.sort(stream).await {
             Ok(Sorted::Peer(socket)) => drop(self.peers.send(socket).await),

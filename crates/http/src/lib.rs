@@ -50,7 +50,7 @@ pub struct Server(Router);
 impl Server {
     /// Serves `routes` to `sites`.
     pub fn new(routes: Router, sites: Sites) -> Self {
-        Self(routes.layer(middleware::from_fn_with_state(Arc::new(sites), screen)))
+        Self(routes.layer(middleware::from_fn_with_state(Arc::new(sites), check_request)))
     }
 
     /// Adds a header to every answer, this crate's refusals included.
@@ -84,7 +84,7 @@ impl Server {
 }
 
 /// Its refusals have the form of the API's.
-async fn screen(State(sites): State<Arc<Sites>>, request: Request, next: Next) -> Response {
+async fn check_request(State(sites): State<Arc<Sites>>, request: Request, next: Next) -> Response {
     let (head, body) = request.into_parts();
     if let Err(reason) = sites.check(&head.headers) {
         return (StatusCode::FORBIDDEN, Json(json!({ "forbidden": reason }))).into_response();

@@ -14,8 +14,9 @@ use crate::{
 /// Every answer has this header, with [`API_VERSION`].
 pub const API_HEADER: &str = "baton-api";
 
-/// Goes up with any change to a [`Page`], whose encoding has no room for either side to be newer.
-pub const API_VERSION: &str = "1";
+/// Goes up with any change to a [`Page`], whose encoding has no room for either side to be newer, and when a path
+/// or a field is renamed.
+pub const API_VERSION: &str = "2";
 
 /// A request to run a workflow.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

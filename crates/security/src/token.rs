@@ -17,7 +17,7 @@ const PREFIX: &str = "baton_";
 pub struct Bearer {
     /// The owner of the runs that are submitted with it.
     pub name: String,
-    /// Whether they may read and steer anyone's run, drain workers and revoke tokens.
+    /// Whether they may read and control anyone's run, drain workers and revoke tokens.
     pub admin: bool,
     /// The groups that they are in, to which data and connections can be restricted.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -1,4 +1,4 @@
-//! The requests of a reviewer: a run's tables, a stretch of a sink, and why a row is in it.
+//! The requests of a reviewer: a run's tables, a range of a sink's rows, and why a row is in it.
 //!
 //! They get rows only from [`Worker::read`], so they show nothing that is not saved.
 
@@ -47,7 +47,7 @@ async fn tables(Extension(worker): Extension<Worker>, Path(id): Path<String>) ->
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-struct Stretch {
+struct RangeQuery {
     /// Left out, the newest that is saved.
     version: Option<Version>,
     offset: usize,
@@ -57,9 +57,9 @@ struct Stretch {
 async fn released(
     Extension(worker): Extension<Worker>,
     Path((id, sink)): Path<(String, String)>,
-    query: Result<Query<Stretch>, QueryRejection>,
+    query: Result<Query<RangeQuery>, QueryRejection>,
 ) -> Answer<Response> {
-    let Stretch { version, offset, limit } = query?.0;
+    let RangeQuery { version, offset, limit } = query?.0;
     let (mut page, sink) = read(&worker, &id, &sink, version).await?;
     let Some(saved) = page.versions.drain(..).next() else {
         return Err(Refusal::NotFound(format!("run {id} has not saved version {}", version.unwrap_or(1))).into());

@@ -35,7 +35,7 @@ pub(crate) struct Stamp {
 }
 
 /// What an answer shows of the stamp.
-pub(crate) struct Sighting {
+pub(crate) struct ObservedStamp {
     pub stamp: Option<Stamp>,
     /// The Raft term in which the answer was given.
     pub term: u64,
@@ -43,7 +43,7 @@ pub(crate) struct Sighting {
     revision: u64,
 }
 
-impl Sighting {
+impl ObservedStamp {
     /// `answer` is that of a transaction whose last operation is [`read_stamp`].
     pub fn of(answer: &Value) -> Self {
         let number = |field: &Value| field.as_str().and_then(|text| text.parse().ok()).unwrap_or(0);
@@ -67,12 +67,12 @@ pub(super) fn read_stamp() -> Value {
 
 impl Gateway {
     /// A linearizable read of the stamp.
-    pub async fn look(&self) -> Result<Sighting, Failure> {
-        Ok(Sighting::of(&self.call("kv/txn", &json!({ "success": [read_stamp()] })).await?))
+    pub async fn observe(&self) -> Result<ObservedStamp, Failure> {
+        Ok(ObservedStamp::of(&self.call("kv/txn", &json!({ "success": [read_stamp()] })).await?))
     }
 
     /// Replaces the stamp that was seen, unless another launcher has done so.
-    pub async fn stamp(&self, seen: &Sighting, stamp: Stamp) -> Result<(), Failure> {
+    pub async fn stamp(&self, seen: &ObservedStamp, stamp: Stamp) -> Result<(), Failure> {
         let value = seal(KEY, 0, &postcard::to_stdvec(&stamp).expect("a stamp is plain data"));
         let transaction = json!({
             "compare": [{ "key": encode(KEY), "target": "MOD", "mod_revision": seen.revision }],
@@ -85,7 +85,7 @@ impl Gateway {
     pub(super) async fn read_stamped(&self, transaction: &Value) -> Result<(Value, u64), Failure> {
         loop {
             let answer = self.call("kv/txn", transaction).await?;
-            if let Some(stamp) = Sighting::of(&answer).current() {
+            if let Some(stamp) = ObservedStamp::of(&answer).current() {
                 return Ok((answer, stamp.incarnation));
             }
             sleep(POLL).await;

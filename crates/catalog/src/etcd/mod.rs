@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout_at};
 use self::{
     failover::Members,
     gateway::{Gateway, decode, encode, items},
-    incarnation::{Sighting, read_stamp},
+    incarnation::{ObservedStamp, read_stamp},
     record::{REVISIONS, VALUES, seal, unseal},
 };
 use crate::{
@@ -79,7 +79,7 @@ impl Client {
 
     /// Notes which incarnation has taken a write. Just after an election only a later read can tell.
     async fn note_writer(&self, answer: &Value) -> Result<(), Unavailable> {
-        match Sighting::of(answer).current() {
+        match ObservedStamp::of(answer).current() {
             Some(stamp) => self.era.lock().note(stamp.incarnation),
             None => drop(self.range(json!({ "key": encode(VALUES) })).await?),
         }

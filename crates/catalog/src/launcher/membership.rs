@@ -3,43 +3,43 @@
 use anyhow::{Context, ensure};
 use serde_json::{Value, json};
 
-use super::{report::Stage, roster::Roster};
+use super::{peers::Peers, report::Stage};
 use crate::etcd::gateway::{Gateway, items};
 
-/// A place in the cluster, made for this member as a learner.
-pub(super) struct Reservation {
+/// This member, added to the cluster without a vote.
+pub(super) struct Learner {
     id: Value,
-    /// The members at that moment, by their numbers in the roster.
+    /// The members at that moment, by their numbers in [`Peers`].
     pub members: Vec<usize>,
 }
 
-/// Ends this member's former life, and begins a new one. The old id is refused from then on, so no copy of the old
-/// disk can ever vote again.
-pub(super) async fn reserve(roster: &Roster, through: &Gateway) -> anyhow::Result<Reservation> {
+/// Removes this member from the cluster, and adds it as a learner. The old id is refused from then on, so no
+/// copy of the old disk can ever vote again.
+pub(super) async fn add_learner(peers: &Peers, through: &Gateway) -> anyhow::Result<Learner> {
     // The list is the member's own, which is up to date after a linearizable read.
     through.probe().await?;
     let list = through.call("cluster/member/list", &json!({})).await?;
     let (own, others): (Vec<_>, Vec<_>) =
-        items(&list["members"]).iter().partition(|member| number(roster, member) == Some(roster.me));
+        items(&list["members"]).iter().partition(|member| number(peers, member) == Some(peers.me));
     // etcd allows one learner at a time. Leaving before there is a way back in would only shrink the majority.
     let learner = others.into_iter().find(|member| member["isLearner"] == true);
-    if let Some(learner) = learner.and_then(|learner| number(roster, learner)) {
-        let is_learning = roster.report(learner).await.is_some_and(|report| report.stage == Stage::Learning);
+    if let Some(learner) = learner.and_then(|learner| number(peers, learner)) {
+        let is_learning = peers.report(learner).await.is_some_and(|report| report.stage == Stage::Learning);
         ensure!(!is_learning, "another member is catching up");
     }
     for member in learner.into_iter().chain(own) {
         through.call("cluster/member/remove", &json!({ "ID": member["ID"] })).await?;
     }
-    let request = json!({ "peerURLs": [roster.peer_url(roster.me)], "isLearner": true });
+    let request = json!({ "peerURLs": [peers.peer_url(peers.me)], "isLearner": true });
     let added = through.call("cluster/member/add", &request).await?;
-    let members = items(&added["members"]).iter().map(|member| number(roster, member)).collect::<Option<_>>();
-    Ok(Reservation {
+    let members = items(&added["members"]).iter().map(|member| number(peers, member)).collect::<Option<_>>();
+    Ok(Learner {
         id: added["member"]["ID"].clone(),
         members: members.context("etcd has a member that is not on the list")?,
     })
 }
 
-impl Reservation {
+impl Learner {
     /// Asks for the vote. It is also a success if an earlier request, whose answer was lost, has got it.
     pub async fn promote(&self, through: &Gateway) -> bool {
         match through.call("cluster/member/promote", &json!({ "ID": self.id })).await {
@@ -49,6 +49,6 @@ impl Reservation {
     }
 }
 
-fn number(roster: &Roster, member: &Value) -> Option<usize> {
-    (0..roster.len()).find(|&number| member["peerURLs"][0] == roster.peer_url(number))
+fn number(peers: &Peers, member: &Value) -> Option<usize> {
+    (0..peers.len()).find(|&number| member["peerURLs"][0] == peers.peer_url(number))
 }

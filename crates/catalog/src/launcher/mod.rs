@@ -6,14 +6,14 @@
 
 mod decide;
 mod disk;
-#[cfg(target_os = "linux")]
-mod fate;
 mod membership;
+mod peers;
 mod process;
 mod rejoin;
 mod report;
-mod roster;
 mod stamping;
+#[cfg(target_os = "linux")]
+mod watchdog;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
@@ -25,9 +25,9 @@ use tokio::time::{Instant, sleep, timeout};
 use self::{
     decide::{Step, decide},
     disk::Disk,
+    peers::{Peers, Port},
     process::{Etcd, Start},
     report::{Exit, Report, Stage},
-    roster::{Port, Roster},
 };
 use crate::{Options, http};
 
@@ -40,21 +40,21 @@ const LOOK_AROUND_AFTER: Duration = Duration::from_secs(3);
 const LEFT_OUT_AFTER: Duration = Duration::from_secs(15);
 
 pub(crate) async fn serve(options: &Options) -> anyhow::Result<()> {
-    let roster = Roster::new(options)?;
+    let peers = Peers::new(options)?;
     process::check_release().await?;
-    let listener = http::listen(&roster.address(roster.me, Port::Launchers).to_string()).await?;
+    let listener = http::listen(&peers.address(peers.me, Port::Launchers).to_string()).await?;
     let disk = Disk { root: options.dir.clone() };
     let report =
         Arc::new(Mutex::new(Report { stage: Stage::Waiting, log: disk.inspect(), exit: None, incarnation: None }));
-    let (router, bound) = (roster.router(report.clone()), listener.local_addr()?);
+    let (router, bound) = (peers.router(report.clone()), listener.local_addr()?);
     let mut launcher = Launcher {
-        roster,
+        peers,
         bound,
         disk,
         report,
         most_present: 0,
         waiting_since: Instant::now(),
-        retryable_failures: 0,
+        failed_attempts: 0,
         has_started_from_disk: false,
     };
     tokio::select! {
@@ -64,7 +64,7 @@ pub(crate) async fn serve(options: &Options) -> anyhow::Result<()> {
 }
 
 struct Launcher {
-    roster: Roster,
+    peers: Peers,
     bound: SocketAddr,
     disk: Disk,
     report: Arc<Mutex<Report>>,
@@ -72,7 +72,7 @@ struct Launcher {
     most_present: usize,
     waiting_since: Instant,
     /// The steps that have failed since this member was last part of a quorum.
-    retryable_failures: u32,
+    failed_attempts: u32,
     /// Whether etcd was started without a quorum to learn from, and no new incarnation has begun since.
     has_started_from_disk: bool,
 }
@@ -83,7 +83,7 @@ impl Launcher {
         loop {
             let step = self.next_step().await;
             if last_step.replace(step) != Some(step) {
-                tracing::info!("etcd member {}: {step}", self.roster.address(self.roster.me, Port::Clients));
+                tracing::info!("etcd member {}: {step}", self.peers.address(self.peers.me, Port::Clients));
             }
             if let Step::Wait(_) = step {
                 sleep(POLL).await;
@@ -99,22 +99,22 @@ impl Launcher {
                     tracing::warn!("etcd member will try again: {last_error}");
                 }
                 // Partly at random, so that two members that got in each other's way do not do so again.
-                self.retryable_failures += 1;
-                sleep(POLL * (rand::random_range(1..5) + self.retryable_failures.min(7).pow(2))).await;
+                self.failed_attempts += 1;
+                sleep(POLL * (rand::random_range(1..5) + self.failed_attempts.min(7).pow(2))).await;
             }
         }
     }
 
     async fn next_step(&mut self) -> Step {
-        let (roster, own) = (&self.roster, *self.report.lock());
-        let ask = async |member| if member == roster.me { Some(own) } else { roster.report(member).await };
-        let reports = join_all((0..roster.len()).map(ask)).await;
+        let (peers, own) = (&self.peers, *self.report.lock());
+        let ask = async |member| if member == peers.me { Some(own) } else { peers.report(member).await };
+        let reports = join_all((0..peers.len()).map(ask)).await;
         let present = reports.iter().flatten().count();
         let has_quorum = reports.iter().flatten().any(|report| report.stage == Stage::Serving);
-        if has_quorum || present <= roster.len() / 2 || present > self.most_present {
+        if has_quorum || present <= peers.len() / 2 || present > self.most_present {
             (self.most_present, self.waiting_since) = (if has_quorum { 0 } else { present }, Instant::now());
         }
-        decide(&reports, roster.me, self.waiting_since.elapsed())
+        decide(&reports, peers.me, self.waiting_since.elapsed())
     }
 
     /// Returns when etcd is no longer running.
@@ -150,14 +150,14 @@ impl Launcher {
         start: Start,
         attend: impl AsyncFnOnce(&mut Self) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        let mut etcd = Etcd::start(&self.roster, self.bound, &self.disk.data(), start)?;
+        let mut etcd = Etcd::start(&self.peers, self.bound, &self.disk.data(), start)?;
         tokio::select! {
             status = etcd.exit() => {
                 let status = status?;
                 let exit = if status.success() { Exit::Removed } else { Exit::Crashed };
                 // A learner's end says nothing about any disk that counts.
                 self.update(|report| report.exit = (report.stage != Stage::Learning).then_some(exit));
-                ensure!(exit == Exit::Crashed, "etcd stopped, as its data is from a former life");
+                ensure!(exit == Exit::Crashed, "etcd stopped, as its data is from an earlier membership");
                 bail!("etcd stopped: {status}")
             }
             outcome = attend(self) => {
@@ -169,7 +169,7 @@ impl Launcher {
 
     /// Tells the others whether this member has a quorum. Returns if it has none, and must stop for one to come about.
     async fn watch(&mut self, mut is_rebuilding: bool) -> anyhow::Result<()> {
-        let own = self.roster.gateway(self.roster.me);
+        let own = self.peers.gateway(self.peers.me);
         let (mut quorum_at, mut left_out_since) = (Instant::now(), None);
         loop {
             if let Ok(Ok(())) = timeout(PROBE_WITHIN, self.probe_and_stamp()).await {
@@ -179,7 +179,7 @@ impl Launcher {
                 }
                 self.update(|report| (report.stage, report.exit) = (Stage::Serving, None));
                 (quorum_at, is_rebuilding, left_out_since) = (Instant::now(), false, None);
-                (self.most_present, self.retryable_failures) = (0, 0);
+                (self.most_present, self.failed_attempts) = (0, 0);
                 sleep(PROBE_EVERY).await;
                 continue;
             }

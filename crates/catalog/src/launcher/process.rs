@@ -1,4 +1,4 @@
-//! The etcd process. Whoever kills or pauses the launcher means the member, so etcd shares the launcher's fate.
+//! The etcd process. Whoever kills or pauses the launcher means the member, so etcd dies and pauses with it.
 
 use std::{
     io,
@@ -11,7 +11,7 @@ use anyhow::{Context, ensure};
 use baton_security::Files;
 use tokio::process::{Child, Command};
 
-use super::roster::{Port, Roster};
+use super::peers::{Peers, Port};
 
 /// The releases of etcd that the catalog's tests have passed with. `disk` reads and appends to files whose format etcd
 /// does not promise to keep, so any other release is refused. To add one, list it here and run the tests with it.
@@ -41,7 +41,7 @@ const SETTINGS: &[&str] = &[
 /// How etcd finds its cluster.
 pub(super) enum Start {
     New,
-    /// The cluster of these members, which has a reservation for this one.
+    /// The cluster of these members, which has added this one as a learner.
     Join(Vec<usize>),
     FromDisk,
     /// From the disk, as the only member.
@@ -49,7 +49,7 @@ pub(super) enum Start {
 }
 
 pub(super) struct Etcd {
-    _shadow: fate::Shadow,
+    _watchdog: watchdog::Watchdog,
     child: Child,
 }
 
@@ -74,33 +74,33 @@ fn etcd() -> Command {
 
 impl Etcd {
     /// `bound` is the launcher's own socket. etcd listens on the same interface, which it takes only as a number.
-    pub fn start(roster: &Roster, bound: SocketAddr, data: &Path, start: Start) -> io::Result<Etcd> {
-        let listen = |port| roster.http.url(SocketAddr::new(bound.ip(), roster.address(roster.me, port).port), "");
+    pub fn start(peers: &Peers, bound: SocketAddr, data: &Path, start: Start) -> io::Result<Etcd> {
+        let listen = |port| peers.http.url(SocketAddr::new(bound.ip(), peers.address(peers.me, port).port), "");
         let (state, members) = match &start {
-            Start::New => ("new", (0..roster.len()).collect()),
+            Start::New => ("new", (0..peers.len()).collect()),
             Start::Join(members) => ("existing", members.clone()),
-            Start::FromDisk | Start::Alone => ("existing", vec![roster.me]),
+            Start::FromDisk | Start::Alone => ("existing", vec![peers.me]),
         };
         let members: Vec<_> =
-            members.iter().map(|&member| format!("member-{member}={}", roster.peer_url(member))).collect();
+            members.iter().map(|&member| format!("member-{member}={}", peers.peer_url(member))).collect();
         let mut command = etcd();
         command.args(SETTINGS).arg("--data-dir").arg(data).args([
-            format!("--name=member-{}", roster.me),
+            format!("--name=member-{}", peers.me),
             format!("--listen-client-urls={}", listen(Port::Clients)),
             format!("--listen-peer-urls={}", listen(Port::Peers)),
-            format!("--advertise-client-urls={}", roster.http.url(roster.address(roster.me, Port::Clients), "")),
-            format!("--initial-advertise-peer-urls={}", roster.peer_url(roster.me)),
+            format!("--advertise-client-urls={}", peers.http.url(peers.address(peers.me, Port::Clients), "")),
+            format!("--initial-advertise-peer-urls={}", peers.peer_url(peers.me)),
             format!("--initial-cluster={}", members.join(",")),
             format!("--initial-cluster-state={state}"),
             format!("--force-new-cluster={}", matches!(start, Start::Alone)),
         ]);
-        command.args(roster.credentials.iter().flat_map(|credentials| mutual_tls(credentials.files())));
+        command.args(peers.credentials.iter().flat_map(|credentials| mutual_tls(credentials.files())));
         // Against DNS rebinding. Beyond loopback, workers may know this machine by names that it does not know itself.
-        let own_names = format!("localhost,{},{}", bound.ip(), roster.address(roster.me, Port::Clients).host);
+        let own_names = format!("localhost,{},{}", bound.ip(), peers.address(peers.me, Port::Clients).host);
         command.args(bound.ip().is_loopback().then(|| format!("--host-whitelist={own_names}")));
-        fate::die_with_launcher(&mut command);
+        watchdog::die_with_launcher(&mut command);
         let child = command.stdin(Stdio::null()).kill_on_drop(true).spawn()?;
-        Ok(Etcd { _shadow: fate::Shadow::start(child.id().unwrap_or_default())?, child })
+        Ok(Etcd { _watchdog: watchdog::Watchdog::start(child.id().unwrap_or_default())?, child })
     }
 
     pub async fn exit(&mut self) -> io::Result<ExitStatus> {
@@ -126,15 +126,15 @@ fn mutual_tls(files: &Files) -> Vec<String> {
 }
 
 #[cfg(target_os = "linux")]
-use super::fate;
+use super::watchdog;
 
-/// Elsewhere there is no way to tie one process to another's fate.
+/// Elsewhere there is no way to make one process die and pause with another.
 #[cfg(not(target_os = "linux"))]
-mod fate {
-    pub struct Shadow;
+mod watchdog {
+    pub struct Watchdog;
 
-    impl Shadow {
-        pub fn start(_: u32) -> std::io::Result<Shadow> {
+    impl Watchdog {
+        pub fn start(_: u32) -> std::io::Result<Watchdog> {
             Err(std::io::Error::other("catalog machines must run Linux; use the embedded catalog here"))
         }
     }

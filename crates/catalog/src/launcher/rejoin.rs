@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{
     LOOK_AROUND_AFTER, Launcher, POLL, PROBE_WITHIN,
     decide::Step,
-    membership::{self, Reservation},
+    membership::{self, Learner},
     process::Start,
     report::Stage,
 };
@@ -22,10 +22,10 @@ impl Launcher {
     /// Returns when etcd is no longer running.
     pub(super) async fn rejoin(&mut self, through: usize) -> anyhow::Result<()> {
         self.enter(Stage::Learning);
-        let incarnation = self.roster.report(through).await.and_then(|report| report.incarnation);
-        let through = self.roster.gateway(through);
-        let reservation = timeout(self.change_within(), membership::reserve(&self.roster, &through)).await;
-        let reservation = reservation.context("the change of members was not answered")??;
+        let incarnation = self.peers.report(through).await.and_then(|report| report.incarnation);
+        let through = self.peers.gateway(through);
+        let learner = timeout(self.change_within(), membership::add_learner(&self.peers, &through)).await;
+        let learner = learner.context("the change of members was not answered")??;
         // Only now: a majority of the others have logged the change, and so all that came before it.
         self.update(|report| report.log = None);
         self.on_disk(|disk| disk.set_aside().and_then(|()| disk.mark_learner(true))).await?;
@@ -48,15 +48,15 @@ impl Launcher {
                     return Ok(());
                 }
             }
-            launcher.vote(&reservation, incarnation).await
+            launcher.vote(&learner, incarnation).await
         };
-        self.run_etcd(Start::Join(reservation.members.clone()), first_run).await?;
+        self.run_etcd(Start::Join(learner.members.clone()), first_run).await?;
         if !is_stalled {
             return Ok(());
         }
         let second_run = async |launcher: &mut Launcher| {
             launcher.catch_up().await?;
-            launcher.vote(&reservation, incarnation).await
+            launcher.vote(&learner, incarnation).await
         };
         self.run_etcd(Start::FromDisk, second_run).await
     }
@@ -64,19 +64,19 @@ impl Launcher {
     /// Raft silently drops a change of members while another is under way, or while it has no leader. So the first wait
     /// is short, and only grows in case the disks are slow.
     fn change_within(&self) -> Duration {
-        Duration::from_millis(500) * 2u32.pow(self.retryable_failures.min(5))
+        Duration::from_millis(500) * 2u32.pow(self.failed_attempts.min(5))
     }
 
     /// Waits until etcd answers. Its announcement is behind all earlier entries, so it then has them all.
     async fn catch_up(&mut self) -> anyhow::Result<()> {
-        let (own, request) = (self.roster.gateway(self.roster.me), json!({}));
+        let (own, request) = (self.peers.gateway(self.peers.me), json!({}));
         self.while_there_is_a_quorum(async |_| own.call("maintenance/status", &request).await.is_ok()).await
     }
 
-    async fn vote(&mut self, reservation: &Reservation, incarnation: Option<u64>) -> anyhow::Result<()> {
+    async fn vote(&mut self, learner: &Learner, incarnation: Option<u64>) -> anyhow::Result<()> {
         // Before it has a vote, or an election just afterwards would look like a restart of the cluster.
         self.update(|report| report.incarnation = incarnation);
-        self.while_there_is_a_quorum(async |through| reservation.promote(&through).await).await?;
+        self.while_there_is_a_quorum(async |through| learner.promote(&through).await).await?;
         self.watch(false).await
     }
 
@@ -85,7 +85,7 @@ impl Launcher {
         let (began, mut quorum_at) = (Instant::now(), Instant::now());
         loop {
             if let Step::Rejoin(through) = self.next_step().await {
-                if timeout(PROBE_WITHIN, attempt(self.roster.gateway(through))).await == Ok(true) {
+                if timeout(PROBE_WITHIN, attempt(self.peers.gateway(through))).await == Ok(true) {
                     return Ok(());
                 }
                 quorum_at = Instant::now();

@@ -11,9 +11,9 @@ use crate::etcd::{gateway::Failure, incarnation::Stamp};
 impl Launcher {
     /// Succeeds only if this member votes, has caught up, and is in touch with a quorum. The stamp is then current.
     pub(super) async fn probe_and_stamp(&mut self) -> Result<(), Failure> {
-        let own = self.roster.gateway(self.roster.me);
+        let own = self.peers.gateway(self.peers.me);
         loop {
-            let seen = own.look().await?;
+            let seen = own.observe().await?;
             // A start from disk may be in any incarnation that began before this term.
             let may_go_on = |stamp: &Stamp| !self.has_started_from_disk || stamp.first_term == seen.term;
             if let Some(stamp) = seen.current().filter(may_go_on) {
@@ -32,11 +32,11 @@ impl Launcher {
     }
 
     async fn has_run_throughout(&self, incarnation: u64) -> bool {
-        let (roster, own) = (&self.roster, *self.report.lock());
-        let ask = async |member| if member == roster.me { Some(own) } else { roster.report(member).await };
-        let reports: FuturesUnordered<_> = (0..roster.len()).map(ask).collect();
+        let (peers, own) = (&self.peers, *self.report.lock());
+        let ask = async |member| if member == peers.me { Some(own) } else { peers.report(member).await };
+        let reports: FuturesUnordered<_> = (0..peers.len()).map(ask).collect();
         let survivors = reports.filter(|report| ready(report.is_some_and(|it| it.incarnation == Some(incarnation))));
-        let majority = roster.len() / 2 + 1;
+        let majority = peers.len() / 2 + 1;
         survivors.take(majority).count().await == majority
     }
 }

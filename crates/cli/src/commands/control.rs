@@ -18,7 +18,7 @@ use crate::{
 pub struct DeleteArgs {
     #[command(flatten)]
     run: RunArgs,
-    /// Also if it has released versions that have not reached PostgreSQL, which then never will
+    /// Delete it even if some released versions have not reached PostgreSQL; they then never will
     #[arg(long)]
     force: bool,
 }
@@ -29,7 +29,7 @@ pub struct DrainArgs {
     worker: String,
     #[command(flatten)]
     cluster: ClusterArgs,
-    /// Return at once, and not only when the worker can be stopped
+    /// Return at once, instead of waiting until the worker can be stopped
     #[arg(long)]
     no_wait: bool,
 }
@@ -45,7 +45,7 @@ pub struct ForgetArgs {
 
 pub async fn control(args: RunArgs, control: Control, format: Format) -> Result<()> {
     let status = args.cluster.client()?.control(&args.id, control).await?;
-    format.answer(&status, format_args!("{}: {}", status.id, show::standing(&status)));
+    format.answer(&status, format_args!("{}: {}", status.id, show::status_line(&status)));
     Ok(())
 }
 
@@ -84,11 +84,11 @@ pub async fn forget(args: ForgetArgs, format: Format) -> Result<()> {
     Ok(())
 }
 
-/// What keeps `leaver` from handing over, if anything, as the end of a sentence.
-fn obstacle(leaver: &WorkerStatus, workers: &[WorkerStatus]) -> &'static str {
-    let heirs = workers.iter().filter(|worker| worker.up && !worker.draining);
-    let machines = BTreeSet::from_iter(heirs.map(|worker| &worker.machine));
-    if !leaver.up {
+/// What keeps `draining` from handing over, if anything, as the end of a sentence.
+fn obstacle(draining: &WorkerStatus, workers: &[WorkerStatus]) -> &'static str {
+    let others = workers.iter().filter(|worker| worker.up && !worker.draining);
+    let machines = BTreeSet::from_iter(others.map(|worker| &worker.machine));
+    if !draining.up {
         ", but it does not answer"
     } else if machines.len() < DURABLE_COPIES {
         ", which needs two other machines to be up"

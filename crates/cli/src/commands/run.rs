@@ -114,9 +114,9 @@ impl Job<'_> {
     async fn run_on(self, cluster: &str, interrupt: &mut Interrupt) -> Result<Outcome> {
         let client = connect(cluster, DEFAULT_TIMEOUT_S)?;
         let id = &self.submission.id;
-        let asker = client.clone();
+        let background = client.clone();
         let hosts = tokio::spawn(async move {
-            note_if_on_one_host(asker.whereabouts().await.into_iter().flatten().map(|worker| worker.host))
+            note_if_on_one_host(background.worker_addresses().await.into_iter().flatten().map(|worker| worker.host))
         });
         let follow = async {
             let began = Instant::now();

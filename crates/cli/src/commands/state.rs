@@ -25,7 +25,7 @@ pub async fn state(args: Args, format: Format) -> Result<()> {
         let page = client.newest(id).await?;
         let Some(newest) = page.versions.last() else {
             let hint = if page.status.phase.has_ended() { "" } else { "; --follow waits for one" };
-            bail!("run {id} has no saved version ({}){hint}", show::standing(&page.status));
+            bail!("run {id} has no saved version ({}){hint}", show::status_line(&page.status));
         };
         return print(newest, format);
     }

@@ -18,7 +18,7 @@ pub struct Args {
     /// The run's id. Left out, all runs, and without --json the workers too
     #[arg(value_name = "RUN", value_parser = parse_id)]
     id: Option<String>,
-    /// Show each change, until the run has ended and its rows are in any tables that it names
+    /// Show each change, until the run has ended and any rows for PostgreSQL have been delivered
     #[arg(long, requires = "id")]
     follow: bool,
     /// Show only the workers
@@ -63,15 +63,20 @@ pub fn note_if_on_one_host(mut hosts: impl Iterator<Item = String>) {
 }
 
 fn describe(status: &RunStatus) -> String {
-    let mut text =
-        format!("{} ({}, by {}): {}", status.id, escape(&status.name), escape(&status.owner), show::standing(status));
+    let mut text = format!(
+        "{} ({}, by {}): {}",
+        status.id,
+        escape(&status.name),
+        escape(&status.owner),
+        show::status_line(status)
+    );
     if let Some(coordinator) = status.coordinator.as_ref().filter(|_| !status.phase.has_ended()) {
         let workers = show::count(status.workers.len(), "worker");
-        text += &format!("\nepoch {}, on {workers}, with Loop End on {coordinator}", status.epoch);
+        text += &format!("\nepoch {}, on {workers}, coordinated by {coordinator}", status.epoch);
     }
     text.extend(status.deliveries.iter().map(|delivery| format!("\n{}", show::delivery(delivery))));
     if status.unconfirmed {
-        text += "\nthe catalog has no quorum in reach, so this is only the newest that these workers have seen";
+        text += "\nno catalog quorum can be reached, so this status may be out of date";
     }
     text
 }

@@ -20,7 +20,7 @@ pub struct CertsArgs {
     /// Each machine's name or address, as others dial it; several of one machine with commas between them
     #[arg(value_name = "HOST", required = true)]
     machines: Vec<String>,
-    /// The authority's folder. It is made the first time; keep it safe, and off the fleet
+    /// The certificate authority's folder. It is made the first time; keep it safe, and off the fleet
     #[arg(long)]
     dir: PathBuf,
     /// How long the certificates last
@@ -38,7 +38,7 @@ pub struct TokenArgs {
     /// The groups that they are in, for --restrict-data and --restrict-postgres
     #[arg(long, value_name = "GROUP,...", value_delimiter = ',')]
     groups: Vec<String>,
-    /// Let them read all data, steer anyone's runs, drain or forget workers, and revoke tokens
+    /// Let them read all data, control anyone's runs, drain or forget workers, and revoke tokens
     #[arg(long)]
     admin: bool,
     /// How long it lasts

@@ -8,7 +8,7 @@ use serde_json::json;
 use crate::{
     args::{parse_count, parse_size},
     exposure::{AllowData, Insecure},
-    launch::{Background, ONE_HOST, Role, Wishes},
+    launch::{Background, ONE_HOST, Role, UpOptions},
     quota::QuotaArgs,
     restrict::Restrict,
     show::{self, Format},
@@ -37,7 +37,7 @@ pub struct UpArgs {
     /// The address of this host that the nodes listen on. Beyond loopback it needs --secure [default: 127.0.0.1]
     #[arg(long, value_name = "HOST")]
     listen: Option<String>,
-    /// Make an authority in DIR/security. Nodes then speak mutual TLS, and clients need tokens
+    /// Make a certificate authority in DIR/security. Nodes then speak mutual TLS, and clients need tokens
     #[arg(long)]
     secure: bool,
     #[command(flatten)]
@@ -62,7 +62,7 @@ pub async fn up(args: UpArgs, format: Format) -> Result<()> {
         args;
     std::fs::create_dir_all(&dir).with_context(|| format!("cannot make the folder {}", dir.display()))?;
     let mut cluster = Background::open(&dir)?;
-    let wishes = Wishes {
+    let options = UpOptions {
         workers,
         machines,
         etcd,
@@ -75,7 +75,7 @@ pub async fn up(args: UpArgs, format: Format) -> Result<()> {
         restrict,
         quota,
     };
-    let started = cluster.up(wishes).await?;
+    let started = cluster.up(options).await?;
 
     let labels: Vec<&str> = cluster.file.with_role(Role::Worker).map(|worker| worker.node.machine.as_str()).collect();
     show::note(ONE_HOST);

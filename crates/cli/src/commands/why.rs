@@ -14,7 +14,7 @@ pub struct Args {
     run: RunArgs,
     /// The sink that the row is in
     sink: String,
-    /// COLUMN=VALUE, once or more; or only a value of the sink's first column that ends in `_id`, or else its first
+    /// COLUMN=VALUE, once or more. A bare VALUE is for the sink's first `*_id` column, or else its first column
     #[arg(required = true, allow_negative_numbers = true)]
     key: Vec<String>,
     /// Show the state of this version [default: the newest in which the row appeared]

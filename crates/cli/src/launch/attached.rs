@@ -91,7 +91,7 @@ impl Attached {
         let child = supervisor.spawn()?;
         let (switch, orders) = mpsc::channel(1);
         self.switches.push(switch);
-        self.supervisors.get_mut().spawn(supervisor.keep(child, orders));
+        self.supervisors.get_mut().spawn(supervisor.supervise(child, orders));
         Ok(())
     }
 
@@ -105,7 +105,7 @@ impl Attached {
                 }
             };
             let waited = tokio::time::timeout(Duration::from_secs(120), wait).await;
-            waited.with_context(|| format!("{} did not start{}", worker.name, worker.last_words()))
+            waited.with_context(|| format!("{} did not start{}", worker.name, worker.log_tail()))
         });
         try_join_all(joined).await?;
         let addresses: Vec<&str> = self.workers.iter().map(|worker| worker.address.as_str()).collect();
@@ -178,7 +178,7 @@ impl Supervisor {
         child.with_context(|| format!("cannot start {}", self.node.name))
     }
 
-    async fn keep(self, mut child: Child, mut orders: mpsc::Receiver<()>) -> Result<()> {
+    async fn supervise(self, mut child: Child, mut orders: mpsc::Receiver<()>) -> Result<()> {
         loop {
             tokio::select! {
                 biased;
@@ -188,21 +188,21 @@ impl Supervisor {
                         return Ok(());
                     }
                 }
-                status = child.wait() => self.mourn(status?)?,
+                status = child.wait() => self.report_exit(status?)?,
             }
             child = self.spawn()?;
         }
     }
 
-    fn mourn(&self, status: std::process::ExitStatus) -> Result<()> {
+    fn report_exit(&self, status: std::process::ExitStatus) -> Result<()> {
         let name = &self.node.name;
         let was_killed = matches!(status.signal(), Some(libc::SIGKILL | libc::SIGTERM));
-        let last_words = if was_killed { String::new() } else { self.node.last_words() };
+        let log_tail = if was_killed { String::new() } else { self.node.log_tail() };
         if self.shared.deaths.fetch_add(1, Relaxed) >= self.shared.most_deaths {
             let hint = if was_killed { "; if memory ran out, give a smaller --memory" } else { "" };
-            bail!("nodes keep dying with no version saved, now {name} ({status}){hint}{last_words}");
+            bail!("nodes keep dying with no version saved, now {name} ({status}){hint}{log_tail}");
         }
-        show::note(format_args!("{name} died ({status}), and is started again{last_words}"));
+        show::note(format_args!("{name} died ({status}), and is started again{log_tail}"));
         Ok(())
     }
 }

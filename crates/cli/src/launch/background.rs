@@ -18,7 +18,7 @@ use super::{
     Node, Role, Settings,
     cluster_file::{self, ClusterFile, Started},
     ports::{self, Ports},
-    process::{Life, Process},
+    process::{Process, ProcessState},
     resources,
     secured::Secured,
 };
@@ -37,7 +37,7 @@ const POLL: Duration = Duration::from_millis(5);
 const ASKED_AT_ONCE: usize = 64;
 
 /// What `up` was asked for. What is left out stays as it was.
-pub struct Wishes {
+pub struct UpOptions {
     pub workers: Option<usize>,
     pub machines: Option<usize>,
     pub etcd: Option<usize>,
@@ -73,25 +73,25 @@ impl Background {
     }
 
     /// Starts whichever nodes are not running, waits until they are ready, and tells how many they were.
-    pub async fn up(&mut self, wishes: Wishes) -> Result<usize> {
+    pub async fn up(&mut self, options: UpOptions) -> Result<usize> {
         // A signal must not come between starting a process and writing down its pid.
         let mut interrupt = Interrupt::catch()?;
-        self.settle_data_roots(&wishes)?;
-        self.settle_restrictions(&wishes)?;
-        self.settle_quota(&wishes)?;
-        let host = self.settle_host(&wishes)?;
+        self.apply_data_roots(&options)?;
+        self.apply_restrictions(&options)?;
+        self.apply_quota(&options)?;
+        let host = self.apply_host(&options)?;
         if self.file.secured.is_none() {
-            wishes.insecure.is_exposed(&format!("{host}:0"), "--secure")?;
+            options.insecure.is_exposed(&format!("{host}:0"), "--secure")?;
         }
-        let new = self.new_nodes(&wishes, &host)?;
-        let workers = self.file.with_role(Role::Worker).count().max(wishes.workers.unwrap_or(0));
+        let new = self.new_nodes(&options, &host)?;
+        let workers = self.file.with_role(Role::Worker).count().max(options.workers.unwrap_or(0));
         let settings = Settings {
             catalog: self.file.catalog.clone(),
             workers,
             memory_bytes: self.file.memory_bytes.unwrap_or_else(|| resources::memory_each(workers)),
             threads: self.file.threads.unwrap_or_else(|| resources::threads_each(workers)),
             tls: self.file.secured.as_ref().map(|secured| secured.tls.clone()),
-            insecure: wishes.insecure.insecure,
+            insecure: options.insecure.insecure,
             allow_data: self.file.allow_data.clone(),
             restrict: self.file.restrict.clone(),
             quota: self.file.quota,
@@ -115,9 +115,9 @@ impl Background {
     }
 
     /// Takes in what workflows may read. A running worker would not hear of a change.
-    fn settle_data_roots(&mut self, wishes: &Wishes) -> Result<()> {
-        let needs_some = wishes.secure && self.file.allow_data.is_empty();
-        let Some(roots) = wishes.data.roots(needs_some, &[&self.root])? else { return Ok(()) };
+    fn apply_data_roots(&mut self, options: &UpOptions) -> Result<()> {
+        let needs_some = options.secure && self.file.allow_data.is_empty();
+        let Some(roots) = options.data.roots(needs_some, &[&self.root])? else { return Ok(()) };
         if self.has_live_workers() && roots.names() != self.file.allow_data {
             bail!("the running workers have other data roots; run `baton down` first, or leave out --allow-data");
         }
@@ -126,23 +126,23 @@ impl Background {
     }
 
     /// Takes in the limits on runs. All workers must have the same, as any of them may coordinate a run.
-    fn settle_quota(&mut self, wishes: &Wishes) -> Result<()> {
-        let wished = wishes.quota.or(self.file.quota);
-        if self.has_live_workers() && wished.quota() != self.file.quota.quota() {
+    fn apply_quota(&mut self, options: &UpOptions) -> Result<()> {
+        let wanted = options.quota.or(self.file.quota);
+        if self.has_live_workers() && wanted.quota() != self.file.quota.quota() {
             bail!("the running workers have other limits on runs; run `baton down` first, or leave out --max-run-*");
         }
-        self.file.quota = wished;
+        self.file.quota = wanted;
         Ok(())
     }
 
     /// Takes in which groups may use what.
-    fn settle_restrictions(&mut self, wishes: &Wishes) -> Result<()> {
-        if wishes.restrict == Restrict::default() {
+    fn apply_restrictions(&mut self, options: &UpOptions) -> Result<()> {
+        if options.restrict == Restrict::default() {
             return Ok(());
         }
-        let (is_secured, wished) =
-            (wishes.secure || self.file.secured.is_some(), wishes.restrict.or(&self.file.restrict));
-        let restrict = Restrict::of(&wished.apply(is_secured, Some(&mut AllowedRoots::new(&self.file.allow_data)?))?);
+        let (is_secured, wanted) =
+            (options.secure || self.file.secured.is_some(), options.restrict.or(&self.file.restrict));
+        let restrict = Restrict::of(&wanted.apply(is_secured, Some(&mut AllowedRoots::new(&self.file.allow_data)?))?);
         if self.has_live_workers() && restrict != self.file.restrict {
             bail!("the running workers have other restrictions; run `baton down` first");
         }
@@ -151,50 +151,50 @@ impl Background {
     }
 
     fn has_live_workers(&self) -> bool {
-        self.file.with_role(Role::Worker).any(|worker| !worker.process.life().is_over())
+        self.file.with_role(Role::Worker).any(|worker| !worker.process.state().is_over())
     }
 
     /// Takes in where the nodes listen and whether they are secured, neither of which can change later.
-    fn settle_host(&mut self, wishes: &Wishes) -> Result<String> {
-        let host = self.file.host().or(wishes.host.as_deref()).unwrap_or("127.0.0.1").to_owned();
-        if wishes.host.as_ref().is_some_and(|wished| *wished != host) {
+    fn apply_host(&mut self, options: &UpOptions) -> Result<String> {
+        let host = self.file.host().or(options.host.as_deref()).unwrap_or("127.0.0.1").to_owned();
+        if options.host.as_ref().is_some_and(|wanted| *wanted != host) {
             bail!("this cluster listens on {host}, which cannot change; leave out --listen, or use a new --dir");
         }
-        if wishes.secure && self.file.secured.is_none() && !self.file.nodes.is_empty() {
+        if options.secure && self.file.secured.is_none() && !self.file.nodes.is_empty() {
             bail!("this cluster was started without --secure, which cannot change; use a new --dir");
         }
         let bound = TcpListener::bind(format!("{host}:0")).and_then(|listener| listener.local_addr());
         if bound.with_context(|| format!("cannot listen on {host}"))?.ip().is_unspecified() {
             bail!("{host} cannot be dialled; give --listen one of this host's own addresses");
         }
-        if wishes.secure || self.file.secured.is_some() {
+        if options.secure || self.file.secured.is_some() {
             self.file.secured = Some(Secured::prepare(&self.root, &host)?);
         }
         Ok(host)
     }
 
-    /// Takes in the wishes, and names the nodes that they add.
-    fn new_nodes(&mut self, wishes: &Wishes, host: &str) -> Result<Vec<Node>> {
+    /// Takes in the options, and names the nodes that they add.
+    fn new_nodes(&mut self, options: &UpOptions, host: &str) -> Result<Vec<Node>> {
         let file = &mut self.file;
         let (catalogs, workers) = (file.with_role(Role::Catalog).count(), file.with_role(Role::Worker).count());
         let wanted =
-            wishes.workers.or((workers > 0).then_some(workers)).context("give --workers N for a new cluster")?;
+            options.workers.or((workers > 0).then_some(workers)).context("give --workers N for a new cluster")?;
         let members = file.catalog.starts_with("etcd://").then_some(catalogs);
-        if catalogs > 0 && wishes.etcd.is_some() && wishes.etcd != members {
+        if catalogs > 0 && options.etcd.is_some() && options.etcd != members {
             bail!(
                 "this cluster's catalog is {}, and cannot change; leave out --etcd, or use a new --dir",
                 file.catalog
             );
         }
-        file.machines = wishes.machines.or(file.machines);
-        file.memory_bytes = wishes.memory_bytes.or(file.memory_bytes);
-        file.threads = wishes.threads.or(file.threads);
+        file.machines = options.machines.or(file.machines);
+        file.memory_bytes = options.memory_bytes.or(file.memory_bytes);
+        file.threads = options.threads.or(file.threads);
 
         let mut ports = Ports::open(&self.root, host)?;
         let mut nodes = Vec::new();
         if catalogs == 0 {
-            let (scheme, ports_each) = if wishes.etcd.is_some() { ("etcd", 3) } else { ("embedded", 1) };
-            for index in 0..wishes.etcd.unwrap_or(1) {
+            let (scheme, ports_each) = if options.etcd.is_some() { ("etcd", 3) } else { ("embedded", 1) };
+            for index in 0..options.etcd.unwrap_or(1) {
                 nodes.push(Node::catalog(&self.root, index, ports.take(ports_each)?));
             }
             let addresses: Vec<&str> = nodes.iter().map(|node| node.address.as_str()).collect();
@@ -209,10 +209,12 @@ impl Background {
     async fn dead_nodes(&self, role: Role) -> Vec<Node> {
         let mut dead = Vec::new();
         for Started { node, process } in self.file.with_role(role) {
-            match process.settled_life().await {
-                Life::Running => {}
-                Life::Frozen => show::note(format_args!("{} is stopped by a signal, and is left so", node.name)),
-                Life::Zombie | Life::Gone => dead.push(node.clone()),
+            match process.settled_state().await {
+                ProcessState::Running => {}
+                ProcessState::Frozen => {
+                    show::note(format_args!("{} is suspended by a signal, and was left alone", node.name))
+                }
+                ProcessState::Zombie | ProcessState::Gone => dead.push(node.clone()),
             }
         }
         dead
@@ -243,17 +245,20 @@ impl Background {
     /// Stops every node, and tells how many were running.
     pub fn down(&self) -> Result<usize> {
         let processes = || self.file.nodes.iter().map(|started| &started.process);
-        let running = processes().filter(|process| !process.life().is_over()).count();
+        let running = processes().filter(|process| !process.state().is_over()).count();
         // Nodes are built to be killed at any moment, so a gentler end would only be one more path to get right. This
         // one works on a frozen process too.
         processes().for_each(|process| process.signal(libc::SIGKILL));
         for Started { node, process } in &self.file.nodes {
-            if !wait_for(START_LIMIT, || process.life().is_over()) {
-                bail!("{} does not end, though killed; it may be waiting for its disk, so try again", node.name);
+            if !wait_for(START_LIMIT, || process.state().is_over()) {
+                bail!(
+                    "{} has not exited, though it was killed; it may be waiting for its disk, so try again",
+                    node.name
+                );
             }
         }
         // Until the system has collected them they look alive to some tools, but not every system does that.
-        wait_for(Duration::from_secs(2), || processes().all(|process| process.life() == Life::Gone));
+        wait_for(Duration::from_secs(2), || processes().all(|process| process.state() == ProcessState::Gone));
         Ok(running)
     }
 }
@@ -276,8 +281,8 @@ async fn wait_until_ready(
             }
         };
         let Err(reason) = outcome else { return Ok(()) };
-        let trouble = match process.life().is_over() {
-            true => "ended as it started".to_owned(),
+        let failure = match process.state().is_over() {
+            true => "exited while starting".to_owned(),
             false if began.elapsed() > START_LIMIT => format!("is not ready ({reason})"),
             false => {
                 tokio::time::sleep(POLL.max(began.elapsed() / 20)).await;
@@ -285,10 +290,10 @@ async fn wait_until_ready(
             }
         };
         bail!(
-            "{} {trouble}; mend that and run `baton up` again. {}:{}",
+            "{} {failure}; fix that and run `baton up` again. {}:{}",
             node.name,
             node.log().display(),
-            node.last_words()
+            node.log_tail()
         );
     }
 }

@@ -18,7 +18,7 @@ use std::{
 
 use anyhow::{Context, Result};
 pub use attached::Attached;
-pub use background::{Background, Wishes};
+pub use background::{Background, UpOptions};
 pub use parent::Parent;
 use serde::{Deserialize, Serialize};
 
@@ -112,7 +112,7 @@ impl Node {
     }
 
     /// The end of its log, to show why it has stopped.
-    fn last_words(&self) -> String {
+    fn log_tail(&self) -> String {
         let log = fs::read(self.log()).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);
         let lines: Vec<&str> = log.lines().filter(|line| !line.is_empty()).collect();

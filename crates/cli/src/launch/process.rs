@@ -14,7 +14,7 @@ pub struct Process {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Life {
+pub enum ProcessState {
     Running,
     /// Stopped by a signal.
     Frozen,
@@ -23,7 +23,7 @@ pub enum Life {
     Gone,
 }
 
-impl Life {
+impl ProcessState {
     pub fn is_over(self) -> bool {
         matches!(self, Self::Zombie | Self::Gone)
     }
@@ -35,24 +35,24 @@ impl Process {
         Self { pid, started: inspect(pid).map(|(_, started)| started).unwrap_or_default() }
     }
 
-    pub fn life(&self) -> Life {
+    pub fn state(&self) -> ProcessState {
         match inspect(self.pid) {
             Some((life, started)) if started == self.started => life,
-            _ => Life::Gone,
+            _ => ProcessState::Gone,
         }
     }
 
     /// As [`Self::life`], but first lets a process that is being killed finish dying.
-    pub async fn settled_life(&self) -> Life {
-        while !self.life().is_over() && is_being_killed(self.pid) {
+    pub async fn settled_state(&self) -> ProcessState {
+        while !self.state().is_over() && is_being_killed(self.pid) {
             tokio::time::sleep(std::time::Duration::from_millis(2)).await;
         }
-        self.life()
+        self.state()
     }
 
     /// Sends a signal to it and to any process that it has started.
     pub fn signal(&self, signal: i32) {
-        if self.life() != Life::Gone {
+        if self.state() != ProcessState::Gone {
             // SAFETY: no memory is involved. A node leads a process group of its own.
             unsafe { libc::killpg(self.pid as i32, signal) };
         }
@@ -71,16 +71,16 @@ fn is_being_killed(pid: u32) -> bool {
     pending & 1 << (libc::SIGKILL - 1) != 0 || (pending & 1 << (libc::SIGTERM - 1) != 0 && !is_frozen)
 }
 
-fn inspect(pid: u32) -> Option<(Life, String)> {
+fn inspect(pid: u32) -> Option<(ProcessState, String)> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     // The program's name comes before these, in brackets, and may hold anything.
     let fields: Vec<&str> = stat.rsplit_once(") ")?.1.split(' ').collect();
     let (state, threads, tick) = (*fields.first()?, *fields.get(17)?, fields.get(19)?);
     let life = match state {
         // The first thread can be a zombie while the others still hold the port.
-        "Z" | "X" if threads == "1" || threads == "0" => Life::Zombie,
-        "T" | "t" => Life::Frozen,
-        _ => Life::Running,
+        "Z" | "X" if threads == "1" || threads == "0" => ProcessState::Zombie,
+        "T" | "t" => ProcessState::Frozen,
+        _ => ProcessState::Running,
     };
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
     Some((life, format!("{}/{tick}", boot.trim())))
@@ -89,6 +89,6 @@ fn inspect(pid: u32) -> Option<(Life, String)> {
 #[test]
 fn another_process_with_the_same_pid_does_not_count() {
     let this = Process::of(std::process::id());
-    assert_eq!(this.life(), Life::Running);
-    assert_eq!(Process { started: "earlier".into(), ..this }.life(), Life::Gone);
+    assert_eq!(this.state(), ProcessState::Running);
+    assert_eq!(Process { started: "earlier".into(), ..this }.state(), ProcessState::Gone);
 }

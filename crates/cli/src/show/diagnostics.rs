@@ -1,4 +1,4 @@
-//! Mistakes in a workflow, each with its line.
+//! Errors in a workflow, each with its line.
 
 use baton_protocol::view::Diagnostic;
 use serde_json::json;
@@ -6,7 +6,7 @@ use serde_json::json;
 use super::{Format, count, note, print_json};
 use crate::args::Source;
 
-/// Shows each mistake, and gives the error with which the command ends.
+/// Shows each diagnostic, and gives the error with which the command ends.
 pub fn diagnostics(source: &Source, diagnostics: &[Diagnostic], format: Format) -> anyhow::Error {
     for diagnostic in diagnostics {
         note(render(&source.file, &source.text, diagnostic));
@@ -15,7 +15,7 @@ pub fn diagnostics(source: &Source, diagnostics: &[Diagnostic], format: Format) 
             print_json(json!({ "file": source.file, "line": line, "column": column, "cause": cause, "hint": hint }));
         }
     }
-    anyhow::anyhow!("{} has {}; nothing was run", source.file, count(diagnostics.len(), "diagnostic"))
+    anyhow::anyhow!("{} has {}; nothing was run", source.file, count(diagnostics.len(), "error"))
 }
 
 fn render(file: &str, text: &str, diagnostic: &Diagnostic) -> String {

@@ -6,11 +6,11 @@ use baton_protocol::{
 };
 use indicatif::{HumanBytes, HumanCount};
 
-use super::{count, standing};
+use super::{count, status_line};
 
 pub fn explanation(explanation: &Explanation) -> String {
     let Explanation { status, first_version, epochs, versions, absent, replans, .. } = explanation;
-    let mut lines = vec![format!("{} ({}): {}", status.id, escape(&status.name), standing(status))];
+    let mut lines = vec![format!("{} ({}): {}", status.id, escape(&status.name), status_line(status))];
     lines.extend(
         replans.iter().map(|replan| format!("Planned again after version {}: {}.", replan.after, replan.reason)),
     );
@@ -51,7 +51,8 @@ fn describe_stage(explanation: &Explanation, stage: &Stage, lines: &mut Vec<Stri
         let edge = operator.edge.map(|edge| &explanation.edges[edge]);
         let (sent, network) = edge.map(|edge| (bytes(edge.bytes), bytes(edge.network_bytes))).unwrap_or_default();
         let blocked = edge.filter(|edge| edge.blocked_s > 0.0).map(|edge| time(edge.blocked_s));
-        let blocked = blocked.map(|blocked| format!("  (lanes waited {blocked} for credit)")).unwrap_or_default();
+        let blocked =
+            blocked.map(|blocked| format!("  (backpressure: lanes waited {blocked} for credit)")).unwrap_or_default();
         let line = format!("  {}{blocked}", operator.line);
         lines.push(row(&rows(operator.rows_out), &sent, &network, &time(operator.busy_s), &line));
     }

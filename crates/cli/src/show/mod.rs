@@ -47,7 +47,7 @@ impl Format {
 }
 
 /// Such as `paused at version 7 of 100: no catalog quorum`.
-pub fn standing(status: &RunStatus) -> String {
+pub fn status_line(status: &RunStatus) -> String {
     let reason = status.reason.as_ref().map(|reason| format!(": {}", escape(reason))).unwrap_or_default();
     let limit = if status.phase == Phase::Finished { String::new() } else { format!(" of {}", status.iterations) };
     format!("{} at version {}{limit}{reason}", status.phase.name(), status.saved_version)

@@ -13,7 +13,7 @@ use baton_protocol::{
 };
 use indicatif::{ProgressBar, ProgressStyle};
 
-use super::{note, standing};
+use super::{note, status_line};
 
 /// Without a terminal, mere progress gets a line no more often than this.
 const LINE_EVERY: Duration = Duration::from_secs(1);
@@ -101,7 +101,7 @@ impl Progress {
             Style::Quiet => {}
         }
         if is_news && !status.phase.has_ended() {
-            note(format_args!("{}: {}", escape(&status.name), standing(status)));
+            note(format_args!("{}: {}", escape(&status.name), status_line(status)));
         }
     }
 }

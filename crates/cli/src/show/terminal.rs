@@ -1,5 +1,5 @@
 //! All text that a command prints goes through here. Names, errors and rows come from other people, and must not be able
-//! to steer the reader's terminal, or to flood it with one line.
+//! to control the reader's terminal, or to flood it with one line.
 
 use std::{
     fmt::Display,

@@ -180,7 +180,7 @@ fn side_by_side(tables: &mut [Table], work: impl Fn(&mut Table) -> Result<u64, E
     std::thread::scope(|scope| {
         let threads: Vec<_> = tables
             .chunks_mut(tables_each)
-            .map(|share| scope.spawn(|| share.iter_mut().map(&work).sum::<Result<u64, Error>>()))
+            .map(|chunk| scope.spawn(|| chunk.iter_mut().map(&work).sum::<Result<u64, Error>>()))
             .collect();
         threads.into_iter().map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))).sum()
     })

@@ -44,7 +44,7 @@ impl Table {
             if first != in_files + 1 {
                 let (folder, missing) = (folder.display(), in_files + 1);
                 return Err(Error::Output(format!(
-                    "{folder} has lost the file with version {missing}; remove that folder to fetch it afresh"
+                    "{folder} has lost the file with version {missing}; remove that folder to download it again"
                 )));
             }
             in_files = last;

@@ -6,7 +6,7 @@
 
 use std::{fs, io, sync::Arc, thread, time::Duration};
 
-use super::{MEMORY_NOTE, Notebook, attribution::all_tags};
+use super::{MEMORY_NOTE, NoteFile, attribution::all_tags};
 use crate::resident_bytes;
 
 const SAMPLE_GAP: Duration = Duration::from_millis(100);
@@ -17,7 +17,7 @@ const SHORT_DIVISOR: u64 = 2;
 /// Far over the budget is a quarter more, and at least this much. Spilling keeps a healthy worker below that.
 const LEAST_EXCESS_BYTES: u64 = 512 << 20;
 
-pub(super) fn watch(notebook: Arc<Notebook>, budget_bytes: u64) -> io::Result<()> {
+pub(super) fn watch(note_file: Arc<NoteFile>, budget_bytes: u64) -> io::Result<()> {
     let far_over_bytes = budget_bytes.saturating_add(LEAST_EXCESS_BYTES.max(budget_bytes / 4));
     let watch = move || {
         let mut samples_left = 0;
@@ -26,12 +26,12 @@ pub(super) fn watch(notebook: Arc<Notebook>, budget_bytes: u64) -> io::Result<()
             let tags = all_tags();
             let resident = if tags.is_empty() { 0 } else { resident_bytes().unwrap_or(0) };
             if resident > budget_bytes / SHORT_DIVISOR {
-                notebook.write(MEMORY_NOTE, [oom_kills(), (resident > far_over_bytes).into()], &tags);
+                note_file.write(MEMORY_NOTE, [oom_kills(), (resident > far_over_bytes).into()], &tags);
                 samples_left = SAMPLES_TO_WITHDRAW;
             } else if samples_left > 0 {
                 samples_left -= 1;
                 if samples_left == 0 {
-                    notebook.write(MEMORY_NOTE, [0; 2], &[]);
+                    note_file.write(MEMORY_NOTE, [0; 2], &[]);
                 }
             }
         }

@@ -79,18 +79,18 @@ pub fn leave_notes(dir: &Path, budget_bytes: u64, reporter_option: &str) -> io::
     let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(dir.join(FILE))?;
     // The space is taken now, as the disk may be full by the time it is needed.
     file.write_all_at(&[0; 2 * size_of::<Words>()], 0)?;
-    let notebook = Arc::new(Notebook { file, id: rand::random::<u64>() | 1 });
-    signals::install(notebook.clone(), reporter_option);
-    memory::watch(notebook, budget_bytes)
+    let note_file = Arc::new(NoteFile { file, id: rand::random::<u64>() | 1 });
+    signals::install(note_file.clone(), reporter_option);
+    memory::watch(note_file, budget_bytes)
 }
 
 /// The open file. It is never synced: what a process has written outlives it, and a power cut is no run's fault.
-struct Notebook {
+struct NoteFile {
     file: File,
     id: u64,
 }
 
-impl Notebook {
+impl NoteFile {
     /// This does not allocate, so a signal handler may call it.
     fn write(&self, place: u64, numbers: [u64; 2], tags: &[u64]) {
         let mut words = Words::default();

@@ -13,7 +13,7 @@ use std::{
     },
 };
 
-use super::{Notebook, SIGNAL_NOTE, attribution::fatal_tag};
+use super::{NoteFile, SIGNAL_NOTE, attribution::fatal_tag};
 
 /// `SIGBUS` is not among them, as it tells of a failing disk or memory.
 const FATAL_SIGNALS: [c_int; 3] = [libc::SIGABRT, libc::SIGSEGV, libc::SIGILL];
@@ -24,7 +24,7 @@ const LONGEST_DESCRIPTOR_GAP: c_int = 4096;
 
 /// All that the handler needs, made beforehand as it may not allocate.
 struct Prepared {
-    notebook: Arc<Notebook>,
+    note_file: Arc<NoteFile>,
     /// The addresses of the reporter's arguments, and then 0.
     arguments: Vec<usize>,
 }
@@ -32,11 +32,11 @@ struct Prepared {
 static PREPARED: OnceLock<Prepared> = OnceLock::new();
 static IS_DYING: AtomicBool = AtomicBool::new(false);
 
-pub(super) fn install(notebook: Arc<Notebook>, reporter_option: &str) {
+pub(super) fn install(note_file: Arc<NoteFile>, reporter_option: &str) {
     let arguments = std::env::args_os().chain([reporter_option.into()]);
     let arguments = arguments.filter_map(|argument| CString::new(argument.into_vec()).ok());
     let arguments = arguments.map(|argument| argument.into_raw().expose_provenance()).chain([0]).collect();
-    PREPARED.get_or_init(|| Prepared { notebook, arguments });
+    PREPARED.get_or_init(|| Prepared { note_file, arguments });
     // SAFETY: all zeros is a valid `sigaction`, and the handler has the signature that `SA_SIGINFO` calls for.
     unsafe {
         let mut action: libc::sigaction = std::mem::zeroed();
@@ -58,8 +58,8 @@ extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, _: *mut c_voi
         if IS_DYING.swap(true, SeqCst) {
             // Another thread is about to end this one.
             libc::sleep(REPORTER_SECONDS);
-        } else if let Some(Prepared { notebook, arguments }) = PREPARED.get() {
-            notebook.write(SIGNAL_NOTE, [signal as u64, 0], &[tag]);
+        } else if let Some(Prepared { note_file, arguments }) = PREPARED.get() {
+            note_file.write(SIGNAL_NOTE, [signal as u64, 0], &[tag]);
             if tag != 0 {
                 keep_descriptors_open();
                 libc::alarm(REPORTER_SECONDS);

@@ -32,7 +32,7 @@ type Job = Box<dyn FnOnce() + Send>;
 
 thread_local! {
     /// The job that this thread is running.
-    static CURRENT: RefCell<Option<(Turn, Arc<Bell>)>> = const { RefCell::new(None) };
+    static CURRENT: RefCell<Option<(Turn, Arc<Mailbox>)>> = const { RefCell::new(None) };
     /// When that job would have begun, had it never given way.
     static BEGAN: Cell<Instant> = Cell::new(Instant::now());
 }
@@ -56,23 +56,23 @@ struct State {
     /// How many of those are brief.
     running_brief: usize,
     /// The threads that have no job. The last to fall asleep is woken first, as its caches are the warmest.
-    sleepers: Vec<Arc<Bell>>,
+    sleepers: Vec<Arc<Mailbox>>,
     stopped: bool,
 }
 
 enum Waiting {
     New(Job),
-    GaveWay(Arc<Bell>),
+    GaveWay(Arc<Mailbox>),
 }
 
 /// Wakes one thread.
 #[derive(Default)]
-struct Bell {
-    order: Mutex<Option<Order>>,
-    rung: Condvar,
+struct Mailbox {
+    command: Mutex<Option<Command>>,
+    ready: Condvar,
 }
 
-enum Order {
+enum Command {
     Run(Turn, Job),
     /// To a thread that gave way: go on. To one without a job: end.
     Continue,
@@ -103,7 +103,7 @@ impl Pool {
 
     /// See [`Runtime::give_way`](crate::Runtime::give_way).
     pub fn give_way(&self) {
-        let Some((turn, bell)) = CURRENT.with_borrow(Clone::clone) else { return };
+        let Some((turn, mailbox)) = CURRENT.with_borrow(Clone::clone) else { return };
         // It will ask again soon.
         let Some(mut state) = self.has_waiting_jobs().then(|| self.shared.state.try_lock()).flatten() else { return };
         let now = self.shared.started.elapsed();
@@ -111,12 +111,12 @@ impl Pool {
         let is_in_the_way = !turn.is_brief && state.running > self.shared.threads;
         if is_in_the_way || granted != turn || state.queue.is_outranked(turn, now) {
             state.end(turn, now);
-            CURRENT.set(Some((granted, bell.clone())));
+            CURRENT.set(Some((granted, mailbox.clone())));
             // It goes ahead of its run's other jobs, so that no more of them are half done than there are threads.
-            state.queue.push(Turn { rank: 0, ..granted }, Waiting::GaveWay(bell.clone()));
+            state.queue.push(Turn { rank: 0, ..granted }, Waiting::GaveWay(mailbox.clone()));
             self.shared.dispatch(state);
             let had = Self::job_time();
-            bell.wait();
+            mailbox.wait();
             BEGAN.set(Instant::now() - had);
         }
     }
@@ -135,7 +135,7 @@ impl Drop for Pool {
     fn drop(&mut self) {
         let state = &mut *self.shared.state.lock();
         state.stopped = true;
-        state.sleepers.drain(..).for_each(|sleeper| sleeper.ring(Order::Continue));
+        state.sleepers.drain(..).for_each(|sleeper| sleeper.send(Command::Continue));
     }
 }
 
@@ -160,42 +160,43 @@ impl State {
 impl Shared {
     /// Waking a thread is a system call, in which the caller may lose its processor. So the lock is given up first.
     fn dispatch(self: &Arc<Self>, mut state: MutexGuard<State>) {
-        let mut orders = Vec::new();
+        let mut commands = Vec::new();
         while let Some((turn, waiting)) = state.begin(self.threads, self.started.elapsed()) {
-            orders.push(match waiting {
-                Waiting::GaveWay(bell) => (Some(bell), Order::Continue),
-                Waiting::New(job) => (state.sleepers.pop(), Order::Run(turn, job)),
+            commands.push(match waiting {
+                Waiting::GaveWay(mailbox) => (Some(mailbox), Command::Continue),
+                Waiting::New(job) => (state.sleepers.pop(), Command::Run(turn, job)),
             });
         }
         self.has_waiting.store(!state.queue.is_empty() || state.running > self.threads, Relaxed);
         drop(state);
-        orders.into_iter().for_each(|(bell, order)| bell.unwrap_or_else(|| self.spawn()).ring(order));
+        commands.into_iter().for_each(|(mailbox, command)| mailbox.unwrap_or_else(|| self.spawn()).send(command));
     }
 
-    fn spawn(self: &Arc<Self>) -> Arc<Bell> {
-        let bell = Arc::new(Bell::default());
-        let (shared, own) = (self.clone(), bell.clone());
+    fn spawn(self: &Arc<Self>) -> Arc<Mailbox> {
+        let mailbox = Arc::new(Mailbox::default());
+        let (shared, own) = (self.clone(), mailbox.clone());
         let thread = thread::Builder::new().name("compute".into()).stack_size(STACK_BYTES);
         thread.spawn(move || shared.work(&own)).expect("the system has a thread to spare");
-        bell
+        mailbox
     }
 
-    fn sleep(&self, bell: &Arc<Bell>) -> Order {
-        if bell.rung.wait_while_for(&mut bell.order.lock(), |order| order.is_none(), IDLE_TIME).timed_out() {
+    fn sleep(&self, mailbox: &Arc<Mailbox>) -> Command {
+        if mailbox.ready.wait_while_for(&mut mailbox.command.lock(), |command| command.is_none(), IDLE_TIME).timed_out()
+        {
             let sleepers = &mut self.state.lock().sleepers;
             // If it is no longer among them, it has just been given a job.
-            if let Some(position) = sleepers.iter().position(|sleeper| Arc::ptr_eq(sleeper, bell)) {
+            if let Some(position) = sleepers.iter().position(|sleeper| Arc::ptr_eq(sleeper, mailbox)) {
                 sleepers.remove(position);
-                return Order::Continue;
+                return Command::Continue;
             }
         }
-        bell.wait()
+        mailbox.wait()
     }
 
-    fn work(self: Arc<Self>, bell: &Arc<Bell>) {
+    fn work(self: Arc<Self>, mailbox: &Arc<Mailbox>) {
         lower_priority();
-        while let Order::Run(turn, job) = self.sleep(bell) {
-            CURRENT.set(Some((turn, bell.clone())));
+        while let Command::Run(turn, job) = self.sleep(mailbox) {
+            CURRENT.set(Some((turn, mailbox.clone())));
             BEGAN.set(Instant::now());
             // Whoever waits for a job that has panicked would wait for ever.
             if catch_unwind(AssertUnwindSafe(job)).is_err() {
@@ -205,25 +206,25 @@ impl Shared {
             let (turn, _) = CURRENT.take().expect("it was set");
             state.end(turn, self.started.elapsed());
             if state.stopped || state.sleepers.len() >= self.threads + SPARE_THREADS {
-                bell.ring(Order::Continue);
+                mailbox.send(Command::Continue);
             } else {
-                state.sleepers.push(bell.clone());
+                state.sleepers.push(mailbox.clone());
             }
             self.dispatch(state);
         }
     }
 }
 
-impl Bell {
-    fn ring(&self, order: Order) {
-        *self.order.lock() = Some(order);
-        self.rung.notify_one();
+impl Mailbox {
+    fn send(&self, command: Command) {
+        *self.command.lock() = Some(command);
+        self.ready.notify_one();
     }
 
-    fn wait(&self) -> Order {
-        let mut order = self.order.lock();
-        self.rung.wait_while(&mut order, |order| order.is_none());
-        order.take().expect("it has rung")
+    fn wait(&self) -> Command {
+        let mut command = self.command.lock();
+        self.ready.wait_while(&mut command, |command| command.is_none());
+        command.take().expect("a command has been sent")
     }
 }
 

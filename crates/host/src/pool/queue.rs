@@ -114,7 +114,7 @@ impl<Job> FairQueue<Job> {
     /// Whether a job that is running should let the next one of its kind have its thread.
     pub fn is_outranked(&self, turn: Turn, now: Duration) -> bool {
         let Some((analyst, run)) = self.next(turn.is_brief, now) else { return false };
-        let (theirs, ours) = (self.standings((analyst, run), now), self.standings((turn.analyst, turn.run), now));
+        let (theirs, ours) = (self.usage((analyst, run), now), self.usage((turn.analyst, turn.run), now));
         if analyst == turn.analyst { theirs.1 + MARGIN_SECONDS < ours.1 } else { theirs.0 + MARGIN_SECONDS < ours.0 }
     }
 
@@ -123,12 +123,12 @@ impl<Job> FairQueue<Job> {
         if runs.len() == 1 {
             return runs.last();
         }
-        let rated = runs.map(|run| (self.standings(run, now), run));
+        let rated = runs.map(|run| (self.usage(run, now), run));
         rated.min_by(|a, b| a.partial_cmp(b).expect("times are numbers")).map(|(_, run)| run)
     }
 
     /// Of the analyst, and of the run.
-    fn standings(&self, (analyst, run): RunId, now: Duration) -> (f64, f64) {
+    fn usage(&self, (analyst, run): RunId, now: Duration) -> (f64, f64) {
         let used = |run| self.accounts.get(&(analyst, run)).map_or(0.0, |account| account.standing(now));
         (used(None), used(Some(run)))
     }

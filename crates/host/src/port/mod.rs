@@ -74,7 +74,7 @@ where
             }
         };
         // Meanwhile further callers wait in the kernel's backlog, which costs this process nothing.
-        while !pools.lock().anonymous.make_room_politely(MAX_ANONYMOUS, Instant::now()) {
+        while !pools.lock().anonymous.make_room_after_grace(MAX_ANONYMOUS, Instant::now()) {
             sleep(RETRY).await;
         }
         let evicted = CancellationToken::new();
@@ -114,7 +114,7 @@ impl Slot {
         }
     }
 
-    /// Logs a failed handshake, if it failed for a reason that an operator could mend, and not too many have.
+    /// Logs a failed handshake, if it failed for a reason that an operator could fix, and not too many have.
     pub fn report(&self, error: &io::Error) {
         if error.kind() == io::ErrorKind::InvalidData && self.pools.lock().may_warn() {
             tracing::warn!(caller = %self.caller, "refused a connection: {error}");

@@ -49,7 +49,7 @@ impl Pool {
     }
 
     /// The same, unless the victim has not had the time to sign in. Tells whether there is room.
-    pub fn make_room_politely(&mut self, most: usize, now: Instant) -> bool {
+    pub fn make_room_after_grace(&mut self, most: usize, now: Instant) -> bool {
         if self.entries.len() >= most {
             let (victim, connections) = self.victim(|_| 1);
             if now - self.entries[&victim].since < if connections > FEW { GRACE_FOR_MANY } else { GRACE_FOR_FEW } {
@@ -102,8 +102,8 @@ mod tests {
     fn a_flood_displaces_only_itself() {
         let began = Instant::now();
         let mut pool = pool_of(&[&["honest"][..], &["flood"; 31]].concat(), began);
-        assert!(!pool.make_room_politely(32, began));
-        assert!(pool.make_room_politely(32, began + GRACE_FOR_MANY));
+        assert!(!pool.make_room_after_grace(32, began));
+        assert!(pool.make_room_after_grace(32, began + GRACE_FOR_MANY));
         assert!(pool.entries.contains_key(&0) && !pool.entries.contains_key(&1));
     }
 
@@ -111,8 +111,8 @@ mod tests {
     fn a_fleet_that_dials_at_once_is_given_time() {
         let began = Instant::now();
         let mut pool = pool_of(&["a", "b", "b", "c"], began);
-        assert!(!pool.make_room_politely(4, began + GRACE_FOR_MANY));
-        assert!(pool.make_room_politely(4, began + GRACE_FOR_FEW));
+        assert!(!pool.make_room_after_grace(4, began + GRACE_FOR_MANY));
+        assert!(pool.make_room_after_grace(4, began + GRACE_FOR_FEW));
     }
 
     #[test]

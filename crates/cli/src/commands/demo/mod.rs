@@ -110,15 +110,15 @@ impl Demo {
     async fn again_with_kills(&mut self, out: &Path, calm: &Findings) -> Result<()> {
         show::note("\nRunning it again, and this time killing workers with SIGKILL.");
         for _ in 0..TRIES {
-            let mut assassin = Assassin::default();
-            if self.run(out, |cluster, status| assassin.watch(cluster, status)).await? != *calm {
+            let mut injector = FaultInjector::default();
+            if self.run(out, |cluster, status| injector.watch(cluster, status)).await? != *calm {
                 bail!("the outputs differ, which is a bug in Baton; please report it, with the files that --dir keeps");
             }
-            if assassin.recoveries > 0 {
-                let (kills, rows) = (show::count(assassin.kills, "kill"), show::count(calm.rows(), "row"));
+            if injector.recoveries > 0 {
+                let (kills, rows) = (show::count(injector.kills, "kill"), show::count(calm.rows(), "row"));
                 let all = format!("all {rows} of the queue and the state, in order");
                 let text = format!("\nAfter {kills}, the output is identical: {all}.");
-                self.format.answer(json!({ "kills": assassin.kills, "identical": true }), text);
+                self.format.answer(json!({ "kills": injector.kills, "identical": true }), text);
                 return Ok(());
             }
             show::note("That run ended before a kill could disturb it.");
@@ -131,14 +131,14 @@ impl Demo {
 
 /// Kills one worker at a time, and tells how the run recovers.
 #[derive(Default)]
-struct Assassin {
+struct FaultInjector {
     kills: usize,
     recoveries: usize,
     /// The epoch and the time of a kill from which the run has yet to recover.
     pending: Option<(u64, Instant)>,
 }
 
-impl Assassin {
+impl FaultInjector {
     fn watch(&mut self, cluster: &Attached, status: &RunStatus) {
         let version = status.saved_version;
         if let Some((_, killed)) = self.pending.take_if(|(epoch, _)| status.epoch > *epoch) {
@@ -155,7 +155,7 @@ impl Assassin {
         let victim =
             status.workers.iter().find(|&worker| (status.coordinator.as_ref() == Some(worker)) == wants_coordinator);
         let Some(victim) = victim else { return };
-        let role = if wants_coordinator { ", which holds Loop End" } else { "" };
+        let role = if wants_coordinator { ", the run's coordinator" } else { "" };
         show::note(format_args!("  version {version}: killing {victim}{role}"));
         cluster.kill(victim);
         self.kills += 1;

@@ -1,4 +1,4 @@
-//! The members, their ports, and the asking of their launchers.
+//! The members, their ports, and requests for their launchers' reports.
 
 use std::{sync::Arc, time::Duration};
 
@@ -25,7 +25,7 @@ pub(super) enum Port {
     Launchers,
 }
 
-pub(super) struct Roster {
+pub(super) struct Peers {
     /// Sorted, so that all launchers number the members alike.
     members: Vec<Address>,
     pub me: usize,
@@ -33,8 +33,8 @@ pub(super) struct Roster {
     pub credentials: Option<Arc<Credentials>>,
 }
 
-impl Roster {
-    pub fn new(options: &Options) -> anyhow::Result<Roster> {
+impl Peers {
+    pub fn new(options: &Options) -> anyhow::Result<Peers> {
         let parse = |text: &String| {
             let address = Address::parse(text.trim()).filter(|address| (1..=u16::MAX - 2).contains(&address.port));
             address.with_context(|| format!("{text:?} is not HOST:PORT, with two more ports free after it"))
@@ -48,7 +48,7 @@ impl Roster {
         let own = parse(&options.listen)?;
         let me = members.binary_search(&own).ok().with_context(|| format!("{own} must be one of the members"))?;
         let credentials = options.credentials.clone();
-        Ok(Roster { members, me, http: Http::new(credentials.as_deref()), credentials })
+        Ok(Peers { members, me, http: Http::new(credentials.as_deref()), credentials })
     }
 
     pub fn len(&self) -> usize {

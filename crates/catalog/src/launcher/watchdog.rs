@@ -1,7 +1,7 @@
 //! Makes etcd die and pause with the launcher.
 //!
 //! The kernel can signal a child when its parent dies. But a process cannot catch its own SIGSTOP, so a third one, the
-//! shadow, watches the launcher and passes pauses on.
+//! watchdog, watches the launcher and passes pauses on.
 
 use std::{fs::File, io, os::fd::AsRawFd};
 
@@ -22,23 +22,23 @@ fn die_with(parent: pid_t) -> io::Result<()> {
     if is_tied { Ok(()) } else { Err(io::ErrorKind::Other.into()) }
 }
 
-pub(super) struct Shadow(pid_t);
+pub(super) struct Watchdog(pid_t);
 
-impl Shadow {
-    pub fn start(etcd: u32) -> io::Result<Shadow> {
+impl Watchdog {
+    pub fn start(etcd: u32) -> io::Result<Watchdog> {
         let (launcher, status) = (std::process::id() as pid_t, File::open("/proc/self/stat")?);
         // SAFETY: the child neither allocates nor locks, and never returns.
         match unsafe { libc::fork() } {
             -1 => Err(io::Error::last_os_error()),
             0 => watch(launcher, status.as_raw_fd(), etcd as pid_t),
-            shadow => Ok(Shadow(shadow)),
+            watchdog => Ok(Watchdog(watchdog)),
         }
     }
 }
 
-impl Drop for Shadow {
+impl Drop for Watchdog {
     fn drop(&mut self) {
-        // SAFETY: the shadow is our child and has not been reaped, so the id is still its own.
+        // SAFETY: the watchdog is our child and has not been reaped, so the id is still its own.
         unsafe {
             libc::kill(self.0, libc::SIGKILL);
             libc::waitpid(self.0, std::ptr::null_mut(), 0);
@@ -50,7 +50,7 @@ fn watch(launcher: pid_t, status: c_int, etcd: pid_t) -> ! {
     let (mut line, mut was_paused) = ([0u8; 64], false);
     // SAFETY: these are plain system calls, and the only pointers are to a constant and to `line`, with its length.
     unsafe {
-        libc::prctl(libc::PR_SET_NAME, c"etcd-shadow".as_ptr());
+        libc::prctl(libc::PR_SET_NAME, c"etcd-watchdog".as_ptr());
         // The launcher's sockets and lock must close when it closes them.
         for file in (0..1024).filter(|&file| file != status) {
             libc::close(file);
