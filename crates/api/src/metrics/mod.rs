@@ -6,7 +6,7 @@
 mod page;
 mod process;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use axum::{
     Extension, Router,
@@ -17,7 +17,7 @@ use axum::{
 };
 use baton_protocol::view::{Phase, RunStatus, WorkerStatus};
 use baton_worker::Worker;
-use parking_lot::Mutex;
+use prometheus::{IntCounterVec, opts};
 
 use self::page::Page;
 use crate::Guard;
@@ -25,13 +25,13 @@ use crate::Guard;
 /// What the metrics are drawn from.
 pub(crate) struct Metrics {
     guard: Option<Arc<Guard>>,
-    /// How many answers have had each HTTP status.
-    answers: Mutex<BTreeMap<u16, u64>>,
+    responses: IntCounterVec,
 }
 
 impl Metrics {
     pub fn new(guard: Option<Arc<Guard>>) -> Arc<Self> {
-        Arc::new(Self { guard, answers: Mutex::default() })
+        let responses = opts!("baton_http_responses_total", "HTTP responses, by status code.");
+        Arc::new(Self { guard, responses: IntCounterVec::new(responses, &["code"]).expect("the name is valid") })
     }
 
     pub fn routes(self: Arc<Self>) -> Router {
@@ -41,63 +41,65 @@ impl Metrics {
 
 pub(crate) async fn count(State(metrics): State<Arc<Metrics>>, request: Request, next: Next) -> Response {
     let response = next.run(request).await;
-    *metrics.answers.lock().entry(response.status().as_u16()).or_default() += 1;
+    metrics.responses.with_label_values(&[response.status().as_str()]).inc();
     response
 }
 
 async fn own(State(metrics): State<Arc<Metrics>>, Extension(worker): Extension<Worker>) -> Page {
-    let (mut page, it) = (Page::default(), worker.vitals());
-    page.family("baton_worker_info", "Always 1.");
-    page.sample(&[("worker", &it.name), ("machine", &it.machine), ("version", env!("CARGO_PKG_VERSION"))], 1);
-    page.single("baton_worker_joined", "Whether the catalog has listed this worker.", u8::from(it.has_joined));
-    page.single("baton_worker_draining", "Whether it has been asked to hand over.", u8::from(it.is_draining));
-    page.single("baton_worker_runs", "The runs that it works on.", it.executors);
-    page.single("baton_memory_budget_bytes", "Its --memory.", it.memory_bytes);
-    page.single("baton_table_budget_bytes", "The part of that which is for rows at rest.", it.table_bytes);
-    page.single("baton_table_held_bytes", "How much of that part is taken.", it.held_bytes);
-    page.single("baton_spilled_bytes_total", "Rows that went to disk for lack of room.", it.spilled_bytes);
-    page.single("baton_saved_versions_total", "Versions that it has saved, as a coordinator.", it.saved_versions);
-    page.single("baton_restarts_total", "Epochs that it has begun, other than a run's first.", it.later_epochs);
-    page.family("baton_http_responses_total", "Answers to clients, by status.");
-    for (status, count) in metrics.answers.lock().iter() {
-        page.sample(&[("code", &status.to_string())], count);
-    }
+    let (page, it) = (Page::default(), worker.vitals());
+    let info = page.gauges(
+        "baton_worker_info",
+        "Always 1; the labels identify the worker.",
+        &["worker", "machine", "version"],
+    );
+    info.with_label_values(&[&it.name, &it.machine, env!("CARGO_PKG_VERSION")]).set(1);
+    page.gauge("baton_worker_joined", "Whether the catalog has listed this worker.", it.has_joined.into());
+    page.gauge("baton_worker_draining", "Whether this worker is being drained.", it.is_draining.into());
+    page.gauge("baton_worker_runs", "The runs that this worker is executing.", it.executors as u64);
+    page.gauge("baton_memory_budget_bytes", "This worker's --memory.", it.memory_bytes);
+    page.gauge("baton_table_budget_bytes", "The part of the memory budget that is for tables.", it.table_bytes);
+    page.gauge("baton_table_held_bytes", "The memory that tables take.", it.held_bytes);
+    page.counter("baton_spilled_bytes_total", "Bytes spilled to disk.", it.spilled_bytes as f64);
+    page.counter("baton_saved_versions_total", "Versions saved as a run's coordinator.", it.saved_versions as f64);
+    page.counter("baton_restarts_total", "Epochs begun, other than a run's first.", it.later_epochs as f64);
+    page.add(Ok(metrics.responses.clone()));
     if let Some(guard) = &metrics.guard {
-        let help = "When this worker's certificate stops being accepted.";
-        page.single("baton_certificate_expiry_timestamp_seconds", help, guard.credentials.expires_at_s());
+        let help = "When this worker's certificate expires.";
+        page.gauge("baton_certificate_expiry_timestamp_seconds", help, guard.credentials.expires_at_s());
     }
-    process::add_to(&mut page);
+    process::add_to(&page);
     page
 }
 
 async fn cluster(Extension(worker): Extension<Worker>) -> Page {
-    let mut page = Page::default();
+    let page = Page::default();
     let answers = tokio::try_join!(worker.runs(), worker.phases(), worker.workers());
     let help = "Whether the worker that was asked reaches a quorum. Without one, this is the only metric.";
-    page.single("baton_catalog_quorum", help, u8::from(answers.is_ok()));
+    page.gauge("baton_catalog_quorum", help, answers.is_ok().into());
     if let Ok((runs, phases, workers)) = answers {
-        add_workers(&mut page, &workers);
-        add_runs(&mut page, &runs, &phases);
+        add_workers(&page, &workers);
+        add_runs(&page, &runs, &phases);
     }
     page
 }
 
-fn add_workers(page: &mut Page, workers: &[WorkerStatus]) {
-    page.family("baton_workers", "Workers, by their state in `baton status`.");
+fn add_workers(page: &Page, workers: &[WorkerStatus]) {
+    let by_state = page.gauges("baton_workers", "Workers, by their state in `baton status`.", &["state"]);
     for state in WorkerStatus::STATES {
-        page.sample(&[("state", state)], workers.iter().filter(|worker| worker.state() == state).count());
+        by_state.with_label_values(&[state]).set(workers.iter().filter(|it| it.state() == state).count() as u64);
     }
 }
 
 /// `phases` are those of all runs, and `runs` only those that the caller may read.
-fn add_runs(page: &mut Page, runs: &[RunStatus], phases: &[Phase]) {
-    page.family("baton_runs", "Runs that have not been deleted, by phase.");
+fn add_runs(page: &Page, runs: &[RunStatus], phases: &[Phase]) {
+    let by_phase = page.gauges("baton_runs", "Runs that have not been deleted, by phase.", &["phase"]);
     for phase in Phase::ALL {
-        page.sample(&[("phase", phase.name())], phases.iter().filter(|&&other| other == phase).count());
+        by_phase.with_label_values(&[phase.name()]).set(phases.iter().filter(|&&it| it == phase).count() as u64);
     }
     // A series for every run that there has ever been would swamp Prometheus.
-    page.family("baton_run_saved_version", "The newest saved version of each run that has not ended.");
+    let help = "The newest saved version of each run that has not ended.";
+    let saved = page.gauges("baton_run_saved_version", help, &["run", "owner", "phase"]);
     for run in runs.iter().filter(|run| !run.phase.has_ended()) {
-        page.sample(&[("run", &run.id), ("owner", &run.owner), ("phase", run.phase.name())], run.saved_version);
+        saved.with_label_values(&[&run.id, &run.owner, run.phase.name()]).set(run.saved_version);
     }
 }

@@ -1,43 +1,41 @@
-//! Prometheus's text format.
-
-use std::fmt::Display;
+//! The metrics of one scrape. Each scrape has a registry of its own, as what it shows depends on the caller.
 
 use axum::{
     http::header,
     response::{IntoResponse, Response},
 };
+use prometheus::{
+    Counter, Registry, TEXT_FORMAT, TextEncoder,
+    core::{AtomicU64, Collector, GenericGauge, GenericGaugeVec},
+    opts,
+};
 
 #[derive(Default)]
-pub(super) struct Page {
-    text: String,
-    family: &'static str,
-}
+pub(super) struct Page(Registry);
 
 impl Page {
-    /// Begins a metric. As is the custom, it is a counter if its name ends in `_total`.
-    pub fn family(&mut self, name: &'static str, help: &str) {
-        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-        self.text += &format!("# HELP {name} {help}\n# TYPE {name} {kind}\n");
-        self.family = name;
+    pub fn add<M: Collector + Clone + 'static>(&self, metric: prometheus::Result<M>) -> M {
+        let metric = metric.expect("the name is valid");
+        self.0.register(Box::new(metric.clone())).expect("the name is distinct");
+        metric
     }
 
-    /// Adds a value to the metric that was begun last.
-    pub fn sample(&mut self, labels: &[(&str, &str)], value: impl Display) {
-        let escape = |text: &str| text.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n");
-        let labels: Vec<_> = labels.iter().map(|(name, text)| format!("{name}=\"{}\"", escape(text))).collect();
-        let labels = if labels.is_empty() { String::new() } else { format!("{{{}}}", labels.join(",")) };
-        self.text += &format!("{}{labels} {value}\n", self.family);
+    pub fn counter(&self, name: &str, help: &str, value: f64) {
+        self.add(Counter::new(name, help)).inc_by(value);
     }
 
-    /// Adds a metric with one value.
-    pub fn single(&mut self, name: &'static str, help: &str, value: impl Display) {
-        self.family(name, help);
-        self.sample(&[], value);
+    pub fn gauge(&self, name: &str, help: &str, value: u64) {
+        self.add(GenericGauge::<AtomicU64>::new(name, help)).set(value);
+    }
+
+    pub fn gauges(&self, name: &str, help: &str, labels: &[&str]) -> GenericGaugeVec<AtomicU64> {
+        self.add(GenericGaugeVec::new(opts!(name, help), labels))
     }
 }
 
 impl IntoResponse for Page {
     fn into_response(self) -> Response {
-        ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], self.text).into_response()
+        let text = TextEncoder::new().encode_to_string(&self.0.gather()).expect("no family is empty");
+        ([(header::CONTENT_TYPE, format!("{TEXT_FORMAT}; charset=utf-8"))], text).into_response()
     }
 }

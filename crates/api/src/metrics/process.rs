@@ -1,4 +1,6 @@
 //! The metrics that any process has, under their usual names. They are left out where there is no `/proc`.
+//!
+//! The library has a collector for these, but it counts processor time in whole seconds.
 
 use std::fs;
 
@@ -7,15 +9,15 @@ use super::Page;
 /// Linux shows processor time in these units, whatever its own clock does.
 const TICKS_PER_SECOND: f64 = 100.0;
 
-pub(super) fn add_to(page: &mut Page) {
+pub(super) fn add_to(page: &Page) {
     if let Some(seconds) = cpu_seconds() {
-        page.single("process_cpu_seconds_total", "Processor time, in the kernel too.", seconds);
+        page.counter("process_cpu_seconds_total", "Processor time, user and system.", seconds);
     }
     if let Some(bytes) = baton_host::resident_bytes() {
-        page.single("process_resident_memory_bytes", "Resident memory.", bytes);
+        page.gauge("process_resident_memory_bytes", "Resident memory.", bytes);
     }
     if let Ok(files) = fs::read_dir("/proc/self/fd") {
-        page.single("process_open_fds", "Open files and connections.", files.count());
+        page.gauge("process_open_fds", "Open files and connections.", files.count() as u64);
     }
 }
 
