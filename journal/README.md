@@ -76,6 +76,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [access](access.md): Full ports close the heaviest caller's connections, no route can skip the audit, and runs are judged by the names of their inputs.
 - [security](security.md): TLS below the `Host` interface, signed tokens, and links judged after opening.
 - [errors-are-data](errors-are-data.md): An error's message is kept with the run's files; the catalog, logs and terminals get bounded text.
+- [configuration-and-libraries](configuration-and-libraries.md): Settings are one clap struct; metrics and tables use libraries, and tokens and the OpenAPI file do not.
 - [python-client](python-client.md): The Python client runs the command.
 - [explaining-a-run](explaining-a-run.md): Workers count for themselves, and send nothing until asked.
 - [console-and-why](console-and-why.md): `why` searches the saved versions; the console is plain modules.
