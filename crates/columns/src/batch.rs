@@ -11,8 +11,8 @@ use baton_plan::EvalError;
 
 use crate::{
     Column, Selection,
+    column::conform,
     column::width::{TEXT_FACTOR, most_bytes},
-    plain,
 };
 
 /// Columns of one length. There may be rows and no column. Cheap to clone.
@@ -46,7 +46,7 @@ impl Batch {
             return Err(EvalError::Invalid(format!("a batch has {found} columns where {wanted} are expected")));
         }
         let typed = self.columns.iter().zip(schema.fields());
-        let arrays = typed.map(|(column, field)| plain::conform(column.to_arrow()?, field.data_type()));
+        let arrays = typed.map(|(column, field)| conform(column.to_arrow()?, field.data_type()));
         let options = RecordBatchOptions::new().with_row_count(Some(self.rows));
         Ok(RecordBatch::try_new_with_options(schema.clone(), arrays.collect::<Result<_, _>>()?, &options)?)
     }

@@ -8,15 +8,36 @@
 //! module defines each function's result, for every type, and alone reports errors. The `fast` module gives the same
 //! result for the common cases, and declines the rest. A function that is not known to be cheap is called in a child
 //! process: see [`use_sandboxes`].
+//!
+//! Each module uses only those above it in this table, and `tests/layers.rs` checks that.
+//!
+//! | module | what it is |
+//! | --- | --- |
+//! | `allocator` | a front end for the memory allocator |
+//! | `simd` | loops that use the processor's vector instructions |
+//! | `hash` | hashes of single values |
+//! | `column` | one column, and the ways to store it |
+//! | `batch` | columns of equal length |
+//! | `row_hash` | hashes of keys |
+//! | `wire` | batches as bytes, for the network and for disks |
+//! | `plain` | every function, by Arrow's and DataFusion's kernels |
+//! | `fast` | our own kernels for the common cases |
+//! | `eval` | the interpreter, which chooses between the two |
+//! | `rules` | rule sets, and the [`Iteration`] that holds them |
+//! | `evaluator` | the interpreter as other crates use it |
+//! | `sieve` | skips the rows whose score cannot reach a threshold |
 
 mod allocator;
 mod batch;
 mod column;
 mod eval;
+mod evaluator;
 mod fast;
 mod hash;
 mod plain;
+mod row_hash;
 mod rules;
+mod sieve;
 pub mod simd;
 #[cfg(test)]
 mod tests;
@@ -25,10 +46,13 @@ mod wire;
 pub use allocator::Allocator;
 pub use batch::Batch;
 pub use column::{Column, Dictionary, Int, IntSlice, Ints, Selection, Values, is_stored_as_ints};
-pub use eval::{Evaluator, Iteration, Kernels};
-pub use hash::{canonical_bits, hash_int, hash_rows, hash_text, shard_of};
+pub use eval::Kernels;
+pub use evaluator::Evaluator;
+pub use hash::{canonical_bits, hash_int, hash_text, shard_of};
 pub use plain::{FUNCTION_TASK, use_sandboxes};
-pub use rules::{RuleCache, Sieve, Sifted, Sifter};
+pub use row_hash::hash_rows;
+pub use rules::{Iteration, RuleCache};
+pub use sieve::{Sieve, Sifted, Sifter};
 pub use wire::DecodeError;
 
 /// The rows of a batch that is large enough to hide the cost of starting each kernel, and still fits the cache.

@@ -5,7 +5,7 @@ use arrow::{
     buffer::{Buffer, ScalarBuffer},
 };
 
-use crate::simd::{self, vectorised};
+use crate::simd::{self, Width, vectorised, with_width};
 
 /// A sequence of integers. **Every** slot is within `min()..=max()`, also one under a NULL, so a kernel may index an
 /// array by it or leave out an overflow check. The bounds need not be reached.
@@ -30,15 +30,6 @@ pub enum IntSlice<'a> {
 struct Storage {
     width: Width,
     buffer: Buffer,
-}
-
-/// The bytes of one slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Width {
-    I8 = 1,
-    I16 = 2,
-    I32 = 4,
-    I64 = 8,
 }
 
 /// `i8`, `i16`, `i32` or `i64`.
@@ -82,31 +73,6 @@ macro_rules! with_ints {
         }
     };
 }
-
-/// `with_width!(width, |T| body)` compiles `body` once for each width, with `T` as its type.
-macro_rules! with_width {
-    ($width:expr, |$int:ident| $body:expr) => {
-        match $width {
-            $crate::column::Width::I8 => {
-                type $int = i8;
-                $body
-            }
-            $crate::column::Width::I16 => {
-                type $int = i16;
-                $body
-            }
-            $crate::column::Width::I32 => {
-                type $int = i32;
-                $body
-            }
-            $crate::column::Width::I64 => {
-                type $int = i64;
-                $body
-            }
-        }
-    };
-}
-pub(crate) use with_width;
 
 impl Width {
     /// The narrowest that holds `min..=max`.

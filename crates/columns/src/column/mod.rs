@@ -1,6 +1,7 @@
 //! One column of a batch.
 
 mod answers;
+mod arrays;
 mod compact;
 mod concat;
 mod convert;
@@ -19,8 +20,10 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+pub(crate) use crate::simd::{Width, with_width};
 use answers::Answers;
 pub(crate) use answers::{Question, Recall};
+pub(crate) use arrays::{comparable, conform};
 use arrow::{
     array::StringViewArray,
     buffer::{BooleanBuffer, NullBuffer, ScalarBuffer},
@@ -32,7 +35,6 @@ use datafusion_common::ScalarValue;
 pub use dictionary::Dictionary;
 pub(crate) use hits::Hits;
 pub use ints::{Int, IntSlice, Ints};
-pub(crate) use ints::{Width, with_width};
 pub(crate) use look_up::LookUp;
 use parking_lot::Mutex;
 pub use selection::Selection;

@@ -7,74 +7,17 @@
 
 use std::sync::Arc;
 
-use arrow::{
-    array::{ArrayRef, AsArray, StringArray},
-    buffer::{BooleanBuffer, NullBuffer},
-    datatypes::DataType,
-};
+use arrow::{array::AsArray, buffer::BooleanBuffer, datatypes::DataType};
 use baton_plan::EvalError;
 
 use super::{
-    Dag, Frame, Function, Iteration, Kernels, NodeId,
+    Context, Dag, Frame, Kernels, NodeId, RuleSite,
     dag::{Form, Step},
 };
-use crate::{Batch, Column, Selection, fast, plain, rules::RuleSite};
-
-/// An error for each row that has one. It may be empty if none has.
-type Errors = Vec<Option<Arc<EvalError>>>;
-
-/// The outcome of an expression for each row of a batch.
-#[derive(Clone)]
-pub(super) struct Attempt {
-    /// NULL where there is an error.
-    pub values: Column,
-    errors: Errors,
-}
-
-impl Attempt {
-    pub fn clean(values: Column) -> Self {
-        Self { values, errors: Errors::new() }
-    }
-
-    /// The message of each row's error, which names `origin` unless it comes from an earlier operator.
-    pub fn messages(&self, origin: &str) -> Column {
-        if self.errors.is_empty() {
-            return Column::null(&DataType::Utf8, self.values.rows());
-        }
-        let message = |error: &Arc<EvalError>| EvalError::clone(error).within(origin).to_string();
-        let messages: StringArray = self.errors.iter().map(|error| error.as_ref().map(message)).collect();
-        Column::from_arrow(&(Arc::new(messages) as ArrayRef))
-    }
-
-    /// `values` with the errors that a column of `messages` holds.
-    pub fn carried(values: Column, messages: &Column) -> Result<Self, EvalError> {
-        if messages.nulls().is_some_and(|nulls| nulls.null_count() == nulls.len()) {
-            return Ok(Self::clean(values));
-        }
-        let messages = plain::conform(messages.to_arrow()?, &DataType::Utf8)?;
-        let error = |message: &str| Arc::new(EvalError::Carried(message.into()));
-        Ok(Self { values, errors: messages.as_string::<i32>().iter().map(|message| message.map(error)).collect() })
-    }
-
-    /// The values, if no row has an error.
-    pub fn or_fail(self) -> Result<Column, EvalError> {
-        self.errors.iter().flatten().next().map_or(Ok(self.values), |error| Err(EvalError::clone(error)))
-    }
-
-    fn filter(&self, mask: &BooleanBuffer) -> Self {
-        let errors = self.errors.iter().zip(mask).filter(|(_, is_kept)| *is_kept).map(|(error, _)| error.clone());
-        Self { values: self.values.take(&Selection::from_mask(mask)), errors: errors.collect() }
-    }
-
-    /// The reverse of [`Attempt::filter`]. The other rows are NULL.
-    fn spread(self, mask: &BooleanBuffer) -> Self {
-        let (mut positions, mut errors) = (vec![0; mask.len()], vec![None; mask.len()]);
-        mask.set_indices().zip(0..).for_each(|(row, position)| positions[row] = position);
-        mask.set_indices().zip(self.errors).for_each(|(row, error)| errors[row] = error);
-        let selection = Selection::with_nulls(positions, Some(NullBuffer::new(mask.clone())));
-        Self { values: self.values.take(&selection), errors }
-    }
-}
+use crate::{
+    Batch, Column, fast,
+    plain::{self, Attempt, Function, by_halves, failed_rows, first_errors},
+};
 
 /// The rows that an expression is evaluated for. Only a rule's predicate gets columns that hold errors.
 struct Rows {
@@ -84,7 +27,7 @@ struct Rows {
 
 pub(super) struct Attempter<'a> {
     pub dag: &'a Dag,
-    pub iteration: &'a Iteration,
+    pub iteration: &'a dyn Context,
     pub kernels: Kernels,
 }
 
@@ -174,7 +117,7 @@ impl Attempter<'_> {
 
     /// A rule set that cannot be read is an error for every row.
     fn rules(&self, site: &RuleSite, form: &Form, rows: &Rows) -> Result<Attempt, EvalError> {
-        let rules = match site.bind(self.iteration) {
+        let rules = match self.iteration.rules(site) {
             Err(error) if error.is_of_workflow() => return Ok(all_failed(error, &form.data_type, rows.count)),
             rules => rules?,
         };
@@ -234,54 +177,6 @@ fn apply(function: &Function, form: &Form, arguments: &Batch) -> Result<Attempt,
     by_halves(arguments, &form.data_type, &operation)
 }
 
-/// The outcome of an operation for each row, as two columns: its value, and the message of its error.
-pub(crate) fn values_and_errors(
-    arguments: &Batch,
-    data_type: &DataType,
-    operation: &impl Fn(&Batch) -> Result<Column, EvalError>,
-) -> Result<[Column; 2], EvalError> {
-    let Attempt { values, errors } = by_halves(arguments, data_type, operation)?;
-    let messages: StringArray = errors.iter().map(|error| error.as_ref().map(ToString::to_string)).collect();
-    Ok([values, Column::from_arrow(&(Arc::new(messages) as ArrayRef))])
-}
-
-/// Finds the rows for which an operation fails by halving the batch. That depends on each row alone.
-fn by_halves(
-    arguments: &Batch,
-    data_type: &DataType,
-    operation: &impl Fn(&Batch) -> Result<Column, EvalError>,
-) -> Result<Attempt, EvalError> {
-    let (mut pending, mut pieces, mut errors) = (vec![arguments.clone()], Vec::new(), Errors::new());
-    while let Some(piece) = pending.pop() {
-        let (rows, half) = (piece.rows(), piece.rows() / 2);
-        match operation(&piece) {
-            Ok(values) => {
-                pieces.push(values);
-                errors.resize(errors.len() + rows, None);
-            }
-            Err(error) if !error.is_of_workflow() => return Err(error),
-            Err(error) if rows == 1 => {
-                pieces.push(Column::null(data_type, 1));
-                errors.push(Some(error.into()));
-            }
-            Err(_) => pending.extend([piece.slice(half, rows - half), piece.slice(0, half)]),
-        }
-    }
-    Ok(Attempt { values: Column::concat(&pieces), errors })
-}
-
 fn all_failed(error: EvalError, data_type: &DataType, rows: usize) -> Attempt {
     Attempt { values: Column::null(data_type, rows), errors: vec![Some(error.into()); rows] }
-}
-
-fn first_errors(lists: impl IntoIterator<Item = Errors>, rows: usize) -> Errors {
-    let mut first = vec![None; rows];
-    for errors in lists {
-        first.iter_mut().zip(errors).filter(|(first, _)| first.is_none()).for_each(|(first, error)| *first = error);
-    }
-    first
-}
-
-fn failed_rows(errors: &Errors, rows: usize) -> BooleanBuffer {
-    BooleanBuffer::collect_bool(rows, |row| errors.get(row).is_some_and(Option::is_some))
 }

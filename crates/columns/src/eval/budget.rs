@@ -4,9 +4,9 @@
 use std::cell::Cell;
 
 use baton_plan::EvalError;
-use baton_sandbox::{Supervisor, thread_bytes};
+use baton_sandbox::thread_bytes;
 
-use crate::column::width::most_bytes;
+use crate::{column::width::most_bytes, plain::check_wanted};
 
 /// An evaluation may hold as much as so many of the largest steps give.
 const STEPS: usize = 8;
@@ -48,9 +48,4 @@ impl Drop for Budget {
             ROOM.set(None);
         }
     }
-}
-
-/// Fails once nobody waits for the result.
-pub(crate) fn check_wanted() -> Result<(), EvalError> {
-    if Supervisor::is_cancelled() { Err(EvalError::Interrupted("its epoch is over".into())) } else { Ok(()) }
 }

@@ -8,11 +8,11 @@ use std::{
 use arrow::datatypes::DataType;
 use baton_plan::{Expr, ExprKind};
 use datafusion_common::ScalarValue;
-use datafusion_expr::{Operator, ScalarUDF};
+use datafusion_expr::Operator;
 use hashbrown::HashMap;
 
-use super::effort::Effort;
-use crate::{column::Question, rules::RuleSite};
+use super::{RuleSite, effort::Effort};
+use crate::{column::Question, plain::Function};
 
 pub(crate) type NodeId = usize;
 
@@ -60,33 +60,12 @@ pub(super) enum Step {
     Raise,
 }
 
-/// A step that needs all its arguments, for every row.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Function {
-    Binary(Operator),
-    Not,
-    Negate,
-    IsNull,
-    Cast,
-    TryCast,
-    InList(Arc<[ScalarValue]>),
-    Scalar(Arc<ScalarUDF>),
-}
-
-impl Function {
-    /// Whether it is a waste to try it on values that no row has: a length could make a result of any size.
-    pub fn may_explode(&self) -> bool {
-        let names = ["repeat", "lpad", "rpad", "array_repeat", "array_resize", "range", "generate_series"];
-        matches!(self, Self::Scalar(function) if names.contains(&function.name()))
-    }
-}
-
 impl Dag {
-    pub(super) fn catches_errors(&self) -> bool {
+    pub fn catches_errors(&self) -> bool {
         self.nodes.iter().any(|node| matches!(node.form.step, Step::Try | Step::ErrorOf(_)))
     }
 
-    pub(super) fn rule_sites(&self) -> impl Iterator<Item = &RuleSite> {
+    pub fn rule_sites(&self) -> impl Iterator<Item = &RuleSite> {
         self.nodes.iter().filter_map(|node| if let Step::Rules(site) = &node.form.step { Some(site) } else { None })
     }
 }

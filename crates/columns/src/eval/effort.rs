@@ -3,11 +3,8 @@
 use arrow::datatypes::DataType;
 use datafusion_expr::Operator;
 
-use super::{
-    Function,
-    dag::{Form, Node, Step},
-};
-use crate::{Column, fast::Combinations};
+use super::dag::{Form, Node, Step};
+use crate::{Column, fast::Combinations, plain::Function};
 
 /// The unit is one simple pass over narrow integers, about a tenth of a nanosecond a row.
 const LOOK_UP: usize = 4;

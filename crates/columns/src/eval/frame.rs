@@ -12,8 +12,8 @@ use arrow::{buffer::BooleanBuffer, datatypes::DataType};
 use baton_plan::EvalError;
 
 use super::{
-    Dag, Function, Iteration, Kernels, NodeId,
-    attempt::{Attempt, Attempter},
+    Context, Dag, Kernels, NodeId, RuleSite,
+    attempt::Attempter,
     budget::Budget,
     dag::{Form, Step},
     effort::Effort,
@@ -22,15 +22,14 @@ use crate::{
     Batch, Column, Selection,
     column::{Question, Recall},
     fast::{self, Combinations, linear::Term},
-    plain,
-    rules::RuleSite,
+    plain::{self, Attempt, Function},
     simd,
 };
 
 pub(crate) struct Frame<'a> {
     dag: &'a Dag,
     batch: &'a Batch,
-    iteration: &'a Iteration,
+    iteration: &'a dyn Context,
     kernels: Kernels,
     budget: Budget,
     is_speculating: bool,
@@ -56,7 +55,7 @@ impl From<EvalError> for Stop {
 }
 
 impl<'a> Frame<'a> {
-    pub fn new(dag: &'a Dag, batch: &'a Batch, iteration: &'a Iteration, kernels: Kernels) -> Self {
+    pub fn new(dag: &'a Dag, batch: &'a Batch, iteration: &'a dyn Context, kernels: Kernels) -> Self {
         let (known, budget) = (vec![None; dag.nodes.len()], Budget::begin(batch.rows()));
         Self {
             dag,
@@ -272,7 +271,7 @@ impl<'a> Frame<'a> {
 
     fn rules(&mut self, site: &RuleSite, form: &Form) -> Result<Column, Stop> {
         self.stop_speculating()?;
-        let rules = site.bind(self.iteration)?;
+        let rules = self.iteration.rules(site)?;
         let column = |&position: &usize| self.node(form.arguments[site.argument(position).expect("bound above")]);
         let scope = Batch::new(rules.columns().iter().map(column).collect::<Result<_, _>>()?, self.batch.rows());
         Ok(rules.apply(site.function, &scope, self.iteration, self.kernels)?)

@@ -1,31 +1,18 @@
-//! Evaluates expressions over batches.
+//! The interpreter: expressions as a graph, and one evaluation of that graph over one batch.
 
 mod attempt;
 mod budget;
+mod context;
 mod dag;
 mod effort;
 mod frame;
-mod iteration;
 mod terms;
 
 use std::sync::OnceLock;
 
-pub(crate) use attempt::values_and_errors;
-use baton_plan::{EvalError, Expr};
-pub(crate) use budget::check_wanted;
-pub(crate) use dag::{Dag, DagBuilder, Function, NodeId};
+pub(crate) use context::{Context, RuleSite, Rules};
+pub(crate) use dag::{Dag, DagBuilder, NodeId};
 pub(crate) use frame::Frame;
-pub use iteration::Iteration;
-
-use crate::{Batch, Column, column::width::most_bytes};
-
-/// A list of expressions, compiled. What they have in common is computed once for each batch.
-#[derive(Debug)]
-pub struct Evaluator {
-    dag: Dag,
-    roots: Vec<NodeId>,
-    kernels: Kernels,
-}
 
 /// Which code computes the results. They are the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,76 +34,5 @@ impl Kernels {
     /// Chooses for the whole process. Call it before any expression is compiled.
     pub fn use_everywhere(self) {
         CONFIGURED.set(self).expect("the kernels are chosen once, before their first use");
-    }
-}
-
-impl Evaluator {
-    /// Compiles `expressions`.
-    pub fn new(expressions: &[Expr]) -> Self {
-        Self::with_kernels(expressions, Kernels::configured())
-    }
-
-    /// Compiles `expressions`, for the given kernels.
-    pub fn with_kernels(expressions: &[Expr], kernels: Kernels) -> Self {
-        let mut builder = DagBuilder::default();
-        let roots = expressions.iter().map(|expression| builder.add(expression)).collect();
-        Self { dag: builder.finish(), roots, kernels }
-    }
-
-    /// Compiles the rule sets that the expressions use, as a lane starts. Where errors are tracked a bad one is an
-    /// error only for the rows that it is applied to, and so not yet here.
-    pub fn bind(&self, iteration: &Iteration) -> Result<(), EvalError> {
-        self.dag.rule_sites().try_for_each(|site| match site.bind(iteration) {
-            Err(error) if error.is_of_workflow() && self.dag.catches_errors() => Ok(()),
-            bound => bound.map(drop),
-        })
-    }
-
-    /// One column for each expression. One that only names a column gives that column, unread.
-    pub fn evaluate(&self, batch: &Batch, iteration: &Iteration) -> Result<Vec<Column>, EvalError> {
-        match self.at_once(batch, iteration) {
-            Err(EvalError::NoRoom(_)) if batch.rows() > 1 => self.evaluate_in_pieces(batch, iteration),
-            outcome => outcome,
-        }
-    }
-
-    /// For rows whose values on the way are too large to have all at once. The results must not be.
-    #[cold]
-    fn evaluate_in_pieces(&self, batch: &Batch, iteration: &Iteration) -> Result<Vec<Column>, EvalError> {
-        let most_bytes = 2 * most_bytes(batch.rows()).max(batch.bytes());
-        let (mut pieces, mut bytes) = (Vec::new(), 0);
-        self.each_piece(batch, iteration, |piece| {
-            bytes += piece.bytes();
-            pieces.push(piece);
-            let cause = || format!("its expressions give over {} MiB for one batch of rows", most_bytes >> 20);
-            if bytes <= most_bytes { Ok(()) } else { Err(EvalError::NoRoom(cause())) }
-        })?;
-        Ok(Batch::concat(&pieces).columns().to_vec())
-    }
-
-    /// Gives the results to `take`: all at once, or else in order for as many rows at a time as there is room for.
-    pub fn each_piece(
-        &self,
-        batch: &Batch,
-        iteration: &Iteration,
-        mut take: impl FnMut(Batch) -> Result<(), EvalError>,
-    ) -> Result<(), EvalError> {
-        let (mut done, mut step) = (0, batch.rows());
-        while done < batch.rows() {
-            let rows = batch.slice(done, step.min(batch.rows() - done));
-            match self.at_once(&rows, iteration) {
-                Err(EvalError::NoRoom(_)) if rows.rows() > 1 => step = rows.rows() / 2,
-                columns => {
-                    take(Batch::new(columns?, rows.rows()))?;
-                    done += rows.rows();
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn at_once(&self, batch: &Batch, iteration: &Iteration) -> Result<Vec<Column>, EvalError> {
-        let mut frame = Frame::new(&self.dag, batch, iteration, self.kernels);
-        self.roots.iter().map(|&root| frame.value(root)).collect()
     }
 }

@@ -4,10 +4,10 @@ use arrow::datatypes::DataType;
 use datafusion_expr::Operator;
 
 use super::{
-    Dag, Function, NodeId,
+    Dag, NodeId,
     dag::{Form, Step},
 };
-use crate::fast::linear::Term;
+use crate::{fast::linear::Term, plain::Function};
 
 impl Dag {
     /// The terms of `form`, in order, if it is a sum, a difference or a product of numbers. A node that has other

@@ -10,7 +10,10 @@ use datafusion_common::ScalarValue;
 use hashbrown::HashMap;
 
 use super::{by_rows, choose};
-use crate::{BATCH_ROWS, Column, Ints, Selection, Values, eval::Function, plain::Call};
+use crate::{
+    BATCH_ROWS, Column, Ints, Selection, Values,
+    plain::{Call, Function},
+};
 
 /// What one thread may remember. Beyond it, it forgets everything.
 const MEMORY_BYTES: usize = 2 << 20;

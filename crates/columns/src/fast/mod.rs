@@ -27,7 +27,12 @@ pub(crate) use choose::{choose, logic};
 pub(crate) use combinations::Combinations;
 use datafusion_expr::Operator;
 
-use crate::{Column, column::int_scalar, eval::Function, plain::Call, simd};
+use crate::{
+    Column,
+    column::int_scalar,
+    plain::{Call, Function},
+    simd,
+};
 
 /// The function of at least one row, if a kernel can give it. For a guess, it must also cost less than leaving out the
 /// rows that do not matter, which searching a text does not.

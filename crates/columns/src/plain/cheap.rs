@@ -6,8 +6,8 @@
 use arrow::datatypes::DataType;
 use datafusion_expr::Operator;
 
-use super::Call;
-use crate::{Column, column::width::most_bytes, eval::Function};
+use super::{Call, Function};
+use crate::{Column, column::width::most_bytes};
 
 /// A constant argument takes no room until a function repeats it for each row.
 const MOST_ARGUMENTS: usize = 64;

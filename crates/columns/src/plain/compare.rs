@@ -3,30 +3,15 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, BooleanArray, make_array},
+    array::{Array, ArrayRef, AsArray, BooleanArray},
     compute::{self, or_kleene},
-    datatypes::{Float32Type, Float64Type},
 };
 use baton_plan::EvalError;
 use datafusion_common::ScalarValue;
 use datafusion_expr::{ColumnarValue, Operator};
 
-use crate::{canonical_bits, eval::check_wanted};
-
-/// The same values, with one zero and one NaN, so that Arrow's total order is SQL's.
-pub(crate) fn comparable(array: &ArrayRef) -> ArrayRef {
-    if let Some(floats) = array.as_primitive_opt::<Float64Type>() {
-        Arc::new(floats.unary::<_, Float64Type>(|float| f64::from_bits(canonical_bits(float))))
-    } else if let Some(floats) = array.as_primitive_opt::<Float32Type>() {
-        Arc::new(floats.unary::<_, Float32Type>(|float| if float.is_nan() { f32::NAN } else { float + 0.0 }))
-    } else if array.data_type().is_nested() {
-        let data = array.to_data();
-        let children = data.child_data().iter().map(|child| comparable(&make_array(child.clone())).to_data()).collect();
-        make_array(data.into_builder().child_data(children).build().expect("the children keep their shapes"))
-    } else {
-        array.clone()
-    }
-}
+use super::check_wanted;
+use crate::column::comparable;
 
 pub(super) fn comparable_value(value: ColumnarValue) -> Result<ColumnarValue, EvalError> {
     Ok(match value {

@@ -1,11 +1,13 @@
 //! The plain path: every function of every type, by Arrow's and DataFusion's kernels. It defines what the results
 //! are, and it alone reports errors.
 
+mod attempt;
 mod cheap;
 mod compare;
 mod control;
 mod corrections;
 mod exp_ln;
+mod function;
 mod growth;
 mod math;
 mod sandboxed;
@@ -14,25 +16,24 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, ListArray, RecordBatch, RecordBatchOptions, UInt32Array},
-    compute::{self, CastOptions},
+    compute::{self},
     datatypes::{DataType, Decimal128Type, Decimal256Type, Field, Schema},
 };
+pub(crate) use attempt::{Attempt, by_halves, failed_rows, first_errors};
 use baton_plan::EvalError;
+use baton_sandbox::Supervisor;
 use baton_types::{add_intervals, cast_to_text, is_zoned_sum};
 pub(crate) use cheap::is_short_search;
-pub(crate) use compare::comparable;
 pub(crate) use control::{choose, logic, rows_equal_to};
 use datafusion_common::config::ConfigOptions;
 use datafusion_expr::{ColumnarValue, Operator, ScalarFunctionArgs, ScalarUDF};
 use datafusion_physical_expr::{PhysicalExpr, expressions as physical};
 pub(crate) use exp_ln::{exp, is_ordinary_power, ln, log2, log10, ordinary_power, power};
+pub(crate) use function::Function;
 pub use sandboxed::{FUNCTION_TASK, use_sandboxes};
 
 use self::sandboxed::Errors;
-use crate::{
-    Batch, Column,
-    eval::{Function, check_wanted},
-};
+use crate::{Batch, Column, column::conform};
 
 /// A function where it stands in an expression.
 pub(crate) struct Call<'a> {
@@ -110,12 +111,9 @@ impl Call<'_> {
     }
 }
 
-/// `array` in exactly the given type.
-pub(crate) fn conform(array: ArrayRef, data_type: &DataType) -> Result<ArrayRef, EvalError> {
-    if array.data_type() == data_type {
-        return Ok(array);
-    }
-    Ok(compute::cast_with_options(&array, data_type, &CastOptions { safe: false, ..Default::default() })?)
+/// Fails once nobody waits for the result.
+pub(crate) fn check_wanted() -> Result<(), EvalError> {
+    if Supervisor::is_cancelled() { Err(EvalError::Interrupted("its epoch is over".into())) } else { Ok(()) }
 }
 
 fn argument(column: &Column, is_literal: bool) -> Result<ColumnarValue, EvalError> {

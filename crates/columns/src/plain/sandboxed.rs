@@ -14,11 +14,8 @@ use baton_sandbox::{Limits, Stop, Supervisor, Task};
 use datafusion_expr::ScalarUDF;
 use serde::{Deserialize, Serialize};
 
-use super::{Call, cheap::PATTERN_OPERATORS};
-use crate::{
-    Batch, Column,
-    eval::{Function, values_and_errors},
-};
+use super::{Call, Function, attempt::values_and_errors, cheap::PATTERN_OPERATORS};
+use crate::{Batch, Column};
 
 /// For a program's list of the tasks that a sandbox can do.
 pub const FUNCTION_TASK: Task = Task { name: "function", run: serve };

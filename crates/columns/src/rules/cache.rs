@@ -1,6 +1,9 @@
 //! Reads a version's rule set, and remembers the predicates that it has parsed.
 
-use std::sync::{Arc, atomic::AtomicUsize};
+use std::{
+    any::Any,
+    sync::{Arc, atomic::AtomicUsize},
+};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, RecordBatch},
@@ -13,9 +16,8 @@ use parking_lot::Mutex;
 use super::{
     predicate::Predicate,
     set::{RuleSet, Weights},
-    sieve::Findings,
 };
-use crate::plain::conform;
+use crate::column::conform;
 
 /// The bytes of predicate text after which a generation is full. Parsed, a text takes some twenty times as much.
 const GENERATION_BYTES: usize = 256 * 1024;
@@ -30,7 +32,8 @@ pub struct RuleCache {
     state_names: Vec<String>,
     /// One for each scope in the workflow.
     scopes: Mutex<HashMap<Columns, Arc<Mutex<Parsed>>>>,
-    findings: Mutex<HashMap<Arc<Sieving>, Arc<Mutex<Findings>>>>,
+    /// What each sieve has found out so far, in a type of the sieve's own.
+    findings: Mutex<HashMap<Arc<Sieving>, Arc<dyn Any + Send + Sync>>>,
     /// The bytes in which predicates and sieves may still remember their rows.
     room: Arc<AtomicUsize>,
 }
@@ -63,15 +66,16 @@ impl RuleCache {
         Self { room: Arc::new(bytes.into()), ..self }
     }
 
-    pub(super) fn room(&self) -> &Arc<AtomicUsize> {
+    pub(crate) fn room(&self) -> &Arc<AtomicUsize> {
         &self.room
     }
 
-    pub(super) fn findings(&self, sieving: &Arc<Sieving>) -> Arc<Mutex<Findings>> {
-        self.findings.lock().entry(sieving.clone()).or_default().clone()
+    pub(crate) fn memory_of<T: Any + Default + Send + Sync>(&self, sieving: &Arc<Sieving>) -> Arc<T> {
+        let findings = self.findings.lock().entry(sieving.clone()).or_insert_with(|| Arc::new(T::default())).clone();
+        findings.downcast().expect("all sieves keep one type")
     }
 
-    pub(crate) fn bind(
+    pub(super) fn bind(
         &self,
         version: u64,
         state: usize,

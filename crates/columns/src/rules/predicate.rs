@@ -12,7 +12,7 @@ use baton_plan::Expr;
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 
-use super::sieve::Bounded;
+use super::Bounded;
 use crate::column::Serial;
 
 /// A predicate stands still once it has been in so many versions in a row.

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use arrow::{buffer::BooleanBuffer, datatypes::DataType};
 use baton_plan::{EvalError, Expr, RuleFunction};
 
-use super::{predicate::Predicate, sieve::Bounded};
+use super::{Bounded, predicate::Predicate};
 use crate::{
-    Batch, Column, Ints, Iteration, Kernels,
+    Batch, Column, Ints, Kernels,
     column::{Hits, Serial},
-    eval::{Dag, DagBuilder, Frame, NodeId},
+    eval::{Context, Dag, DagBuilder, Frame, NodeId, Rules},
     fast,
 };
 
@@ -28,7 +28,7 @@ pub(crate) struct RuleSet {
 }
 
 #[derive(Debug)]
-pub(super) enum Weights {
+pub(crate) enum Weights {
     Int(Vec<i64>),
     Float(Vec<f64>),
 }
@@ -51,22 +51,22 @@ impl RuleSet {
     }
 
     /// The same rules, with other predicates and weights.
-    pub(super) fn with(&self, predicates: Vec<Expr>, weights: Weights) -> Self {
+    pub fn with(&self, predicates: Vec<Expr>, weights: Weights) -> Self {
         let parsed = predicates.into_iter().map(|predicate| Predicate::new(predicate, Arc::default()).into()).collect();
         Self::new(&self.name, self.ids.clone(), weights, parsed, vec![None; self.ids.len()])
     }
 
-    pub(super) fn weights(&self) -> &Weights {
+    pub fn weights(&self) -> &Weights {
         &self.weights
     }
 
     /// The id, the predicate and the weight of each rule.
-    pub(super) fn each(&self) -> impl Iterator<Item = (i64, &Bounded, f64)> {
+    pub fn each(&self) -> impl Iterator<Item = (i64, &Bounded, f64)> {
         (0..self.ids.len()).map(|at| (self.ids[at], self.parsed[at].bounded(), self.weight(at)))
     }
 
     /// The predicate and the weight of one.
-    pub(super) fn get(&self, id: i64) -> Option<(&Bounded, f64)> {
+    pub fn get(&self, id: i64) -> Option<(&Bounded, f64)> {
         self.ids.binary_search(&id).ok().map(|at| (self.parsed[at].bounded(), self.weight(at)))
     }
 
@@ -77,54 +77,8 @@ impl RuleSet {
         }
     }
 
-    /// The positions in the scope of the columns that the rules name.
-    pub fn columns(&self) -> &[usize] {
-        &self.columns
-    }
-
-    /// `batch` has the [`RuleSet::columns`].
-    pub fn apply(
-        &self,
-        function: RuleFunction,
-        batch: &Batch,
-        iteration: &Iteration,
-        kernels: Kernels,
-    ) -> Result<Column, EvalError> {
-        self.combine(function, self.hits(batch, iteration, kernels)?, batch.rows(), kernels)
-    }
-
-    /// The graph of the predicates, and the node of each.
-    pub fn predicates(&self) -> (&Dag, &[NodeId]) {
-        (&self.dag, &self.predicates)
-    }
-
-    /// Names the rule at this position in an error of its predicate.
-    pub fn blame(&self, rule: usize, error: EvalError) -> EvalError {
-        error.within(&format!("{}: rule {}", self.name, self.ids[rule]))
-    }
-
-    /// The result of a call, from the rows of which each rule is true.
-    pub fn combine(
-        &self,
-        function: RuleFunction,
-        hits: Vec<BooleanBuffer>,
-        rows: usize,
-        kernels: Kernels,
-    ) -> Result<Column, EvalError> {
-        let is_fast = kernels == Kernels::Fast;
-        match (function, &self.weights) {
-            (RuleFunction::Hit, _) => self.lists(hits, rows),
-            (_, Weights::Int(weights)) if is_fast && let Some(scores) = fast::score::ints(&hits, weights, rows) => {
-                Ok(scores)
-            }
-            (_, Weights::Int(weights)) => self.int_scores(&hits, weights, rows),
-            (_, Weights::Float(weights)) if is_fast => Ok(fast::score::floats(&hits, weights, rows)),
-            (_, Weights::Float(weights)) => Ok(float_scores(&hits, weights, rows)),
-        }
-    }
-
     /// The rows of which each rule is true.
-    fn hits(&self, batch: &Batch, iteration: &Iteration, kernels: Kernels) -> Result<Vec<BooleanBuffer>, EvalError> {
+    fn hits(&self, batch: &Batch, iteration: &dyn Context, kernels: Kernels) -> Result<Vec<BooleanBuffer>, EvalError> {
         let mut frame = Frame::new(&self.dag, batch, iteration, kernels);
         let serial = |column: &Column| column.serial(iteration.version()).filter(|_| kernels == Kernels::Fast);
         let serials: Vec<Option<Serial>> = batch.columns().iter().map(serial).collect();
@@ -157,6 +111,49 @@ impl RuleSet {
     fn lists(&self, hits: Vec<BooleanBuffer>, rows: usize) -> Result<Column, EvalError> {
         let too_many = || EvalError::Invalid(format!("{}: too many rules are hit to list them", self.name));
         Ok(Column::from_hits(Hits::new(self.ids.iter().copied().zip(hits).collect()).ok_or_else(too_many)?, rows))
+    }
+}
+
+impl Rules for RuleSet {
+    fn columns(&self) -> &[usize] {
+        &self.columns
+    }
+
+    fn apply(
+        &self,
+        function: RuleFunction,
+        batch: &Batch,
+        iteration: &dyn Context,
+        kernels: Kernels,
+    ) -> Result<Column, EvalError> {
+        self.combine(function, self.hits(batch, iteration, kernels)?, batch.rows(), kernels)
+    }
+
+    fn predicates(&self) -> (&Dag, &[NodeId]) {
+        (&self.dag, &self.predicates)
+    }
+
+    fn blame(&self, rule: usize, error: EvalError) -> EvalError {
+        error.within(&format!("{}: rule {}", self.name, self.ids[rule]))
+    }
+
+    fn combine(
+        &self,
+        function: RuleFunction,
+        hits: Vec<BooleanBuffer>,
+        rows: usize,
+        kernels: Kernels,
+    ) -> Result<Column, EvalError> {
+        let is_fast = kernels == Kernels::Fast;
+        match (function, &self.weights) {
+            (RuleFunction::Hit, _) => self.lists(hits, rows),
+            (_, Weights::Int(weights)) if is_fast && let Some(scores) = fast::score::ints(&hits, weights, rows) => {
+                Ok(scores)
+            }
+            (_, Weights::Int(weights)) => self.int_scores(&hits, weights, rows),
+            (_, Weights::Float(weights)) if is_fast => Ok(fast::score::floats(&hits, weights, rows)),
+            (_, Weights::Float(weights)) => Ok(float_scores(&hits, weights, rows)),
+        }
     }
 }
 

@@ -19,13 +19,13 @@ pub(super) trait Flag: Sized {
 macro_rules! with_flags {
     ($simd:expr, $value:ty, |$flag:ident| $body:expr) => {{
         let width = match size_of::<$value>() {
-            _ if $simd.0 != Level::Avx512 => $crate::column::Width::I8,
-            1 => $crate::column::Width::I8,
-            2 => $crate::column::Width::I16,
-            4 => $crate::column::Width::I32,
-            _ => $crate::column::Width::I64,
+            _ if $simd.0 != Level::Avx512 => $crate::simd::Width::I8,
+            1 => $crate::simd::Width::I8,
+            2 => $crate::simd::Width::I16,
+            4 => $crate::simd::Width::I32,
+            _ => $crate::simd::Width::I64,
         };
-        $crate::column::with_width!(width, |$flag| $body)
+        $crate::simd::with_width!(width, |$flag| $body)
     }};
 }
 pub(super) use with_flags;

@@ -6,6 +6,7 @@ mod flags;
 mod lookup;
 mod loops;
 mod masks;
+mod width;
 
 use std::sync::OnceLock;
 
@@ -15,6 +16,7 @@ pub(crate) use lookup::{lookup_bytes, lookup_wide, lookup_words};
 pub use loops::{extend, map, zip};
 pub use masks::{Side, bits, blend, zip_bits};
 pub(crate) use masks::{Words, add_where, count_set, set_positions};
+pub(crate) use width::{Width, with_width};
 
 /// Runs `kernel` compiled for the best instructions that this processor has.
 ///

@@ -2,6 +2,7 @@
 
 mod build;
 mod kernels;
+mod layers;
 mod letters;
 mod random;
 mod rules;

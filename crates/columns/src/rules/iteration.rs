@@ -6,7 +6,8 @@ use arrow::array::RecordBatch;
 use baton_plan::{EvalError, RuleCall, ScopeColumn};
 use parking_lot::Mutex;
 
-use crate::rules::{RuleCache, RuleSet};
+use super::{RuleCache, RuleSet};
+use crate::eval::{Context, RuleSite, Rules};
 
 /// One version's number and state. Version 0, with no state, stands for the work before the loop.
 pub struct Iteration {
@@ -36,10 +37,6 @@ impl Iteration {
         self.newest.get_or_init(|| Self::new(self.version, self.last, state, self.cache.clone()).into());
     }
 
-    pub(crate) fn newest(&self) -> &Self {
-        self.newest.get().expect("a stage that applies the newest rules waits for them")
-    }
-
     /// `$iteration`.
     pub fn version(&self) -> u64 {
         self.version
@@ -57,14 +54,24 @@ impl Iteration {
 
     /// Compiles the rule set of a call, so that no lane need wait for another to do that. An error is left for them.
     pub fn bind_ahead(&self, call: &RuleCall) {
-        _ = self.rules(call.state, &call.scope);
+        _ = self.bound(call.state, &call.scope);
     }
 
     pub(crate) fn cache(&self) -> &RuleCache {
         &self.cache
     }
 
-    pub(crate) fn rules(&self, state: usize, scope: &Arc<[ScopeColumn]>) -> Result<Arc<RuleSet>, EvalError> {
+    /// The rules that a call applies. It has an argument for each column that they name.
+    pub(crate) fn rule_set(&self, site: &RuleSite) -> Result<Arc<RuleSet>, EvalError> {
+        let newest = || &**self.newest.get().expect("a stage that applies the newest rules waits for them");
+        let rules = if site.is_newest { newest() } else { self }.bound(site.state, &site.scope)?;
+        match rules.columns().iter().find(|&&column| site.argument(column).is_none()) {
+            Some(&pruned) => Err(EvalError::PrunedColumn(site.scope[pruned].name.clone())),
+            None => Ok(rules),
+        }
+    }
+
+    fn bound(&self, state: usize, scope: &Arc<[ScopeColumn]>) -> Result<Arc<RuleSet>, EvalError> {
         let binding = {
             let mut bindings = self.bindings.lock();
             let is_wanted = |known: &&Arc<Binding>| {
@@ -78,5 +85,19 @@ impl Iteration {
         };
         let table = self.state.get(state).expect("rules are applied inside the loop");
         binding.rules.get_or_init(|| self.cache.bind(self.version, state, table, scope)).clone()
+    }
+}
+
+impl Context for Iteration {
+    fn version(&self) -> u64 {
+        self.version
+    }
+
+    fn is_last(&self) -> bool {
+        self.last
+    }
+
+    fn rules(&self, site: &RuleSite) -> Result<Arc<dyn Rules>, EvalError> {
+        Ok(self.rule_set(site)?)
     }
 }

@@ -13,7 +13,7 @@ use baton_plan::RuleFunction;
 use parking_lot::Mutex;
 
 use super::{Sieve, envelope::Envelope};
-use crate::{Batch, Column, Int, Iteration, Kernels, Selection, column::Serial, simd, with_ints};
+use crate::{Batch, Column, Int, Iteration, Kernels, Selection, column::Serial, eval::Rules, simd, with_ints};
 
 /// One row in so many is likely: the first of these that leaves the others well below the threshold.
 const LIKELY_GAPS: [usize; 3] = [16, 8, 4];

@@ -5,11 +5,8 @@ use std::sync::Arc;
 
 use hashbrown::HashMap;
 
-use super::Bounded;
-use crate::rules::{RuleSet, set::Weights};
+use crate::rules::{Bounded, MOST_MAGNITUDE, RuleSet, Weights};
 
-/// Up to here, a few thousand numbers add up without an overflow, and a float holds each of them.
-pub(super) const MOST_MAGNITUDE: f64 = (1u64 << 40) as f64;
 /// A bound gets room for so many of its largest recent steps.
 const SLACK_STEPS: f64 = 16.0;
 /// What is left of a step after each version.

@@ -5,11 +5,12 @@ use baton_plan::{Expr, ExprKind};
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
-use super::envelope::MOST_MAGNITUDE;
+/// Up to here, a few thousand numbers add up without an overflow, and a float holds each of them.
+pub(crate) const MOST_MAGNITUDE: f64 = (1u64 << 40) as f64;
 
 /// A predicate, taken apart.
 #[derive(Clone, Debug)]
-pub(in crate::rules) struct Bounded {
+pub(crate) struct Bounded {
     /// The predicate, with zeros for its bounds.
     pub shape: Expr,
     /// Each with the sign by which a greater one lets more rows pass.

@@ -5,7 +5,6 @@
 //! copied. The others are **cleared**, and only the greatest of their scores is kept. Each version works out from its
 //! own rules how high a cleared row could now score. If that is not below the threshold, the batch is sieved again.
 
-mod bounds;
 mod envelope;
 mod split;
 
@@ -13,7 +12,6 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use baton_plan::{EvalError, Exception, Expr, Sieving, columns_of};
-pub(super) use bounds::Bounded;
 use datafusion_common::ScalarValue;
 use hashbrown::HashMap;
 use parking_lot::Mutex;
@@ -22,8 +20,7 @@ use self::{
     envelope::{Envelope, Excess, Movements},
     split::{Split, numbers},
 };
-use super::{RuleSet, RuleSite};
-use crate::{Batch, Column, Evaluator, Iteration, Kernels, column::Serial};
+use crate::{Batch, Column, Evaluator, Iteration, Kernels, column::Serial, eval::RuleSite, rules::RuleSet};
 
 /// With fewer rows, a second batch costs more than it saves.
 const LEAST_ROWS: usize = 4096;
@@ -113,7 +110,8 @@ impl Sieve {
 
     /// For a lane that compares the score with nothing but the values in `thresholds`. `None` if there is no use in it.
     pub fn sifter(self: &Arc<Self>, thresholds: &[Column], iteration: &Iteration) -> Result<Option<Sifter>, EvalError> {
-        let (rules, findings) = (self.site.bind(iteration)?, iteration.cache().findings(&self.sieving));
+        let (rules, findings) =
+            (iteration.rule_set(&self.site)?, iteration.cache().memory_of::<Mutex<Findings>>(&self.sieving));
         findings.lock().movements.note(iteration.version(), &rules);
         // Nothing reaches a NULL or a NaN, and `min` skips them.
         let least = |least: f64, threshold: &Column| Some(numbers(threshold)?.into_iter().fold(least, f64::min));
