@@ -62,13 +62,13 @@ way is taken, and not the rows.
 
 | cache | lives for | key | verdict |
 | --- | --- | --- | --- |
-| prepared tables (`worker/src/memory/prepared.rs`) | the process | fingerprint, and the shard and shard count, the split, or the worker group and the build | **fixed**, in the fingerprint and in the split |
+| prepared tables (`runtime/src/memory/prepared.rs`) | the process | fingerprint, and the shard and shard count, the split, or the worker group and the build | **fixed**, in the fingerprint and in the split |
 | results of a function (`columns/src/fast/distinct.rs`) | a thread | the call, and each argument's type and values | **fixed** |
-| a run by its id (`worker/src/clients/submit.rs`) | the catalog | id, checked against the request's digest | **fixed** |
-| rule cache between epochs (`worker/src/memory/rules.rs`) | a run | the run, and the digest of its workflow and inputs | **fixed** |
+| a run by its id (`frontend/src/submit.rs`) | the catalog | id, checked against the request's digest | **fixed** |
+| rule cache between epochs (`runtime/src/memory/rules.rs`) | a run | the run, and the digest of its workflow and inputs | **fixed** |
 | DataFusion's computed columns | a query | their names | **fixed**, but see below |
-| graphs and plans (`worker/src/plans.rs`) | the process | digest of the serialized workflow and inputs; the whole `Sizing`; a revised plan is not kept | exact |
-| submissions (`worker/src/cluster/submissions.rs`), checkpoint files | the process, the disk | digest of their bytes | exact |
+| graphs and plans (`submission/src/plans.rs`) | the process | digest of the serialized workflow and inputs; the whole `Sizing`; a revised plan is not kept | exact |
+| submissions (`submission/src/cache.rs`), checkpoint files | the process, the disk | digest of their bytes | exact |
 | equal operators (`sql/src/algebra/emit.rs`, `optimizer/src/rewrite/merge.rs`, `cut/draft.rs`) | a plan | the whole operator with its inputs and types, by derived equality | exact |
 | equal expressions (`columns/src/eval/dag.rs`, `optimizer/src/rewrite/hoist.rs`) | a plan | the whole expression with its type; floats compare by their bits | exact |
 | join indexes (`operators/src/part.rs`) | the table's part | the key's expressions, none of which depends on the version, and the kernels | exact |
@@ -78,13 +78,13 @@ way is taken, and not the rows.
 | sieve findings and envelopes (`rules/sieve/`) | a run | the whole `Sieving`, and serial numbers; each version proves again that a finding holds | exact |
 | dictionary translations (`operators/src/keys/text.rs`, `column/concat.rs`) | a key table | 128-bit digest of the texts and their lengths; look-ups are forgotten when keys are added | exact |
 | composed selections (`column/selection.rs`), a column's tally and size | the object | the object itself, whose address a weak reference keeps from reuse | exact |
-| a stream's next batch (`worker/src/executor/ahead.rs`) | an epoch | version, stage and the whole split | exact |
+| a stream's next batch (`runtime/src/executor/ahead.rs`) | an epoch | version, stage and the whole split | exact |
 | `--out` folders (`client/src/output/`) | the folder | the run's uid, which is the digest of its submission, with a random number in it | exact |
 | the console's tables, the Python client's runs | a page, an object | the uid | exact |
 | S3 clients and read-ahead (`connectors/src/s3/`) | the process, an open object | the bucket; an offset in one pinned version | exact |
 | group counts, trials and join screens (`operators/src/aggregate/`, `join/screen.rs`), the order of a prepared shard | a plan, an index | the operator | speed only |
 | row counts and skews (`optimizer/src/replan.rs`) | a run | the node, and 64 bits of the key | speed only |
-| which runs prepare the same tables (`worker/src/admission/demand.rs`) | the queue | digest of the fingerprints | speed only |
+| which runs prepare the same tables (`submission/src/demand.rs`) | the queue | digest of the fingerprints | speed only |
 | `why` | | It keeps nothing, and reads the saved versions each time. | |
 
 Fingerprints and digests have 128 bits of XXH3, which guards against accidents and not against an attacker. The

@@ -17,7 +17,7 @@ that those limits had not thought of.
    did within its limits, a worker can do too. It contains causes that no one has thought of, but the worker group can no longer
    compile while the submission is being checked.
 
-**Chosen: 3**, in `worker`'s `dry_run/`, on the `sandbox` crate. The child reads the YAML, compiles, and makes two plans: the
+**Chosen: 3**, in `submission`'s `dry_run/`, on the `sandbox` crate. The child reads the YAML, compiles, and makes two plans: the
 plain one that admission needs, and one for 1,000 workers with every column and with errors as values, which it also explains
 and turns into operators. It tells its parent of each query as it begins it, so a refusal has a line. The limits are on
 processor time and on allocated bytes, which a busy host hardly changes. A worker has at most three such children, two of them

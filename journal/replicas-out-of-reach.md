@@ -27,7 +27,7 @@ not replayed in a loop. It goes on when a reconciler finds a copy, and `baton re
 
 | path | found | now |
 | --- | --- | --- |
-| A run becomes `failed` | In two places: the ledger's error, and the failed replay. Any code in the worker could make a final error from a string. | Only the first. A final error is a `RunError`, which only `message/fault.rs` can make. |
+| A run becomes `failed` | In two places: the ledger's error, and the failed replay. Any code in the worker could make a final error from a string. | Only the first. A final error is a `RunError`, which only `runtime/message/fault.rs` can make. |
 | Errors of Arrow and DataFusion | All were final, also a lack of memory, and offsets that overflow because a batch is large. | Those count as a lack of room. Arrow's kinds are matched one by one, so a new kind does not compile. |
 | One worker cannot spill | **A second defect.** The run paused with "too little room" until a user resumed it, though the other workers had room. | That worker is left out. The run pauses if the same worker fails again before a version is saved, or after four others have. |
 | A spill file cannot be read | The epoch ends and is tried again, but no reason was shown. | It has a reason once it repeats. |

@@ -48,7 +48,7 @@ So our guess, Parquet, was wrong: decoding took 14 MiB. The indexes outlived the
 And the allocator used huge pages, which we believed to be off.
 
 Better counts would have mended these cases and not the next. **So the worker now goes by its size as the kernel gives it**
-(3703eb6, `worker/src/memory/pressure.rs`). Its line is a seventh below the budget, and at least 32 MiB. A lane that finds
+(3703eb6, `runtime/memory/pressure.rs`). Its line is a seventh below the budget, and at least 32 MiB. A lane that finds
 it over the line gives back what is free, then drops tables that no run uses, then sends the oldest rows at rest to disk,
 and their indexes go with them. The counts still decide first, so the simulator, which has no size, still spills. With
 memory to spare all this took under 0.1% of a profile of `calibrate`. Other shapes needed three more things:

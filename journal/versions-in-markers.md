@@ -26,7 +26,7 @@ ourselves, and costs 16 bytes a channel.
 - `Open` leaves with a channel's first rows or with its `Close`, and `Checkpoint` in the same message as `Close`. A quiet
   channel costs one message an iteration, not three, and no credit message at all.
 - An edge sends one version at a time. A lane of a later version keeps its one step of output and waits. That is the
-  whole of the ordering logic; see `executor/outlet.rs`.
+  whole of the ordering logic; see `runtime/executor/outlet.rs`.
 - The work before the loop is version 0, with the same markers. It needed no code of its own for shuffles, errors or
   recovery, and the first iteration starts on each worker as soon as that worker's tables are there.
 - An error is reported with its version, and earlier versions go on. The earliest failure decides, whichever is reported

@@ -12,13 +12,13 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
+use baton_frontend::Worker;
 use baton_host::Slot;
 use baton_protocol::{
     access::{Clearance, Restrictions},
     view::Refusal,
 };
 use baton_security::{Bearer, Credentials};
-use baton_worker::Worker;
 
 use crate::{
     answer::{Answer, Refused},

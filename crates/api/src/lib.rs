@@ -20,10 +20,10 @@ mod state_json;
 use std::sync::Arc;
 
 pub use audit::AUDIT_TARGET;
+use baton_frontend::Worker;
 use baton_host::{Slot, Socket};
 use baton_http::{Server, Sites};
 use baton_protocol::view::{API_HEADER, API_VERSION};
-use baton_worker::Worker;
 pub use guard::Guard;
 pub use render::RENDER_TASK;
 pub use state_json::state_json;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use axum::{Json, Router, http::header, response::IntoResponse, routing::get};
+use baton_frontend::Worker;
 use baton_protocol::view::Refusal;
-use baton_worker::Worker;
 use serde_json::{Value, json};
 
 use crate::answer::Answer;

@@ -4,12 +4,12 @@
 
 use std::time::Duration;
 
+use baton_frontend::Worker;
 use baton_protocol::{
     recovery::Revocations,
     view::{Refusal, Revoke},
 };
 use baton_security::{Bearer, is_valid_name, now_ms};
-use baton_worker::Worker;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 

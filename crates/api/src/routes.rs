@@ -14,12 +14,12 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{get, post},
 };
+use baton_frontend::{Terms, Worker};
 use baton_protocol::{
     Version, codec,
     explanation::Explanation,
     view::{Control, Page, Read, Refusal, Revoke, Role, RunStatus, Submit, Whereabouts, WorkerStatus},
 };
-use baton_worker::{Terms, Worker};
 use serde::Deserialize;
 use serde_json::{Value, json};
 

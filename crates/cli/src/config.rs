@@ -8,10 +8,10 @@ use std::{collections::BTreeMap, env, path::PathBuf, sync::OnceLock, time::Durat
 use anyhow::{Result, anyhow, bail};
 use baton_client::Identity;
 use baton_columns::{Kernels, simd::Level};
+use baton_node::Tuning;
 use baton_optimizer::Replanning;
 use baton_plan::Strategy;
 use baton_protocol::{admission::Policy, delivery};
-use baton_worker::Tuning;
 use clap::{
     Arg, ArgAction, Command, CommandFactory, FromArgMatches, Parser,
     builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser},

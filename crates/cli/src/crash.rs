@@ -4,9 +4,9 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use baton_host::crash::Note;
+use baton_node::Config;
 use baton_protocol::crashes::Crash;
 use baton_security::Credentials;
-use baton_worker::Config;
 
 /// If the catalog takes longer, the report is left to the next process.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -28,6 +28,6 @@ pub fn report(crash: &Crash, spec: &str, credentials: Option<&Credentials>) -> R
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let catalog = baton_catalog::connect(spec, credentials)?;
-        Ok(tokio::time::timeout(REPORT_TIMEOUT, baton_worker::report_crash(&*catalog, crash)).await??)
+        Ok(tokio::time::timeout(REPORT_TIMEOUT, baton_node::report_crash(&*catalog, crash)).await??)
     })
 }

@@ -102,7 +102,7 @@ enum Command {
 
 /// All that a child process of this program can be asked to do.
 const SANDBOX_TASKS: &[baton_sandbox::Task] = &[
-    baton_worker::DRY_RUN_TASK,
+    baton_node::DRY_RUN_TASK,
     baton_columns::FUNCTION_TASK,
     baton_connectors::PARQUET_TASK,
     baton_api::RENDER_TASK,

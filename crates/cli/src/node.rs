@@ -9,12 +9,12 @@ use baton_host::{
     Host,
     crash::{Note, die_by, leave_notes},
 };
+use baton_node::Config;
 use baton_protocol::{
     bounds::{MAX_ADDRESS_BYTES, MAX_LABEL_BYTES},
     recovery::DEFAULT_BOOTSTRAP_EXPECT,
     text::{Text, escape},
 };
-use baton_worker::{Config, Worker};
 use tokio::net::TcpListener;
 
 use crate::{
@@ -159,7 +159,7 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
         tracing::info!(name, machine, address, memory_bytes, threads, version, tls, "worker starts");
         let own_names = [address, &args.listen].into_iter().filter_map(|it| Some(it.rsplit_once(':')?.0.to_owned()));
         let host_names = own_names.chain(args.allow_host.iter().cloned()).collect();
-        let worker = Worker::start(config, host, catalog.clone());
+        let worker = baton_node::start(config, host, catalog.clone());
         let guard = match credentials {
             Some(credentials) => Some(Guard::start(credentials, restrictions, worker.clone()).await),
             None => None,

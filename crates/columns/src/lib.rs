@@ -34,6 +34,7 @@ mod eval;
 mod evaluator;
 mod fast;
 mod hash;
+pub mod ipc;
 mod plain;
 mod row_hash;
 mod rules;

@@ -3,11 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use baton_catalog::{Catalog, Entry, Revision, Unavailable};
+use baton_frontend::Worker;
 use baton_protocol::{
     codec,
     delivery::{REPORTS, Report},
 };
-use baton_worker::Worker;
 use tokio::time::{sleep, timeout};
 
 use crate::{Connection, sink_writer::SinkWriter};

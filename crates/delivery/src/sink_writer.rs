@@ -2,13 +2,13 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use baton_frontend::Worker;
 use baton_protocol::{
     bounds::{MAX_REPORTED_RETRYABLE_FAILURES, MAX_REPORTED_RUNS},
     delivery::Report,
     text::Text,
     view::{Read, Refusal, RunStatus},
 };
-use baton_worker::Worker;
 use tokio::{
     sync::watch,
     task::{AbortHandle, JoinSet},

@@ -10,6 +10,7 @@ mod pool;
 mod port;
 mod real;
 mod resident;
+mod shared;
 mod spill;
 mod tcp;
 
@@ -28,6 +29,7 @@ pub use crate::{
     disk::claim_folder,
     port::{PortLimits, Slot, accept_all},
     resident::resident_bytes,
+    shared::Shared,
     tcp::listen,
 };
 
@@ -89,6 +91,14 @@ pub struct Turn {
     pub is_brief: bool,
     /// Among one run's jobs, the lowest goes first.
     pub rank: u64,
+}
+
+impl Turn {
+    /// For a short job of this analyst's run that only this worker does.
+    pub fn brief(analyst: &str, id: &str) -> Self {
+        let number = |name: &str| xxhash_rust::xxh3::xxh3_128(name.as_bytes()) as u64;
+        Self { analyst: number(analyst), run: number(id), workers: 1, is_brief: true, rank: 0 }
+    }
 }
 
 /// Tasks, threads, and what else differs between two runs of a program.

@@ -2,8 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
+use baton_frontend::Worker;
 use baton_protocol::view::Refusal;
-use baton_worker::Worker;
 use futures::FutureExt;
 use tokio::time::{sleep, timeout};
 

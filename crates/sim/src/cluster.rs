@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use baton_frontend::Worker;
+use baton_node::{Config, Tuning};
 use baton_protocol::{
     codec,
     crashes::{Crash, RunTag},
     recovery::WitnessState,
 };
-use baton_worker::{Config, Tuning, Worker};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
@@ -104,7 +105,7 @@ impl Cluster {
             quota: Default::default(),
             last_crash: state.last_crash.take(),
         };
-        state.worker = Some(Worker::start(config, process.host(), process));
+        state.worker = Some(baton_node::start(config, process.host(), process));
         self.world.mended();
     }
 

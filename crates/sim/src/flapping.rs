@@ -6,8 +6,8 @@
 
 use std::{sync::Arc, time::Duration};
 
+use baton_node::Tuning;
 use baton_protocol::view::Phase;
-use baton_worker::Tuning;
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};

@@ -2,11 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
+use baton_frontend::{Terms, Worker};
 use baton_protocol::{
     Version,
     view::{Control, Page, Phase, Read, Refusal, RunStatus, SavedVersion, Submit},
 };
-use baton_worker::{Terms, Worker};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use baton_node::Tuning;
 use baton_protocol::admission::Policy;
-use baton_worker::Tuning;
 
 use crate::world::Chance;
 

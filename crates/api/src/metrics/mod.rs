@@ -15,8 +15,9 @@ use axum::{
     response::Response,
     routing::get,
 };
+use baton_frontend::Worker;
 use baton_protocol::view::{Phase, RunStatus, WorkerStatus};
-use baton_worker::Worker;
+
 use prometheus::{IntCounterVec, opts};
 
 use self::page::Page;

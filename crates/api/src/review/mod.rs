@@ -13,12 +13,12 @@ use axum::{
     response::Response,
     routing::get,
 };
+use baton_frontend::{Worker, decode_table};
 use baton_protocol::{
     Version,
     review::{Appearance, Released, Tables, Why},
     view::{NamedTable, Page, Refusal, SavedVersion},
 };
-use baton_worker::{Worker, decode_table};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 

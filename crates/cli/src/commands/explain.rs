@@ -2,8 +2,8 @@
 
 use anyhow::{Result, anyhow};
 use baton_client::Client;
+use baton_node::Tuning;
 use baton_plan::{Sizing, Strategy};
-use baton_worker::Tuning;
 use serde_json::json;
 
 use super::check::compile;

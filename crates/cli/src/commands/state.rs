@@ -49,7 +49,7 @@ fn print(saved: &SavedVersion, format: Format) -> Result<()> {
     }
     let mut text = format!("version {}", saved.version);
     for table in &saved.state {
-        let rows = baton_worker::decode_table(&table.arrow)?;
+        let rows = baton_frontend::decode_table(&table.arrow)?;
         text += &format!("\n\n{} ({})\n{}", table.name, show::count(rows.num_rows(), "row"), show::rows(&rows)?);
     }
     show::print(text + "\n");

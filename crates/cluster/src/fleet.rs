@@ -1,0 +1,340 @@
+//! The other workers. The catalog lists them, and only calling one tells whether it is alive.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use baton_catalog::{Catalog, Revision, Unavailable};
+use baton_host::{Host, Shared};
+use baton_net::{NetError, Peers};
+use baton_protocol::{
+    backoff::{BackedOff, Backoff, Failures},
+    copies::Member,
+};
+use baton_store::LocalStores;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    Reply, Request,
+    partial_partitions::PartialPartitions,
+    rpc::{self, Rpc},
+    timeout_scale::TimeoutScale,
+};
+
+const PREFIX: &str = "members/";
+/// An empty entry that is written after each change of a member, so that an unchanged list need not be read again.
+const ROSTER: &str = "roster";
+const SHORT_LIST: usize = 6;
+const LONGEST_RETRY: Duration = Duration::from_millis(200);
+const WARNING_GAP: Duration = Duration::from_secs(12);
+/// A worker whose last call failed gets only this long to answer, so that recovery does not wait for the dead twice.
+const SUSPECT_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// The members of the cluster as this worker knows them, and its way of calling them.
+pub struct Fleet {
+    /// This worker.
+    pub me: Member,
+    /// Its connections.
+    pub peers: Peers,
+    /// The machine that this worker runs on.
+    pub host: Host,
+    /// The members that it cannot reach, although others can.
+    pub partial_partitions: PartialPartitions,
+    /// How long it waits for a silent member.
+    pub timeout_scale: Arc<TimeoutScale>,
+    catalog: Arc<dyn Catalog>,
+    /// By name. No one is ever dropped, so a catalog that has lost its list does not take ours with it.
+    members: Mutex<Arc<[Member]>>,
+    /// What [`ROSTER`] was at, before they were read.
+    roster: Mutex<Option<Revision>>,
+    /// The [`Member::life`] of each worker when it was last in a worker group with this one.
+    lives: Mutex<BTreeMap<String, u64>>,
+    suspects: Mutex<BTreeSet<String>>,
+    backoff: Mutex<Backoff>,
+    /// Where the back-off's clock begins.
+    started: Instant,
+    is_listed: Shared<bool>,
+    /// It stays set: once this worker has said that it may be stopped, an old list must not make it take files again.
+    is_draining: AtomicBool,
+    /// Whether it has drained, and the catalog has listed it as gone.
+    has_retired: AtomicBool,
+}
+
+/// On how many machines these workers are.
+pub fn machines<'a>(members: impl IntoIterator<Item = &'a Member>) -> usize {
+    members.into_iter().map(|member| &member.machine).collect::<BTreeSet<_>>().len()
+}
+
+impl Fleet {
+    pub(crate) fn new(me: Member, host: Host, peers: Peers, catalog: Arc<dyn Catalog>) -> Self {
+        Self {
+            members: Mutex::new(Arc::new([me.clone()])),
+            me,
+            timeout_scale: TimeoutScale::new(peers.clone()),
+            peers,
+            catalog,
+            roster: Mutex::default(),
+            lives: Mutex::default(),
+            suspects: Mutex::default(),
+            backoff: Mutex::default(),
+            started: Instant::now(),
+            host,
+            partial_partitions: PartialPartitions::default(),
+            is_listed: Shared::default(),
+            is_draining: false.into(),
+            has_retired: false.into(),
+        }
+    }
+
+    /// The members, as last read.
+    pub fn known(&self) -> Arc<[Member]> {
+        self.members.lock().clone()
+    }
+
+    /// The members as they are now. A short list is simply read, as that takes one call and not two.
+    pub async fn refresh(&self) -> Result<Arc<[Member]>, Unavailable> {
+        if self.known().len() <= SHORT_LIST {
+            return self.read_all().await;
+        }
+        let roster = self.catalog.get(ROSTER).await?.map(|entry| entry.revision);
+        if roster.is_some() && roster == *self.roster.lock() {
+            return Ok(self.known());
+        }
+        let members = self.read_all().await?;
+        *self.roster.lock() = roster;
+        Ok(members)
+    }
+
+    /// Reads every member's entry, whether or not the list has changed.
+    pub async fn read_all(&self) -> Result<Arc<[Member]>, Unavailable> {
+        // Until this process is listed, a request to drain is one that its predecessor was given.
+        let was_listed = self.is_listed();
+        let entries = self.catalog.list(PREFIX).await?;
+        let listed = entries.iter().filter_map(|entry| serde_json::from_slice(&entry.value).ok());
+        let members = self.merge(|known| known.iter().cloned().chain(listed).collect());
+        // A slow answer may have undone a newer one.
+        *self.roster.lock() = None;
+        if was_listed && members.iter().any(|member| member.draining && member.name == self.me.name) {
+            self.is_draining.store(true, Relaxed);
+        }
+        Ok(members)
+    }
+
+    /// Adds the members of a worker group, and drops what is left of the connections to those that have restarted. Each
+    /// of these would end an epoch, and every worker has its own.
+    pub fn learn(&self, members: &[Member]) {
+        for member in members {
+            if self.lives.lock().insert(member.name.clone(), member.life).is_some_and(|life| life != member.life) {
+                self.peers.hang_up(&member.address);
+            }
+        }
+        self.remember(members);
+    }
+
+    /// Adds those of these members that are not known yet.
+    pub fn remember(&self, members: &[Member]) {
+        self.merge(|known| [members, known].concat());
+    }
+
+    /// Lists this worker afresh. One that is started again is wanted again, even if it was drained.
+    pub(crate) async fn join(&self) {
+        let mut retry = Duration::from_millis(2);
+        let mut warn_at = Instant::now() + WARNING_GAP / 6;
+        while let Err(error) = self.register(&self.me).await {
+            if Instant::now() > warn_at {
+                tracing::warn!("this worker has not joined the cluster yet: {error}");
+                warn_at = Instant::now() + WARNING_GAP;
+            }
+            sleep(retry).await;
+            retry = LONGEST_RETRY.min(retry * 2);
+        }
+        self.is_listed.update(|is_listed| *is_listed = true);
+    }
+
+    /// Whether the catalog has listed this process.
+    pub fn is_listed(&self) -> bool {
+        self.is_listed.peek(|is_listed| *is_listed)
+    }
+
+    /// Waits until it has.
+    pub async fn until_listed(&self) {
+        self.is_listed.until(|is_listed| *is_listed).await;
+    }
+
+    /// Lists `member`, and keeps the failures that its entry has. It is one more if the entry is of an earlier process,
+    /// unless that was drained.
+    async fn register(&self, member: &Member) -> Result<(), Unavailable> {
+        let entry = |listed: Option<Member>| {
+            let failures = match listed {
+                Some(listed) if listed.life != member.life && !listed.draining => listed.failures.down().up(),
+                listed => listed.map(|listed| listed.failures).unwrap_or_default(),
+            };
+            Member { failures: failures.merge(member.failures), ..member.clone() }
+        };
+        self.rewrite(&member.name, entry).await
+    }
+
+    /// Adds the failures in `member` to its entry, and leaves the rest of that as it is.
+    pub async fn list_failures(&self, member: &Member) -> Result<(), Unavailable> {
+        let entry = |listed: Option<Member>| {
+            let listed = listed.unwrap_or_else(|| member.clone());
+            Member { failures: listed.failures.merge(member.failures), ..listed }
+        };
+        self.rewrite(&member.name, entry).await
+    }
+
+    async fn rewrite(&self, name: &str, change: impl Fn(Option<Member>) -> Member) -> Result<(), Unavailable> {
+        let key = format!("{PREFIX}{name}");
+        loop {
+            let entry = self.catalog.get(&key).await?;
+            let member = change(entry.as_ref().and_then(|entry| serde_json::from_slice(&entry.value).ok()));
+            let value = serde_json::to_vec(&member).expect("a member is plain data");
+            if entry.as_ref().is_some_and(|entry| entry.value == value)
+                || self.catalog.swap(&key, entry.map(|entry| entry.revision), value.into()).await?.is_some()
+            {
+                break;
+            }
+        }
+        // If this is refused, another has written it since the change, which does as well.
+        let roster = self.catalog.get(ROSTER).await?.map(|entry| entry.revision);
+        self.catalog.swap(ROSTER, roster, Default::default()).await.map(drop)
+    }
+
+    /// This worker, as the catalog lists it.
+    async fn listing(&self) -> Result<Option<Member>, Unavailable> {
+        let entry = self.catalog.get(&format!("{PREFIX}{}", self.me.name)).await?;
+        Ok(entry.and_then(|entry| serde_json::from_slice(&entry.value).ok()))
+    }
+
+    /// Lists this worker again if the catalog has lost it, and keeps a request to drain. The entry also follows the
+    /// failures of the whole machine, so that the next one is counted on from them, whichever worker has it.
+    pub async fn stay_registered(&self) -> Result<(), Unavailable> {
+        let listed = self.listing().await?;
+        self.observe_failures(&listed);
+        let me = Member {
+            failures: self.backoff.lock().to_list(self.started.elapsed(), &self.me.machine),
+            draining: self.is_draining() || listed.as_ref().is_some_and(|listed| listed.draining),
+            gone: self.has_retired(),
+            ..self.me.clone()
+        };
+        if listed.as_ref() == Some(&me) { Ok(()) } else { self.register(&me).await }
+    }
+
+    /// Lists a worker as asked to hand over its work and its files.
+    pub async fn drain(&self, member: &Member) -> Result<(), Unavailable> {
+        self.register(&Member { draining: true, ..member.clone() }).await
+    }
+
+    /// Lists a worker as gone for good. If it is running after all, it soon undoes that.
+    pub async fn forget(&self, member: &Member) -> Result<(), Unavailable> {
+        self.register(&Member { gone: true, ..member.clone() }).await
+    }
+
+    /// Lists this worker as gone, now that it has handed everything over.
+    pub async fn retire(&self) -> Result<(), Unavailable> {
+        self.register(&Member { draining: true, gone: true, ..self.me.clone() }).await?;
+        self.has_retired.store(true, Relaxed);
+        Ok(())
+    }
+
+    pub(crate) fn has_retired(&self) -> bool {
+        self.has_retired.load(Relaxed)
+    }
+
+    /// Whether this worker has been asked to hand over.
+    pub fn is_draining(&self) -> bool {
+        self.is_draining.load(Relaxed)
+    }
+
+    /// Notes the failures that these entries show, for the back-off of their machines.
+    pub fn observe_failures<'a>(&self, members: impl IntoIterator<Item = &'a Member>) {
+        let (mut backoff, now) = (self.backoff.lock(), self.started.elapsed());
+        members.into_iter().for_each(|member| backoff.observe(now, &member.machine, member.failures));
+    }
+
+    /// The failures of the machine with this label.
+    pub fn failures_of(&self, machine: &str) -> Failures {
+        self.backoff.lock().failures(machine)
+    }
+
+    /// Takes back one failure of this machine. Others learn of it when this worker next renews its entry.
+    pub fn forgive_own_failure(&self) {
+        self.backoff.lock().forgive_one(&self.me.machine);
+    }
+
+    /// The machines that are left out of new epochs just now.
+    pub fn backed_off(&self) -> BackedOff {
+        self.backoff.lock().backed_off(self.started.elapsed())
+    }
+
+    /// Takes a worker to be dead, until it answers a call.
+    pub fn suspect(&self, name: &str) {
+        self.suspects.lock().insert(name.into());
+    }
+
+    /// Makes a call. A member whose call fails is a suspect until one succeeds.
+    pub async fn call<R: Rpc>(&self, member: &Member, request: &R) -> Result<R::Reply, NetError> {
+        self.call_at(&member.name, &member.address, request).await
+    }
+
+    /// The same, for a worker that may not be a known member.
+    pub async fn call_at<R: Rpc>(&self, name: &str, address: &str, request: &R) -> Result<R::Reply, NetError> {
+        let answer = self.peers.call(address, request.traffic(), rpc::encode(request)).await;
+        match answer {
+            Ok(_) => drop(self.suspects.lock().remove(name)),
+            Err(_) => self.suspect(name),
+        }
+        Ok(rpc::decode_reply::<R>(&answer?))
+    }
+
+    /// Whether `member` answers and will take work.
+    pub async fn is_available(&self, member: &Member) -> bool {
+        matches!(self.call(member, &Request::Ping).await, Ok(Reply::Alive { draining: false, .. }))
+    }
+
+    /// The same, with little timeout for a suspect. If so, gives the workers that it cannot reach, and the data roots.
+    pub async fn enlist(&self, member: &Member) -> Option<(Vec<String>, Vec<String>)> {
+        let time_limit = if self.is_suspect(member) { SUSPECT_TIMEOUT } else { Duration::MAX };
+        match timeout(time_limit, self.call(member, &Request::Ping)).await {
+            Ok(Ok(Reply::Alive { draining: false, partial_partitions, outages, .. })) => {
+                Some((partial_partitions, outages))
+            }
+            _ => None,
+        }
+    }
+
+    /// Replaces the list. Of two members with one name, the later counts.
+    fn merge(&self, list: impl FnOnce(&[Member]) -> Vec<Member>) -> Arc<[Member]> {
+        let mut members = self.members.lock();
+        let by_name: BTreeMap<_, _> = list(&members).into_iter().map(|member| (member.name.clone(), member)).collect();
+        *members = by_name.into_values().collect();
+        self.observe_failures(members.iter());
+        members.clone()
+    }
+}
+
+#[async_trait]
+impl LocalStores for Fleet {
+    fn members(&self) -> Arc<[Member]> {
+        self.known()
+    }
+
+    fn is_suspect(&self, member: &Member) -> bool {
+        self.suspects.lock().contains(&member.name)
+    }
+
+    async fn ask(&self, member: &Member, request: baton_store::Request) -> baton_store::Reply {
+        match self.call(member, &Request::LocalStore(request)).await {
+            Ok(Reply::LocalStore(reply)) => reply,
+            Ok(_) => baton_store::Reply::Failed("it did not understand".into()),
+            Err(error) => baton_store::Reply::Failed(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! A worker as a member of the cluster: which other workers there are, whether they answer, and the runs' records.
+//!
+//! The catalog (etcd, or the embedded one) lists the members, and holds one record for each run. A catalog can lose
+//! writes when it restarts, so workers also keep the records on their own disks, as witnesses. This crate knows nothing
+//! of plans or rows.
+//!
+//! | files | what they hold |
+//! | --- | --- |
+//! | `fleet`, `timeout_scale`, `partial_partitions` | the members, calls to them, and which of them do not answer |
+//! | `rpc`, `message` | typed calls, which the crates above use too; and this crate's own |
+//! | `registry`, `horizon`, `event_log` | the runs' records in the catalog, when tombstones go, and the log of changes |
+//! | `witness`, `witness_state`, `kept`, `enrolment` | the copies of those records on this worker's disk |
+//! | `watermarks` | how far readers may see each run |
+//! | `recovery` | bringing a restarted catalog up to date from the witnesses |
+//! | `submissions`, `run_errors`, `crash_log`, `revocations` | what else is kept durably |
+//! | `repair`, `spares` | background tasks that replace lost copies of files, and remove old ones |
+
+mod crash_log;
+mod enrolment;
+mod event_log;
+mod fleet;
+mod horizon;
+mod kept;
+mod message;
+pub mod partial_partitions;
+mod recovery;
+mod registry;
+mod repair;
+mod revocations;
+pub mod rpc;
+pub mod run_errors;
+mod spares;
+mod submissions;
+mod timeout_scale;
+mod watermarks;
+mod witness;
+mod witness_state;
+
+use std::sync::Arc;
+
+use baton_catalog::Catalog;
+use baton_host::Host;
+use baton_net::Peers;
+use baton_protocol::copies::Member;
+use baton_store::{LocalStore, Store};
+
+pub use crate::{
+    crash_log::report_crash,
+    fleet::{Fleet, machines},
+    message::{Health, Reply, Request},
+    recovery::Recovery,
+    registry::{Entry, Registry},
+    submissions::SubmissionStore,
+    timeout_scale::TimeoutGuard,
+    witness::Witness,
+};
+
+/// One worker's membership. The crates above are handed those of its parts that they need.
+pub struct Cluster {
+    /// The members.
+    pub fleet: Arc<Fleet>,
+    /// The runs' records.
+    pub registry: Arc<Registry>,
+    /// The runs' submissions.
+    pub submissions: Arc<SubmissionStore>,
+    /// The checkpoint files on this worker's disk.
+    pub local_store: Arc<LocalStore>,
+    /// Those on all workers.
+    pub store: Store,
+    bootstrap_expect: usize,
+}
+
+impl Cluster {
+    /// For the worker `me`. Nothing happens until [`Cluster::start`]. If no worker that answers has its disk,
+    /// `bootstrap_expect` workers must answer before the catalog is believed.
+    pub fn new(me: Member, host: &Host, peers: Peers, catalog: Arc<dyn Catalog>, bootstrap_expect: usize) -> Arc<Self> {
+        let local_store = Arc::new(LocalStore::new(host.clone(), me.machine.clone()));
+        let fleet = Arc::new(Fleet::new(me, host.clone(), peers, catalog.clone()));
+        let store = Store::new(host.clone(), local_store.clone(), fleet.clone());
+        let registry = Arc::new(Registry::new(host.clone(), catalog.clone(), fleet.clone()));
+        let submissions = Arc::new(SubmissionStore::new(catalog, store.clone(), fleet.clone()));
+        Arc::new(Self { fleet, registry, submissions, local_store, store, bootstrap_expect })
+    }
+
+    /// Joins the cluster as soon as the catalog answers, and starts the background tasks.
+    pub fn start(self: &Arc<Self>) {
+        let (host, fleet, witness) = (&self.fleet.host, self.fleet.clone(), self.registry.witness.clone());
+        host.spawn(async move { fleet.join().await });
+        host.spawn(enrolment::run(self.registry.clone()));
+        host.spawn(repair::run(self.clone()));
+        host.spawn(spares::run(self.clone()));
+        host.spawn(async move { witness.read_disk().await });
+    }
+}

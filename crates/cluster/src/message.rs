@@ -1,0 +1,179 @@
+//! What workers ask each other about members, records and checkpoint files, and how they answer.
+
+use std::time::Duration;
+
+use baton_net::Traffic;
+use baton_protocol::{
+    copies::Member,
+    record::RunRecord,
+    recovery::{Revocations, Term, TermNumber, WitnessState},
+    watermark::HighWatermark,
+};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::{Cluster, enrolment, partial_partitions, revocations, rpc::Rpc};
+
+/// How long a [`Request::Watch`] is held.
+const WATCH_TIME: Duration = Duration::from_secs(1);
+
+/// A call to another worker as a member of the cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Gets [`Reply::Alive`].
+    Ping,
+    /// Find out which of these workers are out of reach. Gets [`Reply::Alive`].
+    Sound(Vec<Member>),
+    /// Has the worker read the list of members again. Gets [`Reply::Yes`].
+    Refresh,
+    /// Keep this record, in case the catalog goes back in time. Gets [`Reply::Fsynced`], or [`Reply::Outdated`].
+    Witness(Box<RunRecord>),
+    /// Keep this new worker in mind, in case the catalog forgets it. Gets [`Reply::Fsynced`] from a witness.
+    Enrol(Member),
+    /// Keep these revoked tokens in mind. Gets [`Reply::Fsynced`] from a witness.
+    Revoke(Revocations),
+    /// Call the witnesses, as the catalog needs a recovery. Gets [`Reply::Awaited`].
+    Recover,
+    /// The first round of a recovery. Gets [`Reply::State`].
+    Inquire,
+    /// The second: refuse earlier terms, and bring the catalog up to date. Gets [`Reply::Promised`].
+    Promise(Box<Term>),
+    /// The newest record of this id that the worker has seen. Gets [`Reply::Record`].
+    Recall(String),
+    /// The same, but gets [`Reply::Canvassed`], or [`Reply::No`] from a worker that has not read the catalog since it
+    /// started, or that knows of more members than this.
+    Canvass(String, usize),
+    /// Answers [`Reply::Yes`] once the record of this id is past this sequence number, or [`Reply::No`] after a while.
+    Watch(String, u64),
+    /// About the worker's checkpoint files. Gets [`Reply::LocalStore`].
+    LocalStore(baton_store::Request),
+}
+
+/// The answer to a [`Request`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    /// It is so, or it is done.
+    Yes,
+    /// It is not.
+    No,
+    /// The answer to a health check.
+    Alive {
+        /// Whether the worker has been asked to hand over its work and its files.
+        draining: bool,
+        /// Whether it has done so.
+        idle: bool,
+        /// The workers that it is known not to reach.
+        partial_partitions: Vec<String>,
+        /// The data roots that it cannot read.
+        outages: Vec<String>,
+    },
+    /// The record, if the worker has seen one.
+    Record(Option<Box<RunRecord>>),
+    /// The newest that a worker knows of a run.
+    Canvassed {
+        /// Its record.
+        record: Option<Box<RunRecord>>,
+        /// How far readers may see it.
+        watermark: Option<HighWatermark>,
+        /// The term that the worker has promised.
+        promised: TermNumber,
+    },
+    /// It is on the disk of the machine with this label.
+    Fsynced(String),
+    /// The witness has promised a later term.
+    Outdated,
+    /// What the recovery is waiting for. If nothing, the term is worth reading again.
+    Awaited(Option<String>),
+    /// What a witness tells a recovery.
+    State {
+        /// Its name.
+        name: String,
+        /// What it has on disk.
+        state: Box<WitnessState>,
+        /// See [`Cluster::new`].
+        bootstrap_expect: usize,
+    },
+    /// The witness refuses earlier terms from now on.
+    Promised {
+        /// Its name.
+        name: String,
+        /// Whether the promise is on its disk.
+        is_durable: bool,
+    },
+    /// What its local store has answered.
+    LocalStore(baton_store::Reply),
+    /// Why there is no other answer.
+    Failed(String),
+}
+
+impl Rpc for Request {
+    const SERVICE: u8 = 0;
+    type Reply = Reply;
+
+    fn failed(cause: String) -> Reply {
+        Reply::Failed(cause)
+    }
+
+    fn traffic(&self) -> Traffic {
+        if matches!(self, Self::LocalStore(_)) { Traffic::Bulk } else { Traffic::Control }
+    }
+}
+
+/// What the rest of the worker adds to the answer to a health check.
+pub struct Health {
+    /// Whether it is in an epoch of some run.
+    pub is_working: bool,
+    /// The data roots that it cannot read.
+    pub outages: Vec<String>,
+}
+
+impl Cluster {
+    /// Answers another worker.
+    pub async fn answer(&self, request: Request, health: impl FnOnce() -> Health) -> Reply {
+        let Self { fleet, registry, local_store, .. } = self;
+        let (witness, name) = (&registry.witness, || fleet.me.name.clone());
+        let yes_or_no = |yes| if yes { Reply::Yes } else { Reply::No };
+        match request {
+            Request::Ping => self.alive(health()),
+            Request::Sound(members) => {
+                partial_partitions::sound(fleet, members).await;
+                self.alive(health())
+            }
+            Request::Refresh => yes_or_no(fleet.refresh().await.is_ok()),
+            Request::Witness(record) => witness.acknowledge(*record).await,
+            Request::Enrol(member) => match enrolment::sponsor(registry, member).await {
+                true => Reply::Fsynced(fleet.me.machine.clone()),
+                false => Reply::No,
+            },
+            Request::Revoke(list) => revocations::acknowledge(registry, &list).await,
+            Request::Recover => registry.recovery.coordinate().await.map_or(Reply::No, Reply::Awaited),
+            Request::Inquire => Reply::State {
+                name: name(),
+                state: Box::new(witness.state.get().await),
+                bootstrap_expect: self.bootstrap_expect,
+            },
+            Request::Promise(term) => match registry.promise(&term).await {
+                Ok(is_durable) => Reply::Promised { name: name(), is_durable },
+                Err(error) => Reply::Failed(error.to_string()),
+            },
+            Request::Canvass(_, members) if !witness.has_seen_all() || fleet.known().len() > members => Reply::No,
+            Request::Canvass(id, _) => Reply::Canvassed {
+                record: witness.recall(&id).await.map(Box::new),
+                watermark: witness.watermarks.known(&id),
+                promised: witness.state.promised(),
+            },
+            Request::Recall(id) => Reply::Record(witness.recall(&id).await.map(Box::new)),
+            Request::Watch(id, sequence) => yes_or_no(timeout(WATCH_TIME, witness.watch(&id, sequence)).await.is_ok()),
+            Request::LocalStore(baton_store::Request::Put(..)) if fleet.is_draining() => {
+                Reply::LocalStore(baton_store::Reply::Failed("it is being drained".into()))
+            }
+            Request::LocalStore(request) => Reply::LocalStore(local_store.handle(request).await),
+        }
+    }
+
+    fn alive(&self, Health { is_working, outages }: Health) -> Reply {
+        let (fleet, draining) = (&self.fleet, self.fleet.is_draining());
+        let idle = fleet.has_retired() && !is_working && self.local_store.is_empty();
+        Reply::Alive { draining, idle, partial_partitions: fleet.partial_partitions.names(), outages }
+    }
+}

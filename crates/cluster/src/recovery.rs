@@ -1,0 +1,235 @@
+//! Recovers the catalog after it has started from its disks. The rule is in [`baton_protocol::recovery`].
+//!
+//! Whoever finds that the catalog's term is not current begins a new one. One worker then calls the witnesses in two
+//! rounds. The first finds out who they are, and which terms they have seen. In the second each promises to refuse
+//! earlier terms, and writes to the catalog whatever it lacks. Timers only decide when a call is made again.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use baton_catalog::{Catalog, Era, Revision, Unavailable};
+use baton_host::{Host, Shared};
+use baton_protocol::{
+    copies::Member,
+    recovery::{Quorum, Term},
+};
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::{Fleet, Reply, Request, Witness, registry::parse};
+
+const KEY: &str = "term";
+/// How often those that have not answered are called again.
+const RETRY: Duration = Duration::from_millis(250);
+/// While a new fleet starts, its list of workers is read this often at first, so that the last is noticed at once.
+const FIRST_RETRY: Duration = Duration::from_millis(2);
+/// A caller is told after this long what the recovery is waiting for. The recovery goes on.
+const TIMEOUT: Duration = Duration::from_secs(1);
+const NAMES_SHOWN: usize = 20;
+
+/// Says whether the catalog can be believed, and has it recovered if not.
+pub struct Recovery {
+    host: Host,
+    catalog: Arc<dyn Catalog>,
+    fleet: Arc<Fleet>,
+    witness: Arc<Witness>,
+    /// The term that was last found recovered, and the era in which it was read.
+    trusted: Mutex<Option<Trust>>,
+    /// Set while this worker calls the witnesses: what it is waiting for, once it has had to wait.
+    awaited: Shared<Option<Option<String>>>,
+}
+
+/// A reason to believe the catalog's answers, for as long as its era is this one.
+#[derive(Clone)]
+pub(crate) struct Trust {
+    pub term: Arc<Term>,
+    pub era: Era,
+}
+
+impl Recovery {
+    pub(crate) fn new(host: Host, catalog: Arc<dyn Catalog>, fleet: Arc<Fleet>, witness: Arc<Witness>) -> Arc<Self> {
+        Arc::new(Self { host, catalog, fleet, witness, trusted: Mutex::default(), awaited: Shared::default() })
+    }
+
+    /// Has the catalog recovered, if it needs to be. Otherwise this asks no one.
+    pub(crate) async fn trust(self: &Arc<Self>) -> Result<Trust, Unavailable> {
+        loop {
+            if let Some(trust) = self.trusted() {
+                return Ok(trust);
+            }
+            let (term, _, era) = self.current_term().await?;
+            self.fleet.refresh().await?;
+            if term.is_recovered {
+                *self.trusted.lock() = Some(Trust { term: Arc::new(term), era });
+            } else {
+                self.delegate().await?;
+            }
+        }
+    }
+
+    /// What [`Recovery::trust`] last gave, unless this worker has since learnt that it no longer holds.
+    pub(crate) fn trusted(&self) -> Option<Trust> {
+        let (era, promised) = (self.catalog.era(), self.witness.state.promised());
+        self.trusted.lock().clone().filter(|trust| trust.era == era && trust.term.number >= promised)
+    }
+
+    /// Has the term read again, as someone has shown a later one.
+    pub(crate) fn doubt(&self) {
+        *self.trusted.lock() = None;
+    }
+
+    /// Lets a recovery that is under way do without a worker. Gives whether one is under way.
+    pub async fn excuse(&self, name: &str) -> Result<bool, Unavailable> {
+        loop {
+            let (mut term, revision, _) = self.current_term().await?;
+            if term.is_recovered || !term.excused.insert(name.into()) || self.write(revision, &term).await? {
+                return Ok(!term.is_recovered);
+            }
+        }
+    }
+
+    /// Calls the witnesses, unless this worker is doing so already. Gives what it still waits for after a while.
+    pub async fn coordinate(self: &Arc<Self>) -> Result<Option<String>, Unavailable> {
+        // A worker that cannot reach the catalog must leave this to another.
+        if self.current_term().await?.0.is_recovered {
+            return Ok(None);
+        }
+        if self.awaited.update(|awaited| awaited.is_none() && awaited.replace(None).is_none()) {
+            let this = self.clone();
+            self.host.spawn(async move {
+                if let Err(error) = this.recover().await {
+                    tracing::warn!(%error, "the catalog's recovery was interrupted");
+                }
+                this.awaited.update(|awaited| *awaited = None);
+            });
+        }
+        let _ = timeout(TIMEOUT, self.awaited.until(Option::is_none)).await;
+        Ok(self.awaited.peek(|awaited| awaited.clone().flatten()))
+    }
+
+    /// Leaves the calls to the first worker that can make them, or else each of n workers would make n. Several at
+    /// once do no harm.
+    async fn delegate(self: &Arc<Self>) -> Result<(), Unavailable> {
+        let refuse_for = |reason: Option<String>| reason.map_or(Ok(()), |reason| Err(Unavailable(reason)));
+        let members = self.fleet.known();
+        for member in members.iter().take_while(|member| member.name != self.fleet.me.name) {
+            if !member.gone
+                && let Ok(Reply::Awaited(reason)) = self.fleet.call(member, &Request::Recover).await
+            {
+                return refuse_for(reason);
+            }
+        }
+        refuse_for(self.coordinate().await?)
+    }
+
+    /// Returns when the term is recovered, or has been replaced.
+    async fn recover(&self) -> Result<(), Unavailable> {
+        let (mut term, mut quorum) = (self.current_term().await?.0, Quorum::default());
+        if !self.round(&mut term, &mut quorum, Request::Inquire).await? {
+            return Ok(());
+        }
+        quorum.ask_again();
+        let promise = Request::Promise(Box::new(term.clone()));
+        if !self.round(&mut term, &mut quorum, promise).await? {
+            return Ok(());
+        }
+        let recovered = term.recovered(self.host.runtime.random());
+        loop {
+            let (found, revision, _) = self.current_term().await?;
+            if found.number != recovered.number || found.is_recovered {
+                return Ok(());
+            } else if self.write(revision, &recovered).await? {
+                let absent = Vec::from_iter(quorum.absent().map(|member| &member.name));
+                tracing::info!(?absent, "the catalog has started, and its witnesses have been heard");
+                return Ok(());
+            }
+        }
+    }
+
+    /// Makes a request of every witness until enough have answered. Gives `false` if the term needs that no more.
+    async fn round(&self, term: &mut Term, quorum: &mut Quorum, request: Request) -> Result<bool, Unavailable> {
+        let call = async |member: Member| (self.fleet.call(&member, &request).await, member.name);
+        let (mut calls, mut called, mut failed) = (FuturesUnordered::new(), BTreeSet::new(), Vec::new());
+        let began = Instant::now();
+        loop {
+            let (found, ..) = self.current_term().await?;
+            if found.number != term.number || found.is_recovered {
+                return Ok(false);
+            }
+            quorum.list(&self.fleet.refresh().await?, &found);
+            failed.drain(..).for_each(|name: String| _ = called.remove(&name));
+            let gap = if term.origins.is_empty() { (began.elapsed() / 16).clamp(FIRST_RETRY, RETRY) } else { RETRY };
+            let retry_at = Instant::now() + gap;
+            loop {
+                if quorum.is_reached() {
+                    return Ok(true);
+                }
+                calls.extend(quorum.absent().filter(|member| called.insert(member.name.clone())).cloned().map(call));
+                let next = async { if calls.is_empty() { std::future::pending().await } else { calls.next().await } };
+                let Ok(Some((reply, asked))) = timeout_at(retry_at, next).await else { break };
+                match reply {
+                    // Another worker may have taken over the address.
+                    Ok(Reply::State { name, state, bootstrap_expect }) if name == asked => {
+                        quorum.expect(bootstrap_expect);
+                        self.witness.state.raise_promise(state.promised);
+                        quorum.recall(&name, &state);
+                        quorum.hear(&name, true);
+                        term.origins.extend(state.origins);
+                        term.horizon_ms = term.horizon_ms.max(state.horizon_ms);
+                        if state.promised > term.number {
+                            return Ok(false);
+                        }
+                    }
+                    Ok(Reply::Promised { name, is_durable }) if name == asked => quorum.hear(&name, is_durable),
+                    _ => failed.push(asked),
+                }
+            }
+            self.awaited.update(|awaited| *awaited = Some(reason_to_wait(quorum)));
+        }
+    }
+
+    /// Reads the term, and begins another if it is not current.
+    async fn current_term(&self) -> Result<(Term, Option<Revision>, Era), Unavailable> {
+        loop {
+            // Only what was known before the read began proves anything about the catalog.
+            let (own, era) = (self.witness.state.get().await, self.catalog.era());
+            let found = self.catalog.get(KEY).await?;
+            if self.catalog.era() != era {
+                continue;
+            }
+            let term: Term = found.as_ref().map(parse).transpose()?.unwrap_or_default();
+            let revision = found.map(|found| found.revision);
+            if revision.is_some() && term.is_current(era.incarnation, &own) {
+                return Ok((term, revision, era));
+            }
+            let next = term.next(era.incarnation, &own, self.host.runtime.random() as u32, self.host.now_ms());
+            self.write(revision, &next).await?;
+        }
+    }
+
+    async fn write(&self, revision: Option<Revision>, term: &Term) -> Result<bool, Unavailable> {
+        let value = serde_json::to_vec(term).expect("a term is plain data");
+        Ok(self.catalog.swap(KEY, revision, value.into()).await?.is_some())
+    }
+}
+
+fn reason_to_wait(quorum: &Quorum) -> Option<String> {
+    let awaited = Vec::from_iter(quorum.absent().map(|member| member.name.as_str()));
+    if awaited.is_empty() {
+        return (quorum.unnamed() > 0).then(|| {
+            format!(
+                "too few workers: all that answer have empty disks, so this is a new cluster or one whose other machines \
+                 have its data. Start at least {} more, or give the workers a lower --bootstrap-expect",
+                quorum.unnamed()
+            )
+        });
+    }
+    let mut names = awaited[..awaited.len().min(NAMES_SHOWN)].join(", ");
+    if awaited.len() > NAMES_SHOWN {
+        names += &format!(" and {} more", awaited.len() - NAMES_SHOWN);
+    }
+    Some(format!(
+        "the catalog has restarted and may have lost writes, so runs wait for the workers that would know: {names}. \
+         Start them, or run `baton forget WORKER` for each that is gone for good"
+    ))
+}

@@ -1,0 +1,348 @@
+//! The runs' records in the catalog.
+//!
+//! Nothing is handed on from a catalog that awaits its [`Recovery`], and nothing is written to it but what a [`Witness`]
+//! remembers. Afterwards each record is written again, in the new term, before it is used. It then supersedes whatever a
+//! witness that was absent may have. A run that the catalog lacks, and that its [`Horizon`] has passed, was deleted.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use baton_catalog::{Catalog, Era, Revision, Unavailable};
+use baton_host::Host;
+use baton_protocol::{
+    Version,
+    horizon::Horizon,
+    record::RunRecord,
+    recovery::{Term, TermNumber},
+    view::Phase,
+    watermark::HighWatermark,
+};
+use futures::{StreamExt, TryStreamExt, future::join, stream};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::time::timeout;
+
+use crate::{Fleet, Recovery, Witness, event_log::EventLog, horizon::StoredHorizon, witness::Shortfall};
+
+const PREFIX: &str = "runs/";
+/// So that a reconciler is not kept from its other work for long.
+const MAX_SWEPT: usize = 256;
+const RESTORED_AT_ONCE: usize = 16;
+/// In a larger fleet, a recovery would take long if every worker read every record.
+const MAX_LISTING_MEMBERS: usize = 64;
+/// How long a reader waits for the witnesses, and how long if they are known to be out of reach. These decide only
+/// whether it is shown the newest version or an earlier one.
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
+const LONE_READ_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// What the catalog has under one id.
+#[derive(Clone, Debug, Default)]
+pub struct Entry {
+    /// The record, which may be a tombstone.
+    pub record: Option<RunRecord>,
+    revision: Option<Revision>,
+    /// The term in which it was read.
+    term: TermNumber,
+}
+
+impl Entry {
+    /// The record, unless the run is deleted.
+    pub fn live(&self) -> Option<&RunRecord> {
+        self.record.as_ref().filter(|record| !record.is_deleted())
+    }
+
+    /// How many orders the id has had, as far as the catalog knows.
+    pub fn orders(&self) -> u64 {
+        self.record.as_ref().map_or(0, |record| record.orders)
+    }
+}
+
+/// Reads and writes the runs' records.
+pub struct Registry {
+    /// What this worker's writes have done to runs.
+    pub event_log: EventLog,
+    host: Host,
+    pub(crate) catalog: Arc<dyn Catalog>,
+    pub(crate) fleet: Arc<Fleet>,
+    /// The records that this worker has seen, and those on its disk.
+    pub witness: Arc<Witness>,
+    /// Whether the catalog can be believed.
+    pub recovery: Arc<Recovery>,
+    /// The moment before which a run that the catalog lacks counts as deleted.
+    pub horizon: StoredHorizon,
+    /// For each run whose last write the catalog has refused, the revision that it was to replace, and why.
+    refusals: Mutex<BTreeMap<String, (Revision, Unavailable)>>,
+}
+
+impl Registry {
+    pub(crate) fn new(host: Host, catalog: Arc<dyn Catalog>, fleet: Arc<Fleet>) -> Self {
+        let witness = Arc::new(Witness::new(host.clone(), fleet.clone(), catalog.clone()));
+        let recovery = Recovery::new(host.clone(), catalog.clone(), fleet.clone(), witness.clone());
+        let (event_log, horizon) = (EventLog::default(), StoredHorizon::new(catalog.clone()));
+        Self { event_log, host, catalog, fleet, witness, recovery, horizon, refusals: Mutex::default() }
+    }
+
+    /// A linearizable read. Before a client is told of it, see [`Registry::confirm`].
+    pub async fn get(&self, id: &str) -> Result<Entry, Unavailable> {
+        loop {
+            let trust = self.recovery.trust().await?;
+            let entry = self.restore(id, &trust.term).await?;
+            if self.catalog.era() != trust.era {
+                continue;
+            }
+            match &entry.record {
+                Some(record) if record.term > entry.term => self.recovery.doubt(),
+                Some(record) if record.term < entry.term => drop(self.swap(&entry, record.clone()).await?),
+                record => {
+                    record.iter().for_each(|record| self.witness.see(record.clone()));
+                    return Ok(entry);
+                }
+            }
+        }
+    }
+
+    /// Returns once two machines have fsynced `record`, after which no restart of the catalog can take it back, and its
+    /// watermark says so.
+    pub async fn confirm(&self, record: &RunRecord) -> Result<(), Unavailable> {
+        // One machine will do only if there is no other, and another may just have joined.
+        if self.witness.is_alone() {
+            self.fleet.refresh().await?;
+        }
+        self.witness.vouch(record).await.map_err(|shortfall| self.refuse(shortfall))?;
+        self.witness.watermarks.raise(record).await
+    }
+
+    /// For a client that only reads: the newest of the record's versions that may be shown. If no two witnesses take the
+    /// record soon, that is the run's watermark. So a run can say why it has paused, and the last machine can give its rows.
+    pub async fn visible_version(&self, record: &RunRecord) -> Result<Version, Unavailable> {
+        let time_limit = if self.witness.is_alone() { LONE_READ_TIMEOUT } else { READ_TIMEOUT };
+        let obstacle = match timeout(time_limit, self.witness.vouch(record)).await {
+            Ok(Ok(())) => match self.witness.watermarks.raise(record).await {
+                Ok(()) => return Ok(record.saved_version()),
+                Err(error) if error.is_refusal() => error,
+                Err(error) => return Err(error),
+            },
+            Ok(Err(Shortfall::Outdated)) => return Err(self.refuse(Shortfall::Outdated)),
+            _ => Unavailable("too few workers: two machines must have a version on disk before it is shown".into()),
+        };
+        let watermark = self.witness.watermarks.read(&record.run.id).await?;
+        if self.term() != Some(record.term) {
+            return Err(restarted());
+        }
+        HighWatermark::visible(watermark, record, record.term).ok_or(obstacle)
+    }
+
+    fn refuse(&self, shortfall: Shortfall) -> Unavailable {
+        match shortfall {
+            Shortfall::TooFewMachines => {
+                Unavailable("too few workers: two machines must have a change on disk before it is acknowledged".into())
+            }
+            Shortfall::Outdated => {
+                self.recovery.doubt();
+                restarted()
+            }
+        }
+    }
+
+    /// This worker's part in a recovery: it refuses earlier terms from now on, and writes to the catalog whatever that
+    /// lacks. Gives whether the promise is on disk.
+    pub(crate) async fn promise(&self, term: &Term) -> Result<bool, Unavailable> {
+        let state = &self.witness.state;
+        if state.peek(|state| state.promised).await > term.number {
+            return Err(restarted());
+        }
+        state.raise_promise(term.number);
+        let restore_all = async {
+            if state.peek(|state| !state.revoked.is_empty()).await {
+                crate::revocations::exchange(&*self.catalog, state).await?;
+            }
+            let ids = match self.fleet.known().len() <= MAX_LISTING_MEMBERS {
+                true => self.compare().await?.1,
+                false => self.witness.kept_ids().await,
+            };
+            let restores = Vec::from_iter(ids.iter().map(|id| self.restore(id, term)));
+            stream::iter(restores).buffer_unordered(RESTORED_AT_ONCE).try_for_each(async |_| Ok(())).await
+        };
+        let (written, restored) = join(state.update(|_| {}), restore_all).await;
+        restored.map(|()| written.is_ok())
+    }
+
+    /// Reads a record, having first put this worker's in its place if that supersedes it.
+    async fn restore(&self, id: &str, term: &Term) -> Result<Entry, Unavailable> {
+        let key = format!("{PREFIX}{id}");
+        loop {
+            // Only what was seen before the read began proves anything about the catalog.
+            let (seen, era) = (self.witness.recall(id).await, self.catalog.era());
+            let found = self.catalog.get(&key).await?;
+            let record = found.as_ref().map(parse).transpose()?;
+            let entry = Entry { record, revision: found.map(|found| found.revision), term: term.number };
+            let Some(seen) = seen.filter(|seen| seen.supersedes(entry.record.as_ref())) else { return Ok(entry) };
+            let is_long_gone = entry.record.is_none()
+                && (self.horizon.read().await?.has_passed(&seen.run)
+                    || self.witness.state.peek(|state| state.is_too_old_for(&seen.run, term)).await);
+            if self.catalog.era() != era {
+                continue;
+            } else if era.incarnation != term.incarnation {
+                return Ok(entry);
+            } else if is_long_gone {
+                self.witness.forget(&seen.run).await;
+                return Ok(entry);
+            }
+            tracing::warn!(run = id, "the catalog has gone back in time; bringing it forward");
+            // Its coordinator may have saved more than this, and must not build on that.
+            self.write(entry.revision, &RunRecord { coordinator: None, ..seen }).await?;
+        }
+    }
+
+    /// All records, those of deleted runs too.
+    pub async fn list(&self) -> Result<Vec<RunRecord>, Unavailable> {
+        let (mut records, behind) = loop {
+            let trust = self.recovery.trust().await?;
+            let compared = self.compare().await?;
+            if self.catalog.era() == trust.era {
+                break compared;
+            }
+        };
+        let gets = Vec::from_iter(behind.iter().map(|id| self.get(id)));
+        let entries: Vec<Entry> = stream::iter(gets).buffer_unordered(RESTORED_AT_ONCE).try_collect().await?;
+        records.extend(entries.into_iter().filter_map(|entry| entry.record).map(by_id));
+        if !self.witness.has_seen_all() {
+            self.witness.watermarks.read_all().await?;
+        }
+        self.witness.see_all(records.values());
+        Ok(records.into_values().collect())
+    }
+
+    /// The catalog's records, and the ids of which this worker has seen something that supersedes them.
+    async fn compare(&self) -> Result<(BTreeMap<String, RunRecord>, Vec<String>), Unavailable> {
+        let (mut seen, era) = (self.witness.recall_all().await, self.catalog.era());
+        let found = self.catalog.list(PREFIX).await?;
+        let records: BTreeMap<_, _> = found.iter().filter_map(|found| parse(found).ok()).map(by_id).collect();
+        seen.retain(|id, seen| seen.supersedes(records.get(id)));
+        // A turn lets many tombstones go, and one read settles them all.
+        let is_listed = |id: &str| found.binary_search_by_key(&id, |found| &found.key[PREFIX.len()..]).is_ok();
+        let horizon = if seen.is_empty() { Horizon::default() } else { self.horizon.read().await? };
+        let mut behind = Vec::new();
+        for (id, seen) in seen {
+            if !is_listed(&id) && horizon.has_passed(&seen.run) && self.catalog.era() == era {
+                self.witness.forget(&seen.run).await;
+            } else {
+                behind.push(id);
+            }
+        }
+        // After a loss of the catalog every worker is here. Each begins elsewhere, so that they share the writes.
+        if !behind.is_empty() {
+            let first = self.host.runtime.random() as usize % behind.len();
+            behind.rotate_left(first);
+        }
+        Ok((records, behind))
+    }
+
+    /// Replaces what `entry` holds, unless someone else has written since it was read.
+    pub async fn swap(&self, entry: &Entry, mut record: RunRecord) -> Result<Option<Entry>, Unavailable> {
+        let trust = self.recovery.trust().await?;
+        if trust.term.number != entry.term {
+            return Ok(None);
+        }
+        (record.term, record.sequence) = (entry.term, record.sequence + 1);
+        let Some(revision) = self.write(entry.revision, &record).await? else { return Ok(None) };
+        if self.catalog.era() != trust.era {
+            return Err(restarted());
+        }
+        self.event_log.note(entry.record.as_ref(), &record);
+        self.witness.see(record.clone());
+        // So that the witnesses have it by the time that a client asks, or if none does. What a coordinator is about to
+        // save waits for them too.
+        if entry.record.as_ref().is_none_or(|old| !old.has_gist_of(&record) || old.epoch != record.epoch) {
+            let (witness, record) = (self.witness.clone(), record.clone());
+            self.host.spawn(async move {
+                if witness.vouch(&record).await.is_ok() {
+                    let _ = witness.watermarks.raise(&record).await;
+                }
+            });
+        }
+        Ok(Some(Entry { record: Some(record), revision: Some(revision), term: entry.term }))
+    }
+
+    async fn write(&self, revision: Option<Revision>, record: &RunRecord) -> Result<Option<Revision>, Unavailable> {
+        let value = serde_json::to_vec(record).expect("a record is plain data");
+        let outcome = self.catalog.swap(&format!("{PREFIX}{}", record.run.id), revision, value.into()).await;
+        match (&outcome, revision) {
+            (Err(error), Some(revision)) if error.is_refusal() => {
+                self.refusals.lock().insert(record.run.id.clone(), (revision, error.clone()));
+            }
+            (Ok(_), _) => drop(self.refusals.lock().remove(&record.run.id)),
+            _ => {}
+        }
+        outcome
+    }
+
+    /// The entry's record, paused if the catalog has refused this worker's write to it and taken no other since. That is
+    /// the one reason for a wait that cannot be written into the record.
+    pub fn with_refusal(&self, entry: &Entry, record: &RunRecord) -> RunRecord {
+        let mut record = record.clone();
+        if let Some((revision, refusal)) = self.refusals.lock().get(&record.run.id)
+            && entry.revision == Some(*revision)
+        {
+            record.report(Phase::Paused, Some(refusal.to_string()));
+        }
+        record
+    }
+
+    /// Moves the horizon if that is due, and removes some of the tombstones that it has passed. These are all the
+    /// tombstones, as just listed.
+    pub async fn sweep(&self, tombstones: &[RunRecord]) -> Result<(), Unavailable> {
+        let era = self.recovery.trust().await?.era;
+        let horizon = self.horizon.turn(self.host.now_ms()).await?;
+        self.note_deletes(tombstones, horizon);
+        for tombstone in tombstones.iter().filter(|record| horizon.replaces(record)).take(MAX_SWEPT) {
+            let key = format!("{PREFIX}{}", tombstone.run.id);
+            // The id may have been used again since it was listed.
+            if let Some(found) = self.catalog.get(&key).await?
+                && horizon.replaces(&parse(&found)?)
+                && self.catalog.era() == era
+            {
+                self.witness.watermarks.remove(tombstone).await?;
+                self.catalog.remove_at(&key, found.revision).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A witness that was away for a delete still has the run on its disk, and could bring it back after the tombstone.
+    fn note_deletes(&self, tombstones: &[RunRecord], horizon: Horizon) {
+        let missed = Vec::from_iter(tombstones.iter().filter(|record| self.witness.keeps_older(record)).cloned());
+        let witness = self.witness.clone();
+        self.host.spawn(async move {
+            for tombstone in missed {
+                if !witness.keep(tombstone.clone()).await {
+                    return;
+                }
+                witness.keep_twice(tombstone).await;
+            }
+            witness.state.note_horizon(&horizon).await;
+        });
+    }
+
+    /// The term that this worker goes by, unless it knows that the catalog has restarted since.
+    pub(crate) fn term(&self) -> Option<TermNumber> {
+        self.recovery.trusted().map(|trust| trust.term.number)
+    }
+
+    /// See [`Catalog::era`].
+    pub(crate) fn era(&self) -> Era {
+        self.catalog.era()
+    }
+}
+
+fn by_id(record: RunRecord) -> (String, RunRecord) {
+    (record.run.id.clone(), record)
+}
+
+fn restarted() -> Unavailable {
+    Unavailable("the catalog has just restarted; ask again".into())
+}
+
+pub(crate) fn parse<T: DeserializeOwned>(entry: &baton_catalog::Entry) -> Result<T, Unavailable> {
+    let unreadable = |error| Unavailable(format!("{} was written by another release of Baton ({error})", entry.key));
+    serde_json::from_slice(&entry.value).map_err(unreadable)
+}

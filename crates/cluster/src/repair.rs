@@ -1,0 +1,202 @@
+//! Keeps this worker's checkpoint files in order: removes those that are no longer needed, checks the rest, and copies
+//! them to replicas that lack them. Every holder of a file does so, and so a lost copy is made again while any is left.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use baton_catalog::Unavailable;
+use baton_protocol::{
+    checkpoint::{FileName, Head, RunKey},
+    copies::DURABLE_COPIES,
+    record::RunRecord,
+};
+use baton_store::{LocalStores, Request};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use crate::{Cluster, enrolment};
+
+const PAUSE: Duration = Duration::from_secs(1);
+/// A local store with many runs is gone through more slowly, so that repair stays cheap.
+const PAUSE_PER_RUN: Duration = Duration::from_millis(20);
+/// Each member lengthens the time between one worker's questions to the witnesses by this.
+const INQUIRY_GAP_PER_MEMBER: Duration = Duration::from_millis(50);
+/// How much is read back in one round, to find damage before a reader does.
+const SCRUB_BYTES: usize = 4 << 20;
+const SCRUB_FILES: usize = 32;
+
+pub(crate) async fn run(cluster: Arc<Cluster>) {
+    let mut heads = BTreeMap::new();
+    let (mut scrubbed, mut scrubbed_records, mut inquired_at) = (0, 0, Instant::now());
+    let (mut in_catalog, mut era) = (BTreeSet::new(), cluster.registry.era());
+    loop {
+        if let Err(error) = cluster.local_store.discover().await {
+            tracing::warn!(%error, "cannot list the checkpoint files");
+        }
+        sleep(PAUSE).await;
+        let inventory = cluster.local_store.inventory();
+        heads.retain(|run, _| inventory.iter().any(|(held, _)| held == run));
+        if std::mem::replace(&mut era, cluster.registry.era()) != era {
+            in_catalog.clear();
+        }
+        in_catalog.retain(|run: &RunKey| inventory.iter().any(|(held, _)| held == run));
+        scrub(&cluster, &inventory, &mut scrubbed).await;
+        cluster.registry.witness.scrub(&mut scrubbed_records).await;
+        if !inventory.is_empty() {
+            recheck_suspects(&cluster).await;
+        }
+        if inquired_at.elapsed() > INQUIRY_GAP_PER_MEMBER * cluster.fleet.known().len() as u32 {
+            inquire(&cluster, &inventory).await;
+            inquired_at = Instant::now();
+        }
+        if inventory.is_empty() && cluster.fleet.is_draining() && !cluster.fleet.has_retired() {
+            let _ = enrolment::hand_over(&cluster.registry).await;
+        }
+        let mut has_quorum = true;
+        for (run, files) in inventory {
+            has_quorum = has_quorum && restore_submission(&cluster, &run, &files, &mut in_catalog).await.is_ok();
+            let files = remove_garbage(&cluster, &run, files, &mut heads).await;
+            repair(&cluster, &run, &files).await;
+            sleep(PAUSE_PER_RUN).await;
+        }
+    }
+}
+
+async fn scrub(cluster: &Cluster, inventory: &[(RunKey, Vec<FileName>)], position: &mut usize) {
+    let files = inventory.iter().flat_map(|(run, files)| files.iter().map(move |file| (run, file)));
+    let next: Vec<_> = files.skip(*position).take(SCRUB_FILES).collect();
+    let mut bytes = 0;
+    for (run, file) in &next {
+        bytes += cluster.local_store.get(run, file).await.map_or(0, |contents| contents.len());
+        *position += 1;
+        if bytes >= SCRUB_BYTES {
+            return;
+        }
+    }
+    if next.len() < SCRUB_FILES {
+        *position = 0;
+    }
+}
+
+/// Whoever keeps carried rows is seldom a witness of their run, and in a large cluster seldom on reconciler. Yet these
+/// files are soon garbage, so it asks how far their runs have come.
+async fn inquire(cluster: &Cluster, inventory: &[(RunKey, Vec<FileName>)]) {
+    for (run, _) in inventory.iter().filter(|(_, files)| files.iter().any(|file| file.group > 0)) {
+        if cluster.registry.witness.recall(&run.id).await.is_none_or(|record| record.wants_coordinator()) {
+            cluster.registry.witness.consult(&run.id).await;
+        }
+    }
+}
+
+/// Repair passes over suspects, so those that are back must be cleared.
+async fn recheck_suspects(cluster: &Cluster) {
+    let members = cluster.fleet.known();
+    let suspects = members.iter().filter(|member| cluster.fleet.is_suspect(member));
+    join_all(suspects.map(|member| cluster.fleet.is_available(member)).collect::<Vec<_>>()).await;
+}
+
+/// Whoever has a submission's spare copy sees to it, after each start of its own or of the catalog, that the catalog has it too.
+/// Whoever has the head and no spare takes one from the catalog, as every spare may have been lost.
+async fn restore_submission(
+    cluster: &Cluster,
+    run: &RunKey,
+    files: &[FileName],
+    in_catalog: &mut BTreeSet<RunKey>,
+) -> Result<(), Unavailable> {
+    let Some(known) = cluster.registry.witness.recall(&run.id).await.filter(|known| known.run == *run) else {
+        return Ok(());
+    };
+    if !files.contains(&known.submission_file()) {
+        let has_head = known.saved.is_some_and(|saved| files.contains(&saved.head));
+        if has_head
+            && !cluster.fleet.is_draining()
+            && let Some(bytes) = cluster.submissions.read(known.facts.submission).await?
+        {
+            cluster.local_store.handle(Request::Put(run.clone(), known.submission_file(), bytes)).await;
+        }
+    } else if !in_catalog.contains(run) {
+        if let Some(record) = cluster.registry.get(&run.id).await?.live() {
+            cluster.submissions.restore(record).await?;
+        }
+        in_catalog.insert(run.clone());
+    }
+    Ok(())
+}
+
+/// Gives the files that are worth keeping. An out-of-date record is safe to go by: it only keeps more.
+async fn remove_garbage(
+    cluster: &Cluster,
+    run: &RunKey,
+    files: Vec<FileName>,
+    heads: &mut BTreeMap<RunKey, (FileName, BTreeSet<FileName>)>,
+) -> Vec<FileName> {
+    let Some(record) = cluster.registry.witness.recall(&run.id).await.filter(|record| record.run >= *run) else {
+        if !is_long_gone(cluster, run).await.unwrap_or(false) {
+            return files;
+        }
+        remove(cluster, run, &files).await;
+        return Vec::new();
+    };
+    // Witnesses come and go with the files.
+    cluster.registry.witness.keep_twice(record.clone()).await;
+    let is_deleted = record.is_deleted() || record.run != *run;
+    let mut named = &BTreeSet::new();
+    if let Some(saved) = record.saved.filter(|_| !is_deleted) {
+        if heads.get(run).is_none_or(|(head, _)| *head != saved.head) {
+            let Ok(head) = cluster.store.load::<Head>(run, &[saved.head]).await else { return files };
+            heads.insert(run.clone(), (saved.head, head.files()));
+        }
+        named = &heads[run].1;
+    }
+    let (kept, garbage): (Vec<_>, Vec<_>) =
+        files.into_iter().partition(|file| !is_deleted && (named.contains(file) || may_be_needed(&record, file)));
+    // A record of an earlier term may be one that the recovery has passed over. A read gives the next round a newer one.
+    if !garbage.is_empty() && cluster.registry.term() != Some(record.term) {
+        let _ = cluster.registry.get(&run.id).await;
+        return kept;
+    }
+    remove(cluster, run, &garbage).await;
+    kept
+}
+
+async fn remove(cluster: &Cluster, run: &RunKey, files: &[FileName]) {
+    for file in files {
+        cluster.local_store.remove(run, file).await;
+    }
+    // If a power cut brought them back, there might be no tombstone to say that they are garbage.
+    if !files.is_empty() && cluster.registry.horizon.may_have_passed(run) {
+        let _ = cluster.fleet.host.disk.sync_removals().await;
+    }
+}
+
+/// Whether the run was deleted so long ago that it has no tombstone, or was never accepted.
+async fn is_long_gone(cluster: &Cluster, run: &RunKey) -> Result<bool, Unavailable> {
+    let (registry, era) = (&cluster.registry, cluster.registry.era());
+    Ok(registry.horizon.may_have_passed(run)
+        && registry.get(&run.id).await?.record.is_none()
+        && registry.horizon.read().await?.has_passed(run)
+        && registry.era() == era)
+}
+
+/// Whether a file that the committed head does not name must stay all the same.
+fn may_be_needed(record: &RunRecord, file: &FileName) -> bool {
+    let head = record.saved.map(|saved| saved.head);
+    let may_yet_be_committed =
+        (record.wants_coordinator() || file.epoch > record.epoch) && head.is_none_or(|head| file.is_after(&head));
+    *file == record.submission_file() || [head, record.error_file].contains(&Some(*file)) || may_yet_be_committed
+}
+
+async fn repair(cluster: &Cluster, run: &RunKey, files: &[FileName]) {
+    for group in files.chunk_by(|a, b| a.group == b.group) {
+        // Asked first: had this worker learnt of it halfway, it might have counted its own copy.
+        let is_draining = cluster.fleet.is_draining();
+        if cluster.store.repair(run, group[0].group, group).await >= DURABLE_COPIES && is_draining {
+            for file in group {
+                cluster.local_store.remove(run, file).await;
+            }
+        }
+    }
+}

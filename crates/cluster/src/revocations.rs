@@ -1,0 +1,67 @@
+//! Keeps the list of revoked tokens as safe as a run's record: a revocation is acknowledged once two witnesses have it
+//! on disk, and the witnesses give it back to a catalog that has restarted before that is believed.
+//!
+//! The list only grows, so any two copies can be merged.
+
+use baton_catalog::{Catalog, Unavailable};
+use baton_protocol::{
+    codec::{seal, unseal},
+    recovery::Revocations,
+};
+
+use crate::{Registry, Reply, Request, witness_state::StoredState};
+
+/// The list is sealed there, as a flipped bit must not come to lock someone out of the whole fleet.
+const KEY: &str = "revoked";
+
+impl Registry {
+    /// The revocations that this worker has heard of.
+    pub async fn known_revocations(&self) -> Revocations {
+        self.witness.state.peek(|state| state.revoked.clone()).await
+    }
+
+    /// Returns once this worker has heard of every revocation that had been acknowledged when this was called.
+    pub async fn refresh_revocations(&self) -> Result<(), Unavailable> {
+        loop {
+            let trust = self.recovery.trust().await;
+            // Even a catalog that is still recovering may have news.
+            exchange(&*self.catalog, &self.witness.state).await?;
+            if trust?.era == self.catalog.era() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Revokes the tokens that were made for `name` up to that moment.
+    pub async fn revoke(&self, name: &str, up_to_ms: u64) -> Result<(), Unavailable> {
+        let (witness, list) = (&self.witness, Revocations::from([(name.to_owned(), up_to_ms)]));
+        witness.state.note_revocations(&list).await;
+        self.fleet.refresh().await?;
+        let witnessed = witness.ask_two_machines(name, &Request::Revoke(list), usize::MAX).await;
+        // Only now: a recovery that has missed the witnesses' copies began before this write.
+        self.refresh_revocations().await?;
+        let too_few = "too few workers: two machines must have a revocation on disk before it is acknowledged";
+        witnessed.map_err(|_| Unavailable(too_few.into()))
+    }
+}
+
+/// Acts as a witness of these revocations.
+pub(crate) async fn acknowledge(registry: &Registry, list: &Revocations) -> Reply {
+    let state = &registry.witness.state;
+    state.note_revocations(list).await;
+    let is_kept = state.peek(|state| state.is_enrolled).await && state.update(|_| {}).await.is_ok();
+    if is_kept && !registry.fleet.is_draining() { Reply::Fsynced(registry.fleet.me.machine.clone()) } else { Reply::No }
+}
+
+/// Gives the catalog and this worker what the other has.
+pub(crate) async fn exchange(catalog: &dyn Catalog, state: &StoredState) -> Result<(), Unavailable> {
+    loop {
+        let entry = catalog.get(KEY).await?;
+        let theirs: Revocations = entry.as_ref().and_then(|entry| unseal(&entry.value)).unwrap_or_default();
+        let merged = state.note_revocations(&theirs).await;
+        let revision = entry.map(|entry| entry.revision);
+        if merged == theirs || catalog.swap(KEY, revision, seal(&merged)).await?.is_some() {
+            return Ok(());
+        }
+    }
+}

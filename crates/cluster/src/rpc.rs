@@ -1,0 +1,44 @@
+//! Typed calls between workers. Each crate that answers calls defines its own request and reply, so no crate has to
+//! know the messages of those above it.
+
+use baton_net::Traffic;
+use baton_protocol::codec::{self, Malformed};
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+
+/// A request that [`Fleet::call`](crate::Fleet::call) can send.
+pub trait Rpc: Serialize + DeserializeOwned {
+    /// The request's first byte, by which the node finds the crate that answers it.
+    const SERVICE: u8;
+    /// What it gets back.
+    type Reply: Serialize + DeserializeOwned;
+
+    /// What the caller is given if the peer is not serving, or one of them cannot decode what the other has sent.
+    fn failed(cause: String) -> Self::Reply;
+
+    /// Which connection it takes.
+    fn traffic(&self) -> Traffic {
+        Traffic::Control
+    }
+}
+
+/// Decodes a request, and gives the encoded reply of `answer`.
+pub async fn serve<R: Rpc, F: Future<Output = R::Reply>>(request: &[u8], answer: impl FnOnce(R) -> F) -> Bytes {
+    match codec::decode::<(u8, R)>(request) {
+        Ok((_, request)) => codec::encode(&Ok::<_, String>(answer(request).await)),
+        Err(error) => refuse(&error.to_string()),
+    }
+}
+
+/// The encoded reply to any request that cannot be served.
+pub fn refuse(cause: &str) -> Bytes {
+    codec::encode(&Err::<(), _>(cause))
+}
+
+pub(crate) fn encode<R: Rpc>(request: &R) -> Bytes {
+    codec::encode(&(R::SERVICE, request))
+}
+
+pub(crate) fn decode_reply<R: Rpc>(reply: &[u8]) -> R::Reply {
+    codec::decode(reply).unwrap_or_else(|error: Malformed| Err(error.to_string())).unwrap_or_else(R::failed)
+}

@@ -1,0 +1,106 @@
+//! Where submissions are kept. One cannot be made again, so it is in the catalog, with spare copies on two
+//! machines, beside the run's checkpoint.
+
+use std::sync::Arc;
+
+use baton_catalog::{Catalog, Unavailable};
+use baton_protocol::{Digest, copies::DURABLE_COPIES, record::RunRecord};
+use baton_store::Store;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future::join, stream};
+
+use crate::{Fleet, machines, witness::WITNESS_TIMEOUT};
+
+/// A value in the catalog is at most 1 MiB, and the list of a large input's files is more.
+const CHUNK_BYTES: usize = 512 << 10;
+/// The embedded catalog holds only so much of unfinished requests.
+const CHUNKS_AT_ONCE: usize = 16;
+
+/// The submissions in the catalog, in their encoded form.
+pub struct SubmissionStore {
+    catalog: Arc<dyn Catalog>,
+    store: Store,
+    fleet: Arc<Fleet>,
+}
+
+impl SubmissionStore {
+    pub(crate) fn new(catalog: Arc<dyn Catalog>, store: Store, fleet: Arc<Fleet>) -> Self {
+        Self { catalog, store, fleet }
+    }
+
+    /// Writes a submission for the record that is about to name it. The spare
+    /// copies come before the record, as the record's witnesses may bring it back to a catalog that has lost the rest.
+    pub async fn save(&self, record: &RunRecord, bytes: &Bytes) -> Result<(), String> {
+        let digest = record.facts.submission;
+        let (run, file) = (&record.run, record.submission_file());
+        let is_one_machine = || machines(self.fleet.known().iter().filter(|member| !member.gone)) < DURABLE_COPIES;
+        // One machine will do only if there is no other, and another may just have joined.
+        if is_one_machine() {
+            self.fleet.refresh().await.map_err(|error| error.to_string())?;
+        }
+        let spare = async {
+            match is_one_machine() {
+                true => self.store.put_somewhere(run, file, bytes.clone(), WITNESS_TIMEOUT).await,
+                false => self.store.put(run, file, bytes.clone()).await,
+            }
+        };
+        let (written, spare) = join(self.write(digest, bytes), spare).await;
+        written.map_err(|error| error.to_string())?;
+        if spare.is_err() {
+            let _ = self.remove(digest).await;
+            return Err("too few workers: two machines must have a submission on disk before it is accepted".into());
+        }
+        Ok(())
+    }
+
+    /// The run's submission, from the catalog or else from a spare copy; or why neither has it.
+    pub async fn load(&self, record: &RunRecord) -> Result<Bytes, String> {
+        let digest = record.facts.submission;
+        let bytes = match self.read(digest).await.map_err(|error| error.to_string())? {
+            Some(bytes) => Some(bytes),
+            None => self.store.get(&record.run, record.submission_file()).await.ok(),
+        };
+        bytes.ok_or_else(|| "the catalog has lost the submission, and no worker in reach has a copy".into())
+    }
+
+    /// Its encoded form, if the catalog has all of it.
+    pub async fn read(&self, digest: Digest) -> Result<Option<Bytes>, Unavailable> {
+        let chunks = self.catalog.list(&prefix(digest)).await?;
+        let bytes = Bytes::from(Vec::from_iter(chunks.iter().map(|chunk| &chunk.value[..])).concat());
+        Ok(Some(bytes).filter(|bytes| Digest::of(bytes) == digest))
+    }
+
+    /// Puts the spare copy into the catalog, if that has lost the submission.
+    pub async fn restore(&self, record: &RunRecord) -> Result<(), Unavailable> {
+        let digest = record.facts.submission;
+        if self.catalog.get(&chunk_key(digest, 0)).await?.is_none()
+            && let Ok(spare) = self.store.get(&record.run, record.submission_file()).await
+        {
+            self.write(digest, &spare).await?;
+        }
+        Ok(())
+    }
+
+    /// Removes it from the catalog. The spare copies go with the run's other files.
+    pub async fn remove(&self, digest: Digest) -> Result<(), Unavailable> {
+        for chunk in self.catalog.list(&prefix(digest)).await? {
+            self.catalog.remove(&chunk.key).await?;
+        }
+        Ok(())
+    }
+
+    async fn write(&self, digest: Digest, bytes: &Bytes) -> Result<(), Unavailable> {
+        let write =
+            async |(number, chunk)| self.catalog.swap(&chunk_key(digest, number), None, bytes.slice_ref(chunk)).await;
+        let writes = Vec::from_iter(bytes.chunks(CHUNK_BYTES).enumerate().map(write));
+        stream::iter(writes).buffered(CHUNKS_AT_ONCE).try_collect::<Vec<_>>().await.map(drop)
+    }
+}
+
+fn chunk_key(digest: Digest, number: usize) -> String {
+    format!("{}{number:06}", prefix(digest))
+}
+
+fn prefix(digest: Digest) -> String {
+    format!("submissions/{digest}/")
+}

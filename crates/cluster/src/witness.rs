@@ -1,0 +1,309 @@
+//! What workers remember of the runs' records, in case the catalog goes back in time.
+//!
+//! A worker remembers the newest record that it has seen of each run, and the run's **witnesses** keep it on disk.
+//! They are the first three machines that answer, in the order of the run's replicas. A change is acknowledged once two
+//! of them have fsynced it: see [`baton_protocol::recovery`].
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use baton_catalog::Catalog;
+use baton_host::{Host, Shared};
+use baton_protocol::{
+    Version,
+    checkpoint::{RunKey, is_valid_id},
+    copies::{Copies, DURABLE_COPIES, Member, WANTED_COPIES, replicas},
+    record::RunRecord,
+    watermark::HighWatermark,
+};
+use baton_store::LocalStores;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::{Fleet, Reply, Request, kept::KeptRecords, machines, watermarks::Watermarks, witness_state::StoredState};
+
+pub(crate) const WITNESS_TIMEOUT: Duration = Duration::from_millis(500);
+/// A witness that has not answered after this long is given up on.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
+/// A larger fleet is not called in full for one client.
+const MAX_CANVASSED: usize = 64;
+
+/// Why fewer than two machines have answered that they have fsynced something.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Shortfall {
+    TooFewMachines,
+    /// A recovery has begun since the record was read.
+    Outdated,
+}
+
+/// The records that this worker has seen, and those that it keeps on disk.
+pub struct Witness {
+    pub(crate) state: StoredState,
+    pub(crate) watermarks: Watermarks,
+    fleet: Arc<Fleet>,
+    seen: Shared<BTreeMap<String, RunRecord>>,
+    has_read_disk: Shared<bool>,
+    has_seen_all: AtomicBool,
+    kept: KeptRecords,
+    /// The newest record of each id that two machines are known to have.
+    vouched: Mutex<BTreeMap<String, RunRecord>>,
+}
+
+impl Witness {
+    pub(crate) fn new(host: Host, fleet: Arc<Fleet>, catalog: Arc<dyn Catalog>) -> Self {
+        let (seen, has_read_disk, has_seen_all, vouched) = Default::default();
+        Self {
+            fleet,
+            seen,
+            has_read_disk,
+            has_seen_all,
+            state: StoredState::new(host.disk.clone()),
+            watermarks: Watermarks::new(catalog),
+            kept: KeptRecords::new(host.disk),
+            vouched,
+        }
+    }
+
+    /// Waits until this worker is a witness.
+    pub async fn until_enrolled(&self) {
+        self.state.until_enrolled().await;
+    }
+
+    /// Notes a record that was read from the catalog or written to it.
+    pub fn see(&self, record: RunRecord) {
+        if self.seen.peek(|seen| is_behind(seen.get(&record.run.id), &record)) {
+            self.seen.update(|seen| keep_newer(seen, record));
+        }
+    }
+
+    /// The newest record that this worker has seen. It may be out of date.
+    pub async fn recall(&self, id: &str) -> Option<RunRecord> {
+        self.has_read_disk.until(|has| *has).await;
+        self.seen.peek(|seen| seen.get(id).cloned())
+    }
+
+    /// The same, of every id.
+    pub async fn recall_all(&self) -> BTreeMap<String, RunRecord> {
+        self.has_read_disk.until(|has| *has).await;
+        self.seen.peek(Clone::clone)
+    }
+
+    /// Waits until this worker has seen a later write than the one with this sequence number.
+    pub async fn watch(&self, id: &str, sequence: u64) {
+        self.seen.until(|seen| seen.get(id).is_some_and(|record| record.sequence > sequence)).await;
+    }
+
+    /// The newest record that this worker or the run's witnesses have seen.
+    pub async fn consult(&self, id: &str) -> Option<RunRecord> {
+        let request = Request::Recall(id.into());
+        let ask = async |witness: Member| {
+            let reply = timeout(WITNESS_TIMEOUT, self.fleet.call(&witness, &request)).await;
+            if let Ok(Ok(Reply::Record(Some(record)))) = reply {
+                self.see(*record);
+            }
+        };
+        // Members that have joined since may stand ahead of those that were told.
+        let (mut asked, others) = self.witnesses(id);
+        asked.extend(others.into_iter().filter(|other| !self.fleet.is_suspect(other)).take(WANTED_COPIES));
+        join_all(asked.into_iter().map(ask).collect::<Vec<_>>()).await;
+        self.recall(id).await
+    }
+
+    /// Without the catalog: a record and a version that are as new as any that a client has been shown, if every member
+    /// answers. One that is silent, dead or just started may have been the only one to see them.
+    pub async fn canvass(&self, id: &str) -> Option<(RunRecord, Version)> {
+        let members = self.fleet.known();
+        let request = Request::Canvass(id.into(), members.len());
+        if members.len() > MAX_CANVASSED {
+            return None;
+        }
+        let ask = |member| timeout(WITNESS_TIMEOUT, self.fleet.call(member, &request));
+        let (mut watermarks, mut term) = (Vec::new(), 0);
+        for (member, reply) in members.iter().zip(join_all(members.iter().map(ask).collect::<Vec<_>>()).await) {
+            match reply.ok()? {
+                Ok(Reply::Canvassed { record, watermark, promised }) => {
+                    record.into_iter().for_each(|record| self.see(*record));
+                    watermarks.extend(watermark);
+                    term = promised.max(term);
+                }
+                Err(error) if error.is_gone() && member.draining => {}
+                _ => return None,
+            }
+        }
+        let was_asked = |name: &String| members.iter().any(|member| member.name == *name);
+        // Our list of members may be as old as the record. A worker group that is all in it vouches for the rest.
+        let record = self.recall(id).await.filter(|it| !it.workers.is_empty() && it.workers.iter().all(was_asked))?;
+        let highest = watermarks.into_iter().max_by_key(|watermark| watermark.age);
+        HighWatermark::visible(highest, &record, term.max(record.term)).map(|version| (record, version))
+    }
+
+    /// Notes all the catalog's records.
+    pub fn see_all<'a>(&self, records: impl Iterator<Item = &'a RunRecord>) {
+        records.for_each(|record| self.see(record.clone()));
+        self.has_seen_all.store(true, Relaxed);
+    }
+
+    /// Whether this process knows at least what any earlier one of this worker may have told a client.
+    pub fn has_seen_all(&self) -> bool {
+        self.has_seen_all.load(Relaxed)
+    }
+
+    /// Returns once two machines have fsynced `record`, or a later one of its term.
+    pub(crate) async fn vouch(&self, record: &RunRecord) -> Result<(), Shortfall> {
+        let vouched = self.vouched.lock().get(&record.run.id).cloned();
+        if vouched.as_ref().is_some_and(|vouched| vouched.term > record.term) {
+            return Err(Shortfall::Outdated);
+        } else if is_news(vouched.as_ref(), record) {
+            self.ask_two_machines(&record.run.id, &Request::Witness(Box::new(record.clone())), usize::MAX).await?;
+            keep_newer(&mut self.vouched.lock(), record.clone());
+        }
+        Ok(())
+    }
+
+    /// Asks the witnesses of `id` to fsync something, and others in place of those that fail or are slow, but no more
+    /// than `most` in all. In a cluster of one machine, one will do.
+    pub(crate) async fn ask_two_machines(&self, id: &str, request: &Request, most: usize) -> Result<(), Shortfall> {
+        let members = self.fleet.known();
+        let needed = machines(members.iter().filter(|member| !member.gone)).clamp(1, DURABLE_COPIES);
+        let mut copies = Copies::new(self.in_order(&members, id).into_iter().take(most).collect());
+        let ask = async |member| (member, timeout(GIVE_UP_AFTER, self.fleet.call(member, request)).await);
+        let mut calls = FuturesUnordered::new();
+        let mut widen_at = Instant::now() + WITNESS_TIMEOUT;
+        while copies.machines() < needed {
+            calls.extend(std::iter::from_fn(|| copies.poll()).map(ask));
+            match timeout_at(widen_at, calls.next()).await {
+                Ok(Some((member, Ok(Ok(Reply::Fsynced(machine)))))) => copies.answered(member, Some(machine)),
+                Ok(Some((_, Ok(Ok(Reply::Outdated))))) => return Err(Shortfall::Outdated),
+                Ok(Some((member, _))) => copies.answered(member, None),
+                Ok(None) => return Err(Shortfall::TooFewMachines),
+                Err(_) => {
+                    copies.give_up_waiting();
+                    widen_at = Instant::now() + WITNESS_TIMEOUT;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether fewer than two machines have answered their last call.
+    pub fn is_alone(&self) -> bool {
+        let members = self.fleet.known();
+        machines(members.iter().filter(|member| !member.gone && !self.fleet.is_suspect(member))) < DURABLE_COPIES
+    }
+
+    /// Acts as a witness of `record`.
+    pub async fn acknowledge(&self, record: RunRecord) -> Reply {
+        let term = record.term;
+        let is_kept = timeout(WITNESS_TIMEOUT, self.state.until_enrolled()).await.is_ok() && self.keep(record).await;
+        // Only now: a recovery or a drain that begins after this will find the record.
+        if term < self.state.promised() {
+            Reply::Outdated
+        } else if is_kept && !self.fleet.is_draining() {
+            Reply::Fsynced(self.fleet.me.machine.clone())
+        } else {
+            Reply::No
+        }
+    }
+
+    /// The ids whose records are on this worker's disk.
+    pub async fn kept_ids(&self) -> Vec<String> {
+        self.has_read_disk.until(|has| *has).await;
+        self.kept.ids()
+    }
+
+    /// Gives whether `record`, or a newer one, is fsynced on this worker's disk.
+    pub async fn keep(&self, record: RunRecord) -> bool {
+        self.write(record, false).await
+    }
+
+    /// The same, but a record that has come to rest goes into the other file too, so that damage to one loses nothing.
+    pub async fn keep_twice(&self, record: RunRecord) {
+        self.write(record, true).await;
+    }
+
+    /// See [`KeptRecords::scrub`].
+    pub async fn scrub(&self, position: &mut usize) {
+        self.kept.scrub(position).await;
+    }
+
+    /// Whether this worker's disk has missed a change that `record` shows.
+    pub fn keeps_older(&self, record: &RunRecord) -> bool {
+        self.kept.has_older(record)
+    }
+
+    async fn write(&self, record: RunRecord, wants_both: bool) -> bool {
+        let id = record.run.id.clone();
+        if !is_valid_id(&id) {
+            return false;
+        }
+        self.see(record.clone());
+        self.has_read_disk.until(|has| *has).await;
+        let newest = || {
+            // It may have been forgotten meanwhile, and only what is remembered is ever removed from the disk again.
+            self.see(record.clone());
+            self.seen.peek(|seen| seen.get(&id).cloned())
+        };
+        let written = self.kept.write(record.clone(), wants_both, newest).await;
+        written.inspect_err(|error| tracing::warn!(run = id, %error, "cannot keep a copy of the run's record")).is_ok()
+    }
+
+    /// Forgets a run that was deleted long ago, unless its id has been used again.
+    pub async fn forget(&self, run: &RunKey) {
+        let id = &run.id;
+        let forget = |records: &mut BTreeMap<String, RunRecord>| {
+            records.get(id).is_some_and(|record| record.run <= *run) && records.remove(id).is_some()
+        };
+        forget(&mut self.vouched.lock());
+        self.kept.remove(id, || self.seen.update(forget)).await;
+        if !self.seen.peek(|seen| seen.contains_key(id)) {
+            self.watermarks.forget(id);
+        }
+    }
+
+    /// Recalls what an earlier process kept. Nothing else here answers until this is done.
+    pub async fn read_disk(&self) {
+        self.fleet.remember(&self.state.read_disk().await.members);
+        self.kept.read(|record| self.see(record)).await;
+        self.has_read_disk.update(|has| *has = true);
+    }
+
+    /// The workers that keep the run's checkpoint, if they are in reach; and the others, in the order of their turns.
+    fn witnesses(&self, id: &str) -> (Vec<Member>, Vec<Member>) {
+        let members = self.fleet.known();
+        let order = self.in_order(&members, id);
+        let mut copies = Copies::new(order.clone());
+        let first: Vec<_> = std::iter::from_fn(|| copies.poll().cloned()).collect();
+        let others =
+            order.into_iter().filter(|member| !first.contains(member)).take(2 * WANTED_COPIES).cloned().collect();
+        (first, others)
+    }
+
+    fn in_order<'a>(&self, members: &'a [Member], id: &str) -> Vec<&'a Member> {
+        let mut order = replicas(members, &RunKey { id: id.into(), generation: 0 }, 0);
+        order.retain(|member| !member.gone);
+        order.sort_by_cached_key(|member| self.fleet.is_suspect(member));
+        order
+    }
+}
+
+pub(crate) fn is_behind(record: Option<&RunRecord>, other: &RunRecord) -> bool {
+    record.is_none_or(|record| record.age() < other.age())
+}
+
+/// Whether `new` tells a client something that must not be taken back. A new epoch or reason is not worth an fsync.
+pub(crate) fn is_news(old: Option<&RunRecord>, new: &RunRecord) -> bool {
+    is_behind(old, new) && old.is_none_or(|old| !old.has_gist_of(new))
+}
+
+fn keep_newer(records: &mut BTreeMap<String, RunRecord>, record: RunRecord) {
+    if is_behind(records.get(&record.run.id), &record) {
+        records.insert(record.run.id.clone(), record);
+    }
+}

@@ -1,0 +1,115 @@
+//! A witness's [`WitnessState`], in memory and on its disk. Two files take turns, as a power cut may tear the one that
+//! is being written.
+
+use std::{io, sync::Arc};
+
+use baton_host::{Disk, Shared};
+use baton_protocol::{
+    codec,
+    horizon::Horizon,
+    recovery::{Revocations, TermNumber, WitnessState},
+};
+use futures::TryFutureExt;
+
+pub(crate) struct StoredState {
+    disk: Arc<dyn Disk>,
+    /// Whether the disk has been read, and the newest state, which may not be written yet.
+    newest: Shared<(bool, WitnessState)>,
+    /// How many writes there have been, and what the last one wrote. It is locked for the whole of a write.
+    written: tokio::sync::Mutex<(u64, WitnessState)>,
+    /// Whether [`WitnessState::is_enrolled`] is on disk, or the disk has failed to take it.
+    is_enrolled: Shared<bool>,
+}
+
+impl StoredState {
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        Self { disk, newest: Shared::default(), written: Default::default(), is_enrolled: Shared::default() }
+    }
+
+    /// Recalls what an earlier process wrote. This comes before all else.
+    pub async fn read_disk(&self) -> WitnessState {
+        let mut written = self.written.lock().await;
+        for path in [path(0), path(1)] {
+            let found = self.disk.read(&path).await.ok().and_then(|bytes| codec::unseal::<(u64, WitnessState)>(&bytes));
+            if let Some(found) = found.filter(|found| found.0 > written.0) {
+                // The earlier process may have died before its fsync, and the other file is written over next.
+                let _ = self.disk.sync(&path).await;
+                *written = found;
+            }
+        }
+        self.newest.update(|newest| *newest = (true, written.1.clone()));
+        self.is_enrolled.update(|is_enrolled| *is_enrolled = written.1.is_enrolled);
+        written.1.clone()
+    }
+
+    pub async fn get(&self) -> WitnessState {
+        self.peek(Clone::clone).await
+    }
+
+    pub async fn peek<R>(&self, look: impl Fn(&WitnessState) -> R) -> R {
+        self.newest.wait(|(is_read, state)| is_read.then(|| look(state))).await
+    }
+
+    pub async fn until_enrolled(&self) {
+        self.is_enrolled.until(|is_enrolled| *is_enrolled).await;
+    }
+
+    /// See [`WitnessState::promised`]. It is 0 until the disk has been read.
+    pub fn promised(&self) -> TermNumber {
+        self.newest.peek(|(_, state)| state.promised)
+    }
+
+    /// Makes a promise in memory alone. The disk must have been read.
+    pub fn raise_promise(&self, term: TermNumber) {
+        self.newest.update(|(_, state)| state.promised = state.promised.max(term));
+    }
+
+    /// Merges in these revocations, in memory alone until the next update. Gives all that are known.
+    pub async fn note_revocations(&self, list: &Revocations) -> Revocations {
+        self.peek(|_| ()).await;
+        self.newest.update(|(_, state)| {
+            for (name, &up_to_ms) in list {
+                let known = state.revoked.entry(name.clone()).or_default();
+                *known = up_to_ms.max(*known);
+            }
+            state.revoked.clone()
+        })
+    }
+
+    /// Notes a horizon, now that the disk has every delete that the catalog had at the same time.
+    pub async fn note_horizon(&self, horizon: &Horizon) {
+        let noted = |state: &WitnessState| {
+            (state.horizon_ms.max(horizon.moment_ms()), state.checked_ms.max(horizon.last_turn_ms()))
+        };
+        if self.peek(|state| noted(state) != (state.horizon_ms, state.checked_ms)).await {
+            let _ = self.update(|state| (state.horizon_ms, state.checked_ms) = noted(state)).await;
+        }
+    }
+
+    /// Changes the state, and returns once it is fsynced. One write serves all that have been waiting.
+    pub async fn update(&self, change: impl FnOnce(&mut WitnessState)) -> io::Result<()> {
+        self.peek(|_| ()).await;
+        self.newest.update(|(_, state)| change(state));
+        let mut written = self.written.lock().await;
+        let next = (written.0 + 1, self.get().await);
+        if next.1 == written.1 && !self.is_spoilt(&written).await {
+            return Ok(());
+        }
+        let path = path(next.0);
+        let outcome = self.disk.write(&path, codec::seal(&next)).and_then(|()| self.disk.sync(&path)).await;
+        self.is_enrolled.update(|is_enrolled| *is_enrolled = next.1.is_enrolled);
+        outcome.map(|()| *written = next)
+    }
+
+    /// Whether the disk has lost or damaged the last write.
+    async fn is_spoilt(&self, written: &(u64, WitnessState)) -> bool {
+        match self.disk.read(&path(written.0)).await {
+            Ok(bytes) => bytes != codec::seal(written),
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        }
+    }
+}
+
+fn path(write: u64) -> String {
+    format!("records/witness-state/{}", write % 2)
+}

@@ -1,0 +1,247 @@
+//! Coordinating a run: one epoch after another, until it ends or another worker takes over.
+//!
+//! Any worker may try to coordinate any run at any time. The timeouts here only decide who tries: what is saved depends
+//! on the fence in the run's record alone.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_catalog::Unavailable;
+use baton_cluster::Entry;
+use baton_host::crash::attribute_future;
+use baton_protocol::{
+    Epoch,
+    admission::Placement,
+    bounds::MAX_RUN_WORKERS,
+    crashes::CrashLog,
+    record::{Coordinator, RunRecord},
+    view::Phase,
+};
+use baton_runtime::{Custody, RetryableFailure};
+use baton_scheduler::Reservation;
+use futures::future::try_join;
+use tokio::time::sleep;
+
+use crate::{
+    CoordinatorService,
+    epoch::{self, Outcome},
+    failures, full_disks,
+    lease::Lease,
+    offer, probation, replay,
+    scale_out::PreparationTime,
+    sharding, unreadable,
+    worker_group::{self, Strikes},
+};
+
+/// The first epoch after a retryable failure begins at once. Each further one that saves nothing waits this much
+/// longer.
+const BACKOFF_STEP: Duration = Duration::from_millis(100);
+const MAX_BACKOFF_STEPS: u32 = 10;
+
+/// Coordinates the run, which was found without a coordinator in `epoch`. A `fresh` entry need not be read again.
+pub(crate) async fn coordinate(
+    service: &Arc<CoordinatorService>,
+    id: &str,
+    mut epoch: Epoch,
+    mut fresh: Option<Entry>,
+) -> Result<(), Unavailable> {
+    let mut strikes = Strikes::default();
+    let mut retryable_failure = None;
+    let mut steps = 0;
+    let mut awaited_epoch = None;
+    let (mut reservation, mut placement) = (None, None);
+    let (preparation, mut has_handed_over) = (PreparationTime::default(), false);
+    loop {
+        let (entry, crashes) = match fresh.take() {
+            Some(entry) => (entry, CrashLog::default()),
+            None => try_join(service.registry.get(id), service.registry.crash_log()).await?,
+        };
+        let Some(mut record) =
+            entry.record.clone().filter(|record| record.epoch == epoch && record.wants_coordinator())
+        else {
+            return Ok(());
+        };
+        let blamed = match retryable_failure {
+            Some(RetryableFailure::Lost { worker, .. }) => record.workers.get(worker),
+            None => record.coordinator.as_ref().map(|coordinator| &coordinator.name),
+            _ => None,
+        };
+        if let Some(worker) = blamed {
+            record.retry_status.note_lost(worker);
+        }
+        if record.review_crashes(&crashes) && !record.wants_coordinator() {
+            if service.registry.swap(&entry, record).await?.is_none() {
+                continue;
+            }
+            return Ok(());
+        }
+        if record.suspicion.probation.is_some() && awaited_epoch.replace(epoch) != Some(epoch) {
+            probation::await_last_epoch(&service.fleet, &record, &crashes).await;
+            continue;
+        }
+        if retryable_failure.is_none() {
+            record.retry_status.unable.iter().for_each(|name| strikes.shun(name));
+        }
+        if record.is_too_large_for(&service.fleet.known()) {
+            if full_disks::try_again(service, &entry, record).await? {
+                continue;
+            }
+            return Ok(());
+        } else if service.fleet.is_draining() || strikes.should_resign(&service.fleet.me.name) {
+            return step_down(service, &entry, record, None).await;
+        }
+        if let Some(reason) = replay::reason_to_wait(service, &record).await {
+            return step_down(service, &entry, record, Some(reason)).await;
+        }
+        let submission = match service.submissions.load(&record).await {
+            Ok(submission) => submission,
+            Err(reason) => return step_down(service, &entry, record, Some(reason)).await,
+        };
+        if reservation.is_none() && placement.is_none() && record.needs_admission() {
+            let offered = service.duties.take_offer(id, epoch);
+            placement = if offered.is_some() {
+                offered
+            } else {
+                offer::await_turn(service, &record, &submission.demand).await?
+            };
+            let Some(placement) = &placement else { return Ok(()) };
+            reservation =
+                Some(Arc::new(Reservation::keep(&service.fleet, &record, &submission.demand, placement.clone())));
+        }
+        let (names, lean_width) = match &placement {
+            Some(Placement { workers, is_lean }) => (workers, is_lean.then_some(workers.len())),
+            None => (&record.workers, record.lean_width),
+        };
+        let wanted = lean_width.unwrap_or(submission.demand.workers).min(MAX_RUN_WORKERS);
+        let _timeout_guard = service.fleet.timeout_scale.bear_with(wanted.min(service.fleet.known().len()));
+        let mut gathered = match worker_group::gather(service, names, wanted, &submission, &strikes).await {
+            Ok(gathered) => gathered,
+            Err(reason) => return step_down(service, &entry, record, Some(reason)).await,
+        };
+        if let Some(crashed_machine) = &record.suspicion.probation {
+            probation::narrow(&service.fleet, &mut gathered, crashed_machine);
+        }
+        let worker_group = &gathered.worker_group;
+        // Only once: if the other does not take the run, it is better coordinated from here than not at all.
+        if let Some(successor) = gathered.successor.as_ref().filter(|_| !has_handed_over) {
+            (has_handed_over, reservation) = (true, None);
+            step_down(service, &entry, record.clone(), None).await?;
+            failures::hand_over(&service.fleet, &record, placement.clone(), successor).await;
+            continue;
+        }
+        // No one has reported the loss of the last coordinator, or of any who failed with it.
+        let is_takeover = retryable_failure.is_none() && record.coordinator.is_some();
+        let lost = gathered.absent.iter().filter(|member| is_takeover && record.workers.contains(&member.name));
+        let lost = Vec::from_iter(lost.cloned());
+
+        let (name, address) = (service.fleet.me.name.clone(), service.fleet.me.address.clone());
+        let mut claimed = record.clone();
+        match retryable_failure {
+            Some(RetryableFailure::PrunedColumn) => {
+                claimed.all_rule_columns = true;
+                claimed.replans.forget();
+            }
+            Some(RetryableFailure::UntrackedError) => {
+                claimed.tracks_errors = true;
+                claimed.replans.forget();
+            }
+            Some(RetryableFailure::NoRoom(ref cause)) => claimed.replans.give_up(epoch, record.saved_version(), cause),
+            Some(RetryableFailure::Missing(file)) => claimed.missing = Some(file),
+            Some(RetryableFailure::Local(ref cause)) if steps > 1 => {
+                claimed.retry_status.cause = Some(cause.as_str().into())
+            }
+            Some(RetryableFailure::DamagedSpill) if steps > 1 => {
+                claimed.retry_status.cause = Some("a worker cannot read back the rows that it has spilled".into());
+            }
+            _ => {}
+        }
+        claimed.claim(
+            Coordinator { name, address, fence: service.fleet.host.runtime.random() },
+            worker_group::names(worker_group),
+        );
+        claimed.lean_width = lean_width;
+        if !claimed.layout.suits(&claimed.workers) {
+            claimed.layout = sharding::layout(service, submission.rows, submission.footprint_bytes, worker_group);
+            claimed.replans.forget();
+        }
+        let Some(entry) = service.registry.swap(&entry, claimed).await? else { continue };
+        // Only now, as a worker that is itself cut off finds all others absent, and never gets this far.
+        failures::report(&service.fleet, lost);
+        let admitted = Placement { workers: worker_group::names(worker_group), is_lean: lean_width.is_some() };
+        let reservation = reservation.get_or_insert_with(|| {
+            Arc::new(Reservation::keep(&service.fleet, &record, &submission.demand, admitted.clone()))
+        });
+        let lease = Lease::new(service.clone(), entry, reservation.clone());
+        (epoch, placement) = (lease.epoch, None);
+        reservation.begin(epoch, admitted);
+        tracing::info!(
+            run = id,
+            epoch,
+            workers = worker_group.len(),
+            saved = record.saved_version(),
+            "an epoch begins"
+        );
+
+        let custody = Custody::of_epoch(&record, &crashes);
+        let coordinating = epoch::run(&lease, &submission, &gathered, &strikes, &preparation, custody);
+        let Outcome::RetryableFailure(reporter, cause) = attribute_future(record.tag(), coordinating).await else {
+            service.readings.archive(id);
+            return Ok(());
+        };
+        tracing::warn!(run = id, epoch, reporter = worker_group[reporter].name, ?cause, "the epoch ends early");
+        let mut full_disks = Vec::new();
+        let cause = match probation::excuse(&lease, cause).await {
+            // Other workers have been tried, so many disks are full, or it is the run that fills them.
+            RetryableFailure::CannotSpill(cause)
+                if !lease.record().retry_status.is_worth_replacing(&worker_group[reporter].name) =>
+            {
+                full_disks = lease.record().retry_status.unable;
+                full_disks.push(worker_group[reporter].name.clone());
+                RetryableFailure::NoRoom(cause)
+            }
+            cause => cause,
+        };
+        if let RetryableFailure::NoRoom(cause) = &cause
+            && !record.is_stopped()
+            && lease.record().replans.revision().is_none()
+        {
+            let _ = lease.write(|record| record.outgrow(&service.fleet.known(), cause, &full_disks)).await;
+            return Ok(());
+        }
+        if let RetryableFailure::Halted(cause) = &cause
+            && !record.is_stopped()
+        {
+            let _ = lease.write(|record| record.halt(cause)).await;
+            return Ok(());
+        }
+        if let RetryableFailure::Unreadable(cause) | RetryableFailure::CannotSpill(cause) = &cause
+            && unreadable::note(&lease, worker_group, &worker_group[reporter], cause).await.is_break()
+        {
+            return Ok(());
+        }
+        strikes.note(&service.fleet, worker_group, reporter, &cause);
+        failures::diagnose(&service.fleet, worker_group, &cause).await;
+        worker_group::look_for_partial_partitions(&service.fleet, worker_group, reporter, &cause).await;
+        retryable_failure = Some(cause);
+        let has_saved = lease.record().saved_version() > record.saved_version();
+        steps = if has_saved { 0 } else { steps };
+        sleep(BACKOFF_STEP * steps).await;
+        steps = MAX_BACKOFF_STEPS.min(steps + 1);
+    }
+}
+
+/// Leaves the run without a coordinator, paused if there is a reason. Every worker's reconciler tries again.
+async fn step_down(
+    service: &CoordinatorService,
+    entry: &Entry,
+    mut record: RunRecord,
+    reason: Option<String>,
+) -> Result<(), Unavailable> {
+    record.coordinator = None;
+    if reason.is_some() {
+        record.report(Phase::Paused, reason);
+    }
+    if entry.record.as_ref() != Some(&record) {
+        service.registry.swap(entry, record).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,251 @@
+//! One epoch, as the coordinator sees it: it starts the worker group from the last checkpoint, runs Loop End and the
+//! saver, and watches for whatever ends the epoch.
+
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+
+use baton_protocol::{
+    Rank,
+    checkpoint::{FileName, Head},
+    copies::Member,
+    record::RunRecord,
+};
+use baton_runtime::{Body, Custody, Executor, Holdings, Request, RetryableFailure, Start, roll_call};
+use baton_submission::Submission;
+use futures::future::{join, try_join_all};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    consider,
+    lease::{Deposed, Lease},
+    loop_end::LoopEnd,
+    pace, preparation, probation, replan,
+    replay::{Replay, checkpoint_of},
+    saver::Saver,
+    scale_out::{self, PreparationTime},
+    sharding,
+    worker_group::{Gathered, Shortage, Strikes},
+};
+
+const BEAT_GAP: Duration = Duration::from_millis(250);
+/// The record is written this often even if nothing is saved. That shows the coordinator alive, and shows it a pause or
+/// a cancel.
+const RENEWAL_GAP: Duration = Duration::from_millis(400);
+/// How often a lost file is looked for again.
+const REVIEW_GAP: Duration = Duration::from_secs(1);
+
+pub(crate) enum Outcome {
+    /// The run has ended, or is no longer this worker's to coordinate.
+    Done,
+    /// What this worker of the worker group has reported.
+    RetryableFailure(Rank, RetryableFailure),
+}
+
+impl From<Deposed> for Outcome {
+    fn from(_: Deposed) -> Self {
+        Self::Done
+    }
+}
+
+struct Coordinating<'a> {
+    lease: &'a Lease,
+    submission: &'a Submission,
+    worker_group: &'a [Member],
+    rank: Rank,
+    loop_end: Arc<LoopEnd>,
+    custody: Custody,
+}
+
+pub(crate) async fn run(
+    lease: &Lease,
+    submission: &Submission,
+    gathered: &Gathered,
+    strikes: &Strikes,
+    preparation: &PreparationTime,
+    custody: Custody,
+) -> Outcome {
+    let Gathered { ref worker_group, needs_another_coordinator, .. } = *gathered;
+    let rank = worker_group
+        .iter()
+        .position(|member| member.name == lease.service.fleet.me.name)
+        .expect("the coordinator is in its worker group");
+    if needs_another_coordinator {
+        return Outcome::RetryableFailure(rank, RetryableFailure::Unreadable("the data root does not answer".into()));
+    }
+    let tracks_errors = lease.record().tracks_errors || lease.service.tuning.always_tracks_errors;
+    let loop_end = Arc::new(LoopEnd::new(worker_group.len(), tracks_errors));
+    let coordinating = Coordinating { lease, submission, worker_group, rank, loop_end, custody };
+    *coordinating.loop_end.shortage.lock() = gathered.left_out.clone().map(Shortage::LeftOut);
+    let beats =
+        try_join_all(coordinating.called().into_iter().map(|other| coordinating.beat(other)).collect::<Vec<_>>());
+    let outcome = tokio::select! {
+        biased;
+        Err(outcome) = coordinating.work(gathered, strikes, preparation) => outcome,
+        (reporter, retryable_failure) = coordinating.loop_end.retryable_failure() => Outcome::RetryableFailure(reporter, retryable_failure),
+        Err(retryable_failure) = beats => Outcome::RetryableFailure(rank, retryable_failure),
+        Err(outcome) = coordinating.renew() => outcome,
+        outcome = coordinating.yield_reservation() => outcome,
+    };
+    let executor = lease.service.executors.get(lease.fence);
+    if let Some(executor) = executor {
+        coordinating.called().into_iter().for_each(|other| executor.send(other, Body::Stop));
+        executor.leave();
+    }
+    outcome
+}
+
+impl Coordinating<'_> {
+    async fn work(
+        &self,
+        gathered: &Gathered,
+        strikes: &Strikes,
+        preparation: &PreparationTime,
+    ) -> Result<Infallible, Outcome> {
+        let (service, record) = (&self.lease.service, self.lease.record());
+        let (head, replay) = match checkpoint_of(&service.store, &record).await {
+            Ok(head) => (head, None),
+            Err(missing) => (Head::default(), record.saved.map(|saved| Replay { saved, missing })),
+        };
+        let lost = replay.as_ref().map(|replay| replay.missing.file);
+        if lost != record.missing {
+            self.lease.write(|record| record.missing = lost).await?;
+        }
+        if lost.is_none() && record.is_stopped() {
+            self.lease.write(|record| record.coordinator = None).await?;
+            return Err(Outcome::Done);
+        }
+
+        let mut sizing = sharding::sizing(service, &record.layout, self.worker_group);
+        sizing.all_rule_columns = record.all_rule_columns;
+        sizing.tracks_errors = self.loop_end.tracks_errors;
+        let start = Start {
+            run: record.run.clone(),
+            custody: self.custody.clone(),
+            epoch: record.epoch,
+            fence: self.lease.fence,
+            worker_group: self.worker_group.to_vec(),
+            coordinator: self.rank,
+            definition: self.submission.definition.clone(),
+            demand: self.submission.demand.clone(),
+            sizing,
+            revision: replan::revision(&record),
+            is_tight: sharding::overflow(service, self.submission, self.worker_group) > 0,
+            may_be_slow: record.may_be_slow,
+            capacities: record.layout.capacities(&record.workers),
+            parts_each: sharding::parts_each(service, self.submission, self.worker_group),
+            owners: record.layout.owners(&record.workers),
+            tuning: service.tuning.within(service.executors.memory.budget_bytes),
+            first: head.version + 1,
+        };
+        let (executor, holdings) = self.start_worker_group(start).await?;
+        let (common, own) = preparation::share_out(&executor, self.submission, &holdings, &head);
+        // What is computed again stops at the saved version, where it must match what clients may have seen.
+        let stop_after = replay.as_ref().map(|replay| replay.saved.head.version);
+        self.loop_end.begin(&executor, &head, common, own);
+        let more_workers =
+            scale_out::look_for_workers(self.lease, &self.loop_end, self.submission, gathered, strikes, preparation);
+        let is_on_probation = record.suspicion.probation.is_some();
+        tokio::select! {
+            biased;
+            ended = Saver::new(self.lease, &self.loop_end, head, replay.as_ref()).run() => ended?,
+            never = self.loop_end.run(&executor, self.submission, stop_after) => match never {},
+            reviewed = self.review(lost) => reviewed?,
+            served = probation::serve(self.lease), if is_on_probation => served?,
+            () = more_workers, if !is_on_probation => {}
+            moved = pace::even_out(self.lease, &self.loop_end, &executor.start), if lost.is_none() => moved?,
+            planned = replan::improve(self.lease, &self.loop_end, &executor), if lost.is_none() => planned?,
+        }
+        let is_still_led = self.lease.record().is_led_under(self.lease.fence);
+        Err(if is_still_led { Outcome::RetryableFailure(self.rank, RetryableFailure::Regroup) } else { Outcome::Done })
+    }
+
+    /// No frame may be sent until every worker is ready to receive it.
+    async fn start_worker_group(&self, start: Start) -> Result<(Arc<Executor>, Vec<Holdings>), Outcome> {
+        let service = &self.lease.service;
+        let request = Request::Start(Box::new(start.clone()));
+        let start_other = |other| roll_call::start(&service.fleet, self.worker_group, self.rank, other, &request);
+        let others: Vec<_> = self.called().into_iter().map(start_other).collect();
+        let (joined, executor) =
+            join(try_join_all(others), Executor::join(&service.executors, start, Some(self.loop_end.clone()))).await;
+        let executor =
+            executor.map_err(|cause| Outcome::RetryableFailure(self.rank, RetryableFailure::Local(cause)))?;
+        let joined =
+            joined.map_err(|(reporter, retryable_failure)| Outcome::RetryableFailure(reporter, retryable_failure))?;
+        let mut holdings = BTreeMap::from_iter(joined.into_iter().flatten());
+        holdings.insert(self.rank, executor.holdings());
+        assert!(holdings.keys().copied().eq(0..self.worker_group.len()), "the hubs answer for the whole worker group");
+        Ok((executor, holdings.into_values().collect()))
+    }
+
+    fn called(&self) -> Vec<Rank> {
+        roll_call::called_by_coordinator(&self.lease.service.tuning, self.worker_group.len(), self.rank)
+    }
+
+    async fn beat(&self, rank: Rank) -> Result<Infallible, RetryableFailure> {
+        loop {
+            sleep(BEAT_GAP).await;
+            roll_call::beat(
+                &self.lease.service.fleet,
+                self.worker_group,
+                rank,
+                self.lease.fence,
+                self.loop_end.has_begun(),
+            )
+            .await?;
+        }
+    }
+
+    async fn renew(&self) -> Result<Infallible, Outcome> {
+        let service = &self.lease.service;
+        let (began, before) = (Instant::now(), self.lease.record().saved_version());
+        loop {
+            let record = self.lease.record();
+            let (sequence, saved) = (record.sequence, record.saved_version());
+            let (done, left) = (saved.saturating_sub(before), record.facts.iterations.saturating_sub(saved));
+            self.lease.reservation.note_progress(began.elapsed(), done, left, service.tuning.admission.turn);
+            sleep(RENEWAL_GAP).await;
+            // The coordinator's share ends itself if its link to itself breaks, and is ended by a newer epoch.
+            let has_left = self.loop_end.has_begun() && service.executors.get(self.lease.fence).is_none();
+            if has_left || service.fleet.is_draining() {
+                return Err(Outcome::RetryableFailure(self.rank, RetryableFailure::Regroup));
+            }
+            if self.lease.record().sequence == sequence {
+                self.lease.write(|record| self.loop_end.report(record)).await?;
+            }
+        }
+    }
+
+    /// Sends the run back to the queue when the scheduler asks, but only once this epoch has been of some use.
+    async fn yield_reservation(&self) -> Outcome {
+        let before = self.lease.record().saved_version();
+        loop {
+            self.lease.reservation.told_to_yield().await;
+            let record = self.lease.record();
+            if record.saved_version() > before && record.missing.is_none() {
+                if self.lease.write(RunRecord::go_back_to_queue).await.is_ok() {
+                    tracing::info!(run = record.run.id, "the run has had its turn, and goes back to the queue");
+                }
+                consider(&self.lease.service, &record.run.id);
+                return Outcome::Done;
+            }
+            sleep(REVIEW_GAP).await;
+        }
+    }
+
+    /// Returns when a file of the checkpoint has gone missing, or has been found again.
+    async fn review(&self, lost: Option<FileName>) -> Result<(), Deposed> {
+        let service = &self.lease.service;
+        loop {
+            sleep(REVIEW_GAP).await;
+            let record = self.lease.record();
+            if record.missing.is_some() {
+                let is_whole = checkpoint_of(&service.store, &record).await.is_ok();
+                if is_whole {
+                    self.lease.write(|record| record.missing = None).await?;
+                }
+                if is_whole == lost.is_some() {
+                    return Ok(());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! The coordinator's hold on the run's record, for one epoch. Every write of the epoch goes through here, and through
+//! the fence.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_cluster::Entry;
+use baton_protocol::{Epoch, Fence, checkpoint::RunKey, record::RunRecord, view::Phase};
+use baton_scheduler::Reservation;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::CoordinatorService;
+
+const RETRY: Duration = Duration::from_millis(100);
+/// How often the witnesses are asked while the catalog does not answer.
+const ASKING_GAP: Duration = Duration::from_secs(2);
+
+/// The epoch is no longer the run's own: a user has stopped the run, or another worker has taken it over.
+pub(crate) struct Deposed;
+
+pub(crate) struct Lease {
+    pub service: Arc<CoordinatorService>,
+    pub run: RunKey,
+    pub epoch: Epoch,
+    pub fence: Fence,
+    pub reservation: Arc<Reservation>,
+    /// As last written.
+    record: Mutex<RunRecord>,
+    /// When that write began. The run's time has been counted up to then.
+    counted_to: Mutex<Instant>,
+    /// Locked for the whole of a write, so that the coordinator's own writes do not undo each other's compare-and-swap.
+    entry: tokio::sync::Mutex<Entry>,
+}
+
+impl Lease {
+    /// `entry` is the coordinator's claim.
+    pub fn new(service: Arc<CoordinatorService>, entry: Entry, reservation: Arc<Reservation>) -> Self {
+        let record = entry.record.clone().expect("a claim is a record");
+        let fence = record.coordinator.as_ref().expect("a claim names its coordinator").fence;
+        Self {
+            service,
+            run: record.run.clone(),
+            epoch: record.epoch,
+            fence,
+            reservation,
+            record: Mutex::new(record),
+            counted_to: Mutex::new(Instant::now()),
+            entry: entry.into(),
+        }
+    }
+
+    pub fn record(&self) -> RunRecord {
+        self.record.lock().clone()
+    }
+
+    /// Changes the record, if the fence is still ours, and waits for a quorum for as long as it takes. An attempt whose
+    /// outcome is unknown is made again, so `change` must do no harm the second time. Every write also brings the run's
+    /// time up to date, and pauses it if it has passed its quota.
+    pub async fn write(&self, change: impl Fn(&mut RunRecord)) -> Result<(), Deposed> {
+        let registry = &self.service.registry;
+        let mut entry = self.entry.lock().await;
+        let mut asked_at = Instant::now();
+        loop {
+            let mut record = entry.record.clone().filter(|record| record.is_led_under(self.fence)).ok_or(Deposed)?;
+            let now = Instant::now();
+            if record.phase == Phase::Running {
+                let counted = self.record.lock().usage.time;
+                record.usage.time = counted + (now - *self.counted_to.lock());
+            }
+            change(&mut record);
+            record.enforce(&self.service.quota);
+            // Rows may be delivered as soon as they are saved, so from then on the run must never be accepted anew.
+            let before = entry.record.as_ref().filter(|before| before.saved.is_none() && record.saved.is_some());
+            if let Some(before) = before
+                && registry.confirm(before).await.is_err()
+            {
+                sleep(RETRY).await;
+            } else if let Ok(Some(written)) = registry.swap(&entry, record.clone()).await {
+                *self.record.lock() = written.record.clone().unwrap_or(record);
+                (*entry, *self.counted_to.lock()) = (written, now);
+                return Ok(());
+            }
+            match registry.get(&self.run.id).await {
+                Ok(current) => *entry = current,
+                Err(_) => {
+                    // Without the catalog the run is as good as paused.
+                    *self.counted_to.lock() = Instant::now();
+                    if asked_at.elapsed() < ASKING_GAP {
+                        sleep(RETRY).await;
+                        continue;
+                    }
+                    self.ask_witnesses().await?;
+                    asked_at = Instant::now();
+                }
+            }
+        }
+    }
+
+    /// A coordinator that alone has lost the catalog would otherwise keep its reservation and its worker group's memory
+    /// for as long as that lasts.
+    async fn ask_witnesses(&self) -> Result<(), Deposed> {
+        let seen = self.service.registry.witness.consult(&self.run.id).await;
+        let is_over = |seen: RunRecord| seen.age() > self.record().age() && !seen.is_led_under(self.fence);
+        if seen.is_some_and(is_over) { Err(Deposed) } else { Ok(()) }
+    }
+}

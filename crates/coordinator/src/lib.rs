@@ -1,0 +1,132 @@
+//! The coordinator of a run: the one worker that begins its epochs, holds Loop End, and commits its checkpoints.
+//!
+//! Every worker can coordinate any run, and another takes over if it is lost. Only the holder of the fence in the run's
+//! record can commit. This crate does not know how a stage runs: it tells the runtime which versions to open.
+//!
+//! | files | what they hold |
+//! | --- | --- |
+//! | `takeover`, `reconciler`, `offer` | finding the runs that have no coordinator, and getting them admitted |
+//! | `coordinate`, `epoch`, `lease` | one epoch after another; one of them; and its fenced writes to the record |
+//! | `worker_group`, `sharding`, `forecast` | choosing an epoch's workers and shards, and having them plan early |
+//! | `preparation`, `leftovers`, `streams` | who reads which split, before the loop and in it |
+//! | `loop_end`, `saver`, `replay` | opening versions, saving them, and computing lost ones again |
+//! | `pace`, `scale_out`, `replan` | ending an epoch on purpose: for stragglers, for more workers, for a better plan |
+//! | `failures`, `unreadable`, `full_disks` | machines that keep failing, cannot read, or cannot spill |
+//! | `quarantine`, `probation` | runs that crash workers |
+//! | `readings` | a run's counts of rows and time, which are archived when it ends |
+
+mod coordinate;
+mod epoch;
+mod failures;
+mod forecast;
+mod full_disks;
+mod lease;
+mod leftovers;
+mod loop_end;
+mod offer;
+mod pace;
+mod preparation;
+mod probation;
+mod quarantine;
+mod readings;
+mod reconciler;
+mod replan;
+mod replay;
+mod saver;
+mod scale_out;
+mod sharding;
+mod streams;
+mod takeover;
+mod unreadable;
+mod worker_group;
+
+use std::sync::Arc;
+
+use baton_cluster::{Fleet, Registry, rpc::Rpc};
+use baton_inputs::Inputs;
+use baton_protocol::{crashes::RunTag, quota::Quota};
+use baton_runtime::Executors;
+use baton_store::Store;
+use baton_submission::{Submissions, Tuning};
+use serde::{Deserialize, Serialize};
+
+pub use crate::{
+    forecast::foretell,
+    offer::Offer,
+    quarantine::UnreportedCrash,
+    readings::Readings,
+    takeover::{Duties, begin, consider},
+};
+
+/// What a worker needs to coordinate runs, and the runs that it is coordinating.
+pub struct CoordinatorService {
+    /// The workers to choose from.
+    pub fleet: Arc<Fleet>,
+    /// Where epochs are claimed and checkpoints committed.
+    pub registry: Arc<Registry>,
+    /// Where checkpoint files go.
+    pub store: Store,
+    /// What the runs are to do.
+    pub submissions: Arc<Submissions>,
+    /// Which data this worker cannot read.
+    pub inputs: Arc<Inputs>,
+    /// A coordinator is also one of its run's workers.
+    pub executors: Arc<Executors>,
+    /// Where the counts of a run that has ended go.
+    pub readings: Arc<Readings>,
+    /// The sizes that its runs go by.
+    pub tuning: Tuning,
+    /// The limits on each of them.
+    pub quota: Quota,
+    /// How this worker's last process died.
+    pub unreported_crash: UnreportedCrash,
+    /// The runs that it sees to.
+    pub duties: Duties,
+}
+
+/// A call to a worker as a possible coordinator. The answer is yes or no.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Coordinate the run with this id, if no one does. The answer is whether the worker will try.
+    Coordinate(String, Option<Offer>),
+    /// Whether the worker is coordinating the run with this id.
+    Coordinates(String),
+    /// Whether this run may yet crash the worker, or has done so and that is not reported yet.
+    IsAtWork(RunTag),
+}
+
+impl Rpc for Request {
+    const SERVICE: u8 = 4;
+    type Reply = bool;
+
+    fn failed(_: String) -> bool {
+        false
+    }
+}
+
+impl CoordinatorService {
+    /// Starts the background tasks that look for runs without a coordinator.
+    pub fn start(self: &Arc<Self>) {
+        let (host, service) = (&self.fleet.host, self.clone());
+        host.spawn(reconciler::run(self.clone()));
+        host.spawn(quarantine::follow_up(self.clone()));
+        host.spawn(async move {
+            loop {
+                consider(&service, &service.executors.next_orphan().await);
+            }
+        });
+    }
+
+    /// Answers another worker.
+    pub async fn answer(self: &Arc<Self>, request: Request) -> bool {
+        match request {
+            Request::Coordinate(..) if self.fleet.is_draining() => false,
+            Request::Coordinate(id, offer) => {
+                takeover::accept(self, &id, offer);
+                true
+            }
+            Request::Coordinates(id) => self.duties.is_coordinating(&id),
+            Request::IsAtWork(run) => quarantine::is_at_work(self, run),
+        }
+    }
+}

@@ -1,0 +1,245 @@
+//! Loop End, and the back edge: as soon as a version of the state is made, it goes to every worker in an `Open`.
+//!
+//! This is all the control that an iteration needs. It never waits for the catalog, and waits for saving only at the
+//! ledger's bound on unsaved versions.
+
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+
+use baton_host::Shared;
+use baton_inputs::{Doubt, Verdict, inquire};
+use baton_plan::StageId;
+use baton_protocol::{
+    BEFORE_LOOP, Digest, Rank, Version, checkpoint::Head, failure::Failure, ledger::Ledger, record::RunRecord,
+    view::Phase,
+};
+use baton_runtime::{Executor, Fault, Feedback, LoopLedger, Open, Piece, RetryableFailure, Work, evaluate_until};
+use baton_submission::Submission;
+use bytes::Bytes;
+use futures::future::join;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::{
+    lease::Lease,
+    leftovers::Leftovers,
+    streams::{Batches, announce_batches, await_batches, share_out_batches},
+    worker_group::Shortage,
+};
+
+const SAVED_POLL: Duration = Duration::from_millis(10);
+
+pub(crate) struct LoopEnd {
+    pub ledger: Shared<LoopLedger>,
+    pub leftovers: Leftovers,
+    /// Whether the epoch's plan carries errors as values. Only then does a failed expression fail the run.
+    pub(crate) tracks_errors: bool,
+    pub batches: Batches,
+    workers: usize,
+    has_begun: Mutex<bool>,
+    /// Whether the epoch computes saved versions again. A reader's word that a file is missing does not make it so.
+    is_replaying: Mutex<bool>,
+    /// The first that was reported.
+    retryable_failure: Shared<Option<(Rank, RetryableFailure)>>,
+    /// The earliest version that needs a column which the plan left out, and who reported it.
+    outgrown_at: Mutex<Option<(Version, Rank)>>,
+    /// For each version, the first read that has failed and has not been looked into, and who reported it.
+    doubts: Shared<BTreeMap<Version, (Rank, Doubt)>>,
+    /// Why nothing can be saved, if that is so.
+    pub(crate) obstacle: Mutex<Option<String>>,
+    pub(crate) shortage: Mutex<Option<Shortage>>,
+    /// The batch of a stream that the next version waits for.
+    awaited: Mutex<Option<String>>,
+}
+
+impl LoopEnd {
+    pub(crate) fn new(workers: usize, tracks_errors: bool) -> Self {
+        let (leftovers, has_begun, is_replaying, retryable_failure, obstacle, awaited) = Default::default();
+        Self {
+            ledger: Shared::new(Ledger::new(workers, 1, 0)),
+            leftovers,
+            outgrown_at: Mutex::default(),
+            tracks_errors,
+            batches: Batches::default(),
+            doubts: Shared::default(),
+            workers,
+            has_begun,
+            is_replaying,
+            retryable_failure,
+            obstacle,
+            shortage: Mutex::default(),
+            awaited,
+        }
+    }
+
+    /// Puts the checkpoint's states back on the back edge, and opens the work before the loop.
+    pub(crate) fn begin(&self, executor: &Arc<Executor>, head: &Head, mut common: Work, mut own: Vec<Work>) {
+        common.with_leftovers = self.leftovers.hold_back(executor, &mut own);
+        self.ledger.update(|ledger| {
+            *ledger =
+                Ledger::new(self.workers, executor.plan.graph.in_flight, head.version).with_relays(executor.has_grid());
+            (head.version + 1..)
+                .zip(&head.pending)
+                .for_each(|(version, state)| ledger.set_state(version, state.clone()));
+        });
+        *self.has_begun.lock() = true;
+        executor.open_everywhere(&Open { version: BEFORE_LOOP, last: false, state: Vec::new(), work: common }, own);
+    }
+
+    pub(crate) fn has_begun(&self) -> bool {
+        *self.has_begun.lock()
+    }
+
+    /// Opens one version after another, up to `stop_after` if that is given.
+    pub(crate) async fn run(
+        &self,
+        executor: &Arc<Executor>,
+        submission: &Submission,
+        stop_after: Option<Version>,
+    ) -> Infallible {
+        *self.is_replaying.lock() = stop_after.is_some();
+        join(self.open_versions(executor, submission, stop_after), self.settle_doubts(executor)).await.0
+    }
+
+    /// Turns each failed read into the run's error or a retryable failure, as the other workers' tries at it show.
+    async fn settle_doubts(&self, executor: &Executor) -> Infallible {
+        loop {
+            let first = |doubts: &mut BTreeMap<Version, (Rank, Doubt)>| {
+                doubts.first_key_value().map(|(v, it)| (*v, it.clone()))
+            };
+            let (version, (reporter, Doubt { input, error, probe })) = self.doubts.wait(first).await;
+            let scope = executor.start.definition.outage_scope();
+            let fault = match inquire(executor.data_root(), &executor.start.worker_group, &probe, scope).await {
+                Verdict::Certain(error) => Fault::of_input(&input, &error),
+                Verdict::Local => Fault::unreadable(&input, &error),
+            };
+            self.fault(reporter, version, fault);
+            self.doubts.update(|doubts| doubts.remove(&version));
+        }
+    }
+
+    async fn open_versions(
+        &self,
+        executor: &Arc<Executor>,
+        submission: &Submission,
+        stop_after: Option<Version>,
+    ) -> Infallible {
+        loop {
+            let openable = |ledger: &mut Ledger<_, _>| {
+                ledger.openable().filter(|(version, _)| stop_after.is_none_or(|last| *version <= last))
+            };
+            let (version, state) = self.ledger.wait(openable).await;
+            if let Err(fault) = self.open(executor, submission, version, &state).await {
+                if let Fault::RetryableFailure(RetryableFailure::Unreadable(_)) = fault {
+                    executor.data_root().inputs.note_outage(&executor.start.definition.data);
+                }
+                self.fault(executor.start.coordinator, version, fault);
+                return std::future::pending().await;
+            }
+        }
+    }
+
+    /// Opens no further version, and waits until those under way are saved, so that the next epoch has none to do again.
+    pub(crate) async fn wind_down(&self, lease: &Lease) {
+        let newest = self.ledger.update(Ledger::wind_down);
+        while lease.record().saved_version() < newest {
+            sleep(SAVED_POLL).await;
+        }
+    }
+
+    /// Waits for a reason to end the epoch. A missing column is one only once all earlier versions are saved: the next
+    /// plan reads more of the inputs, and if that is damaged, the run must fail in the same iteration every time.
+    pub(crate) async fn retryable_failure(&self) -> (Rank, RetryableFailure) {
+        let is_due =
+            |ledger: &mut Ledger<_, _>| self.outgrown_at.lock().filter(|(at, _)| *at <= ledger.saved_through() + 1);
+        tokio::select! {
+            biased;
+            first = self.retryable_failure.wait(|retryable_failure| retryable_failure.clone()) => first,
+            (_, reporter) = self.ledger.wait(is_due) => (reporter, RetryableFailure::PrunedColumn),
+        }
+    }
+
+    /// Tells the user what the run is waiting for.
+    pub(crate) fn report(&self, record: &mut RunRecord) {
+        let (left_out, one_machine) = match self.shortage.lock().clone() {
+            Some(Shortage::LeftOut(reason)) => (Some(reason), None),
+            Some(Shortage::OneMachine(reason)) => (None, Some(reason)),
+            None => (None, None),
+        };
+        match self.obstacle.lock().clone().or(one_machine) {
+            Some(obstacle) => record.report(Phase::Paused, Some(obstacle)),
+            None => {
+                let mut reason = self.awaited.lock().clone().or(record.retry_status.reason());
+                if *self.is_replaying.lock() {
+                    let detail = reason.map(|reason| format!("; {reason}")).unwrap_or_default();
+                    reason = Some(format!("saved versions are out of reach, and are being computed again{detail}"));
+                }
+                let probation = "a worker crashed while it was at work, so it is being tried on one worker";
+                let left_out = record.suspicion.probation.as_ref().map(|_| probation.to_owned()).or(left_out);
+                let reason = match (reason, left_out) {
+                    (Some(reason), Some(left_out)) => Some(format!("{reason}; {left_out}")),
+                    (reason, left_out) => reason.or(left_out),
+                };
+                record.report(Phase::Running, reason);
+            }
+        }
+    }
+
+    async fn open(
+        &self,
+        executor: &Arc<Executor>,
+        submission: &Submission,
+        version: Version,
+        state: &[Bytes],
+    ) -> Result<(), Fault> {
+        let graph = &executor.plan.graph;
+        let may_settle = graph.until.is_some() && version > graph.in_flight;
+        let last = version == graph.iterations || (may_settle && evaluate_until(executor, version, state).await?);
+        let batches = await_batches(executor, submission, &self.batches, version, &self.awaited).await?;
+        self.ledger.update(|ledger| ledger.open(version, last));
+        let open = Open { version, last, state: state.to_vec(), work: Work::default() };
+        executor.open_everywhere(&open, share_out_batches(executor, version, &batches));
+        if !last {
+            announce_batches(executor, submission, &self.batches, version);
+        }
+        Ok(())
+    }
+}
+
+impl Feedback for LoopEnd {
+    fn ledger(&self) -> &Shared<LoopLedger> {
+        &self.ledger
+    }
+
+    fn take_input_digest(&self, version: Version) -> Digest {
+        self.batches.take_digest(version)
+    }
+
+    fn take_split(&self, stage: StageId) -> Option<Piece> {
+        self.leftovers.take(stage)
+    }
+
+    fn fault(&self, reporter: Rank, version: Version, fault: Fault) {
+        match fault {
+            Fault::Evaluation(cause) if self.tracks_errors => self.fault(reporter, version, Fault::Invalid(cause)),
+            Fault::Evaluation(_) => {
+                self.fault(reporter, version, Fault::RetryableFailure(RetryableFailure::UntrackedError))
+            }
+            Fault::Invalid(error) => {
+                let failure = Failure::from(error);
+                let failure = if version == BEFORE_LOOP { failure } else { failure.in_iteration(version) };
+                self.ledger.update(|ledger| ledger.fail(version, failure));
+            }
+            Fault::RetryableFailure(RetryableFailure::PrunedColumn) => self.ledger.update(|ledger| {
+                ledger.wind_down();
+                let (mut earliest, reported) = (self.outgrown_at.lock(), (version, reporter.min(self.workers - 1)));
+                *earliest = Some(earliest.map_or(reported, |earliest| earliest.min(reported)));
+            }),
+            Fault::Doubt(doubt) => self.doubts.update(|doubts| {
+                doubts.entry(version).or_insert((reporter, *doubt));
+            }),
+            Fault::RetryableFailure(retryable_failure) => self.retryable_failure.update(|first| {
+                first.get_or_insert((reporter.min(self.workers - 1), retryable_failure));
+            }),
+        }
+    }
+}

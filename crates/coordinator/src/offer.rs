@@ -1,0 +1,63 @@
+//! From the queue to a coordinator. Whoever is given a run waits for its turn; the scheduler then names a placement,
+//! and one of it to coordinator.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_catalog::Unavailable;
+use baton_protocol::{
+    Epoch,
+    admission::{Demand, Placement},
+    record::RunRecord,
+};
+use baton_scheduler::queue_up;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use crate::{CoordinatorService, Request, takeover::accept};
+
+/// A worker that has agreed to coordinate may be unable to, for want of the catalog. It gets this long.
+pub(crate) const TIME_TO_CLAIM: Duration = Duration::from_secs(2);
+
+/// Leave to begin a run without asking the scheduler again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Offer {
+    /// The epoch in the run's record when it was admitted.
+    pub epoch: Epoch,
+    /// The workers that the scheduler has given it.
+    pub placement: Placement,
+}
+
+/// Waits for the run's turn. Gives its placement, if this worker is to coordinate it.
+pub(crate) async fn await_turn(
+    service: &Arc<CoordinatorService>,
+    record: &RunRecord,
+    demand: &Demand,
+) -> Result<Option<Placement>, Unavailable> {
+    let Some((placement, coordinator)) = queue_up(&service.fleet, &service.registry, record, demand).await? else {
+        return Ok(None);
+    };
+    let (id, offer) = (record.run.id.clone(), Offer { epoch: record.epoch, placement });
+    let members = service.fleet.known();
+    let Some(coordinator) =
+        members.iter().find(|member| member.name == coordinator && member.name != service.fleet.me.name)
+    else {
+        return Ok(Some(offer.placement));
+    };
+    let request = Request::Coordinate(id.clone(), Some(offer.clone()));
+    let reply = timeout(
+        baton_scheduler::time_limit(&service.fleet, &service.tuning.admission, demand),
+        service.fleet.call(coordinator, &request),
+    )
+    .await;
+    if !matches!(reply.inspect_err(|_| service.fleet.suspect(&coordinator.name)), Ok(Ok(true))) {
+        return Ok(Some(offer.placement));
+    }
+    let this = service.clone();
+    service.fleet.host.spawn(async move {
+        sleep(TIME_TO_CLAIM).await;
+        if this.registry.witness.recall(&id).await.is_some_and(|seen| seen.epoch == offer.epoch) {
+            accept(&this, &id, Some(offer));
+        }
+    });
+    Ok(None)
+}

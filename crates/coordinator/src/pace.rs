@@ -1,0 +1,90 @@
+//! Watches each worker's pace, and moves shards from the slow to the fast. They are copied while the loop runs; then a
+//! new epoch begins, in which their new owners find them among their prepared tables.
+
+use std::{collections::BTreeSet, future::pending};
+
+use baton_cluster::Fleet;
+use baton_protocol::pace::{Move, Outlook, Pace, moves};
+use baton_runtime::{Effort, Reply, Request, Start, roll_call};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    lease::{Deposed, Lease},
+    loop_end::LoopEnd,
+};
+
+/// With fewer shards to a worker, a single one is too coarse a step.
+const LEAST_SHARDS_EACH: usize = 4;
+/// Pace is measured over at least so many versions. Each later stretch is longer, as asking a wide worker group is not
+/// free.
+const FIRST_STRETCH_VERSIONS: u64 = 4;
+/// Once shards have moved, what is left of the unevenness is mostly passing, and only a longer look can tell.
+const LATER_STRETCH_VERSIONS: u64 = 12;
+
+/// Returns once shards have moved.
+pub(crate) async fn even_out(lease: &Lease, loop_end: &LoopEnd, start: &Start) -> Result<(), Deposed> {
+    let (service, record) = (&lease.service, lease.record());
+    let shards_each = record.layout.shards / record.layout.homes.len();
+    if shards_each < LEAST_SHARDS_EACH || start.is_tight {
+        return pending().await;
+    }
+    let mut readings: Vec<(Instant, Vec<Effort>)> = Vec::new();
+    let mut stretch = if record.layout.moved.is_empty() { FIRST_STRETCH_VERSIONS } else { LATER_STRETCH_VERSIONS };
+    let mut due = start.first;
+    loop {
+        sleep(start.tuning.pace_time).await;
+        let saved = lease.record().saved_version();
+        if saved < due {
+            continue;
+        }
+        due = saved + stretch;
+        stretch += 1;
+        readings.extend(efforts(&service.fleet, start).await.map(|efforts| (Instant::now(), efforts)));
+        let [.., (_, oldest), (then, older), (now, newest)] = &readings[..] else { continue };
+
+        let mut worker_group: Vec<_> = (0..start.worker_group.len())
+            .map(|rank| [newest[rank].per_version_since(older[rank]), older[rank].per_version_since(oldest[rank])])
+            .map(|seconds| Pace { seconds, shards: 0, movable: Vec::new() })
+            .collect();
+        for (shard, &owner) in start.owners.iter().enumerate() {
+            worker_group[owner].shards += 1;
+            worker_group[owner].movable.extend(record.layout.may_move(shard).then_some(shard));
+        }
+        let outlook = Outlook {
+            iterations: record.facts.iterations.saturating_sub(saved),
+            iteration: (*now - *then)
+                / (newest[start.coordinator].versions - older[start.coordinator].versions).max(1) as u32,
+            runs: service.executors.count(),
+            least_gain: start.tuning.pace_time,
+            most_shards: shards_each + shards_each / 2,
+        };
+        tracing::debug!(run = start.run.id, ?worker_group, ?outlook, "the worker group's pace");
+        let copied = copy(&service.fleet, start, moves(worker_group, outlook)).await;
+        if !copied.is_empty() {
+            let from = BTreeSet::from_iter(copied.iter().map(|moved| &start.worker_group[moved.from].name));
+            tracing::info!(run = start.run.id, shards = copied.len(), ?from, "shards move away from slow workers");
+            lease.write(|record| record.layout.apply(&copied, &record.workers)).await?;
+            loop_end.wind_down(lease).await;
+            return Ok(());
+        }
+        readings.drain(..readings.len() - 2);
+    }
+}
+
+async fn efforts(fleet: &Fleet, start: &Start) -> Option<Vec<Effort>> {
+    let mut asked = roll_call::called_by_coordinator(&start.tuning, start.worker_group.len(), start.coordinator);
+    asked.push(start.coordinator);
+    let mut efforts = roll_call::efforts(fleet, start, asked).await?;
+    efforts.sort_by_key(|(rank, _)| *rank);
+    Some(efforts.into_iter().map(|(_, effort)| effort).collect())
+}
+
+/// Gives the moves whose rows have arrived.
+async fn copy(fleet: &Fleet, start: &Start, moves: Vec<Move>) -> Vec<Move> {
+    let copy = async |moved: Move| {
+        let reply = fleet.call(&start.worker_group[moved.to], &Request::Adopt(start.fence, moved.shard)).await;
+        matches!(reply, Ok(Reply::Yes)).then_some(moved)
+    };
+    join_all(moves.into_iter().map(copy).collect::<Vec<_>>()).await.into_iter().flatten().collect()
+}

@@ -1,0 +1,77 @@
+//! A run's reading is what its workers have counted: rows, bytes and time. While the run goes on it is gathered from
+//! them. Once the run has ended it is kept in the catalog.
+
+use std::sync::Arc;
+
+use baton_catalog::{Catalog, Unavailable};
+use baton_cluster::{Fleet, Registry};
+use baton_protocol::{codec, record::RunRecord};
+use baton_runtime::{Executors, Reading, Survey};
+
+/// The way to the reading of any run.
+pub struct Readings {
+    catalog: Arc<dyn Catalog>,
+    fleet: Arc<Fleet>,
+    registry: Arc<Registry>,
+    executors: Arc<Executors>,
+}
+
+impl Readings {
+    /// It keeps nothing in memory.
+    pub fn new(
+        catalog: Arc<dyn Catalog>,
+        fleet: Arc<Fleet>,
+        registry: Arc<Registry>,
+        executors: Arc<Executors>,
+    ) -> Arc<Self> {
+        Arc::new(Self { catalog, fleet, registry, executors })
+    }
+
+    /// The reading of the run's newest epoch.
+    pub async fn reading_of(&self, record: &RunRecord) -> Result<Option<Reading>, Unavailable> {
+        if record.phase.has_ended()
+            && let Some(entry) = self.catalog.get(&key(record)).await?
+        {
+            return Ok(codec::decode(&entry.value).ok());
+        }
+        let known = self.fleet.known();
+        if !record.workers.iter().all(|name| known.iter().any(|member| member.name == *name)) {
+            self.fleet.refresh().await?;
+        }
+        Ok(self
+            .executors
+            .survey(Survey { run: record.run.clone(), epoch: record.epoch, workers: record.workers.clone() })
+            .await)
+    }
+
+    /// Puts the reading of a run that has ended into the catalog, in the background. Nothing depends on that it works.
+    pub fn archive(self: &Arc<Self>, id: &str) {
+        let (this, id) = (self.clone(), id.to_owned());
+        self.fleet.host.spawn(async move {
+            if let Err(error) = this.write_archive(&id).await {
+                tracing::warn!(run = id, %error, "the run's figures stay in its workers' memory only");
+            }
+        });
+    }
+
+    async fn write_archive(&self, id: &str) -> Result<(), Unavailable> {
+        let entry = self.registry.get(id).await?;
+        let Some(record) = entry.live().filter(|record| record.phase.has_ended()) else { return Ok(()) };
+        let Some(reading) = self.reading_of(record).await? else { return Ok(()) };
+        self.catalog.swap(&key(record), None, codec::encode(&reading)).await?;
+        // A delete that came in between has found nothing to remove.
+        if self.registry.get(id).await?.live().is_none_or(|now| now.run != record.run) {
+            self.forget(record).await?;
+        }
+        Ok(())
+    }
+
+    /// Removes a deleted run's reading from the catalog.
+    pub async fn forget(&self, record: &RunRecord) -> Result<(), Unavailable> {
+        self.catalog.remove(&key(record)).await
+    }
+}
+
+fn key(record: &RunRecord) -> String {
+    format!("readings/{}", record.facts.submission)
+}

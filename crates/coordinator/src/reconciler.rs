@@ -1,0 +1,99 @@
+//! Looks for runs that no one coordinates, and for tombstones that may go.
+//!
+//! A worker group notices at once when its coordinator dies, and the scheduler soon after a whole worker group has.
+//! This is for the rest: a run that paused for lack of machines, one whose coordinator has lost the catalog, and every
+//! run after a power cut.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use baton_catalog::Unavailable;
+use tokio::time::{Instant, sleep};
+
+use crate::{CoordinatorService, consider};
+
+/// A coordinator writes to its record at least twice in this time.
+const GLANCE_GAP: Duration = Duration::from_secs(1);
+/// Each member lengthens the pause between reconcilers by this, so that the catalog's load does not grow with the
+/// fleet.
+const PAUSE_PER_MEMBER: Duration = Duration::from_millis(100);
+/// Records are read more rarely still: each entry read, times the members, lengthens the pause by this. So all
+/// reconcilers together read about 2,000 entries a second, however many workers and finished runs there are.
+const PAUSE_PER_ENTRY: Duration = Duration::from_millis(1);
+/// In a fleet of at most so many, every worker reads the records as soon as it starts.
+const EAGER_MEMBERS: usize = 64;
+const GUESSED_ENTRIES: usize = 10_000;
+const RETRY: Duration = Duration::from_millis(200);
+
+pub(crate) async fn run(service: Arc<CoordinatorService>) {
+    service.fleet.until_listed().await;
+    let mut rounds = Rounds { due: None };
+    loop {
+        let pause = match rounds.make(&service).await {
+            Ok(()) => PAUSE_PER_MEMBER * service.fleet.known().len() as u32,
+            Err(_) => RETRY.max(PAUSE_PER_MEMBER * service.fleet.known().len() as u32 / 8),
+        };
+        sleep(up_to(&service, pause)).await;
+    }
+}
+
+/// When this worker next reads every record.
+struct Rounds {
+    due: Option<Instant>,
+}
+
+impl Rounds {
+    async fn make(&mut self, service: &Arc<CoordinatorService>) -> Result<(), Unavailable> {
+        service.fleet.stay_registered().await?;
+        let members = service.fleet.refresh().await?;
+        let after =
+            |entries: usize| Instant::now() + up_to(service, PAUSE_PER_ENTRY * (entries * members.len()) as u32);
+        // After a power cut all start at once, and none knows yet how many records there are.
+        let may_begin =
+            members.len() <= EAGER_MEMBERS || members[..3].iter().any(|first| first.name == service.fleet.me.name);
+        // Until it has read the records, a worker cannot answer for a run without the catalog. So not a round later.
+        let due = *self.due.get_or_insert_with(|| after(if may_begin { 0 } else { GUESSED_ENTRIES }));
+        if Instant::now() >= due {
+            self.due = Some(after(reconciler(service).await?));
+        }
+        sleep(GLANCE_GAP).await;
+        Ok(())
+    }
+}
+
+/// Gives how many entries it has read.
+async fn reconciler(service: &Arc<CoordinatorService>) -> Result<usize, Unavailable> {
+    let members = service.fleet.read_all().await?;
+    let (mut entries, mut sequences, mut tombstones) = (members.len(), BTreeMap::new(), Vec::new());
+    for is_first in [true, false] {
+        let mut records = service.registry.list().await?;
+        entries += records.len();
+        tombstones = records.extract_if(.., |record| record.is_deleted()).collect();
+        records.retain(|record| {
+            record.wants_coordinator()
+                && (!record.is_too_large_for(&members) || !record.retry_status.full_disks.is_empty())
+        });
+        if records.iter().any(|record| record.needs_admission()) {
+            // Someone is waiting on behalf of these.
+            let queue = baton_scheduler::places(&service.fleet, None).await;
+            records.retain(|record| !queue.contains_key(&record.run.id));
+        }
+        for record in &records {
+            let has_stood_still = sequences.insert(record.run.clone(), record.sequence) == Some(record.sequence);
+            if has_stood_still
+                || record.coordinator.as_ref().is_some_and(|coordinator| coordinator.name == service.fleet.me.name)
+            {
+                consider(service, &record.run.id);
+            }
+        }
+        if records.is_empty() || !is_first {
+            break;
+        }
+        sleep(GLANCE_GAP).await;
+    }
+    service.registry.sweep(&tombstones).await?;
+    Ok(entries)
+}
+
+fn up_to(service: &CoordinatorService, longest: Duration) -> Duration {
+    longest.mul_f64((service.fleet.host.runtime.random() % 1_000_000) as f64 / 1e6)
+}

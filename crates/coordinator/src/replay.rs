@@ -1,0 +1,70 @@
+//! What a coordinator does when no copy of something saved is in reach.
+//!
+//! It computes the saved versions again, which is called a replay, and keeps the result only if it has the digest that
+//! the record names. A replay can fail although the run is sound, for example if a stream's old batches have been
+//! removed. No worker can know that the copies are lost, so the run then pauses until one of them is back. Only a user
+//! can give it up.
+
+use baton_protocol::{
+    checkpoint::Head,
+    ledger::Ending,
+    record::{RunRecord, Saved},
+};
+use baton_store::{Missing, Store};
+
+use crate::{
+    CoordinatorService,
+    lease::{Deposed, Lease},
+};
+
+/// Why an epoch is a replay, and what it must come to.
+pub(crate) struct Replay {
+    pub saved: Saved,
+    pub missing: Missing,
+}
+
+impl Replay {
+    /// Ends the replay, which has `made` this checkpoint and come to this `ending`.
+    pub async fn end(&self, lease: &Lease, made: Option<Saved>, ending: Option<Ending>) -> Result<(), Deposed> {
+        let outcome = |saved: &Saved| (saved.head.version, saved.history);
+        let same = made.filter(|made| outcome(made) == outcome(&self.saved));
+        let error = match &ending {
+            Some(Ending::Failed(failure)) => failure.summary(),
+            _ => "they came out differently, so an input has changed",
+        };
+        let change = |record: &mut RunRecord| match same {
+            Some(saved) => {
+                record.commit(saved);
+                record.missing = None;
+                record.coordinator.take_if(|_| record.held || record.phase.has_ended());
+            }
+            None => record.give_up_replay(error, reason(&self.missing, error)),
+        };
+        lease.write(change).await
+    }
+}
+
+/// The head of the run's checkpoint; or a file of it that no one in reach has, of those that have been missed so far.
+pub(crate) async fn checkpoint_of(store: &Store, record: &RunRecord) -> Result<Head, Missing> {
+    let Some(saved) = record.saved else { return Ok(Head::default()) };
+    let head: Head = store.load(&record.run, &[saved.head]).await?;
+    if let Some(file) = record.missing.filter(|file| head.files().contains(file)) {
+        store.get(&record.run, file).await?;
+    }
+    Ok(head)
+}
+
+/// Why the run must go on waiting, if its replay has failed and still no copy is in reach.
+pub(crate) async fn reason_to_wait(service: &CoordinatorService, record: &RunRecord) -> Option<String> {
+    let error = record.replay_error.as_ref()?;
+    // A copy may have come back on a worker that is new to this one.
+    let _ = service.fleet.refresh().await;
+    checkpoint_of(&service.store, record).await.err().map(|missing| reason(&missing, error))
+}
+
+fn reason(missing: &Missing, error: &str) -> String {
+    format!(
+        "saved versions are out of reach ({missing}), and cannot be computed again: {error}. The run goes on when a \
+         copy is back; if the input is put right, `baton resume` tries again"
+    )
+}

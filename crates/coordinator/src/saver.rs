@@ -1,0 +1,210 @@
+//! Saves complete versions: first their files on two machines, then one fenced write to the run's record.
+//!
+//! One checkpoint is under way at a time, and takes all the versions that are complete by then. So a slow disk or
+//! catalog makes checkpoints larger, and not the loop slower.
+
+use std::time::Duration;
+
+use baton_cluster::run_errors;
+use baton_protocol::{
+    Digest, Version,
+    checkpoint::{CarriedBatch, CarriedRows, FileName, Head, Segment, VersionOutput, is_snapshot, pack},
+    codec,
+    ledger::{Cut, Ending, Ledger},
+    record::{RunRecord, Saved},
+};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    lease::{Deposed, Lease},
+    loop_end::LoopEnd,
+    replay::Replay,
+};
+
+/// The least time between checkpoints, but for the last. It keeps a quick run to a few catalog writes a second.
+const CHECKPOINT_GAP: Duration = Duration::from_millis(50);
+/// With many runs at once it is this much for each, so that all together save no more than 200 times a second.
+const CHECKPOINT_GAP_PER_RUN: Duration = Duration::from_millis(5);
+const RETRY: Duration = Duration::from_millis(500);
+/// A last segment that fills less than this part of a file is replaced by a longer one, so that a long run has few.
+const SMALL_SEGMENT_DIVISOR: usize = 64;
+const FILES_AT_ONCE: usize = 8;
+
+pub(crate) struct Saver<'a> {
+    lease: &'a Lease,
+    loop_end: &'a LoopEnd,
+    file_bytes: usize,
+    head: Head,
+    history: Digest,
+    /// The output of the head's versions, as it counts towards the quota. It means nothing in a replay.
+    output_bytes: u64,
+    /// The versions of the head's last segment, while it is small.
+    tail: Vec<VersionOutput>,
+    /// Set if saved versions are being computed again.
+    replay: Option<&'a Replay>,
+    /// What the head names, and is not durable yet.
+    unwritten: Vec<(FileName, Bytes)>,
+}
+
+impl<'a> Saver<'a> {
+    pub fn new(lease: &'a Lease, loop_end: &'a LoopEnd, head: Head, replay: Option<&'a Replay>) -> Self {
+        let history = lease.record().saved.filter(|_| replay.is_none()).map(|saved| saved.history).unwrap_or_default();
+        let file_bytes = lease.service.tuning.file_bytes;
+        let output_bytes = lease.record().usage.output_bytes;
+        Self {
+            lease,
+            loop_end,
+            file_bytes,
+            head,
+            history,
+            output_bytes,
+            tail: Vec::new(),
+            replay,
+            unwritten: Vec::new(),
+        }
+    }
+
+    /// Returns when the run has ended, or what was lost has been saved again.
+    pub async fn run(mut self) -> Result<(), Deposed> {
+        let ledger = &self.loop_end.ledger;
+        loop {
+            let cut = ledger.wait(Ledger::cut).await;
+            if !cut.versions.is_empty() {
+                self.lease.reservation.note_prepared();
+            }
+            let ending = cut.ending.clone();
+            let saved = if cut.versions.is_empty() { None } else { Some(self.write(cut).await) };
+            if let Some(replay) = self.replay {
+                if ending.is_some() || self.head.version == replay.saved.head.version {
+                    return replay.end(self.lease, saved, ending).await;
+                }
+            } else {
+                self.commit(saved, ending.as_ref()).await?;
+                if ending.is_some() {
+                    return Ok(());
+                }
+            }
+            ledger.update(Ledger::saved);
+            let gap = CHECKPOINT_GAP.max(CHECKPOINT_GAP_PER_RUN * self.lease.reservation.admitted() as u32);
+            let _ = timeout(gap, ledger.until(Ledger::is_ending)).await;
+        }
+    }
+
+    async fn commit(&self, saved: Option<Saved>, ending: Option<&Ending>) -> Result<(), Deposed> {
+        let before = self.lease.record().saved_version();
+        let Lease { service, run, epoch, .. } = self.lease;
+        let error_file = match ending {
+            Some(Ending::Failed(failure)) => Some(
+                run_errors::save(&service.fleet.host, &service.store, run, *epoch, self.head.version + 1, failure)
+                    .await,
+            ),
+            _ => None,
+        };
+        let change = |record: &mut RunRecord| {
+            if !record.is_stopped() {
+                record.error_file = error_file;
+            }
+            saved.into_iter().for_each(|saved| record.commit(saved));
+            record.usage.output_bytes = self.output_bytes;
+            self.loop_end.report(record);
+            ending.into_iter().for_each(|ending| record.end(ending.clone()));
+        };
+        self.lease.write(change).await?;
+        self.trace("committed", before + 1);
+        Ok(())
+    }
+
+    /// Makes a checkpoint of the cut, and returns once all of it is durable.
+    async fn write(&mut self, cut: Cut<Vec<Bytes>, (VersionOutput, Digest)>) -> Saved {
+        let first = self.head.version + 1;
+        self.head.version += cut.versions.len() as Version;
+        self.head.pending = cut.pending;
+        let (mut outputs, mut inline) = (Vec::new(), Vec::new());
+        for complete in cut.versions {
+            let (output, digest) = complete.output;
+            self.history = self.history.then(digest);
+            self.output_bytes += output.stored_bytes();
+            outputs.push(output);
+            if is_snapshot(complete.version) {
+                self.head.carried.clear();
+                inline.clear();
+            }
+            for rows in complete.carried {
+                match rows {
+                    CarriedRows::Inline(batch) => inline.push(batch),
+                    CarriedRows::Stored(file) => self.head.carried.push(file),
+                }
+            }
+        }
+        if cut.ending.is_some() {
+            // Nothing will go on from here.
+            self.head.pending.clear();
+            self.head.carried.clear();
+            inline.clear();
+        }
+        for batches in pack(inline, self.file_bytes, |batch: &CarriedBatch| batch.rows.len()) {
+            let file = self.add_file(codec::encode(&batches));
+            self.head.carried.push(file);
+        }
+        self.add_segments(outputs);
+        let head = self.add_file(codec::encode(&self.head));
+
+        self.trace("writing", first);
+        self.make_durable().await;
+        self.trace("durable", first);
+        Saved { head, history: self.history }
+    }
+
+    fn add_segments(&mut self, outputs: Vec<VersionOutput>) {
+        if !self.tail.is_empty() {
+            self.head.segments.pop();
+        }
+        let mut versions = std::mem::take(&mut self.tail);
+        versions.extend(outputs);
+        for versions in pack(versions, self.file_bytes, VersionOutput::bytes) {
+            let contents = codec::encode(&versions);
+            let first = self.head.segments.last().map_or(1, |segment| segment.last + 1);
+            let files =
+                contents.chunks(2 * self.file_bytes).map(|chunk| self.add_file(contents.slice_ref(chunk))).collect();
+            self.head.segments.push(Segment { first, last: first + versions.len() as Version - 1, files });
+            self.tail = if contents.len() < self.file_bytes / SMALL_SEGMENT_DIVISOR { versions } else { Vec::new() };
+        }
+        assert_eq!(self.head.segments.last().map(|segment| segment.last), Some(self.head.version), "no gap is saved");
+    }
+
+    fn add_file(&mut self, contents: Bytes) -> FileName {
+        let name =
+            FileName { group: 0, epoch: self.lease.epoch, version: self.head.version, digest: Digest::of(&contents) };
+        self.unwritten.push((name, contents));
+        name
+    }
+
+    /// Full disks or too few machines pause the run, for as long as they last.
+    async fn make_durable(&mut self) {
+        let (service, run) = (&self.lease.service, &self.lease.run);
+        let put = async |(name, contents): (FileName, Bytes)| {
+            service.store.put(run, name, contents.clone()).await.err().map(|error| (error, (name, contents)))
+        };
+        loop {
+            let puts: Vec<_> = self.unwritten.drain(..).map(put).collect();
+            let failed: Vec<_> = stream::iter(puts).buffer_unordered(FILES_AT_ONCE).collect().await;
+            let (errors, unwritten): (Vec<_>, _) = failed.into_iter().flatten().unzip();
+            self.unwritten = unwritten;
+            *self.loop_end.obstacle.lock() = errors.first().map(ToString::to_string);
+            if errors.is_empty() {
+                return;
+            }
+            sleep(RETRY).await;
+            let _ = service.fleet.refresh().await;
+        }
+    }
+
+    fn trace(&self, event: &str, first: Version) {
+        let (run, epoch, last) = (&self.lease.run.id, self.lease.epoch, self.head.version);
+        if self.lease.service.executors.traces {
+            tracing::info!(target: "baton::trace", event, run, epoch, first, last);
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! An epoch that has fewer workers than it wants looks for more, and says in the run's status why it lacks them. The
+//! policy is in [`baton_protocol::scale_out`].
+
+use std::time::Duration;
+
+use baton_cluster::machines;
+use baton_protocol::{
+    Version,
+    copies::DURABLE_COPIES,
+    scale_out::{Progress, is_worthwhile},
+};
+use baton_submission::Submission;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    lease::Lease,
+    loop_end::LoopEnd,
+    worker_group::{self, Gathered, Shortage, Strikes},
+};
+
+const LOOK_GAP: Duration = Duration::from_secs(1);
+/// A younger epoch is left alone: most runs have ended by then, and the pace of the others is not known yet.
+const MIN_AGE: Duration = Duration::from_secs(5);
+
+/// An epoch on one machine gives the run up after so many looks in a row at which no other machine answered.
+const LOOKS_ALONE: u32 = 4;
+
+/// The longest that the work before the loop has taken in this coordinator's epochs of a run. The current epoch alone
+/// would mislead, as it may have found all its tables made.
+#[derive(Default)]
+pub(crate) struct PreparationTime(Mutex<Duration>);
+
+/// Returns once the epoch should end for a larger one, and has saved every version that it has begun; or once
+/// it seems to be cut off from machines that could go on without it.
+pub(crate) async fn look_for_workers(
+    lease: &Lease,
+    loop_end: &LoopEnd,
+    submission: &Submission,
+    gathered: &Gathered,
+    strikes: &Strikes,
+    preparation: &PreparationTime,
+) {
+    let (service, began, before) = (&lease.service, Instant::now(), lease.record().saved_version());
+    let first_saved = Mutex::new(None::<(Instant, Version)>);
+    let time_preparation = async {
+        loop_end.ledger.until(|ledger| ledger.saved_through() > before).await;
+        *first_saved.lock() = Some((Instant::now(), lease.record().saved_version()));
+        let mut longest = preparation.0.lock();
+        *longest = longest.max(began.elapsed());
+    };
+    let progress = || {
+        let (record, first_saved) = (lease.record(), *first_saved.lock());
+        first_saved.map_or(Progress::Preparing, |(then, first)| Progress::Iterating {
+            preparation: *preparation.0.lock(),
+            iteration: then.elapsed() / (record.saved_version() - first + 1) as u32,
+            iterations_left: record.facts.iterations.saturating_sub(record.saved_version()),
+        })
+    };
+    let look = async {
+        // Such an epoch would not otherwise notice that no second machine is left to save to.
+        let is_on_one_machine = machines(&gathered.worker_group) < DURABLE_COPIES;
+        let mut looks_alone = 0;
+        sleep(MIN_AGE).await;
+        loop {
+            sleep(LOOK_GAP).await;
+            let record = lease.record();
+            let wanted = record.lean_width.unwrap_or(submission.demand.workers);
+            let may_grow = wanted.min(service.fleet.known().len()) >= gathered.worth_growing_to;
+            if !(may_grow || is_on_one_machine || loop_end.shortage.lock().is_some()) {
+                continue;
+            }
+            let now = worker_group::gather(service, &record.workers, wanted, submission, strikes).await;
+            *loop_end.shortage.lock() = match &now {
+                Ok(now) => now.left_out.clone().filter(|_| gathered.worker_group.len() < wanted).map(Shortage::LeftOut),
+                Err(reason) => is_on_one_machine.then(|| Shortage::OneMachine(reason.clone())),
+            };
+            looks_alone = if is_on_one_machine && now.is_err() { looks_alone + 1 } else { 0 };
+            if looks_alone >= LOOKS_ALONE && machines(service.fleet.known().iter()) > DURABLE_COPIES {
+                return;
+            }
+            // An epoch that computes saved versions again is not interrupted for more workers.
+            let (Ok(now), None) = (now, record.missing) else { continue };
+            let newcomers = now.worker_group.iter().filter(|member| !record.workers.contains(&member.name));
+            let failures = newcomers.map(|member| member.failures.in_a_row()).max().unwrap_or(0);
+            let available = now.worker_group.len();
+            if available >= gathered.worth_growing_to
+                && is_worthwhile(progress(), gathered.worker_group.len(), available, failures)
+            {
+                // On one machine, saving could be cut off meanwhile, and then nothing would end the wait.
+                if matches!(progress(), Progress::Iterating { .. }) && !is_on_one_machine {
+                    loop_end.wind_down(lease).await;
+                }
+                return;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = futures::future::join(time_preparation, std::future::pending::<()>()) => {}
+        () = look => {}
+    }
+}

@@ -1,0 +1,73 @@
+//! Into how many shards and parts a run is cut, for a given worker group.
+
+use std::collections::BTreeMap;
+
+use baton_plan::Sizing;
+use baton_protocol::{copies::Member, layout::Layout};
+use baton_submission::Submission;
+
+use crate::{CoordinatorService, worker_group::names};
+
+/// A lost or slow worker's shards go to this many others, which each get a sixteenth more to do.
+const HEIRS: usize = 16;
+/// A very wide worker group makes do with fewer, as each sender keeps rows waiting for every shard.
+const MOST_SHARDS: usize = 8000;
+const MOST_SHARDS_EACH: u64 = 64;
+/// A thread's own memory holds a shard of this size. Smaller ones would only multiply the pieces of each exchange.
+const SMALL_SHARD_BYTES: u64 = 12 << 20;
+
+/// Each worker gets a shard for each of its threads, if there are rows enough; and more if there are so many that a
+/// lost worker's share had better be spread.
+pub(crate) fn layout(service: &CoordinatorService, rows: u64, footprint_bytes: u64, worker_group: &[Member]) -> Layout {
+    let tuning = &service.tuning;
+    let threads = threads(worker_group);
+    let affordable = |rows_each: u64| (rows / rows_each) as usize / worker_group.len();
+    let to_spread = HEIRS.min(affordable(tuning.rows_per_spreading_shard)).min(MOST_SHARDS / worker_group.len());
+    let shards_each = affordable(tuning.rows_per_shard).clamp(1, threads).max(to_spread / threads * threads);
+    // The shards that are being worked on should take no more than half of the memory for tables. If all together are
+    // more than the whole, rows at rest fill it, and what lanes take all of a sudden must fit the little that is left.
+    let (table_bytes, footprint_bytes) =
+        (service.fleet.me.table_bytes.max(1), footprint_bytes / worker_group.len() as u64);
+    let divisor = if footprint_bytes > table_bytes { 6 } else { 2 };
+    let shard_bytes = (table_bytes / divisor / threads as u64).max(SMALL_SHARD_BYTES.min(table_bytes));
+    let to_fit = footprint_bytes.div_ceil(shard_bytes).min(MOST_SHARDS_EACH) as usize;
+    Layout { homes: names(worker_group), shards: worker_group.len() * shards_each.max(to_fit), moved: BTreeMap::new() }
+}
+
+/// What the planner is told for a run's first plan.
+pub(crate) fn sizing(service: &CoordinatorService, layout: &Layout, worker_group: &[Member]) -> Sizing {
+    Sizing {
+        workers: layout.homes.len(),
+        shards: layout.shards,
+        threads: threads(worker_group).min(layout.shards / layout.homes.len()),
+        is_loopback: worker_group.iter().all(|member| member.address.starts_with("127.")),
+        quiet_bytes: service.tuning.relayed_bytes(layout.homes.len()),
+        all_rule_columns: false,
+        tracks_errors: service.tuning.always_tracks_errors,
+        table_bytes: service.fleet.me.table_bytes,
+        strategy: service.tuning.strategy,
+    }
+}
+
+/// Every lane of an exchange has a piece for every part, so a worker's pieces grow with the square of its parts. Many
+/// small parts are still best where that is affordable, as their hash tables fit the cache.
+pub(crate) fn parts_each(service: &CoordinatorService, submission: &Submission, worker_group: &[Member]) -> usize {
+    if overflow(service, submission, worker_group) > 0 {
+        return usize::MAX;
+    }
+    let affordable_pieces = (submission.rows / service.tuning.rows_per_piece) as usize / worker_group.len();
+    let affordable = (affordable_pieces / worker_group.len()).isqrt();
+    // A worker that has inherited a shard is still busy on all threads, as versions overlap.
+    (affordable / threads(worker_group)).max(1) * threads(worker_group)
+}
+
+fn threads(worker_group: &[Member]) -> usize {
+    worker_group.iter().map(|member| member.threads).min().unwrap_or(1).max(1)
+}
+
+/// How many times over the run's rows may fill a worker's memory for tables: 0 if they fit.
+pub(crate) fn overflow(service: &CoordinatorService, submission: &Submission, worker_group: &[Member]) -> u64 {
+    submission.demand.bytes.max(submission.footprint_bytes)
+        / worker_group.len() as u64
+        / service.fleet.me.table_bytes.max(1)
+}

@@ -1,0 +1,162 @@
+//! Streams: the inputs that have a batch of files for each version.
+
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
+
+use baton_connectors::File;
+use baton_inputs::{Asking, pin_batch};
+use baton_plan::{Scope, Source};
+use baton_protocol::{
+    Digest, Version,
+    balance::{Job, balance},
+};
+use baton_runtime::{Body, Executor, Fault, Piece, Work};
+use baton_submission::Submission;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::preparation::MAX_SPLIT_BYTES;
+
+/// After this the run's status says that it is the data root that is waited for, and not the batch's writer.
+const SLOW_LISTING: Duration = Duration::from_secs(3);
+/// How often the coordinator asks others about a batch that it does not see, in case its own mount is missing or stale.
+const ASKING_GAP: Duration = Duration::from_millis(500);
+/// With more versions in flight, the later ones are reading while the first ends.
+const MOST_IN_FLIGHT_TO_READ_AHEAD: u64 = 3;
+
+/// What the coordinator knows of the batches of the versions in flight.
+#[derive(Default)]
+pub(crate) struct Batches {
+    /// Those that are being pinned before their version can open. The sender is dropped if they have not arrived.
+    early: Mutex<BTreeMap<Version, oneshot::Receiver<Vec<Vec<File>>>>>,
+    digests: Mutex<BTreeMap<Version, Digest>>,
+}
+
+impl Batches {
+    /// The digest of what an open version reads. It is saved with the digest of the version's rows, so a version that
+    /// is computed again from another batch is found out, even if the difference has only reached a carried table.
+    pub fn take_digest(&self, version: Version) -> Digest {
+        self.digests.lock().remove(&version).expect("a version has its batches before it opens")
+    }
+
+    async fn take_early(&self, version: Version) -> Option<Vec<Vec<File>>> {
+        let pinning = self.early.lock().remove(&version)?;
+        timeout(SLOW_LISTING, pinning).await.ok()?.ok()
+    }
+}
+
+/// For each input, the files that this version reads. Only the coordinator pins them, so all workers agree.
+/// Meanwhile `reason` says which batch is awaited.
+pub(crate) async fn await_batches(
+    executor: &Executor,
+    submission: &Submission,
+    known: &Batches,
+    version: Version,
+    reason: &Mutex<Option<String>>,
+) -> Result<Vec<Vec<File>>, Fault> {
+    let inputs = &executor.plan.graph.inputs;
+    let mut batches = vec![Vec::new(); inputs.len()];
+    let mut awaited: Vec<usize> = (0..inputs.len()).filter(|&input| inputs[input].is_stream).collect();
+    if version == 1 {
+        awaited.drain(..).for_each(|input| batches[input] = submission.inputs[input].files.clone());
+    } else if let Some(early) = known.take_early(version).await {
+        (batches, awaited) = (early, Vec::new());
+    }
+    let mut ask_at = Instant::now();
+    while !awaited.is_empty() {
+        let asking = if Instant::now() >= ask_at { Asking::Always } else { Asking::OnceSeenHere };
+        let (root, worker_group) = (executor.data_root(), &executor.start.worker_group);
+        let pin = |&input: &usize| pin_batch(root, worker_group, &submission.inputs[input].path, version, asking);
+        let folder = |&input: &usize| submission.inputs[input].path.replace("{iteration}", &version.to_string());
+        let mut listing = pin!(join_all(Vec::from_iter(awaited.iter().map(pin))));
+        let listed = match timeout(SLOW_LISTING, &mut listing).await {
+            Ok(listed) => listed,
+            Err(_) => {
+                *reason.lock() = Some(format!("the data root is slow to say what is in {}", folder(&awaited[0])));
+                listing.await
+            }
+        };
+        if asking == Asking::Always {
+            ask_at = Instant::now() + ASKING_GAP;
+        }
+        for (input, files) in std::mem::take(&mut awaited).into_iter().zip(listed) {
+            match files.map_err(|error| Fault::of_input(&inputs[input].name, &error))? {
+                Some(files) => batches[input] = files,
+                None => awaited.push(input),
+            }
+        }
+        *reason.lock() = awaited.first().map(|input| format!("waiting for _SUCCESS in {}", folder(input)));
+        if !awaited.is_empty() {
+            sleep(baton_connectors::poll_gap(&submission.definition.data)).await;
+        }
+    }
+    let digest = Digest::of_parts(batches.iter().map(|files| baton_connectors::identity(files).to_le_bytes()));
+    known.digests.lock().insert(version, digest);
+    Ok(batches)
+}
+
+/// Now that `opened` is open, tells the workers what the version that waits for it will read, if that has arrived.
+pub(crate) fn announce_batches(executor: &Arc<Executor>, submission: &Submission, known: &Batches, opened: Version) {
+    let (graph, root) = (&executor.plan.graph, submission.definition.data.clone());
+    let version = opened + graph.in_flight;
+    let path = |input: usize| graph.inputs[input].is_stream.then(|| submission.inputs[input].path.clone());
+    let paths: Vec<Option<String>> = (0..graph.inputs.len()).map(path).collect();
+    // A request to a bucket would hold a thread that an open version may want. In a grid the coordinator has few links.
+    let is_worthwhile =
+        graph.in_flight <= MOST_IN_FLIGHT_TO_READ_AHEAD && !root.contains("://") && !executor.has_grid();
+    if !is_worthwhile || version > graph.iterations || paths.iter().all(Option::is_none) {
+        return;
+    }
+    let (coordinator, (pinned, pinning)) = (executor.clone(), oneshot::channel());
+    known.early.lock().insert(version, pinning);
+    executor.spawn(async move {
+        let mut batches = vec![Vec::new(); paths.len()];
+        for (batch, path) in batches.iter_mut().zip(&paths) {
+            let Some(path) = path else { continue };
+            let pinning = pin_batch(
+                coordinator.data_root(),
+                &coordinator.start.worker_group,
+                path,
+                version,
+                Asking::OnceSeenHere,
+            );
+            let Ok(Some(files)) = pinning.await else { return };
+            *batch = files;
+        }
+        for (rank, work) in share_out_batches(&coordinator, version, &batches).into_iter().enumerate() {
+            if !work.stages.is_empty() {
+                coordinator.send(rank, Body::ReadAhead(version, work));
+            }
+        }
+        let _ = pinned.send(batches);
+    });
+}
+
+/// Each worker's splits of the streams' batches.
+pub(crate) fn share_out_batches(executor: &Executor, version: Version, batches: &[Vec<File>]) -> Vec<Work> {
+    let worker_group = &executor.start.worker_group;
+    let threads: usize = worker_group.iter().map(|member| member.threads).sum();
+    let mut capacities = executor.start.capacities.clone();
+    capacities.rotate_left(version as usize % worker_group.len());
+    let mut work = vec![Work::default(); worker_group.len()];
+    for (id, stage) in executor.plan.stages.iter().enumerate().filter(|(_, stage)| stage.scope == Scope::EachVersion) {
+        let Source::Inputs { inputs, .. } = &stage.source else { continue };
+        assert!(inputs.iter().all(|&input| executor.plan.graph.inputs[input].is_stream), "fixed inputs are read once");
+        let bytes: u64 = inputs.iter().flat_map(|&input| &batches[input]).map(|file| file.bytes).sum();
+        let split_bytes = (bytes / threads as u64).clamp(executor.start.tuning.min_split_bytes / 4, MAX_SPLIT_BYTES);
+        let splits_of = |&input: &usize| {
+            baton_connectors::split(&batches[input], split_bytes).into_iter().map(move |split| (input, split))
+        };
+        let splits: Vec<_> = inputs.iter().flat_map(splits_of).collect();
+        let jobs: Vec<_> = splits.iter().map(|(_, split)| Job { weight: split.bytes(), holders: Vec::new() }).collect();
+        for ((input, split), rank) in splits.into_iter().zip(balance(&jobs, &capacities)) {
+            // The largest split goes to another worker in each version, so versions that overlap even each other out.
+            let rank = (rank + version as usize) % worker_group.len();
+            work[rank].stages.entry(id).or_default().push(Piece::Split(input, split));
+        }
+    }
+    work
+}

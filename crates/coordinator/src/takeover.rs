@@ -1,0 +1,140 @@
+//! Decides whether a run needs a new coordinator.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use baton_catalog::Unavailable;
+use baton_cluster::Entry;
+use baton_host::Shared;
+use baton_protocol::{Epoch, admission::Placement, record::RunRecord};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{CoordinatorService, Offer, Request, coordinate::coordinate, unreadable};
+
+/// A coordinator that neither answers nor writes to its record for this long is replaced.
+const SILENT_LEASE: Duration = Duration::from_millis(1200);
+/// One that answers may be waiting for a slow catalog, or be cut off from it. It gets this long.
+const ANSWERING_LEASE: Duration = Duration::from_secs(5);
+const LOOK_GAP: Duration = Duration::from_millis(200);
+
+/// The runs that this worker coordinates, or is thinking of coordinating.
+#[derive(Default)]
+pub struct Duties(Shared<BTreeMap<String, Duty>>);
+
+#[derive(Default)]
+struct Duty {
+    is_coordinating: bool,
+    /// Something has happened since the record was read, so it must be read again before the duty is laid down.
+    is_asked_again: bool,
+    offer: Option<Offer>,
+}
+
+impl Duties {
+    /// Whether this worker is the coordinator of the run with this id, or is trying to become it.
+    pub fn is_coordinating(&self, id: &str) -> bool {
+        self.0.peek(|duties| duties.get(id).is_some_and(|duty| duty.is_coordinating))
+    }
+
+    /// Waits for as long as this worker sees to the run, and so reads its record now and then.
+    pub async fn until_laid_down(&self, id: &str) {
+        self.0.until(|duties| !duties.contains_key(id)).await;
+    }
+
+    fn set_coordinating(&self, id: &str, is_coordinating: bool) {
+        self.0.update(|duties| {
+            duties.get_mut(id).expect("only its own task lays a duty down").is_coordinating = is_coordinating
+        });
+    }
+
+    /// Gives whether a task must be started for it.
+    fn take_up(&self, id: &str, offer: Option<Offer>) -> bool {
+        self.0.update(|duties| {
+            let is_known = duties.contains_key(id);
+            let duty = duties.entry(id.into()).or_default();
+            (duty.is_asked_again, duty.offer) = (is_known, offer.or(duty.offer.take()));
+            !is_known
+        })
+    }
+
+    /// The placement that this worker has been offered for the run, as its record was in `epoch`.
+    pub(crate) fn take_offer(&self, id: &str, epoch: Epoch) -> Option<Placement> {
+        let offer = self.0.update(|duties| duties.get_mut(id)?.offer.take())?;
+        (offer.epoch == epoch).then_some(offer.placement)
+    }
+
+    /// Gives whether the task may end.
+    fn lay_down(&self, id: &str) -> bool {
+        self.0.update(|duties| {
+            let is_asked_again = duties.get_mut(id).is_some_and(|duty| std::mem::take(&mut duty.is_asked_again));
+            !is_asked_again && duties.remove(id).is_some()
+        })
+    }
+}
+
+/// Coordinates the run if no one else does, in the background.
+pub fn consider(service: &Arc<CoordinatorService>, id: &str) {
+    accept(service, id, None);
+}
+
+/// The same, at another worker's wish.
+pub(crate) fn accept(service: &Arc<CoordinatorService>, id: &str, offer: Option<Offer>) {
+    take_up(service, id, offer, None);
+}
+
+/// The same, for a new run whose entry this worker has just written. If another has coordinated it since, the claim
+/// fails.
+pub fn begin(service: &Arc<CoordinatorService>, id: &str, entry: Entry) {
+    take_up(service, id, None, Some(entry));
+}
+
+fn take_up(service: &Arc<CoordinatorService>, id: &str, offer: Option<Offer>, mut fresh: Option<Entry>) {
+    if !service.duties.take_up(id, offer) {
+        return;
+    }
+    let (this, id) = (service.clone(), id.to_owned());
+    service.fleet.host.spawn(async move {
+        loop {
+            // Without a catalog no one can coordinate. The reconciler asks again when it is back.
+            if let Ok(Some(epoch)) = if fresh.is_some() { Ok(Some(0)) } else { vacancy(&this, &id).await } {
+                this.duties.set_coordinating(&id, true);
+                let _ = coordinate(&this, &id, epoch, fresh.take()).await;
+                this.duties.set_coordinating(&id, false);
+            }
+            if this.duties.lay_down(&id) {
+                return;
+            }
+        }
+    });
+}
+
+/// The run's epoch, if it needs a coordinator and has none that works.
+async fn vacancy(service: &CoordinatorService, id: &str) -> Result<Option<Epoch>, Unavailable> {
+    let Some(record) = service.registry.get(id).await?.record.filter(RunRecord::wants_coordinator) else {
+        return Ok(None);
+    };
+    let Some(coordinator) = &record.coordinator else {
+        unreadable::let_others_go_first(&service.fleet, &record).await;
+        return Ok(Some(record.epoch));
+    };
+    let (question, since) = (Request::Coordinates(id.into()), Instant::now());
+    loop {
+        let lease = match timeout(
+            SILENT_LEASE,
+            service.fleet.call_at(&coordinator.name, &coordinator.address, &question),
+        )
+        .await
+        {
+            Ok(Ok(true)) => ANSWERING_LEASE,
+            Ok(Ok(_)) => return Ok(Some(record.epoch)),
+            Ok(Err(error)) if error.is_gone() => return Ok(Some(record.epoch)),
+            Ok(Err(_)) | Err(_) => SILENT_LEASE,
+        };
+        let has_run_out = since.elapsed() >= lease;
+        if service.registry.get(id).await?.record.is_none_or(|now| now.sequence != record.sequence) {
+            return Ok(None);
+        } else if has_run_out {
+            service.fleet.suspect(&coordinator.name);
+            return Ok(Some(record.epoch));
+        }
+        sleep(LOOK_GAP).await;
+    }
+}

@@ -1,0 +1,249 @@
+//! Picks the workers of an epoch.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use baton_cluster::{Fleet, machines, partial_partitions};
+use baton_protocol::{
+    Rank,
+    admission::Lineup,
+    copies::{DURABLE_COPIES, Member},
+    partial_partitions::outcasts,
+};
+use baton_runtime::RetryableFailure;
+use baton_submission::Submission;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use tokio::time::{Instant, timeout};
+
+use crate::CoordinatorService;
+
+/// A worker that is alive, and yet has had a part in this many retryable failures, is left out for a while.
+const STRIKES_TO_SHUN: u32 = 2;
+/// A coordinator cannot leave itself out. After this many it lets another coordinator.
+const STRIKES_TO_RESIGN: u32 = 4;
+const STRIKE_TIME: Duration = Duration::from_secs(30);
+
+/// Blame for retryable failures that no death explains, nor any partial partition: a link that only loses packets, or a
+/// machine's own trouble.
+#[derive(Default)]
+pub(crate) struct Strikes(BTreeMap<String, (u32, Instant)>);
+
+impl Strikes {
+    pub fn note(
+        &mut self,
+        fleet: &Fleet,
+        worker_group: &[Member],
+        reporter: Rank,
+        retryable_failure: &RetryableFailure,
+    ) {
+        let mut blamed = Vec::new();
+        match retryable_failure {
+            RetryableFailure::Lost { worker, is_dead, .. } => {
+                let lost = worker_group.get(*worker).unwrap_or(&worker_group[reporter]);
+                fleet.suspect(&lost.name);
+                if !is_dead {
+                    blamed.extend(
+                        [lost, &worker_group[reporter]].into_iter().filter(|member| member.name != fleet.me.name),
+                    );
+                }
+            }
+            RetryableFailure::Local(_) | RetryableFailure::DamagedSpill => blamed.push(&worker_group[reporter]),
+            // The reporter has already tried for many seconds.
+            RetryableFailure::Unreadable(_) | RetryableFailure::CannotSpill(_) => {
+                self.shun(&worker_group[reporter].name)
+            }
+            RetryableFailure::Missing(_)
+            | RetryableFailure::NoRoom(_)
+            | RetryableFailure::Halted(_)
+            | RetryableFailure::PrunedColumn
+            | RetryableFailure::UntrackedError
+            | RetryableFailure::Regroup => {}
+        }
+        for member in blamed {
+            self.0.insert(member.name.clone(), (self.against(&member.name) + 1, Instant::now()));
+        }
+    }
+
+    pub fn shun(&mut self, name: &str) {
+        self.0.insert(name.into(), (self.against(name).max(STRIKES_TO_SHUN), Instant::now()));
+    }
+
+    pub fn should_resign(&self, name: &str) -> bool {
+        self.against(name) >= STRIKES_TO_RESIGN
+    }
+
+    fn against(&self, name: &str) -> u32 {
+        self.0.get(name).filter(|(_, newest)| newest.elapsed() < STRIKE_TIME).map_or(0, |(strikes, _)| *strikes)
+    }
+}
+
+/// If two workers have lost each other while the coordinator reaches both, has the worker group find out how far the
+/// cut goes.
+pub(crate) async fn look_for_partial_partitions(
+    fleet: &Fleet,
+    worker_group: &[Member],
+    reporter: Rank,
+    retryable_failure: &RetryableFailure,
+) {
+    let RetryableFailure::Lost { worker, is_dead: false, .. } = retryable_failure else { return };
+    let Some(lost) = worker_group.get(*worker) else { return };
+    let pair = [&worker_group[reporter], lost];
+    if pair.iter().all(|member| member.name != fleet.me.name) && fleet.enlist(lost).await.is_some() {
+        partial_partitions::chart(fleet, worker_group, pair).await;
+    }
+}
+
+pub(crate) fn names(worker_group: &[Member]) -> Vec<String> {
+    worker_group.iter().map(|member| member.name.clone()).collect()
+}
+
+/// The workers for an epoch.
+pub(crate) struct Gathered {
+    pub worker_group: Vec<Member>,
+    /// The least worker group that is worth ending the epoch for.
+    pub worth_growing_to: usize,
+    /// Whether the coordinator is the only one of it that cannot read the run's inputs.
+    pub needs_another_coordinator: bool,
+    /// The workers that were asked and did not answer, as they were listed before that.
+    pub absent: Vec<Member>,
+    /// What to tell the user, if there are too few workers and some machines were left out for their failures.
+    pub left_out: Option<String>,
+    /// Who should rather coordinate, if this worker's machine keeps failing.
+    pub successor: Option<Member>,
+}
+
+/// Why an epoch has fewer workers than it wants.
+#[derive(Clone)]
+pub(crate) enum Shortage {
+    /// Machines that keep failing are left out.
+    LeftOut(String),
+    /// No other machine answers, so the epoch can work but not save.
+    OneMachine(String),
+}
+
+/// This worker and others that answer and have no partial partition, in the order of their names; or why there are too
+/// few. Those of `placement`, which is in order, come first: the scheduler has chosen them, or they have the last
+/// epoch's prepared tables. Machines that are in their back-off come last, and are used only if most machines are.
+pub(crate) async fn gather(
+    service: &CoordinatorService,
+    placement: &[String],
+    wanted: usize,
+    submission: &Submission,
+    strikes: &Strikes,
+) -> Result<Gathered, String> {
+    let fleet = &service.fleet;
+    let members = fleet.refresh().await.unwrap_or_else(|_| fleet.known());
+    // The gaps in a placement are filled as the scheduler fills them, so that later runs find this one's tables.
+    let mut others = Vec::from_iter(Lineup::new(&members, submission.demand.data).around(placement));
+    others.retain(|member| !member.draining && member.name != fleet.me.name);
+
+    let mut worker_group = vec![fleet.me.clone()];
+    let (mut untried, mut reports) = (others.clone(), BTreeMap::new());
+    let mut has_partial_partition = !fleet.partial_partitions.names().is_empty();
+    let (definition, mut unable) = (&submission.definition, Vec::new());
+    untried.retain(|member| strikes.against(&member.name) < STRIKES_TO_SHUN);
+    let backed_off = fleet.backed_off();
+    let failures = |member: &Member| backed_off.failures(&member.machine);
+    // The run depends on this machine anyway, for as long as this worker coordinates it.
+    let is_failing = |member: &Member| member.machine != fleet.me.machine && failures(member) > 0;
+    let mut failing = Vec::from_iter(untried.extract_if(.., |member| is_failing(member)));
+    let (mut absent, mut tolerated) = (Vec::new(), None);
+    let mut time_limit = baton_scheduler::time_limit(&service.fleet, &service.tuning.admission, &submission.demand);
+    while worker_group.len() < wanted {
+        if untried.is_empty() && tolerated.is_none() {
+            let most = backed_off.tolerated(labels(worker_group.iter().chain(failing.iter().copied())));
+            untried.extend(failing.extract_if(.., |member| failures(member) <= most));
+            tolerated = Some(most);
+        }
+        if untried.is_empty() {
+            break;
+        }
+        let asked: Vec<_> = untried.drain(..untried.len().min(wanted - worker_group.len())).collect();
+        let answers = asked.iter().map(|member| timeout(time_limit, fleet.enlist(member)));
+        let answers = join_all(answers.collect::<Vec<_>>()).await;
+        // If the next are as slow, the fault may well be this worker's.
+        time_limit = Duration::MAX;
+        for (member, answer) in asked.into_iter().zip(answers) {
+            let Ok(Some((partial_partitions, outages))) = answer else {
+                absent.push(member.clone());
+                continue;
+            };
+            reports.insert(member.name.clone(), partial_partitions);
+            if definition.is_among(&outages) { &mut unable } else { &mut worker_group }.push(member.clone());
+        }
+        let outcasts = outcasts(&reports);
+        has_partial_partition |= !outcasts.is_empty();
+        reports.retain(|name, _| !outcasts.contains(name));
+        worker_group.retain(|member| !outcasts.contains(&member.name));
+        unable.retain(|member| !outcasts.contains(&member.name));
+    }
+    // If so many cannot read, the store itself is down. The run waits for it with the worker group that has its tables.
+    // Mounts fail machine by machine, so a run over a folder goes on for as long as two machines can read it.
+    let is_store_down = match baton_connectors::is_folder(&definition.data) {
+        Ok(true) => {
+            let is_unable = definition.is_among(&service.inputs.outages());
+            machines(worker_group.iter().filter(|member| !is_unable || member.name != fleet.me.name)) < DURABLE_COPIES
+        }
+        _ => unable.len() > worker_group.len() / 2,
+    };
+    if is_store_down {
+        worker_group.extend(unable.drain(..).take(wanted.saturating_sub(worker_group.len())));
+    }
+    let needs_another_coordinator =
+        !is_store_down && worker_group.len() > 1 && definition.is_among(&service.inputs.outages());
+
+    // With a second machine in the worker group, its loss is noticed at once, and so is the coordinator's.
+    if machines(&worker_group) < DURABLE_COPIES {
+        others.retain(|member| member.machine != fleet.me.machine);
+        let blame = |member: &Member| (failures(member), strikes.against(&member.name));
+        let least_blame = others.iter().map(|member| blame(member)).min();
+        let (likely, unlikely) = others.iter().partition(|member| Some(blame(member)) == least_blame);
+        let second = match first_available(fleet, likely).await {
+            None => first_available(fleet, unlikely).await,
+            found => found,
+        };
+        let second = second.ok_or("too few workers: a run needs two machines to be saved, and only one is in reach")?;
+        // One that keeps failing still holds the second copy of what is saved. But it gets none of the work, or each of
+        // its failures would end an epoch.
+        if failures(&second) <= failures(&fleet.me) {
+            failing.retain(|member| member.machine != second.machine);
+            worker_group.push(second);
+        }
+    }
+    let left_out = backed_off.reason(&Vec::from_iter(labels(failing))).filter(|_| worker_group.len() < wanted);
+    let steadiest = worker_group.iter().min_by_key(|member| failures(member));
+    let successor = steadiest.filter(|member| failures(member) < failures(&fleet.me)).cloned();
+    // A failure in this epoch is counted on from here, and a worker's own entry may not have its machine's last one yet.
+    worker_group.iter_mut().for_each(|member| member.failures = fleet.failures_of(&member.machine));
+    worker_group.sort_by(|a, b| a.name.cmp(&b.name));
+    // Word of a partial partition outlasts it by a second or so, and that must not cost a run a worker for good.
+    let least_gain = if has_partial_partition || !unable.is_empty() { 1 } else { worker_group.len().div_ceil(4) };
+    Ok(Gathered {
+        worth_growing_to: worker_group.len() + least_gain,
+        needs_another_coordinator,
+        absent,
+        left_out,
+        successor,
+        worker_group,
+    })
+}
+
+/// The machines that these workers are on.
+fn labels<'a>(members: impl IntoIterator<Item = &'a Member>) -> BTreeSet<&'a str> {
+    members.into_iter().map(|member| member.machine.as_str()).collect()
+}
+
+pub(crate) async fn first_available(fleet: &Fleet, members: Vec<&Member>) -> Option<Member> {
+    let mut asked = FuturesUnordered::new();
+    for member in members {
+        asked.push(async move { fleet.is_available(member).await.then(|| member.clone()) });
+    }
+    while let Some(answer) = asked.next().await {
+        if answer.is_some() {
+            return answer;
+        }
+    }
+    None
+}

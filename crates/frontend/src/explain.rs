@@ -1,0 +1,57 @@
+//! Explains a run: its plan, with what each part of it has done.
+
+use std::sync::Arc;
+
+use baton_host::Turn;
+use baton_plan::Plan;
+use baton_protocol::{
+    explanation::Explanation,
+    record::RunRecord,
+    view::{Phase, Refusal},
+};
+use baton_runtime::Reading;
+
+use crate::{Parts, Worker, unavailable};
+
+impl Worker {
+    /// A run's plan, with what each part of it has done.
+    pub async fn explain(&self, id: &str) -> Result<Explanation, Refusal> {
+        let parts = &self.parts;
+        let entry = parts.registry.get(id).await.map_err(unavailable)?;
+        let record = self.existing(&entry, id).await?;
+        let Some(reading) = parts.coordinator.readings.reading_of(record).await.map_err(unavailable)? else {
+            return Err(match record.epoch {
+                0 => Refusal::NotFound(format!("run {id} has not begun, so it has no figures yet")),
+                _ if record.phase == Phase::Running => Refusal::Unavailable(format!("run {id} is between two epochs")),
+                _ => Refusal::NotFound(format!("run {id} has no figures: its workers were restarted or are away")),
+            });
+        };
+        let plan = plan_of(parts, record, &reading).await?;
+        // A large plan is too much for the stack of a thread that does I/O, and for those who wait behind it.
+        let (turn, shown) = (Turn::brief(&record.facts.owner, id), record.clone());
+        let explain = move || baton_runtime::explain(&plan, &reading, &shown);
+        let mut explanation = parts.fleet.host.compute(turn, explain).await;
+        explanation.status =
+            explanation.status.up_to(parts.registry.visible_version(record).await.map_err(unavailable)?);
+        Ok(explanation)
+    }
+}
+
+async fn plan_of(parts: &Parts, record: &RunRecord, reading: &Reading) -> Result<Arc<Plan>, Refusal> {
+    let executors = parts.executors.all();
+    let executor =
+        executors.iter().find(|executor| executor.start.run == record.run && executor.start.epoch == reading.epoch);
+    let plan = match executor {
+        Some(executor) => Some(executor.plan.clone()),
+        None => {
+            let submission = parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
+            let (sizing, revision) = (reading.sizing, reading.revision.clone());
+            let plan = move || {
+                Some(Arc::new(baton_optimizer::replanned(submission.definition.compile().ok()?, sizing, revision)))
+            };
+            parts.fleet.host.compute(Turn::brief(&record.facts.owner, &record.run.id), plan).await
+        }
+    };
+    plan.filter(|plan| reading.fits(plan))
+        .ok_or_else(|| Refusal::Invalid("the run's figures are from another release of Baton".into()))
+}

@@ -1,0 +1,123 @@
+//! What clients ask of a worker. Any worker can answer any of it, through its [`Worker`].
+//!
+//! The HTTP API and the delivery to PostgreSQL call nothing else. This crate checks who may see a run, and turns the
+//! cluster's records and files into answers. It knows nothing of HTTP, or of how a version is computed.
+//!
+//! | file | what it holds |
+//! | --- | --- |
+//! | `submit` | accepting a run |
+//! | `runs` | a run's status; pausing, resuming, cancelling and deleting it |
+//! | `pages` | reading saved versions |
+//! | `outline`, `explain` | a run's tables; its plan, with what each part has done |
+//! | `deliveries` | how far sinks have been delivered to PostgreSQL |
+//! | `workers`, `vitals` | the fleet, and this worker's own figures |
+//! | `revocations` | revoked tokens |
+
+mod deliveries;
+mod explain;
+mod outline;
+mod pages;
+mod revocations;
+mod runs;
+mod submit;
+mod vitals;
+mod workers;
+
+use std::sync::Arc;
+
+use baton_catalog::{Catalog, Unavailable};
+use baton_cluster::{Entry, Fleet, Registry};
+use baton_coordinator::CoordinatorService;
+use baton_inputs::Inputs;
+use baton_protocol::{access::Clearance, record::RunRecord, view::Refusal};
+use baton_runtime::Executors;
+use baton_store::{LocalStore, Store};
+use baton_submission::{Plans, Submissions};
+
+use crate::pages::Misses;
+
+pub use baton_columns::ipc::decode as decode_table;
+
+pub use crate::{runs::Terms, vitals::Vitals};
+
+/// A running worker, as one client sees it.
+#[derive(Clone)]
+pub struct Worker {
+    parts: Arc<Parts>,
+    clearance: Clearance,
+    misses: Arc<Misses>,
+}
+
+/// What a [`Worker`] answers from.
+pub struct Parts {
+    /// For the reports on deliveries.
+    pub catalog: Arc<dyn Catalog>,
+    /// The members.
+    pub fleet: Arc<Fleet>,
+    /// The runs' records.
+    pub registry: Arc<Registry>,
+    /// Their files.
+    pub store: Store,
+    /// Those of the files that are on this worker.
+    pub local_store: Arc<LocalStore>,
+    /// For pinning a submission's inputs.
+    pub inputs: Arc<Inputs>,
+    /// For checking its workflow.
+    pub plans: Arc<Plans>,
+    /// The accepted submissions.
+    pub submissions: Arc<Submissions>,
+    /// What this worker is running.
+    pub executors: Arc<Executors>,
+    /// It is told of each run that needs a coordinator.
+    pub coordinator: Arc<CoordinatorService>,
+    /// The names of the PostgreSQL connections that this worker has been given.
+    pub connections: Vec<String>,
+}
+
+impl Worker {
+    /// With the default clearance.
+    pub fn new(parts: Parts) -> Self {
+        Self { parts: Arc::new(parts), clearance: Clearance::default(), misses: Arc::default() }
+    }
+
+    /// Waits until the worker is listed in the catalog, and is a witness. With a new disk, that takes a catalog
+    /// that has recovered.
+    pub async fn ready(&self) {
+        self.parts.fleet.until_listed().await;
+        self.parts.registry.witness.until_enrolled().await;
+    }
+
+    /// See [`CoordinatorService::on_behalf_of`].
+    pub async fn on_behalf_of<T>(&self, id: &str, uid: &str, work: impl Future<Output = T>) -> Result<T, String> {
+        self.parts.coordinator.on_behalf_of(id, uid, work).await
+    }
+
+    /// The same worker, showing only the runs that `clearance` lets a client read, and accepting only such runs.
+    pub fn with_clearance(&self, clearance: Clearance) -> Self {
+        Self { clearance, ..self.clone() }
+    }
+
+    /// The run's record, if the client may read the run. Every answer about one run starts from here. A client may take
+    /// "there is no run" for the answer to its delete, so that must be confirmed too.
+    pub(crate) async fn existing<'a>(&self, entry: &'a Entry, id: &str) -> Result<&'a RunRecord, Refusal> {
+        if let Some(tombstone) = entry.record.as_ref().filter(|record| record.is_deleted()) {
+            self.parts.registry.confirm(tombstone).await.map_err(unavailable)?;
+        }
+        let record = entry.live().ok_or_else(|| Refusal::NotFound(format!("there is no run {id}")))?;
+        self.check_access(record).map(|()| record)
+    }
+
+    fn may_read(&self, record: &RunRecord) -> bool {
+        self.clearance.may_read(&record.facts.sources)
+    }
+
+    /// The refusal tells only that the id is taken, which a submission would show too.
+    fn check_access(&self, record: &RunRecord) -> Result<(), Refusal> {
+        let refusal = || format!("run {} reads data that is restricted to groups that you are not in", record.run.id);
+        if self.may_read(record) { Ok(()) } else { Err(Refusal::Forbidden(refusal())) }
+    }
+}
+
+pub(crate) fn unavailable(error: Unavailable) -> Refusal {
+    Refusal::Unavailable(error.to_string())
+}

@@ -1,0 +1,207 @@
+//! Gives saved versions to clients. This is the only way out for state and rows, and it starts from a linearizable read
+//! of the run's record: so whichever worker is asked, a client sees only what is saved, and never less than before. It ends
+//! at the run's [high watermark](baton_protocol::watermark).
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use baton_cluster::{Reply, Request, run_errors};
+use baton_columns::ipc;
+use baton_coordinator::consider;
+use baton_host::Turn;
+use baton_protocol::{
+    Version,
+    checkpoint::{FileName, Head, RunKey, VersionOutput},
+    record::RunRecord,
+    view::{NamedTable, Page, Read, Refusal, SavedVersion},
+};
+use baton_store::{Missing, Store};
+use baton_submission::Submission;
+use futures::future::{join, try_join_all};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::{Worker, unavailable};
+
+/// A page takes no further segment once it is this large.
+const PAGE_BYTES: usize = 8 << 20;
+/// Fewer rows than this are put into Arrow on the spot.
+const QUICK_BYTES: usize = 64 << 10;
+/// A client that wants to wait for longer asks again, which shows that it is still there.
+const MAX_WAIT: Duration = Duration::from_secs(30);
+/// How often the catalog is read for a client that waits, if the coordinator cannot say when something has changed.
+const POLL: Duration = Duration::from_millis(100);
+/// A search that has failed for so long is not made again. Workers are silent, and the client had better ask another.
+const SEARCH_TIME: Duration = Duration::from_secs(1);
+const REMEMBERED_MISSES: usize = 256;
+
+/// The files that this worker has lately failed to find. One failure does not show that a file is lost.
+#[derive(Default)]
+pub(crate) struct Misses(Mutex<VecDeque<FileName>>);
+
+impl Misses {
+    /// Notes a miss, and tells whether it is not the file's first.
+    fn is_repeated(&self, file: FileName) -> bool {
+        let mut files = self.0.lock();
+        let is_repeated = files.contains(&file);
+        if !is_repeated {
+            files.truncate(REMEMBERED_MISSES - 1);
+            files.push_front(file);
+        }
+        is_repeated
+    }
+}
+
+impl Worker {
+    /// Saved versions of a run.
+    pub async fn read(&self, id: &str, read: Read) -> Result<Page, Refusal> {
+        let parts = &self.parts;
+        let deadline = Instant::now() + Duration::from_millis(read.wait_ms).min(MAX_WAIT);
+        let mut search_began = None;
+        // A follower has just had all that there is, and the catalog need not be asked to say so again.
+        let is_awaited = |seen: &RunRecord| {
+            seen.coordinator.is_some() && !seen.phase.has_ended() && read.from > Some(seen.saved_version())
+        };
+        if let Some(seen) = parts
+            .registry
+            .witness
+            .recall(id)
+            .await
+            .filter(is_awaited)
+            .filter(|seen| read.wait_ms > 0 && self.may_read(seen))
+        {
+            let _ = timeout_at(deadline, self.await_change(&seen)).await;
+        }
+        loop {
+            let entry = parts.registry.get(id).await.map_err(unavailable)?;
+            let record = self.existing(&entry, id).await?;
+            let mut from = read.from.unwrap_or(record.saved_version()).max(1);
+            if from > record.saved_version() && !record.phase.has_ended() && Instant::now() < deadline {
+                let _ = timeout_at(deadline, self.await_change(record)).await;
+                continue;
+            }
+
+            let submission = parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
+            let search_began = *search_began.get_or_insert_with(Instant::now);
+            let (mut outputs, visible) =
+                join(versions_from(&parts.store, record, from), parts.registry.visible_version(record)).await;
+            let visible = visible.map_err(unavailable)?;
+            if visible < record.saved_version() && read.from.is_none() {
+                from = visible.max(1);
+                outputs = versions_from(&parts.store, record, from).await;
+            } else if visible < record.saved_version() && from > visible {
+                // The version is withheld for now, and a follower asks again as soon as it is answered.
+                let _ = timeout_at(deadline, sleep(POLL)).await;
+            }
+            match outputs {
+                Ok(outputs) => {
+                    let columns = submission.columns.clone();
+                    let expand = |(version, output)| self.expand(record, &submission, version, output, read.sinks);
+                    let versions = try_join_all((from..=visible).zip(outputs).map(expand).collect::<Vec<_>>()).await?;
+                    let mut status =
+                        run_errors::status_with_data(&parts.store, &parts.registry.with_refusal(&entry, record))
+                            .await
+                            .up_to(visible);
+                    baton_scheduler::add_places(&parts.fleet, std::slice::from_mut(&mut status)).await;
+                    return Ok(Page { status, columns, versions });
+                }
+                Err(Missing { file, .. }) => {
+                    // A newer checkpoint may have replaced the file, or a new member may have it.
+                    let _ = parts.fleet.refresh().await;
+                    if self.misses.is_repeated(file) {
+                        self.report_missing(&record.run, file).await?;
+                    } else if search_began.elapsed() < SEARCH_TIME {
+                        continue;
+                    }
+                    let name = &parts.fleet.me.name;
+                    return Err(Refusal::Unavailable(format!(
+                        "{name} reaches no copy of these versions; if no other worker does, they are computed again"
+                    )));
+                }
+            }
+        }
+    }
+
+    /// Has the run's coordinator look for the file, and compute the saved versions again if it finds none either.
+    async fn report_missing(&self, run: &RunKey, file: FileName) -> Result<(), Refusal> {
+        // The search may have taken seconds, and a coordinator writes more often than that.
+        let entry = self.parts.registry.get(&run.id).await.map_err(unavailable)?;
+        if let Some(record) = entry.live().filter(|record| record.run == *run && record.missing.is_none()) {
+            let noted = RunRecord { missing: Some(file), ..record.clone() };
+            self.parts.registry.swap(&entry, noted).await.map_err(unavailable)?;
+            consider(&self.parts.coordinator, &run.id);
+        }
+        Ok(())
+    }
+
+    /// A version as clients get it.
+    async fn expand(
+        &self,
+        record: &RunRecord,
+        submission: &Arc<Submission>,
+        version: Version,
+        mut output: VersionOutput,
+        with_sinks: bool,
+    ) -> Result<SavedVersion, Refusal> {
+        output.sinks.retain(|_| with_sinks);
+        let (is_quick, submission) = (!with_sinks || output.sink_bytes < QUICK_BYTES, submission.clone());
+        let expand = move || {
+            baton_sandbox::catch_panic(|| name_tables(&submission.columns, version, output))
+                .unwrap_or_else(|cause| Err(Refusal::Invalid(format!("the saved rows cannot be read: {cause}"))))
+        };
+        let turn = Turn::brief(&record.facts.owner, &record.run.id);
+        if is_quick { expand() } else { self.parts.fleet.host.compute(turn, expand).await }
+    }
+
+    /// Returns when the record may have changed.
+    async fn await_change(&self, record: &RunRecord) {
+        let (parts, id) = (&self.parts, &record.run.id);
+        let hear_from_coordinator = async {
+            let watch = Request::Watch(id.clone(), record.sequence);
+            let Some(coordinator) = &record.coordinator else {
+                // A run may stand in the queue for minutes, and most of its followers ask the worker that stands for it.
+                parts.coordinator.duties.until_laid_down(id).await;
+                return sleep(POLL).await;
+            };
+            if !matches!(
+                parts.fleet.call_at(&coordinator.name, &coordinator.address, &watch).await,
+                Ok(Reply::Yes | Reply::No)
+            ) {
+                sleep(POLL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = parts.registry.witness.watch(id, record.sequence) => {}
+            () = hear_from_coordinator => {}
+        }
+    }
+}
+
+async fn versions_from(store: &Store, record: &RunRecord, from: Version) -> Result<Vec<VersionOutput>, Missing> {
+    let mut outputs = Vec::new();
+    let Some(saved) = record.saved.filter(|saved| from <= saved.head.version) else { return Ok(outputs) };
+    let head: Head = store.load(&record.run, &[saved.head]).await?;
+    for segment in head.segments.iter().filter(|segment| segment.last >= from) {
+        let versions: Vec<VersionOutput> = store.load(&record.run, &segment.files).await?;
+        assert_eq!(versions.len() as u64, segment.last + 1 - segment.first, "a segment has each of its versions");
+        outputs.extend(versions.into_iter().skip(from.saturating_sub(segment.first) as usize));
+        if outputs.iter().map(VersionOutput::bytes).sum::<usize>() >= PAGE_BYTES {
+            break;
+        }
+    }
+    Ok(outputs)
+}
+
+fn name_tables(columns: &SavedVersion, version: Version, output: VersionOutput) -> Result<SavedVersion, Refusal> {
+    let named = |table: &NamedTable, arrow| NamedTable { name: table.name.clone(), arrow };
+    let state = columns.state.iter().zip(output.state).map(|(table, arrow)| named(table, arrow)).collect();
+    let sink = |(sink, batches): (&NamedTable, _)| match ipc::from_saved(&sink.arrow, batches) {
+        Ok(arrow) => Ok(named(sink, arrow)),
+        Err(error) => Err(Refusal::Invalid(format!("the saved rows of `{}` cannot be read: {error}", sink.name))),
+    };
+    Ok(SavedVersion {
+        version,
+        state,
+        sinks: columns.sinks.iter().zip(output.sinks).map(sink).collect::<Result<_, _>>()?,
+    })
+}

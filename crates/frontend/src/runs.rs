@@ -1,0 +1,169 @@
+//! Asking how a run stands, and steering it.
+
+use baton_cluster::run_errors;
+use baton_coordinator::consider;
+use baton_protocol::{
+    record::RunRecord,
+    view::{Control, Phase, Refusal, Role, RunStatus},
+};
+
+use crate::{Worker, deliveries, unavailable};
+
+/// What must be true of a run for a pause, resume, cancel or delete to be carried out.
+#[derive(Clone, Debug, Default)]
+pub struct Terms {
+    /// The [`RunStatus::orders`] that the client last saw.
+    pub orders: Option<u64>,
+    /// Its owner, unless the client may steer anyone's.
+    pub owner: Option<String>,
+}
+
+impl Worker {
+    /// One run. Without a catalog quorum it is reported as paused, if the workers can tell how far it has come.
+    pub async fn status(&self, id: &str) -> Result<RunStatus, Refusal> {
+        match self.parts.registry.get(id).await {
+            Ok(entry) => {
+                let record = self.existing(&entry, id).await?;
+                let visible = self.parts.registry.visible_version(record).await.map_err(unavailable)?;
+                let mut status =
+                    run_errors::status_with_data(&self.parts.store, &self.parts.registry.with_refusal(&entry, record))
+                        .await
+                        .up_to(visible);
+                deliveries::describe(&self.parts, std::slice::from_mut(&mut status)).await;
+                baton_scheduler::add_places(&self.parts.fleet, std::slice::from_mut(&mut status)).await;
+                // This may last, if workers cannot reach each other. A follower is spared it, as it seldom does.
+                if status.phase == Phase::Queued {
+                    status.reason.get_or_insert_with(|| "looking for workers".into());
+                }
+                Ok(status)
+            }
+            Err(no_quorum) => {
+                let remembered =
+                    self.parts.registry.witness.canvass(id).await.filter(|(record, _)| !record.is_deleted());
+                let (mut record, visible) = remembered.ok_or_else(|| unavailable(no_quorum.clone()))?;
+                self.check_access(&record)?;
+                record.report(Phase::Paused, Some(no_quorum.to_string()));
+                let mut status = RunStatus { unconfirmed: true, ..run_errors::status_without_data(&record) };
+                if visible < status.saved_version {
+                    status = RunStatus { reason: Some(no_quorum.to_string()), ..status.up_to(visible) };
+                }
+                status.deliveries.iter_mut().for_each(|delivery| delivery.reason = Some(no_quorum.to_string()));
+                Ok(status)
+            }
+        }
+    }
+
+    /// What this worker has to do with a run. It calls no one, so it answers at once even if it is cut off.
+    pub async fn role(&self, id: &str) -> Role {
+        let parts = &self.parts;
+        let has_head =
+            |record: RunRecord| record.saved.is_some_and(|saved| parts.local_store.lists(&record.run, &saved.head));
+        let record = parts.registry.witness.recall(id).await;
+        if record.as_ref().is_some_and(|record| !self.may_read(record)) {
+            return Role::None;
+        }
+        // Between two of its epochs, as when a run is planned again, a coordinator has no share.
+        let coordinator = record.as_ref().and_then(|record| record.coordinator.as_ref());
+        if parts.coordinator.duties.is_coordinating(id)
+            && coordinator.is_some_and(|coordinator| coordinator.name == parts.fleet.me.name)
+        {
+            return Role::Coordinator;
+        }
+        let at_rest = if record.is_some_and(has_head) { Role::Replica } else { Role::None };
+        let executors = parts.executors.all();
+        let own = executors.iter().filter(|executor| executor.start.run.id == id && !executor.doubts_coordinator());
+        own.map(|executor| if executor.loop_end.is_some() { Role::Coordinator } else { Role::Worker })
+            .max()
+            .unwrap_or(at_rest)
+    }
+
+    /// Every run that the client may read, by id. A failed one has only the summary of its error.
+    pub async fn runs(&self) -> Result<Vec<RunStatus>, Refusal> {
+        let records = self.parts.registry.list().await.map_err(unavailable)?;
+        let is_shown = |record: &&RunRecord| !record.is_deleted() && self.may_read(record);
+        let mut runs: Vec<_> = records.iter().filter(is_shown).map(RunRecord::status).collect();
+        deliveries::describe(&self.parts, &mut runs).await;
+        baton_scheduler::add_places(&self.parts.fleet, &mut runs).await;
+        Ok(runs)
+    }
+
+    /// The phase of every run, whoever may read it, in no order that would tell which run has which.
+    pub async fn phases(&self) -> Result<Vec<Phase>, Refusal> {
+        let records = self.parts.registry.list().await.map_err(unavailable)?;
+        let mut phases =
+            Vec::from_iter(records.iter().filter(|record| !record.is_deleted()).map(|record| record.phase));
+        phases.sort_by_key(|&phase| phase as u8);
+        Ok(phases)
+    }
+
+    /// Pauses, resumes or cancels a run. No version is saved after a pause or a cancel has returned.
+    pub async fn control(&self, id: &str, control: Control, terms: Terms) -> Result<RunStatus, Refusal> {
+        let is_admin = terms.owner.is_none();
+        let change = |record: &mut RunRecord| {
+            if control == Control::Resume && record.is_over_quota() && !is_admin {
+                return Err(Refusal::Forbidden(format!("run {id} is over its quota; only an admin may resume it")));
+            }
+            record.control(control)
+        };
+        let record = self.change(id, terms, change).await?;
+        if record.wants_coordinator() {
+            consider(&self.parts.coordinator, id);
+        } else if record.phase.has_ended() {
+            // A run that was paused has no coordinator to do it.
+            self.parts.coordinator.readings.archive(id);
+        }
+        self.parts.registry.confirm(&record).await.map_err(unavailable)?;
+        Ok(record.status())
+    }
+
+    /// Ends a run if it is going, and has its output removed. Only by `force` do versions go that PostgreSQL lacks.
+    pub async fn delete(&self, id: &str, terms: Terms, force: bool) -> Result<(), Refusal> {
+        let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
+        let reports = deliveries::reports(&self.parts, self.existing(&entry, id).await?).await.map_err(unavailable)?;
+        let delete = |record: &mut RunRecord| {
+            // Judged on the very record that is swapped, as a version may be saved at any moment.
+            if !force {
+                deliveries::require_delivered(record, &reports)?;
+            }
+            record.delete(self.parts.fleet.host.now_ms());
+            Ok(())
+        };
+        let record = self.change(id, terms, delete).await?;
+        self.parts.registry.confirm(&record).await.map_err(unavailable)?;
+        if let Err(error) = self.parts.submissions.remove(record.facts.submission).await {
+            tracing::warn!(run = id, %error, "the run is deleted, but its submission stays in the catalog");
+        }
+        if let Err(error) = self.parts.coordinator.readings.forget(&record).await {
+            tracing::warn!(run = id, %error, "the run is deleted, but its figures stay in the catalog");
+        }
+        Ok(())
+    }
+
+    async fn change(
+        &self,
+        id: &str,
+        Terms { orders, owner }: Terms,
+        change: impl Fn(&mut RunRecord) -> Result<(), Refusal>,
+    ) -> Result<RunRecord, Refusal> {
+        loop {
+            let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
+            let before = self.existing(&entry, id).await?;
+            let mut record = before.clone();
+            // Judged on the very record that is swapped, as the id may pass to another owner at any moment.
+            if owner.as_ref().is_some_and(|owner| **owner != *record.facts.owner) {
+                let owner = &record.facts.owner;
+                return Err(Refusal::Forbidden(format!("run {id} is {owner}'s; only they or an admin may do that")));
+            }
+            record.take_order(orders)?;
+            change(&mut record)?;
+            // As it was written: with the old sequence number it would be no news, and no witness would be waited for.
+            if let Some(written) = self.parts.registry.swap(&entry, record).await.map_err(unavailable)? {
+                let written = written.record.expect("a record was written");
+                if !written.wants_coordinator() {
+                    baton_scheduler::withdraw(&self.parts.fleet, before).await;
+                }
+                return Ok(written);
+            }
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! What a worker can tell its operator of itself, at once and without asking anyone.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::Worker;
+
+/// See the module. Counts are since the process began.
+#[derive(Clone, Debug)]
+pub struct Vitals {
+    /// Its name.
+    pub name: String,
+    /// Its machine's label.
+    pub machine: String,
+    /// Whether the catalog has listed it.
+    pub has_joined: bool,
+    /// Whether it has been asked to hand over.
+    pub is_draining: bool,
+    /// The runs that it works on.
+    pub executors: usize,
+    /// Its memory budget.
+    pub memory_bytes: u64,
+    /// The part of that which is for rows at rest.
+    pub table_bytes: u64,
+    /// How much of that part is taken.
+    pub held_bytes: u64,
+    /// The rows that have gone to disk for lack of room, by their size in memory.
+    pub spilled_bytes: u64,
+    /// The versions that it has saved, as a coordinator.
+    pub saved_versions: u64,
+    /// The epochs that it has begun, but for each run's first: after a failure, a pause or a change of worker group.
+    pub later_epochs: u64,
+}
+
+impl Worker {
+    /// See [`Vitals`].
+    pub fn vitals(&self) -> Vitals {
+        let (parts, event_log) = (&self.parts, &self.parts.registry.event_log);
+        Vitals {
+            name: parts.fleet.me.name.clone(),
+            machine: parts.fleet.me.machine.clone(),
+            has_joined: parts.fleet.is_listed(),
+            is_draining: parts.fleet.is_draining(),
+            executors: parts.executors.count(),
+            memory_bytes: parts.executors.memory.budget_bytes,
+            table_bytes: parts.executors.memory.table_bytes(),
+            held_bytes: parts.executors.memory.held_bytes(),
+            spilled_bytes: parts.executors.memory.spilled_bytes.load(Relaxed),
+            saved_versions: event_log.saved_versions.load(Relaxed),
+            later_epochs: event_log.later_epochs.load(Relaxed),
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! What clients ask about the workers.
+
+use baton_cluster::{Reply, Request, machines};
+use baton_protocol::{
+    copies::DURABLE_COPIES,
+    view::{Refusal, Whereabouts, WorkerStatus},
+};
+use futures::future::join_all;
+
+use crate::{Worker, unavailable};
+
+impl Worker {
+    /// Its name in the cluster.
+    pub fn name(&self) -> &str {
+        &self.parts.fleet.me.name
+    }
+
+    /// How many workers this one has heard of. It asks no one.
+    pub fn members(&self) -> usize {
+        self.parts.fleet.known().len()
+    }
+
+    /// Where every worker is. Unlike [`Worker::workers`] it calls none of them, so every follower of a run may ask.
+    pub async fn whereabouts(&self) -> Result<Vec<Whereabouts>, Refusal> {
+        let members = self.parts.fleet.refresh().await.map_err(unavailable)?;
+        Ok(members.iter().map(|it| Whereabouts { host: it.host.clone(), address: it.address.clone() }).collect())
+    }
+
+    /// Every worker, by name.
+    pub async fn workers(&self) -> Result<Vec<WorkerStatus>, Refusal> {
+        let fleet = &self.parts.fleet;
+        let members = fleet.refresh().await.map_err(unavailable)?;
+        let replies = join_all(members.iter().map(|member| fleet.call(member, &Request::Ping))).await;
+        let mut workers = Vec::new();
+        for (member, reply) in members.iter().cloned().zip(replies) {
+            workers.push(WorkerStatus {
+                up: matches!(reply, Ok(Reply::Alive { .. })),
+                drained: matches!(reply, Ok(Reply::Alive { draining: true, idle: true, .. })),
+                reason: reply.err().map(|error| error.to_string()),
+                draining: member.draining,
+                name: member.name,
+                machine: member.machine,
+                host: member.host,
+                address: member.address,
+            });
+        }
+        Ok(workers)
+    }
+
+    /// Asks a worker to hand over its work and its copies. [`WorkerStatus::drained`] says when it has.
+    pub async fn drain(&self, name: &str) -> Result<(), Refusal> {
+        let fleet = &self.parts.fleet;
+        let members = fleet.refresh().await.map_err(unavailable)?;
+        let member = members.iter().find(|member| member.name == name);
+        let member = member.ok_or_else(|| Refusal::NotFound(format!("there is no worker {name}")))?;
+        if machines(members.iter().filter(|other| !other.draining && other.name != name)) < DURABLE_COPIES {
+            return Err(Refusal::Invalid(format!(
+                "without {name} there would be fewer than two machines; add one first"
+            )));
+        }
+        fleet.drain(member).await.map_err(unavailable)?;
+        let _ = fleet.call(member, &Request::Refresh).await;
+        Ok(())
+    }
+
+    /// Takes an operator's word that a worker and its disk are gone for good, so that no recovery of the catalog waits
+    /// for it.
+    pub async fn forget(&self, name: &str) -> Result<(), Refusal> {
+        let fleet = &self.parts.fleet;
+        let members = fleet.refresh().await.map_err(unavailable)?;
+        let member = members.iter().find(|member| member.name == name);
+        if let Some(member) = member {
+            // One that is cut off from the catalog can take no part in a recovery, though it answers.
+            if matches!(fleet.call(member, &Request::Refresh).await, Ok(Reply::Yes)) {
+                return Err(Refusal::Invalid(format!(
+                    "{name} answers, so it is not gone; `baton drain` takes it away"
+                )));
+            }
+            fleet.forget(member).await.map_err(unavailable)?;
+        }
+        // During a recovery, only other workers may remember it.
+        if !self.parts.registry.recovery.excuse(name).await.map_err(unavailable)? && member.is_none() {
+            return Err(Refusal::NotFound(format!("there is no worker {name}")));
+        }
+        Ok(())
+    }
+}

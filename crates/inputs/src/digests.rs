@@ -1,0 +1,108 @@
+//! Gets the digests of listed files. A small input is simply read, each time. A large one is shared out over the
+//! workers by its files' paths, so that whoever takes a submission asks the same workers, who have the digests cached.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use baton_connectors::{DigestCache, File, InputError};
+use baton_protocol::{Digest, copies::Member};
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Answer, DataRoot, Question};
+
+/// Reading this much takes about as long as a file's stamp needs to settle, so the cache would gain nothing.
+const SMALL_BYTES: u64 = 64 << 20;
+/// One job on a compute thread reads about this much, so that other runs get the thread in between.
+const JOB_BYTES: u64 = 256 << 20;
+/// A worker that takes longer than this, plus its bytes at the slowest rate, is done without.
+const TIMEOUT: Duration = Duration::from_secs(10);
+const SLOWEST_BYTES_PER_S: u64 = 5 << 20;
+
+fn is_small(files: &[File]) -> bool {
+    bytes_of(files) <= SMALL_BYTES
+}
+
+fn bytes_of(files: &[File]) -> u64 {
+    files.iter().map(|file| file.bytes).sum()
+}
+
+/// The `listed` files, pinned. Only a worker that sees those very files can help, and this one reads what is left.
+pub(crate) async fn digest(root: DataRoot<'_>, listed: Vec<File>, may_cache: bool) -> Result<Vec<File>, InputError> {
+    let block_bytes = baton_connectors::block_bytes(&listed);
+    if !listed.iter().any(File::needs_digest) {
+        return Ok(listed);
+    } else if is_small(&listed) {
+        return digest_here(root, listed, block_bytes, false).await;
+    }
+    let fleet = &root.inputs.fleet;
+    let mut helpers = fleet.known().to_vec();
+    helpers.retain(|member| !member.draining && !baton_store::LocalStores::is_suspect(&**fleet, member));
+    let (mut left, mut pinned) = (listed, Vec::new());
+    // The second round gives the files of those who failed to those who did not.
+    for _ in 0..2 {
+        if helpers.is_empty() {
+            break;
+        }
+        let ask = async |(helper, listed): (usize, Vec<File>)| {
+            let time_limit = TIMEOUT + Duration::from_secs(bytes_of(&listed) / SLOWEST_BYTES_PER_S);
+            let question = Question::Digest { listed: listed.clone(), block_bytes, may_cache };
+            (helper, listed, timeout(time_limit, root.ask(&helpers[helper], question)).await)
+        };
+        let asked = Vec::from_iter(share_out(std::mem::take(&mut left), &helpers).into_iter().map(ask));
+        for (helper, listed, answer) in join_all(asked).await.into_iter().rev() {
+            match answer {
+                Ok(Some(Answer::Digested(Ok(files)))) if files.len() == listed.len() => pinned.extend(files),
+                _ => {
+                    helpers.remove(helper);
+                    left.extend(listed);
+                }
+            }
+        }
+    }
+    pinned.extend(digest_here(root, left, block_bytes, may_cache).await?);
+    pinned.sort_unstable_by(|a, b| a.path.cmp(&b.path));
+    Ok(pinned)
+}
+
+/// Rendezvous hashing: when a worker comes or goes, no other worker's files move.
+fn share_out(files: Vec<File>, helpers: &[Member]) -> BTreeMap<usize, Vec<File>> {
+    let number = |name: &str| Digest::of(name.as_bytes()).0 as u64;
+    let names = Vec::from_iter(helpers.iter().map(|helper| number(&helper.name)));
+    let mut executors = BTreeMap::<_, Vec<_>>::new();
+    for file in files {
+        let path = number(&file.path);
+        let helper = (0..names.len()).max_by_key(|&helper| xxh3_64(&(names[helper] ^ path).to_le_bytes()));
+        executors.entry(helper.expect("there is a helper")).or_default().push(file);
+    }
+    executors
+}
+
+/// Pins the files on this worker. Those that were cached come first, and the others keep their order.
+pub(crate) async fn digest_here(
+    root: DataRoot<'_>,
+    listed: Vec<File>,
+    block_bytes: u64,
+    may_cache: bool,
+) -> Result<Vec<File>, InputError> {
+    let (cache, may_cache) = (&root.inputs.digests, may_cache && root.inputs.caches_digests);
+    let (mut pinned, mut unread) = (Vec::new(), Vec::new());
+    for file in listed {
+        match cache.get(root.name, &file, block_bytes).filter(|_| may_cache) {
+            Some(known) => pinned.push(known),
+            None => unread.push(file),
+        }
+    }
+    if may_cache && !unread.is_empty() {
+        sleep(DigestCache::settling_time(&unread)).await;
+    }
+    for job in baton_protocol::checkpoint::pack(unread, JOB_BYTES as usize, |file| file.bytes as usize) {
+        let listed = job.clone();
+        let read = root.with(move |root| baton_connectors::digest(root, &job, block_bytes)).await?;
+        if may_cache {
+            listed.iter().zip(&read).for_each(|(listed, pinned)| cache.insert(root.name, listed, pinned));
+        }
+        pinned.extend(read);
+    }
+    Ok(pinned)
+}

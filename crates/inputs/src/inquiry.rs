@@ -1,0 +1,87 @@
+//! Decides whether a read that has failed on one worker is that machine's trouble, or the run's error.
+//!
+//! It is the run's error only if no worker can do that read, and at least half of the machines have looked and found
+//! the file changed or removed. A machine that is silent, or that cannot see the data at all, is no witness of that.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use baton_cluster::machines;
+use baton_connectors::{InputError, Probe};
+use baton_protocol::copies::{DURABLE_COPIES, Member};
+use futures::{StreamExt, future::join_all, stream};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::{Answer, DataRoot, Question, outages};
+
+/// The first worker that can do the read ends the inquiry, so a few are usually enough.
+const ASKED_AT_ONCE: usize = 32;
+const TIMEOUT: Duration = Duration::from_secs(10);
+/// Workers that are slow to note their outage are found out by the next epoch.
+const NOTING_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A read that has failed on one worker.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Doubt {
+    /// The input's name.
+    pub input: String,
+    /// What the worker met.
+    pub error: InputError,
+    /// How another worker can try the same read.
+    pub probe: Probe,
+}
+
+/// Whose fault a failed read is.
+pub enum Verdict {
+    /// The input has changed for everyone, in this way.
+    Certain(InputError),
+    /// Those of the worker group that cannot do the read now have an outage, so the next worker group does without
+    /// them.
+    Local,
+}
+
+/// `scope` names the outage of a worker whose copy differs. Runs that were pinned to that copy can still use it.
+pub async fn inquire(root: DataRoot<'_>, worker_group: &[Member], probe: &Probe, scope: String) -> Verdict {
+    if let Some(error) = certain_error(root, probe).await {
+        return Verdict::Certain(error);
+    }
+    let question = Question::Check { probe: probe.clone(), scope: Some(scope) };
+    let asked = Vec::from_iter(worker_group.iter().map(|member| root.ask(member, question.clone())));
+    let _ = timeout(NOTING_TIMEOUT, join_all(asked)).await;
+    Verdict::Local
+}
+
+async fn certain_error(root: DataRoot<'_>, probe: &Probe) -> Option<InputError> {
+    let members = root.inputs.fleet.known();
+    let mut asked = Vec::new();
+    for member in members.iter() {
+        let question = Question::Check { probe: probe.clone(), scope: None };
+        asked.push(async move { (member, timeout(TIMEOUT, root.ask(member, question)).await) });
+    }
+    let mut answers = stream::iter(asked).buffer_unordered(ASKED_AT_ONCE);
+    let (mut witnesses, mut found) = (BTreeSet::new(), None);
+    while let Some((member, answer)) = answers.next().await {
+        match answer {
+            Ok(Some(Answer::Checked(Ok(())))) => return None,
+            Ok(Some(Answer::Checked(Err(error)))) if !error.is_local() => {
+                witnesses.insert(&member.machine);
+                found = found.or(Some(error));
+            }
+            _ => {}
+        }
+    }
+    found.filter(|_| witnesses.len() >= machines(&*members).div_ceil(2).max(DURABLE_COPIES))
+}
+
+/// Tries the read on this worker.
+pub(crate) async fn check(root: DataRoot<'_>, probe: Probe, scope: Option<String>) -> Result<(), InputError> {
+    let tried = probe.clone();
+    let outcome = root.with(move |root| tried.check(root)).await;
+    if let Err(error) = &outcome {
+        root.inputs.digests.forget(root.name, probe.path());
+        if let Some(scope) = scope {
+            outages::note_failed(root.inputs, root.name, probe, (!error.is_local()).then_some(scope));
+        }
+    }
+    outcome
+}

@@ -1,0 +1,137 @@
+//! What the workers do together about input files, as no one machine's view of the data can be relied on.
+//!
+//! A mount may be missing or stale on one machine. So workers compare what they see before an input is pinned, and
+//! before a failed read is blamed on the data. This crate knows nothing of plans or epochs.
+//!
+//! | file | what it holds |
+//! | --- | --- |
+//! | `pin` | pinning an input, or a stream's batch, as most of the machines that are asked see it |
+//! | `digests` | the reading that this takes, which is spread over the fleet and not repeated for unchanged files |
+//! | `inquiry` | trying a failed read on other workers. It fails the run only if none of them can do it |
+//! | `outages` | the data that this worker cannot read just now |
+
+mod digests;
+mod inquiry;
+mod outages;
+mod pin;
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use baton_cluster::{Fleet, rpc::Rpc};
+use baton_connectors::{DigestCache, File, InputError, Probe};
+use baton_host::{
+    Host, Turn,
+    crash::{attribute_future, current_tag},
+};
+use baton_protocol::{Digest, copies::Member, crashes::RunTag};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::pin::{Pinned, Source, View};
+
+pub use crate::{
+    inquiry::{Doubt, Verdict, inquire},
+    pin::{Asking, pin_batch, pin_input},
+};
+
+/// One worker's view of the inputs.
+pub struct Inputs {
+    host: Host,
+    fleet: Arc<Fleet>,
+    digests: DigestCache,
+    /// Whether a large file whose inode, size and times have not changed is taken to have the same contents.
+    caches_digests: bool,
+    outages: Mutex<BTreeSet<String>>,
+}
+
+impl Inputs {
+    /// Without `caches_digests`, every submission reads all of its inputs.
+    pub fn new(host: Host, fleet: Arc<Fleet>, caches_digests: bool) -> Arc<Self> {
+        Arc::new(Self { host, fleet, digests: DigestCache::default(), caches_digests, outages: Mutex::default() })
+    }
+
+    /// Answers another worker.
+    pub async fn answer(self: &Arc<Self>, Request { root, question, tag }: Request) -> Reply {
+        // This work is for no one run, as every run over the root gains from it.
+        let root = DataRoot { inputs: self, name: &root, turn: Turn::brief(&root, "") };
+        Reply(Some(attribute_future(tag, root.answer(question)).await))
+    }
+}
+
+/// A call about the files below a data root.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    root: String,
+    question: Question,
+    /// Of the run that a crash would be counted against, or else 0.
+    tag: RunTag,
+}
+
+/// The answer to a [`Request`], if the worker has given one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reply(Option<Answer>);
+
+impl Rpc for Request {
+    const SERVICE: u8 = 1;
+    type Reply = Reply;
+
+    fn failed(_: String) -> Reply {
+        Reply(None)
+    }
+}
+
+/// What one worker asks of another about the files below a data root.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Question {
+    /// What do you see there? The asker's own listing has this digest. Gets [`Answer::View`].
+    View(Source, Digest),
+    /// Pin it as you see it. Gets [`Answer::Pinned`].
+    Pin(Source),
+    /// Read these files, or recall their digests. Gets [`Answer::Digested`].
+    Digest { listed: Vec<File>, block_bytes: u64, may_cache: bool },
+    /// Can you read this? With a `scope`, a worker that cannot has an outage until it can. Gets [`Answer::Checked`].
+    Check { probe: Probe, scope: Option<String> },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    View(View),
+    Pinned(Result<Pinned, InputError>),
+    Digested(Result<Vec<File>, InputError>),
+    Checked(Result<(), InputError>),
+}
+
+/// One worker's access to one data root.
+#[derive(Clone, Copy)]
+pub struct DataRoot<'a> {
+    /// The worker's view of all inputs.
+    pub inputs: &'a Arc<Inputs>,
+    /// The root, as the submission gives it.
+    pub name: &'a str,
+    /// The place of its reads in the queue for the compute threads.
+    pub turn: Turn,
+}
+
+impl DataRoot<'_> {
+    /// Does blocking `work` with the root, on a compute thread.
+    pub async fn with<T: Send + 'static>(self, work: impl FnOnce(&str) -> T + Send + 'static) -> T {
+        let root = self.inputs.host.runtime.locate(self.name);
+        self.inputs.host.compute(self.turn, move || work(&root)).await
+    }
+
+    async fn ask(self, member: &Member, question: Question) -> Option<Answer> {
+        let request = Request { root: self.name.into(), question, tag: current_tag() };
+        self.inputs.fleet.call(member, &request).await.ok()?.0
+    }
+
+    async fn answer(self, question: Question) -> Answer {
+        match question {
+            Question::View(source, listing) => Answer::View(pin::view(self, &source, listing).await),
+            Question::Pin(source) => Answer::Pinned(pin::pin_alone(self, &source).await),
+            Question::Digest { listed, block_bytes, may_cache } => {
+                Answer::Digested(digests::digest_here(self, listed, block_bytes, may_cache).await)
+            }
+            Question::Check { probe, scope } => Answer::Checked(inquiry::check(self, probe, scope).await),
+        }
+    }
+}

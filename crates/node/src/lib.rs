@@ -1,0 +1,126 @@
+//! Wires the parts of a worker into one process. It knows how none of them works.
+//!
+//! All workers are alike. From the bottom up, each has a membership (`cluster`), a view of the input files (`inputs`),
+//! a compiler of submissions (`submission`), an admission queue (`scheduler`), executors (`runtime`), the means to
+//! coordinate runs (`coordinator`), and answers for clients (`frontend`). [`start`] makes each from the ones before it,
+//! and `dispatch` hands each call from another worker to the part that it is for.
+
+mod dispatch;
+
+use std::sync::Arc;
+
+use baton_catalog::Catalog;
+use baton_cluster::Cluster;
+use baton_coordinator::{CoordinatorService, Duties, Readings, UnreportedCrash};
+use baton_frontend::{Parts, Worker};
+use baton_host::Host;
+use baton_inputs::Inputs;
+use baton_net::Peers;
+use baton_protocol::{copies::Member, crashes::Crash, quota::Quota};
+use baton_runtime::{Executors, Memory};
+use baton_scheduler::AdmissionQueue;
+use baton_submission::{Plans, Submissions};
+
+use crate::dispatch::{Dispatcher, Services};
+
+pub use baton_cluster::report_crash;
+pub use baton_optimizer::Replanning;
+
+pub use baton_submission::{DRY_RUN_TASK, Tuning, check};
+
+/// How a worker is set up.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Its name, unique in the cluster.
+    pub name: String,
+    /// Its machine's label.
+    pub machine: String,
+    /// The host that it really runs on.
+    pub host_name: String,
+    /// Where its peers reach it.
+    pub address: String,
+    /// If no worker that answers has its disk, so many must answer before the catalog is believed.
+    pub bootstrap_expect: usize,
+    /// Its memory budget.
+    pub memory_bytes: u64,
+    /// The names of the PostgreSQL connections that it has been given.
+    pub connections: Vec<String>,
+    /// Whether it reports every marker, operator and checkpoint, as `tracing` events with the target `baton::trace`.
+    pub trace: bool,
+    /// The sizes that the runs which it coordinates go by.
+    pub tuning: Tuning,
+    /// The limits on each run that it coordinates.
+    pub quota: Quota,
+    /// How its last process died, if that was in a run's work.
+    pub last_crash: Option<Crash>,
+}
+
+/// Starts a worker, which joins the cluster as soon as the catalog answers.
+pub fn start(config: Config, host: Host, catalog: Arc<dyn Catalog>) -> Worker {
+    let Config { tuning, quota, .. } = config;
+    let memory = Memory::new(&host, config.memory_bytes);
+    let me = Member {
+        name: config.name,
+        machine: config.machine,
+        host: config.host_name,
+        address: config.address,
+        life: host.runtime.random(),
+        threads: host.runtime.threads(),
+        table_bytes: memory.table_bytes(),
+        draining: false,
+        failures: Default::default(),
+        gone: false,
+    };
+    let dispatcher = Arc::new(Dispatcher::default());
+    let peers = Peers::start(host.clone(), me.address.clone(), dispatcher.clone());
+
+    let cluster = Cluster::new(me, &host, peers, catalog.clone(), config.bootstrap_expect);
+    let Cluster { fleet, registry, store, .. } = &*cluster;
+    let inputs = Inputs::new(host.clone(), fleet.clone(), tuning.caches_digests);
+    let (plans, submissions) = (Plans::new(&host), Submissions::new(cluster.submissions.clone()));
+    let queue = AdmissionQueue::new(tuning.admission, fleet.clone(), registry.clone());
+    let executors = Executors::new(fleet.clone(), store.clone(), inputs.clone(), plans.clone(), memory, config.trace);
+    let coordinator = Arc::new(CoordinatorService {
+        fleet: fleet.clone(),
+        registry: registry.clone(),
+        store: store.clone(),
+        submissions: submissions.clone(),
+        inputs: inputs.clone(),
+        executors: executors.clone(),
+        readings: Readings::new(catalog.clone(), fleet.clone(), registry.clone(), executors.clone()),
+        tuning,
+        quota,
+        unreported_crash: UnreportedCrash::new(config.last_crash),
+        duties: Duties::default(),
+    });
+    let services = Services {
+        cluster: cluster.clone(),
+        inputs: inputs.clone(),
+        queue: queue.clone(),
+        executors: executors.clone(),
+        coordinator: coordinator.clone(),
+    };
+    dispatcher.0.get_or_init(|| services);
+
+    cluster.start();
+    executors.start();
+    coordinator.start();
+    let heir = coordinator.clone();
+    queue.start(move |id| baton_coordinator::consider(&heir, id));
+    let connections = config.connections;
+    let (fleet, registry, store, local_store) =
+        (fleet.clone(), registry.clone(), store.clone(), cluster.local_store.clone());
+    Worker::new(Parts {
+        catalog,
+        fleet,
+        registry,
+        store,
+        local_store,
+        inputs,
+        plans,
+        submissions,
+        executors,
+        coordinator,
+        connections,
+    })
+}

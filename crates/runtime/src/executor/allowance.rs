@@ -1,0 +1,140 @@
+//! What keeps one run from taking a worker's threads, memory or disk from the others.
+//!
+//! Rows at rest can go to disk, but what an operator holds cannot, and no estimate foresees an exploding join. So lanes
+//! say what they hold as they go. A run that needs more than the worker has is paused, and the worker lives.
+
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use baton_host::Host;
+use baton_plan::EvalError;
+use baton_sandbox::Supervisor;
+
+use super::Executor;
+use crate::{memory::Memory, message::Start};
+
+/// A run may put this many times as much into one table as it was expected to prepare, or as a worker has memory.
+const TABLE_FACTOR: u64 = 8;
+
+/// The processor time that a run's sandboxed functions may take on one worker, beyond what their rows earn.
+const SPARE_FUNCTION_TIME: Duration = Duration::from_secs(5);
+
+/// The limits of a run's sandboxes on this worker.
+pub(super) fn sandbox_supervisor(host: &Host, memory: &Memory, start: &Start) -> Arc<Supervisor> {
+    let runtime = host.runtime.clone();
+    let memory_bytes = memory.budget_bytes as usize / runtime.threads();
+    let time = (!start.may_be_slow).then_some(SPARE_FUNCTION_TIME);
+    Arc::new(Supervisor::new(memory_bytes, time, move || runtime.give_way()))
+}
+
+/// Does work on a run's rows. A panic there halts that run alone: such work changes nothing of the protocol's state, and
+/// what it leaves half done is dropped with the epoch.
+pub(super) fn contain<T, E: From<EvalError>>(work: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| {
+        // A column that is too large to write out unwinds with its error. Any other message may quote data.
+        let crash = |_| EvalError::Halted("the work on its rows crashed, and a worker's log says where".into());
+        Err(panic.downcast().map_or_else(crash, |error| *error).into())
+    })
+}
+
+/// What one run's operators hold on this worker.
+#[derive(Default)]
+pub(super) struct Allowance(AtomicU64);
+
+/// Some of that. It is given back when dropped.
+pub(super) struct Claim {
+    executor: Arc<Executor>,
+    bytes: u64,
+}
+
+impl Claim {
+    /// Fails if the worker has no room for so much, and this run is why.
+    pub fn resize(&mut self, bytes: usize) -> Result<(), EvalError> {
+        let (own, growth) = (self.set(bytes as u64), (bytes as u64).saturating_sub(self.bytes));
+        self.bytes = bytes as u64;
+        let Executor { executors, host, fleet, memory, .. } = &*self.executor;
+        // About half of a claim is for what the operator will need at its end.
+        memory.make_room(own / 2);
+        let least_bytes = self.executor.start.tuning.least_operator_bytes;
+        if growth == 0 || own <= least_bytes / 8 {
+            return Ok(());
+        }
+        let all: Vec<_> =
+            executors.running.lock().values().map(|executor| executor.allowance.0.load(Relaxed)).collect();
+        // Claims are guesses, and may be out by a factor of two either way. Near the limit, the process's size decides.
+        let most: u64 = 2 * all.iter().sum::<u64>();
+        if most <= memory.make_room_for_operators(most).max(least_bytes) || all.iter().any(|&other| other > own) {
+            return Ok(());
+        }
+        let (resident, budget) = (host.runtime.resident_bytes(), memory.budget_bytes.max(least_bytes));
+        if resident.is_some_and(|resident| resident + growth.max(own / 2) <= budget) {
+            return Ok(());
+        }
+        let (own, name, budget) = (own >> 20, &fleet.me.name, memory.budget_bytes >> 20);
+        Err(EvalError::NoRoom(format!("it has come to about {own} MiB at once, and {name} has {budget} MiB in all")))
+    }
+
+    /// Gives what the whole run holds.
+    fn set(&self, bytes: u64) -> u64 {
+        let change = bytes.wrapping_sub(self.bytes);
+        self.executor.allowance.0.fetch_add(change, Relaxed).wrapping_add(change)
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
+
+impl Executor {
+    /// Claims memory for something that is about to be loaded whole.
+    pub(super) fn claim(self: &Arc<Self>, bytes: usize) -> Result<Claim, EvalError> {
+        let mut claim = Claim { executor: self.clone(), bytes: 0 };
+        claim.resize(bytes).map(|()| claim)
+    }
+
+    /// What a lane calls every so often, with what it holds beside the `loaded_bytes` of its tables.
+    pub(super) fn supervisor(
+        self: &Arc<Self>,
+        loaded_bytes: usize,
+    ) -> Result<impl FnMut(usize) -> Result<(), EvalError> + Send + use<>, EvalError> {
+        let mut claim = self.claim(loaded_bytes)?;
+        Ok(move |held_bytes| {
+            claim.executor.host.runtime.give_way();
+            if claim.executor.over.is_cancelled() {
+                return Err(EvalError::Interrupted("its epoch is over".into()));
+            }
+            claim.resize(loaded_bytes + held_bytes)
+        })
+    }
+
+    /// Fails once a table has far outgrown the run's input, before it fills the disk. Fails sooner if its rows fill the
+    /// memory, because they must stay there or because the disk is full.
+    pub(super) fn check_table(&self, bytes: u64) -> Result<(), EvalError> {
+        let memory = self.memory.budget_bytes.max(self.start.tuning.least_operator_bytes);
+        let expected = self.start.demand.bytes / self.start.worker_group.len() as u64;
+        let held_bytes = self.memory.held_bytes();
+        let is_exhausted = held_bytes > memory / 2 && self.memory.is_exhausted();
+        let is_full = held_bytes > memory || is_exhausted;
+        let limit = if is_full { memory / 8 } else { TABLE_FACTOR.saturating_mul(expected.max(memory)) };
+        if bytes <= limit {
+            return Ok(());
+        }
+        let (limit, name) = (limit >> 20, &self.fleet.me.name);
+        let disk = if is_exhausted { ", whose disk can take no more" } else { "" };
+        Err(EvalError::NoRoom(format!("one of its tables takes over {limit} MiB on {name}{disk}")))
+    }
+}
+
+#[test]
+fn a_panic_halts_the_run_without_quoting_its_message() {
+    let outcome = contain::<(), EvalError>(|| panic!("secret"));
+    assert!(matches!(outcome, Err(EvalError::Halted(cause)) if !cause.contains("secret")));
+}

@@ -1,0 +1,158 @@
+//! Carried tables: each version hands them to the next, and puts what changed in its checkpoint.
+
+use std::sync::Arc;
+
+use baton_columns::{Batch, Column};
+use baton_operators::{Part, carried};
+use baton_plan::{CarriedTable, Role, TableId};
+use baton_protocol::{
+    BEFORE_LOOP, Digest, Version,
+    checkpoint::{CarriedBatch, CarriedRows, FileName, is_snapshot, pack},
+    codec,
+};
+use datafusion_common::ScalarValue;
+use futures::future::{join_all, try_join_all};
+
+use super::{Executor, lane::Feed, topology::slices, version::Opened};
+use crate::{
+    memory::{Parts, Stored},
+    message::{Fault, RetryableFailure},
+};
+
+/// A worker saves this part of its budget at a time. On their way to three machines, the bytes are there six times.
+const ROUND_DIVISOR: u64 = 64;
+
+/// Sets the carried tables of the next version. Gives, for each, the rows that belong in this version's checkpoint.
+pub(super) async fn run(opened: &Opened) -> Result<Vec<Parts>, Fault> {
+    let tables = if opened.last { 0 } else { opened.executor.plan.graph.carried.len() };
+    try_join_all((0..tables).map(|table| hand_on(opened, table))).await
+}
+
+async fn hand_on(opened: &Opened, table: usize) -> Result<Parts, Fault> {
+    let (executor, version) = (&opened.executor, opened.version);
+    let get = |role| executor.tables.get_role(role, version);
+    let (mut changes, first) = (Parts::new(), executor.start.first);
+    let id = executor.tables.with_role(Role::Carried(table)).expect("every carried table is in the plan");
+    let next = if version == BEFORE_LOOP && first == 1 {
+        let start = |table: &_, _, rows: &_| Ok(carried::start(table, rows)?);
+        for_each_shard(opened, table, id, executor.tables.joined(&get(Role::StartCarried(table)).await), start).await?
+    } else if version == BEFORE_LOOP {
+        let restore = |table: &_, _, rows: &_| Ok(carried::restore(table, rows));
+        for_each_shard(opened, table, id, executor.tables.joined(&get(Role::SavedCarried(table)).await), restore)
+            .await?
+    } else if executor.plan.graph.carried[table].update.is_some() {
+        changes = get(Role::Update(table)).await;
+        let changes = changes.clone();
+        let update = move |table: &_, part: usize, old: &_| Ok(carried::update(table, old, &*changes[part].load()?)?);
+        for_each_shard(opened, table, id, get(Role::Carried(table)).await, update).await?
+    } else {
+        get(Role::Carried(table)).await
+    };
+    executor.tables.set(id, first.max(version + 1), next.clone());
+    Ok(if is_snapshot(version) { next } else { changes })
+}
+
+async fn for_each_shard(
+    opened: &Opened,
+    table: usize,
+    id: TableId,
+    parts: Parts,
+    change: impl Fn(&CarriedTable, usize, &Part) -> Result<Part, Fault> + Clone + Send + 'static,
+) -> Result<Parts, Fault> {
+    let shard = |(part, rows): (usize, Arc<Stored>)| {
+        let (executor, change) = (opened.executor.clone(), change.clone());
+        opened.executor.compute(opened.version, None, move || {
+            let _claim = executor.claim(rows.loading_bytes())?;
+            let changed = change(&executor.plan.graph.carried[table], part, &*rows.load()?)?;
+            Ok(executor.memory.store(changed, executor.tables.keeping(id)))
+        })
+    };
+    try_join_all(parts.into_iter().enumerate().map(shard).collect::<Vec<_>>()).await
+}
+
+/// This worker's share of the version's checkpoint. It is encoded and stored in rounds, as memory allows.
+pub(super) async fn save(opened: &Opened, tables: Vec<Parts>) -> Result<Vec<CarriedRows>, Fault> {
+    let (executor, version) = (&opened.executor, opened.version);
+    if tables.iter().flatten().all(|part| part.rows() == 0) {
+        return Ok(Vec::new());
+    }
+    let _turn = if executor.start.is_tight { Some(executor.saving.lock().await) } else { None };
+    let tuning = executor.start.tuning;
+    let round_bytes = ((executor.memory.budget_bytes / ROUND_DIVISOR) as usize).max(tuning.file_bytes / 8);
+    let mut unsaved = encoded(&tables, version, round_bytes.min(tuning.file_bytes / 4));
+    drop(tables);
+    let mut saved = Vec::new();
+    loop {
+        let encode = move || {
+            let (mut batches, mut bytes) = (Vec::new(), 0);
+            while bytes < round_bytes
+                && let Some(batch) = unsaved.next().transpose()?
+            {
+                bytes += batch.rows.len();
+                batches.push(batch);
+            }
+            Ok::<_, Fault>((batches, bytes, unsaved))
+        };
+        let (batches, bytes);
+        (batches, bytes, unsaved) = executor.compute(version, None, encode).await?;
+        let is_last = bytes < round_bytes;
+        if is_last && saved.is_empty() && bytes <= tuning.inline_carried_bytes / executor.start.worker_group.len() {
+            return Ok(inline(batches));
+        }
+        saved.extend(store(opened, batches).await);
+        if is_last {
+            return Ok(saved);
+        }
+    }
+}
+
+/// The tables' rows, in batches of about `most_bytes` at most. Each is loaded and encoded only when it is asked for.
+fn encoded(
+    tables: &[Parts],
+    version: Version,
+    most_bytes: usize,
+) -> Box<dyn Iterator<Item = Result<CarriedBatch, Fault>> + Send> {
+    let mut spill_buffers = Vec::new();
+    for (table, parts) in tables.iter().enumerate() {
+        spill_buffers.extend(
+            parts.iter().flat_map(|part| &part.spill_buffers).map(|spill_buffer| (table, spill_buffer.clone())),
+        );
+    }
+    Box::new(spill_buffers.into_iter().flat_map(move |(table, spill_buffer)| {
+        let (batch, fault) = spill_buffer.load().map_or_else(|fault| (None, Some(fault)), |batch| (Some(batch), None));
+        let batches = batch.into_iter().flat_map(move |batch| slices(batch, most_bytes));
+        batches.map(move |batch| Ok(CarriedBatch { table, version, rows: batch.encode() })).chain(fault.map(Err))
+    }))
+}
+
+fn inline(batches: Vec<CarriedBatch>) -> Vec<CarriedRows> {
+    batches.into_iter().map(CarriedRows::Inline).collect()
+}
+
+async fn store(opened: &Opened, batches: Vec<CarriedBatch>) -> Vec<CarriedRows> {
+    let (executor, version) = (&opened.executor, opened.version);
+    let store = async |batches: Vec<CarriedBatch>| {
+        let contents = codec::encode(&batches);
+        let (group, epoch) = (executor.topology.rank + 1, executor.start.epoch);
+        let name = FileName { group, epoch, version, digest: Digest::of(&contents) };
+        match executor.executors.store.put(&executor.start.run, name, contents).await {
+            Ok(()) => vec![CarriedRows::Stored(name)],
+            // Loop End keeps trying, and tells the user why the run waits.
+            Err(_) => inline(batches),
+        }
+    };
+    let files = pack(batches, executor.start.tuning.file_bytes, |batch| batch.rows.len());
+    join_all(files.into_iter().map(store).collect::<Vec<_>>()).await.concat()
+}
+
+/// One table's rows in a file of the checkpoint, each with the version that wrote it.
+pub(super) async fn read_saved(executor: &Executor, table: usize, file: FileName) -> Result<Feed, Fault> {
+    let loaded = executor.executors.store.load::<Vec<CarriedBatch>>(&executor.start.run, &[file]).await;
+    let batches = loaded.map_err(|missing| Fault::RetryableFailure(RetryableFailure::Missing(missing.file)))?;
+    let with_version = |saved: CarriedBatch| {
+        let batch = Batch::decode(saved.rows).map_err(Fault::garbled)?;
+        let version = Column::constant(ScalarValue::Int64(Some(saved.version as i64)), batch.rows());
+        Ok(Batch::new([batch.columns(), &[version]].concat(), batch.rows()))
+    };
+    Ok(Box::new(batches.into_iter().filter(move |saved| saved.table == table).map(with_version)))
+}

@@ -1,0 +1,136 @@
+//! The end of a version's way on the coordinator: the tables that Loop End takes, and those that it gives.
+
+use arrow::{array::RecordBatch, datatypes::SchemaRef};
+use baton_columns::ipc;
+use baton_host::Shared;
+use baton_plan::{EvalError, Graph, Role, StageId};
+use baton_protocol::{BEFORE_LOOP, Digest, Rank, Version, checkpoint::VersionOutput, ledger::Ledger};
+use bytes::Bytes;
+use futures::future::{join_all, try_join};
+
+use super::{
+    allowance::contain,
+    version::{Opened, decode_state},
+};
+use crate::{
+    memory::Parts,
+    message::{Fault, Piece},
+};
+
+/// Loop End's account of the versions. A state is an Arrow IPC stream for each table. An output comes with the digest
+/// of its rows.
+pub type LoopLedger = Ledger<Vec<Bytes>, (VersionOutput, Digest)>;
+
+/// Loop End, as the executor beside it sees it. This is all that the runtime knows of the coordinator.
+pub trait Feedback: Send + Sync {
+    /// Where states, outputs and checkpoints go, and where the newest state comes from.
+    fn ledger(&self) -> &Shared<LoopLedger>;
+    /// The digest of the streams' batches that an open version reads. It is asked for once.
+    fn take_input_digest(&self, version: Version) -> Digest;
+    /// One more split for this stage to read before the loop, if any is left.
+    fn take_split(&self, stage: StageId) -> Option<Piece>;
+    /// A worker cannot finish a version.
+    fn fault(&self, reporter: Rank, version: Version, fault: Fault);
+}
+
+pub(super) async fn run(opened: &Opened) -> Result<(), Fault> {
+    let (executor, version) = (&opened.executor, opened.version);
+    let Some(loop_end) = &executor.loop_end else { return Ok(()) };
+    let in_flight = executor.plan.graph.in_flight;
+    if version != BEFORE_LOOP {
+        let (_, (output, digest)) = try_join(make_next_state(opened, &**loop_end), collect_output(opened)).await?;
+        let (bytes, digest) = (output.bytes(), digest.then(loop_end.take_input_digest(version)));
+        loop_end.ledger().update(|ledger| ledger.set_output(version, (output, digest), bytes));
+    } else if executor.start.first == 1 {
+        let state = collect_state(opened, Role::StartState).await?;
+        loop_end.ledger().update(|ledger| (1..=in_flight).for_each(|version| ledger.set_state(version, state.clone())));
+    }
+    Ok(())
+}
+
+/// Gives `next` the newest state, and puts its result on the back edge.
+async fn make_next_state(opened: &Opened, loop_end: &dyn Feedback) -> Result<(), Fault> {
+    let (executor, version) = (&opened.executor, opened.version);
+    let newest = decode_state(&loop_end.ledger().wait(|ledger| ledger.newest_state(version)).await)?;
+    opened.iteration.set_newest(newest.clone());
+    opened.provide_state(Role::NewestState, &newest);
+    if !opened.last {
+        let state = collect_state(opened, Role::NextState).await?;
+        loop_end.ledger().update(|ledger| ledger.set_state(version + executor.plan.graph.in_flight, state));
+    }
+    Ok(())
+}
+
+async fn collect_state(opened: &Opened, role: fn(usize) -> Role) -> Result<Vec<Bytes>, Fault> {
+    let graph = &opened.executor.plan.graph;
+    let tables = (0..graph.state.len()).map(|table| opened.executor.tables.get_role(role(table), opened.version));
+    let tables = join_all(tables.collect::<Vec<_>>()).await;
+    let (mut state, mut bytes) = (Vec::new(), 0);
+    for (table, parts) in graph.state.iter().zip(tables) {
+        // Every value takes at least a bit, so a table that is far too large is refused without encoding it.
+        let rows = parts.iter().map(|part| part.rows() as u64).sum::<u64>();
+        if rows / 8 > graph.max_state_bytes {
+            return Err(too_large(graph, &table.name));
+        }
+        let _claim = opened.executor.claim(encoding_bytes(&parts))?;
+        let encoded = contain(|| Ok::<_, Fault>(ipc::encode(&table.schema, &to_arrow(&parts, &table.schema)?)?))?;
+        bytes += encoded.len() as u64;
+        if bytes > graph.max_state_bytes {
+            return Err(too_large(graph, &table.name));
+        }
+        state.push(encoded);
+    }
+    Ok(state)
+}
+
+fn too_large(graph: &Graph, table: &str) -> Fault {
+    let limit = graph.max_state_bytes;
+    Fault::from(EvalError::Invalid(format!(
+        "state `{table}`: one version of the state may take {limit} bytes, and this takes more; \
+         a large table belongs under `carry`"
+    )))
+}
+
+/// What clients will get of this version, and the digest of its rows.
+async fn collect_output(opened: &Opened) -> Result<(VersionOutput, Digest), Fault> {
+    let (executor, version) = (&opened.executor, opened.version);
+    let graph = executor.plan.graph.clone();
+    let sinks = (0..graph.sinks.len()).map(|sink| executor.tables.get_role(Role::Sink(sink), version));
+    let sinks = join_all(sinks.collect::<Vec<_>>()).await;
+    let _claim = executor.claim(sinks.iter().map(encoding_bytes).sum())?;
+    let (state, encoded_state) = (opened.state.clone(), opened.encoded_state.clone());
+    let encode = move || {
+        let mut output = VersionOutput { state: encoded_state, sinks: Vec::new(), sink_bytes: 0 };
+        let mut digest = Digest::default();
+        for table in &state {
+            let mut rows = ipc::RowDigest::new(&table.schema())?;
+            rows.add(table)?;
+            digest = digest.then(Digest(rows.finish()));
+        }
+        for (sink, parts) in graph.sinks.iter().zip(sinks) {
+            let (mut rows, mut encoded) = (ipc::RowDigest::new(&sink.schema)?, Vec::new());
+            for spill_buffer in parts.iter().flat_map(|part| &part.spill_buffers) {
+                let batch = spill_buffer.load()?;
+                output.sink_bytes += rows.add(&batch.to_arrow(&sink.schema)?)?;
+                encoded.push(batch.encode());
+            }
+            digest = digest.then(Digest(rows.finish()));
+            output.sinks.push(encoded);
+        }
+        Ok((output, digest))
+    };
+    executor.compute(version, None, encode).await
+}
+
+/// Rows are wider in Arrow than at rest, and are there once more when encoded, and again in a checkpoint's file.
+fn encoding_bytes(parts: &Parts) -> usize {
+    parts.iter().map(|part| 3 * (part.bytes() + 8 * part.rows())).sum()
+}
+
+fn to_arrow(parts: &Parts, schema: &SchemaRef) -> Result<Vec<RecordBatch>, Fault> {
+    parts
+        .iter()
+        .flat_map(|part| &part.spill_buffers)
+        .map(|spill_buffer| Ok(spill_buffer.load()?.to_arrow(schema)?))
+        .collect()
+}

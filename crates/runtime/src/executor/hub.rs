@@ -1,0 +1,160 @@
+//! Between the coordinator and one row of the grid. A hub copies what the coordinator has for everyone (`Start`,
+//! `Open`, beats, `Stop`), and merges what everyone has for the coordinator (`Checkpoint`, counts). So the coordinator
+//! deals with one worker a row.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use baton_host::Shared;
+use baton_plan::Count;
+use baton_protocol::{BEFORE_LOOP, Rank, Version, checkpoint::CarriedRows};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+
+use super::{Executor, version};
+use crate::{
+    message::{Body, Effort, Fault, Joined, Open, Request, Work},
+    roll_call,
+};
+
+/// A hub passes checkpoints on once they have brought this many bytes, though more are to come.
+const MAX_MERGED_BYTES: usize = 1 << 20;
+
+/// Every worker has one. It stays empty unless the worker is a hub.
+#[derive(Default)]
+pub(super) struct Hub {
+    /// How many beats have come from the coordinator.
+    beats: Shared<u64>,
+    /// Whether an `Open` has come, which shows that the whole worker group has joined.
+    has_begun: Mutex<bool>,
+    checkpoints: Mutex<BTreeMap<Version, Checkpoints>>,
+}
+
+/// Of one version, until all of the row's have come.
+#[derive(Default)]
+struct Checkpoints {
+    arrived: usize,
+    passed_on: usize,
+    carried: Vec<CarriedRows>,
+}
+
+impl Hub {
+    pub fn hear_coordinator(&self) {
+        self.beats.update(|beats| *beats += 1);
+    }
+}
+
+impl Executor {
+    /// Those who have this worker for their hub, itself too. The coordinator is one of them, if it is in the row.
+    fn row(&self) -> Vec<Rank> {
+        let rank = self.topology.rank;
+        self.topology.grid.iter().filter(|grid| grid.hub(rank) == rank).flat_map(|grid| grid.row_of(rank)).collect()
+    }
+
+    /// Those whom this worker calls in the coordinator's place.
+    fn called(&self) -> Vec<Rank> {
+        self.row().into_iter().filter(|&other| other != self.topology.rank && other != self.start.coordinator).collect()
+    }
+
+    /// Has the rest of this worker's row join the epoch, if it is their hub. Gives what they and it hold.
+    pub(crate) async fn start_row(self: &Arc<Self>) -> Joined {
+        let others = self.called();
+        let mut holdings = vec![(self.topology.rank, self.holdings())];
+        if !others.is_empty() {
+            others.iter().for_each(|&other| self.spawn(self.clone().pass_on_beats(other)));
+            let request = Request::Start(Box::new(self.start.clone()));
+            let start =
+                |&other| roll_call::start(&self.fleet, &self.start.worker_group, self.topology.rank, other, &request);
+            holdings.extend(try_join_all(others.iter().map(start).collect::<Vec<_>>()).await?.into_iter().flatten());
+        }
+        Ok(holdings)
+    }
+
+    /// The epoch is over. A row whose hub is lost learns that from the next epoch, or from the lack of beats.
+    pub(super) fn stop_row(self: &Arc<Self>) {
+        self.called().into_iter().for_each(|other| self.send(other, Body::Stop));
+        self.leave();
+    }
+
+    /// What this worker has done so far, and each of its row if it is their hub.
+    pub(crate) async fn efforts_of_row(&self) -> Option<Vec<(Rank, Effort)>> {
+        let mut efforts = roll_call::efforts(&self.fleet, &self.start, self.called()).await?;
+        efforts.push((self.topology.rank, self.timesheet.effort()));
+        Some(efforts)
+    }
+
+    /// Likewise their rows, added up.
+    pub(crate) async fn statistics_of_row(&self, stretch: u32) -> Option<Vec<Count>> {
+        roll_call::statistics(&self.fleet, &self.start, self.called(), stretch, self.statistics(stretch)).await
+    }
+
+    /// One beat for each of the coordinator's, so that the row misses a silent coordinator as soon as its hub does.
+    async fn pass_on_beats(self: Arc<Self>, to: Rank) {
+        let mut passed_on = 0;
+        loop {
+            passed_on = self.hub.beats.wait(|beats| (*beats > passed_on).then_some(*beats)).await;
+            let has_begun = *self.hub.has_begun.lock();
+            if let Err(retryable_failure) =
+                roll_call::beat(&self.fleet, &self.start.worker_group, to, self.start.fence, has_begun).await
+            {
+                return self.report(BEFORE_LOOP, Fault::RetryableFailure(retryable_failure));
+            }
+        }
+    }
+
+    /// From the coordinator: opens a version on every worker, each with its own work besides that in `open`.
+    pub fn open_everywhere(self: &Arc<Self>, open: &Open, mut work: Vec<Work>) {
+        let mut take = |rank: Rank| (rank, std::mem::take(&mut work[rank]));
+        let direct = match self.topology.grid {
+            None => 0..self.start.worker_group.len(),
+            Some(grid) => {
+                for hub in grid.hubs() {
+                    let row = grid.row_of(hub).filter(|&rank| rank != self.start.coordinator).map(&mut take).collect();
+                    self.send(hub, Body::OpenRow(open.clone(), row));
+                }
+                self.start.coordinator..self.start.coordinator + 1
+            }
+        };
+        direct.map(take).for_each(|(rank, work)| self.send(rank, Body::Open(open.with(work))));
+    }
+
+    pub(super) fn open_row(self: &Arc<Self>, open: &Open, row: Vec<(Rank, Work)>) -> Result<(), Fault> {
+        *self.hub.has_begun.lock() = true;
+        for (rank, work) in row {
+            let open = open.with(work);
+            if rank == self.topology.rank {
+                version::open(self, open)?;
+            } else if rank < self.start.worker_group.len() {
+                self.send(rank, Body::Open(open));
+            } else {
+                return Err(Fault::garbled("an `Open` came for a worker that is not in the worker group"));
+            }
+        }
+        Ok(())
+    }
+
+    /// `Checkpoint` has passed through all of this worker's stages.
+    pub(super) fn send_checkpoint(self: &Arc<Self>, version: Version, carried: Vec<CarriedRows>) {
+        let to = self.topology.grid.map_or(self.start.coordinator, |grid| grid.hub(self.topology.rank));
+        self.send(to, Body::Checkpoint { version, workers: 1, carried });
+    }
+
+    pub(super) fn merge_checkpoint(self: &Arc<Self>, version: Version, carried: Vec<CarriedRows>) -> Result<(), Fault> {
+        let row = self.row().len();
+        if row == 0 {
+            return Err(Fault::garbled("a checkpoint went astray"));
+        }
+        let mut checkpoints = self.hub.checkpoints.lock();
+        let merged = checkpoints.entry(version).or_default();
+        merged.arrived += 1;
+        merged.carried.extend(carried);
+        if merged.arrived == row || merged.carried.iter().map(CarriedRows::bytes).sum::<usize>() >= MAX_MERGED_BYTES {
+            let workers = merged.arrived - std::mem::replace(&mut merged.passed_on, merged.arrived);
+            let carried = std::mem::take(&mut merged.carried);
+            self.send(self.start.coordinator, Body::Checkpoint { version, workers, carried });
+        }
+        if merged.passed_on == row {
+            checkpoints.remove(&version);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,239 @@
+//! Fan-in: the receiving ends of all channels that end in one stage or table.
+//!
+//! Rows wait here, in a slot for their version, until that version's task takes them. Only then is their credit given
+//! back, so what waits is bounded by the channels' windows.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use baton_columns::Batch;
+use baton_host::Shared;
+use baton_plan::{EdgeId, Scope, Target};
+use baton_protocol::{
+    BEFORE_LOOP, Digest, Rank, Version,
+    align::Aligner,
+    credit::Receiver,
+    frame::{Data, Frame},
+    relay::Merged,
+};
+use bytes::Bytes;
+
+use super::{Executor, topology::Topology};
+use crate::{
+    memory::SpillBuffer,
+    message::{Body, Fault},
+};
+
+/// A lane takes about this much at a time, so that the other lanes of a scattered stage get some too.
+const TAKE_BYTES: usize = 512 << 10;
+
+/// Rows, as they came.
+pub(super) enum Rows {
+    Batch(Batch),
+    /// Already at rest, on their way into a table of the same worker.
+    Buffered(Arc<SpillBuffer>),
+    Encoded(Bytes),
+}
+
+impl Rows {
+    pub fn encode(self) -> Bytes {
+        match self {
+            Self::Batch(batch) => batch.encode(),
+            Self::Encoded(bytes) => bytes,
+            Self::Buffered(_) => unreachable!("buffered rows stay on their worker"),
+        }
+    }
+
+    pub fn decode(self) -> Result<Batch, Fault> {
+        match self {
+            Self::Batch(batch) => Ok(batch),
+            Self::Buffered(spill_buffer) => spill_buffer.load(),
+            Self::Encoded(bytes) => Batch::decode(bytes).map_err(Fault::garbled),
+        }
+    }
+}
+
+/// Rows of one version.
+pub(super) struct Taken {
+    pub rows: Vec<Data<Rows>>,
+    /// Whether the version has no more.
+    pub is_last: bool,
+}
+
+pub(super) struct Inlets {
+    stages: Vec<Inlet>,
+    tables: Vec<Inlet>,
+    /// What waits in all of them.
+    held_bytes: AtomicUsize,
+    most_held_bytes: AtomicUsize,
+}
+
+struct Inlet {
+    /// In order.
+    channels: Vec<(EdgeId, Rank)>,
+    /// One for each shard of a sharded stage, and else one.
+    queues: usize,
+    /// A queue is worth a trip to a compute thread from this size on. A sender that has stopped has more than half a
+    /// window waiting, so some queue has reached it.
+    wake_bytes: usize,
+    state: Shared<State>,
+}
+
+struct State {
+    aligner: Aligner,
+    receivers: Vec<Receiver>,
+    slots: BTreeMap<(Version, usize), Queue>,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// Each with its channel, unless it came through a relay and so took no credit.
+    rows: VecDeque<(Option<usize>, Data<Rows>)>,
+    bytes: usize,
+}
+
+impl Inlets {
+    pub fn new(topology: &Topology, first: Version) -> Self {
+        let plan = &topology.plan;
+        let inlet =
+            |target, scope| Inlet::new(topology, target, if scope == Scope::Once { BEFORE_LOOP } else { first });
+        Self {
+            stages: plan.stages.iter().enumerate().map(|(id, stage)| inlet(Target::Stage(id), stage.scope)).collect(),
+            tables: plan.tables.iter().enumerate().map(|(id, table)| inlet(Target::Table(id), table.scope)).collect(),
+            held_bytes: AtomicUsize::new(0),
+            most_held_bytes: AtomicUsize::new(0),
+        }
+    }
+
+    /// The most that has been waiting at once since this was last asked.
+    pub fn take_most_held_bytes(&self) -> usize {
+        self.most_held_bytes.swap(self.held_bytes.load(Relaxed), Relaxed)
+    }
+
+    /// Tells an inlet which state this worker applies to `version`. Every sender's `Open` must name the same.
+    pub fn expect(&self, target: Target, version: Version, state: Digest) -> Result<(), Fault> {
+        self.of(target).state.update(|inlet| inlet.aligner.expect_state(version, state)).map_err(Fault::garbled)
+    }
+
+    /// Waits for `Checkpoint(version)` on every channel, after the version's rows have been taken.
+    pub async fn pass_checkpoint(&self, target: Target, version: Version) {
+        self.of(target).state.wait(|inlet| inlet.aligner.retire(version).then_some(())).await;
+    }
+
+    fn hold(&self, state: &mut State, slot: (Version, usize), channel: Option<usize>, data: Data<Rows>) {
+        let held_bytes = self.held_bytes.fetch_add(data.bytes, Relaxed) + data.bytes;
+        self.most_held_bytes.fetch_max(held_bytes, Relaxed);
+        let queue = state.slots.entry(slot).or_default();
+        queue.bytes += data.bytes;
+        queue.rows.push_back((channel, data));
+    }
+
+    fn of(&self, target: Target) -> &Inlet {
+        match target {
+            Target::Stage(stage) => &self.stages[stage],
+            Target::Table(table) => &self.tables[table],
+        }
+    }
+}
+
+impl Inlet {
+    fn new(topology: &Topology, target: Target, first: Version) -> Self {
+        let edges = (0..topology.plan.edges.len()).filter(|&edge| topology.plan.edges[edge].to == target);
+        let channels_of = |edge| topology.senders(edge).into_iter().map(move |from| (edge, from));
+        let channels: Vec<_> = edges.flat_map(channels_of).collect();
+        let queues = if matches!(target, Target::Stage(_)) { topology.parts(target) } else { 1 };
+        let smallest_window = channels.iter().map(|&(edge, from)| topology.window_bytes(edge, from)).min().unwrap_or(0);
+        let aligner = if topology.grid.is_some() { Aligner::with_relays } else { Aligner::new };
+        let state = State {
+            aligner: aligner(channels.len(), first),
+            receivers: channels.iter().map(|&(edge, from)| Receiver::new(topology.window_bytes(edge, from))).collect(),
+            slots: BTreeMap::new(),
+        };
+        let wake_bytes = (smallest_window / 2 / queues).clamp(1, TAKE_BYTES / 2);
+        Self { channels, queues, wake_bytes, state: Shared::new(state) }
+    }
+}
+
+impl Executor {
+    /// The next frames of one channel have arrived.
+    pub(super) fn deliver(
+        &self,
+        edge: EdgeId,
+        from: Rank,
+        frames: impl IntoIterator<Item = Frame<Rows>>,
+    ) -> Result<(), Fault> {
+        let unknown = || Fault::garbled("frames came on a channel that does not exist");
+        let inlet = self.inlets.of(self.plan.edges.get(edge).ok_or_else(unknown)?.to);
+        let channel = inlet.channels.binary_search(&(edge, from)).map_err(|_| unknown())?;
+        inlet.state.update(|state| {
+            for frame in frames {
+                let version = state.aligner.accept(channel, &frame).map_err(Fault::garbled)?;
+                if let Some((marker, _)) = frame.marker() {
+                    let (run, epoch, from) =
+                        (&self.start.run.id, self.start.epoch, &self.start.worker_group[from].name);
+                    trace!(self, event = "marker_received", run, epoch, version, marker, edge, from);
+                }
+                if let Frame::Data(data) = frame {
+                    self.inlets.hold(state, (version, data.part % inlet.queues), Some(channel), data);
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// A whole version of several quiet channels has arrived, from their relay.
+    pub(super) fn deliver_merged(&self, edge: EdgeId, relay: Rank, merged: Merged<Bytes>) -> Result<(), Fault> {
+        let unknown = || Fault::garbled("markers came on an edge that does not exist");
+        let inlet = self.inlets.of(self.plan.edges.get(edge).ok_or_else(unknown)?.to);
+        let Merged { version, state: digest, channels, rows } = merged;
+        let (run, epoch, from) = (&self.start.run.id, self.start.epoch, &self.start.worker_group[relay].name);
+        trace!(self, event = "marker_received", run, epoch, version, marker = "merged", edge, from, channels);
+        inlet.state.update(|state| {
+            state.aligner.accept_merged(version, digest, channels).map_err(Fault::garbled)?;
+            for data in rows {
+                self.inlets.hold(state, (version, data.part % inlet.queues), None, data.map(Rows::Encoded));
+            }
+            Ok(())
+        })
+    }
+
+    /// Waits for rows of `version` in one queue, and gives their senders credit.
+    pub(super) async fn take(self: &Arc<Self>, target: Target, version: Version, queue: usize) -> Taken {
+        let inlet = self.inlets.of(target);
+        let mut credits = Vec::new();
+        let attempt = |state: &mut State| {
+            let is_closed = state.aligner.is_closed(version);
+            // A stage makes something smaller of a version's rows, so it may take them early. A table would only hoard.
+            let may_take = matches!(target, Target::Stage(_)) || state.aligner.has_reached(version);
+            let Some(waiting) = state.slots.get_mut(&(version, queue)) else {
+                return is_closed.then(|| Taken { rows: Vec::new(), is_last: true });
+            };
+            if !is_closed && (!may_take || waiting.bytes < inlet.wake_bytes) {
+                return None;
+            }
+            let (mut rows, mut bytes) = (Vec::new(), 0);
+            while let Some((channel, data)) = waiting.rows.pop_front_if(|_| bytes < TAKE_BYTES) {
+                credits.extend(channel.and_then(|channel| Some((channel, state.receivers[channel].used(data.bytes)?))));
+                bytes += data.bytes;
+                rows.push(data);
+            }
+            waiting.bytes -= bytes;
+            self.inlets.held_bytes.fetch_sub(bytes, Relaxed);
+            let is_drained = waiting.rows.is_empty() && state.slots.remove(&(version, queue)).is_some();
+            Some(Taken { rows, is_last: is_closed && is_drained })
+        };
+        let taken = inlet.state.wait(attempt).await;
+        for (channel, bytes) in credits {
+            match inlet.channels[channel] {
+                (edge, from) if from == self.topology.rank => drop(self.credit(edge, from, bytes)),
+                (edge, from) => self.send(from, Body::Credit(edge, bytes)),
+            }
+        }
+        taken
+    }
+}

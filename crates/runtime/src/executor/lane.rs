@@ -1,0 +1,242 @@
+//! Drives one lane: a step on a compute thread, then its rows are sent, then the next step.
+//!
+//! A compute thread never waits. Waiting for rows or for credit happens between steps, where it holds up no one else.
+
+use std::sync::Arc;
+
+use baton_columns::Batch;
+use baton_operators::{Destinations, Lane, OperatorStats, Output};
+use baton_plan::{EdgeId, Placement, Route, StageId, Target};
+use baton_protocol::{BEFORE_LOOP, checkpoint::FileName};
+
+use super::{carried, inlet::Rows, stage::read_split, topology::Parcel, version::Opened};
+use crate::{
+    memory::Parts,
+    message::{Fault, Piece, Reply, Request, RetryableFailure},
+    meter::Tally,
+};
+
+/// A step ends after this many rows, so that an older version or another run can have the thread.
+const STEP_ROWS: usize = 256 << 10;
+/// If none wants it and there is nothing to send, the step goes on for this many: between steps its thread is idle.
+const LONG_STEP_ROWS: usize = 16 * STEP_ROWS;
+/// It also ends once it has this much to send.
+const STEP_BYTES: usize = 1 << 20;
+
+/// Rows that a compute thread can get without waiting for anyone.
+pub(super) type Feed = Box<dyn Iterator<Item = Result<Batch, Fault>> + Send>;
+
+/// Where a lane gets its rows.
+pub(super) enum Intake {
+    Feed(Feed),
+    /// These rows, and then these columns of the splits that the coordinator has left over.
+    Leftovers(Option<Feed>, Vec<usize>),
+    /// This queue of the stage's inlet.
+    Inlet(usize),
+    /// The rows of one carried table in these files.
+    Checkpoint(usize, Vec<FileName>),
+}
+
+/// What the lanes of one stage in one version have in common.
+pub(super) struct Slot {
+    pub opened: Arc<Opened>,
+    pub stage: StageId,
+    pub lookups: Vec<Parts>,
+    /// Rows for other edges are not wanted.
+    pub edges: Vec<EdgeId>,
+    /// Whether the source is a table that is all in memory, with room to spare.
+    pub has_lasting_source: bool,
+}
+
+/// A lane and the rows that it has yet to take.
+struct Running {
+    slot: Arc<Slot>,
+    part: usize,
+    /// Made in the first step, as its tables may have to be read from disk.
+    lane: Option<Lane>,
+    feed: Feed,
+    is_last_feed: bool,
+}
+
+enum Step {
+    Paused(Running),
+    Hungry(Running),
+    Finished(Vec<OperatorStats>),
+}
+
+pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut intake: Intake) -> Result<(), Fault> {
+    let (opened, executor) = (&slot.opened, &slot.opened.executor);
+    if slot.shard(part).is_some_and(|shard| !opened.wants(Target::Stage(slot.stage), shard)) {
+        return Ok(());
+    }
+    let (feed, is_last_feed) = intake.next(slot).await?;
+    let is_spare = executor.plan.stages[slot.stage].placement == Placement::Scattered && part > 0;
+    if is_spare && is_last_feed && feed.size_hint().1 == Some(0) {
+        return Ok(());
+    }
+    let mut running = Running { slot: slot.clone(), part, lane: None, feed, is_last_feed };
+    loop {
+        let (step, parcels) = executor.compute(opened.version, Some(slot.stage), || running.step()).await?;
+        for parcel in parcels {
+            let (edge, version) = (parcel.edge, opened.version);
+            executor.meter.send(slot.stage, edge, version, executor.emit(version, opened.digest, parcel)).await;
+        }
+        running = match step {
+            Step::Paused(running) => running,
+            Step::Hungry(running) => {
+                let (feed, is_last_feed) = intake.next(slot).await?;
+                Running { feed, is_last_feed, ..running }
+            }
+            Step::Finished(stats) => {
+                executor.meter.add_lane(slot.stage, &stats);
+                executor.count_lane(slot.stage, opened.version, &stats);
+                audit(slot, &stats);
+                return Ok(());
+            }
+        };
+    }
+}
+
+impl Slot {
+    fn lane(&self, part: usize) -> Result<Lane, Fault> {
+        let lookups = self.lookups.iter().map(|parts| &parts[part % parts.len()]);
+        let supervisor = self.opened.executor.supervisor(lookups.clone().map(|part| part.loading_bytes()).sum())?;
+        let lookups = lookups.map(|part| part.load()).collect::<Result<_, _>>()?;
+        let mut lane = self.opened.executor.program.lane(self.stage, self.opened.iteration.clone(), lookups);
+        lane.supervise(Box::new(supervisor));
+        if self.has_lasting_source {
+            lane.rely_on_source();
+        }
+        for &edge in &self.edges {
+            self.destinations(edge).into_iter().for_each(|destinations| lane.direct(edge, destinations));
+        }
+        Ok(lane)
+    }
+
+    /// If the answer is lost, so is its split: the epoch must end.
+    async fn leftover(&self) -> Result<Option<Piece>, Fault> {
+        let (fleet, start) = (&self.opened.executor.fleet, &self.opened.executor.start);
+        match fleet.call(&start.worker_group[start.coordinator], &Request::Leftover(start.fence, self.stage)).await {
+            Ok(Reply::Leftover(piece)) => Ok(piece),
+            Ok(_) => Err(Fault::RetryableFailure(RetryableFailure::Regroup)),
+            Err(error) => Err(Fault::RetryableFailure(RetryableFailure::lost(start.coordinator, &error))),
+        }
+    }
+
+    /// Where a hashed edge's rows go, unless that is simply to every shard.
+    fn destinations(&self, edge: EdgeId) -> Option<Destinations> {
+        let Opened { executor, version, work, .. } = &*self.opened;
+        let (edge, shards) = (&executor.plan.edges[edge], executor.plan.sizing.shards);
+        match edge.route {
+            Route::Hash(_) | Route::Ask(_) if *version != BEFORE_LOOP => {
+                Some(executor.topology.loop_destinations.clone())
+            }
+            Route::Hash(_) => {
+                let wanted = work.shards.get(&edge.to).filter(|wanted| wanted.len() < shards)?;
+                Some(Destinations::new((0..shards).map(|shard| wanted.contains(&shard).then_some(shard))))
+            }
+            _ => None,
+        }
+    }
+
+    /// Rows for a table of this worker are put to rest at once, as no credit holds their sender back.
+    fn buffer_local(&self, parcel: &mut Parcel) {
+        let executor = &self.opened.executor;
+        if let (Target::Table(table), Rows::Batch(batch), 0) =
+            (executor.plan.edges[parcel.edge].to, &parcel.data.rows, parcel.data.bytes)
+        {
+            parcel.data.rows = Rows::Buffered(executor.memory.buffer(batch.clone(), executor.tables.keeping(table)));
+        }
+    }
+
+    /// The shard of the lane for `part`, if the stage is sharded and runs before the loop.
+    fn shard(&self, part: usize) -> Option<usize> {
+        let executor = &self.opened.executor;
+        (executor.plan.stages[self.stage].placement == Placement::Sharded && self.opened.version == BEFORE_LOOP)
+            .then(|| executor.topology.shards[part])
+    }
+
+    fn is_wanted(&self, output: &Output, part: usize) -> bool {
+        let target = self.opened.executor.plan.edges[output.edge].to;
+        self.edges.contains(&output.edge)
+            && output.shard.or(self.shard(part)).is_none_or(|shard| self.opened.wants(target, shard))
+    }
+}
+
+impl Intake {
+    /// The next rows, and whether they are the last.
+    async fn next(&mut self, slot: &Slot) -> Result<(Feed, bool), Fault> {
+        let (executor, version) = (&slot.opened.executor, slot.opened.version);
+        Ok(match self {
+            Self::Feed(feed) => (std::mem::replace(feed, Box::new(std::iter::empty())), true),
+            Self::Leftovers(own, columns) => match own.take() {
+                Some(feed) => (feed, false),
+                None => match slot.leftover().await? {
+                    Some(piece) => (read_split(executor, piece, columns), false),
+                    None => (Box::new(std::iter::empty()), true),
+                },
+            },
+            Self::Inlet(queue) => {
+                let taken = executor.take(Target::Stage(slot.stage), version, *queue).await;
+                (Box::new(taken.rows.into_iter().map(|data| data.rows.decode())), taken.is_last)
+            }
+            Self::Checkpoint(table, files) => match files.pop() {
+                Some(file) => (carried::read_saved(executor, *table, file).await?, false),
+                None => (Box::new(std::iter::empty()), true),
+            },
+        })
+    }
+}
+
+impl Running {
+    fn step(mut self) -> Result<(Step, Vec<Parcel>), Fault> {
+        let (slot, part) = (self.slot.clone(), self.part);
+        let mut lane = self.lane.take().map_or_else(|| slot.lane(part), Ok)?;
+        let mut outputs = Vec::new();
+        let mut rows = 0;
+        let mut tally = Tally::new(&slot.opened.executor.plan.stages[slot.stage].source);
+        let step = loop {
+            let is_alone = outputs.is_empty() && !slot.opened.executor.host.runtime.has_waiting_jobs();
+            if rows >= if is_alone { LONG_STEP_ROWS } else { STEP_ROWS }
+                || outputs.iter().map(|output: &Output| output.batch.bytes()).sum::<usize>() >= STEP_BYTES
+            {
+                break Step::Paused(Self { lane: Some(lane), ..self });
+            }
+            match tally.read(|| self.feed.next().transpose())? {
+                Some(batch) => {
+                    rows += batch.rows();
+                    lane.push(batch, &mut outputs)?;
+                }
+                None if self.is_last_feed => break Step::Finished(lane.finish(&mut outputs)?),
+                None => break Step::Hungry(Self { lane: Some(lane), ..self }),
+            }
+        };
+        let mut parcels = Vec::new();
+        for output in outputs.into_iter().filter(|output| slot.is_wanted(output, part)) {
+            tally.send(output.edge, output.batch.rows(), output.batch.bytes(), || {
+                let (topology, routed) = (&slot.opened.executor.topology, parcels.len());
+                topology.route(output, part, &mut parcels);
+                parcels[routed..]
+                    .iter()
+                    .filter(|parcel| parcel.to != topology.rank)
+                    .map(|parcel| parcel.data.bytes)
+                    .sum()
+            });
+        }
+        slot.opened.executor.meter.add_step(slot.stage, slot.opened.version, tally);
+        parcels.iter_mut().for_each(|parcel| slot.buffer_local(parcel));
+        Ok((step, parcels))
+    }
+}
+
+/// Records, for each operator, how many rows met which state.
+fn audit(slot: &Slot, stats: &[OperatorStats]) {
+    let Opened { executor, version, digest: state, .. } = &*slot.opened;
+    if executor.executors.traces {
+        let (run, epoch, stage) = (&executor.start.run.id, executor.start.epoch, slot.stage);
+        for (operator, (pipe, stats)) in executor.plan.stages[stage].operators().into_iter().zip(stats).enumerate() {
+            let (origin, OperatorStats { rows_in, rows_out, .. }) = (&*pipe.origin, stats);
+            trace!(executor, event = "operator", run, epoch, version, %state, stage, operator, origin, rows_in, rows_out);
+        }
+    }
+}

@@ -1,0 +1,309 @@
+//! One worker's share of one epoch: the stages, the channels between them, and the tables.
+//!
+//! ```text
+//! Open(v) ──► version ──► stage ──► lane ──► outlet ══► inlet ──► stage or table ──► ... ──► Checkpoint(v)
+//! ```
+//!
+//! Each `Open` from Loop End starts a task for that version (`version`), which owns the version's state. Nothing here
+//! has a current state or a current version: the only way to an operator is through that task.
+//!
+//! - The way of a row: `stage`, `lane`, `topology`, `outlet`, `inlet`; and into `tables` by `fill` and `arrange`.
+//!   A stream's rows may begin it early, in `ahead`.
+//! - From one version to the next: `carried`; and on the coordinator, `feedback` and `until`.
+//! - In a grid: `relay` and `hub`.
+//! - Beside the loop: `succession` watches the coordinator, `allowance` keeps the run within its means, `effort` and
+//!   `handover` let shards leave a slow worker, and `statistics` counts rows for a better plan.
+
+mod ahead;
+mod allowance;
+mod arrange;
+mod carried;
+mod effort;
+mod feedback;
+mod fill;
+mod handover;
+mod hub;
+mod inlet;
+mod lane;
+mod outlet;
+mod relay;
+mod stage;
+mod statistics;
+mod succession;
+mod tables;
+mod topology;
+mod until;
+mod version;
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use baton_cluster::{Fleet, TimeoutGuard};
+use baton_host::{Host, Shared, crash::attribute_future};
+use baton_inputs::DataRoot;
+use baton_net::Link;
+use baton_operators::Program;
+use baton_plan::{EvalError, Plan, StageId};
+use baton_protocol::{BEFORE_LOOP, Digest, Rank, Version, codec};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use self::{
+    ahead::ReadAhead, allowance::Allowance, effort::Timesheet, hub::Hub, inlet::Inlets, outlet::Outlet, relay::Relayed,
+    statistics::Statistics, tables::Tables, topology::Topology,
+};
+use crate::{
+    Executors,
+    memory::{Memory, Pinned},
+    message::{Body, Fault, Holdings, Message, RetryableFailure, Start},
+    meter::Meter,
+};
+
+pub use self::{
+    feedback::{Feedback, LoopLedger},
+    until::evaluate_until,
+};
+
+/// A small run's jobs count as brief for so long.
+const BRIEF_TIME: Duration = Duration::from_secs(10);
+
+/// One worker's part in one epoch.
+pub struct Executor {
+    executors: Arc<Executors>,
+    host: Host,
+    fleet: Arc<Fleet>,
+    memory: Arc<Memory>,
+    /// What the coordinator has said of the epoch.
+    pub start: Start,
+    /// The plan that this worker has made from that.
+    pub plan: Arc<Plan>,
+    program: Arc<Program>,
+    rules: Arc<baton_columns::RuleCache>,
+    meter: Arc<Meter>,
+    topology: Topology,
+    /// Set on the coordinator.
+    pub loop_end: Option<Arc<dyn Feedback>>,
+    /// By edge.
+    outlets: Vec<Outlet>,
+    /// By edge.
+    relayed: Vec<Option<Relayed>>,
+    hub: Hub,
+    inlets: Inlets,
+    tables: Tables,
+    /// For each stage, the newest version that it has finished here.
+    finished: Vec<Shared<Version>>,
+    /// Whether the work before the loop is done.
+    is_prepared: Shared<bool>,
+    /// What this worker has told the coordinator that it holds, kept from eviction until the work before the loop is
+    /// done.
+    pinned: Mutex<Pinned>,
+    /// By rank. A link is dialled when it is first used, and is never replaced: a new one could have missed a frame.
+    links: Vec<OnceLock<Link>>,
+    timesheet: Timesheet,
+    joined_at: Instant,
+    statistics: Statistics,
+    silent_checks: Mutex<u32>,
+    allowance: Allowance,
+    sandboxes: Arc<baton_sandbox::Supervisor>,
+    ahead: ReadAhead,
+    /// In a run that is short of memory, versions take turns at saving their carried rows.
+    saving: tokio::sync::Mutex<()>,
+    _timeout_guard: TimeoutGuard,
+    over: CancellationToken,
+}
+
+impl Executor {
+    /// Plans the run and joins the epoch.
+    pub async fn join(
+        executors: &Arc<Executors>,
+        start: Start,
+        loop_end: Option<Arc<dyn Feedback>>,
+    ) -> Result<Arc<Self>, String> {
+        let Executors { host, fleet, memory, .. } = &**executors;
+        let rank = start.worker_group.iter().position(|member| member.name == fleet.me.name);
+        let rank = rank.ok_or_else(|| format!("{} is not in the worker group", fleet.me.name))?;
+        fleet.learn(&start.worker_group);
+        let earlier = |executor: &&Arc<Executor>| executor.start.run == start.run && executor.start.epoch < start.epoch;
+        let earlier: Vec<_> = executors.running.lock().values().filter(earlier).cloned().collect();
+        earlier.iter().for_each(|executor| executor.leave());
+
+        let planning = executors.plans.plan(start.turn(0), &start.definition, start.sizing, &start.revision);
+        let (program, plan) = planning.await.ok_or("the workflow was accepted by another release of Baton")?;
+
+        let topology = Topology::new(plan.clone(), rank, &start);
+        let executor = Arc::new(Self {
+            outlets: (0..plan.edges.len()).map(|edge| Outlet::new(&topology, edge, start.first)).collect(),
+            relayed: (0..plan.edges.len()).map(|edge| Relayed::new(&topology, &start.tuning, edge)).collect(),
+            hub: Hub::default(),
+            inlets: Inlets::new(&topology, start.first),
+            meter: executors.meters.start(&start, rank, &plan),
+            tables: Tables::new(&topology),
+            finished: plan.stages.iter().map(|_| Shared::new(start.first - 1)).collect(),
+            is_prepared: Shared::default(),
+            pinned: Mutex::new(memory.prepared.pin(&plan, &start.worker_group)),
+            links: start.worker_group.iter().map(|_| OnceLock::new()).collect(),
+            rules: memory.rules_for(&start, &plan.graph),
+            timesheet: Timesheet::new(host.runtime.threads()),
+            statistics: Statistics::default(),
+            joined_at: Instant::now(),
+            silent_checks: Mutex::new(0),
+            allowance: Allowance::default(),
+            sandboxes: allowance::sandbox_supervisor(host, memory, &start),
+            ahead: ReadAhead::default(),
+            saving: tokio::sync::Mutex::default(),
+            _timeout_guard: fleet.timeout_scale.bear_with(start.worker_group.len()),
+            over: CancellationToken::new(),
+            executors: executors.clone(),
+            host: host.clone(),
+            fleet: fleet.clone(),
+            memory: memory.clone(),
+            start,
+            plan,
+            program,
+            topology,
+            loop_end,
+        });
+        memory.begin_epoch(executor.start.is_tight, executors.running.lock().is_empty());
+        executors.running.lock().insert(executor.start.fence, executor.clone());
+        if executor.loop_end.is_none() {
+            executor.spawn(executor.clone().watch_coordinator());
+        }
+        Ok(executor)
+    }
+
+    /// The prepared tables that this worker has for the plan.
+    pub fn holdings(&self) -> Holdings {
+        self.pinned.lock().holdings()
+    }
+
+    /// By this, workers check that they have all made the same plan.
+    pub fn plan_digest(&self) -> Digest {
+        Digest::of(self.plan.to_string().as_bytes())
+    }
+
+    /// Where the run's inputs are.
+    pub fn data_root(&self) -> DataRoot<'_> {
+        DataRoot { inputs: &self.executors.inputs, name: &self.start.definition.data, turn: self.start.turn(0) }
+    }
+
+    /// Whether markers go through relays and hubs.
+    pub fn has_grid(&self) -> bool {
+        self.topology.grid.is_some()
+    }
+
+    /// Ends all of the epoch's work on this worker.
+    pub fn leave(&self) {
+        self.over.cancel();
+        self.sandboxes.cancel();
+        let was_in = self.executors.running.lock().remove(&self.start.fence).is_some();
+        if was_in {
+            self.memory.leave_rules(&self.start, &self.rules);
+        }
+    }
+
+    pub(crate) fn receive(self: &Arc<Self>, from: Rank, body: Body) {
+        let outcome = match (body, &self.loop_end) {
+            (Body::Open(open), _) => version::open(self, open),
+            (Body::OpenRow(open, row), _) => self.open_row(&open, row),
+            (Body::ReadAhead(version, work), _) => {
+                self.read_ahead(version, work);
+                Ok(())
+            }
+            (Body::Frames(edge, frames), _) => {
+                self.deliver(edge, from, frames.into_iter().map(|frame| frame.map(inlet::Rows::Encoded)))
+            }
+            (Body::Credit(edge, bytes), _) => self.credit(edge, from, bytes),
+            (Body::Closing(edge, closing), _) => self.relay(edge, closing),
+            (Body::Merged(edge, merged), _) => self.deliver_merged(edge, from, merged),
+            (Body::Checkpoint { version, workers, carried }, Some(loop_end)) => {
+                loop_end.ledger().update(|ledger| ledger.checkpoint(version, workers, carried));
+                Ok(())
+            }
+            (Body::Checkpoint { version, carried, .. }, None) => self.merge_checkpoint(version, carried),
+            (Body::Fault(version, fault), Some(loop_end)) => {
+                loop_end.fault(from, version, fault);
+                Ok(())
+            }
+            (Body::Stop, _) => return self.stop_row(),
+            (Body::Fault(..), None) => Err(Fault::garbled("a message for the coordinator went astray")),
+        };
+        outcome.unwrap_or_else(|fault| self.report(BEFORE_LOOP, fault));
+    }
+
+    /// Sends a message to a worker of the epoch, behind all earlier ones to it.
+    pub fn send(self: &Arc<Self>, to: Rank, body: Body) {
+        let message = Message { fence: self.start.fence, from: self.topology.rank, body };
+        self.link(to).send(&[codec::encode(&message)]);
+    }
+
+    fn report(self: &Arc<Self>, version: Version, mut fault: Fault) {
+        match &fault {
+            Fault::RetryableFailure(RetryableFailure::NoRoom(cause)) if self.memory.is_disk_full() => {
+                fault = Fault::RetryableFailure(RetryableFailure::CannotSpill(cause.clone()));
+            }
+            Fault::RetryableFailure(RetryableFailure::DamagedSpill) => self.memory.prepared.clear(),
+            Fault::RetryableFailure(RetryableFailure::Unreadable(_)) => {
+                self.executors.inputs.note_outage(&self.start.definition.data)
+            }
+            _ => {}
+        }
+        self.send(self.start.coordinator, Body::Fault(version, fault));
+    }
+
+    fn link(self: &Arc<Self>, to: Rank) -> &Link {
+        self.links[to].get_or_init(|| {
+            let link = self.fleet.peers.link(&self.start.worker_group[to].address);
+            let (executor, watched) = (self.clone(), link.clone());
+            self.spawn(async move {
+                let error = watched.broken().await;
+                if to == executor.start.coordinator {
+                    executor.leave();
+                    executor.seek_new_coordinator();
+                } else {
+                    executor.report(BEFORE_LOOP, Fault::RetryableFailure(RetryableFailure::lost(to, &error)));
+                }
+            });
+            link
+        })
+    }
+
+    /// Starts a task that ends with the epoch.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let (over, task) = (self.over.clone(), attribute_future(self.start.custody.tag, task));
+        self.host.spawn(async move {
+            tokio::select! {
+                biased;
+                () = over.cancelled() => {}
+                () = task => {}
+            }
+        });
+    }
+
+    /// Runs `work` on a compute thread. The oldest version goes first, as Loop End is waiting for it; and within a
+    /// version the last stage, which frees memory. A panic becomes an error.
+    async fn compute<T: Send + 'static, E: From<EvalError> + Send + 'static>(
+        &self,
+        version: Version,
+        stage: Option<StageId>,
+        work: impl FnOnce() -> Result<T, E> + Send + 'static,
+    ) -> Result<T, E> {
+        let sandboxes = self.sandboxes.clone();
+        let work = move || sandboxes.run(|| allowance::contain(work));
+        let stages = self.plan.stages.len();
+        let rank = version * (stages as u64 + 1) + stage.map_or(0, |stage| stages - stage) as u64;
+        let (meter, runtime) = (self.meter.clone(), self.host.runtime.clone());
+        let permit = self.executors.isolate(&self.start.custody).await;
+        let job = move || {
+            let _permit = permit;
+            (meter.time(version, stage, work), runtime.job_time())
+        };
+        let mut turn = self.start.turn(rank);
+        turn.is_brief &= self.joined_at.elapsed() < BRIEF_TIME;
+        let (result, on_a_thread) = self.host.compute(turn, job).await;
+        self.timesheet.add_job(on_a_thread);
+        result
+    }
+}

@@ -1,0 +1,184 @@
+//! The sending ends of one edge's channels.
+//!
+//! If the edge goes through the grid, a channel keeps its rows back until they are worth a packet. If they never are,
+//! it stays quiet for that version, and they leave with the markers that go to its relay.
+
+use std::sync::Arc;
+
+use baton_host::Shared;
+use baton_plan::{EdgeId, Scope};
+use baton_protocol::{
+    BEFORE_LOOP, Digest, Rank, Version,
+    credit::Sender,
+    frame::{Data, Frame},
+};
+
+use super::{
+    Executor,
+    inlet::Rows,
+    topology::{Parcel, Topology},
+};
+use crate::message::{Body, Fault};
+
+/// A lane waits while this much is queued for lack of credit. That is how a slow receiver stops a fast sender.
+const MAX_QUEUED_BYTES: usize = 1 << 20;
+
+pub(super) struct Outlet(Shared<Channels>);
+
+struct Channels {
+    /// The one version that may be sent. A later one waits in its lanes, so nothing can overtake a marker.
+    version: Version,
+    queued_bytes: usize,
+    /// In the order of their ranks.
+    channels: Vec<Channel>,
+    /// Which of them have had rows in this version, if the edge goes through the grid.
+    used: Vec<usize>,
+}
+
+struct Channel {
+    to: Rank,
+    sender: Sender<Rows>,
+    /// `Open` leaves with the first rows or with `Close`, which saves a packet.
+    has_opened: bool,
+    kept_back: Vec<Data<Rows>>,
+    kept_back_bytes: usize,
+}
+
+impl Outlet {
+    pub fn new(topology: &Topology, edge: EdgeId, first: Version) -> Self {
+        let channel = |to| Channel {
+            to,
+            sender: Sender::new(topology.window_bytes(edge, to)),
+            has_opened: false,
+            kept_back: Vec::new(),
+            kept_back_bytes: 0,
+        };
+        let channels = topology.receivers(edge).into_iter().map(channel).collect();
+        let version = if topology.scope(edge) == Scope::Once { BEFORE_LOOP } else { first };
+        Self(Shared::new(Channels { version, queued_bytes: 0, channels, used: Vec::new() }))
+    }
+}
+
+impl Channels {
+    fn position(&self, to: Rank) -> Option<usize> {
+        self.channels.binary_search_by_key(&to, |channel| channel.to).ok()
+    }
+
+    fn push(&mut self, position: usize, state: Digest, frame: Frame<Rows>) {
+        let channel = &mut self.channels[position];
+        if !std::mem::replace(&mut channel.has_opened, true) {
+            channel.sender.push(Frame::Open(self.version, state));
+        }
+        if let Frame::Data(data) = &frame {
+            self.queued_bytes += data.bytes;
+        }
+        channel.sender.push(frame);
+    }
+
+    /// Gives how many bytes the channel now keeps back.
+    fn keep_back(&mut self, position: usize, data: Data<Rows>) -> usize {
+        let channel = &mut self.channels[position];
+        if !channel.has_opened && channel.kept_back.is_empty() {
+            self.used.push(position);
+        }
+        channel.kept_back_bytes += data.bytes;
+        channel.kept_back.push(data);
+        channel.kept_back_bytes
+    }
+
+    fn take_kept_back(&mut self, position: usize) -> Vec<Data<Rows>> {
+        self.channels[position].kept_back_bytes = 0;
+        std::mem::take(&mut self.channels[position].kept_back)
+    }
+
+    fn push_kept_back(&mut self, position: usize, state: Digest) {
+        self.take_kept_back(position).into_iter().for_each(|data| self.push(position, state, Frame::Data(data)));
+    }
+}
+
+impl Executor {
+    /// Sends rows of `version`, once the edge has closed the version before and has room.
+    pub(super) async fn emit(self: &Arc<Self>, version: Version, state: Digest, parcel: Parcel) {
+        let Parcel { edge, to, data } = parcel;
+        let mut data = Some(data);
+        let attempt = |channels: &mut Channels| {
+            (channels.version == version && channels.queued_bytes < MAX_QUEUED_BYTES).then(|| {
+                let position = channels.position(to).expect("rows are routed only down channels that exist");
+                let data = data.take().expect("an attempt succeeds once");
+                match &self.relayed[edge] {
+                    None => channels.push(position, state, Frame::Data(data)),
+                    Some(relayed) => {
+                        if channels.keep_back(position, data) <= relayed.quiet_bytes && to != self.topology.rank {
+                            return;
+                        }
+                        channels.push_kept_back(position, state);
+                    }
+                }
+                self.flush(edge, channels, position);
+            })
+        };
+        self.outlets[edge].0.wait(attempt).await;
+    }
+
+    /// Ends `version` on all channels of the edge.
+    pub(super) async fn close(self: &Arc<Self>, edge: EdgeId, version: Version, state: Digest) {
+        let outlet = &self.outlets[edge].0;
+        outlet.until(|channels| channels.version == version).await;
+        outlet.update(|channels| {
+            if let Some(relayed) = &self.relayed[edge] {
+                let mut used = Vec::new();
+                for position in std::mem::take(&mut channels.used) {
+                    let Channel { to, has_opened: is_direct, .. } = channels.channels[position];
+                    if is_direct {
+                        channels.push_kept_back(position, state);
+                        self.close_channel(edge, channels, position, state);
+                    }
+                    used.push((to, (!is_direct).then(|| channels.take_kept_back(position))));
+                }
+                self.send_closings(edge, relayed.closings(version, state, used));
+            } else {
+                (0..channels.channels.len()).for_each(|position| self.close_channel(edge, channels, position, state));
+            }
+            channels.version += 1;
+        });
+    }
+
+    fn close_channel(self: &Arc<Self>, edge: EdgeId, channels: &mut Channels, position: usize, state: Digest) {
+        channels.push(position, state, Frame::Close(channels.version));
+        channels.push(position, state, Frame::Checkpoint(channels.version));
+        channels.channels[position].has_opened = false;
+        self.flush(edge, channels, position);
+    }
+
+    /// Credit has come from a receiver.
+    pub(super) fn credit(self: &Arc<Self>, edge: EdgeId, from: Rank, bytes: usize) -> Result<(), Fault> {
+        let credit = |channels: &mut Channels| {
+            let position = channels.position(from)?;
+            channels.channels[position].sender.credit(bytes);
+            self.flush(edge, channels, position);
+            Some(())
+        };
+        let credited = self.outlets.get(edge).and_then(|outlet| outlet.0.update(credit));
+        credited.ok_or_else(|| Fault::garbled("credit came for a channel that does not exist"))
+    }
+
+    /// Sends what the channel's credit allows. The outlet stays locked meanwhile, which keeps the frames in order.
+    fn flush(self: &Arc<Self>, edge: EdgeId, channels: &mut Channels, position: usize) {
+        let Channel { to, sender, .. } = &mut channels.channels[position];
+        let frames: Vec<_> = std::iter::from_fn(|| sender.poll()).collect();
+        for frame in &frames {
+            if let Frame::Data(data) = frame {
+                channels.queued_bytes -= data.bytes;
+            }
+            if let Some((marker, version)) = frame.marker() {
+                let (run, epoch, to) = (&self.start.run.id, self.start.epoch, &self.start.worker_group[*to].name);
+                trace!(self, event = "marker_sent", run, epoch, version, marker, edge, to);
+            }
+        }
+        if *to == self.topology.rank {
+            self.deliver(edge, *to, frames).unwrap_or_else(|fault| self.report(channels.version, fault));
+        } else if !frames.is_empty() {
+            self.send(*to, Body::Frames(edge, frames.into_iter().map(|frame| frame.map(Rows::encode)).collect()));
+        }
+    }
+}

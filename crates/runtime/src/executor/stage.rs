@@ -1,0 +1,224 @@
+//! One stage in one version on one worker: a slot. It waits for the tables that it reads, runs its lanes, and closes
+//! its edges.
+
+use std::{ops::Range, sync::Arc};
+
+use arrow::{
+    array::{RecordBatch, RecordBatchOptions, new_empty_array},
+    datatypes::SchemaRef,
+};
+use baton_columns::Batch;
+use baton_plan::{EvalError, Placement, Role, Source, StageId, Target};
+use baton_protocol::BEFORE_LOOP;
+use datafusion_common::ScalarValue;
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{join_all, try_join_all},
+    stream,
+};
+use parking_lot::Mutex;
+
+use super::{
+    Executor,
+    allowance::contain,
+    lane::{self, Feed, Intake, Slot},
+    version::Opened,
+};
+use crate::{
+    memory::{Keeping, Parts, SpillBuffer, Stored},
+    message::{Fault, Piece},
+};
+
+/// A stage works on at most this many versions at once, which bounds the memory in its slots. In a run that is
+/// short of memory it works on one.
+const MAX_SLOTS: u64 = 8;
+/// Lanes take a table in pieces of at most so many rows, so that they all end at about the same time.
+const MORSEL_ROWS: usize = 64 << 10;
+/// Fewer rows are not worth a lane of their own.
+const MIN_LANE_ROWS: usize = 16 << 10;
+
+pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> {
+    let (executor, version) = (&opened.executor, opened.version);
+    let stage = &executor.plan.stages[id];
+    let slots = if executor.start.is_tight { 1 } else { MAX_SLOTS };
+    executor.finished[id].until(|finished| version <= finished + slots).await;
+    if stage.needs_newest_rules() {
+        // All tables of the newest state come at once.
+        executor.tables.get_role(Role::NewestState(0), version).await;
+    }
+
+    bind_rules(opened, id).await;
+    let lookups = join_all(stage.lookups().into_iter().map(|table| executor.tables.get(table, version))).await;
+    let has_lasting_source = match stage.source {
+        Source::Table(table) if !executor.start.is_tight => {
+            executor.tables.get(table, version).await.iter().all(|part| part.loading_bytes() == 0)
+        }
+        _ => false,
+    };
+    let edges = opened.live_edges(id);
+    let slot = Arc::new(Slot { opened: opened.clone(), stage: id, lookups, edges, has_lasting_source });
+    let intakes = intakes(&slot).await?;
+    // Lanes that share an inlet must all be running: the rows for one that is not would use up the others' credit.
+    let share_an_inlet = matches!(intakes.first(), Some(Intake::Inlet(_)));
+    let at_once = if share_an_inlet { usize::MAX } else { lanes_at_once(&slot) };
+    let lanes: Vec<_> = intakes.into_iter().enumerate().map(|(part, intake)| lane::run(&slot, part, intake)).collect();
+    stream::iter(lanes).buffer_unordered(at_once).try_collect::<()>().await?;
+
+    for &edge in &slot.edges {
+        executor.close(edge, version, opened.digest).await;
+    }
+    if version != BEFORE_LOOP {
+        executor.finished[id].update(|finished| *finished = version.max(*finished));
+    }
+    Ok(())
+}
+
+/// Otherwise the first lane would compile the stage's rules while the others held their threads. It goes ahead of the
+/// older versions' work, so that it is done when the threads come free.
+async fn bind_rules(opened: &Arc<Opened>, id: StageId) {
+    let Executor { host, plan, start, .. } = &*opened.executor;
+    if host.runtime.threads() == 1 || plan.stages[id].rule_calls().is_empty() {
+        return;
+    }
+    let opened = opened.clone();
+    let bind = move || {
+        let calls = opened.executor.plan.stages[id].rule_calls();
+        let bind = || calls.into_iter().for_each(|call| opened.iteration.bind_ahead(call));
+        // The lanes will meet the same panic, and report it.
+        _ = baton_sandbox::catch_panic(|| opened.executor.meter.time(opened.version, Some(id), bind));
+    };
+    host.compute(start.turn(0), bind).await;
+}
+
+fn lanes_at_once(slot: &Slot) -> usize {
+    let Executor { host, memory, plan, .. } = &*slot.opened.executor;
+    let is_reader = matches!(plan.stages[slot.stage].source, Source::Inputs { .. });
+    host.runtime.threads().min(if is_reader { memory.readers() } else { usize::MAX })
+}
+
+/// Where each lane gets its rows.
+async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
+    let (opened, executor) = (&slot.opened, &slot.opened.executor);
+    let stage = &executor.plan.stages[slot.stage];
+    let threads = lanes_at_once(slot);
+    let parts = executor.topology.parts(Target::Stage(slot.stage));
+    let pieces = opened.work.stages.get(&slot.stage).map_or(&[][..], Vec::as_slice);
+    Ok(match (&stage.source, stage.placement) {
+        (Source::Edges, Placement::Scattered) => (0..threads).map(|_| Intake::Inlet(0)).collect(),
+        (Source::Edges, Placement::Sharded) if executor.start.is_tight => {
+            let gathered_bytes = 0.into();
+            let gather = |queue| opened.gather(Target::Stage(slot.stage), queue, Keeping::PASSING, &gathered_bytes);
+            let shards = try_join_all((0..parts).map(gather).collect::<Vec<_>>()).await?;
+            let feed = |shard: Vec<(usize, Arc<SpillBuffer>)>| {
+                Box::new(shard.into_iter().map(|(_, spill_buffer)| spill_buffer.load())) as Feed
+            };
+            shards.into_iter().map(feed).map(Intake::Feed).collect()
+        }
+        (Source::Edges, _) => (0..parts).map(Intake::Inlet).collect(),
+        (Source::Table(table), placement) => {
+            let parts = executor.tables.get(*table, opened.version).await;
+            let rows: usize = parts.iter().map(|part| part.rows()).sum();
+            match placement {
+                Placement::Sharded => {
+                    parts.chunks(1).map(|part| Intake::Feed(Box::new(morsels(part).flat_map(load)))).collect()
+                }
+                Placement::Scattered => shared_by((rows / MIN_LANE_ROWS).clamp(1, threads), morsels(&parts), load),
+                Placement::Replicated | Placement::Coordinator => {
+                    vec![Intake::Feed(Box::new(morsels(&parts).flat_map(load)))]
+                }
+            }
+        }
+        (Source::Values(schema, rows), _) => {
+            vec![Intake::Feed(Box::new(contain(|| values(schema, rows))?.into_iter().map(Ok)))]
+        }
+        (Source::Inputs { columns, .. }, _) => {
+            let (reader, id, read_columns) = (opened.clone(), slot.stage, columns.clone());
+            let read = move |piece| {
+                reader.begun.take(id, &piece).unwrap_or_else(|| read_split(&reader.executor, piece, &read_columns))
+            };
+            let then_leftovers = |intake| match intake {
+                Intake::Feed(own) if opened.work.with_leftovers.contains(&slot.stage) => {
+                    Intake::Leftovers(Some(own), columns.clone())
+                }
+                other => other,
+            };
+            let keeps_splits_apart = |&edge: &usize| match executor.plan.edges[edge].to {
+                Target::Table(table) => slot.opened.splits_read_into(table).is_some(),
+                Target::Stage(_) => false,
+            };
+            if slot.edges.iter().any(keeps_splits_apart) {
+                let lane = |piece: &Piece| Intake::Feed(Box::new([piece.clone()].into_iter().flat_map(read.clone())));
+                pieces.iter().map(lane).collect()
+            } else {
+                let lanes = shared_by(pieces.len().clamp(1, threads), Vec::from(pieces).into_iter(), read);
+                lanes.into_iter().map(then_leftovers).collect()
+            }
+        }
+        (Source::Checkpoint(table), _) => {
+            let file = |piece: &Piece| if let Piece::Saved(file) = piece { Some(*file) } else { None };
+            vec![Intake::Checkpoint(*table, pieces.iter().filter_map(file).collect())]
+        }
+    })
+}
+
+/// Lanes that each take the next item as soon as they are done with their last.
+fn shared_by<T, Batches>(
+    lanes: usize,
+    items: impl Iterator<Item = T> + Send + 'static,
+    open: impl Fn(T) -> Batches + Clone + Send + 'static,
+) -> Vec<Intake>
+where
+    Batches: IntoIterator<Item = Result<Batch, Fault>, IntoIter: Send> + 'static,
+{
+    let items = Arc::new(Mutex::new(items));
+    let lane = |_| {
+        let items = items.clone();
+        Intake::Feed(Box::new(std::iter::from_fn(move || items.lock().next()).flat_map(open.clone())))
+    };
+    (0..lanes).map(lane).collect()
+}
+
+/// Stretches of the parts' batches. A batch on disk is taken whole, so that it is read once.
+fn morsels(parts: &[Arc<Stored>]) -> impl Iterator<Item = (Arc<SpillBuffer>, Range<usize>)> + Send + use<> {
+    let cut = |spill_buffer: Arc<SpillBuffer>| {
+        let step = if spill_buffer.batch().is_some() { MORSEL_ROWS } else { spill_buffer.rows.max(1) };
+        (0..spill_buffer.rows)
+            .step_by(step)
+            .map(move |first| (spill_buffer.clone(), first..spill_buffer.rows.min(first + step)))
+    };
+    Parts::from(parts).into_iter().flat_map(|part| part.spill_buffers.clone()).flat_map(cut)
+}
+
+fn load((spill_buffer, rows): (Arc<SpillBuffer>, Range<usize>)) -> Option<Result<Batch, Fault>> {
+    Some(
+        spill_buffer
+            .load()
+            .map(|batch| if rows.len() == spill_buffer.rows { batch } else { batch.slice(rows.start, rows.len()) }),
+    )
+}
+
+pub(super) fn read_split(executor: &Executor, piece: Piece, columns: &[usize]) -> Feed {
+    let Piece::Split(input, split) = piece else { return Box::new(std::iter::empty()) };
+    let input = &executor.plan.graph.inputs[input];
+    let name = input.name.clone();
+    let root = executor.host.runtime.locate(&executor.start.definition.data);
+    match baton_connectors::read(&root, &split, &input.schema, columns) {
+        Ok(reader) => Box::new(reader.map(move |rows| match rows {
+            Ok(rows) => Ok(Batch::from_arrow(&rows)),
+            Err(error) => Err(Fault::of_read(&name, &split, error)),
+        })),
+        Err(error) => Box::new(std::iter::once(Err(Fault::of_read(&name, &split, error)))),
+    }
+}
+
+/// Constant rows, if there are any.
+pub(super) fn values(schema: &SchemaRef, rows: &[Vec<ScalarValue>]) -> Result<Option<Batch>, EvalError> {
+    let column = |position: usize| match rows {
+        [] => Ok(new_empty_array(schema.field(position).data_type())),
+        _ => ScalarValue::iter_to_array(rows.iter().map(|row| row[position].clone())),
+    };
+    let columns = (0..schema.fields().len()).map(column).collect::<Result<_, _>>()?;
+    let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
+    let batch = RecordBatch::try_new_with_options(schema.clone(), columns, &options)?;
+    Ok((!rows.is_empty()).then(|| Batch::from_arrow(&batch)))
+}

@@ -1,0 +1,64 @@
+//! How a worker group notices that its coordinator is lost, and who of it takes over.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::time::sleep;
+
+use super::Executor;
+
+/// The coordinator's beats are counted this often. Counting, and not timing, keeps a worker that was paused from
+/// blaming it.
+const BEAT_CHECK: Duration = Duration::from_millis(250);
+/// After so many counts without a beat, the worker asks whether the run needs another coordinator.
+const SILENT_CHECKS_TO_DOUBT: u32 = 4;
+/// After so many it leaves the epoch.
+const SILENT_CHECKS_TO_LEAVE: u32 = 20;
+/// Each worker that stands ahead in line to replace a lost coordinator gets this long to do so.
+const SUCCESSION_GAP: Duration = Duration::from_millis(100);
+/// In a grid, only so many at the head of that line keep a link to the coordinator for no other purpose than to see it
+/// break.
+const WATCHING_SUCCESSORS: usize = 4;
+
+impl Executor {
+    pub(crate) fn hear_coordinator(&self) {
+        *self.silent_checks.lock() = 0;
+        self.hub.hear_coordinator();
+    }
+
+    /// Whether the coordinator has been silent for a while. The epoch may then be over without this worker's knowing.
+    pub fn doubts_coordinator(&self) -> bool {
+        *self.silent_checks.lock() >= SILENT_CHECKS_TO_DOUBT
+    }
+
+    pub(super) async fn watch_coordinator(self: Arc<Self>) {
+        // The link breaks at once if the coordinator's process dies.
+        if !self.has_grid() || self.ahead_in_line() < WATCHING_SUCCESSORS {
+            self.link(self.start.coordinator);
+        }
+        loop {
+            sleep(BEAT_CHECK.mul_f64(self.fleet.timeout_scale.factor())).await;
+            let mut silent_checks = self.silent_checks.lock();
+            *silent_checks += 1;
+            match *silent_checks {
+                SILENT_CHECKS_TO_DOUBT => self.seek_new_coordinator(),
+                SILENT_CHECKS_TO_LEAVE => return self.leave(),
+                _ => {}
+            }
+        }
+    }
+
+    /// How many workers are to replace a lost coordinator rather than this one.
+    fn ahead_in_line(&self) -> usize {
+        let workers = self.start.worker_group.len();
+        (self.topology.rank + 2 * workers - self.start.coordinator - 1) % workers
+    }
+
+    pub(super) fn seek_new_coordinator(&self) {
+        let ahead = self.ahead_in_line();
+        let (executors, id) = (self.executors.clone(), self.start.run.id.clone());
+        self.host.spawn(async move {
+            sleep(SUCCESSION_GAP * ahead as u32).await;
+            executors.orphans.update(|orphans| orphans.insert(id));
+        });
+    }
+}

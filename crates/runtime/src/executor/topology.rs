@@ -1,0 +1,226 @@
+//! Which channels a plan has on one worker, how much credit each gets, and which of them a batch takes.
+
+use std::sync::Arc;
+
+use baton_columns::{Batch, Column};
+use baton_operators::{Destinations, Output};
+use baton_plan::{EdgeId, Placement, Plan, Route, Scope, Target};
+use baton_protocol::{Rank, frame::Data, grid::Grid};
+use baton_submission::Tuning;
+
+use super::{inlet::Rows, relay};
+use crate::message::Start;
+
+/// A longer frame would keep the markers of other channels waiting.
+const MAX_FRAME_BYTES: usize = 1 << 20;
+
+/// Before the loop, whole inputs cross the network. In a worker group of more than so many, the smallest window is so
+/// many times larger then, or the load would go in packets of a few KiB. It costs memory that the loop's tables do not
+/// need yet.
+const WIDE_WORKER_GROUP: usize = 64;
+const LOADING_FACTOR: usize = 12;
+/// In the loop of such a worker group, a channel is direct only with more than [`Tuning::quiet_bytes`]. It should not
+/// have to stop for credit at once.
+const LOOP_FACTOR: usize = 4;
+
+/// Rows for one channel of an edge.
+pub(super) struct Parcel {
+    pub edge: EdgeId,
+    pub to: Rank,
+    pub data: Data<Rows>,
+}
+
+pub(super) struct Topology {
+    pub plan: Arc<Plan>,
+    pub rank: Rank,
+    pub grid: Option<Grid>,
+    coordinator: Rank,
+    workers: usize,
+    /// By shard: its owner, and which of the owner's parts it is.
+    places: Vec<(Rank, usize)>,
+    /// This worker's shards, by part.
+    pub shards: Vec<usize>,
+    /// In the loop a part may be several shards. This numbers the parts of all workers, and gives each shard's.
+    pub loop_destinations: Destinations,
+    /// By that number: the part's owner, and which of the owner's it is.
+    loop_places: Vec<(Rank, usize)>,
+    /// How many of them this worker has.
+    pub loop_parts: usize,
+    /// By edge.
+    windows: Vec<usize>,
+    /// By edge: see [`relay::quiet_bytes`].
+    quiet_bytes: Vec<usize>,
+}
+
+impl Topology {
+    pub fn new(plan: Arc<Plan>, rank: Rank, start: &Start) -> Self {
+        let (coordinator, workers) = (start.coordinator, start.worker_group.len());
+        let mut shards = vec![Vec::new(); workers];
+        let mut places = Vec::new();
+        for (shard, &owner) in start.owners.iter().enumerate() {
+            places.push((owner, shards[owner].len()));
+            shards[owner].push(shard);
+        }
+        let loop_parts = |rank: Rank| shards[rank].len().min(start.parts_each);
+        let loop_places: Vec<_> =
+            (0..workers).flat_map(|rank| (0..loop_parts(rank)).map(move |part| (rank, part))).collect();
+        let number =
+            |&(owner, part): &(Rank, usize)| loop_places.binary_search(&(owner, part % loop_parts(owner))).ok();
+        let (loop_destinations, loop_parts) = (Destinations::new(places.iter().map(number)), loop_parts(rank));
+        let topology = Self {
+            plan,
+            rank,
+            grid: start.tuning.grid(workers, coordinator),
+            quiet_bytes: Vec::new(),
+            coordinator,
+            workers,
+            places,
+            loop_destinations,
+            loop_places,
+            loop_parts,
+            shards: shards.swap_remove(rank),
+            windows: Vec::new(),
+        };
+        let of_edge = |edge| relay::quiet_bytes(&topology, &start.tuning, edge);
+        let quiet_bytes = (0..topology.plan.edges.len()).map(of_edge).collect();
+        Self { windows: topology.share_out_credit(&start.tuning), quiet_bytes, ..topology }
+    }
+
+    /// Whether this worker has a part of what is placed so.
+    pub fn hosts(&self, placement: Placement) -> bool {
+        placement != Placement::Coordinator || self.rank == self.coordinator
+    }
+
+    /// How many parts this worker has of a stage or a table.
+    pub fn parts(&self, target: Target) -> usize {
+        let scope = match target {
+            Target::Stage(stage) => self.plan.stages[stage].scope,
+            Target::Table(table) => self.plan.tables[table].scope,
+        };
+        match self.placement(target) {
+            Placement::Sharded if scope == Scope::Once => self.shards.len(),
+            Placement::Sharded => self.loop_parts,
+            _ => 1,
+        }
+    }
+
+    pub fn placement(&self, target: Target) -> Placement {
+        match target {
+            Target::Stage(stage) => self.plan.stages[stage].placement,
+            Target::Table(table) => self.plan.tables[table].placement,
+        }
+    }
+
+    pub fn scope(&self, edge: EdgeId) -> Scope {
+        self.plan.stages[self.plan.edges[edge].from].scope
+    }
+
+    pub fn senders(&self, edge: EdgeId) -> Vec<Rank> {
+        (0..self.workers).filter(|&from| self.has_channel(edge, from, self.rank)).collect()
+    }
+
+    pub fn receivers(&self, edge: EdgeId) -> Vec<Rank> {
+        (0..self.workers).filter(|&to| self.has_channel(edge, self.rank, to)).collect()
+    }
+
+    /// Those who send to the coordinator on this edge, and those to whom it sends. Unless the edge is local, that is
+    /// all its senders and all its receivers, and each of the first has a channel to each of the second.
+    pub fn ends(&self, edge: EdgeId) -> (Vec<Rank>, Vec<Rank>) {
+        let senders = (0..self.workers).filter(|&from| self.has_channel(edge, from, self.coordinator));
+        let receivers = (0..self.workers).filter(|&to| self.has_channel(edge, self.coordinator, to));
+        (senders.collect(), receivers.collect())
+    }
+
+    /// The window of this worker's channel to or from `peer`. Its channel to itself is never quiet, so in a grid that
+    /// has room for as much as a quiet one. Otherwise its own rows would wait for credit where no one else's do.
+    pub fn window_bytes(&self, edge: EdgeId, peer: Rank) -> usize {
+        self.windows[edge].max(if peer == self.rank { self.quiet_bytes[edge] } else { 0 })
+    }
+
+    /// Addresses what the lane for `part` has given, and encodes what leaves this worker.
+    pub fn route(&self, Output { edge, shard, batch }: Output, part: usize, parcels: &mut Vec<Parcel>) {
+        let (mut receivers, part) = match (&self.plan.edges[edge].route, shard) {
+            (Route::Answer, Some(asker)) => (asker..asker + 1, 0),
+            (_, Some(destination)) => {
+                let places = if self.scope(edge) == Scope::Once { &self.places } else { &self.loop_places };
+                let (owner, part) = places[destination];
+                (owner..owner + 1, part)
+            }
+            (Route::Local, _) => (self.rank..self.rank + 1, part),
+            (Route::Coordinator, _) => (self.coordinator..self.coordinator + 1, 0),
+            (Route::Broadcast, _) => (0..self.workers, 0),
+            (Route::Hash(_) | Route::Ask(_) | Route::Answer, None) => unreachable!("a hashed batch has a shard"),
+        };
+        if !receivers.clone().any(|to| self.has_channel(edge, self.rank, to)) {
+            return;
+        }
+        let batch =
+            if matches!(self.plan.edges[edge].route, Route::Ask(_)) { signed(&batch, self.rank) } else { batch };
+        if self.is_free(edge) {
+            let to = receivers.next().expect("a local edge has one receiver");
+            return parcels.push(Parcel { edge, to, data: Data { part, bytes: 0, rows: Rows::Batch(batch) } });
+        }
+        for batch in slices(batch, MAX_FRAME_BYTES.min(self.windows[edge] / 2)) {
+            let mut encoded = None;
+            for to in receivers.clone() {
+                let (bytes, rows) = if to == self.rank {
+                    (batch.bytes(), Rows::Batch(batch.clone()))
+                } else {
+                    let encoded = encoded.get_or_insert_with(|| batch.encode());
+                    (encoded.len(), Rows::Encoded(encoded.clone()))
+                };
+                parcels.push(Parcel { edge, to, data: Data { part, bytes, rows } });
+            }
+        }
+    }
+
+    fn has_channel(&self, edge: EdgeId, from: Rank, to: Rank) -> bool {
+        let edge = &self.plan.edges[edge];
+        let is_on = |placement, rank| placement != Placement::Coordinator || rank == self.coordinator;
+        let is_routed = match edge.route {
+            Route::Local => from == to,
+            Route::Coordinator => to == self.coordinator,
+            Route::Hash(_) | Route::Ask(_) | Route::Answer | Route::Broadcast => true,
+        };
+        is_routed && is_on(self.plan.stages[edge.from].placement, from) && is_on(self.placement(edge.to), to)
+    }
+
+    /// A local edge into a table needs no credit: its rows are where they will stay.
+    fn is_free(&self, edge: EdgeId) -> bool {
+        matches!(self.plan.edges[edge], baton_plan::Edge { route: Route::Local, to: Target::Table(_), .. })
+    }
+
+    fn widening(&self, edge: EdgeId) -> usize {
+        match self.scope(edge) {
+            _ if self.workers <= WIDE_WORKER_GROUP => 1,
+            Scope::Once => LOADING_FACTOR,
+            _ => LOOP_FACTOR,
+        }
+    }
+
+    /// Each edge of a scope gets an equal part of the credit, and each of its channels an equal part of that. This goes
+    /// by the coordinator, which has the most channels, so that both ends of a channel come to the same window.
+    fn share_out_credit(&self, tuning: &Tuning) -> Vec<usize> {
+        let edges = 0..self.plan.edges.len();
+        let window = |edge: EdgeId| {
+            let rivals = edges.clone().filter(|&other| self.scope(other) == self.scope(edge) && !self.is_free(other));
+            let channels = (0..self.workers).filter(|&from| self.has_channel(edge, from, self.coordinator));
+            let least = tuning.min_window_bytes * self.widening(edge);
+            (tuning.credit_bytes / rivals.count().max(1) / channels.count().max(1)).max(least)
+        };
+        edges.clone().map(window).collect()
+    }
+}
+
+/// The rows, each followed by the rank of the worker that wants an answer to it.
+fn signed(batch: &Batch, asker: Rank) -> Batch {
+    let asker = Column::constant((asker as i32).into(), batch.rows());
+    Batch::new(batch.columns().iter().cloned().chain([asker]).collect(), batch.rows())
+}
+
+/// Cuts a batch into slices of about `max_bytes` at most.
+pub(super) fn slices(batch: Batch, max_bytes: usize) -> impl Iterator<Item = Batch> {
+    let rows = batch.rows();
+    let step = rows.div_ceil(batch.bytes().div_ceil(max_bytes.max(1)).max(1)).max(1);
+    (0..rows).step_by(step).map(move |first| batch.slice(first, step.min(rows - first)))
+}

@@ -1,0 +1,154 @@
+//! All the executors of one worker, and the way in for the calls and messages that are meant for them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use baton_cluster::Fleet;
+use baton_host::{
+    Host, Shared, Turn,
+    crash::{attribute, attribute_future},
+};
+use baton_inputs::Inputs;
+use baton_plan::Replan;
+use baton_protocol::{Fence, crashes::RunTag};
+use baton_store::Store;
+use baton_submission::Plans;
+use parking_lot::Mutex;
+
+use crate::{
+    executor::Executor,
+    isolation::{Custody, Isolation, Permit},
+    memory::{Memory, rest_when_idle},
+    message::{Forecast, Message, Reply, Request},
+    meter::{Meters, Reading, Survey, gather},
+};
+
+/// How much is written to find out whether the disk takes spilled rows.
+const TRIAL_BYTES: usize = 1 << 20;
+
+/// The epochs that this worker is in, and what they have in common.
+pub struct Executors {
+    /// The budget that they all draw on.
+    pub memory: Arc<Memory>,
+    /// Whether the worker reports every marker, operator and checkpoint.
+    pub traces: bool,
+    pub(crate) host: Host,
+    pub(crate) fleet: Arc<Fleet>,
+    pub(crate) store: Store,
+    pub(crate) inputs: Arc<Inputs>,
+    pub(crate) plans: Arc<Plans>,
+    pub(crate) meters: Meters,
+    pub(crate) isolation: Isolation,
+    pub(crate) running: Mutex<BTreeMap<Fence, Arc<Executor>>>,
+    /// The ids that [`Executors::next_orphan`] has yet to give.
+    pub(crate) orphans: Shared<BTreeSet<String>>,
+}
+
+impl Executors {
+    /// None so far.
+    pub fn new(
+        fleet: Arc<Fleet>,
+        store: Store,
+        inputs: Arc<Inputs>,
+        plans: Arc<Plans>,
+        memory: Memory,
+        traces: bool,
+    ) -> Arc<Self> {
+        let (host, memory, (meters, isolation, running, orphans)) =
+            (fleet.host.clone(), Arc::new(memory), Default::default());
+        Arc::new(Self { memory, traces, host, fleet, store, inputs, plans, meters, isolation, running, orphans })
+    }
+
+    /// Starts the task that gives memory back while there are no executors.
+    pub fn start(self: &Arc<Self>) {
+        self.host.spawn(rest_when_idle(self.clone()));
+    }
+
+    /// The executor of the epoch with this fence, if the worker is in it.
+    pub fn get(&self, fence: Fence) -> Option<Arc<Executor>> {
+        self.running.lock().get(&fence).cloned()
+    }
+
+    /// All of them.
+    pub fn all(&self) -> Vec<Arc<Executor>> {
+        self.running.lock().values().cloned().collect()
+    }
+
+    /// How many there are.
+    pub fn count(&self) -> usize {
+        self.running.lock().len()
+    }
+
+    /// Waits until an executor has lost its coordinator and it is this worker's turn to take over. Gives the run's id.
+    pub async fn next_orphan(&self) -> String {
+        self.orphans.wait(BTreeSet::pop_first).await
+    }
+
+    /// Whether the run has an executor here, or a job on some thread.
+    pub fn is_at_work(&self, run: RunTag) -> bool {
+        self.host.runtime.is_at_work(run) || self.running.lock().values().any(|it| it.start.custody.tag == run)
+    }
+
+    /// If the run is suspected of a crash, waits until no other suspect is at work on this worker.
+    pub async fn isolate(&self, custody: &Custody) -> Option<Permit> {
+        self.isolation.admit(&*self.host.runtime, custody).await
+    }
+
+    /// The merged reading of those workers that have one and answer.
+    pub async fn survey(&self, survey: Survey) -> Option<Reading> {
+        gather(self, survey).await
+    }
+
+    /// Takes a one-way message. That of an epoch which this worker has left, or was never in, is dropped.
+    pub fn receive(&self, Message { fence, from, body }: Message) {
+        if let Some(executor) = self.get(fence) {
+            attribute(executor.start.custody.tag, || executor.receive(from, body));
+        }
+    }
+
+    /// Answers another worker, or this one.
+    pub async fn answer(self: &Arc<Self>, request: Request) -> Reply {
+        self.try_answer(request).await.unwrap_or(Reply::No)
+    }
+
+    async fn try_answer(self: &Arc<Self>, request: Request) -> Option<Reply> {
+        Some(match request {
+            Request::Expect(forecast) => {
+                let Forecast { owner, id, definition, sizing } = *forecast;
+                self.plans.plan(Turn::brief(&owner, &id), &definition, sizing, &Replan::default()).await;
+                Reply::Yes
+            }
+            Request::Start(start) => {
+                match attribute_future(start.custody.tag, Executor::join(self, *start, None)).await {
+                    Ok(executor) => Reply::Started(executor.start_row().await),
+                    Err(cause) => Reply::Failed(cause),
+                }
+            }
+            Request::Beat(fence) => {
+                self.get(fence)?.hear_coordinator();
+                Reply::Alive { draining: self.fleet.is_draining() }
+            }
+            Request::Effort(fence) => Reply::Efforts(self.get(fence)?.efforts_of_row().await?),
+            Request::Statistics(fence, stretch) => Reply::Counts(self.get(fence)?.statistics_of_row(stretch).await?),
+            Request::Leftover(fence, stage) => Reply::Leftover(self.get(fence)?.loop_end.as_ref()?.take_split(stage)),
+            Request::Adopt(fence, shard) => {
+                let executor = self.get(fence)?;
+                attribute_future(executor.start.custody.tag, executor.adopt(shard)).await?;
+                Reply::Yes
+            }
+            Request::Rows { fence, table, shard, from_batch } => {
+                Reply::Rows(self.get(fence)?.rows_of(table, shard, from_batch).await?)
+            }
+            Request::Survey(survey) => Reply::Reading(self.survey(survey).await.map(Box::new)),
+            Request::CanSpill => {
+                let disk = self.host.disk.clone();
+                self.host
+                    .compute(Turn::brief("", ""), move || disk.spill(&vec![0; TRIAL_BYTES]).ok().map(drop))
+                    .await?;
+                Reply::Yes
+            }
+        })
+    }
+}

@@ -1,0 +1,199 @@
+//! A worker's memory budget. Rows at rest are counted against it, and go to disk when it is used up.
+//!
+//! Rows in motion are bounded by credit and by the size of a lane's step. What an operator accumulates is bounded by
+//! the size of a shard: a run that would not fit gets many, and works on a few at a time. All of those
+//! are counts and guesses, so `pressure` also watches the size of the process, and sends rows to disk as it grows.
+
+mod prepared;
+mod pressure;
+mod rest;
+mod rules;
+mod spill_buffer;
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+};
+
+use baton_columns::{Allocator, Batch, RuleCache};
+use baton_host::{Disk, Host, Spilled};
+use baton_operators::Part;
+use baton_plan::{Placement, Plan, Scope, TableId};
+use parking_lot::Mutex;
+
+pub use self::prepared::{is_split_wise, split_key};
+use self::{prepared::Prepared, pressure::Pressure, spill_buffer::Counted};
+pub(crate) use self::{
+    prepared::{Pinned, is_kept},
+    rest::rest_when_idle,
+    spill_buffer::{Parts, SpillBuffer, Stored},
+};
+
+/// What the process takes apart from its tables: its code, and the rows in motion. And what each compute thread needs.
+const BASE_BYTES: u64 = 112 << 20;
+const THREAD_BYTES: u64 = 16 << 20;
+/// However full the process is, rows at rest may have this part of the budget, or every small table would go to disk.
+const LEAST_TABLES_DIVISOR: u64 = 16;
+/// A lane that reads an input holds its pages, and rows for every shard. It may take a third of this.
+const READER_BYTES: u64 = 48 << 20;
+/// A join keeps its table's rows once more, in one piece, and an index.
+const LOOKUP_WEIGHT: u64 = 3;
+
+/// How the rows of a table are kept.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Keeping {
+    /// They stay in memory while the tables' budget is no fuller than this.
+    up_to_percent: u64,
+    /// Each of their bytes counts so many times.
+    weight: u64,
+}
+
+impl Keeping {
+    /// For rows that are soon read and dropped. Prepared rows leave room for them.
+    pub const PASSING: Self = Self { up_to_percent: 100, weight: 1 };
+
+    /// For rows that must stay in memory.
+    pub const RESIDENT: Self = Self { up_to_percent: u64::MAX, weight: 1 };
+
+    pub fn of(plan: &Plan, id: TableId) -> Self {
+        let table = &plan.tables[id];
+        let is_looked_up = plan.stages.iter().any(|stage| stage.lookups().contains(&id));
+        let up_to_percent = match (table.placement, table.scope) {
+            // Every lane needs all of it at once. The planner makes such a table only of what it expects to be small.
+            (Placement::Replicated | Placement::Coordinator, _) if is_looked_up => Self::RESIDENT.up_to_percent,
+            (_, Scope::Once) => 75,
+            _ => Self::PASSING.up_to_percent,
+        };
+        Self { up_to_percent, weight: if is_looked_up { LOOKUP_WEIGHT } else { 1 } }
+    }
+
+    fn may_spill(self) -> bool {
+        self.up_to_percent != Self::RESIDENT.up_to_percent
+    }
+}
+
+/// A worker's memory budget, and the rows that are counted against it.
+pub struct Memory {
+    pub(crate) prepared: Prepared,
+    pressure: Pressure,
+    disk: Arc<dyn Disk>,
+    /// For the whole process.
+    pub budget_bytes: u64,
+    /// The part of the budget that is for rows at rest.
+    table_bytes: u64,
+    held_bytes: Arc<AtomicU64>,
+    /// The rows that have gone to disk for lack of room, by their size in memory.
+    pub spilled_bytes: AtomicU64,
+    /// Whether the last rows that should have gone to disk could not.
+    is_disk_full: AtomicBool,
+    /// How many the worker has joined.
+    epochs: AtomicU64,
+    /// Of the last one that it left.
+    left_rules: Mutex<Option<(rules::Owner, Arc<RuleCache>)>>,
+}
+
+impl Memory {
+    /// With nothing held.
+    pub fn new(host: &Host, budget_bytes: u64) -> Self {
+        let working_bytes = BASE_BYTES + THREAD_BYTES * host.runtime.threads() as u64;
+        // A quarter of the rest is for operators, and for what the allocator has not given back yet.
+        let table_bytes = (budget_bytes.saturating_sub(working_bytes) / 4 * 3).max(budget_bytes / LEAST_TABLES_DIVISOR);
+        Self {
+            prepared: Prepared::new(table_bytes),
+            pressure: Pressure::new(host.runtime.clone(), budget_bytes),
+            disk: host.disk.clone(),
+            budget_bytes,
+            table_bytes,
+            held_bytes: Arc::default(),
+            spilled_bytes: 0.into(),
+            is_disk_full: false.into(),
+            epochs: 0.into(),
+            left_rules: Mutex::default(),
+        }
+    }
+
+    /// The worker joins an epoch, which may not fit its memory, and may be its only one.
+    pub(crate) fn begin_epoch(&self, is_tight: bool, is_alone: bool) {
+        self.epochs.fetch_add(1, Relaxed);
+        if is_tight || is_alone {
+            Allocator::set_frugal(is_tight);
+        }
+    }
+
+    /// The part of the budget that is for rows at rest.
+    pub fn table_bytes(&self) -> u64 {
+        self.table_bytes
+    }
+
+    /// How many lanes of a stage may read an input at once.
+    pub(crate) fn readers(&self) -> usize {
+        (self.budget_bytes / READER_BYTES).max(2) as usize
+    }
+
+    /// What the budget has for operators, once tables that no run is using have made way for `wanted_bytes`.
+    pub(crate) fn make_room_for_operators(&self, wanted_bytes: u64) -> u64 {
+        let room = || self.budget_bytes.saturating_sub(BASE_BYTES + self.held_bytes());
+        while room() < wanted_bytes && self.prepared.evict_one() {}
+        room()
+    }
+
+    /// Whether the last attempt to spill has failed.
+    pub(crate) fn is_disk_full(&self) -> bool {
+        self.is_disk_full.load(Relaxed)
+    }
+
+    /// Whether rows at rest have filled both the memory and what they may have of the disk.
+    pub(crate) fn is_exhausted(&self) -> bool {
+        self.is_disk_full() && self.pressure.is_over(0)
+    }
+
+    /// The rows at rest that are in memory.
+    pub fn held_bytes(&self) -> u64 {
+        self.held_bytes.load(Relaxed)
+    }
+
+    /// Whether so many more bytes would stay in memory.
+    pub(crate) fn has_room(&self, bytes: usize, keeping: Keeping) -> bool {
+        let is_pressed = || self.is_worth_spilling(bytes as u64) && self.pressure.is_over(bytes as u64);
+        self.is_within_count(bytes, keeping) && !(keeping.may_spill() && is_pressed())
+    }
+
+    fn is_worth_spilling(&self, more_bytes: u64) -> bool {
+        self.held_bytes() + more_bytes > self.budget_bytes / LEAST_TABLES_DIVISOR
+    }
+
+    fn is_within_count(&self, bytes: usize, keeping: Keeping) -> bool {
+        let limit = (self.table_bytes / 100).max(1).saturating_mul(keeping.up_to_percent);
+        self.held_bytes.load(Relaxed) + bytes as u64 * keeping.weight <= limit
+    }
+
+    /// Puts a batch to rest. This may write to disk, so it belongs on a compute thread unless there is room.
+    pub(crate) fn buffer(&self, batch: Batch, keeping: Keeping) -> Arc<SpillBuffer> {
+        let (rows, bytes) = (batch.rows(), batch.bytes());
+        while !self.is_within_count(bytes, keeping) && self.prepared.evict_one() {}
+        // With a full disk the rows stay in memory after all: that may cost time, where giving up would cost the run.
+        if let Some(spilled) = (!self.has_room(bytes, keeping)).then(|| self.spill(&batch)).flatten() {
+            return SpillBuffer::on_disk(rows, bytes, spilled);
+        }
+        let spill_buffer =
+            SpillBuffer::in_memory(batch, bytes, Counted::new(bytes as u64 * keeping.weight, &self.held_bytes));
+        if keeping.may_spill() {
+            self.pressure.note(&spill_buffer);
+        }
+        spill_buffer
+    }
+
+    fn spill(&self, batch: &Batch) -> Option<Box<dyn Spilled>> {
+        Allocator::set_frugal(true);
+        let spilled = self.disk.spill(&batch.encode_to_spill()).ok();
+        self.is_disk_full.store(spilled.is_none(), Relaxed);
+        self.spilled_bytes.fetch_add(spilled.as_ref().map_or(0, |_| batch.bytes() as u64), Relaxed);
+        spilled
+    }
+
+    /// Puts a whole part to rest. If it fits, it stays the very part that it is, with its indexes.
+    pub(crate) fn store(&self, part: Part, keeping: Keeping) -> Arc<Stored> {
+        let spill_buffers = part.batches().iter().map(|batch| self.buffer(batch.clone(), keeping)).collect();
+        Stored::of_part(part, spill_buffers)
+    }
+}

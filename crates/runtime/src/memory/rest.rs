@@ -1,0 +1,38 @@
+//! A worker that has had no run for a while gives back all that it can, but for its prepared tables.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use baton_columns::Allocator;
+
+use crate::Executors;
+
+/// Longer than an analyst's script takes between two runs, and than an idle compute thread lives.
+const REST_AFTER: Duration = Duration::from_secs(5);
+/// Answering clients makes it grow too.
+const GROWTH_BYTES: u64 = 4 << 20;
+
+pub(crate) async fn rest_when_idle(executors: Arc<Executors>) {
+    let runtime = &executors.host.runtime;
+    let Some(mut rested_bytes) = runtime.resident_bytes() else { return };
+    // How many epochs it had joined at the last look, if it was in none.
+    let mut idle_at = None;
+    loop {
+        tokio::time::sleep(REST_AFTER).await;
+        let now = (executors.count() == 0).then(|| executors.memory.epochs.load(Relaxed));
+        let has_been_idle = std::mem::replace(&mut idle_at, now) == now && now.is_some();
+        if has_been_idle {
+            executors.memory.left_rules.lock().take();
+        }
+        let resident_bytes = runtime.resident_bytes().unwrap_or(0);
+        rested_bytes = rested_bytes.min(resident_bytes);
+        if has_been_idle && resident_bytes > rested_bytes + GROWTH_BYTES {
+            Allocator::set_frugal(true);
+            Allocator::trim();
+            runtime.release_program();
+            rested_bytes = runtime.resident_bytes().unwrap_or(0);
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! What one worker asks of another about a run, and what it gets back.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use baton_cluster::rpc::Rpc;
+use baton_host::Turn;
+use baton_net::Traffic;
+use baton_plan::{Count, Replan, Sizing, StageId, TableId};
+use baton_protocol::{Digest, Epoch, Fence, Rank, Version, admission::Demand, checkpoint::RunKey, copies::Member};
+use baton_submission::{Definition, Tuning};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Piece, RetryableFailure};
+use crate::{
+    isolation::Custody,
+    meter::{Reading, Survey},
+};
+
+/// A call to a worker about its part in runs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Plan this run, as it will probably begin soon. Gets [`Reply::Yes`].
+    Expect(Box<Forecast>),
+    /// Join an epoch. Gets [`Reply::Started`].
+    Start(Box<Start>),
+    /// The coordinator is alive. Gets [`Reply::Alive`] from a worker that is still in the epoch, and else
+    /// [`Reply::No`].
+    Beat(Fence),
+    /// How busy the epoch has kept the worker. Gets [`Reply::Efforts`].
+    Effort(Fence),
+    /// To the coordinator: one more split for this stage to read before the loop. Gets [`Reply::Leftover`].
+    Leftover(Fence, StageId),
+    /// Copy this shard from its owner, so as to own it in the next epoch. Gets [`Reply::Yes`] once that is done.
+    Adopt(Fence, usize),
+    /// Gets [`Reply::Rows`]: the next batches of one shard of a prepared table.
+    Rows {
+        /// The epoch's.
+        fence: Fence,
+        /// In the epoch's plan.
+        table: TableId,
+        /// One that the worker owns.
+        shard: usize,
+        /// How many batches the caller has already.
+        from_batch: usize,
+    },
+    /// What these workers have done in an epoch. Gets [`Reply::Reading`].
+    Survey(Survey),
+    /// How many rows this stretch of the epoch has had. Gets [`Reply::Counts`].
+    Statistics(Fence, u32),
+    /// Whether the worker's disk has room for spilled rows.
+    CanSpill,
+}
+
+/// The answer to a [`Request`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    /// It is so, or it is done.
+    Yes,
+    /// It is not, or the worker is not in that epoch.
+    No,
+    /// The worker is still in the epoch.
+    Alive {
+        /// Whether it has been asked to hand over its work.
+        draining: bool,
+    },
+    /// The worker has joined the epoch.
+    Started(Joined),
+    /// Its own, and if it is a hub, that of each of its row.
+    Efforts(Vec<(Rank, Effort)>),
+    /// Encoded batches. There are none after the last.
+    Rows(Vec<Bytes>),
+    /// A split, if one is left.
+    Leftover(Option<Piece>),
+    /// Merged over those workers that have one.
+    Reading(Option<Box<Reading>>),
+    /// By row counter of the plan: its own, and if it is a hub, added to those of its row.
+    Counts(Vec<Count>),
+    /// Why there is no other answer.
+    Failed(String),
+}
+
+impl Rpc for Request {
+    const SERVICE: u8 = 3;
+    type Reply = Reply;
+
+    fn failed(cause: String) -> Reply {
+        Reply::Failed(cause)
+    }
+
+    fn traffic(&self) -> Traffic {
+        if matches!(self, Self::Rows { .. }) { Traffic::Bulk } else { Traffic::Control }
+    }
+}
+
+/// A run that has not been accepted yet, and how it will probably be sized.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Forecast {
+    /// Its analyst.
+    pub owner: String,
+    /// Its id.
+    pub id: String,
+    /// Its workflow and inputs.
+    pub definition: Definition,
+    /// What the planner will be told of its workers.
+    pub sizing: Sizing,
+}
+
+/// What one worker has done in an epoch so far.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Effort {
+    /// How many it has finished.
+    pub versions: u64,
+    /// For how long they took all of its compute threads.
+    pub busy: Duration,
+}
+
+impl Effort {
+    /// The seconds that a version has taken on average, since an earlier reading.
+    pub fn per_version_since(self, earlier: Self) -> f64 {
+        let busy: Duration = self.busy.saturating_sub(earlier.busy);
+        busy.as_secs_f64() / self.versions.saturating_sub(earlier.versions).max(1) as f64
+    }
+}
+
+/// What a worker needs to join an epoch. It makes the plan itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Start {
+    /// The run.
+    pub run: RunKey,
+    /// In case the run crashes the worker.
+    pub custody: Custody,
+    /// Which of its epochs this is.
+    pub epoch: Epoch,
+    /// The random number that all the epoch's messages carry.
+    pub fence: Fence,
+    /// By rank.
+    pub worker_group: Vec<Member>,
+    /// Which of them is the coordinator.
+    pub coordinator: Rank,
+    /// The workflow and its inputs.
+    pub definition: Definition,
+    /// What the run was admitted with.
+    pub demand: Demand,
+    /// What the planner is told of the workers.
+    pub sizing: Sizing,
+    /// What the planner is told of the rows that earlier epochs have counted.
+    pub revision: Replan,
+    /// The owner of each shard.
+    pub owners: Vec<Rank>,
+    /// By rank, each worker's due share of the work that is not sharded.
+    pub capacities: Vec<u64>,
+    /// In the loop, a worker joins its shards into at most so many parts.
+    pub parts_each: usize,
+    /// The coordinator's, which all its workers go by.
+    pub tuning: Tuning,
+    /// The data may not fit in memory, so a sharded stage works on only a few of its shards at a time.
+    pub is_tight: bool,
+    /// Its functions have no limit of time.
+    pub may_be_slow: bool,
+    /// The first version to run.
+    pub first: Version,
+}
+
+impl Start {
+    /// A place in the queue for the compute threads. Of this run's jobs, the one with the least `rank` goes first.
+    pub fn turn(&self, rank: u64) -> Turn {
+        Turn {
+            workers: self.worker_group.len() as u32,
+            is_brief: self.demand.bytes <= self.tuning.admission.small_bytes,
+            rank,
+            ..Turn::brief(&self.demand.analyst, &self.run.id)
+        }
+    }
+}
+
+/// What a worker holds, and if it is a hub, each of its row. Or else a retryable failure, and who reports it.
+pub type Joined = Result<Vec<(Rank, Holdings)>, (Rank, RetryableFailure)>;
+
+/// The prepared tables that a worker has from earlier epochs and runs.
+pub type Holdings = BTreeMap<TableId, Holding>;
+
+/// What a worker has of one prepared table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Holding {
+    /// Its whole share, as the epoch with this fence built it.
+    Whole(Fence),
+    /// The rows that come from these splits.
+    Splits(Vec<Digest>),
+    /// These of its shards.
+    Shards(Vec<usize>),
+}

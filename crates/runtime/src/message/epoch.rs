@@ -1,0 +1,120 @@
+//! The one-way messages of an epoch: markers, rows and credit.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_connectors::Split;
+use baton_plan::{EdgeId, StageId, TableId, Target};
+use baton_protocol::{
+    Digest, Fence, Rank, Version,
+    checkpoint::{CarriedRows, FileName},
+    frame::Frame,
+    relay::{Closing, Merged},
+};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::Fault;
+
+/// A message of the epoch with this fence. Those from one worker to another arrive in order, or the epoch ends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message {
+    /// The epoch's.
+    pub fence: Fence,
+    /// The sender.
+    pub from: Rank,
+    /// What it says.
+    pub body: Body,
+}
+
+/// What a [`Message`] says.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Body {
+    /// The back edge: from Loop End to every worker.
+    Open(Open),
+    /// The same, to a hub: once for its whole row, with each worker's own work.
+    OpenRow(Open, Vec<(Rank, Work)>),
+    /// From Loop End: what the `Open` of that version will probably have this worker read.
+    ReadAhead(Version, Work),
+    /// The next frames of one channel.
+    Frames(EdgeId, Vec<Frame<Bytes>>),
+    /// Against the flow of that channel: so many bytes may follow.
+    Credit(EdgeId, usize),
+    /// To a relay: the sender's quiet channels of that edge have ended a version.
+    Closing(EdgeId, Closing<Bytes>),
+    /// From a relay: so have those of its whole row.
+    Merged(EdgeId, Merged<Bytes>),
+    /// To Loop End, or to the hub on the way: `Checkpoint` has passed through all the stages of so many workers.
+    Checkpoint {
+        /// The version that it ends.
+        version: Version,
+        /// How many workers this stands for.
+        workers: usize,
+        /// Their carried rows, or the files that have those.
+        carried: Vec<CarriedRows>,
+    },
+    /// To Loop End, in place of that.
+    Fault(Version, Fault),
+    /// From the coordinator: the epoch is over.
+    Stop,
+}
+
+/// The marker that begins a version on one worker.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Open {
+    /// Its number.
+    pub version: Version,
+    /// Whether it is the run's last.
+    pub last: bool,
+    /// Each state table, as an Arrow IPC stream.
+    pub state: Vec<Bytes>,
+    /// What this worker does in it.
+    pub work: Work,
+}
+
+impl Open {
+    /// The same for one worker, which has `own` to do besides the work that all have.
+    pub(crate) fn with(&self, own: Work) -> Self {
+        let mut open = self.clone();
+        open.work.stages.extend(own.stages);
+        open.work.tables.extend(own.tables);
+        open.work.shards.extend(own.shards);
+        open
+    }
+}
+
+/// What differs between workers in one version.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Work {
+    /// What each stage reads. Before the loop, a stage runs only if it is listed, be it with nothing to read.
+    pub stages: BTreeMap<StageId, Vec<Piece>>,
+    /// Before the loop: the stages for which the coordinator has more splits, for whoever is done with its own.
+    pub with_leftovers: BTreeSet<StageId>,
+    /// Before the loop: the digest of the coordinator's plan, which all these numbers refer to.
+    pub plan: Option<Digest>,
+    /// Before the loop: the tables that are needed.
+    pub tables: BTreeMap<TableId, Supply>,
+    /// Before the loop: for each sharded stage or table, the shards that want rows.
+    pub shards: BTreeMap<Target, BTreeSet<usize>>,
+}
+
+/// Something that a stage reads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Piece {
+    /// A split of the input at this position of the workflow.
+    Split(usize, Split),
+    /// A file of the checkpoint.
+    Saved(FileName),
+}
+
+/// Where a prepared table comes from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Supply {
+    /// Its edges fill it.
+    Build,
+    /// The worker has it.
+    Held,
+    /// The worker has the rows of these splits, and its stage, if it runs, reads the others.
+    Splits(Vec<Digest>),
+    /// These shards are needed. Their owners have those that want no rows.
+    Shards(BTreeSet<usize>),
+}

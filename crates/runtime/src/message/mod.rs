@@ -1,0 +1,11 @@
+//! What the workers of an epoch say to each other: calls, one-way messages, and faults.
+
+mod call;
+mod epoch;
+mod fault;
+
+pub use self::{
+    call::{Effort, Forecast, Holding, Holdings, Joined, Reply, Request, Start},
+    epoch::{Body, Message, Open, Piece, Supply, Work},
+    fault::{Fault, RetryableFailure},
+};

@@ -1,0 +1,73 @@
+//! The calls that take a worker into an epoch, and that find out whether it is still there and how busy. The
+//! coordinator makes them to every worker; or, in a grid, to the hubs, which make them to their rows.
+
+use baton_cluster::Fleet;
+use baton_plan::Count;
+use baton_protocol::{Fence, Rank, copies::Member};
+use baton_submission::Tuning;
+use futures::future::join_all;
+
+use crate::message::{Effort, Joined, Reply, Request, RetryableFailure, Start};
+
+/// Those whom the coordinator calls itself.
+pub fn called_by_coordinator(tuning: &Tuning, workers: usize, coordinator: Rank) -> Vec<Rank> {
+    match tuning.grid(workers, coordinator) {
+        Some(grid) => grid.hubs().collect(),
+        None => (0..workers).filter(|&other| other != coordinator).collect(),
+    }
+}
+
+/// Sends `request`, a [`Request::Start`], from `caller` to `rank`.
+pub async fn start(fleet: &Fleet, worker_group: &[Member], caller: Rank, rank: Rank, request: &Request) -> Joined {
+    match fleet.call(&worker_group[rank], request).await {
+        Ok(Reply::Started(joined)) => joined,
+        Ok(Reply::Failed(cause)) => Err((rank, RetryableFailure::Local(cause))),
+        Ok(_) => Err((rank, RetryableFailure::Local("it did not join the epoch".into()))),
+        Err(error) => Err((caller, RetryableFailure::lost(rank, &error))),
+    }
+}
+
+/// Of these workers and their rows, if all answer.
+pub async fn efforts(fleet: &Fleet, start: &Start, ranks: Vec<Rank>) -> Option<Vec<(Rank, Effort)>> {
+    let ask = async |rank: Rank| match fleet.call(&start.worker_group[rank], &Request::Effort(start.fence)).await {
+        Ok(Reply::Efforts(efforts)) => Some(efforts),
+        _ => None,
+    };
+    let rows: Option<Vec<_>> = join_all(ranks.into_iter().map(ask).collect::<Vec<_>>()).await.into_iter().collect();
+    Some(rows?.concat())
+}
+
+/// `sums`, with the counts of these workers and their rows of the grid added, if all answer.
+pub async fn statistics(
+    fleet: &Fleet,
+    start: &Start,
+    ranks: Vec<Rank>,
+    stretch: u32,
+    mut sums: Vec<Count>,
+) -> Option<Vec<Count>> {
+    let request = Request::Statistics(start.fence, stretch);
+    let asked: Vec<_> = ranks.into_iter().map(|rank| fleet.call(&start.worker_group[rank], &request)).collect();
+    for reply in join_all(asked).await {
+        let Ok(Reply::Counts(counts)) = reply else { return None };
+        sums.resize(sums.len().max(counts.len()), Count::default());
+        sums.iter_mut().zip(counts).for_each(|(sum, count)| sum.merge(count));
+    }
+    Some(sums)
+}
+
+/// One beat. Until the epoch `has_begun`, the worker may not have joined yet.
+pub async fn beat(
+    fleet: &Fleet,
+    worker_group: &[Member],
+    rank: Rank,
+    fence: Fence,
+    has_begun: bool,
+) -> Result<(), RetryableFailure> {
+    match fleet.call(&worker_group[rank], &Request::Beat(fence)).await {
+        Ok(Reply::Alive { draining: true, .. }) => Err(RetryableFailure::Regroup),
+        Ok(Reply::Alive { .. }) => Ok(()),
+        Ok(_) if !has_begun => Ok(()),
+        Ok(_) => Err(RetryableFailure::Lost { worker: rank, is_dead: false, cause: "it left the epoch".into() }),
+        Err(error) => Err(RetryableFailure::lost(rank, &error)),
+    }
+}

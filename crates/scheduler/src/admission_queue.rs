@@ -1,0 +1,132 @@
+//! The scheduler's side. Every worker has an admission queue, and the one that is applied to is the scheduler.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use baton_cluster::{Fleet, Registry};
+use baton_host::Shared;
+use baton_protocol::{
+    Epoch,
+    admission::{Application, Policy, RENEWAL_GAP, Scheduler, Standing, Verdict},
+    checkpoint::RunKey,
+    copies::Member,
+};
+use baton_store::LocalStores;
+use futures::future::{join_all, join3};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{Reply, Request, client::is_passed_over, speed_probe::report_speed_probes};
+
+const TICK: Duration = Duration::from_millis(250);
+/// The scheduler's clock begins here, so that a run can have arrived before the process started.
+const CLOCK_START: Duration = Duration::from_secs(1 << 30);
+
+/// The runs that wait and those that are admitted. Every worker has a queue, and the scheduler's is the one in use.
+pub struct AdmissionQueue {
+    scheduler: Shared<Scheduler>,
+    opened: Instant,
+    fleet: Arc<Fleet>,
+    registry: Arc<Registry>,
+}
+
+impl AdmissionQueue {
+    /// An empty queue. Nothing expires until [`AdmissionQueue::start`].
+    pub fn new(policy: Policy, fleet: Arc<Fleet>, registry: Arc<Registry>) -> Arc<Self> {
+        Arc::new(Self { scheduler: Shared::new(Scheduler::new(policy)), opened: Instant::now(), fleet, registry })
+    }
+
+    /// Starts the background tasks. `on_expiry` gets the id of each run whose coordinator has stopped renewing its reservation.
+    pub fn start(self: &Arc<Self>, on_expiry: impl Fn(&str) + Send + Sync + 'static) {
+        let this = self.clone();
+        self.fleet.host.spawn(async move {
+            _ = join3(keep_time(&this, on_expiry), clear_ended(&this), clear_suspects(&this)).await
+        });
+        self.fleet.host.spawn(report_speed_probes(self.fleet.clone()));
+    }
+
+    /// Answers another worker, or this one.
+    pub async fn answer(&self, request: Request) -> Reply {
+        match request {
+            Request::Apply(application, members) => return Reply::Verdict(self.apply(*application, members).await),
+            Request::Queue(id) => return Reply::Queue(self.scheduler.peek(|it| it.queue(id.as_deref()).collect())),
+            Request::Leave(run, epoch) => self.leave(&run, epoch),
+            Request::SpeedProbe(worker, time) => self.scheduler.update(|it| it.note_speed_probe(worker, time)),
+        }
+        Reply::Nothing
+    }
+
+    /// Holds an applicant that has to wait until it may begin, or it is time to ask again. It knows of so many members.
+    async fn apply(&self, application: Application, members: usize) -> Verdict {
+        if self.fleet.known().len() < members {
+            let _ = timeout(RENEWAL_GAP, self.fleet.refresh()).await;
+        }
+        self.inquire_after_absentees(&application);
+        if self.scheduler.update(|scheduler| scheduler.hear(self.now(), application.clone())) {
+            self.admit();
+        }
+        let decided =
+            self.scheduler.wait(|scheduler| Some(scheduler.verdict(&application)).filter(|it| *it != Verdict::Wait));
+        timeout(RENEWAL_GAP, decided).await.unwrap_or(Verdict::Wait)
+    }
+
+    fn leave(&self, run: &RunKey, epoch: Epoch) {
+        self.scheduler.update(|scheduler| scheduler.leave(run, epoch));
+        self.admit();
+    }
+
+    fn admit(&self) {
+        let members = self.fleet.known();
+        let absent = members.iter().filter(|member| is_passed_over(&self.fleet, member));
+        let absent: BTreeSet<_> = absent.map(|member| member.name.clone()).collect();
+        self.scheduler.update(|scheduler| scheduler.admit(self.now(), &members, &absent));
+    }
+
+    /// A coordinator that does without a worker of its placement has probably found it dead. It is passed over until it
+    /// answers.
+    fn inquire_after_absentees(&self, application: &Application) {
+        let Standing::Running { placement, .. } = &application.standing else { return };
+        let absentees = self.scheduler.peek(|scheduler| scheduler.dropped_from(&application.run, &placement.workers));
+        for member in self.fleet.known().iter().filter(|member| absentees.contains(&member.name)) {
+            self.fleet.suspect(&member.name);
+            let (fleet, member) = (self.fleet.clone(), member.clone());
+            self.fleet.host.spawn(async move { _ = fleet.is_available(&member).await });
+        }
+    }
+
+    fn now(&self) -> Duration {
+        CLOCK_START + self.opened.elapsed()
+    }
+}
+
+async fn keep_time(queue: &AdmissionQueue, on_expiry: impl Fn(&str)) {
+    loop {
+        queue.scheduler.until(|scheduler| !scheduler.is_idle()).await;
+        sleep(TICK).await;
+        queue.scheduler.update(|scheduler| scheduler.expire(queue.now())).iter().for_each(|id| on_expiry(id));
+        queue.admit();
+    }
+}
+
+/// Frees the reservations and places of runs whose farewell has not arrived, sooner than their leases would.
+async fn clear_ended(queue: &AdmissionQueue) {
+    loop {
+        queue.scheduler.until(|scheduler| !scheduler.is_idle()).await;
+        sleep(TICK).await;
+        for (run, epoch) in queue.scheduler.peek(|scheduler| scheduler.overdue(queue.now())) {
+            let Ok(entry) = queue.registry.get(&run.id).await else { break };
+            if entry.record.is_none_or(|record| record.run != run || !record.wants_coordinator()) {
+                queue.leave(&run, epoch);
+            }
+        }
+    }
+}
+
+/// A scheduler must know who is back, and any other worker whether one is back that comes before its scheduler.
+async fn clear_suspects(queue: &AdmissionQueue) {
+    loop {
+        sleep(RENEWAL_GAP).await;
+        let (members, is_scheduler) = (queue.fleet.known(), queue.scheduler.peek(|scheduler| !scheduler.is_idle()));
+        let of_interest = members.iter().take_while(|member| is_scheduler || is_passed_over(&queue.fleet, member));
+        let suspects: Vec<&Member> = of_interest.filter(|member| queue.fleet.is_suspect(member)).collect();
+        join_all(suspects.into_iter().map(|member| queue.fleet.is_available(member))).await;
+    }
+}

@@ -1,0 +1,70 @@
+//! What any worker asks of the scheduler, and how it finds it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use baton_cluster::Fleet;
+use baton_protocol::{
+    admission::{CHOOSY_FROM_WORKERS, Demand, Place, Policy},
+    copies::Member,
+    record::RunRecord,
+    view::{Phase, RunStatus},
+};
+use baton_store::LocalStores;
+use tokio::time::timeout;
+
+use crate::{Reply, Request};
+
+/// A status does not wait longer for its place in the queue.
+const PLACE_TIMEOUT: Duration = Duration::from_millis(500);
+/// A small run may be over before a dead worker is known for dead, so it waits no longer than this for one.
+const SMALL_RUN_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// How long a run waits for a worker of its placement before it takes another, if there are plenty.
+pub fn time_limit(fleet: &Fleet, policy: &Policy, demand: &Demand) -> Duration {
+    let has_plenty = fleet.known().len() >= CHOOSY_FROM_WORKERS.max(demand.workers.saturating_mul(4));
+    let is_small = demand.bytes <= policy.small_bytes;
+    if has_plenty && is_small { SMALL_RUN_TIMEOUT } else { Duration::MAX }
+}
+
+/// The places of the runs that wait, or of the one with this id; none if the scheduler does not answer.
+pub async fn places(fleet: &Fleet, id: Option<&str>) -> BTreeMap<String, Place> {
+    match timeout(PLACE_TIMEOUT, ask_scheduler(fleet, &Request::Queue(id.map(Into::into)))).await {
+        Ok(Some(Reply::Queue(places))) => places.into_iter().map(|place| (place.id.clone(), place)).collect(),
+        _ => BTreeMap::new(),
+    }
+}
+
+/// Tells those that are queued their places. No record has them, as one admission would change them all.
+pub async fn add_places(fleet: &Fleet, statuses: &mut [RunStatus]) {
+    let queued: Vec<_> = statuses.iter_mut().filter(|status| status.phase == Phase::Queued).collect();
+    let mut places = match &queued[..] {
+        [] => return,
+        [only] => places(fleet, Some(&only.id)).await,
+        _ => places(fleet, None).await,
+    };
+    for status in queued {
+        if let Some(Place { place, reason, .. }) = places.remove(&status.id) {
+            (status.place, status.reason) = (Some(place), Some(reason));
+        }
+    }
+}
+
+/// Takes a run out of the queue that a user has just stopped, or its turn would come and hold up the others. The
+/// reservation of one that has a coordinator is given back by that coordinator.
+pub async fn withdraw(fleet: &Fleet, before: &RunRecord) {
+    if before.wants_coordinator() && before.coordinator.is_none() {
+        let _ =
+            timeout(PLACE_TIMEOUT, ask_scheduler(fleet, &Request::Leave(before.run.clone(), before.epoch + 1))).await;
+    }
+}
+
+/// `None` if it does not answer, after which the next in line is the scheduler.
+pub(crate) async fn ask_scheduler(fleet: &Fleet, request: &Request) -> Option<Reply> {
+    let members = fleet.known();
+    let scheduler = members.iter().find(|member| !is_passed_over(fleet, member)).unwrap_or(&fleet.me);
+    fleet.call(scheduler, request).await.ok()
+}
+
+pub(crate) fn is_passed_over(fleet: &Fleet, member: &Member) -> bool {
+    member.name != fleet.me.name && fleet.is_suspect(member)
+}

@@ -1,0 +1,67 @@
+//! Admission and placement: when a run may begin, and on which workers.
+//!
+//! The scheduler is the first worker, by name, that is not suspected of being dead. Each worker finds it for itself, so
+//! a worker that reaches no other is its own. It keeps nothing durable. The decisions are made by a pure state machine,
+//! [`baton_protocol::admission`], and this crate gives that its messages and its clock. It knows nothing of plans, rows
+//! or markers.
+//!
+//! | file | what it holds |
+//! | --- | --- |
+//! | `admission_queue` | the scheduler's side |
+//! | `client` | finding the scheduler, and asking where runs stand |
+//! | `reservation` | a run's side: waiting to be admitted, and renewing its reservation |
+//! | `speed_probe` | a small benchmark, by which the scheduler knows the fast workers |
+
+mod admission_queue;
+mod client;
+mod reservation;
+mod speed_probe;
+
+use std::time::Duration;
+
+use baton_cluster::rpc::Rpc;
+use baton_protocol::{
+    Epoch,
+    admission::{Application, Place, Verdict},
+    checkpoint::RunKey,
+};
+use serde::{Deserialize, Serialize};
+
+pub use crate::{
+    admission_queue::AdmissionQueue,
+    client::{add_places, places, time_limit, withdraw},
+    reservation::{Reservation, queue_up},
+};
+
+/// A call to the scheduler.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// From a worker that knows of so many members. Gets [`Reply::Verdict`], perhaps after a while.
+    Apply(Box<Application>, usize),
+    /// This epoch needs no reservation.
+    Leave(RunKey, Epoch),
+    /// The speed probe has lately taken this worker so long.
+    SpeedProbe(String, Duration),
+    /// Where the run with this id stands, or all that wait. Gets [`Reply::Queue`].
+    Queue(Option<String>),
+}
+
+/// The answer to a [`Request`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    /// The request needs no answer, or was not understood.
+    Nothing,
+    /// Whether the run may begin, or go on.
+    Verdict(Verdict),
+    /// The places of runs that wait.
+    Queue(Vec<Place>),
+}
+
+impl Rpc for Request {
+    const SERVICE: u8 = 2;
+    type Reply = Reply;
+
+    fn failed(_: String) -> Reply {
+        Reply::Nothing
+    }
+}

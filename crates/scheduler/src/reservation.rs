@@ -1,0 +1,156 @@
+//! The applicant's side, and the coordinator's: waiting for a reservation, keeping it, and giving it back.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_catalog::Unavailable;
+use baton_cluster::{Fleet, Registry};
+use baton_host::Shared;
+use baton_protocol::{
+    Epoch,
+    admission::{Application, Demand, Placement, RENEWAL_GAP, Standing, Verdict},
+    record::RunRecord,
+    view::Phase,
+};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{Reply, Request, client::ask_scheduler};
+
+/// After a scheduler that does not answer, and before the next.
+const RETRY: Duration = Duration::from_millis(10);
+/// A run keeps its slot beyond its turn if it will end within so many more. With others let in, all would end late.
+const TURNS_TO_END: f64 = 6.0;
+/// And for so many in all, while it has saved nothing to tell that by.
+const TURNS_TO_PREPARE: u32 = 2;
+
+/// Waits for the run's turn. Gives its placement and who should coordinate; or nothing if the record has moved on.
+pub async fn queue_up(
+    fleet: &Fleet,
+    registry: &Registry,
+    record: &RunRecord,
+    demand: &Demand,
+) -> Result<Option<(Placement, String)>, Unavailable> {
+    let (arrived, epoch) = (Instant::now(), record.epoch + 1);
+    loop {
+        let asked = Instant::now();
+        match apply(fleet, application(fleet, record, epoch, demand, Standing::Waiting(arrived.elapsed()))).await {
+            Some(Verdict::Go { placement, coordinator }) => return Ok(Some((placement, coordinator))),
+            _ if asked.elapsed() < RENEWAL_GAP => sleep(RETRY).await,
+            _ => {}
+        }
+        let entry = registry.get(&record.run.id).await?;
+        match entry.record.clone() {
+            Some(now) if now.run == record.run && now.epoch > record.epoch => return Ok(None),
+            // It was paused for lack of machines, and that is no longer what it waits for.
+            Some(mut now) if now.run == record.run && now.wants_coordinator() && now.phase == Phase::Paused => {
+                now.go_back_to_queue();
+                registry.swap(&entry, now).await?;
+            }
+            Some(now) if now.run == record.run && now.wants_coordinator() => {}
+            _ => {
+                ask_scheduler(fleet, &Request::Leave(record.run.clone(), epoch)).await;
+                return Ok(None);
+            }
+        }
+    }
+}
+
+/// A coordinator's hold on its run's reservation, which is given back when this is dropped.
+pub struct Reservation(Arc<Shared<Lease>>);
+
+struct Lease {
+    application: Application,
+    is_given_back: bool,
+    /// The rest is as the scheduler last said.
+    admitted: usize,
+    must_yield: bool,
+}
+
+impl Reservation {
+    /// Keeps the reservation for the epoch that `record` is about to be followed by.
+    pub fn keep(fleet: &Arc<Fleet>, record: &RunRecord, demand: &Demand, placement: Placement) -> Self {
+        let standing = Standing::Running { placement, is_prepared: false, ends_soon: false };
+        let application = application(fleet, record, record.epoch + 1, demand, standing);
+        let lease = Arc::new(Shared::new(Lease { application, is_given_back: false, admitted: 1, must_yield: false }));
+        fleet.host.spawn(renew(fleet.clone(), lease.clone()));
+        Self(lease)
+    }
+
+    /// Goes on with this epoch and worker group.
+    pub fn begin(&self, epoch: Epoch, placement: Placement) {
+        self.0.update(|lease| {
+            lease.application.epoch = epoch;
+            let ends_soon = matches!(lease.application.standing, Standing::Running { ends_soon: true, .. });
+            lease.application.standing = Standing::Running { placement, is_prepared: false, ends_soon };
+        });
+    }
+
+    /// Lets the runs begin that wait to share this one's tables.
+    pub fn note_prepared(&self) {
+        self.0.update(|lease| {
+            if let Standing::Running { is_prepared, .. } = &mut lease.application.standing {
+                *is_prepared = true;
+            }
+        });
+    }
+
+    /// Tells the scheduler, once the epoch is old enough to tell, whether the run is near its end: in so long it has
+    /// saved `done` versions.
+    pub fn note_progress(&self, age: Duration, done: u64, left: u64, turn: Duration) {
+        let is_near = match done {
+            _ if age < turn / 2 => return,
+            0 => age < TURNS_TO_PREPARE * turn,
+            _ => age.as_secs_f64() * left as f64 / (done as f64) < TURNS_TO_END * turn.as_secs_f64(),
+        };
+        self.0.update(|lease| {
+            if let Standing::Running { ends_soon, .. } = &mut lease.application.standing {
+                *ends_soon = is_near;
+            }
+        });
+    }
+
+    /// How many runs the cluster is working on.
+    pub fn admitted(&self) -> usize {
+        self.0.peek(|lease| lease.admitted)
+    }
+
+    /// Returns when the run should go back to the queue.
+    pub async fn told_to_yield(&self) {
+        self.0.until(|lease| lease.must_yield).await;
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.0.update(|lease| lease.is_given_back = true);
+    }
+}
+
+/// One call at a time, so that no renewal overtakes the farewell.
+async fn renew(fleet: Arc<Fleet>, lease: Arc<Shared<Lease>>) {
+    let mut told = None;
+    loop {
+        let (application, is_given_back) = lease.peek(|lease| (lease.application.clone(), lease.is_given_back));
+        if is_given_back && told.as_ref().is_none_or(|told| *told == application) {
+            ask_scheduler(&fleet, &Request::Leave(application.run, application.epoch)).await;
+            return;
+        }
+        let verdict = apply(&fleet, application.clone()).await;
+        if let Some(Verdict::Stay { admitted, must_yield }) = verdict {
+            lease.update(|lease| (lease.admitted, lease.must_yield) = (admitted, must_yield));
+        }
+        let changed = lease.until(|lease| lease.is_given_back || lease.application != application);
+        let _ = timeout(if verdict.is_some() { RENEWAL_GAP } else { RETRY }, changed).await;
+        told = Some(application);
+    }
+}
+
+fn application(fleet: &Fleet, record: &RunRecord, epoch: Epoch, demand: &Demand, standing: Standing) -> Application {
+    Application { run: record.run.clone(), epoch, from: fleet.me.name.clone(), demand: demand.clone(), standing }
+}
+
+async fn apply(fleet: &Fleet, application: Application) -> Option<Verdict> {
+    match ask_scheduler(fleet, &Request::Apply(Box::new(application), fleet.known().len())).await? {
+        Reply::Verdict(verdict) => Some(verdict),
+        _ => None,
+    }
+}

@@ -1,0 +1,41 @@
+//! Tells the scheduler how fast this machine is just now. Machines of one kind differ by a factor of two and more, with
+//! what else their processors have to do, and that changes from one minute to the next.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_cluster::Fleet;
+use baton_protocol::admission::CHOOSY_FROM_WORKERS;
+use tokio::time::sleep;
+
+use crate::{Request, client::ask_scheduler};
+
+/// In a wide fleet there is this much more between two speed probes for each member, so that the scheduler's load has a
+/// bound.
+const SPEED_PROBE_GAP: Duration = Duration::from_millis(250);
+const SPEED_PROBE_GAP_PER_MEMBER: Duration = Duration::from_millis(4);
+const SPEED_PROBES: u32 = 8;
+
+pub(crate) async fn report_speed_probes(fleet: Arc<Fleet>) {
+    let mut lately = None;
+    loop {
+        let members = fleet.known().len();
+        let gap = SPEED_PROBE_GAP.max(SPEED_PROBE_GAP_PER_MEMBER * members as u32);
+        if members < CHOOSY_FROM_WORKERS {
+            sleep(gap * SPEED_PROBES).await;
+            continue;
+        }
+        let mut speed_probes = Vec::new();
+        for _ in 0..SPEED_PROBES {
+            sleep(gap).await;
+            speed_probes.push(fleet.host.runtime.speed_probe());
+        }
+        // One interruption says nothing.
+        speed_probes.sort_unstable();
+        speed_probes.pop();
+        let mean = speed_probes.iter().sum::<Duration>() / speed_probes.len() as u32;
+        let speed_probe = (mean + lately.unwrap_or(mean)) / 2;
+        lately = Some(speed_probe);
+        tracing::debug!(?speed_probe, "a speed probe has lately taken so long");
+        ask_scheduler(&fleet, &Request::SpeedProbe(fleet.me.name.clone(), speed_probe)).await;
+    }
+}

@@ -1,0 +1,57 @@
+//! Decoded submissions. A run's coordinator and its clients need the same one again and again.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use baton_catalog::Unavailable;
+use baton_cluster::SubmissionStore;
+use baton_protocol::{Digest, codec, record::RunRecord};
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::Submission;
+
+const MAX_CACHED: usize = 128;
+
+/// The stored submissions, of which this worker keeps those that it has used lately.
+pub struct Submissions {
+    stored: Arc<SubmissionStore>,
+    cache: Mutex<VecDeque<(Digest, Arc<Submission>)>>,
+}
+
+impl Submissions {
+    /// With nothing cached.
+    pub fn new(stored: Arc<SubmissionStore>) -> Arc<Self> {
+        Arc::new(Self { stored, cache: Mutex::default() })
+    }
+
+    /// See [`SubmissionStore::save`]. `bytes` is the submission's encoded form.
+    pub async fn save(&self, record: &RunRecord, submission: Submission, bytes: &Bytes) -> Result<(), String> {
+        self.stored.save(record, bytes).await?;
+        self.remember(record.facts.submission, submission);
+        Ok(())
+    }
+
+    /// The run's submission, or why it cannot be had.
+    pub async fn load(&self, record: &RunRecord) -> Result<Arc<Submission>, String> {
+        let digest = record.facts.submission;
+        if let Some((_, submission)) = self.cache.lock().iter().find(|(cached, _)| *cached == digest) {
+            return Ok(submission.clone());
+        }
+        let bytes = self.stored.load(record).await?;
+        let submission = codec::decode(&bytes).map_err(|_| "it was submitted to another release of Baton")?;
+        Ok(self.remember(digest, submission))
+    }
+
+    /// See [`SubmissionStore::remove`].
+    pub async fn remove(&self, digest: Digest) -> Result<(), Unavailable> {
+        self.stored.remove(digest).await
+    }
+
+    fn remember(&self, digest: Digest, submission: Submission) -> Arc<Submission> {
+        let submission = Arc::new(submission);
+        let mut cache = self.cache.lock();
+        cache.truncate(MAX_CACHED - 1);
+        cache.push_front((digest, submission.clone()));
+        submission
+    }
+}

@@ -1,0 +1,69 @@
+//! What a run is taken to need. It is worked out once, at submission.
+
+use std::sync::Arc;
+
+use baton_plan::{Graph, Role, Scope, Sizing, Strategy};
+use baton_protocol::{Digest, admission::Demand, copies::DURABLE_COPIES, view::Submit};
+
+use crate::{Summary, Tuning};
+
+/// A guess at the size of a prepared row.
+const ROW_BYTES: u64 = 48;
+
+/// In a crowded fleet a run gets this part of its width.
+const LEAN_DIVISOR: usize = 6;
+
+/// Of a run of the workflow with this summary.
+pub(crate) fn demand(request: &Submit, summary: &Summary, tuning: &Tuning) -> Demand {
+    let workers = workers(request, summary.rows, tuning);
+    Demand {
+        analyst: request.owner.clone(),
+        data: summary.largest_input,
+        tables: summary.prepared_tables,
+        bytes: summary.rows.saturating_mul(ROW_BYTES),
+        workers,
+        lean_workers: request.workers.unwrap_or(workers / LEAN_DIVISOR).max(DURABLE_COPIES),
+    }
+}
+
+/// No run is made so lean that it spills, or has its workers' memory for tables to itself.
+pub(crate) fn with_room(demand: Demand, footprint_bytes: u64, table_bytes: u64) -> Demand {
+    let to_fit = demand.bytes.max(footprint_bytes).div_ceil((table_bytes / 2).max(1)) as usize;
+    Demand { lean_workers: to_fit.clamp(demand.lean_workers, demand.workers), ..demand }
+}
+
+/// How many workers a run would like, that works on about so many rows at a time.
+pub fn workers(request: &Submit, rows: u64, tuning: &Tuning) -> usize {
+    request.workers.unwrap_or(width(rows / tuning.rows_per_worker)).max(DURABLE_COPIES)
+}
+
+/// How many workers a run gets, if so many could each have the fewest rows that are worth a worker. What a worker
+/// spends on markers grows with the worker group, so in a wider worker group each needs more rows; up to 20 times as
+/// many, from where the grid keeps that cost down.
+fn width(most: u64) -> usize {
+    (4 * most).isqrt().max(most / 20).min(most) as usize
+}
+
+/// Workflows whose loops read the same prepared tables with one size of worker group and one strategy do so with any.
+/// This strategy needs no search.
+pub(crate) fn prepared_tables(graph: Arc<Graph>) -> Digest {
+    let sizing = Sizing {
+        workers: 2,
+        shards: 2,
+        threads: 1,
+        is_loopback: false,
+        quiet_bytes: None,
+        all_rule_columns: false,
+        tracks_errors: false,
+        table_bytes: u64::MAX,
+        strategy: Strategy::Shuffle,
+    };
+    let plan = baton_optimizer::plan(graph, sizing);
+    let read = plan.tables_read_in_loop();
+    let prepared =
+        read.map(|id| &plan.tables[id]).filter(|table| table.scope == Scope::Once && table.role == Role::Rows);
+    let mut fingerprints: Vec<_> = prepared.map(|table| table.fingerprint.to_le_bytes()).collect();
+    fingerprints.sort_unstable();
+    fingerprints.dedup();
+    Digest::of_parts(fingerprints)
+}

@@ -1,0 +1,177 @@
+//! What the child process does with a workflow.
+
+use std::{fmt::Write, panic::resume_unwind, sync::Arc, thread};
+
+use arrow::datatypes::SchemaRef;
+use baton_columns::ipc;
+use baton_connectors::Snapshot;
+use baton_operators::Program;
+use baton_plan::{Graph, Sizing, Strategy};
+use baton_protocol::{
+    Digest, codec,
+    delivery::Destination,
+    view::{Diagnostic, NamedTable, SavedVersion},
+};
+use baton_sandbox::{Task, report_progress};
+use baton_sql::{InputPath, Location, Workflow};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::predicates::NewPredicates;
+use crate::{Definition, Tuning, demand, submission::facts};
+
+/// For a program's list of the tasks that a sandbox can do.
+pub const DRY_RUN_TASK: Task = Task { name: "dry run", run: serve };
+
+/// A quarter of a compute thread's, so that what fits here fits there with room to spare.
+const STACK_BYTES: usize = 16 << 20;
+/// Each is listed and read by the worker that takes the submission.
+const MAX_INPUTS: usize = 256;
+const MAX_DIAGNOSTICS: usize = 100;
+/// Of a mistake's cause, and of its hint. Either may quote the workflow.
+const MAX_MESSAGE_BYTES: usize = 2000;
+/// The largest worker group that Baton is made for.
+const MOST_WORKERS: usize = 1000;
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Job {
+    Inputs(String),
+    Diagnostics(String, Vec<Option<Snapshot>>),
+    Check { definition: Definition, is_sandboxed: bool },
+    Predicates(NewPredicates),
+}
+
+/// All that a submission needs to know of the compiled workflow.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Summary {
+    /// The workflow's name.
+    pub name: String,
+    /// The most iterations that it runs.
+    pub iterations: u64,
+    /// About how many rows the run works on at a time.
+    pub rows: u64,
+    /// The fingerprint of the input with the most rows.
+    pub largest_input: Digest,
+    /// See [`baton_optimizer::footprint_bytes`].
+    pub footprint_bytes: u64,
+    /// See [`demand::prepared_tables`].
+    pub prepared_tables: Digest,
+    /// The state tables and the sinks, without rows.
+    pub columns: SavedVersion,
+    /// See [`Workflow::destinations`].
+    pub destinations: Vec<(Destination, usize, usize)>,
+}
+
+fn serve(request: Vec<u8>) -> Vec<u8> {
+    let job = codec::decode(&request).expect("this same program has encoded it");
+    stacker::grow(STACK_BYTES, || Job::run(job)).into()
+}
+
+impl Job {
+    /// Gives an encoded `Result<_, Vec<Diagnostic>>`.
+    fn run(self) -> Bytes {
+        match self {
+            Self::Inputs(workflow) => reply(inputs(&workflow)),
+            Self::Diagnostics(workflow, inputs) => {
+                reply(Workflow::parse(&workflow).and_then(|workflow| compile(&workflow, &inputs)).map(drop))
+            }
+            Self::Check { definition, is_sandboxed } => reply(check(definition, is_sandboxed)),
+            Self::Predicates(predicates) => {
+                predicates.compile();
+                reply(Ok(()))
+            }
+        }
+    }
+}
+
+fn reply<T: Serialize>(mut outcome: Result<T, Vec<Diagnostic>>) -> Bytes {
+    if let Err(diagnostics) = &mut outcome {
+        diagnostics.truncate(MAX_DIAGNOSTICS);
+        let texts = diagnostics.iter_mut().flat_map(|diagnostic| [&mut diagnostic.cause, &mut diagnostic.hint]);
+        for text in texts.filter(|text| text.len() > MAX_MESSAGE_BYTES) {
+            text.replace_range(text.floor_char_boundary(MAX_MESSAGE_BYTES).., "...");
+        }
+    }
+    codec::encode(&outcome)
+}
+
+fn inputs(workflow: &str) -> Result<Vec<InputPath>, Vec<Diagnostic>> {
+    let parsed = Workflow::parse(workflow)?;
+    let Some(extra) = parsed.inputs().get(MAX_INPUTS) else { return Ok(parsed.inputs().to_vec()) };
+    let cause = format!("a workflow can have at most {MAX_INPUTS} inputs");
+    let hint = "files with the same columns can be one input: name their folder".into();
+    Err(vec![Diagnostic { line: extra.line, column: extra.column, cause, hint }])
+}
+
+fn check(definition: Definition, is_sandboxed: bool) -> Result<Summary, Vec<Diagnostic>> {
+    let workflow = Workflow::parse(&definition.workflow)?;
+    let graph = Arc::new(compile(&workflow, &Vec::from_iter(definition.inputs.into_iter().map(Some)))?);
+    let footprint_bytes = || baton_optimizer::footprint_bytes(&graph);
+    let prepared_tables = || demand::prepared_tables(graph.clone());
+    // Without a sandbox, as in the simulator, there are no threads, and a further plan would protect nothing.
+    let (footprint_bytes, prepared_tables) = match is_sandboxed {
+        true => side_by_side(|| side_by_side(footprint_bytes, prepared_tables), || try_later_plan(&graph)).0,
+        false => (footprint_bytes(), prepared_tables()),
+    };
+    Ok(Summary::of(&workflow, &graph, footprint_bytes, prepared_tables))
+}
+
+/// The analyst is waiting. Both threads count against the same limits.
+fn side_by_side<A: Send, B>(one: impl FnOnce() -> A + Send, other: impl FnOnce() -> B) -> (A, B) {
+    thread::scope(|scope| {
+        let one = thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, one).expect("a thread starts");
+        let other = other();
+        (one.join().unwrap_or_else(|panic| resume_unwind(panic)), other)
+    })
+}
+
+fn compile(workflow: &Workflow, inputs: &[Option<Snapshot>]) -> Result<Graph, Vec<Diagnostic>> {
+    let known = Vec::from_iter(inputs.iter().map(|input| input.as_ref().map(facts)));
+    let report = |location: &Location| report_progress(&codec::encode(location));
+    workflow.compile_reporting(&Vec::from_iter(known.iter().map(Option::as_ref)), &report)
+}
+
+/// Makes and explains a plan like the largest that the run may come to: with every column, with errors as values, and
+/// for the widest worker group. The summary has had the usual rewrites made, which are the other extreme.
+fn try_later_plan(graph: &Arc<Graph>) {
+    let sizing = Sizing {
+        workers: MOST_WORKERS,
+        shards: MOST_WORKERS,
+        threads: 1,
+        is_loopback: false,
+        quiet_bytes: Tuning::default().relayed_bytes(MOST_WORKERS),
+        all_rule_columns: true,
+        tracks_errors: true,
+        table_bytes: 1 << 30,
+        strategy: Strategy::Cheapest,
+    };
+    let plan = Arc::new(baton_optimizer::plan(graph.clone(), sizing));
+    _ = write!(String::new(), "{plan}");
+    Program::new(plan);
+}
+
+impl Summary {
+    fn of(workflow: &Workflow, graph: &Graph, footprint_bytes: u64, prepared_tables: Digest) -> Self {
+        let empty = |name: &str, schema: &SchemaRef| NamedTable {
+            name: name.into(),
+            arrow: ipc::encode(schema, &[]).expect("every type of a plan has an IPC form"),
+        };
+        let largest_input = graph.inputs.iter().max_by_key(|input| input.rows);
+        // A stream's rows are decoded anew in each iteration, which is far more work than a pass over prepared ones.
+        let rows = graph.inputs.iter().map(|input| input.rows.saturating_mul(if input.is_stream { 8 } else { 1 }));
+        Self {
+            name: graph.name.clone(),
+            iterations: graph.iterations,
+            rows: rows.fold(0, u64::saturating_add),
+            largest_input: Digest(largest_input.map_or(0, |input| input.fingerprint)),
+            footprint_bytes,
+            columns: SavedVersion {
+                version: 0,
+                state: graph.state.iter().map(|table| empty(&table.name, &table.schema)).collect(),
+                sinks: graph.sinks.iter().map(|sink| empty(&sink.name, &sink.schema)).collect(),
+            },
+            destinations: workflow.destinations(),
+            prepared_tables,
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Rules' predicates are SQL that a run can generate, so they are compiled, and have their dry run, in mid-run.
+//!
+//! Where exactly a limit of time or memory is reached differs from one try to the next, and whether a run fails must
+//! not. So a predicate that passes a limit pauses its run, and does not fail it.
+
+use std::{sync::Arc, time::Duration};
+
+use arrow::datatypes::{Field, Schema};
+use baton_columns::ipc;
+use baton_plan::{EvalError, Expr, PredicateParser, ScopeColumn};
+use baton_protocol::codec;
+use baton_sandbox::{Limits, Stop, report_progress};
+use baton_sql::Predicates;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{DRY_RUN_TASK, job::Job};
+
+/// For the predicates that are new in one version of a rule set. The run's other lanes wait for them meanwhile.
+const LIMITS: Limits =
+    Limits { memory_bytes: 128 << 20, processor_time: Some(Duration::from_secs(3)), may_yield: false };
+
+/// Parses predicates as [`Predicates`] does, after a dry run of those that are not simple.
+#[derive(Debug)]
+pub(crate) struct VettedPredicates;
+
+/// Predicates, and the columns that they may name.
+#[derive(Serialize, Deserialize)]
+pub(super) struct NewPredicates {
+    texts: Vec<String>,
+    /// The columns' names and types, as a table without rows.
+    columns: Bytes,
+    /// Each column's table.
+    tables: Vec<Option<String>>,
+}
+
+impl PredicateParser for VettedPredicates {
+    fn parse(&self, text: &str, scope: &Arc<[ScopeColumn]>) -> Result<Expr, EvalError> {
+        Predicates.parse(text, scope)
+    }
+
+    fn vet(&self, texts: &[&str], scope: &[ScopeColumn]) -> Result<(), (usize, EvalError)> {
+        let doubtful = Vec::from_iter((0..texts.len()).filter(|&at| !Predicates::is_simple(texts[at], scope)));
+        if doubtful.is_empty() || !baton_sandbox::is_available() {
+            return Ok(());
+        }
+        let job = Job::Predicates(NewPredicates::new(doubtful.iter().map(|&at| texts[at].into()).collect(), scope));
+        let mut progress = Vec::new();
+        let outcome = baton_sandbox::call_with_progress(DRY_RUN_TASK, LIMITS, &codec::encode(&job), &mut progress);
+        outcome.map(drop).map_err(|stop| {
+            let reached = doubtful[codec::decode(&progress).unwrap_or(0_usize)];
+            let cause = format!("compiling its predicate {stop}");
+            match stop {
+                Stop::Memory(_) | Stop::Time | Stop::Crash(_) => (reached, EvalError::Halted(cause)),
+                Stop::Cancelled | Stop::Unavailable(_) => (reached, EvalError::Interrupted(cause)),
+            }
+        })
+    }
+}
+
+impl NewPredicates {
+    fn new(texts: Vec<String>, scope: &[ScopeColumn]) -> Self {
+        let fields =
+            Vec::from_iter(scope.iter().map(|column| Field::new(&column.name, column.data_type.clone(), true)));
+        let columns = ipc::encode(&Schema::new(fields).into(), &[]).expect("every type of a plan has an IPC form");
+        Self { texts, columns, tables: scope.iter().map(|column| column.table.clone()).collect() }
+    }
+
+    /// Does what the worker will: it keeps them all in memory, and stops at the first that is bad.
+    pub fn compile(self) {
+        let schema = ipc::decode(&self.columns).expect("this same program has encoded it").schema();
+        let column = |(field, table): (&Arc<Field>, _)| ScopeColumn {
+            table,
+            name: field.name().clone(),
+            data_type: field.data_type().clone(),
+        };
+        let scope = schema.fields().iter().zip(self.tables).map(column).collect();
+        let parse = |(at, text): (usize, &String)| {
+            report_progress(&codec::encode(&at));
+            Predicates.parse(text, &scope)
+        };
+        _ = self.texts.iter().enumerate().map(parse).collect::<Result<Vec<_>, _>>();
+    }
+}

@@ -1,0 +1,28 @@
+//! From the text of a submitted workflow to its plans.
+//!
+//! A submission is a workflow with its inputs pinned to exact files. It is compiled and planned in a sandboxed child
+//! process first, which is called its dry run, and only then by workers. This crate knows nothing of epochs.
+//!
+//! | file | what it holds |
+//! | --- | --- |
+//! | `submission` | a checked workflow with its pinned inputs |
+//! | `cache` | the submissions that this worker has used lately |
+//! | `dry_run/` | compiling and planning in a child process with limits |
+//! | `plans` | the graphs and plans that this worker has made lately |
+//! | `demand` | how many workers and how much memory a run is taken to need |
+//! | `tuning` | the sizes that change how a run goes, and never what it gives |
+
+mod cache;
+pub mod demand;
+mod dry_run;
+mod plans;
+mod submission;
+mod tuning;
+
+pub use crate::{
+    cache::Submissions,
+    dry_run::{DRY_RUN_TASK, Summary},
+    plans::{MAX_WORKFLOW_BYTES, Plans},
+    submission::{Definition, PinnedInput, Submission, check},
+    tuning::Tuning,
+};

@@ -1,0 +1,182 @@
+//! A submitted workflow with its pinned inputs.
+
+use std::sync::Arc;
+
+use baton_connectors::{File, InputError, Snapshot};
+use baton_host::Turn;
+use baton_inputs::{DataRoot, Inputs, pin_input};
+use baton_plan::Graph;
+use baton_protocol::{
+    Digest,
+    access::{Clearance, Sources},
+    admission::Demand,
+    codec,
+    view::{Diagnostic, Refusal, SavedVersion, Submit},
+};
+use baton_sql::{InputFacts, InputPath, Workflow};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Plans, Summary, Tuning, demand,
+    dry_run::{self, VettedPredicates},
+};
+
+const INPUTS_AT_ONCE: usize = 8;
+
+/// Checks a workflow against the inputs under the data root, as a submission would.
+pub fn check(workflow: &str, data: &str) -> Result<Arc<Graph>, Refusal> {
+    let paths = dry_run::inputs(workflow.into())?;
+    let pins = paths.iter().map(|input| baton_connectors::pin(data, &input.path)).collect();
+    let (definition, _) = Definition::new(workflow, data, &paths, pins)?;
+    dry_run::check(definition.clone())?;
+    definition.compile().map_err(Refusal::Diagnostics)
+}
+
+/// All that it takes to plan a run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Definition {
+    /// The workflow's text.
+    pub workflow: String,
+    /// The data root that its inputs' paths are relative to.
+    pub data: String,
+    /// Without their files, which go only to the workers that read them.
+    pub inputs: Vec<Snapshot>,
+}
+
+/// An input's files: all of them, or those of a stream's first batch.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PinnedInput {
+    /// As the workflow gives it.
+    pub path: String,
+    /// Each with its digest.
+    pub files: Vec<File>,
+}
+
+/// A workflow that has passed its checks, with its inputs pinned. It is stored for as long as its run exists.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Submission {
+    /// What is planned.
+    pub definition: Definition,
+    /// What is read, in the order of the workflow's inputs.
+    pub inputs: Vec<PinnedInput>,
+    /// About how many rows the run works on at a time.
+    pub rows: u64,
+    /// What the run asks of the scheduler.
+    pub demand: Demand,
+    /// See [`baton_optimizer::footprint_bytes`].
+    pub footprint_bytes: u64,
+    /// The state tables and the sinks, without rows.
+    pub columns: SavedVersion,
+    /// Makes the digest of each submission its own.
+    nonce: u64,
+}
+
+impl Definition {
+    /// `pins` are those of the workflow's `paths`, in order. If one has failed, this makes a dry run.
+    fn new(
+        workflow: &str,
+        data: &str,
+        paths: &[InputPath],
+        pins: Vec<Result<Snapshot, InputError>>,
+    ) -> Result<(Self, Vec<PinnedInput>), Refusal> {
+        // That is no mistake, and the client should try again.
+        if let Some(Err(outage)) = pins.iter().find(|pin| matches!(pin, Err(InputError::Io { transient: true, .. }))) {
+            return Err(Refusal::Unavailable(outage.to_string()));
+        }
+        let diagnostic = |(input, pin): (&InputPath, &Result<Snapshot, InputError>)| {
+            let cause = format!("input `{}`: {}", input.name, pin.as_ref().err()?);
+            let hint = format!("give a Parquet or CSV file, or a folder of them, relative to the data root {data}");
+            Some(Diagnostic { line: input.line, column: input.column, cause, hint })
+        };
+        let mut diagnostics: Vec<_> = paths.iter().zip(&pins).filter_map(diagnostic).collect();
+        if !diagnostics.is_empty() {
+            let mut known = Vec::from_iter(pins.into_iter().map(Result::ok));
+            known.iter_mut().flatten().for_each(|input| input.files.clear());
+            diagnostics.extend(dry_run::diagnostics(workflow.into(), known));
+            return Err(Refusal::Diagnostics(diagnostics));
+        }
+        let mut inputs: Vec<Snapshot> = pins.into_iter().flatten().collect();
+        let take_files = |(input, snapshot): (&InputPath, &mut Snapshot)| PinnedInput {
+            path: input.path.clone(),
+            files: std::mem::take(&mut snapshot.files),
+        };
+        let pinned = paths.iter().zip(&mut inputs).map(take_files).collect();
+        Ok((Self { workflow: workflow.into(), data: data.into(), inputs }, pinned))
+    }
+
+    /// The key of whatever is made from it.
+    pub fn digest(&self) -> Digest {
+        Digest::of(&codec::encode(self))
+    }
+
+    /// The name of a worker's outage if its copy of these inputs is not the pinned one.
+    pub fn outage_scope(&self) -> String {
+        let inputs = Digest::of_parts(self.inputs.iter().map(|input| input.fingerprint.to_le_bytes()));
+        format!("{} ({inputs})", self.data)
+    }
+
+    /// Whether a worker with these outages cannot read the inputs.
+    pub fn is_among(&self, outages: &[String]) -> bool {
+        !outages.is_empty() && (outages.contains(&self.data) || outages.contains(&self.outage_scope()))
+    }
+
+    /// The length of the workflow's text.
+    pub fn workflow_bytes(&self) -> usize {
+        self.workflow.len()
+    }
+
+    /// In all inputs; of a stream, in its first batch.
+    pub fn rows(&self) -> u64 {
+        self.inputs.iter().map(|input| input.rows).sum()
+    }
+
+    /// Only for a workflow that has passed its dry run.
+    pub fn compile(&self) -> Result<Arc<Graph>, Vec<Diagnostic>> {
+        let graph = Workflow::parse(&self.workflow)?.compile(&Vec::from_iter(self.inputs.iter().map(facts)))?;
+        Ok(Arc::new(Graph { predicates: Arc::new(VettedPredicates), ..graph }))
+    }
+}
+
+pub(crate) fn facts(input: &Snapshot) -> InputFacts {
+    InputFacts {
+        schema: input.schema(),
+        rows: input.rows,
+        variety: input.variety.clone(),
+        fingerprint: input.fingerprint,
+    }
+}
+
+impl Submission {
+    /// Pins the inputs and checks the workflow. This reads files. A worker has `table_bytes` of memory for tables.
+    pub async fn new(
+        plans: &Plans,
+        inputs: &Arc<Inputs>,
+        tuning: &Tuning,
+        table_bytes: u64,
+        request: &Submit,
+        clearance: &Clearance,
+    ) -> Result<(Self, Summary, Sources), Refusal> {
+        let (host, turn) = (&plans.host, Turn::brief(&request.owner, &request.id));
+        let workflow = request.workflow.clone();
+        let paths = plans.dry_runs.run(turn, move || dry_run::inputs(workflow)).await?;
+        // Before any file is looked at, as even a mistake would tell of its columns.
+        let sources =
+            clearance.sources(&request.data, &Vec::from_iter(paths.iter().map(|input| input.path.clone())))?;
+        let root = DataRoot { inputs, name: &request.data, turn };
+        let mut pins = Vec::new();
+        for paths in paths.chunks(INPUTS_AT_ONCE) {
+            pins.extend(join_all(Vec::from_iter(paths.iter().map(|input| pin_input(root, &input.path)))).await);
+        }
+        let (workflow, data) = (request.workflow.clone(), request.data.clone());
+        let define = move || Definition::new(&workflow, &data, &paths, pins);
+        let (definition, inputs) = plans.dry_runs.run(turn, define).await?;
+        let summary = plans.check(turn, &definition).await?;
+
+        let Summary { rows, footprint_bytes, .. } = summary;
+        let demand = demand::demand(request, &summary, tuning);
+        let demand = demand::with_room(demand, footprint_bytes, table_bytes);
+        let (columns, nonce) = (summary.columns.clone(), host.runtime.random());
+        Ok((Self { definition, inputs, rows, demand, footprint_bytes, columns, nonce }, summary, sources))
+    }
+}

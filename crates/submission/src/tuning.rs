@@ -1,0 +1,105 @@
+//! Sizes that change how a run goes, and never what it gives. The simulator shrinks them, so that tiny workflows take
+//! the paths of large ones. A worker group uses its coordinator's.
+
+use std::time::Duration;
+
+use baton_optimizer::Replanning;
+use baton_plan::Strategy;
+use baton_protocol::{Rank, admission::Policy, grid::Grid};
+use serde::{Deserialize, Serialize};
+
+/// See the module.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Tuning {
+    /// How the planner chooses where rows go.
+    pub strategy: Strategy,
+    /// When a run changes its plan, having counted its rows.
+    pub replanning: Replanning,
+    /// Whether a run tracks errors from the start, and not only once an expression has failed.
+    pub always_tracks_errors: bool,
+    /// A worker group of at least so many sends markers and small frames through the grid, and a smaller one sends all
+    /// direct.
+    pub grid_from_workers: usize,
+    /// In the grid, a channel with more than this in a version sends it direct. A relayed byte crosses the network
+    /// twice, and from about here on that costs more than packets, credit and acknowledgements of its own.
+    pub quiet_bytes: usize,
+    /// The windows of all channels that end on one worker add up to this. A sender may pass its window by half, so what
+    /// a worker holds for alignment stays under one and a half times this, whatever the skew and the size of the data.
+    pub credit_bytes: usize,
+    /// No window is smaller, or credit would cost more packets than rows do.
+    pub min_window_bytes: usize,
+    /// A run gets at most a worker for so many rows. With fewer, another worker costs more in markers than it saves.
+    pub rows_per_worker: u64,
+    /// Likewise a shard.
+    pub rows_per_shard: u64,
+    /// Likewise a shard that keeps no further thread busy, and is there only so that a worker's share can be spread.
+    pub rows_per_spreading_shard: u64,
+    /// The loop takes several shards in one lane, if an exchange would otherwise have a piece for fewer rows than this.
+    pub rows_per_piece: u64,
+    /// The workers' pace is measured over no less time, and shards move only to gain more.
+    pub pace_time: Duration,
+    /// Before a shuffle, a worker is given this many hundredths of its due splits, and asks for more as it goes.
+    pub given_percent: usize,
+    /// No split of an input is made smaller.
+    pub min_split_bytes: u64,
+    /// Loop End saves up to this much of a version's carried rows, from all workers together, which spares each of them
+    /// an fsync. Beyond it they write their own files, so that no large table passes through one worker.
+    pub inline_carried_bytes: usize,
+    /// A checkpoint's files are cut to about this size, so that none holds up a socket or a disk for long.
+    pub file_bytes: usize,
+    /// However small a worker's budget, its operators may hold this much before a run is paused.
+    pub least_operator_bytes: u64,
+    /// Whether a large file whose inode, size and times are the same as when it was last read is taken to be unchanged.
+    /// Each worker goes by its own.
+    pub caches_digests: bool,
+    /// How many runs go at once. The scheduler's counts.
+    pub admission: Policy,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            strategy: Strategy::default(),
+            replanning: Replanning::default(),
+            always_tracks_errors: false,
+            grid_from_workers: 48,
+            quiet_bytes: 16 << 10,
+            credit_bytes: 20 << 20,
+            min_window_bytes: 8 << 10,
+            rows_per_worker: 100_000,
+            rows_per_shard: 50_000,
+            rows_per_spreading_shard: 800_000,
+            rows_per_piece: 50_000,
+            pace_time: Duration::from_secs(1),
+            given_percent: 25,
+            min_split_bytes: 6 << 20,
+            inline_carried_bytes: 2 << 20,
+            file_bytes: 8 << 20,
+            least_operator_bytes: 512 << 20,
+            caches_digests: true,
+            admission: Policy::default(),
+        }
+    }
+}
+
+impl Tuning {
+    /// The grid of such a worker group, if it has one.
+    pub fn grid(&self, workers: usize, coordinator: Rank) -> Option<Grid> {
+        self.has_grid(workers).then(|| Grid::new(workers, coordinator))
+    }
+
+    fn has_grid(&self, workers: usize) -> bool {
+        workers >= self.grid_from_workers.max(2)
+    }
+
+    /// The same, with no more credit than suits a worker with this budget.
+    pub fn within(self, memory_bytes: u64) -> Self {
+        let most_credit_bytes = (memory_bytes / 16).max(2 << 20) as usize;
+        Self { credit_bytes: self.credit_bytes.min(most_credit_bytes), ..self }
+    }
+
+    /// What a channel of such a worker group may send through a relay in one version, if it has relays.
+    pub fn relayed_bytes(&self, workers: usize) -> Option<usize> {
+        self.has_grid(workers).then_some(self.quiet_bytes)
+    }
+}
