@@ -154,3 +154,41 @@ fn only_short_predicates_of_operators_are_simple() {
         assert!(!Predicates::is_simple(other, &scope), "{other}");
     }
 }
+
+/// Each of these was once accepted, and gave an answer as if the words were not there or meant something else.
+#[test]
+fn syntax_that_would_be_ignored_is_refused_by_name() {
+    let span = "(SELECT INTERVAL '1' DAY AS span FROM claims)";
+    for (sql, words) in [
+        ("SELECT sum(2)(amount) FROM claims", "two lists of arguments"),
+        ("SELECT abs(DISTINCT amount) FROM claims", "a clause of an aggregate"),
+        ("SELECT id FROM claims ORDER BY id LIMIT 1 FETCH FIRST 3 ROWS ONLY", "LIMIT together with FETCH"),
+        ("SELECT id FROM claims ORDER BY id LIMIT 1 BY region FETCH FIRST 3 ROWS ONLY", "LIMIT ... BY"),
+        ("SELECT id FROM claims SETTINGS a = 1", "SETTINGS"),
+        ("SELECT id FROM claims FOR JSON AUTO", "FOR clause"),
+        ("SELECT id FROM claims FORMAT JSON", "FORMAT"),
+        ("FROM claims |> SELECT id", "pipe"),
+        ("SELECT id FROM claims PARTITION (p1)", "PARTITION"),
+        ("SELECT id FROM claims WITH (NOLOCK)", "table hint"),
+        ("SELECT * FROM claims WITH ORDINALITY", "WITH ORDINALITY"),
+        ("SELECT * FROM claims AS c(a TEXT, b TEXT, c TEXT)", "a type in"),
+        ("WITH c(a TEXT) AS (SELECT id FROM claims) SELECT a FROM c", "a type in"),
+        ("SELECT b.id FROM claims POSITIONAL JOIN claims b", "no condition"),
+        ("SELECT * ILIKE 'i%' FROM claims", "ILIKE"),
+        ("SELECT * REPLACE (amount + 1 AS amont) FROM claims", "no column `amont`"),
+        ("SELECT CAST(amount AS FLOAT(53)) FROM claims", "FLOAT(n)"),
+        ("SELECT count(*) FROM claims GROUP BY ROLLUP (1)", "position in a grouping set"),
+        ("SELECT amount * 1_000 FROM claims", "`1_000` is not a number"),
+        ("SELECT id FROM claims WHERE id = 1 /*! OR id = 2 */", "`/*!`"),
+        ("SELECT count(*) OVER (ORDER BY id RANGE '-1' PRECEDING) FROM claims", "negative"),
+        ("SELECT count(*) OVER (ORDER BY to_timestamp(id) RANGE 2 PRECEDING) FROM claims", "cannot be measured"),
+        (&format!("SELECT count(*) FROM {span} GROUP BY span"), "INTERVAL in GROUP BY"),
+        (&format!("SELECT max(span) IS NULL FROM {span}"), "INTERVAL in `min` or `max`"),
+        (&format!("SELECT DISTINCT span FROM {span}"), "INTERVAL in DISTINCT"),
+        (&format!("{span} EXCEPT ALL {span}"), "INTERVAL in INTERSECT or EXCEPT"),
+    ] {
+        let diagnostics = step(sql).map(|_| ()).expect_err(sql);
+        assert!(diagnostics[0].cause.contains(words), "{sql}: {diagnostics:?}");
+    }
+    step("SELECT '/*! text */' AS a, /*+ a hint */ 1e3 AS b FROM claims WHERE id IN (1)AND id = 1AND true").unwrap();
+}

@@ -5,6 +5,7 @@
 //! compile until someone has decided what becomes of it. Parquet's own types are matched in the same way where files
 //! are read, in `baton-connectors`.
 
+mod decimals;
 mod file;
 mod mapping;
 mod nested;
@@ -12,6 +13,7 @@ mod temporal;
 mod text;
 mod zoned;
 
+pub use decimals::{floats_to_decimals, is_float_to_decimal};
 pub use file::{PLAN_SCHEMA_KEY, convert_for_file, decode_schema};
 pub use mapping::{Unsupported, check_zone, in_file, in_plan, in_postgres};
 pub use nested::{convert_leaves, map_leaves};

@@ -49,7 +49,7 @@ pub(super) fn function(name: &str, arguments: &[Column]) -> Option<Column> {
         ("round", [x, digits]) => {
             let digits = constant_int(digits.as_constant()?).filter(|digits| (0..=15).contains(digits))?;
             let factor = 10u64.pow(digits as u32) as f64;
-            map(x, move |x| (x * factor).round() / factor)
+            map(x, move |x| if (x * factor).is_infinite() { x } else { (x * factor).round() / factor })
         }
         ("signum", [x]) => map(x, |x| if x == 0.0 { 0.0 } else { x.signum() }),
         ("nanvl", [x, y]) if y.nulls().is_none() => zip(x, y, |a, b| if a.is_nan() { b } else { a }),

@@ -10,6 +10,7 @@ mod exp_ln;
 mod function;
 mod growth;
 mod math;
+mod overflow;
 mod sandboxed;
 
 use std::sync::{Arc, LazyLock};
@@ -22,7 +23,7 @@ use arrow::{
 pub(crate) use attempt::{Attempt, by_halves, failed_rows, first_errors};
 use baton_plan::EvalError;
 use baton_sandbox::Supervisor;
-use baton_types::{add_intervals, cast_to_text, is_zoned_sum};
+use baton_types::{add_intervals, cast_to_text, floats_to_decimals, is_float_to_decimal, is_zoned_sum};
 pub(crate) use cheap::is_short_search;
 pub(crate) use control::{choose, logic, rows_equal_to};
 use datafusion_common::config::ConfigOptions;
@@ -99,6 +100,9 @@ impl Call<'_> {
             {
                 cast_to_text(&array()?)?
             }
+            Function::Cast | Function::TryCast if is_float_to_decimal(&arguments[0].data_type(), self.data_type) => {
+                floats_to_decimals(&array()?, self.data_type, matches!(self.function, Function::TryCast))?
+            }
             Function::Cast => return Ok(arguments[0].cast_to(self.data_type, None)?),
             Function::TryCast => compute::cast(&array()?, self.data_type)?,
             Function::Not => Arc::new(compute::not(conform(array()?, &DataType::Boolean)?.as_boolean())?),
@@ -136,6 +140,9 @@ fn binary(operator: Operator, mut arguments: Vec<ColumnarValue>, rows: usize) ->
     use Operator::*;
     if matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom) {
         arguments = arguments.into_iter().map(compare::comparable_value).collect::<Result<_, _>>()?;
+    }
+    if matches!(operator, BitwiseShiftLeft | BitwiseShiftRight) {
+        overflow::check_shift(&arguments[0].to_array(rows)?, &arguments[1].to_array(rows)?)?;
     }
     if operator == Plus && is_zoned_sum(&arguments[1].data_type(), &arguments[0].data_type()) {
         arguments.swap(0, 1);
@@ -177,13 +184,14 @@ fn scalar_function(
     corrections::apply(function.name(), args, data_type, rows, |args, rows| {
         growth::check_result(function.name(), &args, rows)?;
         let field = |data_type: DataType| Arc::new(Field::new("value", data_type, true));
-        Ok(function.invoke_with_args(ScalarFunctionArgs {
+        let result = function.invoke_with_args(ScalarFunctionArgs {
             arg_fields: args.iter().map(|argument| field(argument.data_type())).collect(),
-            args,
+            args: args.clone(),
             number_rows: rows,
             return_field: field(data_type.clone()),
             config_options: OPTIONS.clone(),
-        })?)
+        })?;
+        overflow::check_result(function.name(), &args, result, rows)
     })
 }
 

@@ -7,6 +7,7 @@ use std::{
 
 use arrow::datatypes::DataType;
 use baton_plan::{AggregateCall, AggregateFunction, Expr, ExprKind, SortKey};
+use baton_types::{floats_to_decimals, is_float_to_decimal};
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 use datafusion_functions::datetime::to_local_time;
@@ -108,11 +109,18 @@ pub fn cast(value: Expr, data_type: &DataType) -> Expr {
     // Arrow panics on a timestamp whose local time is beyond its calendar. As text, the engine has its own answer.
     if let ExprKind::Literal(known) = &value.kind
         && !matches!((&value.data_type, data_type), (DataType::Timestamp(_, Some(_)), DataType::Utf8))
-        && let Ok(Ok(converted)) = catch_unwind(AssertUnwindSafe(|| known.cast_to(data_type)))
+        && let Ok(Ok(converted)) = catch_unwind(AssertUnwindSafe(|| cast_constant(known, data_type)))
     {
         return Expr::literal(converted);
     }
     Expr { kind: ExprKind::Cast(Box::new(value)), data_type: data_type.clone() }
+}
+
+fn cast_constant(known: &ScalarValue, to: &DataType) -> datafusion_common::Result<ScalarValue> {
+    if !is_float_to_decimal(&known.data_type(), to) {
+        return known.cast_to(to);
+    }
+    ScalarValue::try_from_array(&floats_to_decimals(&known.to_array()?, to, false)?, 0)
 }
 
 /// A timestamp that loses its zone keeps the time on its clock, as one that gains a zone does. Arrow would give the time

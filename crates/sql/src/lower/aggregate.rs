@@ -5,7 +5,10 @@ use baton_plan::{AggregateCall, AggregateFunction, Expr};
 use baton_types::in_plan;
 use datafusion_expr::{self as df, GroupingSet, utils::grouping_set_to_exprlist};
 
-use super::{Lowered, Lowering, Result, Site};
+use super::{
+    Lowered, Lowering, Result, Site,
+    interval::{comparable, refuse_as_key},
+};
 use crate::{
     algebra::{Column, Op, Rel, expr::*},
     query::aggregate_named,
@@ -31,6 +34,7 @@ impl Lowering<'_> {
         let mut keys = vec![];
         for (key, field) in written.iter().zip(fields) {
             let key = stored(site.expr(key)?);
+            refuse_as_key(&key.data_type, "GROUP BY")?;
             keys.push((Column::new(field.name(), key.data_type.clone()), key));
         }
         // With grouping sets DataFusion has a column of its own here, which no query can name.
@@ -92,6 +96,11 @@ impl Site<'_, '_> {
         };
         if function == AggregateFunction::Sum && matches!(data_type, DataType::Interval(_)) {
             return Err(SqlError::unsupported("`sum` of an INTERVAL").near(name));
+        }
+        match function {
+            AggregateFunction::Min | AggregateFunction::Max => refuse_as_key(&data_type, "`min` or `max`")?,
+            AggregateFunction::Count if distinct => argument = comparable(argument),
+            _ => {}
         }
         // SQL gives such an aggregate to the outer query, and DataFusion to this one.
         if !columns_of(&argument).is_empty() && !self.rel.feeds(&argument) {

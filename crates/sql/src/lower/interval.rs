@@ -15,7 +15,10 @@ use datafusion_common::Result;
 use datafusion_expr::{ColumnarValue, Operator, ScalarFunctionArgs, ScalarUDFImpl, Signature, Volatility};
 
 use super::operation::repeatable;
-use crate::algebra::expr::{case, cast, is_null, null, test};
+use crate::{
+    algebra::expr::{case, cast, is_null, null, test},
+    sql_error::SqlError,
+};
 
 /// As in PostgreSQL and DuckDB, a month counts as 30 days and a day as 24 hours.
 const DAYS_IN_A_MONTH: i128 = 30;
@@ -29,6 +32,16 @@ pub(super) fn comparable(value: Expr) -> Expr {
     let interval = cast(value, &DataType::Interval(IntervalUnit::MonthDayNano));
     let function = Length(Signature::any(1, Volatility::Immutable));
     Expr { kind: ExprKind::Function(Arc::new(function.into()), vec![interval]), data_type: LENGTH }
+}
+
+/// Refuses an interval in a place that keeps one of several equal values. `1 month` and `30 days` are equal, but give
+/// different dates when they are added to one, and nothing says which of them to keep.
+pub(super) fn refuse_as_key(data_type: &DataType, place: &str) -> super::Result<()> {
+    if !matches!(data_type, DataType::Interval(_)) {
+        return Ok(());
+    }
+    let hint = "use a number, such as `date_part('epoch', x)`, or the difference of two timestamps";
+    Err(SqlError::new(format!("an INTERVAL in {place} is not supported"), hint))
 }
 
 /// `least` with [`Operator::Lt`] and `greatest` with [`Operator::Gt`]. They skip NULLs, and take the first of equals.

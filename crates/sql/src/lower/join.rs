@@ -6,7 +6,10 @@ use baton_plan::{Expr, JoinKind, ScopeColumn};
 use datafusion_common::{DFSchema, NullEquality};
 use datafusion_expr::{self as df, Distinct, JoinConstraint, JoinType, LogicalPlan, Operator};
 
-use super::{Lowered, Lowering, Result, Scope, Site};
+use super::{
+    Lowered, Lowering, Result, Scope, Site,
+    interval::{comparable, refuse_as_key},
+};
 use crate::{
     algebra::{Column, Rel, expr::*},
     sql_error::SqlError,
@@ -26,6 +29,7 @@ impl Lowering<'_> {
             keys.push((stored(self.site(&left).expr(left_key)?), stored(self.site(&right).expr(right_key)?)));
         }
         if join.null_equality == NullEquality::NullEqualsNull {
+            keys.iter().try_for_each(|(key, _)| refuse_as_key(&key.data_type, "INTERSECT or EXCEPT"))?;
             return Ok(set_operation(join, left, right, keys));
         }
         let both = Scope {
@@ -33,7 +37,8 @@ impl Lowering<'_> {
             columns: [&left.scope.columns[..], &right.scope.columns].concat(),
             from: Some([&left, &right].iter().flat_map(|side| side.scope.from.as_deref()).flatten().cloned().collect()),
         };
-        let on = keys.iter().map(|(left, right)| test(left.clone(), Operator::Eq, right.clone())).collect();
+        let equal = |(left, right): (Expr, Expr)| test(comparable(left), Operator::Eq, comparable(right));
+        let on = keys.iter().cloned().map(equal).collect();
         let (kind, first, second) = match join.join_type {
             JoinType::Inner => (JoinKind::Inner, left, right),
             JoinType::Left => (JoinKind::Left, left, right),

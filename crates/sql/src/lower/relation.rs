@@ -6,7 +6,11 @@ use baton_types::in_plan;
 use datafusion_common::{NullHandling, ScalarValue};
 use datafusion_expr::{self as df, Distinct, LogicalPlan, Operator};
 
-use super::{Lowered, Lowering, Result, aggregate::unaliased};
+use super::{
+    Lowered, Lowering, Result,
+    aggregate::unaliased,
+    interval::{comparable, refuse_as_key},
+};
 use crate::{
     algebra::{Column, Op, Rel, expr::*},
     sql_error::SqlError,
@@ -51,6 +55,9 @@ impl Lowering<'_> {
             }
             LogicalPlan::Distinct(Distinct::All(input)) => {
                 let input = self.relation(input)?;
+                for column in &input.scope.columns {
+                    refuse_as_key(&column.data_type, "DISTINCT, UNION, INTERSECT or EXCEPT")?;
+                }
                 let rel = input.rel.distinct(&input.scope.columns);
                 Ok(Lowered::table(rel.clone(), schema.clone(), rel.columns.clone()))
             }
@@ -118,7 +125,7 @@ impl Lowering<'_> {
     fn distinct_on(&mut self, distinct: &df::DistinctOn) -> Result<Lowered> {
         let input = self.relation(&distinct.input)?;
         let mut site = self.site(&input);
-        let partition_by = site.exprs(&distinct.on_expr)?.into_iter().map(stored).collect();
+        let partition_by = site.exprs(&distinct.on_expr)?.into_iter().map(stored).map(comparable).collect();
         let keys = site.sort_keys(distinct.sort_expr.as_deref().unwrap_or_default())?;
         let (rel, columns) = site.compute(&distinct.select_expr, &distinct.schema)?;
         let order = total_order(keys, &columns);

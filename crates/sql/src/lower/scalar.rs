@@ -90,7 +90,8 @@ impl Site<'_, '_> {
 
     pub(super) fn sort_keys(&mut self, keys: &[df::SortExpr]) -> Result<Vec<SortKey>> {
         let mut lower = |key: &df::SortExpr| {
-            Ok(SortKey { value: stored(self.uncast(&key.expr)?), descending: !key.asc, nulls_first: key.nulls_first })
+            let value = interval::comparable(stored(self.uncast(&key.expr)?));
+            Ok(SortKey { value, descending: !key.asc, nulls_first: key.nulls_first })
         };
         keys.iter().map(&mut lower).collect()
     }
@@ -175,6 +176,11 @@ impl Site<'_, '_> {
         if let ("least" | "greatest", DataType::Interval(_)) = (name, data_type) {
             let operator = if name == "least" { Operator::Lt } else { Operator::Gt };
             return interval::extreme(operator, self.exprs(&call.args)?, data_type);
+        }
+        if let ("nullif", DataType::Interval(_), [value, other]) = (name, data_type, &call.args[..]) {
+            let value = repeatable(self.expr(value)?, 2)?;
+            let is_equal = compare(value.clone(), Operator::Eq, self.expr(other)?)?;
+            return Ok(case(vec![(is_equal, null(data_type))], cast(value, data_type)));
         }
         if SHORTHANDS.contains(&name) {
             let context = SimplifyContext::builder().with_schema(self.scope.schema.clone()).build();

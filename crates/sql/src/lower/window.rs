@@ -1,12 +1,12 @@
 //! Window functions.
 
 use arrow::datatypes::DataType;
-use baton_plan::{Expr, Window, WindowCall, WindowFunction};
+use baton_plan::{Expr, SortKey, Window, WindowCall, WindowFunction};
 use baton_types::in_plan;
 use datafusion_common::ScalarValue;
 use datafusion_expr::{self as df, WindowFunctionDefinition, expr::NullTreatment};
 
-use super::{Lowered, Lowering, Result, Site, aggregate::unaliased};
+use super::{Lowered, Lowering, Result, Site, aggregate::unaliased, frame::fitted_frame, interval::comparable};
 use crate::{
     algebra::{Column, Op, Rel, expr::*},
     sql_error::SqlError,
@@ -23,9 +23,10 @@ impl Lowering<'_> {
             let df::Expr::WindowFunction(written) = unaliased(written) else {
                 return Err(SqlError::unsupported(&format!("`{written}`")));
             };
-            let partition_by: Vec<_> = site.exprs(&written.params.partition_by)?.into_iter().map(stored).collect();
+            let partition_by: Vec<_> =
+                site.exprs(&written.params.partition_by)?.into_iter().map(stored).map(comparable).collect();
             let order_by = site.sort_keys(&written.params.order_by)?;
-            let call = site.window_call(written, field.data_type())?;
+            let call = site.window_call(written, &order_by, field.data_type())?;
             let column = site.lowering.result_column(field.name(), written.fun.name(), &call.data_type);
             columns.push(column.clone());
             match windows.iter_mut().find(|(it, _)| it.partition_by == partition_by && it.order_by == order_by) {
@@ -55,7 +56,12 @@ impl Lowering<'_> {
 }
 
 impl Site<'_, '_> {
-    fn window_call(&mut self, written: &df::expr::WindowFunction, data_type: &DataType) -> Result<WindowCall> {
+    fn window_call(
+        &mut self,
+        written: &df::expr::WindowFunction,
+        order_by: &[SortKey],
+        data_type: &DataType,
+    ) -> Result<WindowCall> {
         let (name, params) = (written.fun.name(), &written.params);
         let ignores_nulls = params.null_treatment == Some(NullTreatment::IgnoreNulls);
         let mut data_type = storable(&in_plan(data_type));
@@ -73,7 +79,7 @@ impl Site<'_, '_> {
         {
             data_type = DataType::Int64;
         }
-        Ok(WindowCall { function, frame: params.window_frame.clone(), data_type })
+        Ok(WindowCall { function, frame: fitted_frame(&params.window_frame, order_by)?, data_type })
     }
 }
 

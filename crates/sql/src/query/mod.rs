@@ -1,8 +1,10 @@
 //! From SQL text to DataFusion's logical plan: parse, [`survey`], [`rewrite`], [`bind`].
 
 mod bind;
+mod frames;
 mod functions;
 mod group_keys;
+mod ignored;
 mod long_sums;
 mod names;
 mod parse;
@@ -12,6 +14,7 @@ mod sort_keys;
 mod steady;
 mod survey;
 mod using;
+mod wildcards;
 
 pub use bind::Binder;
 pub use functions::{FIRST, RuleSetFunction, SIDE, aggregate_named, options, scalar_function};

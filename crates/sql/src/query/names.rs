@@ -11,7 +11,7 @@ use std::{
 
 use datafusion_sql::sqlparser::ast::{self, Ident, Visit, Visitor, visit_expressions};
 
-use super::{FIRST, argument, call, folded, folded_path, number, take};
+use super::{FIRST, argument, call, folded, folded_path, functions::REGISTRY, number, take};
 use crate::sql_error::SqlError;
 
 /// Names each computed item as it is written. Repeats, as in `SELECT id, 0, 0`, also get their position.
@@ -76,6 +76,21 @@ pub fn distinct_on_positions(select: &mut ast::Select) -> Result<(), SqlError> {
     Ok(())
 }
 
+/// In `SELECT 5, count(*) ... GROUP BY ALL`, DataFusion would group by the constant, and so give no row for no rows.
+pub fn group_all_by_no_constants(select: &mut ast::Select) {
+    use ast::SelectItem::{ExprWithAlias, UnnamedExpr};
+    if !matches!(select.group_by, ast::GroupByExpr::All(_))
+        || !select.projection.iter().all(|item| matches!(item, UnnamedExpr(_) | ExprWithAlias { .. }))
+    {
+        return;
+    }
+    let (totals, keys): (Vec<_>, Vec<_>) =
+        select.projection.iter().map(ItemSurvey::of).partition(|it| it.has_aggregate);
+    if !totals.is_empty() && keys.iter().all(|key| key.columns.is_empty() && key.unnest.is_none()) {
+        select.group_by = ast::GroupByExpr::Expressions(vec![], vec![]);
+    }
+}
+
 /// Below an `unnest` DataFusion puts the other items beside the columns that any item names, where an alias may
 /// clash with one of those. An item that seems to use the `unnest` stays above it.
 pub fn lift_above_unnest(select: &mut ast::Select) {
@@ -95,10 +110,12 @@ pub fn lift_above_unnest(select: &mut ast::Select) {
     }
 }
 
-/// The first `unnest` of a select item, outside its subqueries, and the columns that the item names.
+/// The columns that a select item names, and what it calls outside its subqueries.
 #[derive(Default)]
 struct ItemSurvey {
+    /// The first.
     unnest: Option<ast::Expr>,
+    has_aggregate: bool,
     columns: Vec<String>,
     depth: usize,
 }
@@ -130,6 +147,9 @@ impl Visitor for ItemSurvey {
             ast::Expr::CompoundIdentifier(path) => self.columns.extend(path.last().map(folded)),
             ast::Expr::Function(function) if self.depth == 0 && folded_path(&function.name) == "unnest" => {
                 self.unnest.get_or_insert_with(|| expr.clone());
+            }
+            ast::Expr::Function(function) if self.depth == 0 && function.over.is_none() => {
+                self.has_aggregate |= REGISTRY.aggregates.contains_key(&folded_path(&function.name));
             }
             _ => {}
         }

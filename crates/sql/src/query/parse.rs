@@ -7,7 +7,11 @@ use datafusion_sql::sqlparser::{
     tokenizer::{Token, TokenWithSpan, Tokenizer},
 };
 
-use super::{Survey, rewrite::rewrite};
+use super::{
+    Survey,
+    ignored::{refuse_ignored_syntax, refuse_misleading_tokens},
+    rewrite::rewrite,
+};
 use crate::sql_error::{Place, SqlError};
 
 const MAX_SQL_BYTES: usize = 1 << 20;
@@ -25,6 +29,7 @@ impl Query {
     pub fn parse(sql: &str) -> Result<Self, Vec<SqlError>> {
         let mut syntax = parse(sql, "a query is one SELECT", Parser::parse_query)?;
         let survey = Survey::of(&syntax)?;
+        refuse_ignored_syntax(&syntax)?;
         rewrite(&mut syntax)?;
         Ok(Self { syntax, survey })
     }
@@ -34,6 +39,7 @@ impl Query {
 pub fn parse_condition(sql: &str) -> Result<(ast::Expr, Survey), Vec<SqlError>> {
     let mut syntax = parse(sql, "a predicate is one condition, as after WHERE", Parser::parse_expr)?;
     let survey = Survey::of(&syntax)?;
+    refuse_ignored_syntax(&syntax)?;
     rewrite(&mut syntax)?;
     Ok((syntax, survey))
 }
@@ -57,6 +63,7 @@ fn parse<T>(
     if most_brackets_in_a_row(&tokens) > MAX_NESTING {
         return Err(vec![SqlError::too_large()]);
     }
+    refuse_misleading_tokens(sql, &tokens).map_err(|error| vec![error])?;
     let mut parser = Parser::new(&GenericDialect).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
     let parsed = rule(&mut parser).map_err(syntax)?;
     while parser.consume_token(&Token::SemiColon) {}

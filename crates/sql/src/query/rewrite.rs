@@ -8,11 +8,12 @@ use super::{
     argument, call, folded, folded_path,
     functions::{REGISTRY, RuleSetFunction, SERIES, rule_function_named},
     group_keys::tell_group_keys_apart,
-    names::{Calls, distinct_on_positions, lift_above_unnest, name_items, order_by_names},
+    names::{Calls, distinct_on_positions, group_all_by_no_constants, lift_above_unnest, name_items, order_by_names},
     number,
     sort_keys::hide_group_keys,
     survey::rule_set_of,
     take, using,
+    wildcards::resolve_wildcard_names,
 };
 use crate::sql_error::SqlError;
 
@@ -66,6 +67,8 @@ impl VisitorMut for Rewriter {
         if select.projection.is_empty() && select.flavor != ast::SelectFlavor::Standard {
             select.projection.push(ast::SelectItem::Wildcard(Default::default()));
         }
+        select.projection.iter_mut().for_each(resolve_wildcard_names);
+        group_all_by_no_constants(select);
         name_items(&mut select.projection);
         tell_group_keys_apart(select, None);
         distinct_on_positions(select).map_or_else(ControlFlow::Break, ControlFlow::Continue)

@@ -102,24 +102,10 @@ impl Visitor for Surveyor {
             let span = query.limit_clause.as_ref().map_or(Span::empty(), Spanned::span);
             self.sql_errors.push(SqlError::unordered_limit().near("fetch").at(span));
         }
-        if query.fetch.as_ref().is_some_and(|fetch| fetch.with_ties || fetch.percent) {
-            self.sql_errors.push(SqlError::unsupported("FETCH with PERCENT or WITH TIES").near("fetch"));
-        }
         ControlFlow::Continue(())
     }
 
     fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<()> {
-        // DataFusion would pass over some of these in silence.
-        let has_modifiers = matches!(&select.group_by, ast::GroupByExpr::Expressions(_, it) | ast::GroupByExpr::All(it) if !it.is_empty());
-        let clauses = [
-            (select.into.is_some(), "SELECT INTO"),
-            (select.prewhere.is_some(), "PREWHERE"),
-            (!select.connect_by.is_empty(), "CONNECT BY"),
-            (has_modifiers, "GROUP BY ... WITH"),
-        ];
-        for (_, clause) in clauses.into_iter().filter(|(is_there, _)| *is_there) {
-            self.sql_errors.push(SqlError::unsupported(clause).at(select.select_token.0.span));
-        }
         self.tables += usize::from(select.from.is_empty());
         stop_if(
             select.from.iter().map(|from| 1 + from.joins.len()).sum::<usize>() > MAX_JOINED || self.tables > MAX_TABLES,

@@ -1,0 +1,55 @@
+//! Fits the offsets of a `RANGE` frame to the `ORDER BY` value that they are measured on.
+
+use arrow::datatypes::DataType;
+use baton_plan::SortKey;
+use datafusion_common::ScalarValue;
+use datafusion_expr::{
+    WindowFrame,
+    WindowFrameBound::{Following, Preceding},
+    WindowFrameUnits,
+};
+
+use super::Result;
+use crate::{sql_error::SqlError, types::type_name};
+
+pub(super) fn fitted_frame(written: &WindowFrame, order_by: &[SortKey]) -> Result<WindowFrame> {
+    let mut frame = written.clone();
+    for bound in [&mut frame.start_bound, &mut frame.end_bound] {
+        if let (WindowFrameUnits::Range, Preceding(offset) | Following(offset), [key, ..]) =
+            (written.units, bound, order_by)
+            && !offset.is_null()
+        {
+            *offset = fitted_offset(offset, &key.value.data_type).map_err(|error| error.near("range"))?;
+        }
+    }
+    Ok(frame)
+}
+
+fn fitted_offset(offset: &ScalarValue, key: &DataType) -> Result<ScalarValue> {
+    use ScalarValue::{Decimal128, Float64, Int64, IntervalMonthDayNano};
+    let is_negative = match *offset {
+        Int64(Some(number)) => number < 0,
+        Decimal128(Some(number), ..) => number < 0,
+        Float64(Some(number)) => number < 0.0 || number.is_nan(),
+        IntervalMonthDayNano(Some(it)) => it.months < 0 || it.days < 0 || it.nanoseconds < 0,
+        _ => false,
+    };
+    if is_negative {
+        return Err(SqlError::new("the offset of a RANGE frame is negative", "swap PRECEDING and FOLLOWING"));
+    }
+    match (offset, key) {
+        // By way of its digits, which gives the nearest float.
+        (Int64(_) | Decimal128(..) | Float64(_), _) if key.is_floating() => {
+            Ok(offset.cast_to(&DataType::Utf8)?.cast_to(key)?)
+        }
+        (Int64(_) | Decimal128(..), _) if key.is_numeric() => Ok(offset.clone()),
+        (&Int64(Some(days)), DataType::Date32) if let Ok(days) = i32::try_from(days) => {
+            Ok(ScalarValue::new_interval_mdn(0, days, 0))
+        }
+        (IntervalMonthDayNano(_), _) => Ok(offset.clone()),
+        _ => {
+            let cause = format!("this offset of a RANGE frame cannot be measured on a {}", type_name(key));
+            Err(SqlError::new(cause, "write digits for a number, and INTERVAL '2' HOUR or the like for a timestamp"))
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! Casts floating-point numbers to decimals.
+//!
+//! Arrow multiplies by a power of ten in floating point, which makes up digits once the product has more than a float
+//! holds: at 15 places, `79269.19` becomes `79269.190000000008192`. That is the cast by which SQL compares a decimal
+//! with a float, so `amount = 79269.19` would be false for that very amount. Here such a number keeps its shortest
+//! digits, which are the ones that were written.
+
+use arrow::{
+    array::{ArrayRef, AsArray, BooleanArray, StringArray},
+    compute::{CastOptions, cast, cast_with_options, kernels::zip::zip, nullif},
+    datatypes::{DataType, Float32Type, Float64Type},
+    error::ArrowError,
+};
+
+/// Below these, the rounding errors of a product add up to under a half, so Arrow's result is the nearest.
+const LARGEST_DOUBLE_PRODUCT: f64 = (1u64 << 50) as f64;
+const LARGEST_FLOAT_PRODUCT: f64 = (1u64 << 22) as f64;
+
+/// Whether [`floats_to_decimals`] is the cast between these types.
+pub fn is_float_to_decimal(from: &DataType, to: &DataType) -> bool {
+    matches!(
+        (from, to),
+        (DataType::Float32 | DataType::Float64, DataType::Decimal128(_, 0..) | DataType::Decimal256(_, 0..))
+    )
+}
+
+/// A number that does not fit gives NULL if `is_try`, and otherwise an error.
+pub fn floats_to_decimals(floats: &ArrayRef, to: &DataType, is_try: bool) -> Result<ArrayRef, ArrowError> {
+    let (DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale)) = to else {
+        return Err(ArrowError::CastError(format!("{to} is not a decimal")));
+    };
+    let (narrow, wide) = (floats.as_primitive_opt::<Float32Type>(), cast(floats, &DataType::Float64)?);
+    let largest_product = if narrow.is_some() { LARGEST_FLOAT_PRODUCT } else { LARGEST_DOUBLE_PRODUCT };
+    let largest = largest_product / (0..*scale).fold(1.0, |power, _| power * 10.0);
+    let digits = |(row, value): (usize, Option<f64>)| {
+        let value = value.filter(|value| value.is_finite() && value.abs() >= largest)?;
+        Some(match narrow {
+            // The shortest digits of a large whole number would end in zeros that it does not have.
+            _ if value.fract() == 0.0 => format!("{value:.0}"),
+            Some(narrow) => narrow.value(row).to_string(),
+            None => value.to_string(),
+        })
+    };
+    let digits: StringArray = wide.as_primitive::<Float64Type>().iter().enumerate().map(digits).collect();
+    let has_digits: BooleanArray = digits.iter().map(|digits| Some(digits.is_some())).collect();
+    let options = CastOptions { safe: is_try, ..Default::default() };
+    let multiplied = cast_with_options(&nullif(floats, &has_digits)?, to, &options)?;
+    zip(&has_digits, &cast_with_options(&digits, to, &options)?, &multiplied)
+}
