@@ -185,7 +185,9 @@ impl Print {
         each(order_by, |SortKey { value, descending, nulls_first }| hash((self.expr(value), descending, nulls_first)))
     }
 
-    fn join(&self, right: &Print, Join { kind, keys, nulls_match, condition }: &Join) -> Print {
+    fn join(&self, right: &Print, join: &Join) -> Print {
+        // Errors are tracked by operators of their own, so in a plan a subquery's join is like any other.
+        let Join { kind, keys, nulls_match, condition, is_subquery: _ } = join;
         let sides = [("left", self), ("right", right)];
         let columns = sides.iter().flat_map(|(side, print)| print.columns.iter().map(move |column| (side, column)));
         let keys = each(keys, |key| hash((self.expr(&key.0), right.expr(&key.1))));

@@ -155,6 +155,9 @@ pub struct Join {
     pub nulls_match: bool,
     /// A further condition, over the left's columns followed by the right's.
     pub condition: Option<Expr>,
+    /// For a left join that gives each row the value of a correlated subquery. Each left row comes out once whatever
+    /// it matches, so an error in the join spoils only the right's columns. Only the tracking of errors looks at this.
+    pub is_subquery: bool,
 }
 
 /// The first four give the left's columns followed by the right's.

@@ -13,7 +13,6 @@ class Query:
 
     def __init__(self, tables, parameters):
         self.tables, self.parameters = tables, parameters
-        self.has_bad_subquery_key = False
 
     def rows(self, node):
         match node:
@@ -34,8 +33,7 @@ class Query:
     def _select(self, node):
         table = self._from(node)
         holds = Scope(self, table.columns).all_of(_where(node))
-        extra = [Row(table.placeholder(), True)] * self.has_bad_subquery_key
-        table, scope = self._grouped(node, kept(Table(table.columns, table.rows + extra), holds))
+        table, scope = self._grouped(node, kept(table, holds))
         table = self._projected(node, self._with_windows(node, table, scope), scope)
         if node.args.get("distinct"):
             table = Table(table.columns, groups.distinct(table))
@@ -108,8 +106,9 @@ class Query:
             rows = self.rows(select).rows
             value = ERROR if len(rows) > 1 or any(row.failed for row in rows) else rows[0].values[0] if rows else None
             return lambda values: value
-        # A correlated aggregate is a left join with the subquery's groups.
-        self.has_bad_subquery_key |= bool(matcher.with_bad_keys)
+        # A row with an error for a key might belong to any outer row.
+        if matcher.with_bad_keys:
+            return lambda values: ERROR
         call = select.expressions[0]
         argument, _ = groups.argument(call, Scope(self, inner.columns))
 

@@ -54,7 +54,8 @@ fn check(random: &mut StdRng, left: &Table, right: &Table) {
         want.extend(alone.map(|b| [&nulls[..], b].concat()));
     }
     let keys = left.columns(0..last).into_iter().zip(right.columns(0..last)).collect();
-    let chain = chain(random, left, right, Join { kind, keys, nulls_match, condition: condition.clone() });
+    let chain =
+        chain(random, left, right, Join { kind, keys, nulls_match, condition: condition.clone(), is_subquery: false });
     assert_same_rows(chain.agreed_rows(random, left).unwrap(), want);
 }
 
@@ -133,8 +134,13 @@ fn a_condition_sees_only_rows_with_equal_keys() {
     let condition = Some(binary(quotient, Binary::Eq, left.column(0), DataType::Boolean));
     for_seeds(30, |random| {
         let keys = vec![(left.column(0), right.column(0))];
-        let join =
-            Join { kind: *KINDS.choose(random).unwrap(), keys, nulls_match: false, condition: condition.clone() };
+        let join = Join {
+            kind: *KINDS.choose(random).unwrap(),
+            keys,
+            nulls_match: false,
+            condition: condition.clone(),
+            is_subquery: false,
+        };
         chain(random, &left, &right, join).agreed_rows(random, &left).unwrap();
     });
 }
@@ -143,7 +149,8 @@ fn a_condition_sees_only_rows_with_equal_keys() {
 fn a_large_cross_join_comes_in_bounded_batches() {
     for_seeds(1, |random| {
         let (left, right) = (Table::of_ints((0..9).map(|at| [at])), Table::of_ints((0..50_000).map(|at| [at])));
-        let join = Join { kind: JoinKind::Inner, keys: Vec::new(), nulls_match: false, condition: None };
+        let join =
+            Join { kind: JoinKind::Inner, keys: Vec::new(), nulls_match: false, condition: None, is_subquery: false };
         let batches = chain(random, &left, &right, join).batches(Kernels::Fast, left.batches(random)).unwrap();
         assert!(batches.iter().all(|batch| batch.rows() <= BATCH_ROWS));
         assert_eq!(batches.iter().map(|batch| batch.rows()).sum::<usize>(), 450_000);

@@ -66,8 +66,13 @@ fn large_dictionaries_are_grouped_and_looked_up_as_their_texts_are() {
     for_seeds(3, |random| {
         let batches = prepare(&(0..5).map(|_| texts(random, 9000, BATCH_ROWS)).collect::<Vec<_>>());
         let key = Expr::column(0, DataType::Utf8);
-        let join =
-            Join { kind: JoinKind::Semi, keys: vec![(key.clone(), key.clone())], nulls_match: false, condition: None };
+        let join = Join {
+            kind: JoinKind::Semi,
+            keys: vec![(key.clone(), key.clone())],
+            nulls_match: false,
+            condition: None,
+            is_subquery: false,
+        };
         let count = model::any_call(random, key.clone(), true);
         let operators =
             vec![Operator::Join(0, join), Operator::Aggregate(Aggregation { keys: vec![key], calls: vec![count] })];

@@ -49,7 +49,13 @@ impl Cutter<'_> {
             fields.iter().enumerate().map(|(at, field)| Expr::column(at, field.1.clone())).collect();
         let lookup = Flow { tap: asked, columns: sharded.columns.clone() };
         let keys = columns.iter().cloned().zip(question.lookup_keys.iter().map(|key| lookup.bind(key))).collect();
-        let join = Join { kind: JoinKind::Inner, keys, nulls_match: question.nulls_match, condition: None };
+        let join = Join {
+            kind: JoinKind::Inner,
+            keys,
+            nulls_match: question.nulls_match,
+            condition: None,
+            is_subquery: false,
+        };
         // Where the question is only whether a key is on a list, most are not, and to find that out costs less than the
         // next step.
         if matches!(&self.graph.nodes[node].relation, Relation::Join(_, _, join) if !join.kind.gives_right_columns()) {

@@ -53,6 +53,7 @@ impl Cutter<'_> {
             kind: if is_flipped { join.kind.flipped().expect("the layout flipped it") } else { join.kind },
             keys: join.keys.iter().map(key).collect(),
             nulls_match: join.nulls_match,
+            is_subquery: false,
             condition: join.condition.as_ref().map(|condition| pair.bind(condition)),
         };
 

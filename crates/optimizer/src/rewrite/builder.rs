@@ -56,7 +56,7 @@ impl Builder<'_> {
     /// As [`Builder::append`], for the columns of that row of `table` which begins with `keys`. Without one, a row is dropped.
     pub fn join(&mut self, node: &mut NodeId, keys: &[Expr], table: NodeId) -> Vec<Expr> {
         let keys = keys.iter().cloned().zip(self.graph.columns(table)).collect();
-        let join = Join { kind: JoinKind::Inner, keys, nulls_match: true, condition: None };
+        let join = Join { kind: JoinKind::Inner, keys, nulls_match: true, condition: None, is_subquery: false };
         self.widen(node, Relation::Join(*node, table, join), self.fields(table))
     }
 

@@ -52,7 +52,13 @@ impl Domain {
                 let values = self.values();
                 (rel.clone().cross_join(values.clone()), values.columns.clone())
             }
-            Op::Join { left, right, kind, on, mark } => self.apply_to_join(&left, &right, kind, &on, mark),
+            Op::Join { left, right, kind, on, mark, is_subquery } => {
+                let join = |left: Rel, right, on| match is_subquery {
+                    true => left.subquery_join(right, on),
+                    false => left.join(right, kind, on, mark),
+                };
+                self.apply_to_join(&left, &right, kind, &on, join)
+            }
             Op::Union(inputs, columns) => self.apply_to_union(&inputs, columns),
             Op::Single(input, column) => {
                 let (totals, value) = only_row(input, &column);
@@ -143,18 +149,17 @@ impl Domain {
         right: &Rel,
         kind: JoinKind,
         on: &[Expr],
-        mark: Option<Column>,
+        join: impl FnOnce(Rel, Rel, Vec<Expr>) -> Rel,
     ) -> (Rel, Vec<Column>) {
         let renamed = |copies: &[Column]| -> Vec<Expr> {
             on.iter().map(|conjunct| substituted(conjunct, &self.renaming(copies))).collect()
         };
         let (left, left_copies) = self.apply(left);
         if !right.depends_on(&self.outer) && !matches!(kind, JoinKind::Right | JoinKind::Full) {
-            return (left.join(right.clone(), kind, renamed(&left_copies), mark), left_copies);
+            return (join(left, right.clone(), renamed(&left_copies)), left_copies);
         }
         let (right, right_copies) = self.apply(right);
-        let joined =
-            left.join(right, kind, [same(exprs(&left_copies), &right_copies), renamed(&left_copies)].concat(), mark);
+        let joined = join(left, right, [same(exprs(&left_copies), &right_copies), renamed(&left_copies)].concat());
         match kind {
             JoinKind::Right => (joined, right_copies),
             JoinKind::Full => {
@@ -201,7 +206,7 @@ pub fn attach_aggregates(left: Rel, input: Rel, keys: &[Key], calls: &[(Column, 
         counts.push((column.clone(), coalesce(nullable.expr(), integer(0))));
         *column = nullable;
     }
-    left.join(Rel::new(Op::Aggregate(input, groups, calls)), JoinKind::Left, on, None).extend(counts)
+    left.subquery_join(Rel::new(Op::Aggregate(input, groups, calls)), on).extend(counts)
 }
 
 /// An aggregate of `rel`, and the expression over it that gives `column` of the only row, or fails.

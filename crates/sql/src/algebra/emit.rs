@@ -87,7 +87,7 @@ impl<'a> Emitter<'a> {
                 Relation::Project(self.emit(&input), kept.chain(computed.into_iter().map(|(_, value)| value)).collect())
             }
             Op::Filter(input, conjuncts) => Relation::Filter(self.emit(&input), all(conjuncts)),
-            Op::Join { left, right, kind, on, .. } => self.join(&left, &right, kind, &on),
+            Op::Join { left, right, kind, on, is_subquery, .. } => self.join(&left, &right, kind, &on, is_subquery),
             Op::Aggregate(input, keys, calls) => {
                 let keys = keys.into_iter().map(|(_, key)| key).collect();
                 let calls = calls.into_iter().map(|(_, call)| call).collect();
@@ -111,7 +111,7 @@ impl<'a> Emitter<'a> {
         }
     }
 
-    fn join(&mut self, left: &Rel, right: &Rel, kind: JoinKind, on: &[Expr]) -> Relation {
+    fn join(&mut self, left: &Rel, right: &Rel, kind: JoinKind, on: &[Expr], is_subquery: bool) -> Relation {
         let nulls_match = on.iter().filter_map(|it| Key::of(it, left, right)).map(|key| key.nulls_match).min();
         let nulls_match = nulls_match.unwrap_or(false);
         let (mut keys, mut rest) = (vec![], vec![]);
@@ -127,10 +127,10 @@ impl<'a> Emitter<'a> {
         match condition {
             // As a filter of its own, a condition that varies leaves the join to be done once.
             Some(condition) if kind == JoinKind::Inner && !keys.is_empty() => {
-                let join = Relation::Join(left, right, Join { kind, keys, nulls_match, condition: None });
+                let join = Relation::Join(left, right, Join { kind, keys, nulls_match, condition: None, is_subquery });
                 Relation::Filter(self.add(join, schema_of(&both)), condition)
             }
-            condition => Relation::Join(left, right, Join { kind, keys, nulls_match, condition }),
+            condition => Relation::Join(left, right, Join { kind, keys, nulls_match, condition, is_subquery }),
         }
     }
 }

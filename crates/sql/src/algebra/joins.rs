@@ -45,12 +45,12 @@ impl Rel {
                 let (tables, on) = self.inner_join_parts();
                 join_all(tables, [on, own].concat())
             }
-            Op::Join { left, right, kind: JoinKind::Right, on, mark } => {
+            Op::Join { left, right, kind: JoinKind::Right, on, mark, is_subquery } => {
                 let right = right.absorb(&mut conjuncts);
-                Rel::new(Op::Join { left, right, kind: JoinKind::Right, on, mark })
+                Rel::new(Op::Join { left, right, kind: JoinKind::Right, on, mark, is_subquery })
             }
-            Op::Join { left, right, kind, on, mark } if kind != JoinKind::Full => {
-                Rel::new(Op::Join { left: left.absorb(&mut conjuncts), right, kind, on, mark })
+            Op::Join { left, right, kind, on, mark, is_subquery } if kind != JoinKind::Full => {
+                Rel::new(Op::Join { left: left.absorb(&mut conjuncts), right, kind, on, mark, is_subquery })
             }
             _ => self,
         };
@@ -61,12 +61,19 @@ impl Rel {
     pub fn join(self, mut right: Rel, kind: JoinKind, mut on: Vec<Expr>, mark: Option<Column>) -> Rel {
         let mut left = self;
         match kind {
-            JoinKind::Inner => return Rel::new(Op::Join { left, right, kind, on: vec![], mark }).filter(on),
+            JoinKind::Inner => {
+                return Rel::new(Op::Join { left, right, kind, on: vec![], mark, is_subquery: false }).filter(on);
+            }
             JoinKind::Full => {}
             JoinKind::Right => left = left.absorb(&mut on),
             JoinKind::Left | JoinKind::Semi | JoinKind::Anti | JoinKind::Mark => right = right.absorb(&mut on),
         }
-        Rel::new(Op::Join { left, right, kind, on, mark })
+        Rel::new(Op::Join { left, right, kind, on, mark, is_subquery: false })
+    }
+
+    /// The left join that gives each row the results of its subquery.
+    pub fn subquery_join(self, right: Rel, on: Vec<Expr>) -> Rel {
+        Rel::new(Op::Join { left: self, right, kind: JoinKind::Left, on, mark: None, is_subquery: true })
     }
 
     pub fn cross_join(self, right: Rel) -> Rel {
@@ -102,7 +109,7 @@ fn join_all(tables: Vec<Rel>, mut conjuncts: Vec<Expr>) -> Rel {
         let is_at_hand = |id| left.column(id).or(right.column(id)).is_some();
         let is_ready = |it: &Expr| tables.is_empty() || columns_of(it).into_iter().all(is_at_hand);
         let on = take_in_order(&mut conjuncts, is_ready, |it| Key::of(it, &left, &right).is_some());
-        left = Rel::new(Op::Join { left, right, kind: JoinKind::Inner, on, mark: None });
+        left = Rel::new(Op::Join { left, right, kind: JoinKind::Inner, on, mark: None, is_subquery: false });
     }
     left
 }

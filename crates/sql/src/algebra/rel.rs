@@ -55,6 +55,8 @@ pub enum Op {
         kind: JoinKind,
         on: Vec<Expr>,
         mark: Option<Column>,
+        /// See [`baton_plan::Join::is_subquery`].
+        is_subquery: bool,
     },
     /// Only the keys and the calls.
     Aggregate(Rel, Vec<(Column, Expr)>, Vec<(Column, AggregateCall)>),

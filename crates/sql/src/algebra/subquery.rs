@@ -184,13 +184,16 @@ fn lift(rel: &Rel, outer: &Rel) -> Option<Lifted> {
             }
             lifted.rel = lifted.rel.filter(staying);
         }
-        Op::Join { right, kind, on, mark, .. } => {
+        Op::Join { right, kind, on, mark, is_subquery, .. } => {
             let on: Vec<_> = on.iter().map(|conjunct| substituted(conjunct, &lifted.values)).collect();
             let is_stuck = on.iter().any(|conjunct| outer.feeds(conjunct) || conjunct.can_fail());
             if is_stuck || right.depends_on(outer) || matches!(kind, JoinKind::Right | JoinKind::Full) {
                 return None;
             }
-            lifted.rel = lifted.rel.join(right.clone(), *kind, on, mark.clone());
+            lifted.rel = match is_subquery {
+                true => lifted.rel.subquery_join(right.clone(), on),
+                false => lifted.rel.join(right.clone(), *kind, on, mark.clone()),
+            };
         }
         _ => return None,
     }

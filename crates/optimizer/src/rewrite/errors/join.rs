@@ -30,6 +30,9 @@ impl Builder<'_> {
         if !join.kind.gives_right_columns() {
             return vec![self.tracked_membership(left, right, join)];
         }
+        if join.is_subquery {
+            return self.tracked_subquery(left, right, join);
+        }
         let mut parts = vec![self.matches(&left, &right, join)];
         for (at, side, other) in [(0, left, of_right), (1, right, of_left)] {
             let Some(error) = side.key_error else { continue };
@@ -39,6 +42,20 @@ impl Builder<'_> {
             parts.push(Rows { node, columns: pair(at, own, placeholder(&other, &error)), failure: Some(error) });
         }
         parts
+    }
+
+    /// Each left row comes out once, so no row fails that had not. A right row with an error for a key might belong to
+    /// any left row, and spoils the right's columns in all of them.
+    fn tracked_subquery(&mut self, left: Side, right: Side, join: &Join) -> Vec<Rows> {
+        let mut matched = Rows { failure: left.rows.failure.clone(), ..self.matches(&left, &right, join) };
+        let in_a_key = self.broadcast_error(&mut matched.node, right.rows.node, right.key_error);
+        for column in &mut matched.columns[left.rows.columns.len()..] {
+            *column = self.or_error(column.clone(), in_a_key.clone());
+        }
+        let Some(error) = left.key_error else { return vec![matched] };
+        let node = self.filter(left.rows.node, is_set(&error).with_share(ERROR_SHARE));
+        let columns = [left.rows.columns, placeholder(&right.rows.columns, &error)].concat();
+        vec![matched, Rows { node, columns, failure: left.rows.failure }]
     }
 
     fn side(&mut self, at: usize, mut rows: Rows, other: &[Expr], join: &Join) -> Side {
@@ -160,7 +177,11 @@ impl Builder<'_> {
         }
         let keys = sides[0].keys.iter().cloned().zip(sides[1].keys.iter().cloned()).collect();
         self.add(
-            Relation::Join(nodes[0], nodes[1], Join { kind, keys, nulls_match: like.nulls_match, condition }),
+            Relation::Join(
+                nodes[0],
+                nodes[1],
+                Join { kind, keys, nulls_match: like.nulls_match, condition, is_subquery: false },
+            ),
             fields,
         )
     }

@@ -114,7 +114,7 @@ impl Builder<'_> {
     /// The rows for which some row of `table` begins with `keys`; or, as an anti join, for which none does.
     fn among(&mut self, kind: JoinKind, rows: NodeId, keys: &[Expr], table: NodeId) -> NodeId {
         let keys = keys.iter().cloned().zip(self.graph.columns(table)).collect();
-        let join = baton_plan::Join { kind, keys, nulls_match: true, condition: None };
+        let join = baton_plan::Join { kind, keys, nulls_match: true, condition: None, is_subquery: false };
         self.add(Relation::Join(rows, table, join), self.fields(rows))
     }
 }
