@@ -17,6 +17,8 @@ use crate::{
 };
 
 const MAX_GROUPING_SETS: usize = 256;
+/// Of 76 digits this leaves 16 for the number of rows, and the four more places that `avg` has.
+const MAX_TERM_DIGITS: u8 = 56;
 
 /// One column of the result, after the keys.
 enum Output {
@@ -99,6 +101,7 @@ impl Site<'_, '_> {
         }
         match function {
             AggregateFunction::Min | AggregateFunction::Max => refuse_as_key(&data_type, "`min` or `max`")?,
+            AggregateFunction::Sum | AggregateFunction::Avg => argument = bounded_term(argument, name)?,
             AggregateFunction::Count if distinct => argument = comparable(argument),
             _ => {}
         }
@@ -123,6 +126,21 @@ impl Site<'_, '_> {
             matches!(function, AggregateFunction::Count | AggregateFunction::Sum | AggregateFunction::Avg);
         let (argument, distinct) = ((!counts_rows).then_some(argument), distinct && sees_repeats);
         Ok(AggregateCall { function, argument, distinct, data_type })
+    }
+}
+
+/// No type is wider than 76 digits, so an overflow of those could not be carried as an error of its group alone, and
+/// would fail the run or not by whether the plan computes that group. A term that is too long is the error instead.
+fn bounded_term(term: Expr, function: &str) -> Result<Expr> {
+    match term.data_type {
+        DataType::Decimal256(_, scale) if scale > MAX_TERM_DIGITS as i8 => {
+            let what = format!("`{function}` of a decimal with over {MAX_TERM_DIGITS} places");
+            Err(SqlError::unsupported(&what).near(function))
+        }
+        DataType::Decimal256(digits, scale) if digits > MAX_TERM_DIGITS => {
+            Ok(cast(term, &DataType::Decimal256(MAX_TERM_DIGITS, scale)))
+        }
+        _ => Ok(term),
     }
 }
 

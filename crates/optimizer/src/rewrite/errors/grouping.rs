@@ -140,7 +140,9 @@ fn wide_type(call: &AggregateCall) -> DataType {
     use DataType::*;
     match (call.function, &call.data_type) {
         (AggregateFunction::Sum | AggregateFunction::Avg, own) => match own {
-            Decimal32(_, scale) | Decimal64(_, scale) | Decimal128(_, scale) => Decimal256(76, *scale),
+            Decimal32(_, scale) | Decimal64(_, scale) | Decimal128(_, scale) | Decimal256(_, scale) => {
+                Decimal256(76, *scale)
+            }
             _ if own.is_integer() || matches!(own, Duration(_)) => Decimal256(76, 0),
             _ => own.clone(),
         },
