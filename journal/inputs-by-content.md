@@ -142,7 +142,7 @@ answering its peers, and so nothing moved the run. No test had a call that does 
 | --- | --- |
 | The coordinator ends an epoch that makes no progress | It cannot tell a hang from a long step, and the threads stay lost to every other run. |
 | A watchdog reports old calls, and the pool replaces their threads | It costs a read nothing. But the stuck thread keeps its lane's memory and locks, and every waiter needs a second way out. |
-| Make the call on a helper thread, and abandon that | **Chosen** (`connectors/src/mount.rs`). The caller gets an ordinary transient error, and all that follows was there already. |
+| Make the call on a helper thread, and abandon that | **Chosen** (`connectors/src/store/folder/mount.rs`). The caller gets an ordinary transient error, and all that follows was there already. |
 
 What is in the page cache is read without a helper, where the file system supports `RWF_NOWAIT`. After one call has been
 abandoned, a circuit breaker refuses the others for that data root at once, but for a short trial every 30 s. A limit

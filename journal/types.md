@@ -34,7 +34,7 @@ Going through every type found more of the same kind:
 ## What was chosen
 
 The crate `types` has the mappings to a plan, to a file and to PostgreSQL, in one file, and each `match` names every
-Arrow type. Parquet's logical types are matched in the same way in `connectors/src/parquet/types.rs`. A type that a
+Arrow type. Parquet's logical types are matched in the same way in `connectors/src/format/parquet/types.rs`. A type that a
 new release of either library adds is a compile error. docs/workflows.md has the resulting table.
 
 - **The footer's Arrow schema is read by our own code.** The Parquet library can apply it, but that also brings the

@@ -104,7 +104,7 @@ enum Command {
 const SANDBOX_TASKS: &[baton_sandbox::Task] = &[
     baton_node::DRY_RUN_TASK,
     baton_columns::FUNCTION_TASK,
-    baton_connectors::PARQUET_TASK,
+    baton_connectors::DECODE_TASK,
     baton_api::RENDER_TASK,
     baton_delivery::COPY_TASK,
 ];

@@ -33,7 +33,7 @@ pub enum InputError {
         /// What gave it away.
         how: String,
     },
-    /// A file is not valid Parquet or CSV.
+    /// A file is not valid in its format.
     #[error("`{path}` is damaged: {cause}")]
     Damaged {
         /// The file.
@@ -86,7 +86,7 @@ pub enum InputError {
 }
 
 impl InputError {
-    /// Whether this is the machine's trouble and not the data's, so that trying again, or elsewhere, may work.
+    /// Whether this is the machine's fault and not the data's, so that trying again, or elsewhere, may work.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Io { transient: true, .. } | Self::Denied { .. })
     }

@@ -5,7 +5,7 @@ use std::{fs::Metadata, os::unix::fs::MetadataExt};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::digests::Digests;
+use crate::store::folder::Digests;
 
 /// A file as it was listed or pinned. Two pins of files with the same path and contents are equal.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -84,13 +84,13 @@ impl Stamp {
     }
 }
 
-/// A file's format, and where it is best cut.
+/// Where a file can be cut into pieces.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Layout {
     /// It can be cut at any row, but most cheaply between row groups, if it is known how many there are.
-    Parquet { row_groups: Option<u64> },
+    RowGroups { count: Option<u64> },
     /// It can be cut only at these offsets, where a record is known to begin.
-    Csv { cuts: Vec<u64> },
+    Records { cuts: Vec<u64> },
     /// It can be cut at any row.
-    Synthetic,
+    Rows,
 }

@@ -24,7 +24,7 @@ pub(crate) fn map_on<T: Sync, R: Send>(threads: usize, items: &[T], work: impl F
         turns.map_while(|index| Some((index, work(items.get(index)?)))).collect()
     };
     let mut results = thread::scope(|scope| {
-        // If the system has no thread to spare, the others do its share.
+        // If the system has no thread to spare, the others do its work.
         let others: Vec<_> =
             (1..threads).flat_map(|_| thread::Builder::new().spawn_scoped(scope, take_turns)).collect();
         let mut results = take_turns();

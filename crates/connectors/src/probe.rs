@@ -2,11 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    File, InputError, Split,
-    root::{Root, inside},
-    storage::OpenFile,
-};
+use crate::{File, InputError, Split, root::inside, source, store::OpenFile};
 
 /// A place in a pinned file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,8 +38,9 @@ impl Probe {
     /// Succeeds if this machine has the pinned bytes at that place.
     pub fn check(&self, root: &str) -> Result<(), InputError> {
         inside(&self.file.path)?;
-        let Root::Files(storage) = Root::parse(root)? else { return Ok(()) };
+        let source = source::open(root)?;
+        let Some(store) = source.store() else { return Ok(()) };
         let offset = self.offset.min(self.file.bytes);
-        OpenFile::open(&storage, &self.file)?.read(offset, 1.min(self.file.bytes - offset)).map(drop)
+        OpenFile::open(store, &self.file)?.read(offset, 1.min(self.file.bytes - offset)).map(drop)
     }
 }

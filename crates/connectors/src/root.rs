@@ -2,57 +2,33 @@
 
 use std::time::Duration;
 
-use baton_datagen::Spec;
-
-use crate::{InputError, confine, error::Result, s3, storage::Storage, synthetic};
-
-/// Where a run's inputs are.
-pub(crate) enum Root {
-    /// A folder, or a prefix in a bucket.
-    Files(Storage),
-    /// `synthetic:claims=N,seed=S`: the claims tables, made up as they are read.
-    Synthetic(Spec),
-}
-
-impl Root {
-    pub fn parse(root: &str) -> Result<Self> {
-        confine::check_root(root)?;
-        if let Some(settings) = root.strip_prefix("synthetic:") {
-            return synthetic::parse(settings).map(Root::Synthetic).ok_or_else(|| {
-                InputError::path(root, "is not a synthetic data root; write it like `synthetic:claims=1000000,seed=1`")
-            });
-        }
-        if let Some((scheme, location)) = root.split_once("://") {
-            let prefix = s3::Prefix::parse(location).filter(|_| scheme == "s3");
-            let unknown = || InputError::path(root, "is not a data root; give a folder, or s3://bucket/prefix");
-            return prefix.map(|prefix| Root::Files(Storage::S3(prefix))).ok_or_else(unknown);
-        }
-        Ok(Root::Files(Storage::Folder(root.into())))
-    }
-}
+use crate::{InputError, error::Result, source};
 
 /// Whether the root is a folder, of which each machine may have its own view. It is an error if it is no data root, or
 /// not one that this process may read.
 pub fn is_folder(root: &str) -> Result<bool, InputError> {
-    Ok(matches!(Root::parse(root)?, Root::Files(Storage::Folder(_))))
+    Ok(source::open(root)?.store().is_some_and(|store| !store.is_remote()))
 }
 
-/// How long to wait before looking again for a stream's batch. In S3 each look is paid for, and holds up a thread.
+/// How long to wait before looking again for a stream's batch. In a bucket each look is paid for, and holds up a
+/// thread.
 pub fn poll_gap(root: &str) -> Duration {
-    Duration::from_millis(if root.starts_with("s3://") { 250 } else { 20 })
+    Duration::from_millis(if root.contains("://") { 250 } else { 20 })
 }
 
-/// Whether a look at the data root meets none of the trouble that [`InputError::is_transient`] means.
+/// Whether a look at the data root meets no transient error. See [`InputError::is_transient`].
 pub fn answers(root: &str) -> bool {
-    let Ok(Root::Files(storage)) = Root::parse(root) else { return true };
-    !storage.is_complete("").is_err_and(|error| error.is_transient())
+    let Ok(source) = source::open(root) else { return true };
+    !source.store().is_some_and(|store| store.exists("_SUCCESS").is_err_and(|error| error.is_transient()))
 }
 
 /// A data root as workers need it: a folder is made absolute, and other kinds stay as they are. A folder need not
 /// exist on this machine, which may be only a client.
 pub fn resolve_root(root: &str) -> Result<String, InputError> {
-    let Root::Files(Storage::Folder(folder)) = Root::parse(root)? else { return Ok(root.into()) };
-    let absolute = std::path::absolute(folder).map_err(|error| InputError::io(root, error))?;
+    if !is_folder(root)? {
+        return Ok(root.into());
+    }
+    let absolute = std::path::absolute(root).map_err(|error| InputError::io(root, error))?;
     let text = absolute.to_str().ok_or_else(|| InputError::path(root, "is in a folder whose name is not UTF-8"))?;
     Ok(if text == "/" { text } else { text.trim_end_matches('/') }.into())
 }

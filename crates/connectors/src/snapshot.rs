@@ -7,15 +7,13 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::{
-    File, InputError, block_bytes, csv, digest,
+    File, InputError, block_bytes,
     error::Result,
-    file::Layout,
-    parquet,
-    root::{Root, inside},
-    synthetic,
+    source::{self, Survey},
 };
 
-const ITERATION: &str = "{iteration}";
+/// In the path of a stream, this stands for the number of a batch.
+pub(crate) const ITERATION: &str = "{iteration}";
 
 /// A fixed input as it was at submission, or a stream's first batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,52 +45,25 @@ pub fn pin(root: &str, path: &str) -> Result<Snapshot, InputError> {
 
 /// The files of the input at `path`, or of its first batch if it is a stream. There is at least one.
 pub fn list(root: &str, path: &str) -> Result<Vec<File>, InputError> {
-    let Root::Files(storage) = Root::parse(root)? else { return Ok(survey(root, path, Vec::new())?.files) };
-    let first = path.replace(ITERATION, "1");
-    let files = if path.contains(ITERATION) {
-        let missing = "has no _SUCCESS file; a stream's first batch must be there at submission";
-        list_batch(root, path, 1)?.ok_or_else(|| InputError::missing(&first, missing))?
-    } else {
-        storage.list(&inside(path)?)?
-    };
-    let place = inside(&first)?;
-    match files.first() {
-        None => return Err(InputError::missing(&first, "holds no .parquet or .csv file to take the columns from")),
-        // Whoever names one file means that file, wherever it is.
-        Some(file) if file.path == place => {}
-        Some(_) => storage.check_outside_tables(&place)?,
-    }
-    Ok(files)
+    source::open(root)?.list(path)
 }
 
 /// The files that a stream has for `iteration`, or `None` if its `_SUCCESS` file is not there yet. A later batch is
 /// not surveyed, so one with other columns is found out when it is read.
 pub fn list_batch(root: &str, path: &str, iteration: u64) -> Result<Option<Vec<File>>, InputError> {
-    let Root::Files(storage) = Root::parse(root)? else {
-        return Err(InputError::path(path, "is a stream, and synthetic data has none"));
-    };
-    let batch = inside(&path.replace(ITERATION, &iteration.to_string()))?;
-    storage.is_complete(&batch)?.then(|| storage.list(&batch)).transpose()
+    source::open(root)?.list_batch(path, iteration)
+}
+
+/// Reads all of the listed `files`, and gives them pinned. It is an error if this machine sees other files than those
+/// that were listed, be they copies. Objects in a bucket are pinned by their listing, and are not read.
+pub fn digest(root: &str, files: &[File], block_bytes: u64) -> Result<Vec<File>, InputError> {
+    source::open(root)?.store().map_or_else(|| Ok(files.into()), |store| store.digest(files, block_bytes))
 }
 
 /// Finds the columns and rows of an input whose `files` have their digests. Every Parquet footer is read, and all of a
 /// CSV file.
 pub fn survey(root: &str, path: &str, mut files: Vec<File>) -> Result<Snapshot, InputError> {
-    let mut variety = Vec::new();
-    let (files, schema, rows) = match Root::parse(root)? {
-        Root::Synthetic(spec) => synthetic::pin(&spec, &inside(path)?)?,
-        Root::Files(storage) => {
-            let (schema, rows) = match files.first().map(|file| &file.layout) {
-                Some(Layout::Csv { .. }) => csv::survey(&storage, &mut files)?,
-                _ => {
-                    let (schema, rows) = parquet::survey(&storage, &mut files)?;
-                    variety = parquet::variety(&storage, &files, &schema);
-                    (schema, rows)
-                }
-            };
-            (files, schema, rows)
-        }
-    };
+    let Survey { schema, rows, variety } = source::open(root)?.survey(path, &mut files)?;
     // A column that no file gives a type is text, which any later value of a CSV stream fits.
     let typed = |field: &Arc<Field>| match field.data_type() {
         DataType::Null => Arc::new(Field::new(field.name(), DataType::Utf8, true)),
@@ -105,7 +76,7 @@ pub fn survey(root: &str, path: &str, mut files: Vec<File>) -> Result<Snapshot, 
 }
 
 /// A schema in Arrow's own encoding, which holds any type.
-mod as_flatbuffer {
+pub(crate) mod as_flatbuffer {
     use arrow::{
         datatypes::SchemaRef,
         ipc::{reader::StreamReader, writer::StreamWriter},

@@ -10,7 +10,8 @@ pub struct Split {
     pub(crate) pieces: Vec<Piece>,
 }
 
-/// The share `start..end` of a file. For CSV these are offsets; otherwise they stand for that fraction of the rows.
+/// The part `start..end` of a file. With [`Layout::Records`] these are offsets. Otherwise they stand for that fraction
+/// of the rows.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Piece {
     pub file: File,
@@ -50,14 +51,14 @@ pub fn split(files: &[File], target_bytes: u64) -> Vec<Split> {
 
 fn cut(file: &File, target_bytes: u64) -> Vec<Piece> {
     let wanted = ((file.bytes + target_bytes / 2) / target_bytes).max(1);
-    let evenly = |count: u64| (0..count).map(|part| share(file.bytes, part, count)).collect();
+    let evenly = |count: u64| (0..count).map(|part| scale(file.bytes, part, count)).collect();
     let mut starts: Vec<u64> = match &file.layout {
-        Layout::Parquet { row_groups: Some(groups) } if wanted >= *groups && file.is_object() => evenly(*groups),
+        Layout::RowGroups { count: Some(groups) } if wanted >= *groups && file.is_object() => evenly(*groups),
         // Each piece of a row group decompresses much of what the others do, so it is cut only if it is far too large.
-        Layout::Parquet { row_groups: Some(groups) } if wanted >= *groups => evenly(wanted / groups * groups),
-        Layout::Parquet { row_groups: Some(groups) } => evenly(groups.div_ceil(groups.div_ceil(wanted))),
-        Layout::Parquet { row_groups: None } | Layout::Synthetic => evenly(wanted),
-        Layout::Csv { cuts } => {
+        Layout::RowGroups { count: Some(groups) } if wanted >= *groups => evenly(wanted / groups * groups),
+        Layout::RowGroups { count: Some(groups) } => evenly(groups.div_ceil(groups.div_ceil(wanted))),
+        Layout::RowGroups { count: None } | Layout::Rows => evenly(wanted),
+        Layout::Records { cuts } => {
             let next_cut = |offset| cuts.get(cuts.partition_point(|&cut| cut < offset)).copied();
             let evenly: Vec<u64> = evenly(wanted);
             [0].into_iter().chain(evenly.into_iter().skip(1).filter_map(next_cut)).collect()
@@ -65,7 +66,7 @@ fn cut(file: &File, target_bytes: u64) -> Vec<Piece> {
     };
     starts.dedup();
     let layout = match &file.layout {
-        Layout::Csv { .. } => Layout::Csv { cuts: Vec::new() },
+        Layout::Records { .. } => Layout::Records { cuts: Vec::new() },
         other => other.clone(),
     };
     let file = File { path: file.path.clone(), bytes: file.bytes, revision: file.revision.clone(), layout };
@@ -78,6 +79,6 @@ fn cut(file: &File, target_bytes: u64) -> Vec<Piece> {
 }
 
 /// `total * part / whole`, without overflow.
-pub(crate) fn share(total: u64, part: u64, whole: u64) -> u64 {
+pub(crate) fn scale(total: u64, part: u64, whole: u64) -> u64 {
     (u128::from(total) * u128::from(part) / u128::from(whole.max(1))) as u64
 }

@@ -1,19 +1,20 @@
-//! An input's columns: where each is in a file.
+//! An input's columns: where each is in a file, and whether its type there fits.
 
 use std::{collections::HashMap, sync::Arc};
 
 use arrow::{
     array::{ArrayRef, RecordBatch, RecordBatchOptions},
-    datatypes::{Field, Schema},
+    datatypes::{DataType, Field, Schema},
 };
+use baton_types::map_leaves;
 
 use crate::{InputError, error::Result};
 
 /// In one file, counting the fields of structs.
-pub(crate) const MAX_COLUMNS: usize = 10_000;
+pub(super) const MAX_COLUMNS: usize = 10_000;
 
 /// For each of an input's columns, its position among those that the file at `path` has. Both must have the same.
-pub(crate) fn positions(path: &str, wanted: &[&str], found: &[&str]) -> Result<Vec<usize>> {
+pub(super) fn positions(path: &str, wanted: &[&str], found: &[&str]) -> Result<Vec<usize>> {
     let mut by_name = HashMap::with_capacity(found.len());
     for (position, &name) in found.iter().enumerate() {
         if by_name.insert(name, position).is_some() {
@@ -28,12 +29,12 @@ pub(crate) fn positions(path: &str, wanted: &[&str], found: &[&str]) -> Result<V
     }
 }
 
-pub(crate) fn names(schema: &Schema) -> Vec<&str> {
+pub(super) fn names(schema: &Schema) -> Vec<&str> {
     schema.fields().iter().map(|field| field.name().as_str()).collect()
 }
 
 /// A batch of the given columns of `schema`, each stored in whichever way its array is.
-pub(crate) fn batch(schema: &Schema, columns: &[usize], arrays: Vec<ArrayRef>, rows: usize) -> RecordBatch {
+pub(super) fn batch(schema: &Schema, columns: &[usize], arrays: Vec<ArrayRef>, rows: usize) -> RecordBatch {
     let field = |(&column, array): (&usize, &ArrayRef)| match &schema.fields()[column] {
         field if field.data_type() == array.data_type() && field.is_nullable() => field.clone(),
         field => Arc::new(Field::new(field.name(), array.data_type().clone(), true)),
@@ -41,4 +42,25 @@ pub(crate) fn batch(schema: &Schema, columns: &[usize], arrays: Vec<ArrayRef>, r
     let stored = Schema::new(columns.iter().zip(&arrays).map(field).collect::<Vec<_>>());
     RecordBatch::try_new_with_options(Arc::new(stored), arrays, &RecordBatchOptions::new().with_row_count(Some(rows)))
         .expect("a decoder gives columns of one length")
+}
+
+/// Some writers give no type to a column that is NULL throughout a file, and such a column fits any input.
+pub(super) fn check_type(path: &str, wanted: &Field, stored: &DataType) -> Result<()> {
+    match stored {
+        found if found.is_null() || is_same(found, wanted.data_type()) => Ok(()),
+        found => Err(InputError::columns(path, format!("`{}` is {found}, not {}", wanted.name(), wanted.data_type()))),
+    }
+}
+
+/// Whether two files' types for a column mean the same. Writers have several names for UTC.
+fn is_same(first: &DataType, second: &DataType) -> bool {
+    let with_one_utc = |data_type| {
+        map_leaves::<()>(data_type, &mut |leaf| match leaf {
+            DataType::Timestamp(unit, Some(zone)) if ["+00:00", "Etc/UTC"].contains(&&**zone) => {
+                Ok(DataType::Timestamp(*unit, Some("UTC".into())))
+            }
+            other => Ok(other.clone()),
+        })
+    };
+    first == second || with_one_utc(first) == with_one_utc(second)
 }

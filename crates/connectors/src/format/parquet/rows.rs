@@ -20,22 +20,24 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     chunks::Chunks,
-    footer::{Footer, check_type},
-    guarded,
-    sandboxed::Sandboxed,
+    footer::Footer,
     screen::{self, Screen},
     values::convert,
 };
 use crate::{
-    BATCH_ROWS, columns,
     error::Result,
-    reader::{Decoder, Wanted},
-    split::{Piece, share},
-    storage::OpenFile,
+    format::{
+        Sandboxed,
+        columns::{self, check_type},
+        guarded,
+    },
+    source::{Decoder, Wanted},
+    split::{Piece, scale},
+    store::OpenFile,
 };
 
 /// The rows of one piece.
-pub(crate) struct Rows {
+pub(super) struct Rows {
     file: Arc<OpenFile>,
     footer: Footer,
     wanted: Wanted,
@@ -44,7 +46,6 @@ pub(crate) struct Rows {
     /// For each wanted column, its place in `decoded`.
     order: Vec<usize>,
     spans: VecDeque<Span>,
-    batch_rows: usize,
     current: Option<Current>,
 }
 
@@ -52,7 +53,7 @@ pub(crate) struct Rows {
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Span {
     group: usize,
-    pub rows: Range<u64>,
+    rows: Range<u64>,
 }
 
 enum Current {
@@ -71,8 +72,9 @@ impl Rows {
         Ok(Self { spans: spans(&rows.footer, piece), ..rows })
     }
 
-    pub(super) fn of_span(file: Arc<OpenFile>, span: Span, wanted: Wanted, batch_rows: usize) -> Result<Self> {
-        Ok(Self { spans: [span].into(), batch_rows, ..Self::without_spans(file, wanted)? })
+    pub fn of_span(file: Arc<OpenFile>, mut span: Span, skip: u64, wanted: Wanted) -> Result<Self> {
+        span.rows.start += skip;
+        Ok(Self { spans: [span].into(), ..Self::without_spans(file, wanted)? })
     }
 
     fn without_spans(file: Arc<OpenFile>, wanted: Wanted) -> Result<Self> {
@@ -86,7 +88,7 @@ impl Rows {
         decoded.sort_unstable();
         decoded.dedup();
         let order = wanted.columns.iter().map(|&column| decoded.partition_point(|&p| p < positions[column])).collect();
-        Ok(Self { file, footer, wanted, decoded, order, spans: VecDeque::new(), batch_rows: BATCH_ROWS, current: None })
+        Ok(Self { file, footer, wanted, decoded, order, spans: VecDeque::new(), current: None })
     }
 
     fn advance(&mut self) -> Result<Option<RecordBatch>> {
@@ -129,7 +131,7 @@ impl Rows {
     }
 
     fn in_sandbox(&self, span: Span) -> Current {
-        Current::Sandboxed(Sandboxed::new(self.file.clone(), self.wanted.clone(), span))
+        Current::Sandboxed(Sandboxed::new(self.file.clone(), self.wanted.clone(), &span))
     }
 
     fn open(&self, span: Span) -> Result<Current> {
@@ -163,7 +165,7 @@ impl Rows {
         let mut builder = ParquetRecordBatchReaderBuilder::new_with_metadata(chunks.clone(), typed)
             .with_projection(ProjectionMask::roots(leaves, self.decoded.iter().copied()))
             .with_row_groups(vec![group])
-            .with_batch_size(self.batch_rows);
+            .with_batch_size(self.wanted.batch_rows);
         let rows_left = rows.end - rows.start;
         if rows_left < metadata.row_group(group).num_rows() as u64 {
             builder = builder.with_offset(rows.start as usize).with_limit(rows_left as usize);
@@ -183,13 +185,13 @@ impl Decoder for Rows {
 /// than a piece. It depends on the boundary and the file alone, so that two pieces agree on the one between them.
 fn spans(footer: &Footer, piece: &Piece) -> VecDeque<Span> {
     let piece_rows = footer.rows.div_ceil(piece.count.max(1)).max(1);
-    let ours = share(footer.rows, piece.start, piece.file.bytes)..share(footer.rows, piece.end, piece.file.bytes);
+    let ours = scale(footer.rows, piece.start, piece.file.bytes)..scale(footer.rows, piece.end, piece.file.bytes);
     let (mut spans, mut first) = (VecDeque::new(), 0);
     for (group, metadata) in footer.metadata.row_groups().iter().enumerate() {
         let rows = metadata.num_rows() as u64;
         let slices = if piece.file.is_object() { 1 } else { ((rows + piece_rows / 4) / piece_rows).max(1) };
         let mut slices = (0..slices)
-            .map(|slice| share(rows, slice, slices)..share(rows, slice + 1, slices))
+            .map(|slice| scale(rows, slice, slices)..scale(rows, slice + 1, slices))
             .filter(|slice| !slice.is_empty() && ours.contains(&(first + slice.start.midpoint(slice.end))));
         if let Some(slice) = slices.next() {
             spans.push_back(Span { group, rows: slice.start..slices.next_back().unwrap_or(slice).end });

@@ -195,16 +195,3 @@ pub(super) fn with_intervals_as_bytes(schema: &SchemaDescriptor) -> Result<Optio
     let has_intervals = schema.columns().iter().any(|column| column.converted_type() == ConvertedType::INTERVAL);
     has_intervals.then(|| rewrite(&schema.root_schema_ptr()).map(SchemaDescriptor::new)).transpose()
 }
-
-/// Whether two files' types for a column mean the same. Writers have several names for UTC.
-pub(super) fn is_same(first: &DataType, second: &DataType) -> bool {
-    let with_one_utc = |data_type| {
-        map_leaves::<()>(data_type, &mut |leaf| match leaf {
-            DataType::Timestamp(unit, Some(zone)) if ["+00:00", "Etc/UTC"].contains(&&**zone) => {
-                Ok(DataType::Timestamp(*unit, Some("UTC".into())))
-            }
-            other => Ok(other.clone()),
-        })
-    };
-    first == second || with_one_utc(first) == with_one_utc(second)
-}

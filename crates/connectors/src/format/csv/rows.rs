@@ -10,18 +10,19 @@ use arrow::{
 
 use super::{records::Records, values::Builder};
 use crate::{
-    BATCH_ROWS, InputError, columns,
+    InputError,
     error::Result,
-    reader::{Decoder, Wanted},
+    format::columns,
+    source::{Decoder, Wanted},
     split::Piece,
-    storage::OpenFile,
+    store::OpenFile,
 };
 
 /// Ends a batch of long rows early.
 const BATCH_BYTES: u64 = 8 << 20;
 
 /// The rows of one piece.
-pub(crate) struct Rows {
+pub(super) struct Rows {
     path: String,
     records: Records,
     end: u64,
@@ -67,7 +68,10 @@ impl Decoder for Rows {
         let builder = |column: usize| (column, Builder::new(schema.field(column).data_type()));
         let mut builders: Vec<_> = self.columns.iter().map(|column| column.map(builder)).collect();
         let (first, mut rows) = (self.records.offset(), 0);
-        while rows < BATCH_ROWS && self.records.offset() - first < BATCH_BYTES && self.records.advance(self.end)? {
+        while rows < self.wanted.batch_rows
+            && self.records.offset() - first < BATCH_BYTES
+            && self.records.advance(self.end)?
+        {
             for (builder, text) in builders.iter_mut().zip(self.records.fields()?) {
                 if let Some((column, builder)) = builder {
                     builder.push(text).ok_or_else(|| self.misfit(*column, text))?;

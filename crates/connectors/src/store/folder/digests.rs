@@ -9,13 +9,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::mount;
 use crate::{
     File, InputError, confine,
     error::Result,
     file::{Revision, Stamp},
-    mount, parallel,
-    root::{Root, inside},
-    storage::{Storage, TAIL_BYTES},
+    parallel,
+    root::inside,
+    store::TAIL_BYTES,
 };
 
 /// A reader reads whole blocks, so small ones waste less. But the digests are part of the submission, in the catalog.
@@ -64,10 +65,8 @@ pub fn block_bytes(files: &[File]) -> u64 {
     (bytes / MOST_BLOCKS).next_power_of_two().clamp(BLOCK_BYTES.start, BLOCK_BYTES.end)
 }
 
-/// Reads all of the listed `files`, and gives them pinned. It is an error if this machine sees other files than those
-/// that were listed, be they copies. Objects in a bucket are pinned by their listing, and are not read.
-pub fn digest(root: &str, files: &[File], block_bytes: u64) -> Result<Vec<File>, InputError> {
-    let Root::Files(Storage::Folder(root)) = Root::parse(root)? else { return Ok(files.into()) };
+/// See [`crate::digest`].
+pub(super) fn digest(root: &Path, files: &[File], block_bytes: u64) -> Result<Vec<File>> {
     let block_bytes = block_bytes.clamp(BLOCK_BYTES.start, BLOCK_BYTES.end).next_power_of_two();
     let segments_of = |file: &File| file.bytes.div_ceil(SEGMENT_BYTES).max(1);
     let segments = files.iter().flat_map(|file| (0..segments_of(file)).map(move |at| (file, at * SEGMENT_BYTES)));
@@ -77,7 +76,7 @@ pub fn digest(root: &str, files: &[File], block_bytes: u64) -> Result<Vec<File>,
     let of_segment = |&(file, start): &(&File, u64)| {
         let own = file.clone();
         let work = move |root: &Path, _: &str| digest_segment(root, &own, start, block_bytes);
-        mount::call(&root, &file.path, file.bytes.min(SEGMENT_BYTES), work)
+        mount::call(root, &file.path, file.bytes.min(SEGMENT_BYTES), work)
     };
     let mut lists = parallel::map(&segments, grain, of_segment).into_iter();
     let pinned = |file: &File| {

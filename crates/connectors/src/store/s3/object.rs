@@ -10,8 +10,13 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::{Error, GetOptions, ObjectStore, aws::AmazonS3, path::Path};
 use parking_lot::Mutex;
 
-use super::{REQUESTS_AT_ONCE, trouble, wait};
-use crate::{File, InputError, error::Result, file::Revision};
+use super::{request_error, wait};
+use crate::{
+    File, InputError,
+    error::Result,
+    file::Revision,
+    store::{Handle, REQUESTS_AT_ONCE},
+};
 
 /// A read that goes on from an earlier one fetches this many times as much as that did.
 const GROWTH: u64 = 8;
@@ -42,9 +47,11 @@ impl Object {
         let pin = Pin { store, key, path: file.path.clone(), bytes: file.bytes, tag, version };
         Ok(Self { pin: Arc::new(pin), windows: Mutex::default() })
     }
+}
 
+impl Handle for Object {
     /// Reads ahead, as a request takes as long as a megabyte or two does.
-    pub fn read(&self, range: Range<u64>) -> Result<Bytes> {
+    fn read(&self, range: Range<u64>) -> Result<Bytes> {
         let mut windows = self.windows.lock();
         let reaches = |(start, bytes): &(u64, Bytes)| (*start..=start + bytes.len() as u64).contains(&range.start);
         let found = windows.iter().position(reaches).and_then(|at| windows.remove(at));
@@ -61,10 +68,9 @@ impl Object {
         Ok(bytes.slice((range.start - start) as usize..(range.end - start) as usize))
     }
 
-    /// Exactly these ranges, side by side.
-    pub fn fetch(&self, ranges: Vec<Range<u64>>) -> Result<Vec<Bytes>> {
-        let requests = Vec::from_iter(ranges.into_iter().map(|range| self.pin.clone().get(range)));
-        wait(futures::stream::iter(requests).buffered(REQUESTS_AT_ONCE).try_collect())
+    fn read_all(&self, ranges: &[Range<u64>]) -> Option<Result<Vec<Bytes>>> {
+        let requests = Vec::from_iter(ranges.iter().map(|range| self.pin.clone().get(range.clone())));
+        Some(wait(futures::stream::iter(requests).buffered(REQUESTS_AT_ONCE).try_collect()))
     }
 }
 
@@ -77,7 +83,7 @@ impl Pin {
         let explain = |error| match error {
             Error::NotFound { .. } => InputError::changed(&self.path, 0, "it is no longer in the bucket"),
             Error::Precondition { .. } => overwritten(),
-            error => trouble(&self.path, &error),
+            error => request_error(&self.path, &error),
         };
         let options = GetOptions {
             if_match: Some(self.tag.clone()),

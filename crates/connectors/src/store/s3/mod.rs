@@ -7,10 +7,12 @@ mod object;
 
 use std::{
     collections::BTreeMap,
+    ops::Range,
     sync::{Arc, LazyLock, mpsc},
     time::Duration,
 };
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::{
     BackoffConfig, Error, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
@@ -20,16 +22,9 @@ use object_store::{
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
-pub(crate) use self::object::Object;
-use crate::{
-    File, InputError,
-    error::Result,
-    file::{Layout, Revision},
-    names::{self, Entry},
-};
-
-/// For one listing, one survey or one row group.
-pub(crate) const REQUESTS_AT_ONCE: usize = 32;
+use self::object::Object;
+use super::{Entry, Found, Handle, REQUESTS_AT_ONCE, Stat, Store};
+use crate::{File, InputError, error::Result, file::Revision, source::join};
 
 /// A compute thread waits meanwhile. After this the epoch ends, which frees it and shows the cause in the run's status.
 const RETRY: RetryConfig = RetryConfig {
@@ -48,20 +43,23 @@ pub(crate) struct Prefix {
 }
 
 impl Prefix {
-    /// From `bucket/prefix`.
-    pub fn parse(location: &str) -> Option<Self> {
+    /// Knows `s3://bucket/prefix`.
+    pub fn parse(root: &str) -> Option<Self> {
+        let location = root.strip_prefix("s3://")?;
         let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
         let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
         let is_bucket = bucket.starts_with(char::is_alphanumeric) && bucket.bytes().all(is_plain);
         let prefix = Path::parse(prefix).ok().filter(|_| is_bucket)?;
         Some(Self { bucket: bucket.into(), prefix: prefix.into() })
     }
+}
 
-    pub fn is_complete(&self, batch: &str) -> Result<bool> {
-        Ok(self.head(&names::join(batch, "_SUCCESS"))?.is_some())
+impl Store for Prefix {
+    fn is_remote(&self) -> bool {
+        true
     }
 
-    pub fn list(&self, path: &str) -> Result<Vec<File>> {
+    fn find(&self, path: &str) -> Result<Found> {
         let (store, folder) = (self.store()?, self.key(path)?);
         let listing = wait({
             let folder = folder.clone();
@@ -71,7 +69,7 @@ impl Prefix {
             Error::NotFound { .. } => {
                 InputError::missing(path, format!("does not exist: there is no bucket {}", self.bucket))
             }
-            error => trouble(path, &error),
+            error => request_error(path, &error),
         })?;
         let files = listing.objects.into_iter().map(|object| (object.location, false));
         let keys = Vec::from_iter(files.chain(listing.common_prefixes.into_iter().map(|prefix| (prefix, true))));
@@ -79,18 +77,20 @@ impl Prefix {
             let missing =
                 || InputError::missing(path, format!("does not exist in s3://{}/{}", self.bucket, self.prefix));
             let object = if folder.is_root() { None } else { self.head(path)? }.ok_or_else(missing)?;
-            return Ok(vec![pinned(path.into(), names::layout_of_single(path)?, object)?]);
+            return stat(path, object).map(Found::File);
         }
         // Some tools mark a folder with an empty object of the folder's own name.
         let entry =
             |(key, is_folder): &(Path, bool)| Some(Entry { name: key.filename()?.into(), is_folder: *is_folder });
-        self.pin(names::data_files(path, keys.iter().filter(|(key, _)| *key != folder).filter_map(entry).collect())?)
+        Ok(Found::Folder(keys.iter().filter(|(key, _)| *key != folder).filter_map(entry).collect()))
     }
 
     /// The first few names below a prefix. Credentials may be good for an input alone, and then there are none.
-    pub fn some_names_in(&self, path: &str) -> Result<Vec<String>> {
+    fn some_names_in(&self, path: &str) -> Result<Vec<String>> {
         let (store, folder) = (self.store()?, self.key(path)?);
-        match wait(store.list(Some(&folder)).take(16).try_collect::<Vec<_>>()).map_err(|error| trouble(path, &error)) {
+        match wait(store.list(Some(&folder)).take(16).try_collect::<Vec<_>>())
+            .map_err(|error| request_error(path, &error))
+        {
             Ok(objects) => {
                 Ok(objects.iter().filter_map(|object| object.location.filename()).map(String::from).collect())
             }
@@ -99,36 +99,48 @@ impl Prefix {
         }
     }
 
-    pub fn open(&self, file: &File) -> Result<Object> {
-        Object::new(self.store()?, self.key(&file.path)?, file)
+    fn exists(&self, path: &str) -> Result<bool> {
+        Ok(self.head(path)?.is_some())
     }
 
     /// A listing has no versions, so each object is asked for its own.
-    fn pin(&self, files: Vec<(String, Layout)>) -> Result<Vec<File>> {
+    fn stat(&self, _: &str, files: &[String]) -> Result<Vec<Stat>> {
         let mut requests = Vec::new();
-        for (path, layout) in files {
-            let (store, key) = (self.store()?, self.key(&path)?);
+        for path in files {
+            let (store, key, path) = (self.store()?, self.key(path)?, path.clone());
             requests.push(async move {
                 match store.head(&key).await {
-                    Ok(object) => pinned(path, layout, object),
+                    Ok(object) => stat(&path, object),
                     Err(Error::NotFound { .. }) => Err(InputError::unsettled(&path, "it was removed just now")),
-                    Err(error) => Err(trouble(&path, &error)),
+                    Err(error) => Err(request_error(&path, &error)),
                 }
             });
         }
         wait(futures::stream::iter(requests).buffered(REQUESTS_AT_ONCE).try_collect())
     }
 
+    fn digest(&self, files: &[File], _: u64) -> Result<Vec<File>> {
+        Ok(files.into())
+    }
+
+    fn open(&self, file: &File, tail: Range<u64>) -> Result<(Box<dyn Handle>, Bytes)> {
+        let object = Object::new(self.store()?, self.key(&file.path)?, file)?;
+        let tail = if tail.is_empty() { Bytes::new() } else { object.read(tail)? };
+        Ok((Box::new(object), tail))
+    }
+}
+
+impl Prefix {
     fn head(&self, path: &str) -> Result<Option<ObjectMeta>> {
         let (store, key) = (self.store()?, self.key(path)?);
         match wait(async move { store.head(&key).await }) {
             Err(Error::NotFound { .. }) => Ok(None),
-            found => found.map(Some).map_err(|error| trouble(path, &error)),
+            found => found.map(Some).map_err(|error| request_error(path, &error)),
         }
     }
 
     fn key(&self, path: &str) -> Result<Path> {
-        Path::parse(names::join(&self.prefix, path)).map_err(|_| InputError::path(path, "cannot be an object's name"))
+        Path::parse(join(&self.prefix, path)).map_err(|_| InputError::path(path, "cannot be an object's name"))
     }
 
     /// The bucket's client, which keeps its connections and its credentials from one run to the next.
@@ -150,14 +162,14 @@ impl Prefix {
     }
 }
 
-fn pinned(path: String, layout: Layout, object: ObjectMeta) -> Result<File> {
-    let tag = object.e_tag.ok_or_else(|| InputError::path(&path, "has no ETag, so a change to it would not show"))?;
+fn stat(path: &str, object: ObjectMeta) -> Result<Stat> {
+    let tag = object.e_tag.ok_or_else(|| InputError::path(path, "has no ETag, so a change to it would not show"))?;
     let revision = Revision::Object { tag, version: object.version };
-    Ok(File { path, bytes: object.size, revision, layout })
+    Ok(Stat { bytes: object.size, revision })
 }
 
 /// A failure that says nothing about the data.
-fn trouble(path: &str, error: &Error) -> InputError {
+fn request_error(path: &str, error: &Error) -> InputError {
     let causes = || std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
     let status = causes().find_map(|error| error.downcast_ref::<object_store::RetryError>()?.status());
     // The outer errors repeat the inner ones, with a count of milliseconds that would make each status differ.

@@ -4,21 +4,21 @@
 //! To use every core all the same, each block is parsed on the guess that its first line begins a record. The guess is
 //! right if the block before ended there; if not, the block is parsed again from where that one did end.
 
-use std::{ops::Range, sync::Arc};
+use std::ops::Range;
 
 use arrow::datatypes::{Field, Schema};
 
 use super::{records::Records, values::Candidates};
 use crate::{
-    File, columns,
+    File,
     error::Result,
     file::Layout,
-    storage::{OpenFile, Storage},
+    format::{Opener, columns},
 };
 
 const BLOCK_BYTES: u64 = 1 << 20;
 /// Each block costs three requests besides its own bytes.
-const S3_BLOCK_BYTES: u64 = 16 << 20;
+const REMOTE_BLOCK_BYTES: u64 = 16 << 20;
 /// Bounds the size of a snapshot, which every worker is sent.
 const MAX_BLOCKS_PER_FILE: u64 = 1024;
 
@@ -38,15 +38,15 @@ enum Start {
 }
 
 /// Completes the `files`, and gives their common columns and their rows.
-pub(crate) fn survey(storage: &Storage, files: &mut [File]) -> Result<(Schema, u64)> {
+pub(super) fn survey(opener: &Opener, files: &mut [File]) -> Result<(Schema, u64)> {
     let blocks: Vec<(usize, Range<u64>)> = files
         .iter()
         .enumerate()
-        .flat_map(|(index, file)| blocks(storage, file).map(move |block| (index, block)))
+        .flat_map(|(index, file)| blocks(opener, file).map(move |block| (index, block)))
         .collect();
-    let guesses = storage.map(&blocks, 2, |(index, block)| {
+    let guesses = opener.map(&blocks, 2, |(index, block)| {
         let start = if block.start == 0 { Start::Known(0) } else { Start::FirstLineFrom(block.start) };
-        scan(storage, &files[*index], start, block.end)
+        scan(opener, &files[*index], start, block.end)
     });
     let (mut names, mut types, mut rows, mut reached) = (Vec::new(), Vec::new(), 0, 0);
     let mut positions = Vec::new();
@@ -55,7 +55,7 @@ pub(crate) fn survey(storage: &Storage, files: &mut [File]) -> Result<(Schema, u
         let survey = match guess {
             guess if block.start == 0 => guess?,
             Ok(guess) if guess.bytes.start == reached => guess,
-            _ => scan(storage, file, Start::Known(reached), block.end)?,
+            _ => scan(opener, file, Start::Known(reached), block.end)?,
         };
         if names.is_empty() {
             (names, types) = (survey.header.clone(), survey.types.clone());
@@ -68,7 +68,7 @@ pub(crate) fn survey(storage: &Storage, files: &mut [File]) -> Result<(Schema, u
         for (known, &position) in types.iter_mut().zip(&positions) {
             known.intersect(survey.types[position]);
         }
-        if let (Layout::Csv { cuts }, true) = (&mut file.layout, block.start > 0 && survey.rows > 0) {
+        if let (Layout::Records { cuts }, true) = (&mut file.layout, block.start > 0 && survey.rows > 0) {
             cuts.push(survey.bytes.start);
         }
         (rows, reached) = (rows + survey.rows, survey.bytes.end);
@@ -77,15 +77,15 @@ pub(crate) fn survey(storage: &Storage, files: &mut [File]) -> Result<(Schema, u
     Ok((Schema::new(fields.collect::<Vec<_>>()), rows))
 }
 
-fn blocks(storage: &Storage, file: &File) -> impl Iterator<Item = Range<u64>> {
-    let least = if matches!(storage, Storage::S3(_)) { S3_BLOCK_BYTES } else { BLOCK_BYTES };
+fn blocks(opener: &Opener, file: &File) -> impl Iterator<Item = Range<u64>> {
+    let least = if opener.is_remote() { REMOTE_BLOCK_BYTES } else { BLOCK_BYTES };
     let size = least.max(file.bytes.div_ceil(MAX_BLOCKS_PER_FILE));
     (0..file.bytes.div_ceil(size).max(1)).map(move |block| block * size..(block + 1) * size)
 }
 
-fn scan(storage: &Storage, file: &File, start: Start, end: u64) -> Result<Survey> {
+fn scan(opener: &Opener, file: &File, start: Start, end: u64) -> Result<Survey> {
     let is_first = matches!(start, Start::Known(0));
-    let (header, mut records) = Records::open(Arc::new(OpenFile::open(storage, file)?))?;
+    let (header, mut records) = Records::open(opener.open(file)?)?;
     match start {
         Start::Known(offset) => records.skip_to(offset),
         Start::FirstLineFrom(offset) => {

@@ -13,7 +13,8 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::{File, InputError, confine, digests::Digests, error::Result, file::Revision, folder, mount};
+use super::{Digests, absence, mount};
+use crate::{File, InputError, confine, error::Result, file::Revision, store::Handle};
 
 /// A large row group is read a page at a time, at one place for each column.
 const MAX_WINDOWS: usize = 16;
@@ -38,7 +39,7 @@ impl LocalFile {
         };
         let (handle, bytes) = mount::call(root, path, 0, |root, path| {
             let handle = confine::with(root.join(path), fs::File::open).map_err(|error| match error.kind() {
-                ErrorKind::NotFound => folder::absence(root, path),
+                ErrorKind::NotFound => absence(root, path),
                 _ => InputError::io(path, error),
             })?;
             let bytes = handle.metadata().map_err(|error| InputError::io(path, error))?.len();
@@ -57,29 +58,10 @@ impl LocalFile {
         })
     }
 
-    pub fn block_bytes(&self) -> u64 {
-        self.digests.block_bytes()
-    }
-
     /// The file from `offset` on, which must be where its tail begins.
     pub fn read_tail(&self, offset: u64) -> Result<Bytes> {
         let tail = self.read_unchecked(offset..self.bytes)?;
         if self.digests.has_tail(&tail) { Ok(tail) } else { Err(self.differs(offset)) }
-    }
-
-    /// Exactly `length` bytes, which must lie within the file.
-    pub fn read(&self, offset: u64, length: u64) -> Result<Bytes> {
-        let mut windows = self.windows.lock();
-        let covers = |(start, bytes): &(u64, Bytes)| *start <= offset && offset + length <= start + bytes.len() as u64;
-        let (start, bytes) = match windows.iter().position(covers).and_then(|at| windows.remove(at)) {
-            Some(window) => window,
-            None => self.read_blocks(offset..offset + length)?,
-        };
-        if length <= self.digests.block_bytes() {
-            windows.truncate(MAX_WINDOWS - 1);
-            windows.push_front((start, bytes.clone()));
-        }
-        Ok(bytes.slice((offset - start) as usize..(offset - start + length) as usize))
     }
 
     /// The whole blocks that cover `range`, and where they begin.
@@ -101,5 +83,26 @@ impl LocalFile {
 
     fn differs(&self, offset: u64) -> InputError {
         InputError::changed(&self.path, offset, "its contents differ")
+    }
+}
+
+impl Handle for LocalFile {
+    fn read(&self, range: Range<u64>) -> Result<Bytes> {
+        let (offset, length) = (range.start, range.end - range.start);
+        let mut windows = self.windows.lock();
+        let covers = |(start, bytes): &(u64, Bytes)| *start <= offset && offset + length <= start + bytes.len() as u64;
+        let (start, bytes) = match windows.iter().position(covers).and_then(|at| windows.remove(at)) {
+            Some(window) => window,
+            None => self.read_blocks(range)?,
+        };
+        if length <= self.digests.block_bytes() {
+            windows.truncate(MAX_WINDOWS - 1);
+            windows.push_front((start, bytes.clone()));
+        }
+        Ok(bytes.slice((offset - start) as usize..(offset - start + length) as usize))
+    }
+
+    fn gap_bytes(&self) -> u64 {
+        self.digests.block_bytes()
     }
 }

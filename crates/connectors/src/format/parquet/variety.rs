@@ -7,10 +7,7 @@ use parquet::file::{
 };
 
 use super::footer::Footer;
-use crate::{
-    File,
-    storage::{OpenFile, Storage},
-};
+use crate::{File, format::Opener};
 
 /// About what an entry of a compressed dictionary takes.
 const ENTRY_BYTES: i64 = 4;
@@ -19,9 +16,9 @@ const MOST_DICTIONARY_BYTES: i64 = 128 << 10;
 
 /// For each column, about the most values that it has, if that shows. The first and the last file are enough to span
 /// a column that the files are sorted by.
-pub(crate) fn variety(storage: &Storage, files: &[File], schema: &Schema) -> Vec<Option<u64>> {
+pub(super) fn variety(opener: &Opener, files: &[File], schema: &Schema) -> Vec<Option<u64>> {
     let ends = files.iter().take(1).chain(files.iter().skip(1).next_back());
-    let read = |file| Footer::read_keeping(&OpenFile::open(storage, file)?, ParquetStatisticsPolicy::KeepAll);
+    let read = |file| Footer::read_keeping(&*opener.open(file)?, ParquetStatisticsPolicy::KeepAll);
     let footers: Vec<Footer> = ends.filter_map(|file| read(file).ok()).collect();
     let of_column = |name: &String| {
         let groups = footers.iter().flat_map(|footer| footer.metadata.row_groups());

@@ -1,51 +1,54 @@
 //! Which of the names in a folder are an input's files. A folder is read whole or refused: each name in it is a data
 //! file, or is known to hold no rows, or is the reason for a refusal.
 
-use crate::{InputError, error::Result, file::Layout};
+use std::collections::BTreeSet;
+
+use crate::{
+    InputError,
+    error::Result,
+    format::{self, FORMATS, Format},
+    store::Entry,
+};
 
 /// Folders that hold a table format's log, which alone says which of the table's files count; with what they show.
-pub(crate) const LOGS: [(&str, &str); 3] = [
+pub(super) const LOGS: [(&str, &str); 3] = [
     ("_delta_log", "a Delta table"),
     (".hoodie", "a Hudi table"),
     ("_spark_metadata", "the output of a Spark streaming query"),
 ];
-pub(crate) const ICEBERG: &str = "an Iceberg table";
-
-/// A name in a folder. A symbolic link counts as what it leads to.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Entry {
-    pub name: String,
-    pub is_folder: bool,
-}
+pub(super) const ICEBERG: &str = "an Iceberg table";
 
 /// The paths of the data files among the `entries` of the folder `path`, in order.
-pub(crate) fn data_files(path: &str, mut entries: Vec<Entry>) -> Result<Vec<(String, Layout)>> {
+pub(super) fn data_files(path: &str, mut entries: Vec<Entry>) -> Result<Vec<String>> {
     entries.sort_unstable();
     if let Some((table, sign)) = entries.iter().find_map(|entry| Some((table_format(entry)?, &entry.name))) {
         return Err(table_refusal(path, &format!("is {table}, as its `{sign}` shows")));
     }
-    let mut files = Vec::new();
+    let (mut files, mut formats) = (Vec::new(), BTreeSet::new());
     for entry in &entries {
-        let layout = layout_of_entry(entry).map_err(|why| InputError::path(path, format!("holds {why}")))?;
-        files.extend(layout.map(|layout| (join(path, &entry.name), layout)));
+        if let Some(format) = format_of_entry(entry).map_err(|why| InputError::path(path, format!("holds {why}")))? {
+            files.push(join(path, &entry.name));
+            formats.insert(format.name());
+        }
     }
-    if files.iter().any(|(_, layout)| *layout != files[0].1) {
-        return Err(InputError::path(path, "holds both Parquet and CSV files; keep one kind in a folder"));
+    let mut kinds = FORMATS.iter().map(|format| format.name()).filter(|name| formats.contains(name));
+    if let (Some(one), Some(other)) = (kinds.next(), kinds.next()) {
+        return Err(InputError::path(path, format!("holds both {one} and {other} files; keep one kind in a folder")));
     }
     Ok(files)
 }
 
 /// `what` says that `path` is a table of some format, or a part of one.
-pub(crate) fn table_refusal(path: &str, what: &str) -> InputError {
+pub(super) fn table_refusal(path: &str, what: &str) -> InputError {
     let why = "Baton cannot read its log yet, and its files alone would include deleted rows";
     InputError::path(path, format!("{what}. {why}; export the table to a folder of plain Parquet files"))
 }
 
-/// The format of a file that a workflow names by itself.
-pub(crate) fn layout_of_single(path: &str) -> Result<Layout> {
-    layout_of(path).ok_or_else(|| match is_compressed(path) {
+/// The format of a data file.
+pub(super) fn format_of(path: &str) -> Result<&'static dyn Format> {
+    format::of(path).ok_or_else(|| match is_compressed(path) {
         true => InputError::path(path, "is compressed as a whole, which Baton cannot read; unpack it"),
-        false => InputError::path(path, "is neither a .parquet file nor a .csv file"),
+        false => InputError::path(path, format!("is {}", of_no_format())),
     })
 }
 
@@ -63,9 +66,9 @@ fn table_format(Entry { name, is_folder }: &Entry) -> Option<&'static str> {
 }
 
 /// `None` for what holds no rows. An error completes the sentence "the folder holds ...".
-fn layout_of_entry(Entry { name, is_folder }: &Entry) -> Result<Option<Layout>, String> {
+fn format_of_entry(Entry { name, is_folder }: &Entry) -> Result<Option<&'static dyn Format>, String> {
     // macOS keeps a file's attributes in `._NAME`.
-    let (layout, is_hidden) = (layout_of(name).filter(|_| !name.starts_with("._")), name.starts_with(['_', '.']));
+    let (format, is_hidden) = (format::of(name).filter(|_| !name.starts_with("._")), name.starts_with(['_', '.']));
     let refusal = match name {
         // Such as `.snapshot` and `.ipynb_checkpoints`, which file systems and editors make.
         _ if *is_folder && name.starts_with('.') => return Ok(None),
@@ -80,28 +83,25 @@ fn layout_of_entry(Entry { name, is_folder }: &Entry) -> Result<Option<Layout>, 
             "the folder `{}`, and folders inside an input are not read; move its files up, or move it out"
         }
         // Spark and pyarrow would pass over it, and DuckDB would read it.
-        _ if is_hidden && layout.is_some() => {
+        _ if is_hidden && format.is_some() => {
             "`{}`, which is hidden and yet looks like data; rename it, or move it out"
         }
-        _ if layout.is_some() => return Ok(layout),
+        _ if format.is_some() => return Ok(format),
         _ if is_compressed(name) && !name.starts_with("._") => "`{}`, which is compressed as a whole; unpack it",
         _ if is_hidden || is_documentation(name) => return Ok(None),
-        _ => "`{}`, which is neither a .parquet file nor a .csv file; move it out, or begin its name with `_`",
+        _ => &format!("`{{}}`, which is {}; move it out, or begin its name with `_`", of_no_format()),
     };
     Err(refusal.replace("{}", name))
 }
 
-fn layout_of(name: &str) -> Option<Layout> {
-    match name.to_ascii_lowercase().rsplit_once('.')?.1 {
-        "parquet" | "parq" | "pq" => Some(Layout::Parquet { row_groups: None }),
-        "csv" => Some(Layout::Csv { cuts: Vec::new() }),
-        _ => None,
-    }
+/// Completes the sentence "the file is ...".
+fn of_no_format() -> String {
+    format!("neither a {} file", format::extensions(" file nor a "))
 }
 
 fn is_compressed(name: &str) -> bool {
     let name = name.to_ascii_lowercase();
-    matches!(name.rsplit_once('.'), Some((rest, "gz" | "zst" | "bz2" | "xz" | "zip")) if layout_of(rest).is_some())
+    matches!(name.rsplit_once('.'), Some((rest, "gz" | "zst" | "bz2" | "xz" | "zip")) if format::of(rest).is_some())
 }
 
 fn is_documentation(name: &str) -> bool {

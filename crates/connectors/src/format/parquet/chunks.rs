@@ -13,7 +13,7 @@ use parquet::{
 };
 
 use super::screen::{Header, Screen};
-use crate::{InputError, error::Result, storage::OpenFile};
+use crate::{InputError, error::Result, store::OpenFile};
 use parking_lot::Mutex;
 
 /// Column chunks that are larger together are read a page at a time.

@@ -4,7 +4,7 @@
 //! small file can thus overflow the stack or fill the memory. This reads the same bytes, which are in Thrift's compact
 //! encoding, without building anything. The verdict depends on the file alone.
 
-use crate::columns::MAX_COLUMNS;
+use crate::format::columns::MAX_COLUMNS;
 
 /// A list or a map takes two levels.
 const MAX_LEVELS: usize = 100;

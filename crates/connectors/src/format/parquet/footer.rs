@@ -2,26 +2,17 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::datatypes::Schema;
 use parquet::file::metadata::{
     ParquetMetaData, ParquetMetaDataOptions, ParquetMetaDataReader, ParquetStatisticsPolicy,
 };
 
 use super::{
     bounds::{Unfit, check_schema},
-    guarded,
     types::{self, Columns},
 };
-use crate::{
-    File, InputError,
-    columns::{names, positions},
-    error::Result,
-    file::Layout,
-    storage::{OpenFile, Storage},
-};
+use crate::{InputError, error::Result, format::guarded, store::OpenFile};
 
-/// Bounds the schemas that are in memory at once.
-const FILES_AT_ONCE: usize = 2048;
 /// Decoded, a footer takes up to twenty times as much.
 const MAX_FOOTER_BYTES: u64 = 32 << 20;
 
@@ -85,48 +76,8 @@ impl Footer {
     }
 
     /// How many row groups it has, where a small one at the end counts for little.
-    fn full_row_groups(&self) -> u64 {
+    pub fn full_row_groups(&self) -> u64 {
         let largest = self.metadata.row_groups().iter().map(|group| group.num_rows() as u64).max().unwrap_or(0).max(1);
         ((self.rows + largest / 2) / largest).max(1)
-    }
-}
-
-/// Reads every footer. It completes the `files`, and gives their common columns and their rows.
-pub(crate) fn survey(storage: &Storage, files: &mut [File]) -> Result<(Schema, u64)> {
-    let mut common: Option<Schema> = None;
-    let mut rows = 0_u64;
-    for files in files.chunks_mut(FILES_AT_ONCE) {
-        let surveys = storage.map(files, 32, |file| {
-            let open = OpenFile::open(storage, file)?;
-            let footer = Footer::read(&open)?;
-            Ok((footer.full_row_groups(), footer.rows, footer.schema))
-        });
-        for (file, survey) in files.iter_mut().zip(surveys) {
-            let (row_groups, file_rows, schema): (_, _, Schema) = survey?;
-            file.layout = Layout::Parquet { row_groups: Some(row_groups) };
-            rows = rows.saturating_add(file_rows);
-            if common.as_ref() != Some(&schema) {
-                common = Some(merge(&file.path, common.as_ref().unwrap_or(&schema), &schema)?);
-            }
-        }
-    }
-    Ok((common.unwrap_or_else(Schema::empty), rows))
-}
-
-fn merge(path: &str, known: &Schema, found: &Schema) -> Result<Schema> {
-    let merged = known.fields().iter().zip(positions(path, &names(known), &names(found))?).map(|(field, position)| {
-        let stored = found.field(position).data_type();
-        let data_type = if field.data_type().is_null() { stored } else { field.data_type() };
-        let field = Field::new(field.name(), data_type.clone(), true);
-        check_type(path, &field, stored).map(|()| field)
-    });
-    Ok(Schema::new(merged.collect::<Result<Vec<_>>>()?))
-}
-
-/// Some writers give no type to a column that is NULL throughout a file, and such a column fits any input.
-pub(super) fn check_type(path: &str, wanted: &Field, stored: &DataType) -> Result<()> {
-    match stored {
-        found if found.is_null() || types::is_same(found, wanted.data_type()) => Ok(()),
-        found => Err(InputError::columns(path, format!("`{}` is {found}, not {}", wanted.name(), wanted.data_type()))),
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use csv_core::ReadRecordResult;
 
-use crate::{InputError, columns::MAX_COLUMNS, error::Result, storage::OpenFile};
+use crate::{InputError, error::Result, format::columns::MAX_COLUMNS, store::OpenFile};
 
 const BLOCK_BYTES: u64 = 128 << 10;
 /// The header is read again for each block of the file.

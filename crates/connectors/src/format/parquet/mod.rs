@@ -1,0 +1,61 @@
+//! Parquet files.
+
+mod bounds;
+mod chunks;
+mod footer;
+mod rows;
+mod screen;
+mod types;
+mod values;
+mod variety;
+
+use std::sync::Arc;
+
+use self::{footer::Footer, rows::Rows};
+use super::{Format, Opener, sandboxed, survey::FileSurvey, survey_each};
+use crate::{
+    File,
+    error::Result,
+    file::Layout,
+    source::{Decoder, Survey, Wanted},
+    split::Piece,
+    store::OpenFile,
+};
+
+pub(super) struct Parquet;
+
+impl Format for Parquet {
+    fn name(&self) -> &'static str {
+        "Parquet"
+    }
+
+    fn extensions(&self) -> &'static [&'static str] {
+        &[".parquet", ".parq", ".pq"]
+    }
+
+    fn layout(&self) -> Layout {
+        Layout::RowGroups { count: None }
+    }
+
+    fn survey(&self, opener: &Opener, files: &mut [File]) -> Result<Survey> {
+        let survey = survey_each(opener, files, 32, |file| {
+            let footer = Footer::read(&*opener.open(file)?)?;
+            let layout = Layout::RowGroups { count: Some(footer.full_row_groups()) };
+            Ok(FileSurvey { schema: footer.schema.into(), rows: footer.rows, layout })
+        })?;
+        Ok(Survey { variety: variety::variety(opener, files, &survey.schema), ..survey })
+    }
+
+    fn decode(&self, file: Arc<OpenFile>, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {
+        Ok(Box::new(Rows::new(file, piece, wanted)?))
+    }
+
+    /// `bounds` checks each footer and `screen` each page. A row group that fails the screen goes to a sandbox.
+    fn is_bounded(&self) -> bool {
+        true
+    }
+
+    fn resume(&self, file: Arc<OpenFile>, span: &[u8], skip: u64, wanted: Wanted) -> Result<Box<dyn Decoder>> {
+        Ok(Box::new(Rows::of_span(file, sandboxed::decode(span), skip, wanted)?))
+    }
+}

@@ -1,0 +1,233 @@
+//! Runs a format in a child process, which has a limit of memory and can be killed.
+//!
+//! The child runs the same code as the worker would. It asks the worker for the file's bytes, so it needs no
+//! credentials, and what it reads is checked against the file's digests as usual.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use arrow::{
+    array::RecordBatch,
+    datatypes::SchemaRef,
+    ipc::{reader::StreamReader, writer::StreamWriter},
+};
+use baton_sandbox::{Event, Job, Limits, Stop, Supervisor, Task, ask};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::{Opener, guarded, survey::FileSurvey};
+use crate::{
+    BATCH_ROWS, File, InputError,
+    error::Result,
+    snapshot::as_flatbuffer,
+    source::{Decoder, Survey, Wanted},
+    store::{Handle, OpenFile},
+};
+
+/// For a program's list of the tasks that a sandbox can do.
+pub const DECODE_TASK: Task = Task { name: "decode", run: serve };
+
+/// The rows of a batch, and the least memory that it may take. Each is tried when the one before has had too little.
+const ATTEMPTS: [(usize, usize); 4] = [(BATCH_ROWS, 256 << 20), (512, 256 << 20), (16, 512 << 20), (1, 512 << 20)];
+const SURVEY_BYTES: usize = 256 << 20;
+/// Between two questions. An honest batch takes milliseconds.
+const PROCESSOR_TIME: Duration = Duration::from_secs(20);
+
+#[derive(Serialize, Deserialize)]
+struct Request {
+    path: String,
+    bytes: u64,
+    tail: Bytes,
+    work: Work,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Work {
+    /// The reply is a `Result<FileSurvey>`.
+    Survey(File),
+    /// The reply is a `Result<()>`, after every batch has been given as a question.
+    Decode {
+        #[serde(with = "as_flatbuffer")]
+        schema: SchemaRef,
+        columns: Arc<[usize]>,
+        batch_rows: usize,
+        part: Bytes,
+        skip: u64,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+enum Question {
+    /// The answer is so many bytes, from this offset on.
+    Read { offset: u64, length: u64 },
+    /// The next rows, as an Arrow IPC stream. The answer is empty.
+    Batch(Bytes),
+}
+
+/// What a sandbox has come up with.
+enum Output<T> {
+    Batch(Bytes),
+    Done(Result<T>),
+}
+
+/// Surveys one file.
+pub(super) fn survey(open: &OpenFile, file: &File) -> Result<FileSurvey> {
+    let memory_bytes = SURVEY_BYTES.max(Supervisor::memory_bytes() / 2);
+    let job = start(open, Work::Survey(file.clone()), memory_bytes);
+    match job.and_then(|mut job| next_output(&mut job, open, memory_bytes)).map_err(|stop| explain(open, stop))? {
+        Output::Done(survey) => survey,
+        Output::Batch(_) => unreachable!("a survey gives no rows"),
+    }
+}
+
+/// The rows of one part of a file.
+pub(super) struct Sandboxed {
+    file: Arc<OpenFile>,
+    wanted: Wanted,
+    part: Bytes,
+    rows_given: u64,
+    attempt: usize,
+    job: Option<Job>,
+}
+
+impl Sandboxed {
+    /// `part` is what [`Format::resume`](super::Format::resume) expects.
+    pub fn new(file: Arc<OpenFile>, wanted: Wanted, part: &impl Serialize) -> Self {
+        Self { file, wanted, part: encode(part).into(), rows_given: 0, attempt: 0, job: None }
+    }
+
+    /// The inner error is the file's, and the outer the sandbox's. After either, the job is gone.
+    fn try_batch(&mut self) -> Result<Result<Option<RecordBatch>>, Stop> {
+        let (batch_rows, least_bytes) = ATTEMPTS[self.attempt];
+        let memory_bytes = least_bytes.max(Supervisor::memory_bytes() / 2);
+        let mut job = match self.job.take() {
+            Some(job) => job,
+            None => {
+                let Wanted { schema, columns, .. } = self.wanted.clone();
+                let work = Work::Decode { schema, columns, batch_rows, part: self.part.clone(), skip: self.rows_given };
+                start(&self.file, work, memory_bytes)?
+            }
+        };
+        let stream = match next_output(&mut job, &self.file, memory_bytes)? {
+            Output::Batch(stream) => stream,
+            Output::Done(outcome) => return Ok(outcome.map(|()| None)),
+        };
+        let batch = StreamReader::try_new(&stream[..], None).and_then(|mut batches| batches.next().transpose());
+        let batch = batch.map_err(|error| Stop::Crash(error.to_string()))?;
+        self.rows_given += batch.as_ref().map_or(0, RecordBatch::num_rows) as u64;
+        self.job = Some(job);
+        Ok(Ok(batch))
+    }
+}
+
+impl Decoder for Sandboxed {
+    fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
+        loop {
+            match self.try_batch() {
+                Ok(outcome) => return outcome,
+                Err(Stop::Memory(_)) if self.attempt + 1 < ATTEMPTS.len() => self.attempt += 1,
+                Err(stop) => return Err(explain(&self.file, stop)),
+            }
+        }
+    }
+}
+
+fn start(file: &OpenFile, work: Work, memory_bytes: usize) -> Result<Job, Stop> {
+    let request = Request { path: file.path.clone(), bytes: file.bytes, tail: file.tail.clone(), work };
+    // Reading ahead holds a lock, so it must not yield.
+    let limits = Limits { memory_bytes, processor_time: Some(PROCESSOR_TIME), may_yield: false };
+    Job::start(DECODE_TASK, limits, &encode(&request))
+}
+
+/// Reads the file for a job until that has something to give.
+fn next_output<T: DeserializeOwned>(job: &mut Job, file: &OpenFile, memory_bytes: usize) -> Result<Output<T>, Stop> {
+    loop {
+        let question = match job.wait()? {
+            Event::Question(question) => question,
+            Event::Done(reply) => return Ok(Output::Done(decode(&reply.bytes))),
+        };
+        match decode(&question) {
+            Question::Read { length, .. } if length > memory_bytes as u64 => return Err(Stop::Memory(memory_bytes)),
+            Question::Read { offset, length } => match file.read(offset, length) {
+                Ok(bytes) => job.answer(&bytes)?,
+                Err(error) => return Ok(Output::Done(Err(error))),
+            },
+            Question::Batch(stream) => return job.answer(&[]).map(|()| Output::Batch(stream)),
+        }
+    }
+}
+
+fn explain(file: &OpenFile, stop: Stop) -> InputError {
+    let (path, cause) = (file.path.clone(), stop.to_string());
+    match stop {
+        Stop::Memory(_) | Stop::Time | Stop::Crash(_) => InputError::TooCostly { path, cause },
+        Stop::Cancelled | Stop::Unavailable(_) => InputError::Io { path, cause, transient: true },
+    }
+}
+
+/// The child's side.
+fn serve(request: Vec<u8>) -> Vec<u8> {
+    let Request { path, bytes, tail, work } = decode(&request);
+    let format = super::of(&path).expect("the worker has found its format");
+    let open = Arc::new(OpenFile::new(path.clone(), bytes, tail, Box::new(Parent)));
+    match work {
+        Work::Survey(file) => encode(&guarded(&path, || {
+            let mut files = [file];
+            let Survey { schema, rows, .. } = format.survey(&Opener::Sandbox(open), &mut files)?;
+            let [File { layout, .. }] = files;
+            Ok(FileSurvey { schema: schema.into(), rows, layout })
+        })),
+        Work::Decode { schema, columns, batch_rows, part, skip } => {
+            let rows = guarded(&path, || format.resume(open, &part, skip, Wanted { schema, columns, batch_rows }));
+            encode(&rows.and_then(|mut rows| {
+                while let Some(batch) = guarded(&path, || rows.next_batch())? {
+                    ask(&encode(&Question::Batch(stream(batch).into())));
+                }
+                Ok(())
+            }))
+        }
+    }
+}
+
+/// A file that the worker has open, and reads for its child.
+struct Parent;
+
+impl Handle for Parent {
+    fn read(&self, range: Range<u64>) -> Result<Bytes> {
+        Ok(ask(&encode(&Question::Read { offset: range.start, length: range.end - range.start })).into())
+    }
+}
+
+/// Leaves out the first rows, which an earlier attempt has given.
+pub(super) struct Skip {
+    pub rows: Box<dyn Decoder>,
+    pub skip: u64,
+}
+
+impl Decoder for Skip {
+    fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
+        while let Some(batch) = self.rows.next_batch()? {
+            let skipped = self.skip.min(batch.num_rows() as u64) as usize;
+            self.skip -= skipped as u64;
+            if skipped < batch.num_rows() {
+                return Ok(Some(batch.slice(skipped, batch.num_rows() - skipped)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn stream(batch: RecordBatch) -> Vec<u8> {
+    let written = StreamWriter::try_new(Vec::new(), &batch.schema()).and_then(|mut writer| {
+        writer.write(&batch)?;
+        writer.into_inner()
+    });
+    written.expect("Arrow can write any batch to memory")
+}
+
+fn encode(message: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(message).expect("a vector takes any bytes")
+}
+
+pub(super) fn decode<T: DeserializeOwned>(message: &[u8]) -> T {
+    postcard::from_bytes(message).expect("this same program has encoded it")
+}

@@ -1,0 +1,92 @@
+//! What the formats' surveys have in common: opening files side by side, and finding their common columns.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use serde::{Deserialize, Serialize};
+
+use super::columns::{check_type, names, positions};
+use crate::{
+    File,
+    error::Result,
+    file::Layout,
+    parallel,
+    snapshot::as_flatbuffer,
+    source::Survey,
+    store::{OpenFile, REQUESTS_AT_ONCE, Store},
+};
+
+/// Bounds the schemas that are in memory at once.
+const FILES_AT_ONCE: usize = 2048;
+
+/// A survey's way to its files.
+pub(crate) enum Opener<'a> {
+    Store(&'a dyn Store),
+    /// A sandbox surveys one file, on one thread.
+    Sandbox(Arc<OpenFile>),
+}
+
+impl Opener<'_> {
+    pub fn open(&self, file: &File) -> Result<Arc<OpenFile>> {
+        match self {
+            Self::Store(store) => OpenFile::open(*store, file).map(Arc::new),
+            Self::Sandbox(file) => Ok(file.clone()),
+        }
+    }
+
+    /// See [`Store::is_remote`].
+    pub fn is_remote(&self) -> bool {
+        matches!(self, Self::Store(store) if store.is_remote())
+    }
+
+    /// `work` of each item, in order. `grain` local items are worth a thread. Each remote item is, as it waits.
+    pub fn map<T: Sync, R: Send>(&self, items: &[T], grain: usize, work: impl Fn(&T) -> R + Sync) -> Vec<R> {
+        match self {
+            Self::Store(store) if store.is_remote() => parallel::map_on(REQUESTS_AT_ONCE.min(items.len()), items, work),
+            Self::Store(_) => parallel::map(items, grain, work),
+            Self::Sandbox(_) => items.iter().map(work).collect(),
+        }
+    }
+}
+
+/// What one file holds.
+#[derive(Serialize, Deserialize)]
+pub(super) struct FileSurvey {
+    /// With a plan's types: see [`baton_types::in_plan`].
+    #[serde(with = "as_flatbuffer")]
+    pub schema: SchemaRef,
+    pub rows: u64,
+    pub layout: Layout,
+}
+
+/// Surveys each file by itself, and refuses files whose columns disagree. For `grain`, see [`Opener::map`].
+pub(super) fn survey_each(
+    opener: &Opener,
+    files: &mut [File],
+    grain: usize,
+    survey: impl Fn(&File) -> Result<FileSurvey> + Sync,
+) -> Result<Survey> {
+    let mut common: Option<Schema> = None;
+    let mut rows = 0_u64;
+    for files in files.chunks_mut(FILES_AT_ONCE) {
+        let surveys = opener.map(files, grain, &survey);
+        for (file, survey) in files.iter_mut().zip(surveys) {
+            let survey = survey?;
+            (file.layout, rows) = (survey.layout, rows.saturating_add(survey.rows));
+            if common.as_ref() != Some(&survey.schema) {
+                common = Some(merge(&file.path, common.as_ref().unwrap_or(&survey.schema), &survey.schema)?);
+            }
+        }
+    }
+    Ok(Survey { schema: common.unwrap_or_else(Schema::empty), rows, variety: Vec::new() })
+}
+
+fn merge(path: &str, known: &Schema, found: &Schema) -> Result<Schema> {
+    let merged = known.fields().iter().zip(positions(path, &names(known), &names(found))?).map(|(field, position)| {
+        let stored = found.field(position).data_type();
+        let data_type = if field.data_type().is_null() { stored } else { field.data_type() };
+        let field = Field::new(field.name(), data_type.clone(), true);
+        check_type(path, &field, stored).map(|()| field)
+    });
+    Ok(Schema::new(merged.collect::<Result<Vec<_>>>()?))
+}

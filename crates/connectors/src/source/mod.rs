@@ -1,0 +1,77 @@
+//! The kinds of data root. A source finds the inputs in a root, and turns their pieces into rows.
+
+mod files;
+mod synthetic;
+
+use arrow::{
+    array::RecordBatch,
+    datatypes::{Schema, SchemaRef},
+};
+
+pub(crate) use self::files::join;
+use crate::{
+    File, InputError, confine,
+    error::Result,
+    split::Piece,
+    store::{Store, folder, s3},
+};
+
+/// Gives `None` for a data root of another kind.
+type Parse = fn(root: &str) -> Option<Result<Box<dyn Source>>>;
+
+/// Every kind of data root. The first that knows a root takes it.
+const SOURCES: &[Parse] = &[
+    synthetic::parse,
+    |root| files::in_store(s3::Prefix::parse(root)?),
+    |root| files::in_store(folder::Folder::parse(root)?),
+];
+
+/// One data root. Every worker must get the same rows from a [`Piece`], or an error, for as long as a run lasts.
+pub(crate) trait Source: Send {
+    /// The parts of the input at `path`, or of its first batch if it is a stream. There is at least one.
+    fn list(&self, path: &str) -> Result<Vec<File>>;
+
+    /// The parts that a stream has for `iteration`, or `None` if they are not complete yet.
+    fn list_batch(&self, path: &str, iteration: u64) -> Result<Option<Vec<File>>>;
+
+    /// Finds the columns and rows of the pinned `files`, and notes in each where it can be cut.
+    fn survey(&self, path: &str, files: &mut [File]) -> Result<Survey>;
+
+    /// The rows of a piece.
+    fn decode(&self, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>>;
+
+    /// Where its bytes are kept, if it has any.
+    fn store(&self) -> Option<&dyn Store>;
+}
+
+/// What an input holds.
+pub(crate) struct Survey {
+    /// With a plan's types. A column whose type nothing shows is `Null`.
+    pub schema: Schema,
+    pub rows: u64,
+    /// See [`crate::Snapshot::variety`].
+    pub variety: Vec<Option<u64>>,
+}
+
+/// What to read of an input.
+#[derive(Clone)]
+pub(crate) struct Wanted {
+    /// All of the input's columns.
+    pub schema: SchemaRef,
+    /// Positions in `schema`, in the order in which a batch must have them.
+    pub columns: std::sync::Arc<[usize]>,
+    /// The most rows in a batch.
+    pub batch_rows: usize,
+}
+
+/// Turns one piece into batches, none of which is empty.
+pub(crate) trait Decoder: Send {
+    fn next_batch(&mut self) -> Result<Option<RecordBatch>>;
+}
+
+/// The source of a data root, if the operator allows that root.
+pub(crate) fn open(root: &str) -> Result<Box<dyn Source>> {
+    confine::check_root(root)?;
+    let unknown = || Err(InputError::path(root, "is not a data root; give a folder, or s3://bucket/prefix"));
+    SOURCES.iter().find_map(|parse| parse(root)).unwrap_or_else(unknown)
+}

@@ -1,0 +1,126 @@
+//! Files in a folder that every worker sees at the same path. They are pinned by digests of their contents.
+
+mod digest_cache;
+mod digests;
+mod local_file;
+mod mount;
+
+use std::{
+    fs,
+    io::{self, ErrorKind},
+    ops::Range,
+    path::{Path, PathBuf},
+};
+
+use bytes::Bytes;
+
+pub(crate) use self::digests::Digests;
+use self::local_file::LocalFile;
+pub use self::{digest_cache::DigestCache, digests::block_bytes, mount::watch_mounts};
+use super::{Entry, Found, Handle, Stat, Store};
+use crate::{
+    File, InputError, confine,
+    error::Result,
+    file::{Revision, Stamp},
+    parallel,
+};
+
+/// So many files are looked at in one call to the mount.
+const FILES_PER_CALL: usize = 32;
+
+pub(crate) struct Folder(PathBuf);
+
+impl Folder {
+    /// Knows any data root that is not a URL.
+    pub fn parse(root: &str) -> Option<Self> {
+        (!root.contains("://")).then(|| Self(root.into()))
+    }
+}
+
+impl Store for Folder {
+    fn is_remote(&self) -> bool {
+        false
+    }
+
+    fn find(&self, path: &str) -> Result<Found> {
+        match entries(&self.0, path)? {
+            Ok(entries) => Ok(Found::Folder(entries)),
+            Err(error) if error.kind() == ErrorKind::NotADirectory => {
+                mount::call(&self.0, path, 0, stat).map(Found::File)
+            }
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                Err(InputError::missing(path, format!("does not exist in {}", self.0.display())))
+            }
+            Err(error) => Err(InputError::io(path, error)),
+        }
+    }
+
+    fn stat(&self, path: &str, files: &[String]) -> Result<Vec<Stat>> {
+        let groups = Vec::from_iter(files.chunks(FILES_PER_CALL));
+        let stats = parallel::map(&groups, 256 / FILES_PER_CALL, |files| {
+            let files = files.to_vec();
+            mount::call(&self.0, path, 0, move |root, _| files.iter().map(|file| stat(root, file)).collect())
+        });
+        Ok(stats.into_iter().collect::<Result<Vec<Vec<_>>>>()?.into_iter().flatten().collect())
+    }
+
+    fn exists(&self, path: &str) -> Result<bool> {
+        mount::call(&self.0, path, 0, |root, path| match confine::with(root.join(path), fs::metadata) {
+            Ok(_) => Ok(true),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+            Err(error) => Err(InputError::io(path, error)),
+        })
+    }
+
+    fn some_names_in(&self, path: &str) -> Result<Vec<String>> {
+        match entries(&self.0, path)? {
+            Ok(entries) => Ok(entries.into_iter().map(|entry| entry.name).collect()),
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(Vec::new()),
+            Err(error) => Err(InputError::io(path, error)),
+        }
+    }
+
+    fn digest(&self, files: &[File], block_bytes: u64) -> Result<Vec<File>> {
+        digests::digest(&self.0, files, block_bytes)
+    }
+
+    fn open(&self, file: &File, tail: Range<u64>) -> Result<(Box<dyn Handle>, Bytes)> {
+        let local = LocalFile::open(&self.0, file)?;
+        let tail = local.read_tail(tail.start)?;
+        Ok((Box::new(local), tail))
+    }
+}
+
+/// The error for a pinned file that is not there. A mount point with nothing mounted on it is empty or absent, so the
+/// file counts as removed only if the nearest folder above it has other things in it.
+fn absence(root: &Path, path: &str) -> InputError {
+    let has_entries = |folder: PathBuf| Ok(fs::read_dir(folder)?.next().is_some());
+    let nearest = Path::new(path).ancestors().skip(1).find_map(|it| confine::with(root.join(it), has_entries).ok());
+    match nearest {
+        Some(true) => InputError::changed(path, 0, format!("it is no longer in {}", root.display())),
+        _ => InputError::missing(path, format!("is not in {}, nor is anything else; is it mounted?", root.display())),
+    }
+}
+
+/// The outer error is that of a mount that hangs.
+fn entries(root: &Path, path: &str) -> Result<io::Result<Vec<Entry>>> {
+    mount::call(root, path, 0, |root, path| Ok(confine::with(root.join(path), entries_in)))
+}
+
+fn entries_in(folder: PathBuf) -> io::Result<Vec<Entry>> {
+    let entry = |entry: io::Result<fs::DirEntry>| {
+        let entry = entry?;
+        let kind = entry.file_type()?;
+        let is_folder = kind.is_dir() || (kind.is_symlink() && entry.path().is_dir());
+        Ok(Entry { name: entry.file_name().to_string_lossy().into_owned(), is_folder })
+    };
+    fs::read_dir(folder)?.map(entry).collect()
+}
+
+fn stat(root: &Path, path: &str) -> Result<Stat> {
+    // Opening a file makes NFS ask its server, where `stat` may answer from a cache. Opening a pipe would block.
+    let look = |file: PathBuf| fs::metadata(&file)?.is_file().then(|| fs::File::open(file)?.metadata()).transpose();
+    let metadata = confine::with(root.join(path), look).map_err(|error| InputError::io(path, error))?;
+    let metadata = metadata.ok_or_else(|| InputError::path(path, "is not a regular file"))?;
+    Ok(Stat { bytes: metadata.len(), revision: Revision::Listed(Stamp::of(&metadata)) })
+}

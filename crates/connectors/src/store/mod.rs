@@ -1,0 +1,75 @@
+//! The places where files are kept. A store knows names and bytes, and nothing of formats or rows.
+
+pub(crate) mod folder;
+mod open_file;
+pub(crate) mod s3;
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+pub(crate) use self::open_file::{OpenFile, TAIL_BYTES};
+use crate::{File, error::Result, file::Revision};
+
+/// How many requests to a remote store are in flight for one listing, one survey or one row group.
+pub(crate) const REQUESTS_AT_ONCE: usize = 32;
+
+/// A data root that has files. Paths are relative to it, and have been checked not to lead out of it.
+pub(crate) trait Store: Send + Sync {
+    /// Whether it is a service, which all machines see alike and where each request waits. Otherwise it is a file
+    /// system, of which each machine may have a view of its own.
+    fn is_remote(&self) -> bool;
+
+    /// What is at `path`. It is an error if there is nothing.
+    fn find(&self, path: &str) -> Result<Found>;
+
+    /// Describes each of the `files` of the folder `path`, in order.
+    fn stat(&self, path: &str, files: &[String]) -> Result<Vec<Stat>>;
+
+    /// Whether there is a file at `path`.
+    fn exists(&self, path: &str) -> Result<bool>;
+
+    /// At least the first few names in a folder, which need not exist.
+    fn some_names_in(&self, path: &str) -> Result<Vec<String>>;
+
+    /// Pins listed files to their contents. A store whose [`Stat`] does that already gives them as they are.
+    fn digest(&self, files: &[File], block_bytes: u64) -> Result<Vec<File>>;
+
+    /// Opens a pinned file, and reads its `tail`.
+    fn open(&self, file: &File, tail: Range<u64>) -> Result<(Box<dyn Handle>, Bytes)>;
+}
+
+/// A file that a store has open. A read gives the pinned bytes or an error, and never other bytes.
+pub(crate) trait Handle: Send + Sync {
+    /// The range lies within the file.
+    fn read(&self, range: Range<u64>) -> Result<Bytes>;
+
+    /// Several ranges at once, or `None` if that is no quicker than one after another.
+    fn read_all(&self, _ranges: &[Range<u64>]) -> Option<Result<Vec<Bytes>>> {
+        None
+    }
+
+    /// Reading this much more costs about as much as another read.
+    fn gap_bytes(&self) -> u64 {
+        256 << 10
+    }
+}
+
+pub(crate) enum Found {
+    File(Stat),
+    /// With every name in it, hidden or not.
+    Folder(Vec<Entry>),
+}
+
+/// A name in a folder. A symbolic link counts as what it leads to.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Entry {
+    pub name: String,
+    pub is_folder: bool,
+}
+
+/// What a listing says about a file.
+pub(crate) struct Stat {
+    pub bytes: u64,
+    pub revision: Revision,
+}

@@ -1,0 +1,61 @@
+//! A pinned file that is open in some store. The formats see no difference between the stores.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::{Handle, Store};
+use crate::{File, InputError, error::Result};
+
+/// Enough for the footer of most Parquet files.
+pub(crate) const TAIL_BYTES: u64 = 16 << 10;
+
+/// A pinned file, open for reading.
+pub(crate) struct OpenFile {
+    pub path: String,
+    pub bytes: u64,
+    /// Its last bytes.
+    pub tail: Bytes,
+    handle: Box<dyn Handle>,
+}
+
+impl OpenFile {
+    /// Opens a file. Every read gives the pinned bytes, or an error.
+    pub fn open(store: &dyn Store, file: &File) -> Result<Self> {
+        let (handle, tail) = store.open(file, file.bytes.saturating_sub(TAIL_BYTES)..file.bytes)?;
+        Ok(Self::new(file.path.clone(), file.bytes, tail, handle))
+    }
+
+    pub fn new(path: String, bytes: u64, tail: Bytes, handle: Box<dyn Handle>) -> Self {
+        Self { path, bytes, tail, handle }
+    }
+
+    /// Reading this much more costs about as much as another read.
+    pub fn gap_bytes(&self) -> u64 {
+        self.handle.gap_bytes()
+    }
+
+    /// Exactly `length` bytes.
+    pub fn read(&self, offset: u64, length: u64) -> Result<Bytes> {
+        self.check_range(offset, length)?;
+        if let Some(start) = offset.checked_sub(self.bytes - self.tail.len() as u64) {
+            return Ok(self.tail.slice(start as usize..(start + length) as usize));
+        }
+        self.handle.read(offset..offset + length)
+    }
+
+    /// Several ranges, side by side if that is quicker.
+    pub fn read_all(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
+        ranges.iter().try_for_each(|range| self.check_range(range.start, range.end - range.start))?;
+        let at_once = if self.bytes > TAIL_BYTES { self.handle.read_all(ranges) } else { None };
+        at_once.unwrap_or_else(|| ranges.iter().map(|range| self.read(range.start, range.end - range.start)).collect())
+    }
+
+    /// A range may come from a damaged file, so it is checked before memory is taken.
+    fn check_range(&self, offset: u64, length: u64) -> Result<()> {
+        if offset.checked_add(length).is_none_or(|end| end > self.bytes) {
+            return Err(InputError::damaged(&self.path, "it refers to bytes beyond its end"));
+        }
+        Ok(())
+    }
+}
