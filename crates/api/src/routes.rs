@@ -123,7 +123,7 @@ async fn control(
     Ok(Json(worker.control(&id, control, query?.terms(&caller)).await?))
 }
 
-/// An [`OrderQuery`], and whether versions may go that have not reached PostgreSQL.
+/// An [`OrderQuery`], and whether versions may go that have not reached their database.
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct DeleteQuery {

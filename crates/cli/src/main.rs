@@ -106,7 +106,7 @@ const SANDBOX_TASKS: &[baton_sandbox::Task] = &[
     baton_columns::FUNCTION_TASK,
     baton_connectors::DECODE_TASK,
     baton_api::RENDER_TASK,
-    baton_delivery::COPY_TASK,
+    baton_delivery::ENCODE_TASK,
 ];
 
 fn main() {

@@ -115,7 +115,7 @@ impl Client {
         self.persist(|failures| self.attempt_order(id, Request::new(Method::POST, path), failures)).await
     }
 
-    /// Removes a run and all that it released; with `force`, also versions that have not reached PostgreSQL.
+    /// Removes a run and all that it released; with `force`, also versions that have not been delivered.
     pub async fn delete(&self, id: &str, force: bool) -> Result<(), Error> {
         self.persist(|failures| async move {
             let mut request = Request::new(Method::DELETE, &["v1", "runs", id]);

@@ -15,7 +15,7 @@ const LEAST_GAP: Duration = Duration::from_millis(50);
 const MOST_GAP: Duration = Duration::from_secs(1);
 
 impl Client {
-    /// Shows `each` every new status after `status`, until the run has ended and its tables in PostgreSQL have all its
+    /// Shows `each` every new status after `status`, until the run has ended and its databases have all its
     /// rows. It waits through an outage of any length, which shows as the last status, unconfirmed and with a reason.
     pub async fn watch(&self, mut status: RunStatus, mut each: impl FnMut(&RunStatus)) -> Result<RunStatus, Error> {
         let (began, mut learner) = (Instant::now(), JoinSet::new());

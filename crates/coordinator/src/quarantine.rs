@@ -1,7 +1,7 @@
 //! The last defence against a run that crashes workers. The policy is in [`baton_protocol::crashes`].
 //!
 //! A crash is written to the catalog by the dying process if it can, and again by its successor. A coordinator reads the
-//! log before each epoch but a run's first, and a worker that delivers to PostgreSQL before each page.
+//! log before each epoch but a run's first, and a worker that delivers to a database before each page.
 
 use std::{sync::Arc, time::Duration};
 

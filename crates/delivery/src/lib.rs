@@ -1,26 +1,41 @@
-//! Delivers saved versions to tables in PostgreSQL: each in one transaction, exactly once and in order.
+//! Delivers saved versions to tables in a database: each in one transaction, exactly once and in order. PostgreSQL is
+//! the one kind of database so far.
 //!
 //! ```text
-//! run's record ──► Worker::read ──► sink writer ──► BEGIN; progress v-1 → v; COPY each sink; COMMIT
+//! run's record ──► Worker::read ──► sink writer ──► begin, with progress v-1 → v; append each sink; commit
 //!                                      └──────► a report in the catalog, for `baton status`
 //! ```
 //!
-//! An operator gives the workers named connections (`connection`). For each, one worker takes the `post` and is the
+//! An operator gives the workers named connections (`connection`). For each, one worker holds a `lease` and is the
 //! `sink_writer`. It keeps comparing what is saved with what the database says it has, and sends the difference
-//! (`database`, `rows`), for as long as a run exists.
+//! (`transaction`), for as long as a run exists.
 //!
-//! The post only spares the database a crowd. That nothing arrives twice rests on the progress row alone, which moves
-//! from the version that was read to the next in the rows' own transaction. So two sink writers at once are harmless,
-//! and a database that comes back from a backup says by itself where to go on.
+//! The lease only keeps the number of sessions small. That nothing arrives twice rests on the run's progress alone,
+//! which the database keeps, and which moves from the version that was read to the next in the rows' own transaction.
+//! So two sink writers at once are harmless, and a database that comes back from a backup says by itself where to go on.
+//!
+//! # How to add a sink
+//!
+//! 1. Make a folder beside `postgres/`, and implement the traits of `sink.rs` there: `Sink` connects, and `Session`
+//!    runs transactions. The database must be able to commit rows together with a compare-and-set of the progress.
+//! 2. Describe it with a `Kind`: how its URLs begin, how to parse one, and how to encode rows.
+//! 3. Add the `mod` line here, and the `Kind` to `sink::KINDS`. Test it against a real server, as
+//!    `tests/test_postgres.py` does.
+//!
+//! The order of versions, the lease, retries with backoff, the pool of sessions, the status report and the sandbox for
+//! encoding then work without code of its own. A connection's URL decides its kind. Users still name a connection with
+//! the workflow's `postgres` key (`baton-sql`'s `read_sink`) and in `BATON_POSTGRES_<NAME>`
+//! (`baton_protocol::delivery::variable`), so give a new kind its own spelling of those two as well.
 
 mod connection;
-mod database;
-mod post;
-mod rows;
+mod lease;
+mod pool;
+mod postgres;
 mod sandboxed;
-mod session;
+mod sink;
 mod sink_writer;
+mod transaction;
 
 pub use connection::{BadConnection, Connection};
-pub use post::start;
-pub use sandboxed::COPY_TASK;
+pub use lease::start;
+pub use sandboxed::ENCODE_TASK;

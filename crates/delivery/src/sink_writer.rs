@@ -17,8 +17,9 @@ use tokio::{
 
 use crate::{
     Connection,
-    database::{self, Consignment},
-    session::{Pool, RetryableFailure, Session},
+    pool::Pool,
+    sink::{Result, RetryableFailure, Run, Session},
+    transaction,
 };
 
 /// So many runs are written at once. Each holds one page in memory, and gives up its turn after it.
@@ -33,15 +34,15 @@ pub struct SinkWriter {
     pub worker: Worker,
     pub connection: Arc<Connection>,
     pub report: watch::Sender<Report>,
-    /// It has a session of its own, so that the report stays fresh while every writer is busy.
-    asker: Pool,
+    /// Asks for the progress. It has a session of its own, so that the report stays fresh while every writer is busy.
+    monitor: Pool,
     writers: Pool,
 }
 
 impl SinkWriter {
     pub fn new(worker: Worker, connection: Arc<Connection>, report: Report) -> Arc<Self> {
-        let (asker, writers) = (Pool::new(1), Pool::new(WRITERS));
-        Arc::new(Self { worker, connection, report: watch::Sender::new(report), asker, writers })
+        let (monitor, writers) = (Pool::new(1), Pool::new(WRITERS));
+        Arc::new(Self { worker, connection, report: watch::Sender::new(report), monitor, writers })
     }
 
     /// Goes on for ever. A run that is complete is still asked about, as the database may go back to a backup.
@@ -64,7 +65,7 @@ impl SinkWriter {
             let is_over = |uid: &String, task: &mut AbortHandle| task.is_finished() || is_deleted(uid);
             under_way.extract_if(.., is_over).for_each(|(_, task)| task.abort());
             for run in &behind {
-                let start = || tasks.spawn(self.clone().catch_up(self.consignment(run)));
+                let start = || tasks.spawn(self.clone().catch_up(self.run_of(run)));
                 under_way.entry(run.uid.clone()).or_insert_with(start);
             }
             let is_busy = !behind.is_empty() || runs.iter().any(|run| !run.phase.has_ended());
@@ -77,19 +78,19 @@ impl SinkWriter {
         self.progress(&[]).await.is_ok()
     }
 
-    async fn progress(&self, uids: &[&str]) -> Result<BTreeMap<String, u64>, RetryableFailure> {
-        let ask = |session: Session| async move {
-            let progress = database::progress(&session.client, &self.connection.name, uids).await?;
+    async fn progress(&self, uids: &[&str]) -> Result<BTreeMap<String, u64>> {
+        let ask = |session: Box<dyn Session>| async move {
+            let progress = session.progress(&self.connection.name, uids).await?;
             Ok((session, progress))
         };
-        self.asker.lend(&self.connection, ask).await
+        self.monitor.lend(&*self.connection.sink, ask).await
     }
 
     /// Asks the database, and reports what it says.
     async fn find_behind<'a>(&self, runs: &'a [RunStatus]) -> Vec<&'a RunStatus> {
         let uids = Vec::from_iter(runs.iter().map(|run| run.uid.as_str()));
         let found = if runs.is_empty() { Ok(BTreeMap::new()) } else { self.progress(&uids).await };
-        let Ok(mut delivered) = found.map_err(|retryable_failure| self.note_retry_status(&retryable_failure)) else {
+        let Ok(mut delivered) = found.map_err(|failure| self.note_unreachable(&failure)) else {
             return Vec::new();
         };
         let is_behind = |run: &&RunStatus| delivered.get(&run.uid).copied().unwrap_or(0) < run.saved_version;
@@ -110,8 +111,8 @@ impl SinkWriter {
         behind
     }
 
-    fn note_retry_status(&self, retryable_failure: &RetryableFailure) {
-        let retry_status = Text::from(retryable_failure.to_string());
+    fn note_unreachable(&self, failure: &RetryableFailure) {
+        let retry_status = Text::from(failure.to_string());
         if self.report.send_if_modified(|report| {
             report.retry_status.replace(retry_status.clone()).as_ref() != Some(&retry_status)
         }) {
@@ -119,22 +120,22 @@ impl SinkWriter {
         }
     }
 
-    fn consignment(&self, run: &RunStatus) -> Consignment {
+    fn run_of(&self, run: &RunStatus) -> Run {
         let (id, uid, connection) = (run.id.clone(), run.uid.clone(), self.connection.name.clone());
-        Consignment { id, uid, connection, sinks: run.deliveries.clone() }
+        Run { id, uid, connection, sinks: run.deliveries.clone() }
     }
 
     /// Returns when the database has all that is saved.
-    async fn catch_up(self: Arc<Self>, run: Consignment) {
+    async fn catch_up(self: Arc<Self>, run: Run) {
         let (mut retry, mut was_locked) = (FIRST_RETRY, false);
         loop {
             let send = |session| async {
                 let sent = self.worker.on_behalf_of(&run.id, &run.uid, self.send_page(session, &run, was_locked)).await;
                 sent.map_err(RetryableFailure::Other)?
             };
-            let outcome = self.writers.lend(&self.connection, send).await;
+            let outcome = self.writers.lend(&*self.connection.sink, send).await;
             was_locked = matches!(outcome, Err(RetryableFailure::Locked));
-            self.note_retryable_failure(&run, outcome.as_ref().err());
+            self.note_failure(&run, outcome.as_ref().err());
             match outcome {
                 Ok(false) => return,
                 Ok(true) => retry = FIRST_RETRY,
@@ -149,16 +150,15 @@ impl SinkWriter {
     /// Gives whether more is saved.
     async fn send_page(
         &self,
-        session: Session,
-        run: &Consignment,
-        evict: bool,
-    ) -> Result<(Session, bool), RetryableFailure> {
-        let client = &session.client;
-        if evict {
-            run.evict_rivals(client).await?;
+        session: Box<dyn Session>,
+        run: &Run,
+        was_locked: bool,
+    ) -> Result<(Box<dyn Session>, bool)> {
+        if was_locked {
+            session.abort_others(run).await?;
         }
         // Never from memory: a commit may have worked though its answer was lost, or been undone by a restore.
-        let delivered = database::progress(client, &run.connection, &[&run.uid]).await?.remove(&run.uid).unwrap_or(0);
+        let delivered = session.progress(&run.connection, &[&run.uid]).await?.remove(&run.uid).unwrap_or(0);
         let page = match self.worker.read(&run.id, Read { from: Some(delivered + 1), sinks: true, wait_ms: 0 }).await {
             Ok(page) if page.status.uid == run.uid => page,
             // The run is deleted, and its id may be another's by now.
@@ -167,15 +167,12 @@ impl SinkWriter {
             Err(Refusal::Invalid(_)) => return Err(RetryableFailure::Other("the saved rows cannot be read".into())),
             Err(refusal) => return Err(RetryableFailure::Other(refusal.to_string())),
         };
-        if delivered == 0 {
-            run.prepare(client, &page.columns).await?;
-        }
-        run.write(client, delivered, &page).await?;
+        transaction::write(self.connection.kind, &*session, run, delivered, &page).await?;
         Ok((session, page.versions.last().is_some_and(|last| last.version < page.status.saved_version)))
     }
 
-    fn note_retryable_failure(&self, run: &Consignment, retryable_failure: Option<&RetryableFailure>) {
-        let reason = retryable_failure.map(|retryable_failure| Text::from(retryable_failure.to_string()));
+    fn note_failure(&self, run: &Run, failure: Option<&RetryableFailure>) {
+        let reason = failure.map(|failure| Text::from(failure.to_string()));
         let is_news = self.report.send_if_modified(|report| {
             let before = report.retryable_failures.remove(&run.uid);
             if let Some(reason) =

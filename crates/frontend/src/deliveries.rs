@@ -1,4 +1,4 @@
-//! What every worker knows of sinks that go to PostgreSQL: which connections exist, and what their sink writers report.
+//! What every worker knows of sinks that go to a database: which connections exist, and what their sink writers report.
 //! The sink writers themselves are in `baton-delivery`, and read a run as any client does.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -26,7 +26,7 @@ pub(crate) async fn destinations(
     for (Destination { connection, .. }, line, column) in &named {
         if !parts.connections.contains(connection) && report(parts, connection).await.map_err(unavailable)?.is_none() {
             let cause = format!("no worker has a connection called `{connection}`");
-            let hint = format!("an operator sets {}=postgres://... for the workers", variable(connection));
+            let hint = format!("an operator sets {} to the database's URL, for the workers", variable(connection));
             diagnostics.push(Diagnostic { line: *line, column: *column, cause, hint });
         }
     }
@@ -60,7 +60,7 @@ pub(crate) fn require_delivered(record: &RunRecord, reports: &BTreeMap<String, R
     reports.iter().for_each(|(connection, report)| report.describe(connection, &mut run));
     let Some(arrears) = run.deliveries.iter().find_map(|it| it.arrears(run.saved_version)) else { return Ok(()) };
     Err(Refusal::Invalid(format!(
-        "run {} has released rows that PostgreSQL would never get: {arrears}. `baton status --follow` waits for them, \
+        "run {} has released rows that its database would never get: {arrears}. `baton status --follow` waits for them, \
          and `baton delete --force` drops them",
         run.id
     )))

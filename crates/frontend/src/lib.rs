@@ -1,6 +1,6 @@
 //! What clients ask of a worker. Any worker can answer any of it, through its [`Worker`].
 //!
-//! The HTTP API and the delivery to PostgreSQL call nothing else. This crate checks who may see a run, and turns the
+//! The HTTP API and the delivery to a database call nothing else. This crate checks who may see a run, and turns the
 //! cluster's records and files into answers. It knows nothing of HTTP, or of how a version is computed.
 //!
 //! | file | what it holds |
@@ -9,7 +9,7 @@
 //! | `runs` | a run's status; pausing, resuming, cancelling and deleting it |
 //! | `pages` | reading saved versions |
 //! | `outline`, `explain` | a run's tables; its plan, with what each part has done |
-//! | `deliveries` | how far sinks have been delivered to PostgreSQL |
+//! | `deliveries` | how far sinks have been delivered to a database |
 //! | `workers`, `vitals` | the fleet, and this worker's own figures |
 //! | `revocations` | revoked tokens |
 
@@ -70,7 +70,7 @@ pub struct Parts {
     pub executors: Arc<Executors>,
     /// It is told of each run that needs a coordinator.
     pub coordinator: Arc<CoordinatorService>,
-    /// The names of the PostgreSQL connections that this worker has been given.
+    /// The names of the database connections that this worker has been given.
     pub connections: Vec<String>,
 }
 

@@ -116,7 +116,7 @@ impl Worker {
         Ok(record.status())
     }
 
-    /// Ends a run if it is going, and has its output removed. Only by `force` do versions go that PostgreSQL lacks.
+    /// Ends a run if it is going, and has its output removed. Only by `force` do versions go that a database lacks.
     pub async fn delete(&self, id: &str, terms: Terms, force: bool) -> Result<(), Refusal> {
         let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
         let reports = deliveries::reports(&self.parts, self.existing(&entry, id).await?).await.map_err(unavailable)?;

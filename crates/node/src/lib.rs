@@ -43,7 +43,7 @@ pub struct Config {
     pub bootstrap_expect: usize,
     /// Its memory budget.
     pub memory_bytes: u64,
-    /// The names of the PostgreSQL connections that it has been given.
+    /// The names of the database connections that it has been given.
     pub connections: Vec<String>,
     /// Whether it reports every marker, operator and checkpoint, as `tracing` events with the target `baton::trace`.
     pub trace: bool,

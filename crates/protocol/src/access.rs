@@ -1,6 +1,6 @@
 //! Who may read which data, and so which runs.
 //!
-//! An operator restricts a folder, an S3 prefix or a PostgreSQL connection to groups, and a token names its holder's
+//! An operator restricts a folder, an S3 prefix or a database connection to groups, and a token names its holder's
 //! groups. A run's record names its [`Sources`], and each request is judged by the restrictions that hold at that
 //! moment. So a change of them applies to old runs too.
 //!
@@ -34,7 +34,7 @@ pub struct Restriction {
 pub struct Restrictions {
     /// On reading.
     pub data: Vec<Restriction>,
-    /// On delivering to PostgreSQL.
+    /// On delivering to a database.
     pub connections: Vec<Restriction>,
 }
 
@@ -83,7 +83,7 @@ impl Clearance {
                 && data.iter().all(|it| self.meets(it) || !it.applies_to(sources)))
     }
 
-    /// Refuses a PostgreSQL connection that the client may not deliver to.
+    /// Refuses a database connection that the client may not deliver to.
     pub fn check_connection(&self, name: &str) -> Result<(), Refusal> {
         let mut applying = self.restrictions.connections.iter().filter(|it| it.name == name);
         applying.try_for_each(|it| self.require(it, "the connection"))

@@ -8,7 +8,7 @@
 pub const MAX_ENTRY_BYTES: usize = 1 << 20;
 /// The most workers that one run is spread over.
 pub const MAX_RUN_WORKERS: usize = 2048;
-/// The most sinks of one workflow that go to PostgreSQL.
+/// The most sinks of one workflow that go to a database.
 pub const MAX_DESTINATIONS: usize = 64;
 /// The most shards of one run that have left slow workers.
 pub const MAX_MOVED_SHARDS: usize = 8192;

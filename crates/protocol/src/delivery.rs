@@ -1,4 +1,4 @@
-//! Sinks whose rows also go to a table in PostgreSQL, and what the catalog says of how far they have come.
+//! Sinks whose rows also go to a table in a database, and what the catalog says of how far they have come.
 //!
 //! For each connection one worker is the **sink writer**. Only the database says what has been delivered: a [`Report`]
 //! is for people to read, and for other workers to see that the sink writer is alive.

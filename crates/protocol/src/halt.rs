@@ -14,7 +14,7 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Halt {
     /// It [crashes](crate::crashes) workers, as these words say. Nothing at all is done for it, even if it has ended:
-    /// it is neither delivered to PostgreSQL nor computed again. Its owner may resume it.
+    /// it is neither delivered to a database nor computed again. Its owner may resume it.
     Quarantine(Reason),
     /// It has passed a [limit](crate::quota). Only an admin may resume it.
     OverQuota(Resource),

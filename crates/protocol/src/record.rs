@@ -109,7 +109,7 @@ pub struct Facts {
     pub submission: Digest,
     /// What was asked for: see [`crate::view::Submit::digest`].
     pub request: Digest,
-    /// The sinks that go to PostgreSQL.
+    /// The sinks that go to a database.
     pub destinations: Vec<Destination>,
     /// What it reads, which decides who may read it.
     pub sources: Sources,

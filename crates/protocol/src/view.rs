@@ -123,7 +123,7 @@ pub struct RunStatus {
     /// How many submissions, pauses, resumes, cancels and deletes this id has had. An order that quotes this number is
     /// carried out only while it holds, so a copy that was held up in a frozen node cannot undo a later order.
     pub orders: u64,
-    /// The sinks that go to PostgreSQL. Only a request for the status fills in how far they have come.
+    /// The sinks that go to a database. Only a request for the status fills in how far they have come.
     pub deliveries: Vec<Delivery>,
     /// Set if the catalog had no quorum, so that this is only the newest that the workers in reach have seen.
     pub unconfirmed: bool,

@@ -87,7 +87,7 @@ impl Workflow {
         &self.inputs
     }
 
-    /// The sinks that go to PostgreSQL, each with the line and column of its connection's name.
+    /// The sinks that go to a database, each with the line and column of its connection's name.
     pub fn destinations(&self) -> Vec<(Destination, usize, usize)> {
         let named = self.sections.sinks.iter().filter_map(|sink| {
             let to = sink.destination.as_ref()?;

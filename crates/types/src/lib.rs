@@ -1,9 +1,9 @@
-//! What each Arrow type becomes in a plan, in a Parquet file, in PostgreSQL and as text.
+//! What each Arrow type becomes in a plan, in a Parquet file and as text.
 //!
 //! A column keeps its meaning, time zone and unit included, wherever it goes, or its type is refused by name. The
 //! functions in `mapping` decide that, each with a `match` that names every type, so a type that Arrow adds does not
 //! compile until someone has decided what becomes of it. Parquet's own types are matched in the same way where files
-//! are read, in `baton-connectors`.
+//! are read, in `baton-connectors`, and a database's where it is written, in `baton-delivery`.
 
 mod decimals;
 mod file;
@@ -15,7 +15,7 @@ mod zoned;
 
 pub use decimals::{floats_to_decimals, is_float_to_decimal};
 pub use file::{PLAN_SCHEMA_KEY, convert_for_file, decode_schema};
-pub use mapping::{Unsupported, check_zone, in_file, in_plan, in_postgres};
+pub use mapping::{Unsupported, check_zone, in_file, in_plan};
 pub use nested::{convert_leaves, map_leaves};
 pub use text::{Style, cast_to_text, formatter};
 pub use zoned::{add_intervals, is_zoned_sum};

@@ -85,31 +85,6 @@ pub fn in_file(data_type: &DataType) -> Result<DataType, Unsupported> {
     })
 }
 
-/// The type of the column that is made in PostgreSQL. What has no like there becomes text, as `baton` prints it.
-pub fn in_postgres(data_type: &DataType) -> String {
-    let name = match data_type {
-        Boolean => "boolean",
-        Int8 | Int16 | UInt8 => "smallint",
-        Int32 | UInt16 => "integer",
-        Int64 | UInt32 => "bigint",
-        UInt64 | Decimal32(..) | Decimal64(..) | Decimal128(..) | Decimal256(..) => "numeric",
-        Float16 | Float32 => "real",
-        Float64 => "double precision",
-        Binary | FixedSizeBinary(_) => "bytea",
-        Date32 | Date64 => "date",
-        Time32(_) | Time64(_) => "time",
-        Timestamp(_, None) => "timestamp",
-        Timestamp(_, Some(_)) => "timestamptz",
-        Duration(_) => "interval",
-        List(item) if !item.data_type().is_nested() => return in_postgres(item.data_type()) + "[]",
-        Null | Utf8 | List(_) | Struct(_) | Map(..) => "text",
-        // No sink has these.
-        Interval(_) | Union(..) | LargeUtf8 | Utf8View | LargeBinary | BinaryView | Dictionary(..) => "text",
-        RunEndEncoded(..) | LargeList(_) | ListView(_) | LargeListView(_) | FixedSizeList(..) => "text",
-    };
-    name.into()
-}
-
 /// Refuses a time zone that is neither an offset nor a name in the IANA database.
 pub fn check_zone(zone: &str) -> Result<(), Unsupported> {
     zone.parse::<Tz>().map(drop).map_err(|_| Unsupported(format!("the time zone `{zone:.60}`, which is not known")))

@@ -18,7 +18,7 @@ use crate::{
 pub struct DeleteArgs {
     #[command(flatten)]
     run: RunArgs,
-    /// Delete it even if some released versions have not reached PostgreSQL; they then never will
+    /// Delete it even if some released versions have not reached their database; they then never will
     #[arg(long)]
     force: bool,
 }

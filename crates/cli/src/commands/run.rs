@@ -141,7 +141,7 @@ impl Job<'_> {
     }
 }
 
-/// Returns when the sinks that go to PostgreSQL are there to their end, and says meanwhile why one waits.
+/// Returns when the sinks that go to a database are there to their end, and says meanwhile why one waits.
 async fn await_delivery(client: &Client, ended: RunStatus) -> Result<RunStatus> {
     let note = |status: &RunStatus| {
         status.deliveries.iter().filter(|it| it.reason.is_some()).for_each(|it| show::note(show::delivery(it)));

@@ -38,7 +38,7 @@ impl DestinationSection {
             diagnostics.push(table.diagnostic(format!("a sink cannot go to the table `{}`", table.value), hint));
         }
         if earlier.clone().count() >= MAX_DESTINATIONS {
-            let cause = format!("more than {MAX_DESTINATIONS} sinks go to PostgreSQL");
+            let cause = format!("more than {MAX_DESTINATIONS} sinks go to a database");
             diagnostics.push(connection.diagnostic(cause, "join sinks with UNION ALL, or split the workflow"));
         }
         let is_same = |other: &&Self| other.connection.value == connection.value && other.table.value == table.value;
@@ -49,7 +49,7 @@ impl DestinationSection {
         diagnostics
     }
 
-    /// The first of a sink's columns that a table cannot have, as a mistake.
+    /// The first of a sink's columns that a table cannot have, as a diagnostic.
     pub fn check_columns(&self, schema: &Schema) -> Option<Diagnostic> {
         let is_unfit = |name: &&str| {
             ADDED_COLUMNS.contains(name) || !(1..=MAX_NAME_BYTES).contains(&name.len()) || name.contains('\0')

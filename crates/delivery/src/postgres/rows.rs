@@ -2,56 +2,43 @@
 //!
 //! Text, and not the binary form, so that a table which someone has made beforehand may have other types that fit.
 
-use std::{fmt::Write, io::Cursor};
+use std::fmt::Write;
 
 use arrow::{
-    array::{Array, AsArray, RecordBatch},
+    array::{Array, AsArray},
     datatypes::DataType,
     error::ArrowError,
-    ipc::reader::StreamReader,
     util::display::ArrayFormatter,
 };
 use baton_types::{Style, formatter};
-use bytes::Bytes;
 
-pub type Batches = StreamReader<Cursor<Bytes>>;
+use crate::sink::{Batches, Origin};
 
-/// The rows that one version gives one sink, a few at a time.
-pub struct Pieces {
-    batches: Batches,
-    /// What is left of the last batch.
-    rest: Option<RecordBatch>,
-    /// The columns before `_row`.
-    prefix: String,
-    rows: u64,
-}
+const ROWS_PER_PIECE: usize = 8192;
 
-impl Pieces {
-    pub fn new(batches: Batches, prefix: String) -> Self {
-        Self { batches, rest: None, prefix, rows: 0 }
-    }
-
-    /// The lines of at most `limit` more rows.
-    pub fn next(&mut self, limit: usize) -> Result<Option<String>, ArrowError> {
-        let Some(batch) = self.rest.take().map(Ok).or_else(|| self.batches.next()).transpose()? else {
-            return Ok(None);
-        };
-        let rows = batch.num_rows().min(limit);
-        self.rest = (rows < batch.num_rows()).then(|| batch.slice(rows, batch.num_rows() - rows));
+/// Emits whole lines, each of which begins with the columns that Baton adds.
+pub fn encode(batches: Batches, origin: &Origin, emit: fn(&[u8])) -> Result<(), ArrowError> {
+    let prefix = format!("{}\t{}\t{}\t", origin.id, origin.uid, origin.version);
+    let (mut lines, mut value, mut rows) = (String::new(), String::new(), 0_u64);
+    for batch in batches {
+        let batch = batch?;
         let columns: Vec<_> = batch.columns().iter().map(|column| Values::new(column)).collect::<Result<_, _>>()?;
-        let (mut lines, mut value) = (String::new(), String::new());
-        for row in 0..rows {
-            self.rows += 1;
-            write!(lines, "{}{}", self.prefix, self.rows).expect("a string takes any text");
+        for row in 0..batch.num_rows() {
+            rows += 1;
+            write!(lines, "{prefix}{rows}").expect("a string takes any text");
             for column in &columns {
                 lines.push('\t');
                 value.clear();
                 if column.write(row, &mut value)? { escape(&value, &mut lines) } else { lines.push_str("\\N") }
             }
             lines.push('\n');
+            if (row + 1) % ROWS_PER_PIECE == 0 || row + 1 == batch.num_rows() {
+                emit(lines.as_bytes());
+                lines.clear();
+            }
         }
-        Ok(Some(lines))
     }
+    Ok(())
 }
 
 /// A column's values, as PostgreSQL reads them.

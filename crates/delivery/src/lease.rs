@@ -1,4 +1,5 @@
-//! Chooses a connection's sink writer. Whoever wrote its report last has the post, and keeps it by writing again.
+//! Chooses a connection's sink writer. Whoever wrote its report last holds the lease, and renews it by writing
+//! again.
 
 use std::{sync::Arc, time::Duration};
 
@@ -14,7 +15,7 @@ use crate::{Connection, sink_writer::SinkWriter};
 
 /// A report that has stood still for this long is a dead sink writer's.
 const LEASE: Duration = Duration::from_secs(3);
-const BEAT: Duration = Duration::from_secs(1);
+const HEARTBEAT: Duration = Duration::from_secs(1);
 /// The least time between two reports.
 const REPORT_GAP: Duration = Duration::from_millis(100);
 /// Each member lengthens the pause between looks by this, so that the catalog's load does not grow with the fleet.
@@ -31,15 +32,15 @@ pub fn start(worker: &Worker, catalog: &Arc<dyn Catalog>, connections: Vec<Conne
 
 async fn serve(worker: Worker, catalog: Arc<dyn Catalog>, connection: Connection) {
     let (name, key) = (worker.name().to_owned(), format!("{REPORTS}{}", connection.name));
-    let post = Post { worker, name, catalog, key, connection: Arc::new(connection) };
-    post.worker.ready().await;
+    let lease = Lease { worker, name, catalog, key, connection: Arc::new(connection) };
+    lease.worker.ready().await;
     loop {
-        let _ = post.stand().await;
-        sleep(REPORT_GAP + (PAUSE_PER_MEMBER * post.worker.members() as u32).mul_f64(rand::random())).await;
+        let _ = lease.campaign().await;
+        sleep(REPORT_GAP + (PAUSE_PER_MEMBER * lease.worker.members() as u32).mul_f64(rand::random())).await;
     }
 }
 
-struct Post {
+struct Lease {
     worker: Worker,
     name: String,
     catalog: Arc<dyn Catalog>,
@@ -47,9 +48,9 @@ struct Post {
     connection: Arc<Connection>,
 }
 
-impl Post {
-    /// Takes the post if it is free, and then returns only on losing it.
-    async fn stand(&self) -> Result<(), Unavailable> {
+impl Lease {
+    /// Takes the lease if it is free, and then returns only on losing it.
+    async fn campaign(&self) -> Result<(), Unavailable> {
         let mut entry = self.catalog.get(&self.key).await?;
         let mut is_taken = false;
         if let Some(first) = entry.as_ref().filter(|entry| !self.is_mine(entry)).map(|entry| entry.revision) {
@@ -58,11 +59,11 @@ impl Post {
             is_taken = entry.as_ref().is_some_and(|entry| entry.revision != first);
         }
         let found = entry.as_ref().map(report).unwrap_or_default();
-        let is_troubled = found.retry_status.is_some();
+        let is_retrying = found.retry_status.is_some();
         let mine = Report { sink_writer: self.name.clone(), ..found };
         let sink_writer = SinkWriter::new(self.worker.clone(), self.connection.clone(), mine.clone());
         // A sink writer that is cut off from the database makes way for one that is not.
-        if is_taken && !(is_troubled && sink_writer.reaches_database().await) {
+        if is_taken && !(is_retrying && sink_writer.reaches_database().await) {
             return Ok(());
         }
         let expected = entry.map(|entry| entry.revision);
@@ -70,17 +71,17 @@ impl Post {
         tracing::info!(connection = self.connection.name, "this worker delivers");
         tokio::select! {
             () = sink_writer.clone().work() => {}
-            () = self.hold(&sink_writer, revision) => {}
+            () = self.renew(&sink_writer, revision) => {}
         }
         Ok(())
     }
 
-    /// Writes the sink writer's reports until another worker has the post.
-    async fn hold(&self, sink_writer: &SinkWriter, revision: Revision) {
+    /// Writes the sink writer's reports until another worker holds the lease.
+    async fn renew(&self, sink_writer: &SinkWriter, revision: Revision) {
         let (mut reports, mut expected) = (sink_writer.report.subscribe(), Some(revision));
         loop {
             sleep(REPORT_GAP).await;
-            let _ = timeout(BEAT, reports.changed()).await;
+            let _ = timeout(HEARTBEAT, reports.changed()).await;
             let value = codec::encode(&*reports.borrow_and_update());
             if let Ok(Some(revision)) = self.catalog.swap(&self.key, expected, value).await {
                 expected = Some(revision);

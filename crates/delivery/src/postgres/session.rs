@@ -1,0 +1,128 @@
+//! Every statement that a sink writer sends.
+
+use std::{collections::BTreeMap, pin::pin, time::Duration};
+
+use arrow::datatypes::{FieldRef, Schema, SchemaRef};
+use async_trait::async_trait;
+use baton_protocol::{
+    Version,
+    delivery::{Delivery, PROGRESS_TABLE},
+};
+use bytes::Bytes;
+use futures::SinkExt;
+use tokio::task::JoinSet;
+use tokio_postgres::{Client, error::SqlState};
+
+use super::{
+    errors::{promptly, within},
+    types::column_type,
+};
+use crate::{
+    sandboxed::Encoded,
+    sink::{Result, Run, Session},
+};
+
+/// For one piece of a `COPY`, and for a `COMMIT`.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Shorter than the timeout for a statement, so that a lock is told from silence.
+const LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '2s'";
+
+/// Dropping it closes the socket, which rolls back what was not committed.
+pub struct PostgresSession {
+    pub client: Client,
+    pub _socket: JoinSet<()>,
+}
+
+#[async_trait]
+impl Session for PostgresSession {
+    fn is_closed(&self) -> bool {
+        self.client.is_closed()
+    }
+
+    async fn progress(&self, connection: &str, uids: &[&str]) -> Result<BTreeMap<String, Version>> {
+        let query = format!("SELECT uid, version FROM {PROGRESS_TABLE} WHERE connection = $1 AND uid = ANY($2)");
+        let rows = promptly(async {
+            match self.client.query(&query, &[&connection, &uids]).await {
+                Err(error) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => Ok(Vec::new()),
+                outcome => outcome,
+            }
+        });
+        rows.await?.iter().map(|row| Ok((row.try_get(0)?, row.try_get::<_, i64>(1)?.max(0) as Version))).collect()
+    }
+
+    /// It is one message, so that a sink writer that freezes cannot be holding its locks.
+    async fn prepare(&self, run: &Run, sinks: &[(&Delivery, SchemaRef)]) -> Result<()> {
+        let progress = "uid text, connection text, run text NOT NULL, version bigint NOT NULL, \
+                        PRIMARY KEY (uid, connection)";
+        let mut tables = vec![(PROGRESS_TABLE.to_owned(), progress.to_owned())];
+        for (sink, schema) in sinks {
+            let typed = |field: &FieldRef| format!("{} {}, ", quote(field.name()), column_type(field.data_type()));
+            let own: String = schema.fields().iter().map(typed).collect();
+            let added = "_run text NOT NULL, _uid text, _version bigint, _row bigint";
+            tables.push((table_name(sink), format!("{added}, {own}PRIMARY KEY (_uid, _version, _row)")));
+        }
+        let mut script = format!("{LOCK_TIMEOUT};");
+        for (table, columns) in tables {
+            // `IF NOT EXISTS` alone needs the right to create tables, and fails if two sessions do it at once.
+            if promptly(self.client.query_one("SELECT to_regclass($1) IS NULL", &[&table])).await?.try_get(0)? {
+                script += "SELECT pg_advisory_xact_lock(hashtext('baton'));";
+                script += &format!("CREATE TABLE IF NOT EXISTS {table} ({columns});");
+            }
+        }
+        // None of these three can hold a quote.
+        let Run { id, uid, connection, .. } = run;
+        script += &format!(
+            "INSERT INTO {PROGRESS_TABLE} (uid, connection, run, version) \
+             VALUES ('{uid}', '{connection}', '{id}', 0) ON CONFLICT DO NOTHING"
+        );
+        promptly(self.client.batch_execute(&script)).await
+    }
+
+    /// Another session waits at the row's lock, and then finds that the version has moved.
+    async fn begin(&self, run: &Run, from: Version, to: Version) -> Result<bool> {
+        let name = session_name(run);
+        promptly(self.client.batch_execute(&format!("BEGIN; {LOCK_TIMEOUT}; SET LOCAL application_name = '{name}'")))
+            .await?;
+        let update =
+            format!("UPDATE {PROGRESS_TABLE} SET version = $4 WHERE uid = $1 AND connection = $2 AND version = $3");
+        let (from, to) = (from as i64, to as i64);
+        Ok(promptly(self.client.execute(&update, &[&run.uid, &run.connection, &from, &to])).await? == 1)
+    }
+
+    async fn append(&self, table: &Delivery, schema: &Schema, mut rows: Encoded) -> Result<()> {
+        let statement = copy_statement(table, schema);
+        let mut copy = pin!(promptly(self.client.copy_in::<_, Bytes>(&statement)).await?);
+        while let Some((piece, rest)) = rows.next().await? {
+            rows = rest;
+            within(WRITE_TIMEOUT, copy.send(piece.into())).await?;
+        }
+        within(WRITE_TIMEOUT, copy.finish()).await.map(drop)
+    }
+
+    async fn commit(&self) -> Result<()> {
+        within(WRITE_TIMEOUT, self.client.batch_execute("COMMIT")).await
+    }
+
+    /// No timeout of the server's would end them: none is acted on while a `COPY` waits for its client.
+    async fn abort_others(&self, run: &Run) -> Result<()> {
+        let abort = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = $1";
+        promptly(self.client.execute(abort, &[&session_name(run)])).await.map(drop)
+    }
+}
+
+fn session_name(run: &Run) -> String {
+    format!("baton {} {}", run.uid, run.connection)
+}
+
+fn copy_statement(sink: &Delivery, schema: &Schema) -> String {
+    let columns: String = schema.fields().iter().map(|field| format!(", {}", quote(field.name()))).collect();
+    format!("COPY {} (_run, _uid, _version, _row{columns}) FROM STDIN", table_name(sink))
+}
+
+fn table_name(sink: &Delivery) -> String {
+    sink.table.split('.').map(quote).collect::<Vec<_>>().join(".")
+}
+
+fn quote(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}

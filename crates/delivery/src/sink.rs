@@ -1,0 +1,106 @@
+//! What a kind of database must do to receive a run's rows, and the list of those kinds.
+
+use std::{collections::BTreeMap, io::Cursor};
+
+use arrow::{
+    datatypes::{Schema, SchemaRef},
+    error::ArrowError,
+    ipc::reader::StreamReader,
+};
+use async_trait::async_trait;
+use baton_protocol::{Version, delivery::Delivery};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{postgres, sandboxed::Encoded};
+
+/// Every kind of sink.
+pub const KINDS: &[Kind] = &[postgres::KIND];
+
+/// A kind of sink.
+pub struct Kind {
+    /// How its connections' URLs begin.
+    pub schemes: &'static [&'static str],
+    /// How to write such a URL.
+    pub usage: &'static str,
+    /// Reads a URL, and connects to nothing. An error must not quote the URL, which may hold a password.
+    pub parse: fn(url: &str) -> Result<Box<dyn Sink>, String>,
+    /// Turns rows into the pieces that [`Session::append`] gets, and hands each to `emit`. It runs in a sandbox.
+    pub encode: Encode,
+}
+
+type Encode = fn(Batches, &Origin, emit: fn(&[u8])) -> Result<(), ArrowError>;
+
+/// One database.
+#[async_trait]
+pub trait Sink: Send + Sync {
+    async fn connect(&self) -> Result<Box<dyn Session>>;
+}
+
+/// A session with a database. Every call must have a timeout. After an error the session is dropped, and dropping it
+/// must roll back what was not committed.
+#[async_trait]
+pub trait Session: Send + Sync {
+    fn is_closed(&self) -> bool;
+
+    /// The newest committed version of each of these runs, by its uid. One that was never prepared is left out.
+    async fn progress(&self, connection: &str, uids: &[&str]) -> Result<BTreeMap<String, Version>>;
+
+    /// Makes the tables, and sets the run's progress to 0, unless those are there.
+    async fn prepare(&self, run: &Run, tables: &[(&Delivery, SchemaRef)]) -> Result<()>;
+
+    /// Begins a transaction that moves the run's progress, and gives false if that is not at `from`. This is the fence:
+    /// of all the sessions that begin at the same progress, at most one may ever commit.
+    async fn begin(&self, run: &Run, from: Version, to: Version) -> Result<bool>;
+
+    /// Adds rows to a table, within the transaction.
+    async fn append(&self, table: &Delivery, schema: &Schema, rows: Encoded) -> Result<()>;
+
+    /// Makes the rows and the progress visible and durable, all or none.
+    async fn commit(&self) -> Result<()>;
+
+    /// Ends the run's transactions in other sessions. It is called after [`RetryableFailure::Locked`], which a sink
+    /// writer that has frozen or been cut off may cause.
+    async fn abort_others(&self, run: &Run) -> Result<()>;
+}
+
+/// A run, with those of its sinks that go to one connection.
+pub struct Run {
+    pub id: String,
+    pub uid: String,
+    pub connection: String,
+    pub sinks: Vec<Delivery>,
+}
+
+/// Which version of which run some rows are of.
+#[derive(Serialize, Deserialize)]
+pub struct Origin {
+    pub id: String,
+    pub uid: String,
+    pub version: Version,
+}
+
+/// The rows that one version gives one sink.
+pub type Batches = StreamReader<Cursor<Bytes>>;
+
+/// Why something was not done. The words go into the log and the catalog, so they quote no rows.
+#[derive(Debug, thiserror::Error)]
+pub enum RetryableFailure {
+    #[error("the database does not answer")]
+    Timeout,
+    #[error("another session of the database holds a lock on the table or on the run's progress row")]
+    Locked,
+    #[error("another worker is delivering the same versions")]
+    Fenced,
+    #[error("{0}")]
+    Other(String),
+}
+
+impl From<ArrowError> for RetryableFailure {
+    /// The error's message may quote the value.
+    fn from(_: ArrowError) -> Self {
+        Self::Other("a value has no form in the database".into())
+    }
+}
+
+pub type Result<T, E = RetryableFailure> = std::result::Result<T, E>;
