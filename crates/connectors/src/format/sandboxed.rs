@@ -231,3 +231,27 @@ fn encode(message: &impl Serialize) -> Vec<u8> {
 pub(super) fn decode<T: DeserializeOwned>(message: &[u8]) -> T {
     postcard::from_bytes(message).expect("this same program has encoded it")
 }
+
+#[test]
+fn a_second_attempt_goes_on_where_the_first_ended() {
+    use arrow::datatypes::{DataType, Field, Int64Type, Schema};
+
+    use crate::{file::Revision, format::Format, split::Piece};
+
+    let (format, text) = (super::csv::Csv, Bytes::from("n\n0\n1\n2\n3\n4\n"));
+    let bytes = text.len() as u64;
+    let file = File { path: "t.csv".into(), bytes, revision: Revision::Synthetic, layout: format.layout() };
+    let piece = encode(&Piece { file, start: 0, end: bytes, count: 1 });
+    // All of the file is in its tail, so the parent is never asked.
+    let open = Arc::new(OpenFile::new("t.csv".into(), bytes, text, Box::new(Parent)));
+    let schema = Arc::new(Schema::new(vec![Field::new("n", DataType::Int64, true)]));
+    for skip in 0..=5 {
+        let wanted = Wanted { schema: schema.clone(), columns: [0].into(), batch_rows: 2 };
+        let (mut rows, mut found) = (format.resume(open.clone(), &piece, skip, wanted).unwrap(), Vec::<i64>::new());
+        while let Some(batch) = rows.next_batch().unwrap() {
+            assert!((1..=2).contains(&batch.num_rows()));
+            found.extend(arrow::array::as_primitive_array::<Int64Type>(batch.column(0)).values());
+        }
+        assert_eq!(found, Vec::from_iter(skip as i64..5));
+    }
+}
