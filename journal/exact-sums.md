@@ -14,7 +14,7 @@ threshold, and a run on 7 workers flags other claims than on 2. DataFusion's `su
 | rounding each term to a fixed grid | independent of the order, and loses small terms: less accurate than promised |
 | **the exact sum, rounded once** | one right answer, so any cut and any order give it |
 
-Only the last was built. What makes it affordable (`crates/operators/src/sum`):
+Only the last was built. What makes it affordable (`crates/functions/src/exact`):
 
 - A group's sum is two floats, whose sum is exact. The rare term that does not fit goes to a long accumulator, which
   most groups never allocate.

@@ -34,7 +34,7 @@ with the reason. A new refusal fails the test, and so does a listed refusal that
 
 - Query 13 of TPC-DS repeats its join keys in every branch of an `OR`, and runs as a cross join. We guessed that scale 0.01 would
   be small enough for it, but it had not finished after a minute. It is only checked, and shows as a skipped test.
-- The refusals are `LIMIT` without `ORDER BY` on a single row (4), `stddev_samp` (2), and two selected columns with one name (7).
+- The refusals are `LIMIT` without `ORDER BY` on a single row (4), and two selected columns with one name (7).
 
 These suites use few functions, and no `-0.0`, NaN or negative length. They would have found none of the defects in
 [sweeping-functions](sweeping-functions.md).

@@ -49,9 +49,6 @@ MEANINGS = {
     **{name: [per_key("arg_min(y, x ORDER BY y)")] for name in ("arg_min", "argmin", "min_by")},
     **{name: [per_key("median(x)")] for name in ("median", "approx_median")},
     **{name: [per_key("quantile_disc(x, 0.9)")] for name in ("quantile", "quantile_disc", "percentile_disc")},
-    **{name: [per_key(f"{name}(x - least)")] for name in ("var_pop", "var_samp", "variance")},
-    **{name: [per_key(f"{name}(x - least)")] for name in ("stddev", "stddev_pop", "stddev_samp")},
-    "var": [per_key("var_samp(x - least)")],
 }
 # Every name that has a hint is in a pattern of this file's `match`.
 PATTERNS = re.findall(r'^ +("\w+"(?:\s+\| "\w+")*) =>', (ROOT / "crates/sql/src/dialects.rs").read_text(), re.M)
@@ -60,7 +57,6 @@ FUNCTIONS = sorted({*MEANINGS, *re.findall(r"\w+", " ".join(PATTERNS))})
 
 @pytest.fixture(scope="module")
 def data(tmp_path_factory):
-    """`least` is for DuckDB alone: its variance of `x - least` is the same, and loses no digits to a large mean."""
     folder = tmp_path_factory.mktemp("hints")
     pairs = [(key, x) for key, values in GROUPS.items() for x in values]
     keys, values = zip(*pairs, strict=True)
@@ -68,7 +64,7 @@ def data(tmp_path_factory):
     table = duckdb.from_arrow(rows).query(
         "rows",
         """
-        SELECT *, min(x) OVER (PARTITION BY key) AS least, CASE WHEN id % 4 <> 0 THEN id % 7 * 2 + 1 END::DOUBLE AS y,
+        SELECT *, CASE WHEN id % 4 <> 0 THEN id % 7 * 2 + 1 END::DOUBLE AS y,
             x > 2 AS condition, nullif(repeat('é', id % 4), 'é') AS text,
             CASE WHEN id <> 3 THEN list_resize([1, NULL], abs(id) % 4) END AS list, nullif(id, 9)::INT AS days,
             DATE '2024-01-31' + nullif(id, 5)::INT AS date, DATE '1969-12-01' + id::INT AS earlier,

@@ -7,7 +7,7 @@ use arrow::{
     buffer::BooleanBuffer,
     datatypes::SchemaRef,
 };
-use baton_plan::EvalError;
+use baton_expr::EvalError;
 
 use crate::{
     Column, Selection,

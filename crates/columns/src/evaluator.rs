@@ -1,6 +1,6 @@
 //! Evaluates a list of expressions over batches.
 
-use baton_plan::{EvalError, Expr};
+use baton_expr::{EvalError, Expr};
 
 use crate::{
     Batch, Column, Iteration, Kernels,

@@ -3,12 +3,11 @@
 use std::sync::Arc;
 
 use baton_columns::{Batch, Column, Kernels, Selection};
-use baton_plan::{CarriedTable, EvalError, Expr};
+use baton_plan::{CarriedTable, EvalError, Expr, has_floats};
 use baton_types::{Style, formatter};
 
 use crate::{
     Part, Result,
-    canonical::has_floats,
     join::Index,
     keys::{KeyTable, MISSING},
     part::IndexName,

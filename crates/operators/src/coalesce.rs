@@ -85,7 +85,7 @@ fn note_read(pipe: &Pipe, read: &mut BTreeSet<usize>) -> Option<()> {
             return Some(());
         }
         Operator::Aggregate(aggregation) | Operator::PartialAggregate(aggregation) => {
-            let arguments = aggregation.calls.iter().filter_map(|call| call.argument.as_ref());
+            let arguments = aggregation.calls.iter().flat_map(|call| &call.arguments);
             aggregation.keys.iter().chain(arguments).for_each(|value| note_columns(value, read));
             return Some(());
         }

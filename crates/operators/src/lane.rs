@@ -75,7 +75,7 @@ pub(crate) struct Readers {
     pub coalescer: Option<Coalescer>,
 }
 
-/// One thread's share of a stage, for one version. After an error it must be dropped.
+/// One thread's part of a stage, for one version. After an error it must be dropped.
 pub struct Lane {
     readers: Readers,
     iteration: Arc<Iteration>,

@@ -8,7 +8,6 @@
 //! crate knows nothing of threads, sockets or disks.
 
 mod aggregate;
-mod canonical;
 pub mod carried;
 mod cluster;
 mod coalesce;
@@ -22,7 +21,6 @@ mod program;
 mod rowwise;
 mod send;
 mod sieved;
-mod sum;
 mod thinning;
 mod top;
 mod unnest;

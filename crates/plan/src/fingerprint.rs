@@ -203,8 +203,8 @@ impl Print {
 
     fn aggregate(&self, Aggregation { keys, calls }: &Aggregation) -> Print {
         let keys = each(keys, |key| hash(("key", self.expr(key))));
-        let calls = each(calls, |AggregateCall { function, argument, distinct, data_type }| {
-            hash((function, self.exprs(argument), distinct, data_type))
+        let calls = each(calls, |AggregateCall { function, arguments, distinct, data_type }| {
+            hash((function, self.exprs(arguments), distinct, data_type))
         });
         Print::new((self.rows, &keys), keys.iter().chain(&calls))
     }

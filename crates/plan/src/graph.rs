@@ -8,7 +8,7 @@ use arrow::datatypes::{DataType, SchemaRef};
 use datafusion_common::ScalarValue;
 use datafusion_expr::WindowFrame;
 
-use crate::{Expr, PredicateParser};
+use crate::{AggregateFunction, Expr, PredicateParser};
 
 /// A position in [`Graph::nodes`].
 pub type NodeId = usize;
@@ -188,31 +188,17 @@ pub struct Aggregation {
     pub calls: Vec<AggregateCall>,
 }
 
-/// One aggregate. `FILTER (WHERE c)` is written as the argument `CASE WHEN c THEN x END`.
+/// One aggregate. `FILTER (WHERE c)` is written as the first argument `CASE WHEN c THEN x END`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct AggregateCall {
     /// Which one.
     pub function: AggregateFunction,
-    /// Its argument, whose NULLs are skipped. `count(*)` has none.
-    pub argument: Option<Expr>,
+    /// A row in which one of these is NULL is skipped. `count(*)` has none.
+    pub arguments: Vec<Expr>,
     /// Whether each distinct value counts once.
     pub distinct: bool,
-    /// The type of the result. A `sum` of floats may be `Utf8`: it is then not rounded, never NULL, and can be read
-    /// only by a window's `sum` of such, and by [`WindowFunction::Continued`].
+    /// The type of the result. That of a `sum` of floats may be [`baton_functions::unrounded_sum_type`].
     pub data_type: DataType,
-}
-
-/// The aggregates. None depends on the order of the rows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-#[allow(missing_docs)]
-pub enum AggregateFunction {
-    Count,
-    Sum,
-    Avg,
-    Min,
-    Max,
-    BoolAnd,
-    BoolOr,
 }
 
 /// One step of an order.

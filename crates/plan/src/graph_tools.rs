@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use baton_functions::{Failure, Signature};
 use datafusion_expr::WindowFrameUnits;
 
-use crate::{Expr, Graph, JoinKind, Node, NodeId, Relation, WindowCall, WindowFunction};
+use crate::{AggregateCall, Expr, Graph, JoinKind, Node, NodeId, Relation, WindowCall, WindowFunction};
 
 /// A schema of nullable columns.
 pub fn schema_of(columns: impl IntoIterator<Item = (String, DataType)>) -> SchemaRef {
@@ -26,7 +27,12 @@ impl Graph {
     }
 
     /// The most that [`Self::iterations`] may be.
-    pub const MAX_ITERATIONS: u64 = 1_000_000_000;
+    pub const MAX_ITERATIONS: u64 = baton_expr::MAX_ITERATIONS;
+
+    /// The name of each state table.
+    pub fn state_names(&self) -> Vec<String> {
+        self.state.iter().map(|table| table.name.clone()).collect()
+    }
 
     /// How many columns a node has.
     pub fn width(&self, node: NodeId) -> usize {
@@ -77,8 +83,11 @@ impl Graph {
             Join(_, _, join) if join.kind == JoinKind::Mark => vec![],
             Join(left, right, _) => vec![passed(*right, position - self.width(*left))],
             Aggregate(input, aggregation) => {
-                let call = || aggregation.calls[position - aggregation.keys.len()].argument.as_ref();
-                aggregation.keys.get(position).or_else(call).map(|expr| (*input, expr.clone())).into_iter().collect()
+                let made_of = match aggregation.keys.get(position) {
+                    Some(key) => std::slice::from_ref(key),
+                    None => &aggregation.calls[position - aggregation.keys.len()].arguments,
+                };
+                made_of.iter().map(|expr| (*input, expr.clone())).collect()
             }
             Window(input, _) if position < self.width(*input) => vec![passed(*input, position)],
             Window(input, window) => {
@@ -86,6 +95,30 @@ impl Graph {
                 arguments.into_iter().map(|expr| (*input, expr.clone())).collect()
             }
             Union(inputs) => inputs.iter().map(|input| passed(*input, position)).collect(),
+        }
+    }
+}
+
+impl Node {
+    /// Whether a row of its input may make it fail.
+    pub fn can_fail(&self) -> bool {
+        let may_fail = match &self.relation {
+            Relation::Aggregate(_, aggregation) => {
+                aggregation.calls.iter().any(|call| call.function.failure() != Failure::Never)
+            }
+            Relation::Window(..) | Relation::Single(_) => true,
+            _ => false,
+        };
+        may_fail || self.relation.exprs().into_iter().any(Expr::can_fail)
+    }
+}
+
+impl AggregateCall {
+    /// Its types, as its function sees them.
+    pub fn signature(&self) -> Signature {
+        Signature {
+            arguments: self.arguments.iter().map(|argument| argument.data_type.clone()).collect(),
+            result: self.data_type.clone(),
         }
     }
 }
@@ -128,7 +161,7 @@ impl Relation {
                 join.keys.iter().flat_map(|(left, right)| [left, right]).chain(&join.condition).collect()
             }
             Aggregate(_, aggregation) => {
-                aggregation.keys.iter().chain(aggregation.calls.iter().flat_map(|call| &call.argument)).collect()
+                aggregation.keys.iter().chain(aggregation.calls.iter().flat_map(|call| &call.arguments)).collect()
             }
             Window(_, window) => {
                 let keys = window.partition_by.iter().chain(window.order_by.iter().map(|key| &key.value));
@@ -149,7 +182,7 @@ impl Relation {
                 join.keys.iter_mut().flat_map(|(left, right)| [left, right]).chain(&mut join.condition).collect()
             }
             Aggregate(_, aggregation) => {
-                let arguments = aggregation.calls.iter_mut().flat_map(|call| &mut call.argument);
+                let arguments = aggregation.calls.iter_mut().flat_map(|call| &mut call.arguments);
                 aggregation.keys.iter_mut().chain(arguments).collect()
             }
             Window(_, window) => {
@@ -187,9 +220,9 @@ impl WindowFunction {
         match self {
             Self::Shift { value, default, .. } => vec![value, default],
             Self::NthValue { value, .. } => vec![value],
-            Self::Aggregate(call) => call.argument.iter().collect(),
-            Self::Guarded { call, condition, .. } => call.argument.iter().chain([condition]).collect(),
-            Self::Continued { call, sum, count } => call.argument.iter().chain([sum, count]).collect(),
+            Self::Aggregate(call) => call.arguments.iter().collect(),
+            Self::Guarded { call, condition, .. } => call.arguments.iter().chain([condition]).collect(),
+            Self::Continued { call, sum, count } => call.arguments.iter().chain([sum, count]).collect(),
             Self::RowNumber | Self::Rank | Self::DenseRank | Self::PercentRank | Self::CumeDist | Self::Ntile(_) => {
                 vec![]
             }
@@ -201,9 +234,9 @@ impl WindowFunction {
         match self {
             Self::Shift { value, default, .. } => vec![value, default],
             Self::NthValue { value, .. } => vec![value],
-            Self::Aggregate(call) => call.argument.iter_mut().collect(),
-            Self::Guarded { call, condition, .. } => call.argument.iter_mut().chain([condition]).collect(),
-            Self::Continued { call, sum, count } => call.argument.iter_mut().chain([sum, count]).collect(),
+            Self::Aggregate(call) => call.arguments.iter_mut().collect(),
+            Self::Guarded { call, condition, .. } => call.arguments.iter_mut().chain([condition]).collect(),
+            Self::Continued { call, sum, count } => call.arguments.iter_mut().chain([sum, count]).collect(),
             Self::RowNumber | Self::Rank | Self::DenseRank | Self::PercentRank | Self::CumeDist | Self::Ntile(_) => {
                 vec![]
             }

@@ -55,7 +55,7 @@ fn exprs(operator: &Operator) -> Vec<&Expr> {
         Filter(condition) => vec![condition],
         Join(_, join) => join.keys.iter().flat_map(|(left, right)| [left, right]).chain(&join.condition).collect(),
         Aggregate(it) | PartialAggregate(it) | MergeAggregate(it) => {
-            it.keys.iter().chain(it.calls.iter().flat_map(|call| &call.argument)).collect()
+            it.keys.iter().chain(it.calls.iter().flat_map(|call| &call.arguments)).collect()
         }
         Window(window) => {
             let keys = window.partition_by.iter().chain(window.order_by.iter().map(|key| &key.value));

@@ -1,50 +1,8 @@
-//! How large expressions and types are, and how large they may be.
-//!
-//! Everything that handles an expression or a type recurses into it: the planner, the kernels, the file writers and the
-//! clients. So their depth is bounded once, where they are compiled.
+//! How large a graph and its nodes are.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use arrow::datatypes::{DataType, FieldRef};
-
-use crate::{Expr, Graph, Node};
-
-/// The SQL front end allows 1,000 levels, and may write one of them as several.
-pub(crate) const MAX_EXPR_DEPTH: usize = 4000;
-/// Arrow's readers give up at 64 levels, of which a schema uses some for itself.
-const MAX_TYPE_DEPTH: usize = 32;
-/// Types share their parts, so one with a billion fields can be written in a few lines.
-const MAX_TYPE_FIELDS: usize = 10_000;
-
-/// What is beyond the bounds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum TooLarge {
-    /// An expression.
-    #[error("an expression has more than {MAX_EXPR_DEPTH} levels")]
-    Expr,
-    /// A type.
-    #[error("a type has more than {MAX_TYPE_DEPTH} levels, or more than {MAX_TYPE_FIELDS} fields")]
-    Type,
-}
-
-impl Expr {
-    /// Checks its depth, and every type in it.
-    pub fn check_size(&self) -> Result<(), TooLarge> {
-        if self.depth() > MAX_EXPR_DEPTH {
-            return Err(TooLarge::Expr);
-        }
-        if self.any(&|part| check_type(&part.data_type).is_err()) { Err(TooLarge::Type) } else { Ok(()) }
-    }
-
-    /// How many expressions it consists of, counting itself.
-    pub(crate) fn size(&self) -> usize {
-        1 + self.children().into_iter().map(Self::size).sum::<usize>()
-    }
-
-    pub(crate) fn depth(&self) -> usize {
-        1 + self.children().into_iter().map(Self::depth).max().unwrap_or(0)
-    }
-}
+use crate::{Expr, Graph, Node, TooLarge, check_type};
 
 impl Node {
     /// Checks its columns' types and its expressions.
@@ -70,21 +28,4 @@ impl Graph {
         self.nodes.iter().for_each(|node| *sizes.entry(&node.origin).or_default() += node.size());
         sizes.into_iter().max_by_key(|(_, size)| *size).map(|(origin, _)| origin)
     }
-}
-
-fn check_type(data_type: &DataType) -> Result<(), TooLarge> {
-    fn count_fields(data_type: &DataType, levels: usize, count: &mut usize) -> Result<(), TooLarge> {
-        use DataType::*;
-        let fields: &[FieldRef] = match data_type {
-            List(item) | LargeList(item) | FixedSizeList(item, _) | Map(item, _) => std::slice::from_ref(item),
-            Struct(fields) => fields,
-            _ => return Ok(()),
-        };
-        *count += fields.len();
-        if levels == MAX_TYPE_DEPTH || *count > MAX_TYPE_FIELDS {
-            return Err(TooLarge::Type);
-        }
-        fields.iter().try_for_each(|field| count_fields(field.data_type(), levels + 1, count))
-    }
-    count_fields(data_type, 0, &mut 0)
 }

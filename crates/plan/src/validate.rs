@@ -144,7 +144,7 @@ impl Plan {
                 if matches!(operator, Operator::Aggregate(_)) {
                     check_groups(&aggregation.keys);
                 }
-                passing(aggregation.calls.iter().flat_map(|call| &call.argument).collect());
+                passing(aggregation.calls.iter().flat_map(|call| &call.arguments).collect());
                 aggregation
                     .keys
                     .iter()

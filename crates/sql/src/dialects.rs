@@ -25,10 +25,6 @@ pub fn instead_of(function: &str) -> Option<String> {
         "quantile" | "quantile_disc" | "percentile_disc" => {
             format!("for the 90th percentile, write {}", ranked("min(x) FILTER (WHERE 100 * place >= 90 * n)"))
         }
-        "var_pop" => from_deviations("avg(d * d)"),
-        "stddev_pop" => from_deviations("sqrt(avg(d * d))"),
-        "var" | "variance" | "var_samp" => from_deviations("sum(d * d) / nullif(count(d) - 1, 0)"),
-        "stddev" | "stddev_samp" => from_deviations("sqrt(sum(d * d) / nullif(count(d) - 1, 0))"),
         "mode" | "quantile_cont" | "percentile_cont" | "approx_percentile_cont" => {
             "there is no short formula for it; docs/workflows.md lists the aggregates and window functions".into()
         }
@@ -48,13 +44,5 @@ fn ranked(aggregate: &str) -> String {
     format!(
         "`SELECT key, {aggregate} FROM (SELECT key, x, row_number() OVER (PARTITION BY key ORDER BY x) AS place, \
          count(x) OVER (PARTITION BY key) AS n FROM t) GROUP BY key`"
-    )
-}
-
-/// Subtracts the mean first. The mean of the squares less the square of the mean loses every digit if the mean is large.
-fn from_deviations(aggregate: &str) -> String {
-    format!(
-        "write `SELECT key, {aggregate} FROM (SELECT key, x - avg(CAST(x AS DOUBLE)) OVER (PARTITION BY key) AS d \
-         FROM t) GROUP BY key`"
     )
 }

@@ -50,11 +50,11 @@ impl SqlError {
     }
 
     pub fn unknown_aggregate(function: &str) -> Self {
-        let hint =
-            "build it from count, sum, avg, min, max, bool_and and bool_or, which do not depend on the rows' order";
+        let known = Vec::from_iter(baton_functions::AggregateFunction::all().map(|function| function.name()));
+        let hint = format!("build it from {}, which do not depend on the rows' order", known.join(", "));
         Self::new(
             format!("the aggregate `{function}` is not supported"),
-            crate::dialects::instead_of(function).unwrap_or(hint.into()),
+            crate::dialects::instead_of(function).unwrap_or(hint),
         )
     }
 

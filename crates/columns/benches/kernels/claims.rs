@@ -7,7 +7,7 @@ use arrow::{
     datatypes::DataType::{self, *},
 };
 use baton_columns::{BATCH_ROWS, Batch, Column};
-use baton_plan::{EvalError, Expr, ExprKind, PredicateParser, RuleCall, RuleFunction, ScopeColumn};
+use baton_expr::{EvalError, Expr, ExprKind, PredicateParser, RuleCall, RuleFunction, ScopeColumn};
 use datafusion_expr::Operator::{self, *};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 

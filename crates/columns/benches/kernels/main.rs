@@ -51,7 +51,7 @@ fn main() {
         let (expression, filter) = (evaluator(text), filter.map(evaluator));
         let rows = if name.contains("64 rows") { 64 } else { BATCH_ROWS };
         let batches: Vec<Batch> = batches.iter().map(|batch| batch.slice(0, rows)).collect();
-        let cache = Arc::new(RuleCache::with_parser(Arc::new(claims::Postfix), vec!["rules".into()]));
+        let cache = Arc::new(RuleCache::new(Arc::new(claims::Postfix), vec!["rules".into()]));
         let (mut binds, mut passes) = (Vec::new(), Vec::new());
         for version in 0..VERSIONS {
             let at = Iteration::new(1, false, vec![claims::rule_table(rules(version), version)], cache.clone());

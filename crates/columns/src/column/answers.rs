@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use baton_plan::Expr;
+use baton_expr::Expr;
 
 use super::{Column, Values};
 

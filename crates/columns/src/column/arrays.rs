@@ -7,7 +7,7 @@ use arrow::{
     compute::{self, CastOptions},
     datatypes::{DataType, Float32Type, Float64Type},
 };
-use baton_plan::EvalError;
+use baton_expr::EvalError;
 
 use crate::canonical_bits;
 

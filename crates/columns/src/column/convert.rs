@@ -11,7 +11,7 @@ use arrow::{
     compute::cast,
     datatypes::{DataType, Float32Type, Float64Type, UInt8Type, UInt16Type, UInt32Type},
 };
-use baton_plan::{EvalError, has_floats};
+use baton_expr::{EvalError, has_floats};
 use datafusion_common::ScalarValue;
 
 use super::{Column, Dictionary, Int, Ints, Selection, Stored, Values, Width, gather, with_width};

@@ -6,7 +6,7 @@ use arrow::{
     array::{Array, AsArray, MAX_INLINE_VIEW_LEN, OffsetSizeTrait, StringViewArray},
     datatypes::DataType,
 };
-use baton_plan::EvalError;
+use baton_expr::EvalError;
 use baton_sandbox::Supervisor;
 use datafusion_common::ScalarValue;
 

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use arrow::{array::AsArray, buffer::BooleanBuffer, datatypes::DataType};
-use baton_plan::EvalError;
+use baton_expr::EvalError;
 
 use super::{
     Context, Dag, Frame, Kernels, NodeId, RuleSite,

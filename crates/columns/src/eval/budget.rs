@@ -3,7 +3,7 @@
 
 use std::cell::Cell;
 
-use baton_plan::EvalError;
+use baton_expr::EvalError;
 use baton_sandbox::thread_bytes;
 
 use crate::{column::width::most_bytes, plain::check_wanted};

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use arrow::buffer::BooleanBuffer;
-use baton_plan::{EvalError, RuleCall, RuleFunction, ScopeColumn};
+use baton_expr::{EvalError, RuleCall, RuleFunction, ScopeColumn};
 
 use super::{Dag, Kernels, NodeId};
 use crate::{Batch, Column};

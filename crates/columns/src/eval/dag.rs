@@ -6,7 +6,7 @@ use std::{
 };
 
 use arrow::datatypes::DataType;
-use baton_plan::{Expr, ExprKind};
+use baton_expr::{Expr, ExprKind};
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 use hashbrown::HashMap;
@@ -148,6 +148,9 @@ impl DagBuilder {
     }
 
     fn node(&mut self, expression: &Expr) -> NodeId {
+        if let ExprKind::Likely(condition, _) = &expression.kind {
+            return self.node(condition);
+        }
         let arguments: Vec<NodeId> = expression.children().into_iter().map(|child| self.node(child)).collect();
         let is_literal = arguments.iter().map(|&argument| self.nodes[argument].is_constant).collect();
         let form = Form { step: step(expression), arguments, is_literal, data_type: expression.data_type.clone() };
@@ -185,5 +188,7 @@ fn step(expression: &Expr) -> Step {
         ExprKind::Try(_) => Step::Try,
         ExprKind::ErrorOf(_, origin) => Step::ErrorOf(origin.clone()),
         ExprKind::Raise(..) => Step::Raise,
+        ExprKind::RangeBucket(_, buckets) => Step::Apply(Function::RangeBucket(*buckets)),
+        ExprKind::Likely(..) => unreachable!("a hint has no node"),
     }
 }

@@ -9,7 +9,7 @@
 use std::cell::LazyCell;
 
 use arrow::{buffer::BooleanBuffer, datatypes::DataType};
-use baton_plan::EvalError;
+use baton_expr::EvalError;
 
 use super::{
     Context, Dag, Kernels, NodeId, RuleSite,

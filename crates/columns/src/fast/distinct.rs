@@ -5,7 +5,7 @@
 use std::cell::RefCell;
 
 use arrow::{array::Array, buffer::BooleanBuffer, datatypes::DataType};
-use baton_plan::Constant;
+use baton_expr::Constant;
 use datafusion_common::ScalarValue;
 use hashbrown::HashMap;
 

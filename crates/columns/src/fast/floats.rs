@@ -1,6 +1,7 @@
 //! Arithmetic and functions of `Float64`.
 
 use arrow::datatypes::DataType;
+use baton_expr::RangeBuckets;
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
@@ -31,10 +32,8 @@ pub(super) fn from_ints(column: &Column) -> Option<Column> {
     Some(Column::from_floats(floats, column.nulls().cloned()))
 }
 
-pub(super) fn range_bucket(column: &Column, unit: &Column, bits: &Column) -> Option<Column> {
-    let (unit, bits) = (f64::try_from(unit.as_constant()?.clone()).ok()?, constant_int(bits.as_constant()?)? as i32);
-    let range_buckets =
-        Ints::new(simd::map(column.floats()?, move |value| baton_plan::range_bucket(value, unit, bits)));
+pub(super) fn range_bucket(column: &Column, buckets: RangeBuckets) -> Option<Column> {
+    let range_buckets = Ints::new(simd::map(column.floats()?, move |value| buckets.of(value)));
     Some(Column::from_ints(DataType::Int32, range_buckets.narrowed(), column.nulls().cloned()))
 }
 

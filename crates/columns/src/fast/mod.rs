@@ -22,7 +22,6 @@ use arrow::{
     buffer::{BooleanBuffer, NullBuffer},
     datatypes::DataType,
 };
-use baton_plan::RANGE_BUCKET_FUNCTION;
 pub(crate) use choose::{choose, logic};
 pub(crate) use combinations::Combinations;
 use datafusion_expr::Operator;
@@ -97,9 +96,7 @@ fn by_rows(call: &Call, arguments: &[Column]) -> Option<Column> {
         (Function::Scalar(function), [x, others @ ..]) if is_text(x) => {
             letters::function(function.name(), x, others, data_type)
         }
-        (Function::Scalar(function), [x, unit, bits]) if function.name() == RANGE_BUCKET_FUNCTION => {
-            floats::range_bucket(x, unit, bits)
-        }
+        (Function::RangeBucket(buckets), [x]) => floats::range_bucket(x, *buckets),
         (Function::Scalar(function), _) if is_float => floats::function(function.name(), arguments),
         (Function::Scalar(function), [x]) if function.name() == "abs" => arithmetic::abs(x, data_type),
         _ => None,

@@ -7,7 +7,7 @@ use arrow::{
     buffer::{BooleanBuffer, NullBuffer},
     datatypes::DataType,
 };
-use baton_plan::EvalError;
+use baton_expr::EvalError;
 
 use crate::{Batch, Column, Selection, column::conform};
 

@@ -6,7 +6,7 @@ use arrow::{
     array::{Array, ArrayRef, AsArray, BooleanArray},
     compute::{self, or_kleene},
 };
-use baton_plan::EvalError;
+use baton_expr::EvalError;
 use datafusion_common::ScalarValue;
 use datafusion_expr::{ColumnarValue, Operator};
 

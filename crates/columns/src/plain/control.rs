@@ -4,7 +4,7 @@ use arrow::{
     buffer::{BooleanBuffer, NullBuffer},
     datatypes::DataType,
 };
-use baton_plan::EvalError;
+use baton_expr::EvalError;
 
 use crate::{Column, Selection};
 

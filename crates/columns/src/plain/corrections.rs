@@ -12,7 +12,7 @@ use arrow::{
     compute,
     datatypes::{DataType, Int64Type},
 };
-use baton_plan::EvalError;
+use baton_expr::EvalError;
 use datafusion_common::ScalarValue;
 use datafusion_expr::ColumnarValue;
 

@@ -15,6 +15,7 @@ pub(crate) enum Function {
     Cast,
     TryCast,
     InList(Arc<[ScalarValue]>),
+    RangeBucket(baton_expr::RangeBuckets),
     Scalar(Arc<ScalarUDF>),
 }
 

@@ -8,7 +8,7 @@ use arrow::{
     array::{Array, AsArray},
     datatypes::DataType,
 };
-use baton_plan::EvalError;
+use baton_expr::EvalError;
 use datafusion_common::ScalarValue;
 use datafusion_expr::ColumnarValue;
 

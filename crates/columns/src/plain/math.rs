@@ -9,7 +9,7 @@ use arrow::{
     compute,
     datatypes::{DataType, Float64Type},
 };
-use baton_plan::EvalError;
+use baton_expr::EvalError;
 use datafusion_expr::ColumnarValue;
 
 use super::conform;

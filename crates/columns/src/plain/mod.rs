@@ -18,10 +18,10 @@ use std::sync::{Arc, LazyLock};
 use arrow::{
     array::{Array, ArrayRef, AsArray, ListArray, RecordBatch, RecordBatchOptions, UInt32Array},
     compute::{self},
-    datatypes::{DataType, Decimal128Type, Decimal256Type, Field, Schema},
+    datatypes::{DataType, Decimal128Type, Decimal256Type, Field, Float64Type, Int32Type, Schema},
 };
 pub(crate) use attempt::{Attempt, by_halves, failed_rows, first_errors};
-use baton_plan::EvalError;
+use baton_expr::EvalError;
 use baton_sandbox::Supervisor;
 use baton_types::{add_intervals, cast_to_text, floats_to_decimals, is_float_to_decimal, is_zoned_sum};
 pub(crate) use cheap::is_short_search;
@@ -109,6 +109,9 @@ impl Call<'_> {
             Function::Negate if self.data_type.is_null() => array()?,
             Function::Negate => compute::kernels::numeric::neg(&array()?)?,
             Function::IsNull => Arc::new(compute::is_null(&array()?)?),
+            Function::RangeBucket(buckets) => {
+                Arc::new(array()?.as_primitive::<Float64Type>().unary::<_, Int32Type>(|value| buckets.of(value)))
+            }
             Function::InList(list) => compare::in_list(&array()?, list)?,
         };
         Ok(ColumnarValue::Array(array))

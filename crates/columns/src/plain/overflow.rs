@@ -5,7 +5,7 @@ use arrow::{
     compute::{self, kernels::zip::zip},
     datatypes::{DataType, Float64Type, Int64Type},
 };
-use baton_plan::EvalError;
+use baton_expr::EvalError;
 use datafusion_expr::ColumnarValue;
 
 use super::conform;

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use baton_plan::EvalError;
+use baton_expr::EvalError;
 use baton_sandbox::{Limits, Stop, Supervisor, Task};
 use datafusion_expr::ScalarUDF;
 use serde::{Deserialize, Serialize};

@@ -1,7 +1,7 @@
 //! The numbers in a predicate that can only make it true of more rows as they move one way, such as the 500 in
 //! `channel = 'phone' AND amount > 500`.
 
-use baton_plan::{Expr, ExprKind};
+use baton_expr::{Expr, ExprKind};
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 

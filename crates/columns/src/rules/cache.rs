@@ -9,7 +9,7 @@ use arrow::{
     array::{Array, ArrayRef, AsArray, RecordBatch},
     datatypes::{DataType, Float64Type, Int64Type},
 };
-use baton_plan::{EvalError, Graph, PredicateParser, ScopeColumn, Sieving};
+use baton_expr::{EvalError, PredicateParser, ScopeColumn, Sieving};
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 
@@ -51,13 +51,8 @@ struct Parsed {
 }
 
 impl RuleCache {
-    /// An empty cache for a run of `graph`.
-    pub fn new(graph: &Graph) -> Self {
-        Self::with_parser(graph.predicates.clone(), graph.state.iter().map(|table| table.name.clone()).collect())
-    }
-
     /// An empty cache, for state tables of these names.
-    pub fn with_parser(parser: Arc<dyn PredicateParser>, state_names: Vec<String>) -> Self {
+    pub fn new(parser: Arc<dyn PredicateParser>, state_names: Vec<String>) -> Self {
         Self { parser, state_names, scopes: Mutex::default(), findings: Mutex::default(), room: Arc::default() }
     }
 

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
-use baton_plan::{EvalError, RuleCall, ScopeColumn};
+use baton_expr::{EvalError, RuleCall, ScopeColumn};
 use parking_lot::Mutex;
 
 use super::{RuleCache, RuleSet};
@@ -27,7 +27,7 @@ struct Binding {
 }
 
 impl Iteration {
-    /// `state` has one table for each of [`baton_plan::Graph::state`].
+    /// `state` has one table for each of `Graph::state`.
     pub fn new(version: u64, last: bool, state: Vec<RecordBatch>, rules: Arc<RuleCache>) -> Self {
         Self { version, last, state, cache: rules, bindings: Mutex::default(), newest: OnceLock::new() }
     }

@@ -8,7 +8,7 @@ use std::sync::{
 };
 
 use arrow::buffer::BooleanBuffer;
-use baton_plan::Expr;
+use baton_expr::Expr;
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::{buffer::BooleanBuffer, datatypes::DataType};
-use baton_plan::{EvalError, Expr, RuleFunction};
+use baton_expr::{EvalError, Expr, RuleFunction};
 
 use super::{Bounded, predicate::Predicate};
 use crate::{

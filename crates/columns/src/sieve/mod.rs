@@ -11,7 +11,7 @@ mod split;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use baton_plan::{EvalError, Exception, Expr, Sieving, columns_of};
+use baton_expr::{EvalError, Exception, Expr, Sieving, columns_of};
 use datafusion_common::ScalarValue;
 use hashbrown::HashMap;
 use parking_lot::Mutex;

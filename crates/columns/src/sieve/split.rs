@@ -9,7 +9,7 @@ use std::{
 };
 
 use arrow::{buffer::BooleanBuffer, datatypes::DataType};
-use baton_plan::RuleFunction;
+use baton_expr::RuleFunction;
 use parking_lot::Mutex;
 
 use super::{Sieve, envelope::Envelope};

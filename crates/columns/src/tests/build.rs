@@ -10,7 +10,7 @@ use arrow::{
     datatypes::DataType,
     util::display::{ArrayFormatter, FormatOptions},
 };
-use baton_plan::{EvalError, Expr, ExprKind, PredicateParser, ScopeColumn};
+use baton_expr::{EvalError, Expr, ExprKind, PredicateParser, ScopeColumn};
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
@@ -87,7 +87,7 @@ pub fn iteration(state: Vec<RecordBatch>, predicates: Vec<Expr>) -> Iteration {
         VERSION.fetch_add(1, Ordering::Relaxed),
         false,
         state,
-        RuleCache::with_parser(Arc::new(Numbered(predicates)), vec!["rules".into()]).into(),
+        RuleCache::new(Arc::new(Numbered(predicates)), vec!["rules".into()]).into(),
     )
 }
 

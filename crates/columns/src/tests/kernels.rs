@@ -6,7 +6,7 @@ use arrow::{
     buffer::BooleanBuffer,
     datatypes::{DataType, Field, FieldRef},
 };
-use baton_plan::{Expr, ExprKind};
+use baton_expr::{Expr, ExprKind};
 use datafusion_expr::{Operator, ReturnFieldArgs, ScalarUDF, Volatility, type_coercion::functions::fields_with_udf};
 
 use super::{

@@ -1,7 +1,7 @@
 //! The kernels that search and cut texts, against the plain path.
 
 use arrow::{array::StringArray, datatypes::DataType::*};
-use baton_plan::Expr;
+use baton_expr::Expr;
 use datafusion_expr::Operator::{ILikeMatch, LikeMatch};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 

@@ -7,7 +7,7 @@ use arrow::{
     buffer::{BooleanBuffer, NullBuffer},
     datatypes::DataType::{self, *},
 };
-use baton_plan::{Expr, ExprKind};
+use baton_expr::{Expr, ExprKind};
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator::*;
 use rand::{Rng, SeedableRng, rngs::StdRng};

@@ -6,7 +6,7 @@ use arrow::{
     array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray},
     datatypes::DataType,
 };
-use baton_plan::{EvalError, Expr, ExprKind, RuleCall, RuleFunction, ScopeColumn};
+use baton_expr::{EvalError, Expr, ExprKind, RuleCall, RuleFunction, ScopeColumn};
 use datafusion_expr::Operator;
 
 use super::{
@@ -101,7 +101,7 @@ fn rules_that_stand_still_agree_on_both_paths() {
     for seed in super::seeds(60) {
         let mut random = Random::new(seed);
         let predicates = (0..6).map(|_| random.expression(&DataType::Boolean, 1)).collect();
-        let cache = RuleCache::with_parser(Arc::new(Numbered(predicates)), vec!["rules".into()]);
+        let cache = RuleCache::new(Arc::new(Numbered(predicates)), vec!["rules".into()]);
         let cache = Arc::new(cache.with_room(random.pick(&[1 << 10, 1 << 20])));
         let prepared = [random.batch(), random.batch()];
         let score = rules(RuleFunction::Score, &COLUMNS, COLUMNS.len(), &DataType::Int64);

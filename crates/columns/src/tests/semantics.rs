@@ -8,7 +8,7 @@ use arrow::{
         Int64Type,
     },
 };
-use baton_plan::{Expr, ExprKind};
+use baton_expr::{Expr, ExprKind};
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator::*;
 

@@ -2,26 +2,25 @@
 
 mod call;
 mod distinct;
-mod extreme;
-mod fold;
 mod grouping;
-mod int_sum;
 mod radix_partitions;
 mod spec;
-mod sums;
-mod text_extreme;
 mod trial;
 
 use std::sync::Arc;
 
 use baton_columns::{BATCH_ROWS, Batch, Column, Iteration};
+use baton_functions::Grouping;
 
-pub(crate) use self::spec::{AggregateSpec, Phase};
 use self::{
     call::Call,
     distinct::Distinct,
-    grouping::Grouping,
+    grouping::find_groups,
     radix_partitions::{Groups, RadixPartitions},
+};
+pub(crate) use self::{
+    call::any_nulls,
+    spec::{AggregateSpec, Phase},
 };
 use crate::{
     Result,
@@ -44,8 +43,8 @@ struct Aggregate {
     spec: Arc<AggregateSpec>,
     groups: KeyTable,
     calls: Vec<Call>,
-    /// Once there is one, it has all groups, and those two have none.
-    radix_partitions: Option<RadixPartitions>,
+    /// Once these exist they hold all groups, and the table and the calls hold none.
+    partitions: Option<RadixPartitions>,
     /// Whether the latest rows met the table in no order.
     is_scattered: bool,
     /// How many rows went into these groups.
@@ -59,13 +58,13 @@ struct Aggregate {
 impl Aggregate {
     fn new(spec: Arc<AggregateSpec>) -> Self {
         let groups = KeyTable::new(spec.aggregation.keys.iter().map(|key| &key.data_type), spec.kernels);
-        let radix_partitions =
+        let partitions =
             spec.starts_partitioned().then(|| RadixPartitions::new(&spec, spec.latest_groups().max(BATCH_ROWS)));
         Self {
             calls: spec.calls(groups.len()),
             spec,
             groups,
-            radix_partitions,
+            partitions,
             is_scattered: false,
             rows: 0,
             passing_rows: 0,
@@ -80,8 +79,8 @@ impl Aggregate {
         }
         let (keys, arguments) = values.columns().split_at(self.spec.aggregation.keys.len());
         let mut columns = keys.to_vec();
-        for (call, argument) in self.calls.iter().zip(self.spec.arguments(arguments)) {
-            columns.extend(call.state_of_rows(argument, values.rows())?);
+        for (call, arguments) in self.calls.iter().zip(self.spec.arguments(arguments)) {
+            columns.extend(call.state_of_rows(arguments, values.rows())?);
         }
         Ok(Batch::new(columns, values.rows()))
     }
@@ -96,13 +95,13 @@ impl Aggregate {
             self.calls.iter_mut().for_each(|call| call.expect(expected + expected / 8));
         }
         let groups_before = self.groups.len();
-        let grouping = Grouping::new(&mut self.groups, keys, values.rows(), self.spec.kernels)?;
+        let grouping = find_groups(&mut self.groups, keys, values.rows(), self.spec.kernels)?;
         self.long_bytes += long_bytes(values.columns(), self.groups.len() - groups_before);
         if self.spec.phase == Phase::Merge {
             Call::merge_all(&mut self.calls, &grouping, self.groups.len(), rest)?;
         } else {
-            for (call, argument) in self.calls.iter_mut().zip(self.spec.arguments(rest)) {
-                call.update(&grouping, self.groups.len(), argument)?;
+            for (call, arguments) in self.calls.iter_mut().zip(self.spec.arguments(rest)) {
+                call.update(&grouping, self.groups.len(), arguments)?;
             }
         }
         self.is_scattered = matches!(grouping, Grouping::Ids(_)) && !self.groups.is_in_order();
@@ -121,12 +120,12 @@ impl Aggregate {
     /// Gives the groups so far, and forgets them.
     fn flush(&mut self, next: &mut Downstream) -> Result<()> {
         let (spec, rows) = (self.spec.clone(), std::mem::take(&mut self.rows));
-        let Some(radix_partitions) = self.radix_partitions.take() else {
+        let Some(partitions) = self.partitions.take() else {
             spec.remember(self.groups.len(), rows, self.is_scattered);
             return give(&spec, self.take_groups()?, next);
         };
         let mut count = 0;
-        for groups in radix_partitions.into_groups(&spec)? {
+        for groups in partitions.into_groups(&spec)? {
             let groups = groups?;
             count += groups.count;
             give(&spec, groups, next)?;
@@ -140,7 +139,7 @@ fn give(spec: &AggregateSpec, groups: Groups, next: &mut Downstream) -> Result<(
     if spec.phase == Phase::Partial {
         return next.emit(groups.into_partials()?);
     }
-    let results = groups.calls.into_iter().zip(&spec.aggregation.calls).map(|(call, of)| call.into_results(of));
+    let results = groups.calls.into_iter().map(Call::into_results);
     let columns = groups.keys.into_iter().map(Ok).chain(results).collect::<Result<Vec<Column>>>()?;
     next.emit(Batch::new(columns, groups.count))
 }
@@ -162,10 +161,10 @@ impl Operation for Aggregate {
             self.passing_rows = self.passing_rows.saturating_sub(rows);
             return next.emit(self.partials(values)?);
         }
-        let groups = match self.radix_partitions.take() {
-            Some(mut radix_partitions) => {
-                radix_partitions.add(&self.partials(values)?)?;
-                self.radix_partitions.insert(radix_partitions).settle(&self.spec)?
+        let groups = match self.partitions.take() {
+            Some(mut partitions) => {
+                partitions.add(&self.partials(values)?)?;
+                self.partitions.insert(partitions).settle(&self.spec)?
             }
             None => {
                 self.update(&values)?;
@@ -177,10 +176,10 @@ impl Operation for Aggregate {
         if let Some(passing_rows) = self.spec.verdict(groups, self.rows) {
             self.flush(next)?;
             self.passing_rows = passing_rows;
-        } else if self.radix_partitions.is_none() && self.is_scattered && self.spec.suits_partitioning(groups) {
-            let mut radix_partitions = RadixPartitions::new(&self.spec, groups);
-            radix_partitions.add(&self.take_groups()?.into_partials()?)?;
-            self.radix_partitions = Some(radix_partitions);
+        } else if self.partitions.is_none() && self.is_scattered && self.spec.suits_partitioning(groups) {
+            let mut partitions = RadixPartitions::new(&self.spec, groups);
+            partitions.add(&self.take_groups()?.into_partials()?)?;
+            self.partitions = Some(partitions);
         }
         Ok(())
     }
@@ -188,7 +187,7 @@ impl Operation for Aggregate {
     fn held_bytes(&self) -> usize {
         let keys = self.groups.len() * self.spec.aggregation.keys.len();
         let in_table = KEY_BYTES * keys + self.long_bytes + self.calls.iter().map(Call::held_bytes).sum::<usize>();
-        in_table + self.radix_partitions.as_ref().map_or(0, RadixPartitions::held_bytes)
+        in_table + self.partitions.as_ref().map_or(0, RadixPartitions::held_bytes)
     }
 
     fn finish(&mut self, next: &mut Downstream) -> Result<()> {

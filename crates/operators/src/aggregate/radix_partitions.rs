@@ -1,12 +1,13 @@
 //! Groups that are too many for the cache, and whose rows come in no order.
 //!
 //! A table of them would miss the cache for each row, once for its key and once for each call. So the rows are only
-//! piled up, each as a partial group. Now and then they are split by their hash into **buckets** that do fit, and each
+//! collected, each as a partial group. Now and then they are split by their hash into **buckets** that do fit, and each
 //! bucket is grouped by itself.
 
 use baton_columns::{BATCH_ROWS, Batch, Column, Selection, hash_rows, is_stored_as_ints, simd};
+use baton_functions::Grouping;
 
-use super::{AggregateSpec, KEY_BYTES, call::Call, grouping::Grouping, long_bytes};
+use super::{AggregateSpec, KEY_BYTES, call::Call, long_bytes};
 use crate::{
     Result,
     keys::{ColumnIds, KeyTable, Words, number_words},
@@ -18,8 +19,8 @@ const MOST_BUCKETS: usize = 1 << 12;
 /// Rows are split so many at a time, or so many for each bucket, as each piece has a fixed cost.
 const SPLIT_ROWS: usize = 2 * BATCH_ROWS;
 const PIECE_ROWS: usize = 256;
-/// A radix partitioning is full when it has this much for each group, which is about what a table would take; but not
-/// before it has grown so many times since its rows were last grouped.
+/// The rows are grouped when they take this much for each group, which is about what a table would; but not before they
+/// have grown so many times since they were last grouped.
 const GROUP_BYTES: usize = 128;
 const GROWTH: usize = 4;
 

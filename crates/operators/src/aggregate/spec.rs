@@ -2,15 +2,14 @@
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
-use arrow::datatypes::DataType;
 use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels};
-use baton_plan::{AggregateCall, AggregateFunction, Aggregation, Expr};
+use baton_plan::{AggregateCall, Aggregation, Expr, has_floats};
 
 use super::{
     call::Call,
     trial::{TRIAL_GROUPS, Trials, pays},
 };
-use crate::{Result, canonical::has_floats};
+use crate::Result;
 
 /// A table of so many groups has left the cache.
 const MANY_GROUPS: usize = 2 * BATCH_ROWS;
@@ -28,12 +27,12 @@ pub(crate) enum Phase {
 pub(crate) struct AggregateSpec {
     pub(super) aggregation: Aggregation,
     pub(super) phase: Phase,
-    /// The keys, then the arguments of the calls that have one.
+    /// The keys, then the arguments of each call.
     pub(super) values: Evaluator,
     pub(super) kernels: Kernels,
     /// How many groups the latest lane had. Versions are much alike, so the next lane makes room for as many.
     latest_groups: AtomicUsize,
-    /// Whether the next lane should have a [`super::radix_partitions::RadixPartitions`] from the start.
+    /// Whether the next lane should use [`super::radix_partitions::RadixPartitions`] from the start.
     starts_partitioned: AtomicBool,
     /// For `DISTINCT`, whether a bit for each possible key would have served the latest lane.
     pub(super) were_dense: AtomicBool,
@@ -42,7 +41,7 @@ pub(crate) struct AggregateSpec {
 
 impl AggregateSpec {
     pub fn new(aggregation: &Aggregation, phase: Phase, kernels: Kernels) -> Self {
-        let arguments = aggregation.calls.iter().filter_map(|call| call.argument.as_ref());
+        let arguments = aggregation.calls.iter().flat_map(|call| &call.arguments);
         let values: Vec<Expr> =
             aggregation.keys.iter().chain(arguments).filter(|_| phase != Phase::Merge).cloned().collect();
         Self {
@@ -65,16 +64,14 @@ impl AggregateSpec {
         self.kernels == Kernels::Fast && calls.is_empty() && are_exact
     }
 
-    /// Whether so many groups, whose rows come in no order, had better be in a radix partitioning.
+    /// Whether so many groups, whose rows come in no order, should be radix partitioned.
     pub(super) fn suits_partitioning(&self, groups: usize) -> bool {
         groups >= (if self.phase == Phase::Partial { TRIAL_GROUPS } else { MANY_GROUPS }) && self.can_partition()
     }
 
     fn can_partition(&self) -> bool {
-        let is_small = |value: &Expr| value.data_type.is_primitive() || value.data_type == DataType::Boolean;
-        let has_a_small_state = |call: &AggregateCall| {
-            !call.distinct && (call.function == AggregateFunction::Count || call.argument.iter().all(is_small))
-        };
+        let has_a_small_state =
+            |call: &AggregateCall| !call.distinct && call.function.has_small_state(&call.signature());
         self.kernels == Kernels::Fast && self.aggregation.calls.iter().all(has_a_small_state)
     }
 
@@ -115,9 +112,11 @@ impl AggregateSpec {
         self.aggregation.calls.iter().map(|call| Call::new(call, groups, self.kernels)).collect()
     }
 
-    /// The argument of each call, given those that were evaluated.
-    pub(super) fn arguments<'a>(&'a self, evaluated: &'a [Column]) -> impl Iterator<Item = Option<&'a Column>> {
-        let mut evaluated = evaluated.iter();
-        self.aggregation.calls.iter().map(move |call| call.argument.as_ref().and_then(|_| evaluated.next()))
+    /// The arguments of each call, given all of them.
+    pub(super) fn arguments<'a>(&'a self, mut all: &'a [Column]) -> impl Iterator<Item = &'a [Column]> {
+        self.aggregation
+            .calls
+            .iter()
+            .map(move |call| all.split_off(..call.arguments.len()).expect("they are evaluated"))
     }
 }

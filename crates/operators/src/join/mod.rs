@@ -17,13 +17,12 @@ use arrow::{
     datatypes::SchemaRef,
 };
 use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels, Selection, simd};
-use baton_plan::{Expr, ExprKind, JoinKind, Pipe};
+use baton_plan::{Expr, ExprKind, JoinKind, Pipe, has_floats};
 
 pub(crate) use self::index::Index;
 use self::{index::Found, pairs::Pairs};
 use crate::{
     Part, Result,
-    canonical::has_floats,
     keys::{Id, MISSING},
     lane::{Downstream, Operation},
     part::IndexName,

@@ -8,6 +8,7 @@ use arrow::{
     buffer::{BooleanBuffer, NullBuffer},
 };
 use baton_columns::{Column, Int, Ints, Selection, Values, simd, with_ints};
+use baton_functions::ordering::bools_as_ints;
 
 /// Codes pay only if each can expect this many rows.
 const ROWS_PER_CODE: usize = 4;
@@ -131,7 +132,7 @@ impl Digit {
 fn append_digit(codes: &mut [i16], column: &Column, first: i64, radix: i16) {
     let slots = match column.values() {
         Values::Int(slots) | Values::Dictionary(slots, _) => slots.clone(),
-        _ => crate::order::bools_as_ints(column.bools().expect("only these three have a range of slots")),
+        _ => bools_as_ints(column.bools().expect("only these three have a range of slots")),
     };
     with_ints!(slots, |slots| {
         simd::vectorised(

@@ -9,6 +9,7 @@ use arrow::{
     row::{RowConverter, Rows, SortField},
 };
 use baton_columns::{Column, Int, Ints, Kernels, Selection, Values, canonical_bits, is_stored_as_ints, with_ints};
+use baton_functions::ordering::{bools_as_ints, canonical};
 
 use super::{
     Id, MISSING,
@@ -16,7 +17,7 @@ use super::{
     ints::IntIds,
     text::TextIds,
 };
-use crate::{Result, canonical::canonical, order::bools_as_ints};
+use crate::Result;
 
 pub(crate) struct ColumnIds {
     data_type: DataType,

@@ -3,23 +3,14 @@
 use std::cmp::Ordering;
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, make_comparator},
-    buffer::BooleanBuffer,
-    compute::{SortOptions, cast, sort_to_indices},
-    datatypes::{DataType, Decimal128Type},
+    array::{Array, ArrayRef, make_comparator},
+    compute::{SortOptions, sort_to_indices},
 };
-use baton_columns::{
-    Column, Int, Ints, Kernels, Values,
-    simd::{self, Side},
-    with_ints,
-};
+use baton_columns::{Column, Int, Ints, Kernels, Values, simd, with_ints};
+use baton_functions::ordering::{canonical, fixed_ordinals};
 use baton_plan::SortKey;
 
-use crate::{
-    Result,
-    canonical::{canonical, float_to_ordinal},
-    keys::KeyTable,
-};
+use crate::{Result, keys::KeyTable};
 
 /// How one column is compared.
 #[derive(Clone, Copy)]
@@ -48,7 +39,7 @@ pub(crate) struct Digits {
 impl Digits {
     pub fn new(column: &Column, direction: Direction, kernels: Kernels) -> Result<Self> {
         let has_nulls = column.nulls().is_some();
-        let ordinals = match fixed_ordinals(column, direction).filter(|_| kernels == Kernels::Fast) {
+        let ordinals = match fixed_ordinals(column, direction.splits_zeros).filter(|_| kernels == Kernels::Fast) {
             Some(ints) if !has_nulls || ints.max().abs_diff(ints.min()) < u64::MAX => ints,
             _ if kernels == Kernels::Fast && matches!(column.values(), Values::Text(_) | Values::Dictionary(..)) => {
                 text_ranks(column)?
@@ -74,34 +65,6 @@ impl Digits {
         }
         self.bits += less_significant.bits;
     }
-}
-
-/// Integers that ascend with the values, and mean the same in every batch, if the column has such.
-pub(crate) fn fixed_ordinals(column: &Column, direction: Direction) -> Option<Ints> {
-    match column.values() {
-        Values::Int(ints) => Some(ints.clone()),
-        Values::Bool(bools) => Some(bools_as_ints(bools)),
-        Values::Float(floats) => {
-            // Adding 0.0 makes both zeros positive, and adding -0.0 changes nothing.
-            let zero = if direction.splits_zeros { -0.0 } else { 0.0 };
-            Some(Ints::new(simd::map(floats, move |float| float_to_ordinal(float + zero))))
-        }
-        Values::Arrow(array) => match array.data_type() {
-            DataType::Float32 => fixed_ordinals(&Column::from_arrow(&cast(array, &DataType::Float64).ok()?), direction),
-            DataType::Decimal128(..) => {
-                let units =
-                    array.as_primitive::<Decimal128Type>().values().iter().map(|&units| i64::try_from(units).ok());
-                Some(Ints::new(units.collect::<Option<Vec<_>>>()?))
-            }
-            _ => None,
-        },
-        _ => None,
-    }
-}
-
-/// Zeros and ones.
-pub(crate) fn bools_as_ints(bools: &BooleanBuffer) -> Ints {
-    Ints::bounded(simd::blend(bools, Side::Constant(1i8), Side::Constant(0)), 0, 1)
 }
 
 /// Compares each distinct text only once.

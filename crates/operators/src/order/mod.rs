@@ -10,12 +10,13 @@ mod radix;
 use std::ops::Range;
 
 use baton_columns::{Column, Kernels, Selection, is_stored_as_ints};
+use baton_plan::has_floats;
 pub(crate) use buckets::Buckets;
-pub(crate) use digits::{Digits, Direction, bools_as_ints, fixed_ordinals};
+pub(crate) use digits::{Digits, Direction};
 use packing::Packing;
 pub(crate) use presorted::Presorted;
 
-use crate::{Result, canonical::has_floats};
+use crate::Result;
 
 /// Row numbers, sorted as far as the columns so far can tell.
 pub(crate) struct Order {

@@ -8,9 +8,11 @@ use baton_columns::{
     simd::{self, Side},
     with_ints,
 };
+use baton_functions::ordering::fixed_ordinals;
+use baton_plan::has_floats;
 
-use super::{Buckets, Direction, Order, fixed_ordinals};
-use crate::{Result, canonical::has_floats, keys::Id};
+use super::{Buckets, Direction, Order};
+use crate::{Result, keys::Id};
 
 /// An [`Order`] of all rows, which is not made until some row is found out of its place.
 pub(crate) enum Presorted {
@@ -84,7 +86,7 @@ impl Presorted {
 
 /// The ties that `column` leaves, if it has every tie in the right order.
 fn ties_if_sorted(ties: &BooleanBuffer, column: &Column, direction: Direction) -> Option<BooleanBuffer> {
-    let ordinals = fixed_ordinals(column, direction).filter(|_| column.nulls().is_none())?;
+    let ordinals = fixed_ordinals(column, direction.splits_zeros).filter(|_| column.nulls().is_none())?;
     with_ints!(ordinals, |slots| {
         let misplaced =
             if direction.descending { neighbours(slots, |a, b| a < b) } else { neighbours(slots, |a, b| a > b) };

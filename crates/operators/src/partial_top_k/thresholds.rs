@@ -8,12 +8,9 @@ use baton_columns::{
     simd::{self, Side},
     with_ints,
 };
+use baton_functions::ordering::{fixed_ordinals, float_to_ordinal};
 
-use crate::{
-    canonical::float_to_ordinal,
-    keys::Id,
-    order::{Direction, fixed_ordinals},
-};
+use crate::{keys::Id, order::Direction};
 
 /// The standing that every row meets.
 const NO_THRESHOLD: i64 = i64::MAX;
@@ -93,7 +90,7 @@ impl Thresholds {
     /// Each row's, by the order's column at this position.
     fn standings(&self, position: usize, column: &Column) -> Option<Vec<i64>> {
         let direction = self.directions.get(position)?;
-        let (ordinals, flip) = (fixed_ordinals(column, *direction)?, -i64::from(direction.descending));
+        let (ordinals, flip) = (fixed_ordinals(column, direction.splits_zeros)?, -i64::from(direction.descending));
         let mut standings = with_ints!(ordinals, |slots| simd::map(slots, move |slot| slot.wide() ^ flip));
         if let Some(nulls) = column.nulls() {
             let null = if direction.nulls_first { i64::MIN } else { i64::MAX };

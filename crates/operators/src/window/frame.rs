@@ -1,6 +1,6 @@
 //! Which rows a window function sees. Rows are numbered in the window's order.
 
-use std::{cmp::Ordering, ops::Range};
+use std::cmp::Ordering;
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, make_comparator},
@@ -9,13 +9,13 @@ use arrow::{
     datatypes::{DataType, Decimal256Type, Float64Type, Int64Type, i256},
 };
 use baton_columns::{Column, Ints, Kernels, simd};
+use baton_functions::{decimal_scale, ordering::canonical};
 use baton_plan::EvalError;
 use baton_types::{add_intervals, is_zoned_sum};
 use datafusion_common::ScalarValue;
 use datafusion_expr::{WindowFrame, WindowFrameBound, WindowFrameUnits};
 
 use super::layout::{Layout, look_up, zip};
-use crate::canonical::canonical;
 
 /// The one `ORDER BY` value that a `RANGE` frame with an offset measures, in the window's order.
 pub(super) struct RangeKey {
@@ -47,10 +47,6 @@ impl Frames {
     pub fn guarded(self, least_rows: u32, is_wanted: &BooleanBuffer) -> Self {
         let ends = zip(&self.starts, &self.ends, |start, end| if end - start < least_rows { start } else { end });
         Self { ends: simd::blend(is_wanted, simd::Side::Slots(&ends), simd::Side::Slots(&self.starts)), ..self }
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = Range<u32>> {
-        self.starts.iter().zip(&self.ends).map(|(&start, &end)| start..end)
     }
 }
 
@@ -195,7 +191,7 @@ fn shifted(values: &ArrayRef, offset: &ArrayRef, adds: bool) -> Result<(ArrayRef
         return Ok((values, std::sync::Arc::new(targets)));
     }
     if data_type.is_numeric() {
-        let scale = |data_type| crate::sum::decimal_scale(data_type).unwrap_or(0);
+        let scale = |data_type| decimal_scale(data_type).unwrap_or(0);
         let wide = DataType::Decimal256(76, scale(data_type).max(scale(offset.data_type())));
         let values = cast(values, &wide)?;
         let offset: i256 = cast(offset, &wide)?.as_primitive::<Decimal256Type>().value(0);

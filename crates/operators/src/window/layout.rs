@@ -5,7 +5,8 @@
 
 use std::cell::OnceCell;
 
-use baton_columns::simd::{self, Side};
+use baton_columns::simd;
+pub(super) use baton_functions::{look_up, zip};
 
 /// Stretches of at least this many rows on average are filled one by one.
 const LONG_ROWS: usize = 32;
@@ -94,17 +95,4 @@ impl Stretches {
         values.iter().zip(&self.bounds[1..]).for_each(|(&value, &end)| spread.resize(end as usize, value));
         spread
     }
-}
-
-/// The values at these positions. The bound lets the compiler leave out the check of each.
-pub(super) fn look_up<T: Copy>(values: &[T], positions: &[u32]) -> Vec<T> {
-    let last = values.len().checked_sub(1).expect("there is a value to look up");
-    // SAFETY: the position is at most `last`.
-    simd::map(positions, move |at| unsafe { *values.get_unchecked((at as usize).min(last)) })
-}
-
-/// `f` of each row's pair.
-#[inline(always)]
-pub(super) fn zip<A: Copy, R: Copy>(left: &[A], right: &[A], f: impl Fn(A, A) -> R) -> Vec<R> {
-    simd::zip(Side::Slots(left), Side::Slots(right), left.len(), f)
 }

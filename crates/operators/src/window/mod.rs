@@ -1,7 +1,5 @@
 //! Window functions. The rows are sorted once, by partition and order, and each call then takes one pass over them.
 
-mod aggregate;
-mod floats;
 mod frame;
 mod layout;
 mod pieces;
@@ -11,18 +9,20 @@ use std::sync::Arc;
 
 use arrow::compute::SortOptions;
 use baton_columns::{Batch, Column, Evaluator, Iteration, Kernels, Selection};
-use baton_plan::{EvalError, Expr, WindowCall, WindowFunction};
+use baton_functions::Earlier;
+use baton_plan::{AggregateCall, EvalError, Expr, WindowCall, WindowFunction};
 
 use self::{
-    aggregate::Earlier,
     frame::{Frames, RangeKey},
     layout::Layout,
     pieces::{Held, Piece},
 };
 use crate::{
     Result,
+    aggregate::any_nulls,
+    keys::KeyTable,
     lane::{Downstream, Operation},
-    order::{Direction, Presorted},
+    order::{Digits, Direction, Presorted},
 };
 
 pub(crate) struct WindowSpec {
@@ -116,17 +116,15 @@ impl WindowSpec {
             WindowFunction::NthValue { position, ignores_nulls, .. } => {
                 position::nth_value(&frames()?, *position, *ignores_nulls, &arguments[0])
             }
-            WindowFunction::Aggregate(call) => {
-                aggregate::over(&frames()?, call, arguments.first(), None, self.kernels)?
-            }
+            WindowFunction::Aggregate(call) => self.aggregate(call, &frames()?, arguments, None)?,
             WindowFunction::Continued { call, .. } => {
                 let earlier = Earlier { sums: &arguments[1], counts: &arguments[2] };
-                aggregate::over(&frames()?, call, arguments.first(), Some(earlier), self.kernels)?
+                self.aggregate(call, &frames()?, &arguments[..1], Some(earlier))?
             }
             WindowFunction::Guarded { call, least_rows, .. } => {
                 let (condition, values) = arguments.split_last().expect("the condition comes last");
                 let frames = frames()?.guarded(*least_rows, &condition.true_rows());
-                aggregate::over(&frames, call, values.first(), None, self.kernels)?
+                self.aggregate(call, &frames, values, None)?
             }
         };
         Ok(match results.ints() {
@@ -136,6 +134,29 @@ impl WindowSpec {
             }
             _ => Column::from_arrow(&arrow::compute::cast(&results.to_arrow()?, &call.data_type)?),
         })
+    }
+
+    fn aggregate(
+        &self,
+        call: &AggregateCall,
+        frames: &Frames,
+        arguments: &[Column],
+        earlier: Option<Earlier>,
+    ) -> Result<Column> {
+        let (nulls, kernels) = (any_nulls(arguments), self.kernels);
+        let distinct = call.distinct.then(|| KeyTable::of(arguments, frames.starts.len(), kernels)).transpose()?;
+        let frames = baton_functions::Frames {
+            starts: &frames.starts,
+            ends: &frames.ends,
+            nulls: nulls.as_ref(),
+            distinct: distinct.map(|(table, ids)| (ids, table.len())),
+            earlier,
+            sort_keys: &|values, descending| {
+                Ok(Digits::new(values, Direction { descending, ..Direction::BY_BITS }, kernels)?.values)
+            },
+            kernels,
+        };
+        call.function.over_frames(&call.signature(), &frames, arguments)
     }
 }
 

@@ -15,7 +15,7 @@ use super::{
 };
 
 /// Stands for no row, and is beyond every partition.
-pub(super) const NO_ROW: u32 = u32::MAX;
+const NO_ROW: u32 = u32::MAX;
 
 pub(super) fn row_number(layout: &Layout) -> Column {
     counted_from(&layout.rows, layout.partitions.starts())
@@ -30,11 +30,11 @@ pub(super) fn dense_rank(layout: &Layout) -> Column {
 }
 
 pub(super) fn percent_rank(layout: &Layout) -> Column {
-    share(layout, layout.peers.starts(), |rows| (rows - 1).max(1))
+    fraction(layout, layout.peers.starts(), |rows| (rows - 1).max(1))
 }
 
 pub(super) fn cume_dist(layout: &Layout) -> Column {
-    share(layout, layout.peers.ends(), |rows| rows)
+    fraction(layout, layout.peers.ends(), |rows| rows)
 }
 
 /// The tiles differ by at most one row, and the larger ones come first.
@@ -91,7 +91,7 @@ fn within(rows: &[u32], starts: &[u32], ends: &[u32]) -> BooleanBuffer {
 }
 
 /// The values of these rows, and NULL where there is none.
-pub(super) fn pick(values: &Column, rows: &[u32], is_row: BooleanBuffer) -> Column {
+fn pick(values: &Column, rows: &[u32], is_row: BooleanBuffer) -> Column {
     let last = values.rows() as u32 - 1;
     values.take(&Selection::with_nulls(simd::map(rows, move |row| row.min(last)), Some(NullBuffer::new(is_row))))
 }
@@ -102,7 +102,7 @@ fn counted_from(numbers: &[u32], firsts: &[u32]) -> Column {
 }
 
 /// The rows of each partition that come before `edges`, over what `whole` makes of all its rows.
-fn share(layout: &Layout, edges: &[u32], whole: impl Fn(u32) -> u32) -> Column {
+fn fraction(layout: &Layout, edges: &[u32], whole: impl Fn(u32) -> u32) -> Column {
     let (starts, ends) = (layout.partitions.starts(), layout.partitions.ends());
     let (parts, wholes) =
         (zip(edges, starts, |edge, start| edge - start), zip(ends, starts, |end, start| whole(end - start)));

@@ -154,8 +154,12 @@ fn sums_of_mostly_zeros() {
 fn only_the_final_sum_can_overflow() {
     let table = Table::of_ints([[i64::MAX], [i64::MAX], [i64::MAX], [i64::MIN], [i64::MIN], [-5]]);
     let argument = Some(table.column(0));
-    let call =
-        AggregateCall { function: AggregateFunction::Sum, argument, distinct: false, data_type: DataType::Int64 };
+    let call = AggregateCall {
+        function: AggregateFunction::SUM,
+        arguments: Vec::from_iter(argument),
+        distinct: false,
+        data_type: DataType::Int64,
+    };
     let chain = Chain::new(vec![Operator::Aggregate(Aggregation { keys: Vec::new(), calls: vec![call] })]);
     for_seeds(20, |random| assert_eq!(chain.agreed_rows(random, &table).unwrap(), [[(i64::MAX - 7).into()]]));
 }

@@ -87,7 +87,12 @@ impl Chain {
     }
 
     fn lane_of(&self, program: &Program) -> Lane {
-        let iteration = Iteration::new(1, self.is_last, Vec::new(), RuleCache::new(&self.plan().graph).into());
+        let iteration = Iteration::new(
+            1,
+            self.is_last,
+            Vec::new(),
+            RuleCache::new(self.plan().graph.predicates.clone(), self.plan().graph.state_names()).into(),
+        );
         program.lane(0, Arc::new(iteration), self.lookups.clone())
     }
 

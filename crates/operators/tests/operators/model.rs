@@ -58,47 +58,45 @@ pub fn groups(rows: &[Row], keys: usize) -> Vec<Vec<Row>> {
 }
 
 pub fn any_call(random: &mut StdRng, argument: Expr, may_be_distinct: bool) -> AggregateCall {
-    use AggregateFunction::*;
     let functions: &[_] = match argument.data_type {
-        DataType::Boolean => &[Count, Min, BoolAnd, BoolOr],
-        ref number if number.is_numeric() => &[Count, Min, Max, Sum, Sum, Avg],
-        _ => &[Count, Min, Max],
+        DataType::Boolean => &["count", "min", "bool_and", "bool_or"],
+        ref number if number.is_numeric() => &["count", "min", "max", "sum", "sum", "avg"],
+        _ => &["count", "min", "max"],
     };
     let function = *functions.choose(random).unwrap();
     let data_type = match (function, &argument.data_type) {
-        (Sum, DataType::Decimal128(..)) => DataType::Decimal128(30, 2),
-        (Avg, DataType::Decimal128(..)) => DataType::Decimal128(24, 6),
-        (Sum, DataType::UInt32 | DataType::UInt64) => DataType::UInt64,
-        (Count, _) | (Sum, DataType::Int8 | DataType::Int64) => DataType::Int64,
-        (Sum | Avg, _) => DataType::Float64,
+        ("sum", DataType::Decimal128(..)) => DataType::Decimal128(30, 2),
+        ("avg", DataType::Decimal128(..)) => DataType::Decimal128(24, 6),
+        ("sum", DataType::UInt32 | DataType::UInt64) => DataType::UInt64,
+        ("count", _) | ("sum", DataType::Int8 | DataType::Int64) => DataType::Int64,
+        ("sum" | "avg", _) => DataType::Float64,
         (_, same) => same.clone(),
     };
-    let argument = (function != Count || random.random()).then_some(argument);
+    let argument = (function != "count" || random.random()).then_some(argument);
     AggregateCall {
-        function,
+        function: AggregateFunction::named(function).unwrap(),
         distinct: may_be_distinct && argument.is_some() && random.random_bool(0.3),
-        argument,
+        arguments: argument.into_iter().collect(),
         data_type,
     }
 }
 
 /// The result of `call`, or `None` if it overflows.
 pub fn aggregate(call: &AggregateCall, rows: &[Row]) -> Option<ScalarValue> {
-    use AggregateFunction::*;
-    let Some(argument) = &call.argument else { return Some((rows.len() as i64).into()) };
+    let Some(argument) = call.arguments.first() else { return Some((rows.len() as i64).into()) };
     let mut values: Row =
         rows.iter().map(|row| row[position(argument)].clone()).filter(|value| !value.is_null()).collect();
     values.sort_by(compare);
     if call.distinct {
         values.dedup_by(|a, b| compare(a, b).is_eq());
     }
-    let divisor = if call.function == Avg { values.len() as i128 } else { 1 };
+    let divisor = if call.function.name() == "avg" { values.len() as i128 } else { 1 };
     let whole = || values.iter().map(|value| value.to_string().replace('.', "").parse::<i128>().unwrap()).sum::<i128>();
-    Some(match (call.function, &call.data_type) {
-        (Count, _) => (values.len() as i64).into(),
+    Some(match (call.function.name(), &call.data_type) {
+        ("count", _) => (values.len() as i64).into(),
         _ if values.is_empty() => null(&call.data_type),
-        (Min | BoolAnd, _) => values[0].clone(),
-        (Max | BoolOr, _) => values[values.len() - 1].clone(),
+        ("min" | "bool_and", _) => values[0].clone(),
+        ("max" | "bool_or", _) => values[values.len() - 1].clone(),
         (_, DataType::Int64) => i64::try_from(whole()).ok()?.into(),
         (_, DataType::UInt64) => u64::try_from(whole()).ok()?.into(),
         (_, &DataType::Decimal128(precision, scale)) => {

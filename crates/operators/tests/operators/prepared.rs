@@ -35,7 +35,12 @@ fn array(batches: &[Batch]) -> ArrayRef {
 fn prepare(batches: &[Batch]) -> Vec<Batch> {
     let mut plan = with_prepared_table(Chain::new(Vec::new()).plan(), &[DataType::Utf8]);
     plan.edges[0].to = Target::Table(0);
-    let iteration = Arc::new(Iteration::new(0, false, Vec::new(), RuleCache::new(&plan.graph).into()));
+    let iteration = Arc::new(Iteration::new(
+        0,
+        false,
+        Vec::new(),
+        RuleCache::new(plan.graph.predicates.clone(), plan.graph.state_names()).into(),
+    ));
     let (program, mut outputs) = (Program::with_kernels(Arc::new(plan), Kernels::Fast), Vec::new());
     for batch in batches {
         let mut lane = program.lane(0, iteration.clone(), Vec::new());

@@ -170,8 +170,8 @@ fn over_a_whole_partition_only_a_call_that_picks_a_row_tells_peers_apart() {
     let unbounded = ScalarValue::UInt64(None);
     let frame = WindowFrame::new_bounds(Units::Rows, Bound::Preceding(unbounded.clone()), Bound::Following(unbounded));
     let pick = |position| WindowFunction::NthValue { value: table.column(1), position, ignores_nulls: false };
-    let (argument, data_type) = (Some(table.column(1)), DataType::Int64);
-    let sum = AggregateCall { function: AggregateFunction::Sum, argument, distinct: false, data_type };
+    let (arguments, data_type) = (vec![table.column(1)], DataType::Int64);
+    let sum = AggregateCall { function: AggregateFunction::SUM, arguments, distinct: false, data_type };
     for (function, tells, want) in
         [(pick(1), true, 10), (pick(-1), true, 7), (WindowFunction::Aggregate(sum), false, 52)]
     {
@@ -199,8 +199,8 @@ fn sums_over_frames_of_ordinary_numbers_agree_on_both_paths() {
         table.types[3] = DataType::Float64;
         let value = |random: &mut StdRng| Some(random.random_range(-1e4..1e4)).filter(|_| random.random_bool(0.9));
         table.rows.iter_mut().for_each(|row| row[3] = ScalarValue::Float64(value(random)));
-        let (argument, data_type) = (Some(table.column(3)), DataType::Float64);
-        let sum = AggregateCall { function: AggregateFunction::Sum, argument, distinct: false, data_type };
+        let (arguments, data_type) = (vec![table.column(3)], DataType::Float64);
+        let sum = AggregateCall { function: AggregateFunction::SUM, arguments, distinct: false, data_type };
         let frame = any_frame(random, Some(&DataType::Int64));
         let window = Window {
             partition_by: table.columns(0..1),

@@ -16,7 +16,10 @@ impl Cutter<'_> {
         let called: Vec<usize> = self.facts.needs.outputs[node].range(key_count..).copied().collect();
         let bind_call = |column: &usize| {
             let call = &aggregation.calls[column - key_count];
-            AggregateCall { argument: call.argument.as_ref().map(|argument| flow.bind(argument)), ..call.clone() }
+            AggregateCall {
+                arguments: call.arguments.iter().map(|argument| flow.bind(argument)).collect(),
+                ..call.clone()
+            }
         };
         let bound = Aggregation {
             keys: aggregation.keys.iter().map(|key| flow.bind(key)).collect(),

@@ -86,7 +86,7 @@ impl Builder<'_> {
 }
 
 pub(super) fn aggregate(function: AggregateFunction, argument: Expr, data_type: &DataType) -> AggregateCall {
-    AggregateCall { function, argument: Some(argument), distinct: false, data_type: data_type.clone() }
+    AggregateCall { function, arguments: vec![argument], distinct: false, data_type: data_type.clone() }
 }
 
 /// A window without calls, whose order leaves no tie that matters.
@@ -96,7 +96,7 @@ pub(super) fn ordered(partition_by: Vec<Expr>, order_by: Vec<SortKey>) -> Window
 
 /// `count(*)`.
 pub(super) fn count() -> AggregateCall {
-    AggregateCall { function: AggregateFunction::Count, argument: None, distinct: false, data_type: DataType::Int64 }
+    AggregateCall { function: AggregateFunction::COUNT, arguments: vec![], distinct: false, data_type: DataType::Int64 }
 }
 
 /// An aggregate over a frame of rows. An edge is so many rows from the row's own, or else that of the partition.

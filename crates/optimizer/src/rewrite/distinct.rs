@@ -4,8 +4,7 @@
 //! other arguments get levels of their own, and the results are joined on the keys.
 
 use baton_plan::{
-    AggregateCall, AggregateFunction, Aggregation, Expr, ExprKind, Graph, Join, JoinKind, Node, NodeId, Relation,
-    fields_of, schema_of,
+    AggregateCall, Aggregation, Expr, ExprKind, Graph, Join, JoinKind, Node, NodeId, Relation, fields_of, schema_of,
 };
 
 use super::rebuild;
@@ -21,8 +20,8 @@ pub(super) fn split_distinct_aggregates(graph: Graph) -> Graph {
 }
 
 fn split(graph: &mut Graph, node: &Node, input: NodeId, aggregation: &Aggregation) -> NodeId {
-    let distinct_argument = |call: &AggregateCall| call.argument.clone().filter(|_| call.distinct);
-    let mut arguments: Vec<Option<Expr>> = Vec::new();
+    let distinct_argument = |call: &AggregateCall| call.distinct.then(|| call.arguments.clone());
+    let mut arguments: Vec<Option<Vec<Expr>>> = Vec::new();
     for argument in aggregation.calls.iter().map(distinct_argument) {
         if !arguments.contains(&argument) {
             arguments.push(argument);
@@ -52,33 +51,33 @@ fn aggregate(
     mut input: NodeId,
     aggregation: &Aggregation,
     chosen: &[usize],
-    distinct: Option<Expr>,
+    distinct: Option<Vec<Expr>>,
 ) -> NodeId {
     let fields = fields_of(&node.schema);
     let (key_fields, call_fields) = fields.split_at(aggregation.keys.len());
     let mut keys = aggregation.keys.clone();
     let mut calls: Vec<_> =
         chosen.iter().map(|call| AggregateCall { distinct: false, ..aggregation.calls[*call].clone() }).collect();
-    if let Some(value) = distinct {
-        let fields = counted_fields(&value, &calls);
-        let values = fields.unwrap_or(std::slice::from_ref(&value));
+    if let Some(arguments) = distinct {
+        let fields = counted_fields(&arguments, &calls);
+        let values = fields.unwrap_or(&arguments);
         let value_fields = values.iter().map(|value| ("value".into(), value.data_type.clone()));
         let schema = schema_of(key_fields.iter().cloned().chain(value_fields));
         keys.extend_from_slice(values);
         let relation = Relation::Aggregate(input, Aggregation { keys, calls: vec![] });
         input = graph.add(Node { relation, schema, ..node.clone() });
         keys = graph.columns(input);
-        let value = keys.split_off(key_fields.len()).pop().filter(|_| fields.is_none());
-        calls.iter_mut().for_each(|call| call.argument = value.clone());
+        let values = keys.split_off(key_fields.len());
+        calls.iter_mut().for_each(|call| call.arguments = if fields.is_none() { values.clone() } else { vec![] });
     }
     let schema = schema_of(key_fields.iter().chain(chosen.iter().map(|call| &call_fields[*call])).cloned());
     graph.add(Node { relation: Relation::Aggregate(input, Aggregation { keys, calls }), schema, ..node.clone() })
 }
 
 /// The fields of `(a, b)`, if it is only counted. They are far quicker to compare than the whole, which is never NULL.
-fn counted_fields<'a>(value: &'a Expr, calls: &[AggregateCall]) -> Option<&'a [Expr]> {
-    let ExprKind::Function(function, fields) = &value.kind else { return None };
-    let is_counted = calls.iter().all(|call| call.function == AggregateFunction::Count);
+fn counted_fields<'a>(arguments: &'a [Expr], calls: &[AggregateCall]) -> Option<&'a [Expr]> {
+    let [Expr { kind: ExprKind::Function(function, fields), .. }] = arguments else { return None };
+    let is_counted = calls.iter().all(|call| call.function.ignores_values());
     (function.name() == "struct" && is_counted && !fields.is_empty()).then_some(fields)
 }
 

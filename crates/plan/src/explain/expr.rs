@@ -38,6 +38,8 @@ pub(super) fn sql(graph: &Graph, expr: &Expr, columns: &Schema) -> String {
         ExprKind::Function(function, arguments) => {
             format!("{}({})", function.name(), list(arguments.iter().map(plain)))
         }
+        ExprKind::RangeBucket(value, _) => format!("range_bucket({})", plain(value)),
+        ExprKind::Likely(condition, _) => plain(condition),
         ExprKind::Try(value) => format!("try({})", plain(value)),
         ExprKind::ErrorOf(value, _) => format!("error_of({})", plain(value)),
         ExprKind::Raise(value, error) => format!("unless_error({}, {})", plain(value), plain(error)),
@@ -56,7 +58,7 @@ fn not_null(expr: &Expr) -> Option<&Expr> {
 
 fn is_compound(expr: &Expr) -> bool {
     match &expr.kind {
-        ExprKind::Cast(value) | ExprKind::TryCast(value) => is_compound(value),
+        ExprKind::Cast(value) | ExprKind::TryCast(value) | ExprKind::Likely(value, _) => is_compound(value),
         kind => matches!(kind, ExprKind::Binary(..) | ExprKind::Not(_) | ExprKind::IsNull(_) | ExprKind::InList(..)),
     }
 }

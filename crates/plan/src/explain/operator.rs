@@ -97,8 +97,8 @@ impl Words<'_> {
 
     fn aggregation(&self, aggregation: &Aggregation) -> String {
         let call = |call: &AggregateCall| {
-            let argument = call.argument.as_ref().map_or("*".into(), |argument| self.expr(argument));
-            format!("{}({argument})", format!("{:?}", call.function).to_lowercase().replace("bool", "bool_"))
+            let arguments = list(call.arguments.iter().map(|argument| self.expr(argument)));
+            format!("{}({})", call.function.name(), if arguments.is_empty() { "*" } else { &arguments })
         };
         let calls =
             if aggregation.calls.is_empty() { "one row".into() } else { list(aggregation.calls.iter().map(call)) };

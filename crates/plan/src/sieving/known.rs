@@ -4,8 +4,8 @@ use arrow::datatypes::DataType;
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator as Symbol;
 
-use super::{Threshold, score::applies_rules};
-use crate::{Expr, ExprKind, Operator, Pipe, both, columns_of, inline, try_inline};
+use super::score::applies_rules;
+use crate::{Expr, ExprKind, Operator, Pipe, Threshold, both, columns_of, inline, try_inline};
 
 #[derive(Clone)]
 pub(super) enum Known {

@@ -4,11 +4,10 @@ use arrow::datatypes::DataType;
 use datafusion_expr::Operator as Symbol;
 
 use super::{
-    Exception, Sieving, Threshold,
     known::{Known, exception, threshold, unknown},
     score::{applies_rules, first_score, terms},
 };
-use crate::{Expr, ExprKind, Join, JoinKind, Operator, Pipe, Plan};
+use crate::{Exception, Expr, ExprKind, Join, JoinKind, Operator, Pipe, Plan, Sieving, Threshold};
 
 /// Its methods give `None` once a score that reaches no threshold could make a difference.
 pub(super) struct Tracker<'a> {
@@ -105,7 +104,7 @@ impl<'a> Tracker<'a> {
                 self.joined(pipe, join, input, thresholds.collect())?
             }
             Operator::Aggregate(aggregation) | Operator::PartialAggregate(aggregation) => {
-                let arguments = aggregation.calls.iter().flat_map(|call| &call.argument);
+                let arguments = aggregation.calls.iter().flat_map(|call| &call.arguments);
                 aggregation.keys.iter().chain(arguments).try_for_each(|expr| self.used(expr, input))?;
                 None
             }

@@ -33,7 +33,7 @@ impl Memory {
             Some((_, rules)) if !start.is_tight => rules,
             _ => {
                 let room = if start.is_tight { 0 } else { self.budget_bytes / RULE_MEMORY_PART };
-                Arc::new(RuleCache::new(graph).with_room(room as usize))
+                Arc::new(RuleCache::new(graph.predicates.clone(), graph.state_names()).with_room(room as usize))
             }
         }
     }

@@ -83,7 +83,7 @@ impl Domain {
         calls: &[(Column, AggregateCall)],
     ) -> Rel {
         let (mut calls, renaming) = (calls.to_vec(), self.renaming(copies));
-        calls.iter_mut().filter_map(|(_, call)| call.argument.as_mut()).for_each(|it| substitute(it, &renaming));
+        calls.iter_mut().flat_map(|(_, call)| &mut call.arguments).for_each(|it| substitute(it, &renaming));
         let pairs: Vec<_> = left_keys.into_iter().zip(exprs(copies)).collect();
         let keys: Vec<_> = pairs.iter().map(|(left, right)| Key { left, right, nulls_match: true }).collect();
         attach_aggregates(left, input, &keys, &calls)
@@ -201,9 +201,10 @@ pub fn attach_aggregates(left: Rel, input: Rel, keys: &[Key], calls: &[(Column, 
         groups.push((column, key.right.clone()));
     }
     let (mut calls, mut counts) = (calls.to_vec(), vec![]);
-    for (column, _) in calls.iter_mut().filter(|(_, call)| call.function == AggregateFunction::Count) {
+    for (column, call) in &mut calls {
+        let Some(of_no_rows) = call.function.of_no_rows() else { continue };
         let nullable = column.twin();
-        counts.push((column.clone(), coalesce(nullable.expr(), integer(0))));
+        counts.push((column.clone(), coalesce(nullable.expr(), integer(of_no_rows))));
         *column = nullable;
     }
     left.subquery_join(Rel::new(Op::Aggregate(input, groups, calls)), on).extend(counts)
@@ -213,8 +214,8 @@ pub fn attach_aggregates(left: Rel, input: Rel, keys: &[Key], calls: &[(Column, 
 pub fn only_row(rel: Rel, column: &Column) -> (Rel, Expr) {
     let (rows, value) = (Column::new("rows", DataType::Int64), column.twin());
     let calls = vec![
-        (rows.clone(), aggregate(AggregateFunction::Count, None)),
-        (value.clone(), aggregate(AggregateFunction::Min, Some(column.expr()))),
+        (rows.clone(), aggregate(AggregateFunction::COUNT, None)),
+        (value.clone(), aggregate(AggregateFunction::MIN, Some(column.expr()))),
     ];
     let check = Expr { kind: ExprKind::Function(AT_MOST_ONE.clone(), vec![rows.expr()]), data_type: DataType::Boolean };
     (Rel::new(Op::Aggregate(rel, vec![], calls)), only_if(check, value.expr()))

@@ -165,10 +165,10 @@ pub fn ascending(value: Expr) -> SortKey {
 /// `count`, or an aggregate that gives one of its arguments.
 pub fn aggregate(function: AggregateFunction, argument: Option<Expr>) -> AggregateCall {
     let data_type = match &argument {
-        Some(argument) if function != AggregateFunction::Count => argument.data_type.clone(),
+        Some(argument) if function != AggregateFunction::COUNT => argument.data_type.clone(),
         _ => DataType::Int64,
     };
-    AggregateCall { function, argument, distinct: false, data_type }
+    AggregateCall { function, arguments: argument.into_iter().collect(), distinct: false, data_type }
 }
 
 fn walk(expr: &Expr, visit: &mut dyn FnMut(&Expr)) {

@@ -210,7 +210,7 @@ impl Op {
             Op::Filter(_, conjuncts) | Op::Join { on: conjuncts, .. } => conjuncts.iter_mut().for_each(visit),
             Op::Aggregate(_, keys, calls) => {
                 keys.iter_mut().for_each(|(_, key)| visit(key));
-                calls.iter_mut().filter_map(|(_, call)| call.argument.as_mut()).for_each(visit);
+                calls.iter_mut().flat_map(|(_, call)| &mut call.arguments).for_each(visit);
             }
             Op::Window(_, window, _) => {
                 window.partition_by.iter_mut().for_each(&mut *visit);
@@ -221,7 +221,7 @@ impl Op {
                             [value, default].into_iter().for_each(&mut *visit)
                         }
                         WindowFunction::NthValue { value, .. } => visit(value),
-                        WindowFunction::Aggregate(call) => call.argument.iter_mut().for_each(&mut *visit),
+                        WindowFunction::Aggregate(call) => call.arguments.iter_mut().for_each(&mut *visit),
                         _ => {}
                     }
                 }

@@ -59,15 +59,17 @@ impl Rel {
 
     /// `value <operator> ANY (subquery)`: NULL if no comparison is true but one is unknown.
     pub fn any(self, value: Expr, operator: Operator, subquery: Rel, item: Expr) -> (Rel, Expr) {
-        use AggregateFunction::{Count, Max, Min};
         let extremes = match operator {
             Operator::Eq => vec![],
-            Operator::Lt | Operator::LtEq => vec![Max],
-            Operator::Gt | Operator::GtEq => vec![Min],
-            _ => vec![Min, Max],
+            Operator::Lt | Operator::LtEq => vec![AggregateFunction::MAX],
+            Operator::Gt | Operator::GtEq => vec![AggregateFunction::MIN],
+            _ => vec![AggregateFunction::MIN, AggregateFunction::MAX],
         };
-        let of_items = [Count].into_iter().chain(extremes).map(|function| aggregate(function, Some(item.clone())));
-        let calls = [aggregate(Count, None)].into_iter().chain(of_items);
+        let of_items = [AggregateFunction::COUNT]
+            .into_iter()
+            .chain(extremes)
+            .map(|function| aggregate(function, Some(item.clone())));
+        let calls = [aggregate(AggregateFunction::COUNT, None)].into_iter().chain(of_items);
         let calls = calls.map(|call| (Column::new("any", call.data_type.clone()), call)).collect();
         let totals = Rel::new(Op::Aggregate(subquery.clone(), vec![], calls));
         let [rows, known] = [0, 1].map(|at| totals.columns[at].expr());
@@ -97,7 +99,7 @@ impl Rel {
         }
         if let Some(lifted) = lift(input, &self) {
             let mut calls = calls.clone();
-            let mut arguments = calls.iter_mut().filter_map(|(_, call)| call.argument.as_mut());
+            let mut arguments = calls.iter_mut().flat_map(|(_, call)| &mut call.arguments);
             let is_uncorrelated = arguments.all(|argument| {
                 *argument = substituted(argument, &lifted.values);
                 !self.feeds(argument)

@@ -1,6 +1,7 @@
 //! `GROUP BY`. Grouping sets become a union of one aggregate for each set.
 
 use arrow::datatypes::DataType;
+use baton_functions::{Failure, Typing};
 use baton_plan::{AggregateCall, AggregateFunction, Expr};
 use baton_types::in_plan;
 use datafusion_expr::{self as df, GroupingSet, utils::grouping_set_to_exprlist};
@@ -11,7 +12,6 @@ use super::{
 };
 use crate::{
     algebra::{Column, Op, Rel, expr::*},
-    query::aggregate_named,
     sql_error::SqlError,
     types::storable,
 };
@@ -88,44 +88,51 @@ impl Site<'_, '_> {
         filter: Option<&df::Expr>,
         data_type: &DataType,
     ) -> Result<AggregateCall> {
-        let function = aggregate_named(name).ok_or_else(|| SqlError::unknown_aggregate(name).near(name))?;
+        let function = AggregateFunction::named(name).ok_or_else(|| SqlError::unknown_aggregate(name).near(name))?;
         let data_type = storable(&in_plan(data_type));
-        let mut argument = match &self.exprs(arguments)?[..] {
-            [] => integer(1),
-            [only] if only.data_type.is_null() => null(&data_type),
-            [only] => only.clone(),
-            _ => return Err(SqlError::unsupported(&format!("`{name}` of several arguments")).near(name)),
-        };
-        if function == AggregateFunction::Sum && matches!(data_type, DataType::Interval(_)) {
-            return Err(SqlError::unsupported("`sum` of an INTERVAL").near(name));
-        }
-        match function {
-            AggregateFunction::Min | AggregateFunction::Max => refuse_as_key(&data_type, "`min` or `max`")?,
-            AggregateFunction::Sum | AggregateFunction::Avg => argument = bounded_term(argument, name)?,
-            AggregateFunction::Count if distinct => argument = comparable(argument),
+        let mut arguments = self.exprs(arguments)?;
+        match &mut arguments[..] {
+            [] => arguments.push(integer(1)),
+            [only] if only.data_type.is_null() => *only = null(&data_type),
+            [_, _, ..] if function.ignores_values() => {
+                return Err(SqlError::unsupported(&format!("`{name}` of several arguments")).near(name));
+            }
             _ => {}
         }
+        if matches!((function.typing(), &data_type), (Typing::DataFusionWithoutIntervals, DataType::Interval(_))) {
+            return Err(SqlError::unsupported(&format!("`{name}` of an INTERVAL")).near(name));
+        }
+        if function.ignores_duplicates() {
+            refuse_as_key(&data_type, &format!("`{name}`"))?;
+        }
+        match function.failure() {
+            Failure::SumOverflows => arguments[0] = bounded_term(arguments[0].clone(), name)?,
+            Failure::Never => {}
+        }
+        if function.ignores_values() && distinct {
+            arguments = arguments.into_iter().map(comparable).collect();
+        }
         // SQL gives such an aggregate to the outer query, and DataFusion to this one.
-        if !columns_of(&argument).is_empty() && !self.rel.feeds(&argument) {
+        if arguments.iter().any(|it| !columns_of(it).is_empty()) && !arguments.iter().any(|it| self.rel.feeds(it)) {
             let cause = format!("this `{name}` in a subquery names only columns of the outer query");
             return Err(SqlError::new(cause, "compute it in the outer query, or in a step of its own").near(name));
         }
-        // DataFusion averages integers as floats. Their own sum is as exact, and far cheaper.
-        if let (AggregateFunction::Avg, DataType::Float64, baton_plan::ExprKind::Cast(integers)) =
-            (function, &argument.data_type, &argument.kind)
-            && integers.data_type.is_signed_integer()
+        for argument in
+            arguments.iter_mut().filter(|it| function.prefers_integers() && it.data_type == DataType::Float64)
         {
-            argument = (**integers).clone();
+            if let baton_plan::ExprKind::Cast(integers) = &argument.kind
+                && integers.data_type.is_signed_integer()
+            {
+                *argument = (**integers).clone();
+            }
         }
         if let Some(filter) = filter {
-            argument = only_if(self.condition(filter)?, argument);
+            arguments[0] = only_if(self.condition(filter)?, arguments[0].clone());
         }
-        let is_constant = constant_of(&argument).is_some_and(|value| !value.is_null());
-        let counts_rows = function == AggregateFunction::Count && !distinct && is_constant;
-        let sees_repeats =
-            matches!(function, AggregateFunction::Count | AggregateFunction::Sum | AggregateFunction::Avg);
-        let (argument, distinct) = ((!counts_rows).then_some(argument), distinct && sees_repeats);
-        Ok(AggregateCall { function, argument, distinct, data_type })
+        if function.ignores_values() && !distinct {
+            arguments.retain(|argument| constant_of(argument).is_none_or(|value| value.is_null()));
+        }
+        Ok(AggregateCall { function, arguments, distinct: distinct && !function.ignores_duplicates(), data_type })
     }
 }
 

@@ -6,7 +6,7 @@ use std::{
 };
 
 use arrow::datatypes::DataType;
-use baton_plan::{AggregateFunction, RuleFunction};
+use baton_plan::RuleFunction;
 use datafusion_common::{Result, config::ConfigOptions, internal_err};
 use datafusion_expr::{
     AggregateUDF, ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, WindowUDF,
@@ -58,9 +58,7 @@ impl Registry {
         planner_options.execution.time_zone = Some("UTC".parse().expect("it is a time zone"));
         Self {
             scalars: by_name(scalars, |it| (it.name(), it.aliases())),
-            aggregates: by_name(datafusion_functions_aggregate::all_default_aggregate_functions(), |it| {
-                (it.name(), it.aliases())
-            }),
+            aggregates: by_name(super::aggregates::all(), |it| (it.name(), it.aliases())),
             windows: by_name(datafusion_functions_window::all_default_window_functions(), |it| {
                 (it.name(), it.aliases())
             }),
@@ -113,19 +111,6 @@ fn by_name<T>(functions: Vec<Arc<T>>, names: fn(&T) -> (&str, &[String])) -> BTr
         table.extend(aliases.iter().cloned().chain([name.to_owned()]).map(|name| (name, function.clone())));
     }
     table
-}
-
-pub fn aggregate_named(name: &str) -> Option<AggregateFunction> {
-    Some(match name {
-        "count" => AggregateFunction::Count,
-        "sum" => AggregateFunction::Sum,
-        "avg" => AggregateFunction::Avg,
-        "min" => AggregateFunction::Min,
-        "max" => AggregateFunction::Max,
-        "bool_and" => AggregateFunction::BoolAnd,
-        "bool_or" => AggregateFunction::BoolOr,
-        _ => return None,
-    })
 }
 
 const RULE_FUNCTIONS: [(&str, RuleFunction); 2] =

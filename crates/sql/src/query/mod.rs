@@ -1,5 +1,6 @@
 //! From SQL text to DataFusion's logical plan: parse, [`survey`], [`rewrite`], [`bind`].
 
+mod aggregates;
 mod bind;
 mod frames;
 mod functions;
@@ -17,7 +18,7 @@ mod using;
 mod wildcards;
 
 pub use bind::Binder;
-pub use functions::{FIRST, RuleSetFunction, SIDE, aggregate_named, options, scalar_function};
+pub use functions::{FIRST, RuleSetFunction, SIDE, options, scalar_function};
 pub use parse::{Query, parse_condition, with_stack_for};
 pub use survey::{Mention, Survey};
 

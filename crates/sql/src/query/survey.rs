@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, ops::ControlFlow};
 
+use baton_plan::AggregateFunction;
 use datafusion_expr::Volatility;
 use datafusion_sql::sqlparser::{
     ast::{self, Spanned, Visit, Visitor},
@@ -10,7 +11,7 @@ use datafusion_sql::sqlparser::{
 
 use super::{
     folded, folded_path,
-    functions::{REGISTRY, SERIES, aggregate_named, rule_function_named},
+    functions::{REGISTRY, SERIES, rule_function_named},
 };
 use crate::sql_error::{SqlError, suggest};
 
@@ -189,7 +190,7 @@ impl Surveyor {
                 return Err(SqlError::new(format!("`{name}` is a window function"), "add OVER (ORDER BY ...)"));
             }
         } else if let Some(aggregate) = REGISTRY.aggregates.get(&name) {
-            if aggregate_named(aggregate.name()).is_none() && name != "grouping" {
+            if AggregateFunction::named(aggregate.name()).is_none() && name != "grouping" {
                 return Err(SqlError::unknown_aggregate(&name));
             }
             check_wildcard(function, &name)?;

@@ -106,7 +106,8 @@ impl Query {
         let input = self.rows(*below, input, kernels)?;
         // A test starts no child process, but its calls are encoded for one.
         baton_columns::use_sandboxes(baton_sql::scalar_function);
-        let iteration = Iteration::new(1, true, vec![], RuleCache::new(&self.0).into());
+        let iteration =
+            Iteration::new(1, true, vec![], RuleCache::new(self.0.predicates.clone(), self.0.state_names()).into());
         Ok(Batch::new(Evaluator::with_kernels(exprs, kernels).evaluate(&input, &iteration)?, input.rows()))
     }
 }

@@ -3,6 +3,7 @@
 //! Of several errors that meet, the least message is kept. That does not depend on the order of the rows.
 
 use arrow::datatypes::DataType;
+use baton_functions::Failure;
 use baton_plan::{
     AggregateCall, AggregateFunction, Aggregation, Expr, ExprKind, NodeId, Relation, SortKey, Top, Window,
     WindowFunction, both,
@@ -28,14 +29,14 @@ impl Builder<'_> {
         }
         let any_failure = groups.least(failure.clone());
         for call in &aggregation.calls {
-            let argument = call.argument.as_ref().map(|argument| input.bind(argument));
-            let error = first_error([any_failure.clone(), groups.least(self.any_error(&argument))]);
-            let (argument, data_type) = (argument.as_ref().map(attempt), wide_type(call));
-            let result = groups.add(AggregateCall { argument, data_type, ..call.clone() });
+            let arguments: Vec<Expr> = call.arguments.iter().map(|argument| input.bind(argument)).collect();
+            let error = first_error([any_failure.clone(), groups.least(self.any_error(&arguments))]);
+            let (arguments, data_type) = (arguments.iter().map(attempt).collect(), wide_type(call));
+            let result = groups.add(AggregateCall { arguments, data_type, ..call.clone() });
             columns.push(self.or_error(self.narrowed(result, &call.data_type), error));
         }
         let failure = failure.zip(any_failure).filter(|_| !keys.is_empty()).map(|(failure, message)| {
-            let failed = groups.add(aggregate(AggregateFunction::Count, failure, &DataType::Int64));
+            let failed = groups.add(aggregate(AggregateFunction::COUNT, failure, &DataType::Int64));
             only_if(binary(Operator::Eq, &failed, &groups.add(count())), message)
         });
         Rows { node: groups.finish(self, input.node), columns, failure }
@@ -100,7 +101,7 @@ impl Builder<'_> {
         let mut columns = Vec::new();
         for column in &input.columns {
             let error = all.least(first_error([input.failure.clone(), self.error_of(column)]));
-            let value = all.add(aggregate(AggregateFunction::Min, attempt(column), &column.data_type));
+            let value = all.add(aggregate(AggregateFunction::MIN, attempt(column), &column.data_type));
             columns.push(self.or_error(value, first_error([error, Some(several.clone())])));
         }
         Rows { node: all.finish(self, input.node), columns, failure: None }
@@ -138,15 +139,15 @@ impl Builder<'_> {
 /// A type in which the call's result cannot overflow.
 fn wide_type(call: &AggregateCall) -> DataType {
     use DataType::*;
-    match (call.function, &call.data_type) {
-        (AggregateFunction::Sum | AggregateFunction::Avg, own) => match own {
+    match (call.function.failure(), &call.data_type) {
+        (Failure::SumOverflows, own) => match own {
             Decimal32(_, scale) | Decimal64(_, scale) | Decimal128(_, scale) | Decimal256(_, scale) => {
                 Decimal256(76, *scale)
             }
             _ if own.is_integer() || matches!(own, Duration(_)) => Decimal256(76, 0),
             _ => own.clone(),
         },
-        (_, own) => own.clone(),
+        (Failure::Never, own) => own.clone(),
     }
 }
 
@@ -169,7 +170,7 @@ impl Groups {
 
     /// The least error of each group.
     fn least(&mut self, error: Option<Expr>) -> Option<Expr> {
-        error.map(|error| self.add(aggregate(AggregateFunction::Min, error, &DataType::Utf8)))
+        error.map(|error| self.add(aggregate(AggregateFunction::MIN, error, &DataType::Utf8)))
     }
 
     fn finish(self, builder: &mut Builder, input: NodeId) -> NodeId {

@@ -40,17 +40,17 @@ impl Builder<'_> {
     /// The owner's operator, but with what makes its strict columns computed ahead of it, in `input`. It fails there.
     pub(super) fn fail_early(&mut self, input: &mut Rows, strict: &Columns) -> Relation {
         let mut relation = self.owner.relation.clone();
-        let makers: Vec<Option<&mut Expr>> = match &mut relation {
-            Relation::Project(_, exprs) => exprs.iter_mut().map(Some).collect(),
+        let makers: Vec<&mut [Expr]> = match &mut relation {
+            Relation::Project(_, exprs) => exprs.iter_mut().map(std::slice::from_mut).collect(),
             Relation::Aggregate(_, aggregation) => {
-                let arguments = aggregation.calls.iter_mut().map(|call| call.argument.as_mut());
-                aggregation.keys.iter_mut().map(Some).chain(arguments).collect()
+                let arguments = aggregation.calls.iter_mut().map(|call| &mut call.arguments[..]);
+                aggregation.keys.iter_mut().map(std::slice::from_mut).chain(arguments).collect()
             }
             _ => Vec::new(),
         };
         let mut checked = Vec::new();
-        for (column, maker) in makers.into_iter().enumerate().filter(|(column, _)| strict.contains(column)) {
-            let Some(maker) = maker else { continue };
+        let makers = makers.into_iter().enumerate().filter(|(column, _)| strict.contains(column));
+        for (column, maker) in makers.flat_map(|(column, makers)| makers.iter_mut().map(move |maker| (column, maker))) {
             let value = input.bind(maker);
             if let Some(error) = self.error_of(&value) {
                 *maker = Expr::column(input.columns.len() + checked.len(), value.data_type.clone());

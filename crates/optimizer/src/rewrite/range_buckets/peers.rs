@@ -4,6 +4,7 @@
 //! table with one row for each group. The rows stay where they are, and look their results up.
 
 use arrow::datatypes::DataType::{Float64, Int64};
+use baton_functions::Decomposition;
 use baton_plan::{
     AggregateCall, AggregateFunction, Expr, NodeId, Relation, SortKey, Window, WindowCall, WindowFunction,
 };
@@ -16,15 +17,15 @@ use crate::rewrite::builder::{
 
 /// Whether the call's result follows from aggregates of the groups.
 pub(super) fn can_count(call: &WindowCall) -> bool {
-    use {AggregateFunction::*, WindowFunction::*};
+    use WindowFunction::*;
     match &call.function {
         Rank | DenseRank | PercentRank | CumeDist => true,
         Aggregate(aggregate) if !call.tells_peers_apart() && aggregate.data_type == call.data_type => {
-            let terms = aggregate.argument.as_ref().map_or(&Int64, |terms| &terms.data_type);
+            let terms = aggregate.arguments.first().map_or(&Int64, |terms| &terms.data_type);
             running::can_go_on(aggregate)
-                && match aggregate.function {
-                    Sum => !terms.is_floating(),
-                    Avg => terms.is_integer() && call.data_type == Float64,
+                && match aggregate.function.decomposition() {
+                    Some(Decomposition::Sum) => !terms.is_floating(),
+                    Some(Decomposition::Mean) => terms.is_integer() && call.data_type == Float64,
                     _ => true,
                 }
         }
@@ -75,7 +76,7 @@ struct Table {
 impl Table {
     /// Adds what `written` needs, and gives the positions of the calls from which its [`result`] follows.
     fn plan(&mut self, written: &WindowCall) -> Vec<usize> {
-        let rows = aggregate(AggregateFunction::Sum, Expr::column(self.keys, Int64), &Int64);
+        let rows = aggregate(AggregateFunction::SUM, Expr::column(self.keys, Int64), &Int64);
         let calls = match &written.function {
             WindowFunction::DenseRank => vec![numbering(WindowFunction::DenseRank)],
             WindowFunction::Aggregate(call) => {
@@ -100,9 +101,9 @@ fn result(written: &WindowCall, peers: &Expr, parts: &[&Expr]) -> Expr {
     let first = parts[0].clone();
     match &written.function {
         WindowFunction::DenseRank => cast(first, &written.data_type),
-        WindowFunction::Aggregate(call) => match call.function {
-            AggregateFunction::Count => either(is_null(&first), integer(0), first),
-            AggregateFunction::Avg => binary(Divide, &cast(first, &Float64), &cast(parts[1].clone(), &Float64)),
+        WindowFunction::Aggregate(call) => match call.function.decomposition() {
+            Some(Decomposition::Count) => either(is_null(&first), integer(0), first),
+            Some(Decomposition::Mean) => binary(Divide, &cast(first, &Float64), &cast(parts[1].clone(), &Float64)),
             _ => first,
         },
         WindowFunction::CumeDist => places::result(written, first, parts[1]),

@@ -2,10 +2,12 @@
 //! go on from that.
 
 use arrow::datatypes::DataType;
+use baton_functions::{
+    Decomposition::{self, *},
+    unrounded_sum_type,
+};
 use baton_plan::{
-    self, AggregateCall,
-    AggregateFunction::{self, *},
-    Expr, NodeId, Relation, SortKey, WindowCall, WindowFunction, fields_of,
+    AggregateCall, AggregateFunction, Expr, NodeId, Relation, SortKey, WindowCall, WindowFunction, fields_of,
 };
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
@@ -23,7 +25,7 @@ pub(super) struct Measure {
 impl Measure {
     /// One whose whole numbers are added.
     pub fn counting(name: &'static str, of_range_bucket: AggregateCall) -> Self {
-        Self { name, of_range_bucket, combined_by: Sum, combined_type: DataType::Int64 }
+        Self { name, of_range_bucket, combined_by: AggregateFunction::SUM, combined_type: DataType::Int64 }
     }
 
     /// The aggregate that combines those of some range buckets, which are in this column.
@@ -70,7 +72,7 @@ pub(super) fn measure_range_buckets(
     let shape = ordered(partition_by, order_by);
     let mut combined = builder.window(&mut table, shape, calls);
     for (earlier, measure) in combined[1..].iter_mut().zip(measures) {
-        if measure.combined_by == Sum && earlier.data_type.is_numeric() {
+        if measure.combined_by == AggregateFunction::SUM && earlier.data_type.is_numeric() {
             let zero = ScalarValue::new_zero(&earlier.data_type).expect("it is a number");
             *earlier = either(is_null(earlier), Expr::literal(zero), earlier.clone());
         }
@@ -83,12 +85,17 @@ pub(super) fn measure_range_buckets(
 
 /// Whether the aggregate of some rows and that of the others give exactly that of all.
 pub(super) fn can_go_on(call: &AggregateCall) -> bool {
-    match (call.function, &call.argument) {
+    match (call.function.decomposition(), &call.arguments[..]) {
         _ if call.distinct => false,
-        (Sum | Avg, Some(terms)) => wide_type(&terms.data_type).is_some(),
-        (Min | Max, Some(values)) => values.groups_exactly(),
-        _ => true,
+        (Some(Count), _) => true,
+        (Some(Sum | Mean), [terms]) => wide_type(&terms.data_type).is_some(),
+        (Some(Least | Greatest), [values]) => values.groups_exactly(),
+        _ => false,
     }
+}
+
+fn decomposition(call: &AggregateCall) -> Decomposition {
+    call.function.decomposition().expect("it can go on")
 }
 
 /// A type in which no range bucket's sum is rounded or overflows. It might in the call's own, though no running sum
@@ -96,36 +103,40 @@ pub(super) fn can_go_on(call: &AggregateCall) -> bool {
 fn wide_type(terms: &DataType) -> Option<DataType> {
     match *terms {
         DataType::Decimal128(_, scale @ 0..) => Some(DataType::Decimal256(76, scale)),
-        _ if terms.is_floating() => Some(DataType::Utf8),
+        _ if terms.is_floating() => Some(unrounded_sum_type()),
         _ => terms.is_integer().then_some(DataType::Decimal128(38, 0)),
     }
 }
 
 /// What `call` needs to know of the earlier range buckets.
 pub(super) fn measures(call: &AggregateCall) -> Vec<Measure> {
-    let counted = Measure::counting("count", AggregateCall { argument: call.argument.clone(), ..count() });
-    match (call.function, &call.argument) {
-        (Count, _) => vec![counted],
-        (Sum | Avg, Some(terms)) => {
+    let counted = Measure::counting("count", AggregateCall { arguments: call.arguments.clone(), ..count() });
+    match decomposition(call) {
+        Count => vec![counted],
+        Sum | Mean => {
+            let terms = &call.arguments[0];
             let wide = wide_type(&terms.data_type).expect("it can go on");
             // The sum of the earlier range buckets is some row's result, so if that overflows the run fails anyway.
-            let combined_type =
-                if call.function == Sum && wide != DataType::Utf8 { call.data_type.clone() } else { wide.clone() };
+            let combined_type = if decomposition(call) == Sum && !terms.data_type.is_floating() {
+                call.data_type.clone()
+            } else {
+                wide.clone()
+            };
             vec![
                 Measure {
                     name: "sum",
-                    of_range_bucket: aggregate(Sum, terms.clone(), &wide),
-                    combined_by: Sum,
+                    of_range_bucket: aggregate(AggregateFunction::SUM, terms.clone(), &wide),
+                    combined_by: AggregateFunction::SUM,
                     combined_type,
                 },
                 counted,
             ]
         }
-        (combined_by, _) => {
+        Least | Greatest => {
             vec![Measure {
                 name: "best",
                 of_range_bucket: call.clone(),
-                combined_by,
+                combined_by: call.function,
                 combined_type: call.data_type.clone(),
             }]
         }
@@ -134,8 +145,8 @@ pub(super) fn measures(call: &AggregateCall) -> Vec<Measure> {
 
 /// The call within a range bucket. `earlier` begins with its [`measures`] of the range buckets before.
 pub(super) fn within_range_bucket(written: &WindowCall, call: &AggregateCall, earlier: &[Expr]) -> WindowCall {
-    let function = match call.function {
-        Sum | Avg => {
+    let function = match decomposition(call) {
+        Sum | Mean => {
             WindowFunction::Continued { call: call.clone(), sum: earlier[0].clone(), count: earlier[1].clone() }
         }
         _ => written.function.clone(),
@@ -149,10 +160,10 @@ pub(super) fn result(call: &AggregateCall, within: &Expr, earlier: &[Expr]) -> E
         let is_earlier = binary(Operator::Or, &is_null(within), &binary(beats, &earlier[0], within));
         either(is_earlier, earlier[0].clone(), within.clone())
     };
-    match call.function {
-        Sum | Avg => within.clone(),
+    match decomposition(call) {
+        Sum | Mean => within.clone(),
         Count => binary(Operator::Plus, &earlier[0], within),
-        Min | BoolAnd => better(Operator::Lt),
-        Max | BoolOr => better(Operator::Gt),
+        Least => better(Operator::Lt),
+        Greatest => better(Operator::Gt),
     }
 }

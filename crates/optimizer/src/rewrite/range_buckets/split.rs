@@ -58,7 +58,7 @@ pub(super) fn split(mut builder: Builder, mut rows: NodeId, window: &Window, buc
 
     let dense = ways.iter().position(|(_, way)| matches!(way, Way::Dense)).map(|at| {
         let groups =
-            Measure::counting("ranks", aggregate(AggregateFunction::Max, within[at].clone(), &DataType::Int64));
+            Measure::counting("ranks", aggregate(AggregateFunction::MAX, within[at].clone(), &DataType::Int64));
         let table = measure_range_buckets(&mut builder, rows, &keys, first, &[groups]);
         look_up(&mut builder, &mut rows, table)
     });

@@ -1,6 +1,7 @@
 //! Computes an aggregate only as far as a join is going to look at it.
 
 use arrow::datatypes::DataType::{Boolean, Float64, Int64};
+use baton_functions::Failure;
 use baton_plan::{AggregateCall, AggregateFunction, Expr, Join, JoinKind, NodeId, Relation};
 use datafusion_expr::Operator;
 
@@ -48,7 +49,10 @@ impl Totals {
 }
 
 fn may_overflow(call: &AggregateCall) -> bool {
-    matches!(call.function, AggregateFunction::Sum | AggregateFunction::Avg) && !call.data_type.is_floating()
+    match call.function.failure() {
+        Failure::Never => false,
+        Failure::SumOverflows => !call.data_type.is_floating(),
+    }
 }
 
 impl Builder<'_> {
@@ -75,7 +79,7 @@ impl Builder<'_> {
         self.with_fewer_rows(relation.inputs()[1 - step.side], &mut |builder, rows, aggregation| {
             let mut reasons = vec![short];
             for call in aggregation.calls.iter().filter(|call| may_overflow(call)) {
-                reasons.extend(call.argument.as_ref().map(|value| builder.could_overflow(rows, value)));
+                reasons.extend(call.arguments.iter().map(|value| builder.could_overflow(rows, value)));
             }
             let yes = |reason| Relation::Project(reason, vec![Expr::literal(true.into())]);
             let fields = || vec![("is_wanted".to_owned(), Boolean)];
@@ -90,8 +94,8 @@ impl Builder<'_> {
         let extreme = |function| aggregate(function, value.clone(), &value.data_type);
         let calls = [
             ("values", count()),
-            ("least", extreme(AggregateFunction::Min)),
-            ("most", extreme(AggregateFunction::Max)),
+            ("least", extreme(AggregateFunction::MIN)),
+            ("most", extreme(AggregateFunction::MAX)),
         ];
         let range = self.aggregate(rows, &[], calls.into_iter().map(|(name, call)| (name.into(), call)).collect());
         let [values, least, most] = [0, 1, 2].map(|at| cast(self.graph.column(range, at), &Float64));

@@ -9,10 +9,7 @@ mod readers;
 mod trace;
 
 use arrow::datatypes::DataType;
-use baton_plan::{
-    AggregateFunction::{Max, Min},
-    Expr, NodeId, Relation, Window, WindowFunction, fields_of,
-};
+use baton_plan::{AggregateFunction, Expr, NodeId, Relation, Window, WindowFunction, fields_of};
 use datafusion_expr::Operator::{IsNotDistinctFrom, Plus};
 
 use self::{
@@ -79,7 +76,11 @@ impl Settling {
             let state = builder.add(Relation::State(*state), fields_of(&builder.graph.state[*state].schema));
             let extreme =
                 |(name, function): (&str, _)| (name.into(), aggregate(function, value.clone(), &value.data_type));
-            let range = builder.aggregate(state, &[], [("least", Min), ("greatest", Max)].map(extreme).into());
+            let range = builder.aggregate(
+                state,
+                &[],
+                [("least", AggregateFunction::MIN), ("greatest", AggregateFunction::MAX)].map(extreme).into(),
+            );
             builder.join(&mut range_buckets, &[], range);
         }
         if !self.concern.is_always_wanted() {

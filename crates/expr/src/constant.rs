@@ -62,7 +62,12 @@ mod tests {
     use ScalarValue::*;
 
     use super::*;
-    use crate::fingerprint::hash;
+
+    fn hash(value: impl Hash) -> u64 {
+        let mut hasher = std::hash::DefaultHasher::new();
+        value.hash(&mut hasher);
+        hasher.finish()
+    }
 
     #[test]
     fn values_that_an_expression_can_tell_apart_have_different_keys() {

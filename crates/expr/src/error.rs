@@ -4,7 +4,7 @@ use arrow::error::ArrowError;
 use datafusion_common::DataFusionError;
 
 /// Why an operator stopped. Whether that fails the run is decided by a plan that tracks errors: see
-/// [`crate::Sizing::tracks_errors`].
+/// `Sizing::tracks_errors`.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum EvalError {
     /// An overflow, a division by zero, a bad cast, a bad predicate, a repeated key.
@@ -14,7 +14,7 @@ pub enum EvalError {
     #[error("{0}")]
     Carried(String),
     /// A rule, or a tie in a window, needs a column that the plan left out.
-    /// The run is planned again, with [`crate::Sizing::all_rule_columns`].
+    /// The run is planned again, with `Sizing::all_rule_columns`.
     #[error("the plan left out the column `{0}`, which is needed after all")]
     PrunedColumn(String),
     /// The worker cannot go on with it. Unlike those above, this depends on the worker.

@@ -81,6 +81,7 @@ impl Expr {
             ExprKind::Binary(operator, ..) if operator.is_numerical_operators() || operator.is_logic_operator() => 1,
             ExprKind::Binary(operator, ..) if operator.supports_propagation() => 1,
             ExprKind::Binary(..) => Self::CALL_EFFORT,
+            ExprKind::RangeBucket(..) | ExprKind::Likely(..) => Self::CALL_EFFORT,
             ExprKind::Rules(_) => 5 * Self::CALL_EFFORT,
             _ => 1,
         };

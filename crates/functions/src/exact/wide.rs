@@ -7,7 +7,6 @@ use arrow::{
 };
 use baton_columns::{Column, Int, with_ints};
 
-use super::decimal_scale;
 use crate::Result;
 
 /// The sum is `low + carries * 2^256`.
@@ -30,6 +29,15 @@ impl WideSum {
     /// The sum, unless it takes more than 256 bits.
     pub fn get(&self) -> Option<i256> {
         (self.carries == 0).then_some(self.low)
+    }
+}
+
+/// How many digits a decimal type has after the point.
+pub fn decimal_scale(data_type: &DataType) -> Option<i8> {
+    use DataType::*;
+    match data_type {
+        Decimal32(_, scale) | Decimal64(_, scale) | Decimal128(_, scale) | Decimal256(_, scale) => Some(*scale),
+        _ => None,
     }
 }
 

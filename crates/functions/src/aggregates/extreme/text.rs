@@ -4,10 +4,9 @@ use std::ops::Range;
 
 use arrow::{array::StringViewArray, buffer::NullBuffer, datatypes::DataType};
 use baton_columns::{Column, Values};
-use baton_plan::AggregateCall;
 
-use super::{fold::Fold, grouping::Grouping};
-use crate::Result;
+use super::Extremes;
+use crate::{Grouping, Result};
 
 /// Texts that have been beaten are dropped when they take this much more than twice the room of the others.
 const SLACK_BYTES: usize = 1 << 20;
@@ -40,11 +39,6 @@ impl TextExtremes {
         }
         self.tidy_bytes = self.texts.len();
     }
-
-    fn column(&self, nulls: Option<NullBuffer>) -> Column {
-        let texts = self.best.iter().map(|best| best.as_ref().map_or("", |best| &self.texts[best.bytes.clone()]));
-        Column::new(DataType::Utf8, Values::Text(StringViewArray::from_iter_values(texts)), nulls)
-    }
 }
 
 fn append(texts: &mut String, text: &str) -> Range<usize> {
@@ -52,7 +46,7 @@ fn append(texts: &mut String, text: &str) -> Range<usize> {
     texts.len() - text.len()..texts.len()
 }
 
-impl Fold for TextExtremes {
+impl Extremes for TextExtremes {
     fn reserve(&mut self, groups: usize) {
         self.best.reserve(groups);
     }
@@ -78,16 +72,8 @@ impl Fold for TextExtremes {
         Ok(())
     }
 
-    fn into_state(self: Box<Self>, nulls: Option<NullBuffer>) -> Result<Vec<Column>> {
-        Ok(vec![self.column(nulls)])
-    }
-
-    fn into_results(
-        self: Box<Self>,
-        _: &AggregateCall,
-        _: Option<&[i64]>,
-        nulls: Option<NullBuffer>,
-    ) -> Result<Column> {
-        Ok(self.column(nulls))
+    fn into_column(self, nulls: Option<NullBuffer>) -> Result<Column> {
+        let texts = self.best.iter().map(|best| best.as_ref().map_or("", |best| &self.texts[best.bytes.clone()]));
+        Ok(Column::new(DataType::Utf8, Values::Text(StringViewArray::from_iter_values(texts)), nulls))
     }
 }

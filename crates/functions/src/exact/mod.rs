@@ -3,10 +3,12 @@
 mod big;
 mod float;
 mod grid;
-mod result;
+mod unrounded;
 mod wide;
 
-pub(crate) use float::{FloatSum, float_terms, unrounded};
+pub(crate) use float::{FloatSum, float_terms};
 pub(crate) use grid::Grid;
-pub(crate) use result::{decimal_scale, float_results, has_plain_results, plain_results, whole_results};
+pub(crate) use unrounded::UnroundedSums;
+pub use unrounded::unrounded_sum_type;
+pub use wide::decimal_scale;
 pub(crate) use wide::{WideSum, wide_terms};

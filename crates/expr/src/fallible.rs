@@ -1,10 +1,10 @@
-//! Which expressions and nodes can fail. When in doubt, they can.
+//! Which expressions can fail. When in doubt, they can.
 
 use arrow::datatypes::DataType;
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
-use crate::{AggregateFunction, Expr, ExprKind, Graph, Node, Relation};
+use crate::{Expr, ExprKind, MAX_ITERATIONS};
 
 /// Functions that have a result for any arguments.
 const TOTAL: [&str; 20] = [
@@ -45,21 +45,6 @@ impl Expr {
     }
 }
 
-impl Node {
-    /// Whether a row of its input may make it fail.
-    pub fn can_fail(&self) -> bool {
-        use AggregateFunction::{Avg, Sum};
-        let adds_up = match &self.relation {
-            Relation::Aggregate(_, aggregation) => {
-                aggregation.calls.iter().any(|call| matches!(call.function, Sum | Avg))
-            }
-            Relation::Window(..) | Relation::Single(_) => true,
-            _ => false,
-        };
-        adds_up || self.relation.exprs().into_iter().any(Expr::can_fail)
-    }
-}
-
 /// Whether the outermost step of an expression has a result for any arguments.
 fn is_total(expr: &Expr) -> bool {
     use ExprKind::*;
@@ -78,6 +63,8 @@ fn is_total(expr: &Expr) -> bool {
         }
         Try(_) | ErrorOf(..) => true,
         Rules(_) | Raise(..) => false,
+        // These cannot fail, but the optimizer has put them where they belong, and this keeps its rules from moving them.
+        RangeBucket(..) | Likely(..) => false,
     }
 }
 
@@ -106,7 +93,7 @@ fn magnitude(expr: &Expr) -> Option<i64> {
     match (&expr.kind, &expr.data_type) {
         (_, DataType::Int8 | DataType::Int16 | DataType::Int32) => Some(1 << 31),
         (Literal(ScalarValue::Int64(Some(value))), _) => value.checked_abs(),
-        (Iteration, _) => Some(Graph::MAX_ITERATIONS as i64),
+        (Iteration, _) => Some(MAX_ITERATIONS as i64),
         (Cast(value), DataType::Int64) => magnitude(value),
         (Binary(Operator::Plus | Operator::Minus, a, b), DataType::Int64) => magnitude(a)?.checked_add(magnitude(b)?),
         (Binary(Operator::Multiply, a, b), DataType::Int64) => magnitude(a)?.checked_mul(magnitude(b)?),

@@ -8,72 +8,65 @@ use arrow::{
     compute::{CastOptions, cast, cast_with_options},
     datatypes::{DataType, Decimal256Type, i256},
 };
-use baton_columns::{Column, Ints};
-use baton_plan::{AggregateCall, AggregateFunction, EvalError};
+use baton_columns::Column;
+use baton_expr::EvalError;
 
-use super::WideSum;
-use crate::Result;
-
-/// How many digits a decimal type has after the point.
-pub(crate) fn decimal_scale(data_type: &DataType) -> Option<i8> {
-    use DataType::*;
-    match data_type {
-        Decimal32(_, scale) | Decimal64(_, scale) | Decimal128(_, scale) | Decimal256(_, scale) => Some(*scale),
-        _ => None,
-    }
-}
+use crate::{
+    Result, Signature,
+    exact::{WideSum, decimal_scale},
+    int64_column,
+};
 
 /// The results of `call`, from rounded sums. An `avg` has `counts`.
-pub(crate) fn float_results(
-    call: &AggregateCall,
+pub(super) fn float_results(
+    call: &Signature,
     mut sums: Vec<f64>,
     counts: Option<&[i64]>,
     nulls: Option<NullBuffer>,
 ) -> Result<Column> {
     sums.iter_mut().zip(counts.into_iter().flatten()).for_each(|(sum, &count)| *sum /= count.max(1) as f64);
     let results = Column::from_floats(sums, nulls);
-    match &call.data_type {
+    match &call.result {
         DataType::Float64 => Ok(results),
         other => Ok(Column::from_arrow(&cast(&results.to_arrow()?, other)?)),
     }
 }
 
 /// Whether [`plain_results`] can serve this `sum` or `avg` of integers.
-pub(crate) fn has_plain_results(call: &AggregateCall) -> bool {
-    use AggregateFunction::{Avg, Sum};
-    matches!((call.function, &call.data_type), (Sum, DataType::Int64) | (Avg, DataType::Float64))
+pub(super) fn has_plain_results(call: &Signature, is_mean: bool) -> bool {
+    call.result == if is_mean { DataType::Float64 } else { DataType::Int64 }
 }
 
 /// As [`whole_results`], from sums that fit in 64 bits.
-pub(crate) fn plain_results(
-    call: &AggregateCall,
+pub(super) fn plain_results(
+    call: &Signature,
     sums: Vec<i64>,
     counts: Option<&[i64]>,
     nulls: Option<NullBuffer>,
 ) -> Result<Column> {
     match counts {
         Some(_) => float_results(call, sums.into_iter().map(|sum| sum as f64).collect(), counts, nulls),
-        None => Ok(Column::from_ints(DataType::Int64, Ints::new(sums), nulls)),
+        None => Ok(int64_column(sums, nulls)),
     }
 }
 
 /// The results of `call`, from sums in the least unit of its argument. An `avg` has `counts`, and rounds toward zero.
-pub(crate) fn whole_results(
-    call: &AggregateCall,
+pub(super) fn whole_results(
+    call: &Signature,
     sums: &[WideSum],
     counts: Option<&[i64]>,
     nulls: Option<NullBuffer>,
 ) -> Result<Column> {
-    let overflow = || EvalError::Invalid(format!("overflow: a sum does not fit in {}", call.data_type));
+    let overflow = || EvalError::Invalid(format!("overflow: a sum does not fit in {}", call.result));
     let mut sums = sums.iter().map(WideSum::get).collect::<Option<Vec<i256>>>().ok_or_else(overflow)?;
-    let scale = call.argument.as_ref().and_then(|argument| decimal_scale(&argument.data_type)).unwrap_or(0);
-    if call.data_type.is_floating() {
+    let scale = decimal_scale(&call.arguments[0]).unwrap_or(0);
+    if call.result.is_floating() {
         let float =
             |sum: &i256| sum.to_i128().map_or_else(|| sum.to_string().parse().unwrap_or(f64::NAN), |sum| sum as f64);
         let unit: f64 = format!("1e{scale}").parse().expect("this is a number");
         return float_results(call, sums.iter().map(|sum| float(sum) / unit).collect(), counts, nulls);
     }
-    let result_scale = decimal_scale(&call.data_type).unwrap_or(0).max(scale);
+    let result_scale = decimal_scale(&call.result).unwrap_or(0).max(scale);
     let factor = i256::from(10).checked_pow(result_scale.abs_diff(scale).into()).ok_or_else(overflow)?;
     if factor != i256::ONE {
         sums = sums.iter().map(|sum| sum.checked_mul(factor)).collect::<Option<_>>().ok_or_else(overflow)?;
@@ -87,8 +80,8 @@ pub(crate) fn whole_results(
         cast_with_options(array, to, &CastOptions { safe: false, ..CastOptions::default() }).map_err(|_| overflow())
     };
     let mut results: ArrayRef = Arc::new(exact);
-    if matches!(call.data_type, DataType::Duration(_)) {
+    if matches!(call.result, DataType::Duration(_)) {
         results = strictly(&results, &DataType::Int64)?;
     }
-    Ok(Column::from_arrow(&strictly(&results, &call.data_type)?))
+    Ok(Column::from_arrow(&strictly(&results, &call.result)?))
 }

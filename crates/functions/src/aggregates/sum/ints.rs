@@ -5,17 +5,14 @@ use arrow::{
     datatypes::{DataType, i256},
 };
 use baton_columns::{Column, Ints};
-use baton_plan::AggregateCall;
 
-use super::{fold::Fold, grouping::Grouping};
-use crate::{
-    Result,
-    sum::{WideSum, has_plain_results, plain_results, whole_results},
-};
+use super::result::{has_plain_results, plain_results, whole_results};
+use crate::{Accumulator, Grouping, Result, Signature, exact::WideSum, int64_column};
 
 /// A group's sum is `low + carries * 2^64`.
 #[derive(Default)]
 pub(super) struct IntSums {
+    is_mean: bool,
     lows: Vec<i64>,
     /// Empty until some sum may have left 64 bits.
     carries: Vec<i64>,
@@ -24,6 +21,10 @@ pub(super) struct IntSums {
 }
 
 impl IntSums {
+    pub fn new(is_mean: bool) -> Self {
+        Self { is_mean, ..Self::default() }
+    }
+
     fn add(&mut self, grouping: &Grouping, ints: &Ints) {
         let greatest = ints.min().unsigned_abs().max(ints.max().unsigned_abs());
         self.reach = self.reach.saturating_add(u128::from(greatest) * ints.len() as u128);
@@ -45,13 +46,13 @@ fn ints(column: &Column) -> &Ints {
     column.ints().expect("an integer is stored as one")
 }
 
-pub(super) fn int64_column(values: Vec<i64>, nulls: Option<NullBuffer>) -> Column {
-    Column::from_ints(DataType::Int64, Ints::new(values), nulls)
-}
-
-impl Fold for IntSums {
+impl Accumulator for IntSums {
     fn width(&self) -> usize {
         2
+    }
+
+    fn needs_counts(&self) -> bool {
+        self.is_mean
     }
 
     fn reserve(&mut self, groups: usize) {
@@ -62,7 +63,8 @@ impl Fold for IntSums {
         self.lows.resize(groups, 0);
     }
 
-    fn update(&mut self, grouping: &Grouping, values: &Column) -> Result<()> {
+    fn update(&mut self, grouping: &Grouping, arguments: &[Column]) -> Result<()> {
+        let values = &arguments[0];
         self.add(grouping, ints(values));
         Ok(())
     }
@@ -86,25 +88,31 @@ impl Fold for IntSums {
         Ok(vec![int64_column(self.lows, nulls), carries])
     }
 
-    fn state_of_rows(&self, values: &Column) -> Result<Vec<Column>> {
+    fn state_of_rows(&self, arguments: &[Column]) -> Result<Vec<Column>> {
+        let values = &arguments[0];
         let lows = Column::from_ints(DataType::Int64, ints(values).clone(), values.nulls().cloned());
         Ok(vec![lows, Column::constant(0i64.into(), values.rows())])
     }
 
     fn into_results(
         mut self: Box<Self>,
-        call: &AggregateCall,
-        counts: Option<&[i64]>,
+        call: &Signature,
+        counts: Option<Vec<i64>>,
         nulls: Option<NullBuffer>,
     ) -> Result<Column> {
-        if has_plain_results(call) && self.carries.iter().all(|&carries| carries == 0) {
-            return plain_results(call, self.lows, counts, nulls);
+        if has_plain_results(call, self.is_mean) && self.carries.iter().all(|&carries| carries == 0) {
+            return plain_results(call, self.lows, counts.as_deref(), nulls);
         }
         self.carries.resize(self.lows.len(), 0);
         let wide = |(&low, &carries): (&i64, &i64)| WideSum {
             low: i256::from_i128(i128::from(low) + (i128::from(carries) << 64)),
             carries: 0,
         };
-        whole_results(call, &self.lows.iter().zip(&self.carries).map(wide).collect::<Vec<_>>(), counts, nulls)
+        whole_results(
+            call,
+            &self.lows.iter().zip(&self.carries).map(wide).collect::<Vec<_>>(),
+            counts.as_deref(),
+            nulls,
+        )
     }
 }

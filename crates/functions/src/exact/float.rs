@@ -1,9 +1,7 @@
 //! The exact sum of floating-point numbers, at little more than the price of a compensated sum.
 
-use std::{borrow::Borrow, sync::Arc};
-
 use arrow::{
-    array::{AsArray, StringArray},
+    array::AsArray,
     buffer::ScalarBuffer,
     compute::cast,
     datatypes::{DataType, Float64Type},
@@ -15,7 +13,7 @@ use crate::Result;
 
 /// The sum is exactly `high + low + rest`. The two floats hold about 106 bits, which is enough for most data. Each
 /// addition works out what it would lose, and only if that is not zero does it touch `rest`.
-#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct FloatSum {
     high: f64,
     low: f64,
@@ -26,8 +24,8 @@ pub(crate) struct FloatSum {
 #[inline(always)]
 fn two_sum(a: f64, b: f64) -> (f64, f64) {
     let sum = a + b;
-    let b_share = sum - a;
-    (sum, (a - (sum - b_share)) + (b - b_share))
+    let b_part = sum - a;
+    (sum, (a - (sum - b_part)) + (b - b_part))
 }
 
 impl FloatSum {
@@ -75,27 +73,11 @@ impl FloatSum {
         self.rest.as_ref().map(|rest| postcard::to_stdvec(rest).expect("integers can be written to memory"))
     }
 
-    /// Adds a value of an [`unrounded`] column.
-    pub fn add_unrounded(&mut self, text: &str) {
-        let bytes = Vec::from_iter(text.chars().map(|byte| byte as u8));
-        let other: Self = postcard::from_bytes(&bytes).expect("a sum arrives as it was sent");
-        other.terms().into_iter().for_each(|term| self.add(term));
-        other.rest.inspect(|rest| self.rest.get_or_insert_default().merge(rest));
-    }
-
     /// Adds the [`Self::rest`] of another sum.
     pub fn add_rest(&mut self, bytes: &[u8]) {
         let other = postcard::from_bytes(bytes).expect("a partial sum arrives as it was sent");
         self.rest.get_or_insert_default().merge(&other);
     }
-}
-
-/// A column of sums that are not rounded, which is what a `sum` of floats gives if its type is `Utf8`. Each byte is a
-/// character. They are texts because a join repeats those as codes of a dictionary, and would copy binary values.
-pub(crate) fn unrounded(sums: impl IntoIterator<Item = impl Borrow<FloatSum>>) -> Column {
-    let bytes = |sum: &FloatSum| postcard::to_stdvec(sum).expect("numbers can be written to memory");
-    let texts = sums.into_iter().map(|sum| String::from_iter(bytes(sum.borrow()).into_iter().map(char::from)));
-    Column::from_arrow(&(Arc::new(StringArray::from_iter_values(texts)) as _))
 }
 
 /// The slots of a column of any floating-point type.

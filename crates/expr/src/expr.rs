@@ -13,7 +13,10 @@ use arrow::datatypes::DataType;
 use datafusion_common::ScalarValue;
 use datafusion_expr::{Operator, ScalarUDF};
 
-use crate::EvalError;
+use crate::{EvalError, RangeBuckets};
+
+/// The greatest value of `$iteration`.
+pub const MAX_ITERATIONS: u64 = 1_000_000_000;
 
 /// An expression over the columns of one row.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -61,16 +64,24 @@ pub enum ExprKind {
     ErrorOf(Box<Expr>, Arc<str>),
     /// The first expression, but an error with the second as its message wherever that is not NULL.
     Raise(Box<Expr>, Box<Expr>),
+    /// The range bucket of a `Float64`, as an `Int32`. Only the optimizer writes this and the next.
+    RangeBucket(Box<Expr>, RangeBuckets),
+    /// The condition itself, with a hint for the estimates of row counts.
+    Likely(Box<Expr>, Selectivity),
 }
+
+/// The fraction of the rows for which a condition is expected to be true, as the bits of an `f64`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Selectivity(u64);
 
 /// A rule set applied to the current row.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct RuleCall {
     /// Which function was called.
     pub function: RuleFunction,
-    /// The position of the rule set in [`crate::Graph::state`].
+    /// The position of the rule set in `Graph::state`.
     pub state: usize,
-    /// Whether the rules are those of [`crate::Relation::NewestState`], and not those of the version at hand.
+    /// Whether the rules are those of `Relation::NewestState`, and not those of the version at hand.
     pub is_newest: bool,
     /// The columns that a predicate may name: those of the query's `FROM`.
     pub scope: Arc<[ScopeColumn]>,
@@ -120,13 +131,23 @@ impl Expr {
         Self { data_type: value.data_type(), kind: ExprKind::Literal(value) }
     }
 
+    /// The same condition, which is known to be true of about this share of the rows.
+    pub fn with_share(self, share: f64) -> Self {
+        Self { kind: ExprKind::Likely(self.into(), Selectivity(share.to_bits())), data_type: DataType::Boolean }
+    }
+
+    /// The share of the rows of which it is true, if that is known.
+    pub fn known_share(&self) -> Option<f64> {
+        if let ExprKind::Likely(_, Selectivity(bits)) = self.kind { Some(f64::from_bits(bits)) } else { None }
+    }
+
     /// The expressions directly below this one.
     pub fn children(&self) -> Vec<&Expr> {
         use ExprKind::*;
         match &self.kind {
             Column(_) | Literal(_) | Iteration | Last => vec![],
             Binary(_, left, right) | Raise(left, right) => vec![left, right],
-            Try(x) | ErrorOf(x, _) => vec![x],
+            Try(x) | ErrorOf(x, _) | RangeBucket(x, _) | Likely(x, _) => vec![x],
             Not(x) | Negate(x) | IsNull(x) | Cast(x) | TryCast(x) | InList(x, _) => vec![x],
             Case(arms, otherwise) => arms.iter().flat_map(|(when, then)| [when, then]).chain([&**otherwise]).collect(),
             Function(_, arguments) => arguments.iter().collect(),
@@ -140,7 +161,7 @@ impl Expr {
         match &mut self.kind {
             Column(_) | Literal(_) | Iteration | Last => vec![],
             Binary(_, left, right) | Raise(left, right) => vec![left, right],
-            Try(x) | ErrorOf(x, _) => vec![x],
+            Try(x) | ErrorOf(x, _) | RangeBucket(x, _) | Likely(x, _) => vec![x],
             Not(x) | Negate(x) | IsNull(x) | Cast(x) | TryCast(x) | InList(x, _) => vec![x],
             Case(arms, otherwise) => {
                 arms.iter_mut().flat_map(|(when, then)| [when, then]).chain([&mut **otherwise]).collect()

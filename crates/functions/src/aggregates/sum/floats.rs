@@ -1,36 +1,41 @@
-//! `sum` and `avg` of everything but the integers that fit in 64 bits.
+//! `sum` and `avg` of floats.
 
 use std::sync::Arc;
 
 use arrow::{
-    array::{ArrayRef, AsArray, BinaryArray, Decimal256Array},
+    array::{ArrayRef, AsArray, BinaryArray},
     buffer::NullBuffer,
-    datatypes::{DataType, i256},
+    datatypes::DataType,
 };
 use baton_columns::{Column, Kernels, Selection};
-use baton_plan::AggregateCall;
 
-use super::{
-    fold::Fold,
-    grouping::{Grouping, runs},
-    int_sum::int64_column,
-};
+use super::result::float_results;
 use crate::{
-    Result,
-    sum::{FloatSum, Grid, WideSum, float_results, float_terms, unrounded, whole_results, wide_terms},
+    Accumulator, Grouping, Result, Signature,
+    exact::{FloatSum, Grid, UnroundedSums, float_terms},
+    grouping::runs,
+    unrounded_sum_type,
 };
 
 /// With fewer rows for each group than this, a batch is added a term at a time.
 const ROWS_PER_GRID_GROUP: usize = 16;
 
-pub(super) struct FloatSums {
+pub(crate) struct FloatSums {
+    is_mean: bool,
     sums: Vec<FloatSum>,
     kernels: Kernels,
 }
 
 impl FloatSums {
-    pub fn new(kernels: Kernels) -> Self {
-        Self { sums: Vec::new(), kernels }
+    /// Its state is the two floats of a [`FloatSum`], and the bytes of its rest.
+    pub const WIDTH: usize = 3;
+
+    pub fn new(is_mean: bool, kernels: Kernels) -> Self {
+        Self { is_mean, sums: Vec::new(), kernels }
+    }
+
+    pub fn of(&self, group: usize) -> &FloatSum {
+        &self.sums[group]
     }
 
     /// Adds up the batch by itself, with plain additions, so that the exact sums get two terms each.
@@ -56,9 +61,13 @@ impl FloatSums {
     }
 }
 
-impl Fold for FloatSums {
+impl Accumulator for FloatSums {
     fn width(&self) -> usize {
-        3
+        Self::WIDTH
+    }
+
+    fn needs_counts(&self) -> bool {
+        self.is_mean
     }
 
     fn reserve(&mut self, groups: usize) {
@@ -69,7 +78,8 @@ impl Fold for FloatSums {
         self.sums.resize_with(groups, FloatSum::default);
     }
 
-    fn update(&mut self, grouping: &Grouping, values: &Column) -> Result<()> {
+    fn update(&mut self, grouping: &Grouping, arguments: &[Column]) -> Result<()> {
+        let values = &arguments[0];
         let terms = float_terms(values)?;
         let is_worth_a_grid = self.kernels == Kernels::Fast
             && (grouping.has_long_runs() || terms.len() >= ROWS_PER_GRID_GROUP * self.sums.len());
@@ -81,9 +91,9 @@ impl Fold for FloatSums {
     }
 
     fn merge(&mut self, grouping: &Grouping, state: &[Column]) -> Result<()> {
-        self.update(grouping, &state[0])?;
+        self.update(grouping, &state[0..=0])?;
         if state[1].as_constant() != Some(&0f64.into()) {
-            self.update(grouping, &state[1])?;
+            self.update(grouping, &state[1..=1])?;
         }
         if !state[2].as_constant().is_some_and(|rest| rest.is_null()) {
             let rests = state[2].to_arrow()?;
@@ -105,74 +115,21 @@ impl Fold for FloatSums {
         Ok(vec![Column::from_floats(terms(0), nulls), Column::from_floats(terms(1), None), rests])
     }
 
-    fn state_of_rows(&self, values: &Column) -> Result<Vec<Column>> {
+    fn state_of_rows(&self, arguments: &[Column]) -> Result<Vec<Column>> {
+        let values = &arguments[0];
         let (terms, rows) = (Column::from_floats(float_terms(values)?, values.nulls().cloned()), values.rows());
         Ok(vec![terms, Column::constant(0f64.into(), rows), Column::null(&DataType::Binary, rows)])
     }
 
     fn into_results(
         self: Box<Self>,
-        call: &AggregateCall,
-        counts: Option<&[i64]>,
+        call: &Signature,
+        counts: Option<Vec<i64>>,
         nulls: Option<NullBuffer>,
     ) -> Result<Column> {
-        if call.data_type == DataType::Utf8 {
-            return Ok(unrounded(&self.sums));
+        if call.result == unrounded_sum_type() {
+            return Ok(UnroundedSums::column(&self.sums));
         }
-        float_results(call, self.sums.iter().map(FloatSum::round).collect(), counts, nulls)
-    }
-}
-
-#[derive(Default)]
-pub(super) struct WideSums(Vec<WideSum>);
-
-fn wide_column(values: Vec<i256>, nulls: Option<NullBuffer>) -> Column {
-    let array = Decimal256Array::new(values.into(), nulls).with_data_type(DataType::Decimal256(76, 0));
-    Column::from_arrow(&(Arc::new(array) as ArrayRef))
-}
-
-impl Fold for WideSums {
-    fn width(&self) -> usize {
-        2
-    }
-
-    fn reserve(&mut self, groups: usize) {
-        self.0.reserve(groups);
-    }
-
-    fn resize(&mut self, groups: usize) {
-        self.0.resize(groups, WideSum::default());
-    }
-
-    fn update(&mut self, grouping: &Grouping, values: &Column) -> Result<()> {
-        grouping.each(&mut self.0, wide_terms(values)?, WideSum::add);
-        Ok(())
-    }
-
-    fn merge(&mut self, grouping: &Grouping, state: &[Column]) -> Result<()> {
-        let carries = state[1].ints().expect("an integer is stored as one").to_buffer::<i64>();
-        grouping.each(&mut self.0, &carries, |sum, carries| sum.carries += carries);
-        self.update(grouping, &state[0])
-    }
-
-    fn into_state(self: Box<Self>, nulls: Option<NullBuffer>) -> Result<Vec<Column>> {
-        let (lows, carries) = self.0.iter().map(|sum| (sum.low, sum.carries)).unzip();
-        Ok(vec![wide_column(lows, nulls), int64_column(carries, None)])
-    }
-
-    fn state_of_rows(&self, values: &Column) -> Result<Vec<Column>> {
-        Ok(vec![
-            wide_column(wide_terms(values)?, values.nulls().cloned()),
-            Column::constant(0i64.into(), values.rows()),
-        ])
-    }
-
-    fn into_results(
-        self: Box<Self>,
-        call: &AggregateCall,
-        counts: Option<&[i64]>,
-        nulls: Option<NullBuffer>,
-    ) -> Result<Column> {
-        whole_results(call, &self.0, counts, nulls)
+        float_results(call, self.sums.iter().map(FloatSum::round).collect(), counts.as_deref(), nulls)
     }
 }

@@ -1,0 +1,21 @@
+//! Typed scalar expressions, and the errors that evaluating them can give.
+//!
+//! `baton-columns` evaluates them, and `baton-plan` builds its operators from them and exports all of this again. They
+//! have a crate of their own so that a plan can refer to `baton-functions`, which needs columns.
+
+mod constant;
+mod error;
+mod expr;
+mod fallible;
+mod range_bucket;
+mod sieving;
+mod size;
+mod tools;
+
+pub use constant::Constant;
+pub use error::*;
+pub use expr::*;
+pub use range_bucket::{RangeBuckets, has_range_buckets};
+pub use sieving::*;
+pub use size::{TooLarge, check_type};
+pub use tools::*;

@@ -1,0 +1,71 @@
+//! The registry of aggregate functions. Each module has one, or a family that shares its state.
+
+mod count;
+mod extreme;
+mod sum;
+mod variance;
+
+use std::{fmt, hash, ops::Deref};
+
+use crate::Aggregate;
+
+const REGISTRY: &[&[&dyn Aggregate]] = &[count::FUNCTIONS, sum::FUNCTIONS, extreme::FUNCTIONS, variance::FUNCTIONS];
+
+/// One of the aggregate functions, as a plan names it. Two are equal if their names are.
+#[derive(Clone, Copy)]
+pub struct AggregateFunction(&'static dyn Aggregate);
+
+impl AggregateFunction {
+    /// `count`. This and the next three are what rewrites build their own aggregates from.
+    pub const COUNT: Self = Self(&count::Count);
+    /// `sum`.
+    pub const SUM: Self = Self(&sum::SUM);
+    /// `min`.
+    pub const MIN: Self = Self(&extreme::MIN);
+    /// `max`.
+    pub const MAX: Self = Self(&extreme::MAX);
+
+    /// Every one.
+    pub fn all() -> impl Iterator<Item = Self> {
+        REGISTRY.iter().copied().flatten().copied().map(Self)
+    }
+
+    /// The one with this name or alias.
+    pub fn named(name: &str) -> Option<Self> {
+        Self::all().find(|function| function.name() == name || function.aliases().contains(&name))
+    }
+}
+
+impl Deref for AggregateFunction {
+    type Target = dyn Aggregate;
+
+    fn deref(&self) -> &Self::Target {
+        self.0
+    }
+}
+
+impl fmt::Debug for AggregateFunction {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(self.name())
+    }
+}
+
+impl PartialEq for AggregateFunction {
+    fn eq(&self, other: &Self) -> bool {
+        self.name() == other.name()
+    }
+}
+
+impl Eq for AggregateFunction {}
+
+impl hash::Hash for AggregateFunction {
+    fn hash<H: hash::Hasher>(&self, hasher: &mut H) {
+        self.name().hash(hasher);
+    }
+}
+
+#[test]
+fn no_name_is_taken_twice() {
+    let names = || AggregateFunction::all().flat_map(|function| [function.aliases(), &[function.name()]].concat());
+    assert_eq!(names().count(), names().collect::<std::collections::BTreeSet<_>>().len());
+}

@@ -1,0 +1,61 @@
+//! The aggregates as DataFusion's planner sees them. It only checks their types, and never computes one.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use baton_functions::{AggregateFunction, Typing};
+use datafusion_common::{Result, internal_err, plan_datafusion_err};
+use datafusion_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature, Volatility, function::AccumulatorArgs};
+
+/// DataFusion's own, most of which are there to be refused by name; and then those that take their place or are new.
+pub(super) fn all() -> Vec<Arc<AggregateUDF>> {
+    let mut all = datafusion_functions_aggregate::all_default_aggregate_functions();
+    for function in AggregateFunction::all().filter(|function| matches!(function.typing(), Typing::Own(_))) {
+        let aliases = function.aliases().iter().map(ToString::to_string).collect();
+        all.push(Arc::new(
+            Declared { function, aliases, signature: Signature::user_defined(Volatility::Immutable) }.into(),
+        ));
+    }
+    all
+}
+
+/// An aggregate that has its own typing.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Declared {
+    function: AggregateFunction,
+    aliases: Vec<String>,
+    signature: Signature,
+}
+
+impl Declared {
+    fn types(&self, arguments: &[DataType]) -> Result<baton_functions::Signature> {
+        let Typing::Own(types) = self.function.typing() else { unreachable!("no other is declared") };
+        types(arguments).map_err(|expected| plan_datafusion_err!("`{}` takes {expected}", self.name()))
+    }
+}
+
+impl AggregateUDFImpl for Declared {
+    fn name(&self) -> &str {
+        self.function.name()
+    }
+
+    fn aliases(&self) -> &[String] {
+        &self.aliases
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn coerce_types(&self, arguments: &[DataType]) -> Result<Vec<DataType>> {
+        Ok(self.types(arguments)?.arguments)
+    }
+
+    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+        Ok(self.types(arguments)?.result)
+    }
+
+    fn accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        internal_err!("`{}` is lowered, and never called", self.name())
+    }
+}
