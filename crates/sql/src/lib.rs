@@ -1,4 +1,4 @@
-//! Reads a workflow's YAML and SQL, and points at the line of each mistake.
+//! Reads a workflow's YAML and SQL, and points at the line of each error.
 //!
 //! [`Workflow::parse`] reads the file (`file`), and [`Workflow::compile`] makes the [`Graph`] once the inputs' columns
 //! are known (`compile`). Each query goes from text to DataFusion's logical plan (`query`), from there to our own
@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::file::{Kind, Sections};
 pub use crate::{predicate::Predicates, query::scalar_function};
 
-/// A workflow file, read far enough to know its inputs. Only [`Self::compile`] says that it is free of mistakes.
+/// A workflow file, read far enough to know its inputs. Only [`Self::compile`] says that it is free of errors.
 #[derive(Clone, Debug)]
 pub struct Workflow {
     sections: Sections,
@@ -71,7 +71,7 @@ pub struct InputFacts {
 }
 
 impl Workflow {
-    /// Fails only if the text is no workflow at all. Other mistakes wait, to be reported together.
+    /// Fails only if the text is no workflow at all. Other errors wait, to be reported together.
     pub fn parse(text: &str) -> Result<Self, Vec<Diagnostic>> {
         let sections = Sections::read(text).map_err(|diagnostic| vec![diagnostic])?;
         let inputs = sections.tables.iter().filter(|table| table.kind.is_input()).filter_map(|input| {
@@ -97,12 +97,12 @@ impl Workflow {
         named.collect()
     }
 
-    /// The graph, or every mistake, in the order of the file. `facts` has one entry for each of [`Self::inputs`].
+    /// The graph, or every diagnostic, in the order of the file. `facts` has one entry for each of [`Self::inputs`].
     pub fn compile(&self, facts: &[InputFacts]) -> Result<Graph, Vec<Diagnostic>> {
         self.compile_reporting(&facts.iter().map(Some).collect::<Vec<_>>(), &|_| ())
     }
 
-    /// The same, where an input with a `None` could not be read. There is then no graph, but its mistakes are found.
+    /// The same, where an input with a `None` could not be read. There is then no graph, but its diagnostics are found.
     ///
     /// `report` is told of each query before work on it begins, so that a caller who has to stop that work knows what
     /// to blame. Last it is told of the largest query, which is the best guess if planning has to be stopped.

@@ -3,7 +3,7 @@
 use datafusion_common::{DataFusionError, SchemaError};
 use datafusion_sql::sqlparser::tokenizer::Span;
 
-/// A mistake in one query or predicate.
+/// An error in one query or predicate.
 #[derive(Clone, Debug)]
 pub struct SqlError {
     pub place: Place,
@@ -157,8 +157,13 @@ fn from_schema_error(error: &SchemaError) -> SqlError {
     }
 }
 
+/// Comes before the arguments that an aggregate expects, in a message that DataFusion wraps in its own. A `;` ends them.
+pub(crate) const EXPECTS: &str = "the aggregate expects ";
+
 fn from_message(message: &str) -> SqlError {
     let (cause, candidates) = message.split_once("Candidate functions:").unwrap_or((message, ""));
+    let expected = cause.split_once(EXPECTS).and_then(|(_, rest)| rest.split(';').next());
+    let candidates = expected.unwrap_or(candidates);
     let cause =
         cause.rsplit_once("No function matches").map_or(cause.into(), |(_, rest)| format!("no function matches{rest}"));
     let hint = match candidates.split_whitespace().collect::<Vec<_>>().join(" ") {

@@ -6,4 +6,4 @@ steps:
 sinks:
   out: {from: out}
 ---
-mentions: ["`stddev_samp` takes one number"]
+mentions: ["it takes: one number"]

@@ -83,7 +83,7 @@ impl Compiler<'_> {
         })
     }
 
-    /// The table's `next` or `update`, if it has one. The outer `None` stands for a mistake.
+    /// The table's `next` or `update`, if it has one. The outer `None` stands for an error.
     fn feedback(&mut self, position: usize, role: Role, schema: Option<&SchemaRef>) -> Option<Option<NodeId>> {
         let definition = &self.sections.tables[position];
         let Some(sql) = &definition.feedback else { return Some(None) };

@@ -1,6 +1,6 @@
 //! Compiles every query of a workflow, each after those that it reads, and links them into one graph.
 //!
-//! A query that reads a broken table is passed over in silence: that table's own mistake has been reported.
+//! A query that reads a broken table is passed over in silence: that table's own error has been reported.
 
 mod access;
 mod assemble;

@@ -1,4 +1,4 @@
-//! The sections of a workflow file. Reading goes on after a mistake, to find the others.
+//! The sections of a workflow file. Reading goes on after an error, to find the others.
 
 use std::ops::RangeInclusive;
 
@@ -18,7 +18,7 @@ const MAX_IN_FLIGHT: u64 = 1024;
 const DEFAULT_STATE_BYTES: u64 = 16 << 20;
 const MAX_STATE_BYTES: u64 = 1 << 30;
 
-/// What the file says. Where it has a mistake, something harmless stands in.
+/// What the file says. Where it has a diagnostic, something harmless stands in.
 #[derive(Clone, Debug, Default)]
 pub struct Sections {
     pub name: String,
@@ -37,7 +37,7 @@ pub struct Sections {
 pub struct Definition {
     pub name: Text,
     pub kind: Kind,
-    /// An input's path, a step's query, or a `start`. `None` after a mistake.
+    /// An input's path, a step's query, or a `start`. `None` after an error.
     pub source: Option<Text>,
     /// A `next` or an `update`.
     pub feedback: Option<Text>,
@@ -219,7 +219,7 @@ impl Sections {
         entries
     }
 
-    /// The value of each of `keys`. Any other key is a mistake.
+    /// The value of each of `keys`. Any other key is an error.
     fn fields<'a, const N: usize>(
         &mut self,
         mapping: Option<&'a Yaml>,

@@ -21,7 +21,7 @@ impl Text {
         Diagnostic { line: self.line, column: self.column, cause: cause.into(), hint: hint.into() }
     }
 
-    /// A problem in this SQL, as a mistake in the file. `origin` names the query.
+    /// An error in this SQL, as a diagnostic in the file. `origin` names the query.
     pub fn locate(&self, origin: &str, sql_error: SqlError) -> Diagnostic {
         let (line, column) = self.position(self.offset(&sql_error.place));
         Diagnostic { line, column, cause: format!("{origin}: {}", sql_error.cause), hint: sql_error.hint }

@@ -1,4 +1,4 @@
-//! YAML as a tree with positions. Deserialising would stop at the first mistake, and we report them all.
+//! YAML as a tree with positions. Deserialising would stop at the first error, and we report them all.
 
 use std::{collections::HashMap, rc::Rc};
 

@@ -7,6 +7,8 @@ use baton_functions::{AggregateFunction, Typing};
 use datafusion_common::{Result, internal_err, plan_datafusion_err};
 use datafusion_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature, Volatility, function::AccumulatorArgs};
 
+use crate::sql_error::EXPECTS;
+
 /// DataFusion's own, most of which are there to be refused by name; and then those that take their place or are new.
 pub(super) fn all() -> Vec<Arc<AggregateUDF>> {
     let mut all = datafusion_functions_aggregate::all_default_aggregate_functions();
@@ -30,7 +32,7 @@ struct Declared {
 impl Declared {
     fn types(&self, arguments: &[DataType]) -> Result<baton_functions::Signature> {
         let Typing::Own(types) = self.function.typing() else { unreachable!("no other is declared") };
-        types(arguments).map_err(|expected| plan_datafusion_err!("`{}` takes {expected}", self.name()))
+        types(arguments).map_err(|expected| plan_datafusion_err!("{EXPECTS}{expected};"))
     }
 }
 
