@@ -18,7 +18,7 @@ use crate::{
 
 pub(super) fn over(call: &Signature, is_mean: bool, frames: &Frames, values: &Column) -> Result<Column> {
     if *values.data_type() == unrounded_sum_type() {
-        let sums = UnroundedSums::new(values)?;
+        let sums = UnroundedSums::new(values);
         return Ok(UnroundedSums::column(&running(
             frames,
             |_, _| {},
@@ -36,7 +36,7 @@ pub(super) fn over(call: &Signature, is_mean: bool, frames: &Frames, values: &Co
             |sum: &mut FloatSum, row: usize, sign| if sign > 0 { sum.add(terms[row]) } else { sum.remove(terms[row]) };
 
         let sums = match earlier {
-            Some(earlier) => continued(frames, &terms, &UnroundedSums::new(earlier.sums)?),
+            Some(earlier) => continued(frames, &terms, &UnroundedSums::new(earlier.sums)),
             None if is_fast
                 && frames.distinct.is_none()
                 && let Some(sums) = on_grid(frames, &terms) =>
