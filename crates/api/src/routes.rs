@@ -18,7 +18,7 @@ use baton_frontend::{Terms, Worker};
 use baton_protocol::{
     Version, codec,
     explanation::Explanation,
-    view::{Control, Page, Read, Refusal, Revoke, Role, RunStatus, Submit, Whereabouts, WorkerStatus},
+    view::{Control, Page, Read, Refusal, Revoke, Role, RunStatus, Submit, WorkerAddress, WorkerStatus},
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -141,8 +141,8 @@ async fn delete(
     Ok(Json(worker.delete(&id, OrderQuery { orders }.terms(&caller), force).await?))
 }
 
-async fn addresses(Extension(worker): Extension<Worker>) -> Answer<Json<Vec<Whereabouts>>> {
-    Ok(Json(worker.whereabouts().await?))
+async fn addresses(Extension(worker): Extension<Worker>) -> Answer<Json<Vec<WorkerAddress>>> {
+    Ok(Json(worker.worker_addresses().await?))
 }
 
 async fn workers(Extension(worker): Extension<Worker>) -> Answer<Json<Vec<WorkerStatus>>> {

@@ -6,7 +6,7 @@ use baton_protocol::{
     Version,
     explanation::Explanation,
     review::Why,
-    view::{Control, Page, Read, Refusal, Revoke, RunStatus, Submit, Whereabouts, WorkerStatus},
+    view::{Control, Page, Read, Refusal, Revoke, RunStatus, Submit, WorkerAddress, WorkerStatus},
 };
 use parking_lot::Mutex;
 use reqwest::Method;
@@ -100,7 +100,7 @@ impl Client {
     }
 
     /// Where every worker is. None of them is called.
-    pub async fn worker_addresses(&self) -> Result<Vec<Whereabouts>, Error> {
+    pub async fn worker_addresses(&self) -> Result<Vec<WorkerAddress>, Error> {
         self.call(Request::new(Method::GET, &["v1", "addresses"])).await
     }
 

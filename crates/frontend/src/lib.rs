@@ -10,17 +10,17 @@
 //! | `pages` | reading saved versions |
 //! | `outline`, `explain` | a run's tables; its plan, with what each part has done |
 //! | `deliveries` | how far sinks have been delivered to a database |
-//! | `workers`, `vitals` | the fleet, and this worker's own figures |
+//! | `workers`, `metrics` | the fleet, and this worker's own figures |
 //! | `revocations` | revoked tokens |
 
 mod deliveries;
 mod explain;
+mod metrics;
 mod outline;
 mod pages;
 mod revocations;
 mod runs;
 mod submit;
-mod vitals;
 mod workers;
 
 use std::sync::Arc;
@@ -38,7 +38,7 @@ use crate::pages::Misses;
 
 pub use baton_columns::ipc::decode as decode_table;
 
-pub use crate::{runs::Terms, vitals::Vitals};
+pub use crate::{metrics::WorkerMetrics, runs::Terms};
 
 /// A running worker, as one client sees it.
 #[derive(Clone)]

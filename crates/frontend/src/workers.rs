@@ -3,7 +3,7 @@
 use baton_cluster::{Reply, Request, machines};
 use baton_protocol::{
     copies::DURABLE_COPIES,
-    view::{Refusal, Whereabouts, WorkerStatus},
+    view::{Refusal, WorkerAddress, WorkerStatus},
 };
 use futures::future::join_all;
 
@@ -21,9 +21,9 @@ impl Worker {
     }
 
     /// Where every worker is. Unlike [`Worker::workers`] it calls none of them, so every follower of a run may ask.
-    pub async fn whereabouts(&self) -> Result<Vec<Whereabouts>, Refusal> {
+    pub async fn worker_addresses(&self) -> Result<Vec<WorkerAddress>, Refusal> {
         let members = self.parts.fleet.refresh().await.map_err(unavailable)?;
-        Ok(members.iter().map(|it| Whereabouts { host: it.host.clone(), address: it.address.clone() }).collect())
+        Ok(members.iter().map(|it| WorkerAddress { host: it.host.clone(), address: it.address.clone() }).collect())
     }
 
     /// Every worker, by name.

@@ -143,7 +143,7 @@ impl RunStatus {
 
 /// Where a worker is, whether it is up or not.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Whereabouts {
+pub struct WorkerAddress {
     /// The host that it really runs on.
     pub host: String,
     /// Where it listens.

@@ -47,7 +47,7 @@ pub(crate) async fn count(State(metrics): State<Arc<Metrics>>, request: Request,
 }
 
 async fn own(State(metrics): State<Arc<Metrics>>, Extension(worker): Extension<Worker>) -> Page {
-    let (page, it) = (Page::default(), worker.vitals());
+    let (page, it) = (Page::default(), worker.metrics());
     let info = page.gauges(
         "baton_worker_info",
         "Always 1; the labels identify the worker.",

@@ -6,7 +6,7 @@ use crate::Worker;
 
 /// See the module. Counts are since the process began.
 #[derive(Clone, Debug)]
-pub struct Vitals {
+pub struct WorkerMetrics {
     /// Its name.
     pub name: String,
     /// Its machine's label.
@@ -32,10 +32,10 @@ pub struct Vitals {
 }
 
 impl Worker {
-    /// See [`Vitals`].
-    pub fn vitals(&self) -> Vitals {
+    /// See [`WorkerMetrics`].
+    pub fn metrics(&self) -> WorkerMetrics {
         let (parts, event_log) = (&self.parts, &self.parts.registry.event_log);
-        Vitals {
+        WorkerMetrics {
             name: parts.fleet.me.name.clone(),
             machine: parts.fleet.me.machine.clone(),
             has_joined: parts.fleet.is_listed(),
