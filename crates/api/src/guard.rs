@@ -166,24 +166,19 @@ pub(crate) async fn admit(State(gate): State<Arc<Gate>>, request: Request, next:
 
     head.extensions.insert(gate.worker_for(&caller));
     head.extensions.insert(caller.clone());
-    let serve = async move {
-        let outcome = async {
-            let _permit = gate.in_progress.begin(caller.name(), body.len())?;
-            let request = Request::from_parts(head, body.into());
-            match gate.guard.as_ref().zip(caller.0.as_ref()) {
-                Some((guard, bearer)) => guard.serve(bearer, event.kind, request, next).await,
-                None => Ok(next.run(request).await),
-            }
-        };
-        let response = outcome.await.map_err(Refused).into_response();
-        if has_line && (event.kind == Kind::Change || !response.status().is_success()) {
-            event.record_outcome(response.status().as_u16());
+    let outcome = async {
+        let _permit = gate.in_progress.begin(caller.name(), body.len())?;
+        let request = Request::from_parts(head, body.into());
+        match gate.guard.as_ref().zip(caller.0.as_ref()) {
+            Some((guard, bearer)) => guard.serve(bearer, event.kind, request, next).await,
+            None => Ok(next.run(request).await),
         }
-        response
     };
-    // In its own task a request runs to its end though its client has gone, so no change is left half made. A panic
-    // there is a broken invariant, and must not end one connection only.
-    Ok(tokio::spawn(serve).await.unwrap_or_else(|_| std::process::abort()))
+    let response = outcome.await.map_err(Refused).into_response();
+    if has_line && (event.kind == Kind::Change || !response.status().is_success()) {
+        event.record_outcome(response.status().as_u16());
+    }
+    Ok(response)
 }
 
 #[cfg(test)]

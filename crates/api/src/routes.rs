@@ -5,12 +5,12 @@ use std::sync::Arc;
 use axum::{
     Extension, Json, Router,
     extract::{
-        DefaultBodyLimit, Path, Query, State,
+        DefaultBodyLimit, Path, Query, Request, State,
         rejection::{JsonRejection, PathRejection, QueryRejection},
     },
     handler::Handler,
     http::{Uri, header},
-    middleware,
+    middleware::{self, Next},
     response::{IntoResponse, Response},
     routing::{get, post},
 };
@@ -40,6 +40,13 @@ pub fn router(worker: Worker, guard: Option<Arc<Guard>>) -> Router {
         // The server has limited it already.
         .layer(DefaultBodyLimit::disable())
         .layer(middleware::from_fn_with_state(metrics, metrics::count))
+        .layer(middleware::from_fn(in_own_task))
+}
+
+/// Lets a request run to its end, and be counted, though its client has gone. So no change is left half made. A panic
+/// there is a broken invariant, and must not end one connection only.
+async fn in_own_task(request: Request, next: Next) -> Response {
+    tokio::spawn(next.run(request)).await.unwrap_or_else(|_| std::process::abort())
 }
 
 fn guarded(guard: Option<Arc<Guard>>, metrics: Arc<Metrics>) -> Router {
