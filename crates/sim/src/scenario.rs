@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     Violation,
-    checks::{Auditor, RUNS_END, pauses, queue, require},
+    checks::{Auditor, RUNS_END, pauses, queue, require, same_output},
     clients,
     cluster::{Cluster, Role},
     data,
@@ -88,7 +88,9 @@ fn learn_answer(workflow: &'static Workflow) -> Option<Outcome> {
             run.follow().await
         });
         let versions = versions.await;
-        let _ = workflow.answer.set(Answer { versions, reason: run.last_status().and_then(|status| status.reason) });
+        let status = run.last_status().expect("it has been followed");
+        cluster.world.report(same_output::check_full_message(&status));
+        let _ = workflow.answer.set(Answer { versions, reason: status.reason });
     };
     let pace = Pace { network: 1, compute: 1, disk: 1, catalog: 1 };
     let quietly = || enact(Chance::new(0), pace, Tuning::default(), story);
@@ -240,6 +242,12 @@ async fn aftermath(office: &Office, is_catalog_failing: bool) {
         })
         .await;
         settle(cluster).await;
+    }
+    for run in &runs {
+        if run.last_status().is_some_and(|last| Auditor::has_full_message(world, &last.uid)) {
+            let status = in_time(cluster, "the message of an error", run.status()).await;
+            world.report(same_output::check_full_message(&status));
+        }
     }
 }
 

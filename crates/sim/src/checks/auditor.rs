@@ -44,6 +44,8 @@ pub struct Auditor {
     written: BTreeSet<Digest>,
     /// By their uids.
     runs: BTreeMap<String, Books>,
+    /// The paths of the errors' full messages that were on a disk when a record named them.
+    stored_errors: BTreeSet<String>,
 }
 
 struct Books {
@@ -90,6 +92,9 @@ impl Auditor {
         );
         let may_live = term.is_none() || !self.deleted.contains(&run.id);
         require!(DELETED_RULE, deleted || may_live, "w{writer} wrote {new:?}");
+
+        let is_stored = |path: &String| world.drives.lock().iter().any(|drive| drive.durable(path).is_some());
+        self.stored_errors.extend(new.error_file.map(|file| path_of(run, &file)).filter(is_stored));
 
         let old = old.and_then(record).filter(|old| old.facts == new.facts);
         let fresh = || Books {
@@ -186,11 +191,14 @@ impl Auditor {
             named.insert(path_of(&record.run, &record.submission_file()));
             durable::check_copies(&drives, &record.run, &record.submission_file(), Destroyed::DoesNotCount)?;
             if let Some(file) = record.error_file {
-                // With every copy gone, an error's full message is not computed again: its summary has to do.
-                if durable::any_copy(&drives, &record.run, &file).is_some() {
+                // An error's full message is not computed again if no disk took it, or a fault destroyed it.
+                let path = path_of(&record.run, &file);
+                let may_be_lost = !world.auditor.lock().stored_errors.contains(&path)
+                    || drives.iter().any(|drive| drive.has_destroyed(&path));
+                if !may_be_lost || durable::any_copy(&drives, &record.run, &file).is_some() {
                     durable::check_copies(&drives, &record.run, &file, Destroyed::DoesNotCount)?;
                 }
-                named.insert(path_of(&record.run, &file));
+                named.insert(path);
             }
             let Some(saved) = record.saved else { continue };
             for file in durable::files_of(&drives, &record.run, saved.head)? {
@@ -210,6 +218,13 @@ impl Auditor {
         let stray = paths.find(|path| parse_path(path).is_some_and(is_stray));
         require!(TIDY_RULE, stray.is_none() || may_have_forgotten, "{stray:?} is still there");
         Ok(())
+    }
+
+    /// Whether the run with this uid has failed, and some disk has the full message of its error.
+    pub fn has_full_message(world: &World, uid: &str) -> bool {
+        let record = world.catalog.lock().entries.values().filter_map(record).find(|it| it.status().uid == uid);
+        let file = record.and_then(|record| Some((record.error_file?, record.run)));
+        file.is_some_and(|(file, run)| durable::any_copy(&world.drives.lock(), &run, &file).is_some())
     }
 
     fn saved_files(&self) -> impl Iterator<Item = (&RunKey, &FileName)> {

@@ -35,6 +35,13 @@ pub fn check_ending(workflow: &Workflow, status: &RunStatus, was_cancelled: bool
     Ok(())
 }
 
+/// While there are no faults, a status has the full message of an error.
+pub fn check_full_message(status: &RunStatus) -> Verdict {
+    let is_summary = status.reason.as_ref().is_some_and(|reason| reason.ends_with(MESSAGE_OUT_OF_REACH));
+    require!(RULE, !is_summary, "without a fault, it has only a summary: {status:?}");
+    Ok(())
+}
+
 /// The full message of an error is a file, which faults may take out of reach. The status must then say so, and have
 /// the summary of the right message: that of an input's error is its beginning.
 fn tells_the_same(wanted: &Option<String>, got: &Option<String>) -> bool {
