@@ -1,5 +1,5 @@
 """Each case runs on a real cluster beside an innocent run. No worker dies, the innocent run is right, and the hostile
-one is refused, ends or pauses, with a reason, within a minute."""
+one is refused, ends or pauses, with a reason, within a minute. An endless one runs until it is cancelled."""
 
 import contextlib
 import json
@@ -38,14 +38,15 @@ def test_a_hostile_case_harms_no_one_else(case, innocent, claims, tmp_path):
     with contextlib.ExitStack() as stack:
         variables = {"BATON_POSTGRES_DB": stack.enter_context(Postgres()).url} if case.delivery else {}
         cluster = Cluster(tmp_path / "cluster", WORKERS, "--memory", BUDGET, threads=THREADS, **variables)
-        watch = stack.enter_context(Watch(stack.enter_context(cluster), MACHINE_BYTES))
+        most_bytes = case.most_mib << 20 if case.most_mib else MACHINE_BYTES
+        watch = stack.enter_context(Watch(stack.enter_context(cluster), most_bytes))
 
         def check_innocent(name):
             cluster.run(*innocent[:2], tmp_path / name)
             oracle.compare(innocent[2], tmp_path / name)
 
         beside = cluster.submit(*innocent[:2])
-        outcome, reason = submit_and_settle(cluster, watch, workflow, data)
+        outcome, reason = submit_and_settle(cluster, watch, workflow, data, {*SETTLED, case.outcome})
         assert outcome == case.outcome, reason
         for pattern in case.mentions:
             assert re.search(pattern, reason), f"`{pattern}` is not in: {reason[:2000]}"
@@ -64,15 +65,19 @@ def test_a_hostile_case_harms_no_one_else(case, innocent, claims, tmp_path):
             wait_for(f"a delivery with `{case.delivery}`", lambda: is_delivery(cluster, case.delivery), PROMISED_S)
         if case.resume_and_cancel:
             cluster.command("resume", "bad")
-            before = watch.processor_seconds()
-            wait_for("the run to be at work", lambda: watch.processor_seconds() > before + 1)
+        if case.resume_and_cancel or outcome == "running":
+            # By then an endless run has compiled its rules, and has every thread that it can get.
+            at_work = watch.processor_seconds() + (1 if case.resume_and_cancel else 10)
+            wait_for("the run to be at work", lambda: watch.processor_seconds() > at_work)
+            began = time.monotonic()
             check_innocent("meanwhile")
+            assert time.monotonic() < began + PROMISED_S, "the innocent run was kept waiting"
             assert cluster.status("bad")["phase"] == "running"
             check_cancel(cluster, watch)
         check_innocent("afterwards")
 
 
-def submit_and_settle(cluster, watch, workflow, data):
+def submit_and_settle(cluster, watch, workflow, data, phases):
     """Gives the outcome, and what the analyst is told of it."""
     deadline = time.monotonic() + PROMISED_S
     submitted = cluster.command("submit", workflow, "--data", data, "--workers", WORKERS, "--id", "bad", check=False)
@@ -82,7 +87,7 @@ def submit_and_settle(cluster, watch, workflow, data):
 
     def settled():
         assert watch.all_live(), "a worker has died"
-        return (status := cluster.status("bad"))["phase"] in SETTLED and status
+        return (status := cluster.status("bad"))["phase"] in phases and status
 
     status = wait_for("the hostile run to end or pause", settled, deadline - time.monotonic())
     return status["phase"], status["reason"] or ""

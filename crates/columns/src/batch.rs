@@ -12,7 +12,7 @@ use baton_expr::EvalError;
 use crate::{
     Column, Selection,
     column::conform,
-    column::width::{TEXT_FACTOR, most_bytes},
+    column::width::{TEXT_FACTOR, most_bytes, text_bytes_over},
 };
 
 /// Columns of one length. There may be rows and no column. Cheap to clone.
@@ -63,11 +63,14 @@ impl Batch {
 
     /// Whether its rows repeat values that are too large to write out, or to read, for all of them at once.
     pub fn is_too_wide(&self) -> bool {
-        let most_bytes = most_bytes(self.rows);
-        let has_long_texts = |column: &Column| column.has_more_text_than(TEXT_FACTOR * most_bytes);
         self.rows > 1
-            && (self.columns.iter().map(Column::pending_bytes).sum::<usize>() > most_bytes
-                || self.columns.iter().any(has_long_texts))
+            && (self.columns.iter().map(Column::pending_bytes).sum::<usize>() > most_bytes(self.rows)
+                || self.excessive_text_bytes().is_some())
+    }
+
+    /// What its texts take when each row and each column has its own copy, if that is more than a batch should have.
+    pub fn excessive_text_bytes(&self) -> Option<usize> {
+        text_bytes_over(&self.columns, TEXT_FACTOR * most_bytes(self.rows))
     }
 
     /// Its columns.

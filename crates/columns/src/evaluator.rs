@@ -1,6 +1,7 @@
 //! Evaluates a list of expressions over batches.
 
 use baton_expr::{EvalError, Expr};
+use baton_sandbox::Supervisor;
 
 use crate::{
     Batch, Column, Iteration, Kernels,
@@ -44,6 +45,11 @@ impl Evaluator {
             Err(EvalError::NoRoom(_)) if batch.rows() > 1 => self.evaluate_in_pieces(batch, iteration),
             outcome => outcome,
         }
+    }
+
+    /// The same, for a caller that holds a lock. It keeps its thread until it is done.
+    pub fn evaluate_under_lock(&self, batch: &Batch, iteration: &Iteration) -> Result<Vec<Column>, EvalError> {
+        Supervisor::without_yielding(|| self.evaluate(batch, iteration))
     }
 
     /// For rows whose values on the way are too large to have all at once. The results must not be.

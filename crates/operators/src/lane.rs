@@ -238,12 +238,24 @@ impl Downstream<'_, '_> {
                 continue;
             }
             offset += slice.rows();
+            self.reserve_for_row(&slice)?;
             for reader in 0..self.readers.nodes.len() {
                 self.ledger.stats[self.readers.nodes[reader].position].rows_in += slice.rows() as u64;
                 self.run(reader, |operation, next| operation.push(slice.clone(), next))?;
             }
         }
         Ok(())
+    }
+
+    /// Fails if the worker has no room for so much more than the lane was last known to hold.
+    pub fn reserve(&mut self, bytes: usize) -> Result<()> {
+        let bytes = *self.ledger.held_bytes + self.ledger.sent_bytes + bytes;
+        self.ledger.supervisor.as_mut().map_or(Ok(()), |supervisor| supervisor(bytes))
+    }
+
+    /// A single row cannot be cut any further, but its columns may share long texts that an operator is about to copy.
+    pub fn reserve_for_row(&mut self, batch: &Batch) -> Result<()> {
+        (batch.rows() == 1).then(|| batch.excessive_text_bytes()).flatten().map_or(Ok(()), |bytes| self.reserve(bytes))
     }
 
     pub fn destinations(&self, edge: EdgeId) -> Option<&Destinations> {

@@ -1,17 +1,24 @@
 //! Tells code deep inside a computation whose work it is doing: whether that is still wanted, and what it may take.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
 
-thread_local!(static CURRENT: RefCell<Option<Arc<Supervisor>>> = const { RefCell::new(None) });
+/// How long work goes on in the process before it offers its thread to other work.
+const TIME_SLICE: Duration = Duration::from_millis(50);
+
+thread_local! {
+    static CURRENT: RefCell<Option<Arc<Supervisor>>> = const { RefCell::new(None) };
+    /// When this thread's work is next to offer its thread. `None` while it must keep it.
+    static SLICE_END: Cell<Option<Instant>> = const { Cell::new(None) };
+}
 
 /// Stands for one owner of work, such as a run on one worker. A thread has one while it is inside [`Supervisor::run`].
 pub struct Supervisor {
@@ -40,7 +47,20 @@ impl Supervisor {
             }
         }
         let _restore = Restore(CURRENT.replace(Some(self.clone())));
-        work()
+        with_slice_end(Some(Instant::now() + TIME_SLICE), work)
+    }
+
+    /// Runs `work`, for which other threads may be waiting on a lock. If it yielded, those could take every thread, and
+    /// it would never get one back.
+    pub fn without_yielding<T>(work: impl FnOnce() -> T) -> T {
+        with_slice_end(None, work)
+    }
+
+    /// Called between the steps of long work. Once in each time slice, it lets other work have this thread.
+    pub fn yield_if_due() {
+        if SLICE_END.get().is_some_and(|end| end <= Instant::now()) {
+            Self::yield_thread();
+        }
     }
 
     /// Has the owner's sandboxes killed.
@@ -73,10 +93,40 @@ impl Supervisor {
     }
 
     pub(crate) fn yield_thread() {
-        Self::with(|current| (current.yield_thread)());
+        if SLICE_END.get().is_some() {
+            Self::with(|current| (current.yield_thread)());
+            SLICE_END.set(Some(Instant::now() + TIME_SLICE));
+        }
     }
 
     fn with<T>(read: impl FnOnce(&Self) -> T) -> Option<T> {
         CURRENT.with_borrow(|current| current.as_deref().map(read))
     }
+}
+
+fn with_slice_end<T>(end: Option<Instant>, work: impl FnOnce() -> T) -> T {
+    struct Restore(Option<Instant>);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            SLICE_END.set(self.0);
+        }
+    }
+    let _restore = Restore(SLICE_END.replace(end));
+    work()
+}
+
+#[test]
+fn long_work_yields_unless_others_wait_for_it() {
+    let (yielded, yields) = std::sync::mpsc::channel();
+    let long_step = || {
+        std::thread::sleep(TIME_SLICE);
+        Supervisor::yield_if_due();
+    };
+    Arc::new(Supervisor::new(0, None, move || yielded.send(()).unwrap())).run(|| {
+        Supervisor::without_yielding(long_step);
+        Supervisor::without_yielding(Supervisor::yield_thread);
+        assert_eq!(yields.try_iter().count(), 0);
+        long_step();
+        assert_eq!(yields.try_iter().count(), 1);
+    });
 }

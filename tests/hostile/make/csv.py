@@ -1,4 +1,4 @@
-"""CSV files with a huge line in the middle. Each is `t.csv`."""
+"""CSV files with a huge line. Each is `t.csv`."""
 
 
 def write(root, line):
@@ -11,3 +11,10 @@ def huge_field(root):
 
 def millions_of_commas(root):
     write(root, b"," * (40 << 20))
+
+
+def without_line_breaks(root):
+    """After its first lines it is a hole, so it takes no room on disk."""
+    with open(root / "t.csv", "wb") as file:
+        file.write(b"x\n1\n")
+        file.truncate(1 << 30)

@@ -11,7 +11,7 @@ use arrow::{
     datatypes::{DataType, Field},
 };
 
-use super::{Column, Ints, Selection, Stored, Values, gather};
+use super::{Column, Ints, Selection, Stored, Values, gather, width::most_bytes};
 use crate::simd;
 
 /// For each rule, its id and the rows of which it is true.
@@ -32,10 +32,11 @@ impl Column {
 }
 
 impl Hits {
-    /// `None` if there are more than a column of lists can hold.
+    /// `None` if their lists would take more than one step of an evaluation may give. A bit here is eight bytes there.
     pub fn new(rules: Vec<(i64, BooleanBuffer)>) -> Option<Self> {
-        let most: usize = rules.iter().map(|(_, rows)| rows.len()).sum();
-        Some(Self(rules)).filter(|hits| most <= i32::MAX as usize || hits.count() <= i32::MAX as usize)
+        let rows = rules.first().map_or(0, |(_, rows)| rows.len());
+        let fits = |count: usize| count * size_of::<i64>() <= most_bytes(rows);
+        Some(Self(rules)).filter(|hits| fits(hits.0.len() * rows) || fits(hits.count()))
     }
 
     /// The rows of which this rule is true, if there is such a rule.

@@ -29,6 +29,13 @@ pub(crate) fn is_unbounded(data_type: &DataType) -> bool {
     data_type.is_nested() || data_type.is_string() || data_type.is_binary()
 }
 
+/// What the texts of these columns take together when written out, if that is over `most_bytes`. Mostly this reads no row.
+pub(crate) fn text_bytes_over(columns: &[Column], most_bytes: usize) -> Option<usize> {
+    let texts = || columns.iter().filter(|column| column.data_type() == &DataType::Utf8);
+    let at_most: usize = texts().map(|column| column.longest_text() * column.rows()).sum();
+    (at_most > most_bytes).then(|| texts().map(Column::written_bytes).sum()).filter(|&bytes| bytes > most_bytes)
+}
+
 impl Column {
     /// What its text or its lists take when written out, and zero for other types. This copies no list, and no text.
     pub(crate) fn written_bytes(&self) -> usize {
@@ -51,11 +58,9 @@ impl Column {
         if is_pending { self.written_bytes() } else { 0 }
     }
 
-    /// Whether its texts take more than `most_bytes` when written out. Mostly this reads no row.
+    /// Whether its texts take more than `most_bytes` when written out.
     pub(crate) fn has_more_text_than(&self, most_bytes: usize) -> bool {
-        self.data_type() == &DataType::Utf8
-            && self.longest_text() * self.rows() > most_bytes
-            && self.written_bytes() > most_bytes
+        text_bytes_over(std::slice::from_ref(self), most_bytes).is_some()
     }
 
     /// None of its texts is longer.

@@ -118,8 +118,9 @@ impl Call<'_> {
     }
 }
 
-/// Fails once nobody waits for the result.
+/// Fails once nobody waits for the result. One batch can take minutes, so this is also where other runs get the thread.
 pub(crate) fn check_wanted() -> Result<(), EvalError> {
+    Supervisor::yield_if_due();
     if Supervisor::is_cancelled() { Err(EvalError::Interrupted("its epoch is over".into())) } else { Ok(()) }
 }
 

@@ -109,7 +109,7 @@ impl RuleSet {
     }
 
     fn lists(&self, hits: Vec<BooleanBuffer>, rows: usize) -> Result<Column, EvalError> {
-        let too_many = || EvalError::Invalid(format!("{}: too many rules are hit to list them", self.name));
+        let too_many = || EvalError::NoRoom(format!("{}: too many rules are hit to list them", self.name));
         Ok(Column::from_hits(Hits::new(self.ids.iter().copied().zip(hits).collect()).ok_or_else(too_many)?, rows))
     }
 }

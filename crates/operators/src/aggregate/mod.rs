@@ -97,6 +97,8 @@ impl Aggregate {
         let groups_before = self.groups.len();
         let grouping = find_groups(&mut self.groups, keys, values.rows(), self.spec.kernels)?;
         self.long_bytes += long_bytes(values.columns(), self.groups.len() - groups_before);
+        // Without a new group, as when there is no key, `max` may still keep one of the arguments.
+        self.long_bytes = self.long_bytes.max(long_bytes(rest, 1));
         if self.spec.phase == Phase::Merge {
             Call::merge_all(&mut self.calls, &grouping, self.groups.len(), rest)?;
         } else {
@@ -105,6 +107,43 @@ impl Aggregate {
             }
         }
         self.is_scattered = matches!(grouping, Grouping::Ids(_)) && !self.groups.is_in_order();
+        Ok(())
+    }
+
+    /// Takes rows, given their keys and then their arguments or states.
+    fn add(&mut self, values: Batch, next: &mut Downstream) -> Result<()> {
+        let rows = values.rows();
+        // Each call keeps its own copy of a text, so the arguments can be far wider than the rows that they came from.
+        if values.is_too_wide() {
+            self.add(values.slice(0, rows / 2), next)?;
+            next.reserve(self.held_bytes())?;
+            return self.add(values.slice(rows / 2, rows - rows / 2), next);
+        }
+        next.reserve_for_row(&values)?;
+        if self.passing_rows > 0 {
+            self.passing_rows = self.passing_rows.saturating_sub(rows);
+            return next.emit(self.partials(values)?);
+        }
+        let groups = match self.partitions.take() {
+            Some(mut partitions) => {
+                partitions.add(&self.partials(values)?)?;
+                self.partitions.insert(partitions).settle(&self.spec)?
+            }
+            None => {
+                self.update(&values)?;
+                Some(self.groups.len())
+            }
+        };
+        self.rows += rows;
+        let Some(groups) = groups else { return Ok(()) };
+        if let Some(passing_rows) = self.spec.verdict(groups, self.rows) {
+            self.flush(next)?;
+            self.passing_rows = passing_rows;
+        } else if self.partitions.is_none() && self.is_scattered && self.spec.suits_partitioning(groups) {
+            let mut partitions = RadixPartitions::new(&self.spec, groups);
+            partitions.add(&self.take_groups()?.into_partials()?)?;
+            self.partitions = Some(partitions);
+        }
         Ok(())
     }
 
@@ -156,32 +195,7 @@ impl Operation for Aggregate {
     }
 
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
-        let (values, rows) = (self.spec.evaluate(&batch, next.iteration)?, batch.rows());
-        if self.passing_rows > 0 {
-            self.passing_rows = self.passing_rows.saturating_sub(rows);
-            return next.emit(self.partials(values)?);
-        }
-        let groups = match self.partitions.take() {
-            Some(mut partitions) => {
-                partitions.add(&self.partials(values)?)?;
-                self.partitions.insert(partitions).settle(&self.spec)?
-            }
-            None => {
-                self.update(&values)?;
-                Some(self.groups.len())
-            }
-        };
-        self.rows += rows;
-        let Some(groups) = groups else { return Ok(()) };
-        if let Some(passing_rows) = self.spec.verdict(groups, self.rows) {
-            self.flush(next)?;
-            self.passing_rows = passing_rows;
-        } else if self.partitions.is_none() && self.is_scattered && self.spec.suits_partitioning(groups) {
-            let mut partitions = RadixPartitions::new(&self.spec, groups);
-            partitions.add(&self.take_groups()?.into_partials()?)?;
-            self.partitions = Some(partitions);
-        }
-        Ok(())
+        self.add(self.spec.evaluate(&batch, next.iteration)?, next)
     }
 
     fn held_bytes(&self) -> usize {

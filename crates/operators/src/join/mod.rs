@@ -116,8 +116,8 @@ impl Join {
         }
         let JoinSpec { right_key, right_exprs, kernels, .. } = &*self.spec;
         let name = IndexName { key: right_exprs.clone(), kernels: *kernels };
-        let index =
-            self.right.index(name, |rows| Index::build(rows, &right_key.evaluate(rows, iteration)?, *kernels))?;
+        let build = |rows: &Batch| Index::build(rows, &right_key.evaluate_under_lock(rows, iteration)?, *kernels);
+        let index = self.right.index(name, build)?;
         Ok(self.index.insert(index).clone())
     }
 

@@ -52,16 +52,22 @@ impl WindowSpec {
     }
 
     /// The rows of `piece`, with the results beside them.
-    fn evaluate(&self, piece: &Piece, iteration: &Iteration) -> Result<Batch> {
+    fn evaluate(&self, piece: &Piece, next: &mut Downstream) -> Result<Batch> {
+        let iteration = next.iteration;
         let (batch, order_by) = (&piece.rows, self.order_by.evaluate(&piece.rows, iteration)?);
         let (order, layout) = self.sort(piece, &order_by, iteration)?;
         let arranged = |column: &Column| order.as_ref().map_or_else(|| column.clone(), |order| column.take(order));
         let first_key = order_by.first().map(arranged);
         let mut columns: Vec<Column> = batch.columns().iter().map(arranged).collect();
         let sorted = Batch::new(columns.clone(), batch.rows());
+        let mut result_bytes = 0;
         for (call, arguments) in self.window.calls.iter().zip(&self.arguments) {
             let arguments = arguments.evaluate(&sorted, iteration)?;
-            columns.push(self.compute(call, &arguments, first_key.as_ref(), &layout)?);
+            let results = self.compute(call, &arguments, first_key.as_ref(), &layout)?;
+            // A piece is at least a partition, and there may be hundreds of calls.
+            result_bytes += results.bytes();
+            next.reserve(result_bytes)?;
+            columns.push(results);
         }
         Ok(Batch::new(columns, batch.rows()))
     }
@@ -187,6 +193,6 @@ impl Operation for Window {
 
     fn finish(&mut self, next: &mut Downstream) -> Result<()> {
         let rows = std::mem::replace(&mut self.rows, self.spec.hold());
-        rows.into_pieces(|piece| next.emit(self.spec.evaluate(&piece, next.iteration)?))
+        rows.into_pieces(|piece| self.spec.evaluate(&piece, next).and_then(|rows| next.emit(rows)))
     }
 }

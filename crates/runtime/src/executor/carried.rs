@@ -21,6 +21,8 @@ use crate::{
 
 /// A worker saves this part of its budget at a time. On their way to three machines, the bytes are there six times.
 const ROUND_DIVISOR: u64 = 64;
+/// About what a row of an update takes beside its values: its place in the table, and its key in two hash tables.
+const UPDATE_ROW_BYTES: usize = 48;
 
 /// Sets the carried tables of the next version. Gives, for each, the rows that belong in this version's checkpoint.
 pub(super) async fn run(opened: &Opened) -> Result<Vec<Parts>, Fault> {
@@ -42,8 +44,12 @@ async fn hand_on(opened: &Opened, table: usize) -> Result<Parts, Fault> {
             .await?
     } else if executor.plan.graph.carried[table].update.is_some() {
         changes = get(Role::Update(table)).await;
-        let changes = changes.clone();
-        let update = move |table: &_, part: usize, old: &_| Ok(carried::update(table, old, &*changes[part].load()?)?);
+        let (changes, executor) = (changes.clone(), executor.clone());
+        let update = move |table: &_, part: usize, old: &_| {
+            let changes = &changes[part];
+            let _claim = executor.claim(changes.bytes() + UPDATE_ROW_BYTES * changes.rows())?;
+            Ok(carried::update(table, old, &*changes.load()?)?)
+        };
         for_each_shard(opened, table, id, get(Role::Carried(table)).await, update).await?
     } else {
         get(Role::Carried(table)).await

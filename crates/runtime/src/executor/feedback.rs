@@ -80,6 +80,8 @@ async fn collect_state(opened: &Opened, role: fn(usize) -> Role) -> Result<Vec<B
         }
         state.push(encoded);
     }
+    // Every version in flight has its own state on every worker, both encoded and decoded.
+    opened.executor.claim((2 * bytes).saturating_mul(graph.in_flight.min(graph.iterations)) as usize)?;
     Ok(state)
 }
 

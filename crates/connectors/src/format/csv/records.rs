@@ -11,7 +11,7 @@ const BLOCK_BYTES: u64 = 128 << 10;
 /// The header is read again for each block of the file.
 const MAX_HEADER_BYTES: u64 = 1 << 20;
 /// Beyond this, a quote was surely left open.
-const MAX_RECORD_BYTES: u64 = 64 << 20;
+pub(super) const MAX_RECORD_BYTES: u64 = 64 << 20;
 /// The end of a field takes eight bytes to note, and its comma only one.
 const MAX_FIELDS: usize = 1 << 20;
 const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
@@ -27,16 +27,18 @@ pub(super) struct Records {
     text: Vec<u8>,
     ends: Vec<usize>,
     width: usize,
+    most_record_bytes: u64,
 }
 
 impl Records {
-    /// The names in the header row, and the records after it.
-    pub fn open(file: Arc<OpenFile>) -> Result<(Vec<String>, Self)> {
+    /// The names in the header row, and the records after it. A record of over `most_record_bytes` is an error.
+    pub fn open(file: Arc<OpenFile>, most_record_bytes: u64) -> Result<(Vec<String>, Self)> {
         let mut parser = csv_core::Reader::new();
         // The parser would drop a byte order mark from the first record it sees, even in the middle of the file.
         parser.read_record(b"\n", &mut [0], &mut [0]);
         let (text, ends) = (vec![0; 1024], vec![0; 64]);
-        let mut records = Self { file, parser, offset: 0, ahead: Bytes::new(), start: 0, text, ends, width: 0 };
+        let mut records =
+            Self { file, parser, offset: 0, ahead: Bytes::new(), start: 0, text, ends, width: 0, most_record_bytes };
         if records.peek()?.is_some() && records.ahead.starts_with(BYTE_ORDER_MARK) {
             records.consume(BYTE_ORDER_MARK.len());
         }
@@ -65,9 +67,11 @@ impl Records {
         }
     }
 
-    /// Goes on after the next line feed, which begins a record unless it is inside quotes.
-    pub fn skip_line(&mut self) -> Result<()> {
-        while let Some(byte) = self.peek()? {
+    /// Goes on after the next line feed, which begins a record unless it is inside quotes; or else at `end`.
+    pub fn skip_line(&mut self, end: u64) -> Result<()> {
+        while self.offset < end
+            && let Some(byte) = self.peek()?
+        {
             self.consume(1);
             if byte == b'\n' {
                 break;
@@ -128,7 +132,9 @@ impl Records {
                     }
                     return Ok(fields);
                 }
-                _ if self.offset - self.start > MAX_RECORD_BYTES => return Err(self.damaged("is longer than 64 MiB")),
+                _ if self.offset - self.start > self.most_record_bytes => {
+                    return Err(self.damaged(format!("is longer than {} MiB", self.most_record_bytes >> 20)));
+                }
                 _ if fields >= MAX_FIELDS => return Err(self.damaged("has over a million fields")),
                 ReadRecordResult::OutputFull => self.text.resize(self.text.len() * 2, 0),
                 ReadRecordResult::OutputEndsFull => self.ends.resize(self.ends.len() * 2, 0),

@@ -8,7 +8,10 @@ use arrow::{
     datatypes::{DataType, Field},
 };
 
-use super::{records::Records, values::Builder};
+use super::{
+    records::{MAX_RECORD_BYTES, Records},
+    values::Builder,
+};
 use crate::{
     InputError,
     error::Result,
@@ -34,7 +37,7 @@ pub(super) struct Rows {
 impl Rows {
     pub fn new(file: Arc<OpenFile>, piece: &Piece, wanted: Wanted) -> Result<Self> {
         let path = file.path.clone();
-        let (header, mut records) = Records::open(file)?;
+        let (header, mut records) = Records::open(file, MAX_RECORD_BYTES)?;
         records.skip_to(piece.start);
         let found: Vec<&str> = header.iter().map(String::as_str).collect();
         let positions = columns::positions(&path, &columns::names(&wanted.schema), &found)?;

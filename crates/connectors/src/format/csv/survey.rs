@@ -2,13 +2,17 @@
 //!
 //! A line break inside quotes looks like any other, so only a parser that began at the top knows where a record begins.
 //! To use every core all the same, each block is parsed on the guess that its first line begins a record. The guess is
-//! right if the block before ended there; if not, the block is parsed again from where that one did end.
+//! right if the block before ended there; if not, the block is parsed again from where that one did end. A guess
+//! gives up at a record that is longer than its block, so all guesses together read the file only a few times.
 
 use std::ops::Range;
 
 use arrow::datatypes::{Field, Schema};
 
-use super::{records::Records, values::Candidates};
+use super::{
+    records::{MAX_RECORD_BYTES, Records},
+    values::Candidates,
+};
 use crate::{
     File,
     error::Result,
@@ -85,12 +89,16 @@ fn blocks(opener: &Opener, file: &File) -> impl Iterator<Item = Range<u64>> {
 
 fn scan(opener: &Opener, file: &File, start: Start, end: u64) -> Result<Survey> {
     let is_first = matches!(start, Start::Known(0));
-    let (header, mut records) = Records::open(opener.open(file)?)?;
+    let most_record_bytes = match start {
+        Start::Known(_) => MAX_RECORD_BYTES,
+        Start::FirstLineFrom(offset) => MAX_RECORD_BYTES.min(end - offset),
+    };
+    let (header, mut records) = Records::open(opener.open(file)?, most_record_bytes)?;
     match start {
         Start::Known(offset) => records.skip_to(offset),
         Start::FirstLineFrom(offset) => {
             records.skip_to(offset - 1);
-            records.skip_line()?;
+            records.skip_line(end)?;
         }
     }
     let (first, mut rows, mut types) = (records.offset(), 0, vec![Candidates::ANY; header.len()]);

@@ -24,6 +24,8 @@ const MOST_BATCH_BYTES: u64 = 128 << 20;
 const MOST_OPEN_BYTES: u64 = 1 << 30;
 /// A dictionary's entry takes at most so much beside its bytes in the page.
 const ENTRY_BYTES: u64 = 32;
+/// Even an empty page takes time, and nothing can interrupt a batch. So every page counts for at least this.
+const LEAST_PAGE_BYTES: u64 = 1 << 10;
 
 const DICTIONARY_PAGE: u64 = 2;
 /// PLAIN_DICTIONARY and RLE_DICTIONARY.
@@ -75,7 +77,7 @@ impl Screen {
             _ if DICTIONARY_ENCODINGS.contains(&header.encoding) => (true, 0),
             _ => (STREAMING_ENCODINGS.contains(&header.encoding) && dictionaries.next().is_none(), 0),
         };
-        let bytes = header.bytes + entries * ENTRY_BYTES;
+        let bytes = LEAST_PAGE_BYTES.max(header.bytes + entries * ENTRY_BYTES);
         self.batch_bytes += bytes;
         is_expected && self.batch_bytes <= MOST_BATCH_BYTES && bytes * self.columns <= MOST_OPEN_BYTES
     }
@@ -170,4 +172,12 @@ fn varint(input: &mut impl Read) -> Option<u64> {
 fn byte(input: &mut impl Read) -> Option<u8> {
     let mut byte = [0];
     input.read_exact(&mut byte).ok().map(|()| byte[0])
+}
+
+#[test]
+fn a_batch_of_endless_empty_pages_goes_to_a_sandbox() {
+    let mut screen = Screen::new(1, Vec::new());
+    let empty = || Some(Header { kind: 0, bytes: 0, values: 0, encoding: 0 });
+    assert!(screen.admits(0, empty()));
+    assert!(!(1..1_000_000).all(|offset| screen.admits(offset, empty())));
 }
