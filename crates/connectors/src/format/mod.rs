@@ -3,6 +3,7 @@
 
 mod columns;
 mod csv;
+mod json;
 mod parquet;
 mod sandboxed;
 mod survey;
@@ -24,7 +25,7 @@ use crate::{
 };
 
 /// Every format.
-pub(crate) const FORMATS: &[&dyn Format] = &[&parquet::Parquet, &csv::Csv];
+pub(crate) const FORMATS: &[&dyn Format] = &[&parquet::Parquet, &csv::Csv, &json::Json];
 
 /// A kind of file.
 pub(crate) trait Format: Sync {
