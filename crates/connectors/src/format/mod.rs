@@ -3,7 +3,6 @@
 
 mod columns;
 mod csv;
-mod json;
 mod parquet;
 mod sandboxed;
 mod survey;
@@ -25,7 +24,7 @@ use crate::{
 };
 
 /// Every format.
-pub(crate) const FORMATS: &[&dyn Format] = &[&parquet::Parquet, &csv::Csv, &json::Json];
+pub(crate) const FORMATS: &[&dyn Format] = &[&parquet::Parquet, &csv::Csv];
 
 /// A kind of file.
 pub(crate) trait Format: Sync {
