@@ -32,7 +32,7 @@ shows the graph.
 **Messages.** One option was a base crate that holds every message. It needed the fewest edits, but it would depend on
 plans and connectors, so `cluster` would too, and every new call would touch the lowest crate. Instead each crate defines
 its own request and reply, and implements the trait `Rpc` for them. `Fleet::call` is generic over that trait, and `node`
-routes a request by its first byte. A request and its reply are each one byte longer than before. The one-way messages
+routes a request by its first byte. A request and its reply are each about one byte longer than before. The one-way messages
 that carry rows and markers have not changed.
 
 **The runtime and Loop End.** The executor on the coordinator's machine feeds Loop End, and Loop End opens versions

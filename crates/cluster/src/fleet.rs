@@ -300,7 +300,7 @@ impl Fleet {
     }
 
     /// The same, with little timeout for a suspect. If so, gives the workers that it cannot reach, and the data roots.
-    pub async fn enlist(&self, member: &Member) -> Option<(Vec<String>, Vec<String>)> {
+    pub async fn health_check(&self, member: &Member) -> Option<(Vec<String>, Vec<String>)> {
         let time_limit = if self.is_suspect(member) { SUSPECT_TIMEOUT } else { Duration::MAX };
         match timeout(time_limit, self.call(member, &Request::Ping)).await {
             Ok(Ok(Reply::Alive { draining: false, partial_partitions, outages, .. })) => {

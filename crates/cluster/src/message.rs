@@ -23,7 +23,7 @@ pub enum Request {
     /// Gets [`Reply::Alive`].
     Ping,
     /// Find out which of these workers are out of reach. Gets [`Reply::Alive`].
-    Sound(Vec<Member>),
+    ProbePeers(Vec<Member>),
     /// Has the worker read the list of members again. Gets [`Reply::Yes`].
     Refresh,
     /// Keep this record, in case the catalog goes back in time. Gets [`Reply::Fsynced`], or [`Reply::Outdated`].
@@ -135,8 +135,8 @@ impl Cluster {
         let yes_or_no = |yes| if yes { Reply::Yes } else { Reply::No };
         match request {
             Request::Ping => self.alive(health()),
-            Request::Sound(members) => {
-                partial_partitions::sound(fleet, members).await;
+            Request::ProbePeers(members) => {
+                partial_partitions::probe_peers(fleet, members).await;
                 self.alive(health())
             }
             Request::Refresh => yes_or_no(fleet.refresh().await.is_ok()),

@@ -1,7 +1,7 @@
 //! The workers that this one cannot reach, although others can.
 //!
 //! A coordinator has them looked for when two of its worker group have lost each other. Each worker then keeps its own
-//! findings until they mend, and tells whoever calls it. So any coordinator of any later run can pick a worker group
+//! findings until they heal, and tells whoever calls it. So any coordinator of any later run can pick a worker group
 //! that works at the first try.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -17,7 +17,7 @@ use crate::{Fleet, Reply, Request};
 const TIMEOUT: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_millis(200);
 /// However many are named, only so many more look for themselves.
-const MOST_SOUNDERS: usize = 32;
+const MOST_PROBERS: usize = 32;
 
 /// The workers that this one has found itself cut off from.
 #[derive(Default)]
@@ -30,32 +30,32 @@ impl PartialPartitions {
     }
 }
 
-/// Has two workers that have lost each other sound the worker group; and then those whom they cannot reach, as a cut
+/// Has two workers that have lost each other probe the worker group; and then those whom they cannot reach, as a cut
 /// seldom runs between two machines only.
-pub async fn chart(fleet: &Fleet, worker_group: &[Member], pair: [&Member; 2]) {
-    let request = Request::Sound(worker_group.to_vec());
+pub async fn find_extent(fleet: &Fleet, worker_group: &[Member], pair: [&Member; 2]) {
+    let request = Request::ProbePeers(worker_group.to_vec());
     let ask = async |member: &Member| match fleet.call(member, &request).await {
         Ok(Reply::Alive { partial_partitions, .. }) => partial_partitions,
         _ => Vec::new(),
     };
     let named = BTreeSet::from_iter(join_all(Vec::from(pair.map(ask))).await.concat());
     let others = worker_group.iter().filter(|member| named.contains(&member.name) && !pair.contains(member));
-    join_all(others.take(MOST_SOUNDERS).map(ask).collect::<Vec<_>>()).await;
+    join_all(others.take(MOST_PROBERS).map(ask).collect::<Vec<_>>()).await;
 }
 
 /// Calls each of `worker_group`, and notes those that do not answer.
-pub(crate) async fn sound(fleet: &Arc<Fleet>, worker_group: Vec<Member>) {
+pub(crate) async fn probe_peers(fleet: &Arc<Fleet>, worker_group: Vec<Member>) {
     let time_limit = TIMEOUT.mul_f64(fleet.timeout_scale.factor());
     let probe = async |member: Member| {
         let is_cut_off = timeout(time_limit, is_cut_off(fleet, &member)).await.unwrap_or(true);
         if is_cut_off && fleet.partial_partitions.0.lock().insert(member.name.clone()) {
-            fleet.host.spawn(await_mending(fleet.clone(), member));
+            fleet.host.spawn(await_healing(fleet.clone(), member));
         }
     };
     join_all(worker_group.into_iter().map(probe).collect::<Vec<_>>()).await;
 }
 
-async fn await_mending(fleet: Arc<Fleet>, mut member: Member) {
+async fn await_healing(fleet: Arc<Fleet>, mut member: Member) {
     while is_cut_off(&fleet, &member).await {
         sleep(RETRY).await;
         // It may come back at another address.

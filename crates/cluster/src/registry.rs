@@ -1,8 +1,9 @@
 //! The runs' records in the catalog.
 //!
-//! Nothing is handed on from a catalog that awaits its [`Recovery`], and nothing is written to it but what a [`Witness`]
-//! remembers. Afterwards each record is written again, in the new term, before it is used. It then supersedes whatever a
-//! witness that was absent may have. A run that the catalog lacks, and that its [`Horizon`] has passed, was deleted.
+//! Nothing is handed on from a catalog that awaits its [`Recovery`], and nothing is written to it but what a
+//! [`Witness`] remembers. Afterwards each record is written again, in the new term, before it is used. It then
+//! supersedes whatever a witness that was absent may have. A run that the catalog lacks, and that its [`Horizon`] has
+//! passed, was deleted.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -107,15 +108,16 @@ impl Registry {
         if self.witness.is_alone() {
             self.fleet.refresh().await?;
         }
-        self.witness.vouch(record).await.map_err(|shortfall| self.refuse(shortfall))?;
+        self.witness.replicate(record).await.map_err(|shortfall| self.refuse(shortfall))?;
         self.witness.watermarks.raise(record).await
     }
 
-    /// For a client that only reads: the newest of the record's versions that may be shown. If no two witnesses take the
-    /// record soon, that is the run's watermark. So a run can say why it has paused, and the last machine can give its rows.
+    /// For a client that only reads: the newest of the record's versions that may be shown. If no two witnesses take
+    /// the record soon, that is the run's watermark. So a run can say why it has paused, and the last machine can give
+    /// its rows.
     pub async fn visible_version(&self, record: &RunRecord) -> Result<Version, Unavailable> {
         let time_limit = if self.witness.is_alone() { LONE_READ_TIMEOUT } else { READ_TIMEOUT };
-        let obstacle = match timeout(time_limit, self.witness.vouch(record)).await {
+        let obstacle = match timeout(time_limit, self.witness.replicate(record)).await {
             Ok(Ok(())) => match self.witness.watermarks.raise(record).await {
                 Ok(()) => return Ok(record.saved_version()),
                 Err(error) if error.is_refusal() => error,
@@ -255,7 +257,7 @@ impl Registry {
         if entry.record.as_ref().is_none_or(|old| !old.has_gist_of(&record) || old.epoch != record.epoch) {
             let (witness, record) = (self.witness.clone(), record.clone());
             self.host.spawn(async move {
-                if witness.vouch(&record).await.is_ok() {
+                if witness.replicate(&record).await.is_ok() {
                     let _ = witness.watermarks.raise(&record).await;
                 }
             });
@@ -276,8 +278,8 @@ impl Registry {
         outcome
     }
 
-    /// The entry's record, paused if the catalog has refused this worker's write to it and taken no other since. That is
-    /// the one reason for a wait that cannot be written into the record.
+    /// The entry's record, paused if the catalog has refused this worker's write to it and taken no other since. That
+    /// is the one reason for a wait that cannot be written into the record.
     pub fn with_refusal(&self, entry: &Entry, record: &RunRecord) -> RunRecord {
         let mut record = record.clone();
         if let Some((revision, refusal)) = self.refusals.lock().get(&record.run.id)

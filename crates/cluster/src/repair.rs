@@ -81,8 +81,8 @@ async fn scrub(cluster: &Cluster, inventory: &[(RunKey, Vec<FileName>)], positio
     }
 }
 
-/// Whoever keeps carried rows is seldom a witness of their run, and in a large cluster seldom on reconciler. Yet these
-/// files are soon garbage, so it asks how far their runs have come.
+/// Whoever keeps carried rows is seldom a witness of their run, and in a large cluster seldom reads every record. Yet
+/// these files are soon garbage, so it asks how far their runs have come.
 async fn inquire(cluster: &Cluster, inventory: &[(RunKey, Vec<FileName>)]) {
     for (run, _) in inventory.iter().filter(|(_, files)| files.iter().any(|file| file.group > 0)) {
         if cluster.registry.witness.recall(&run.id).await.is_none_or(|record| record.wants_coordinator()) {
@@ -98,8 +98,8 @@ async fn recheck_suspects(cluster: &Cluster) {
     join_all(suspects.map(|member| cluster.fleet.is_available(member)).collect::<Vec<_>>()).await;
 }
 
-/// Whoever has a submission's spare copy sees to it, after each start of its own or of the catalog, that the catalog has it too.
-/// Whoever has the head and no spare takes one from the catalog, as every spare may have been lost.
+/// Whoever has a submission's spare copy sees to it, after each start of its own or of the catalog, that the catalog
+/// has it too. Whoever has the head and no spare takes one from the catalog, as every spare may have been lost.
 async fn restore_submission(
     cluster: &Cluster,
     run: &RunKey,
@@ -153,7 +153,8 @@ async fn remove_garbage(
     }
     let (kept, garbage): (Vec<_>, Vec<_>) =
         files.into_iter().partition(|file| !is_deleted && (named.contains(file) || may_be_needed(&record, file)));
-    // A record of an earlier term may be one that the recovery has passed over. A read gives the next round a newer one.
+    // A record of an earlier term may be one that the recovery has passed over. A read gives the next round a newer
+    // one.
     if !garbage.is_empty() && cluster.registry.term() != Some(record.term) {
         let _ = cluster.registry.get(&run.id).await;
         return kept;

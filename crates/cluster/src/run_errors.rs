@@ -20,7 +20,8 @@ use crate::witness::WITNESS_TIMEOUT;
 /// How long a status waits for the message, if the workers that have it are silent.
 const SEARCH_TIME: Duration = Duration::from_secs(2);
 
-/// Saves the message of a failure in `version`. A run fails all the same if no disk takes it: the summary names the step.
+/// Saves the message of a failure in `version`. A run fails all the same if no disk takes it: the summary names the
+/// step.
 pub async fn save(
     host: &Host,
     store: &Store,

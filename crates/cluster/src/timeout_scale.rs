@@ -1,4 +1,4 @@
-//! How long this worker bears another's silence.
+//! How long this worker waits for a silent peer before it counts as failed.
 //!
 //! A shuffle between hundreds of machines holds packets up for seconds, and there a false alarm, from any of n * n
 //! links, costs far more than a late one. So the limit follows the widest worker group that this worker is in, or is
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use baton_net::Peers;
 use parking_lot::Mutex;
 
-/// In a wider worker group, silence is borne for longer in proportion.
+/// In a wider worker group, the timeout is longer in proportion.
 const PROMPT_WORKER_GROUP: usize = 125;
 
 pub struct TimeoutScale {
@@ -18,7 +18,7 @@ pub struct TimeoutScale {
     worker_groups: Mutex<Vec<usize>>,
 }
 
-/// Keeps the worker as lenient as one worker group needs, until it is dropped.
+/// Keeps the timeout as long as one worker group needs, until it is dropped.
 pub struct TimeoutGuard(Arc<TimeoutScale>, usize);
 
 impl TimeoutScale {
@@ -31,7 +31,7 @@ impl TimeoutScale {
         factor(&self.worker_groups.lock())
     }
 
-    pub fn bear_with(self: &Arc<Self>, workers: usize) -> TimeoutGuard {
+    pub fn widen_for(self: &Arc<Self>, workers: usize) -> TimeoutGuard {
         self.change(|worker_groups| worker_groups.push(workers));
         TimeoutGuard(self.clone(), workers)
     }

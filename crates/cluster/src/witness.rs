@@ -53,12 +53,12 @@ pub struct Witness {
     has_seen_all: AtomicBool,
     kept: KeptRecords,
     /// The newest record of each id that two machines are known to have.
-    vouched: Mutex<BTreeMap<String, RunRecord>>,
+    replicated: Mutex<BTreeMap<String, RunRecord>>,
 }
 
 impl Witness {
     pub(crate) fn new(host: Host, fleet: Arc<Fleet>, catalog: Arc<dyn Catalog>) -> Self {
-        let (seen, has_read_disk, has_seen_all, vouched) = Default::default();
+        let (seen, has_read_disk, has_seen_all, replicated) = Default::default();
         Self {
             fleet,
             seen,
@@ -67,7 +67,7 @@ impl Witness {
             state: StoredState::new(host.disk.clone()),
             watermarks: Watermarks::new(catalog),
             kept: KeptRecords::new(host.disk),
-            vouched,
+            replicated,
         }
     }
 
@@ -156,13 +156,13 @@ impl Witness {
     }
 
     /// Returns once two machines have fsynced `record`, or a later one of its term.
-    pub(crate) async fn vouch(&self, record: &RunRecord) -> Result<(), Shortfall> {
-        let vouched = self.vouched.lock().get(&record.run.id).cloned();
-        if vouched.as_ref().is_some_and(|vouched| vouched.term > record.term) {
+    pub(crate) async fn replicate(&self, record: &RunRecord) -> Result<(), Shortfall> {
+        let replicated = self.replicated.lock().get(&record.run.id).cloned();
+        if replicated.as_ref().is_some_and(|replicated| replicated.term > record.term) {
             return Err(Shortfall::Outdated);
-        } else if is_news(vouched.as_ref(), record) {
+        } else if is_news(replicated.as_ref(), record) {
             self.ask_two_machines(&record.run.id, &Request::Witness(Box::new(record.clone())), usize::MAX).await?;
-            keep_newer(&mut self.vouched.lock(), record.clone());
+            keep_newer(&mut self.replicated.lock(), record.clone());
         }
         Ok(())
     }
@@ -260,7 +260,7 @@ impl Witness {
         let forget = |records: &mut BTreeMap<String, RunRecord>| {
             records.get(id).is_some_and(|record| record.run <= *run) && records.remove(id).is_some()
         };
-        forget(&mut self.vouched.lock());
+        forget(&mut self.replicated.lock());
         self.kept.remove(id, || self.seen.update(forget)).await;
         if !self.seen.peek(|seen| seen.contains_key(id)) {
             self.watermarks.forget(id);

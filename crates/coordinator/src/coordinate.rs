@@ -16,7 +16,7 @@ use baton_protocol::{
     record::{Coordinator, RunRecord},
     view::Phase,
 };
-use baton_runtime::{Custody, RetryableFailure};
+use baton_runtime::{CrashScope, RetryableFailure};
 use baton_scheduler::Reservation;
 use futures::future::try_join;
 use tokio::time::sleep;
@@ -29,7 +29,7 @@ use crate::{
     offer, probation, replay,
     scale_out::PreparationTime,
     sharding, unreadable,
-    worker_group::{self, Strikes},
+    worker_group::{self, Blocklist},
 };
 
 /// The first epoch after a retryable failure begins at once. Each further one that saves nothing waits this much
@@ -44,7 +44,7 @@ pub(crate) async fn coordinate(
     mut epoch: Epoch,
     mut fresh: Option<Entry>,
 ) -> Result<(), Unavailable> {
-    let mut strikes = Strikes::default();
+    let mut blocklist = Blocklist::default();
     let mut retryable_failure = None;
     let mut steps = 0;
     let mut awaited_epoch = None;
@@ -79,14 +79,14 @@ pub(crate) async fn coordinate(
             continue;
         }
         if retryable_failure.is_none() {
-            record.retry_status.unable.iter().for_each(|name| strikes.shun(name));
+            record.retry_status.unable.iter().for_each(|name| blocklist.block(name));
         }
         if record.is_too_large_for(&service.fleet.known()) {
             if full_disks::try_again(service, &entry, record).await? {
                 continue;
             }
             return Ok(());
-        } else if service.fleet.is_draining() || strikes.should_resign(&service.fleet.me.name) {
+        } else if service.fleet.is_draining() || blocklist.should_resign(&service.fleet.me.name) {
             return step_down(service, &entry, record, None).await;
         }
         if let Some(reason) = replay::reason_to_wait(service, &record).await {
@@ -97,7 +97,7 @@ pub(crate) async fn coordinate(
             Err(reason) => return step_down(service, &entry, record, Some(reason)).await,
         };
         if reservation.is_none() && placement.is_none() && record.needs_admission() {
-            let offered = service.duties.take_offer(id, epoch);
+            let offered = service.tasks.take_offer(id, epoch);
             placement = if offered.is_some() {
                 offered
             } else {
@@ -112,8 +112,8 @@ pub(crate) async fn coordinate(
             None => (&record.workers, record.lean_width),
         };
         let wanted = lean_width.unwrap_or(submission.demand.workers).min(MAX_RUN_WORKERS);
-        let _timeout_guard = service.fleet.timeout_scale.bear_with(wanted.min(service.fleet.known().len()));
-        let mut gathered = match worker_group::gather(service, names, wanted, &submission, &strikes).await {
+        let _timeout_guard = service.fleet.timeout_scale.widen_for(wanted.min(service.fleet.known().len()));
+        let mut gathered = match worker_group::gather(service, names, wanted, &submission, &blocklist).await {
             Ok(gathered) => gathered,
             Err(reason) => return step_down(service, &entry, record, Some(reason)).await,
         };
@@ -181,8 +181,8 @@ pub(crate) async fn coordinate(
             "an epoch begins"
         );
 
-        let custody = Custody::of_epoch(&record, &crashes);
-        let coordinating = epoch::run(&lease, &submission, &gathered, &strikes, &preparation, custody);
+        let crash_scope = CrashScope::of_epoch(&record, &crashes);
+        let coordinating = epoch::run(&lease, &submission, &gathered, &blocklist, &preparation, crash_scope);
         let Outcome::RetryableFailure(reporter, cause) = attribute_future(record.tag(), coordinating).await else {
             service.readings.archive(id);
             return Ok(());
@@ -218,7 +218,7 @@ pub(crate) async fn coordinate(
         {
             return Ok(());
         }
-        strikes.note(&service.fleet, worker_group, reporter, &cause);
+        blocklist.note(&service.fleet, worker_group, reporter, &cause);
         failures::diagnose(&service.fleet, worker_group, &cause).await;
         worker_group::look_for_partial_partitions(&service.fleet, worker_group, reporter, &cause).await;
         retryable_failure = Some(cause);

@@ -9,7 +9,7 @@ use baton_protocol::{
     copies::Member,
     record::RunRecord,
 };
-use baton_runtime::{Body, Custody, Executor, Holdings, Request, RetryableFailure, Start, roll_call};
+use baton_runtime::{Body, CrashScope, Executor, Holdings, Request, RetryableFailure, Start, fan_out};
 use baton_submission::Submission;
 use futures::future::{join, try_join_all};
 use tokio::time::{Instant, sleep};
@@ -18,15 +18,15 @@ use crate::{
     consider,
     lease::{Deposed, Lease},
     loop_end::LoopEnd,
-    pace, preparation, probation, replan,
+    preparation, probation, replan,
     replay::{Replay, checkpoint_of},
     saver::Saver,
     scale_out::{self, PreparationTime},
-    sharding,
-    worker_group::{Gathered, Shortage, Strikes},
+    sharding, stragglers,
+    worker_group::{Blocklist, Gathered, Shortage},
 };
 
-const BEAT_GAP: Duration = Duration::from_millis(250);
+const HEARTBEAT_GAP: Duration = Duration::from_millis(250);
 /// The record is written this often even if nothing is saved. That shows the coordinator alive, and shows it a pause or
 /// a cancel.
 const RENEWAL_GAP: Duration = Duration::from_millis(400);
@@ -52,16 +52,16 @@ struct Coordinating<'a> {
     worker_group: &'a [Member],
     rank: Rank,
     loop_end: Arc<LoopEnd>,
-    custody: Custody,
+    crash_scope: CrashScope,
 }
 
 pub(crate) async fn run(
     lease: &Lease,
     submission: &Submission,
     gathered: &Gathered,
-    strikes: &Strikes,
+    blocklist: &Blocklist,
     preparation: &PreparationTime,
-    custody: Custody,
+    crash_scope: CrashScope,
 ) -> Outcome {
     let Gathered { ref worker_group, needs_another_coordinator, .. } = *gathered;
     let rank = worker_group
@@ -73,15 +73,15 @@ pub(crate) async fn run(
     }
     let tracks_errors = lease.record().tracks_errors || lease.service.tuning.always_tracks_errors;
     let loop_end = Arc::new(LoopEnd::new(worker_group.len(), tracks_errors));
-    let coordinating = Coordinating { lease, submission, worker_group, rank, loop_end, custody };
+    let coordinating = Coordinating { lease, submission, worker_group, rank, loop_end, crash_scope };
     *coordinating.loop_end.shortage.lock() = gathered.left_out.clone().map(Shortage::LeftOut);
-    let beats =
-        try_join_all(coordinating.called().into_iter().map(|other| coordinating.beat(other)).collect::<Vec<_>>());
+    let heartbeats =
+        try_join_all(coordinating.called().into_iter().map(|other| coordinating.heartbeat(other)).collect::<Vec<_>>());
     let outcome = tokio::select! {
         biased;
-        Err(outcome) = coordinating.work(gathered, strikes, preparation) => outcome,
+        Err(outcome) = coordinating.work(gathered, blocklist, preparation) => outcome,
         (reporter, retryable_failure) = coordinating.loop_end.retryable_failure() => Outcome::RetryableFailure(reporter, retryable_failure),
-        Err(retryable_failure) = beats => Outcome::RetryableFailure(rank, retryable_failure),
+        Err(retryable_failure) = heartbeats => Outcome::RetryableFailure(rank, retryable_failure),
         Err(outcome) = coordinating.renew() => outcome,
         outcome = coordinating.yield_reservation() => outcome,
     };
@@ -97,7 +97,7 @@ impl Coordinating<'_> {
     async fn work(
         &self,
         gathered: &Gathered,
-        strikes: &Strikes,
+        blocklist: &Blocklist,
         preparation: &PreparationTime,
     ) -> Result<Infallible, Outcome> {
         let (service, record) = (&self.lease.service, self.lease.record());
@@ -119,7 +119,7 @@ impl Coordinating<'_> {
         sizing.tracks_errors = self.loop_end.tracks_errors;
         let start = Start {
             run: record.run.clone(),
-            custody: self.custody.clone(),
+            crash_scope: self.crash_scope.clone(),
             epoch: record.epoch,
             fence: self.lease.fence,
             worker_group: self.worker_group.to_vec(),
@@ -142,7 +142,7 @@ impl Coordinating<'_> {
         let stop_after = replay.as_ref().map(|replay| replay.saved.head.version);
         self.loop_end.begin(&executor, &head, common, own);
         let more_workers =
-            scale_out::look_for_workers(self.lease, &self.loop_end, self.submission, gathered, strikes, preparation);
+            scale_out::look_for_workers(self.lease, &self.loop_end, self.submission, gathered, blocklist, preparation);
         let is_on_probation = record.suspicion.probation.is_some();
         tokio::select! {
             biased;
@@ -151,10 +151,10 @@ impl Coordinating<'_> {
             reviewed = self.review(lost) => reviewed?,
             served = probation::serve(self.lease), if is_on_probation => served?,
             () = more_workers, if !is_on_probation => {}
-            moved = pace::even_out(self.lease, &self.loop_end, &executor.start), if lost.is_none() => moved?,
+            moved = stragglers::even_out(self.lease, &self.loop_end, &executor.start), if lost.is_none() => moved?,
             planned = replan::improve(self.lease, &self.loop_end, &executor), if lost.is_none() => planned?,
         }
-        let is_still_led = self.lease.record().is_led_under(self.lease.fence);
+        let is_still_led = self.lease.record().is_coordinated_under(self.lease.fence);
         Err(if is_still_led { Outcome::RetryableFailure(self.rank, RetryableFailure::Regroup) } else { Outcome::Done })
     }
 
@@ -162,7 +162,7 @@ impl Coordinating<'_> {
     async fn start_worker_group(&self, start: Start) -> Result<(Arc<Executor>, Vec<Holdings>), Outcome> {
         let service = &self.lease.service;
         let request = Request::Start(Box::new(start.clone()));
-        let start_other = |other| roll_call::start(&service.fleet, self.worker_group, self.rank, other, &request);
+        let start_other = |other| fan_out::start(&service.fleet, self.worker_group, self.rank, other, &request);
         let others: Vec<_> = self.called().into_iter().map(start_other).collect();
         let (joined, executor) =
             join(try_join_all(others), Executor::join(&service.executors, start, Some(self.loop_end.clone()))).await;
@@ -177,13 +177,13 @@ impl Coordinating<'_> {
     }
 
     fn called(&self) -> Vec<Rank> {
-        roll_call::called_by_coordinator(&self.lease.service.tuning, self.worker_group.len(), self.rank)
+        fan_out::called_by_coordinator(&self.lease.service.tuning, self.worker_group.len(), self.rank)
     }
 
-    async fn beat(&self, rank: Rank) -> Result<Infallible, RetryableFailure> {
+    async fn heartbeat(&self, rank: Rank) -> Result<Infallible, RetryableFailure> {
         loop {
-            sleep(BEAT_GAP).await;
-            roll_call::beat(
+            sleep(HEARTBEAT_GAP).await;
+            fan_out::heartbeat(
                 &self.lease.service.fleet,
                 self.worker_group,
                 rank,
@@ -203,7 +203,7 @@ impl Coordinating<'_> {
             let (done, left) = (saved.saturating_sub(before), record.facts.iterations.saturating_sub(saved));
             self.lease.reservation.note_progress(began.elapsed(), done, left, service.tuning.admission.turn);
             sleep(RENEWAL_GAP).await;
-            // The coordinator's share ends itself if its link to itself breaks, and is ended by a newer epoch.
+            // The coordinator's executor ends itself if its link to itself breaks, and is ended by a newer epoch.
             let has_left = self.loop_end.has_begun() && service.executors.get(self.lease.fence).is_none();
             if has_left || service.fleet.is_draining() {
                 return Err(Outcome::RetryableFailure(self.rank, RetryableFailure::Regroup));

@@ -20,7 +20,7 @@ pub(crate) async fn diagnose(fleet: &Arc<Fleet>, worker_group: &[Member], retrya
     let &RetryableFailure::Lost { worker, is_dead, .. } = retryable_failure else { return };
     let Some(lost) = worker_group.get(worker) else { return };
     // A process that has died may be back already. One that answers after a silence may only have a bad link.
-    if !is_dead && fleet.enlist(lost).await.is_some() {
+    if !is_dead && fleet.health_check(lost).await.is_some() {
         return;
     }
     let members = fleet.known();

@@ -14,7 +14,7 @@ use baton_submission::{Definition, MAX_WORKFLOW_BYTES, demand};
 use crate::{CoordinatorService, sharding};
 
 /// Tells the worker group of a submission, if that is all the workers and they are few.
-pub fn foretell(service: &Arc<CoordinatorService>, request: &Submit, definition: &Definition) {
+pub fn plan_ahead(service: &Arc<CoordinatorService>, request: &Submit, definition: &Definition) {
     let (worker_group, rows, tuning) = (service.fleet.known(), definition.rows(), &service.tuning);
     let takes_all = demand::workers(request, rows, tuning) >= worker_group.len();
     if !takes_all || worker_group.len() >= tuning.grid_from_workers || definition.workflow_bytes() > MAX_WORKFLOW_BYTES
@@ -23,7 +23,7 @@ pub fn foretell(service: &Arc<CoordinatorService>, request: &Submit, definition:
     }
     let sizing = sharding::sizing(service, &sharding::layout(service, rows, 0, &worker_group), &worker_group);
     let (owner, id, definition) = (request.owner.clone(), request.id.clone(), definition.clone());
-    let forecast = Arc::new(Request::Expect(Box::new(Forecast { owner, id, definition, sizing })));
+    let forecast = Arc::new(Request::PlanAhead(Box::new(Forecast { owner, id, definition, sizing })));
     for member in worker_group.iter() {
         let (fleet, member, forecast) = (service.fleet.clone(), member.clone(), forecast.clone());
         service.fleet.host.spawn(async move { _ = fleet.call(&member, &*forecast).await });

@@ -61,7 +61,8 @@ impl Lease {
         let mut entry = self.entry.lock().await;
         let mut asked_at = Instant::now();
         loop {
-            let mut record = entry.record.clone().filter(|record| record.is_led_under(self.fence)).ok_or(Deposed)?;
+            let mut record =
+                entry.record.clone().filter(|record| record.is_coordinated_under(self.fence)).ok_or(Deposed)?;
             let now = Instant::now();
             if record.phase == Phase::Running {
                 let counted = self.record.lock().usage.time;
@@ -100,7 +101,7 @@ impl Lease {
     /// for as long as that lasts.
     async fn ask_witnesses(&self) -> Result<(), Deposed> {
         let seen = self.service.registry.witness.consult(&self.run.id).await;
-        let is_over = |seen: RunRecord| seen.age() > self.record().age() && !seen.is_led_under(self.fence);
+        let is_over = |seen: RunRecord| seen.age() > self.record().age() && !seen.is_coordinated_under(self.fence);
         if seen.is_some_and(is_over) { Err(Deposed) } else { Ok(()) }
     }
 }

@@ -8,9 +8,9 @@
 //! | `takeover`, `reconciler`, `offer` | finding the runs that have no coordinator, and getting them admitted |
 //! | `coordinate`, `epoch`, `lease` | one epoch after another; one of them; and its fenced writes to the record |
 //! | `worker_group`, `sharding`, `forecast` | choosing an epoch's workers and shards, and having them plan early |
-//! | `preparation`, `leftovers`, `streams` | who reads which split, before the loop and in it |
+//! | `preparation`, `work_stealing`, `streams` | who reads which split, before the loop and in it |
 //! | `loop_end`, `saver`, `replay` | opening versions, saving them, and computing lost ones again |
-//! | `pace`, `scale_out`, `replan` | ending an epoch on purpose: for stragglers, for more workers, for a better plan |
+//! | `stragglers`, `scale_out`, `replan` | ending an epoch on purpose: for stragglers, for more workers, for a better plan |
 //! | `failures`, `unreadable`, `full_disks` | machines that keep failing, cannot read, or cannot spill |
 //! | `quarantine`, `probation` | runs that crash workers |
 //! | `readings` | a run's counts of rows and time, which are archived when it ends |
@@ -21,10 +21,8 @@ mod failures;
 mod forecast;
 mod full_disks;
 mod lease;
-mod leftovers;
 mod loop_end;
 mod offer;
-mod pace;
 mod preparation;
 mod probation;
 mod quarantine;
@@ -35,9 +33,11 @@ mod replay;
 mod saver;
 mod scale_out;
 mod sharding;
+mod stragglers;
 mod streams;
 mod takeover;
 mod unreadable;
+mod work_stealing;
 mod worker_group;
 
 use std::sync::Arc;
@@ -51,11 +51,11 @@ use baton_submission::{Submissions, Tuning};
 use serde::{Deserialize, Serialize};
 
 pub use crate::{
-    forecast::foretell,
+    forecast::plan_ahead,
     offer::Offer,
     quarantine::UnreportedCrash,
     readings::Readings,
-    takeover::{Duties, begin, consider},
+    takeover::{CoordinatorTasks, begin, consider},
 };
 
 /// What a worker needs to coordinate runs, and the runs that it is coordinating.
@@ -81,7 +81,7 @@ pub struct CoordinatorService {
     /// How this worker's last process died.
     pub unreported_crash: UnreportedCrash,
     /// The runs that it sees to.
-    pub duties: Duties,
+    pub tasks: CoordinatorTasks,
 }
 
 /// A call to a worker as a possible coordinator. The answer is yes or no.
@@ -125,7 +125,7 @@ impl CoordinatorService {
                 takeover::accept(self, &id, offer);
                 true
             }
-            Request::Coordinates(id) => self.duties.is_coordinating(&id),
+            Request::Coordinates(id) => self.tasks.is_coordinating(&id),
             Request::IsAtWork(run) => quarantine::is_at_work(self, run),
         }
     }

@@ -21,8 +21,8 @@ use tokio::time::sleep;
 
 use crate::{
     lease::Lease,
-    leftovers::Leftovers,
     streams::{Batches, announce_batches, await_batches, share_out_batches},
+    work_stealing::SplitPool,
     worker_group::Shortage,
 };
 
@@ -30,7 +30,7 @@ const SAVED_POLL: Duration = Duration::from_millis(10);
 
 pub(crate) struct LoopEnd {
     pub ledger: Shared<LoopLedger>,
-    pub leftovers: Leftovers,
+    pub split_pool: SplitPool,
     /// Whether the epoch's plan carries errors as values. Only then does a failed expression fail the run.
     pub(crate) tracks_errors: bool,
     pub batches: Batches,
@@ -53,10 +53,10 @@ pub(crate) struct LoopEnd {
 
 impl LoopEnd {
     pub(crate) fn new(workers: usize, tracks_errors: bool) -> Self {
-        let (leftovers, has_begun, is_replaying, retryable_failure, obstacle, awaited) = Default::default();
+        let (split_pool, has_begun, is_replaying, retryable_failure, obstacle, awaited) = Default::default();
         Self {
             ledger: Shared::new(Ledger::new(workers, 1, 0)),
-            leftovers,
+            split_pool,
             outgrown_at: Mutex::default(),
             tracks_errors,
             batches: Batches::default(),
@@ -73,7 +73,7 @@ impl LoopEnd {
 
     /// Puts the checkpoint's states back on the back edge, and opens the work before the loop.
     pub(crate) fn begin(&self, executor: &Arc<Executor>, head: &Head, mut common: Work, mut own: Vec<Work>) {
-        common.with_leftovers = self.leftovers.hold_back(executor, &mut own);
+        common.may_steal = self.split_pool.hold_back(executor, &mut own);
         self.ledger.update(|ledger| {
             *ledger =
                 Ledger::new(self.workers, executor.plan.graph.in_flight, head.version).with_relays(executor.has_grid());
@@ -138,7 +138,8 @@ impl LoopEnd {
         }
     }
 
-    /// Opens no further version, and waits until those under way are saved, so that the next epoch has none to do again.
+    /// Opens no further version, and waits until those under way are saved, so that the next epoch has none to do
+    /// again.
     pub(crate) async fn wind_down(&self, lease: &Lease) {
         let newest = self.ledger.update(Ledger::wind_down);
         while lease.record().saved_version() < newest {
@@ -215,7 +216,7 @@ impl Feedback for LoopEnd {
     }
 
     fn take_split(&self, stage: StageId) -> Option<Piece> {
-        self.leftovers.take(stage)
+        self.split_pool.take(stage)
     }
 
     fn fault(&self, reporter: Rank, version: Version, fault: Fault) {

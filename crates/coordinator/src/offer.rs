@@ -1,5 +1,5 @@
 //! From the queue to a coordinator. Whoever is given a run waits for its turn; the scheduler then names a placement,
-//! and one of it to coordinator.
+//! and one of its workers as the coordinator.
 
 use std::{sync::Arc, time::Duration};
 

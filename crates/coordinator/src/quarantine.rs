@@ -1,7 +1,7 @@
 //! The last defence against a run that crashes workers. The policy is in [`baton_protocol::crashes`].
 //!
-//! A crash is written to the catalog by the dying process if it can, and again by its successor. A coordinator reads the
-//! log before each epoch but a run's first, and a worker that delivers to a database before each page.
+//! A crash is written to the catalog by the dying process if it can, and again by its successor. A coordinator reads
+//! the log before each epoch but a run's first, and a worker that delivers to a database before each page.
 
 use std::{sync::Arc, time::Duration};
 
@@ -11,7 +11,7 @@ use baton_protocol::{
     crashes::{Crash, CrashLog, RunTag, tag_of},
     record::RunRecord,
 };
-use baton_runtime::Custody;
+use baton_runtime::CrashScope;
 use tokio::time::sleep;
 
 use crate::{CoordinatorService, consider};
@@ -82,8 +82,8 @@ async fn review(service: &Arc<CoordinatorService>, id: &str, log: &CrashLog) -> 
 }
 
 impl CoordinatorService {
-    /// Does `work` for a run outside its epochs, so that a crash in it counts against the run. If the run is quarantined
-    /// or the catalog does not answer, gives the reason instead.
+    /// Does `work` for a run outside its epochs, so that a crash in it counts against the run. If the run is
+    /// quarantined or the catalog does not answer, gives the reason instead.
     pub async fn on_behalf_of<T>(
         self: &Arc<Self>,
         id: &str,
@@ -97,7 +97,7 @@ impl CoordinatorService {
         if let Some(reason) = record.as_ref().and_then(RunRecord::quarantine) {
             return Err(reason.into());
         }
-        let _permit = service.executors.isolate(&Custody::outside_epochs(tag, &log)).await;
+        let _permit = service.executors.isolate(&CrashScope::outside_epochs(tag, &log)).await;
         Ok(attribute_future(tag, work).await)
     }
 }

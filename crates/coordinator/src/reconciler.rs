@@ -13,11 +13,11 @@ use crate::{CoordinatorService, consider};
 
 /// A coordinator writes to its record at least twice in this time.
 const GLANCE_GAP: Duration = Duration::from_secs(1);
-/// Each member lengthens the pause between reconcilers by this, so that the catalog's load does not grow with the
+/// Each member lengthens the pause between rounds by this, so that the catalog's load does not grow with the
 /// fleet.
 const PAUSE_PER_MEMBER: Duration = Duration::from_millis(100);
 /// Records are read more rarely still: each entry read, times the members, lengthens the pause by this. So all
-/// reconcilers together read about 2,000 entries a second, however many workers and finished runs there are.
+/// workers together read about 2,000 entries a second, however many workers and finished runs there are.
 const PAUSE_PER_ENTRY: Duration = Duration::from_millis(1);
 /// In a fleet of at most so many, every worker reads the records as soon as it starts.
 const EAGER_MEMBERS: usize = 64;
@@ -53,15 +53,15 @@ impl Rounds {
         // Until it has read the records, a worker cannot answer for a run without the catalog. So not a round later.
         let due = *self.due.get_or_insert_with(|| after(if may_begin { 0 } else { GUESSED_ENTRIES }));
         if Instant::now() >= due {
-            self.due = Some(after(reconciler(service).await?));
+            self.due = Some(after(reconcile(service).await?));
         }
         sleep(GLANCE_GAP).await;
         Ok(())
     }
 }
 
-/// Gives how many entries it has read.
-async fn reconciler(service: &Arc<CoordinatorService>) -> Result<usize, Unavailable> {
+/// One round. Gives how many entries it has read.
+async fn reconcile(service: &Arc<CoordinatorService>) -> Result<usize, Unavailable> {
     let members = service.fleet.read_all().await?;
     let (mut entries, mut sequences, mut tombstones) = (members.len(), BTreeMap::new(), Vec::new());
     for is_first in [true, false] {

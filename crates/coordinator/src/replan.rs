@@ -8,7 +8,7 @@ use std::{future::pending, sync::Arc};
 use baton_optimizer::Replanning;
 use baton_plan::{Replan, Strategy};
 use baton_protocol::{bounds::MAX_REVISION_BYTES, codec, ledger::Ledger, record::RunRecord, replans::stretch_of};
-use baton_runtime::{Executor, roll_call};
+use baton_runtime::{Executor, fan_out};
 
 use crate::{
     lease::{Deposed, Lease},
@@ -42,9 +42,9 @@ pub(crate) async fn improve(lease: &Lease, loop_end: &LoopEnd, executor: &Arc<Ex
         if iterations == 0 {
             return pending().await;
         }
-        let mut asked = roll_call::called_by_coordinator(&start.tuning, start.worker_group.len(), start.coordinator);
+        let mut asked = fan_out::called_by_coordinator(&start.tuning, start.worker_group.len(), start.coordinator);
         asked.push(start.coordinator);
-        let Some(counts) = roll_call::statistics(&service.fleet, start, asked, stretches - 1, Vec::new()).await else {
+        let Some(counts) = fan_out::statistics(&service.fleet, start, asked, stretches - 1, Vec::new()).await else {
             continue;
         };
         let (plan, replanning) = (executor.plan.clone(), start.tuning.replanning);

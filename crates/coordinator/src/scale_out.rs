@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     lease::Lease,
     loop_end::LoopEnd,
-    worker_group::{self, Gathered, Shortage, Strikes},
+    worker_group::{self, Blocklist, Gathered, Shortage},
 };
 
 const LOOK_GAP: Duration = Duration::from_secs(1);
@@ -38,7 +38,7 @@ pub(crate) async fn look_for_workers(
     loop_end: &LoopEnd,
     submission: &Submission,
     gathered: &Gathered,
-    strikes: &Strikes,
+    blocklist: &Blocklist,
     preparation: &PreparationTime,
 ) {
     let (service, began, before) = (&lease.service, Instant::now(), lease.record().saved_version());
@@ -70,7 +70,7 @@ pub(crate) async fn look_for_workers(
             if !(may_grow || is_on_one_machine || loop_end.shortage.lock().is_some()) {
                 continue;
             }
-            let now = worker_group::gather(service, &record.workers, wanted, submission, strikes).await;
+            let now = worker_group::gather(service, &record.workers, wanted, submission, blocklist).await;
             *loop_end.shortage.lock() = match &now {
                 Ok(now) => now.left_out.clone().filter(|_| gathered.worker_group.len() < wanted).map(Shortage::LeftOut),
                 Err(reason) => is_on_one_machine.then(|| Shortage::OneMachine(reason.clone())),

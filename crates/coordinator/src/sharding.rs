@@ -9,7 +9,7 @@ use baton_submission::Submission;
 use crate::{CoordinatorService, worker_group::names};
 
 /// A lost or slow worker's shards go to this many others, which each get a sixteenth more to do.
-const HEIRS: usize = 16;
+const SUCCESSORS: usize = 16;
 /// A very wide worker group makes do with fewer, as each sender keeps rows waiting for every shard.
 const MOST_SHARDS: usize = 8000;
 const MOST_SHARDS_EACH: u64 = 64;
@@ -22,7 +22,7 @@ pub(crate) fn layout(service: &CoordinatorService, rows: u64, footprint_bytes: u
     let tuning = &service.tuning;
     let threads = threads(worker_group);
     let affordable = |rows_each: u64| (rows / rows_each) as usize / worker_group.len();
-    let to_spread = HEIRS.min(affordable(tuning.rows_per_spreading_shard)).min(MOST_SHARDS / worker_group.len());
+    let to_spread = SUCCESSORS.min(affordable(tuning.rows_per_spreading_shard)).min(MOST_SHARDS / worker_group.len());
     let shards_each = affordable(tuning.rows_per_shard).clamp(1, threads).max(to_spread / threads * threads);
     // The shards that are being worked on should take no more than half of the memory for tables. If all together are
     // more than the whole, rows at rest fill it, and what lanes take all of a sudden must fit the little that is left.

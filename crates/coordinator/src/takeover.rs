@@ -18,54 +18,54 @@ const LOOK_GAP: Duration = Duration::from_millis(200);
 
 /// The runs that this worker coordinates, or is thinking of coordinating.
 #[derive(Default)]
-pub struct Duties(Shared<BTreeMap<String, Duty>>);
+pub struct CoordinatorTasks(Shared<BTreeMap<String, Task>>);
 
 #[derive(Default)]
-struct Duty {
+struct Task {
     is_coordinating: bool,
-    /// Something has happened since the record was read, so it must be read again before the duty is laid down.
+    /// Something has happened since the record was read, so it must be read again before the task ends.
     is_asked_again: bool,
     offer: Option<Offer>,
 }
 
-impl Duties {
+impl CoordinatorTasks {
     /// Whether this worker is the coordinator of the run with this id, or is trying to become it.
     pub fn is_coordinating(&self, id: &str) -> bool {
-        self.0.peek(|duties| duties.get(id).is_some_and(|duty| duty.is_coordinating))
+        self.0.peek(|tasks| tasks.get(id).is_some_and(|task| task.is_coordinating))
     }
 
     /// Waits for as long as this worker sees to the run, and so reads its record now and then.
-    pub async fn until_laid_down(&self, id: &str) {
-        self.0.until(|duties| !duties.contains_key(id)).await;
+    pub async fn until_ended(&self, id: &str) {
+        self.0.until(|tasks| !tasks.contains_key(id)).await;
     }
 
     fn set_coordinating(&self, id: &str, is_coordinating: bool) {
-        self.0.update(|duties| {
-            duties.get_mut(id).expect("only its own task lays a duty down").is_coordinating = is_coordinating
+        self.0.update(|tasks| {
+            tasks.get_mut(id).expect("only a task itself removes its entry").is_coordinating = is_coordinating
         });
     }
 
     /// Gives whether a task must be started for it.
     fn take_up(&self, id: &str, offer: Option<Offer>) -> bool {
-        self.0.update(|duties| {
-            let is_known = duties.contains_key(id);
-            let duty = duties.entry(id.into()).or_default();
-            (duty.is_asked_again, duty.offer) = (is_known, offer.or(duty.offer.take()));
+        self.0.update(|tasks| {
+            let is_known = tasks.contains_key(id);
+            let task = tasks.entry(id.into()).or_default();
+            (task.is_asked_again, task.offer) = (is_known, offer.or(task.offer.take()));
             !is_known
         })
     }
 
     /// The placement that this worker has been offered for the run, as its record was in `epoch`.
     pub(crate) fn take_offer(&self, id: &str, epoch: Epoch) -> Option<Placement> {
-        let offer = self.0.update(|duties| duties.get_mut(id)?.offer.take())?;
+        let offer = self.0.update(|tasks| tasks.get_mut(id)?.offer.take())?;
         (offer.epoch == epoch).then_some(offer.placement)
     }
 
     /// Gives whether the task may end.
-    fn lay_down(&self, id: &str) -> bool {
-        self.0.update(|duties| {
-            let is_asked_again = duties.get_mut(id).is_some_and(|duty| std::mem::take(&mut duty.is_asked_again));
-            !is_asked_again && duties.remove(id).is_some()
+    fn try_to_end(&self, id: &str) -> bool {
+        self.0.update(|tasks| {
+            let is_asked_again = tasks.get_mut(id).is_some_and(|task| std::mem::take(&mut task.is_asked_again));
+            !is_asked_again && tasks.remove(id).is_some()
         })
     }
 }
@@ -87,7 +87,7 @@ pub fn begin(service: &Arc<CoordinatorService>, id: &str, entry: Entry) {
 }
 
 fn take_up(service: &Arc<CoordinatorService>, id: &str, offer: Option<Offer>, mut fresh: Option<Entry>) {
-    if !service.duties.take_up(id, offer) {
+    if !service.tasks.take_up(id, offer) {
         return;
     }
     let (this, id) = (service.clone(), id.to_owned());
@@ -95,11 +95,11 @@ fn take_up(service: &Arc<CoordinatorService>, id: &str, offer: Option<Offer>, mu
         loop {
             // Without a catalog no one can coordinate. The reconciler asks again when it is back.
             if let Ok(Some(epoch)) = if fresh.is_some() { Ok(Some(0)) } else { vacancy(&this, &id).await } {
-                this.duties.set_coordinating(&id, true);
+                this.tasks.set_coordinating(&id, true);
                 let _ = coordinate(&this, &id, epoch, fresh.take()).await;
-                this.duties.set_coordinating(&id, false);
+                this.tasks.set_coordinating(&id, false);
             }
-            if this.duties.lay_down(&id) {
+            if this.tasks.try_to_end(&id) {
                 return;
             }
         }

@@ -14,7 +14,7 @@ use crate::{Request, lease::Lease};
 
 /// If no worker can read, the run would otherwise go from coordinator to coordinator as fast as the store can refuse.
 const RESIGNING_GAP: Duration = Duration::from_millis(500);
-/// A worker that has failed to read leads all the same, if no other has begun to in this time.
+/// A worker that has failed to read coordinates anyway, if no other has begun to in this time.
 const OTHERS_HEAD_START: Duration = Duration::from_secs(2);
 
 /// Breaks if this worker coordinates no longer.
@@ -35,10 +35,10 @@ pub(crate) async fn note(lease: &Lease, worker_group: &[Member], unable: &Member
         return ControlFlow::Continue(());
     }
     let unable = lease.record().retry_status.unable;
-    let mut heirs = Vec::from_iter(worker_group.iter().filter(|member| member.name != service.fleet.me.name));
-    heirs.sort_by_key(|member| unable.contains(&member.name));
-    for heir in heirs {
-        if matches!(service.fleet.call(heir, &Request::Coordinate(lease.run.id.clone(), None)).await, Ok(true)) {
+    let mut successors = Vec::from_iter(worker_group.iter().filter(|member| member.name != service.fleet.me.name));
+    successors.sort_by_key(|member| unable.contains(&member.name));
+    for successor in successors {
+        if matches!(service.fleet.call(successor, &Request::Coordinate(lease.run.id.clone(), None)).await, Ok(true)) {
             break;
         }
     }

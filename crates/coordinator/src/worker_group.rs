@@ -8,9 +8,9 @@ use std::{
 use baton_cluster::{Fleet, machines, partial_partitions};
 use baton_protocol::{
     Rank,
-    admission::Lineup,
+    admission::WorkerRing,
     copies::{DURABLE_COPIES, Member},
-    partial_partitions::outcasts,
+    partial_partitions::workers_to_exclude,
 };
 use baton_runtime::RetryableFailure;
 use baton_submission::Submission;
@@ -20,17 +20,17 @@ use tokio::time::{Instant, timeout};
 use crate::CoordinatorService;
 
 /// A worker that is alive, and yet has had a part in this many retryable failures, is left out for a while.
-const STRIKES_TO_SHUN: u32 = 2;
+const FAILURES_TO_BLOCK: u32 = 2;
 /// A coordinator cannot leave itself out. After this many it lets another coordinator.
-const STRIKES_TO_RESIGN: u32 = 4;
-const STRIKE_TIME: Duration = Duration::from_secs(30);
+const FAILURES_TO_RESIGN: u32 = 4;
+const BLAME_TIME: Duration = Duration::from_secs(30);
 
 /// Blame for retryable failures that no death explains, nor any partial partition: a link that only loses packets, or a
-/// machine's own trouble.
+/// machine's own fault.
 #[derive(Default)]
-pub(crate) struct Strikes(BTreeMap<String, (u32, Instant)>);
+pub(crate) struct Blocklist(BTreeMap<String, (u32, Instant)>);
 
-impl Strikes {
+impl Blocklist {
     pub fn note(
         &mut self,
         fleet: &Fleet,
@@ -52,7 +52,7 @@ impl Strikes {
             RetryableFailure::Local(_) | RetryableFailure::DamagedSpill => blamed.push(&worker_group[reporter]),
             // The reporter has already tried for many seconds.
             RetryableFailure::Unreadable(_) | RetryableFailure::CannotSpill(_) => {
-                self.shun(&worker_group[reporter].name)
+                self.block(&worker_group[reporter].name)
             }
             RetryableFailure::Missing(_)
             | RetryableFailure::NoRoom(_)
@@ -66,16 +66,16 @@ impl Strikes {
         }
     }
 
-    pub fn shun(&mut self, name: &str) {
-        self.0.insert(name.into(), (self.against(name).max(STRIKES_TO_SHUN), Instant::now()));
+    pub fn block(&mut self, name: &str) {
+        self.0.insert(name.into(), (self.against(name).max(FAILURES_TO_BLOCK), Instant::now()));
     }
 
     pub fn should_resign(&self, name: &str) -> bool {
-        self.against(name) >= STRIKES_TO_RESIGN
+        self.against(name) >= FAILURES_TO_RESIGN
     }
 
     fn against(&self, name: &str) -> u32 {
-        self.0.get(name).filter(|(_, newest)| newest.elapsed() < STRIKE_TIME).map_or(0, |(strikes, _)| *strikes)
+        self.0.get(name).filter(|(_, newest)| newest.elapsed() < BLAME_TIME).map_or(0, |(count, _)| *count)
     }
 }
 
@@ -90,8 +90,8 @@ pub(crate) async fn look_for_partial_partitions(
     let RetryableFailure::Lost { worker, is_dead: false, .. } = retryable_failure else { return };
     let Some(lost) = worker_group.get(*worker) else { return };
     let pair = [&worker_group[reporter], lost];
-    if pair.iter().all(|member| member.name != fleet.me.name) && fleet.enlist(lost).await.is_some() {
-        partial_partitions::chart(fleet, worker_group, pair).await;
+    if pair.iter().all(|member| member.name != fleet.me.name) && fleet.health_check(lost).await.is_some() {
+        partial_partitions::find_extent(fleet, worker_group, pair).await;
     }
 }
 
@@ -131,19 +131,19 @@ pub(crate) async fn gather(
     placement: &[String],
     wanted: usize,
     submission: &Submission,
-    strikes: &Strikes,
+    blocklist: &Blocklist,
 ) -> Result<Gathered, String> {
     let fleet = &service.fleet;
     let members = fleet.refresh().await.unwrap_or_else(|_| fleet.known());
     // The gaps in a placement are filled as the scheduler fills them, so that later runs find this one's tables.
-    let mut others = Vec::from_iter(Lineup::new(&members, submission.demand.data).around(placement));
+    let mut others = Vec::from_iter(WorkerRing::new(&members, submission.demand.data).around(placement));
     others.retain(|member| !member.draining && member.name != fleet.me.name);
 
     let mut worker_group = vec![fleet.me.clone()];
     let (mut untried, mut reports) = (others.clone(), BTreeMap::new());
     let mut has_partial_partition = !fleet.partial_partitions.names().is_empty();
     let (definition, mut unable) = (&submission.definition, Vec::new());
-    untried.retain(|member| strikes.against(&member.name) < STRIKES_TO_SHUN);
+    untried.retain(|member| blocklist.against(&member.name) < FAILURES_TO_BLOCK);
     let backed_off = fleet.backed_off();
     let failures = |member: &Member| backed_off.failures(&member.machine);
     // The run depends on this machine anyway, for as long as this worker coordinates it.
@@ -161,7 +161,7 @@ pub(crate) async fn gather(
             break;
         }
         let asked: Vec<_> = untried.drain(..untried.len().min(wanted - worker_group.len())).collect();
-        let answers = asked.iter().map(|member| timeout(time_limit, fleet.enlist(member)));
+        let answers = asked.iter().map(|member| timeout(time_limit, fleet.health_check(member)));
         let answers = join_all(answers.collect::<Vec<_>>()).await;
         // If the next are as slow, the fault may well be this worker's.
         time_limit = Duration::MAX;
@@ -173,11 +173,11 @@ pub(crate) async fn gather(
             reports.insert(member.name.clone(), partial_partitions);
             if definition.is_among(&outages) { &mut unable } else { &mut worker_group }.push(member.clone());
         }
-        let outcasts = outcasts(&reports);
-        has_partial_partition |= !outcasts.is_empty();
-        reports.retain(|name, _| !outcasts.contains(name));
-        worker_group.retain(|member| !outcasts.contains(&member.name));
-        unable.retain(|member| !outcasts.contains(&member.name));
+        let excluded = workers_to_exclude(&reports);
+        has_partial_partition |= !excluded.is_empty();
+        reports.retain(|name, _| !excluded.contains(name));
+        worker_group.retain(|member| !excluded.contains(&member.name));
+        unable.retain(|member| !excluded.contains(&member.name));
     }
     // If so many cannot read, the store itself is down. The run waits for it with the worker group that has its tables.
     // Mounts fail machine by machine, so a run over a folder goes on for as long as two machines can read it.
@@ -197,7 +197,7 @@ pub(crate) async fn gather(
     // With a second machine in the worker group, its loss is noticed at once, and so is the coordinator's.
     if machines(&worker_group) < DURABLE_COPIES {
         others.retain(|member| member.machine != fleet.me.machine);
-        let blame = |member: &Member| (failures(member), strikes.against(&member.name));
+        let blame = |member: &Member| (failures(member), blocklist.against(&member.name));
         let least_blame = others.iter().map(|member| blame(member)).min();
         let (likely, unlikely) = others.iter().partition(|member| Some(blame(member)) == least_blame);
         let second = match first_available(fleet, likely).await {
@@ -215,7 +215,8 @@ pub(crate) async fn gather(
     let left_out = backed_off.reason(&Vec::from_iter(labels(failing))).filter(|_| worker_group.len() < wanted);
     let steadiest = worker_group.iter().min_by_key(|member| failures(member));
     let successor = steadiest.filter(|member| failures(member) < failures(&fleet.me)).cloned();
-    // A failure in this epoch is counted on from here, and a worker's own entry may not have its machine's last one yet.
+    // A failure in this epoch is counted on from here, and a worker's own entry may not have its machine's last one
+    // yet.
     worker_group.iter_mut().for_each(|member| member.failures = fleet.failures_of(&member.machine));
     worker_group.sort_by(|a, b| a.name.cmp(&b.name));
     // Word of a partial partition outlasts it by a second or so, and that must not cost a run a worker for good.

@@ -17,7 +17,8 @@ use crate::{Parts, unavailable};
 
 const SINK_WRITER_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Where a workflow's sinks go, given each with its line and column. A connection that no worker has ever had is a mistake.
+/// Where a workflow's sinks go, given each with its line and column. A connection that no worker has ever had is an
+/// error.
 pub(crate) async fn destinations(
     parts: &Parts,
     named: Vec<(Destination, usize, usize)>,
@@ -58,9 +59,9 @@ pub(crate) async fn reports(parts: &Parts, record: &RunRecord) -> Result<BTreeMa
 pub(crate) fn require_delivered(record: &RunRecord, reports: &BTreeMap<String, Report>) -> Result<(), Refusal> {
     let mut run = record.status();
     reports.iter().for_each(|(connection, report)| report.describe(connection, &mut run));
-    let Some(arrears) = run.deliveries.iter().find_map(|it| it.arrears(run.saved_version)) else { return Ok(()) };
+    let Some(backlog) = run.deliveries.iter().find_map(|it| it.backlog(run.saved_version)) else { return Ok(()) };
     Err(Refusal::Invalid(format!(
-        "run {} has released rows that its database would never get: {arrears}. `baton status --follow` waits for them, \
+        "run {} has released rows that its database would never get: {backlog}. `baton status --follow` waits for them, \
          and `baton delete --force` drops them",
         run.id
     )))
@@ -68,18 +69,18 @@ pub(crate) fn require_delivered(record: &RunRecord, reports: &BTreeMap<String, R
 
 /// A dead sink writer cannot say that it is, so it is called.
 async fn current_report(parts: &Parts, connection: &str) -> Report {
-    let troubled = |retry_status: String, report| Report { retry_status: Some(retry_status.into()), ..report };
+    let failing = |retry_status: String, report| Report { retry_status: Some(retry_status.into()), ..report };
     let report = match report(parts, connection).await {
         Ok(Some(report)) => report,
-        Ok(None) => return troubled("no worker with this connection has come forward yet".into(), Report::default()),
-        Err(no_quorum) => return troubled(no_quorum.to_string(), Report::default()),
+        Ok(None) => return failing("no worker with this connection has come forward yet".into(), Report::default()),
+        Err(no_quorum) => return failing(no_quorum.to_string(), Report::default()),
     };
     let members = parts.fleet.known();
     let Some(sink_writer) = members.iter().find(|member| member.name == report.sink_writer) else { return report };
     match timeout(SINK_WRITER_TIMEOUT, parts.fleet.call(sink_writer, &Request::Ping)).await {
         Ok(Ok(Reply::Alive { .. })) => report,
         _ => {
-            troubled(format!("{} does not answer; any worker with the connection takes over", sink_writer.name), report)
+            failing(format!("{} does not answer; any worker with the connection takes over", sink_writer.name), report)
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Gives saved versions to clients. This is the only way out for state and rows, and it starts from a linearizable read
-//! of the run's record: so whichever worker is asked, a client sees only what is saved, and never less than before. It ends
-//! at the run's [high watermark](baton_protocol::watermark).
+//! of the run's record: so whichever worker is asked, a client sees only what is saved, and never less than before. It
+//! ends at the run's [high watermark](baton_protocol::watermark).
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -158,8 +158,9 @@ impl Worker {
         let hear_from_coordinator = async {
             let watch = Request::Watch(id.clone(), record.sequence);
             let Some(coordinator) = &record.coordinator else {
-                // A run may stand in the queue for minutes, and most of its followers ask the worker that stands for it.
-                parts.coordinator.duties.until_laid_down(id).await;
+                // A run may stand in the queue for minutes, and most of its followers ask the worker that stands for
+                // it.
+                parts.coordinator.tasks.until_ended(id).await;
                 return sleep(POLL).await;
             };
             if !matches!(

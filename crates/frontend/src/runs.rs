@@ -62,9 +62,9 @@ impl Worker {
         if record.as_ref().is_some_and(|record| !self.may_read(record)) {
             return Role::None;
         }
-        // Between two of its epochs, as when a run is planned again, a coordinator has no share.
+        // Between two of its epochs, as when a run is planned again, a coordinator has no executor.
         let coordinator = record.as_ref().and_then(|record| record.coordinator.as_ref());
-        if parts.coordinator.duties.is_coordinating(id)
+        if parts.coordinator.tasks.is_coordinating(id)
             && coordinator.is_some_and(|coordinator| coordinator.name == parts.fleet.me.name)
         {
             return Role::Coordinator;

@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use baton_catalog::Unavailable;
 use baton_cluster::{Entry, run_errors};
-use baton_coordinator::{begin, consider, foretell};
+use baton_coordinator::{begin, consider, plan_ahead};
 use baton_protocol::{
     Digest, codec,
     record::{Facts, RunRecord},
@@ -25,7 +25,7 @@ impl Worker {
             let (tuning, table_bytes) = (&parts.coordinator.tuning, parts.fleet.me.table_bytes);
             let checked =
                 Submission::new(&parts.plans, &parts.inputs, tuning, table_bytes, &request, &self.clearance).await;
-            checked.inspect(|(submission, ..)| foretell(&parts.coordinator, &request, &submission.definition))
+            checked.inspect(|(submission, ..)| plan_ahead(&parts.coordinator, &request, &submission.definition))
         }));
         let mut found = pin!(try_join(parts.registry.get(id), parts.registry.horizon.read()));
         // The check goes on meanwhile, but a run that exists does not wait for it: its inputs may be gone by now.

@@ -1,4 +1,4 @@
-//! Decides whether a read that has failed on one worker is that machine's trouble, or the run's error.
+//! Decides whether a read that has failed on one worker is that machine's fault, or the run's error.
 //!
 //! It is the run's error only if no worker can do that read, and at least half of the machines have looked and found
 //! the file changed or removed. A machine that is silent, or that cannot see the data at all, is no witness of that.

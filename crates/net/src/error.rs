@@ -28,7 +28,7 @@ pub enum Cause {
     /// No sign of life in time: dead, paused or cut off.
     #[error("is silent")]
     Silent,
-    /// Some other trouble with the socket, perhaps on this machine.
+    /// Some other error of the socket, perhaps on this machine.
     #[error("cannot be reached: {0}")]
     Unreachable(String),
     /// The peer hung up, and gave this reason.

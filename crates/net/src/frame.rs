@@ -5,7 +5,7 @@
 //! ```
 //!
 //! The header has a checksum of its own, so that nobody waits for the body of a damaged length. Its layout and
-//! [`Kind::Farewell`] must stay as they are, because that is how another version of the protocol is told so.
+//! [`Kind::GoAway`] must stay as they are, because that is how another version of the protocol is told so.
 
 use bytes::{Buf, BufMut, Bytes};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
@@ -19,7 +19,7 @@ pub(crate) const HEADER_BYTES: usize = 25;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
     /// The last frame, whose body says why in words.
-    Farewell,
+    GoAway,
     /// Of a link.
     Message,
     /// The number names the call.
@@ -80,7 +80,7 @@ impl Header {
         if xxh3_64(fields) as u32 != checksum.get_u32_le() {
             return Err(Cause::Garbled("a damaged frame header"));
         }
-        let kinds = [Kind::Farewell, Kind::Message, Kind::Request, Kind::Reply, Kind::Ack];
+        let kinds = [Kind::GoAway, Kind::Message, Kind::Request, Kind::Reply, Kind::Ack];
         let kind = *kinds.get(fields.get_u8() as usize).ok_or(Cause::Garbled("an unknown kind of frame"))?;
         let (number, body_bytes, checksum) = (fields.get_u64_le(), fields.get_u32_le() as usize, fields.get_u64_le());
         if body_bytes > MAX_MESSAGE_BYTES {

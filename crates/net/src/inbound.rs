@@ -80,13 +80,13 @@ async fn serve(host: Host, service: Arc<dyn Service>, socket: Socket) {
 /// instead, which does as well.
 async fn hang_up(mut socket: Socket, reason: String) {
     tracing::warn!("closing a connection: {reason}");
-    let farewell = async {
-        outbox::write(&mut socket, vec![Frame { kind: Kind::Farewell, number: 0, parts: vec![reason.into()] }]).await?;
+    let go_away = async {
+        outbox::write(&mut socket, vec![Frame { kind: Kind::GoAway, number: 0, parts: vec![reason.into()] }]).await?;
         socket.shutdown().await?;
         // Closing with bytes unread would send a reset, which can overtake the reason.
         tokio::io::copy(&mut socket, &mut tokio::io::sink()).await
     };
-    let _: Result<io::Result<u64>, _> = timeout(FAREWELL_WITHIN, farewell).await;
+    let _: Result<io::Result<u64>, _> = timeout(FAREWELL_WITHIN, go_away).await;
 }
 
 /// The other end, and what it is owed.
@@ -119,7 +119,7 @@ impl Caller {
                     Ok(())
                 }
                 Kind::Request => self.answer(host, service.clone(), header.number, body),
-                Kind::Reply | Kind::Ack | Kind::Farewell => Err(Cause::Garbled("a frame in the wrong direction")),
+                Kind::Reply | Kind::Ack | Kind::GoAway => Err(Cause::Garbled("a frame in the wrong direction")),
             });
             let count = match read.await {
                 Ok(count) => count,

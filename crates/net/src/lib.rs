@@ -91,8 +91,8 @@ impl Peers {
         Link(self.connection(LINKS, address))
     }
 
-    /// The process at `address` has been replaced. After a power cut, the connections to it would look sound until they are
-    /// used. Those that wait for an answer will find out for themselves.
+    /// The process at `address` has been replaced. After a power cut, the connections to it would look sound until they
+    /// are used. Those that wait for an answer will find out for themselves.
     pub fn hang_up(&self, address: &str) {
         let connections = self.0.connections.iter().filter_map(|table| table.lock().get(address).cloned());
         connections.filter(|connection| connection.is_idle()).for_each(|connection| connection.fail(Cause::Gone));

@@ -43,7 +43,7 @@ async fn listen(socket: &mut (impl AsyncRead + Unpin), connection: &Connection) 
                 Ok(())
             }
             Kind::Ack => connection.take_ack(header.number),
-            Kind::Farewell => Err(Cause::Rejected(String::from_utf8_lossy(&body).into())),
+            Kind::GoAway => Err(Cause::Rejected(String::from_utf8_lossy(&body).into())),
             Kind::Message | Kind::Request => Err(Cause::Garbled("a frame in the wrong direction")),
         });
         if let Err(cause) = read.await {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use baton_catalog::Catalog;
 use baton_cluster::Cluster;
-use baton_coordinator::{CoordinatorService, Duties, Readings, UnreportedCrash};
+use baton_coordinator::{CoordinatorService, CoordinatorTasks, Readings, UnreportedCrash};
 use baton_frontend::{Parts, Worker};
 use baton_host::Host;
 use baton_inputs::Inputs;
@@ -91,7 +91,7 @@ pub fn start(config: Config, host: Host, catalog: Arc<dyn Catalog>) -> Worker {
         tuning,
         quota,
         unreported_crash: UnreportedCrash::new(config.last_crash),
-        duties: Duties::default(),
+        tasks: CoordinatorTasks::default(),
     });
     let services = Services {
         cluster: cluster.clone(),

@@ -2,8 +2,8 @@
 //!
 //! Every failure of a worker ends the epochs that it is in. So a machine that fails again and again is left out of new
 //! epochs, for twice as long each time. The failures are counted in the catalog's list of members, where every
-//! coordinator finds them. The list holds no times, as clocks may disagree: each worker measures the back-off on its own
-//! monotonic clock, from when it saw a count change.
+//! coordinator finds them. The list holds no times, as clocks may disagree: each worker measures the back-off on its
+//! own monotonic clock, from when it saw a count change.
 //!
 //! This decides only where work runs. A wrong count can cost time, and never an answer.
 
@@ -11,8 +11,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-/// The back-off after the second failure in a row. The first has none: it may be a planned restart or a false alarm, and
-/// a worker that was only silent still has its tables.
+/// The back-off after the second failure in a row. The first has none: it may be a planned restart or a false alarm,
+/// and a worker that was only silent still has its tables.
 const FIRST_BACKOFF: Duration = Duration::from_secs(20);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(30 * 60);
 /// A machine's failures are forgiven once it has gone this much longer than its back-off without another.
@@ -120,8 +120,8 @@ impl BackedOff {
         self.0.get(machine).copied().unwrap_or(0)
     }
 
-    /// The most [`Self::failures`] that a machine may have and still be used by a run which has too few workers, and could
-    /// choose among these distinct `machines`.
+    /// The most [`Self::failures`] that a machine may have and still be used by a run which has too few workers, and
+    /// could choose among these distinct `machines`.
     ///
     /// It is their median, so at most half are left out. If most machines keep failing, as in a series of power cuts,
     /// the cause is not in any one of them.

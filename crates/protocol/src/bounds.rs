@@ -1,8 +1,8 @@
 //! How large the entries of the catalog can be.
 //!
-//! Free text is a [`Text`](crate::text::Text), which cuts itself to fit. A name that identifies something cannot be cut,
-//! so it is refused where it enters the system. Every list has a bound. The tests here build the largest entries that
-//! these rules allow. They name every field, so whoever adds one must say how large it can be.
+//! Free text is a [`Text`](crate::text::Text), which cuts itself to fit. A name that identifies something cannot be
+//! cut, so it is refused where it enters the system. Every list has a bound. The tests here build the largest entries
+//! that these rules allow. They name every field, so whoever adds one must say how large it can be.
 
 /// The most bytes in one value of the catalog.
 pub const MAX_ENTRY_BYTES: usize = 1 << 20;

@@ -39,7 +39,8 @@ pub struct Member {
 }
 
 /// All members, in the order in which they are asked to keep a group of a run's files; those that drain come last.
-/// Everyone works out the same order, and it hardly changes when members come and go, so no one records where files are.
+/// Everyone works out the same order, and it hardly changes when members come and go, so no one records where files
+/// are.
 pub fn replicas<'a>(members: &'a [Member], run: &RunKey, group: usize) -> Vec<&'a Member> {
     let seed = Digest::of(run.id.as_bytes()).then(Digest(group as u128));
     let mut order: Vec<&Member> = members.iter().collect();

@@ -77,7 +77,7 @@ impl Destination {
 
 impl Delivery {
     /// What the table lacks of a run's `saved` versions, if anything.
-    pub fn arrears(&self, saved: Version) -> Option<String> {
+    pub fn backlog(&self, saved: Version) -> Option<String> {
         let Self { table, connection, version, .. } = self;
         let why = self.reason.as_ref().map(|reason| format!(" ({reason})")).unwrap_or_default();
         (*version < saved).then(|| format!("`{table}` in `{connection}` has {version} of its {saved} versions{why}"))

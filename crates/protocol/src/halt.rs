@@ -31,8 +31,8 @@ impl RunRecord {
         if let Some(Halt::Quarantine(reason)) = &self.halt { Some(reason) } else { None }
     }
 
-    /// Acts on any crash in `log` that is news: a suspect goes on probation, and a culprit into quarantine. Either loses
-    /// its epoch. Gives whether the record has changed.
+    /// Acts on any crash in `log` that is news: a suspect goes on probation, and a culprit into quarantine. Either
+    /// loses its epoch. Gives whether the record has changed.
     pub fn review_crashes(&mut self, log: &CrashLog) -> bool {
         let Some(evidence) = log.against(self.tag()).filter(|_| !self.is_deleted()) else { return false };
         let newest = evidence.newest();

@@ -1,14 +1,14 @@
 //! Which worker owns which shard.
 //!
 //! Shards are laid out once, for a run's first worker group. When a worker is lost, only its shards move, each to
-//! another heir; so the survivors keep what they have prepared, and share the extra work. Shards also move away from a
-//! worker that is slow.
+//! another successor; so the survivors keep what they have prepared, and share the extra work. Shards also move away
+//! from a worker that is slow.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Rank, bounds::MAX_MOVED_SHARDS, pace::Move};
+use crate::{Rank, bounds::MAX_MOVED_SHARDS, stragglers::Move};
 
 /// See the module.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +32,7 @@ impl Layout {
     pub fn owners(&self, worker_group: &[String]) -> Vec<Rank> {
         let ranks = self.ranks(worker_group);
         let owner = |shard: usize| {
-            let homes = [self.home(shard), shard % ranks.len()].into_iter().chain(self.heirs(shard));
+            let homes = [self.home(shard), shard % ranks.len()].into_iter().chain(self.successors(shard));
             homes.filter_map(|home| ranks[home]).next().expect("a worker group has a worker")
         };
         (0..self.shards).map(owner).collect()
@@ -77,7 +77,7 @@ impl Layout {
     }
 
     /// The places that a shard goes to if its home is gone, in order. The shards of one home begin at different ones.
-    fn heirs(&self, shard: usize) -> impl Iterator<Item = usize> + use<> {
+    fn successors(&self, shard: usize) -> impl Iterator<Item = usize> + use<> {
         let homes = self.homes.len();
         (0..homes - 1).map(move |attempt| (shard + 1 + (shard / homes + attempt) % (homes - 1)) % homes)
     }

@@ -28,7 +28,8 @@ pub enum Resource {
 /// What a run has used so far.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
-    /// For how long it has been running, by its coordinators' monotonic clocks. Time in the queue or paused is left out.
+    /// For how long it has been running, by its coordinators' monotonic clocks. Time in the queue or paused is left
+    /// out.
     pub time: Duration,
     /// The state and the sinks' rows of its saved versions, as one copy of them is stored.
     pub output_bytes: u64,

@@ -1,7 +1,7 @@
 //! A run's entry in the catalog, and every change that may be made to it.
 //!
-//! Each change is one compare-and-swap of the whole record, so the record alone says what is saved and who may save more.
-//! Every field has a [bound](crate::bounds).
+//! Each change is one compare-and-swap of the whole record, so the record alone says what is saved and who may save
+//! more. Every field has a [bound](crate::bounds).
 
 use serde::{Deserialize, Serialize};
 
@@ -251,7 +251,7 @@ impl RunRecord {
     }
 
     /// Whether the epoch with this fence is still the run's own.
-    pub fn is_led_under(&self, fence: Fence) -> bool {
+    pub fn is_coordinated_under(&self, fence: Fence) -> bool {
         self.coordinator.as_ref().is_some_and(|coordinator| coordinator.fence == fence)
     }
 
@@ -408,9 +408,9 @@ mod tests {
         let mut record = led_under(7);
         record.control(Control::Pause).unwrap();
         record.report(Phase::Running, None);
-        assert!(!record.is_led_under(7) && !record.wants_coordinator() && record.phase == Phase::Paused);
+        assert!(!record.is_coordinated_under(7) && !record.wants_coordinator() && record.phase == Phase::Paused);
         record.control(Control::Resume).unwrap();
-        assert!(!record.is_led_under(7) && record.wants_coordinator());
+        assert!(!record.is_coordinated_under(7) && record.wants_coordinator());
     }
 
     #[test]
@@ -422,7 +422,7 @@ mod tests {
             record.review_crashes(&log);
             record.wants_coordinator()
         };
-        assert!(crash(&mut record, 1) && !record.is_led_under(7) && record.suspicion.probation.is_some());
+        assert!(crash(&mut record, 1) && !record.is_coordinated_under(7) && record.suspicion.probation.is_some());
         assert!(!crash(&mut record, 2) && record.phase == Phase::Paused);
         record.control(Control::Resume).unwrap();
         assert!(crash(&mut record, 2) && !crash(&mut record, 3));

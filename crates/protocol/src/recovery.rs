@@ -11,8 +11,8 @@
 //! A change that was under way is thus either found by the recovery, or never acknowledged.
 //!
 //! The witnesses also remember who the machines are. If every worker that answers has an empty disk, no one does, and
-//! the fleet may be new or may have lost its catalog. So each worker is told how many workers to expect, as with Consul's
-//! `bootstrap_expect`, and a cluster is founded only when so many have answered.
+//! the fleet may be new or may have lost its catalog. So each worker is told how many workers to expect, as with
+//! Consul's `bootstrap_expect`, and a cluster is founded only when so many have answered.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,7 +23,8 @@ use crate::{
     copies::{DURABLE_COPIES, Member},
 };
 
-/// How many workers it takes to found a cluster, unless an operator says otherwise. One lost disk then never founds one.
+/// How many workers it takes to found a cluster, unless an operator says otherwise. One lost disk then never founds
+/// one.
 pub const DEFAULT_BOOTSTRAP_EXPECT: usize = DURABLE_COPIES;
 
 /// Orders terms. The upper half counts them. The lower half differs each time, so that a catalog which has forgotten a
@@ -39,9 +40,9 @@ pub struct Term {
     pub incarnation: u64,
     /// Whether enough witnesses have been heard.
     pub is_recovered: bool,
-    /// Random numbers, each drawn by a recovery in which no one remembered an earlier one. Workers with empty disks that
-    /// expect too few others may take an emptied catalog for a new cluster, and by this the others can tell that they
-    /// were not asked.
+    /// Random numbers, each drawn by a recovery in which no one remembered an earlier one. Workers with empty disks
+    /// that expect too few others may take an emptied catalog for a new cluster, and by this the others can tell that
+    /// they were not asked.
     pub origins: BTreeSet<u64>,
     /// The latest [horizon](crate::horizon) that a witness has seen.
     pub horizon_ms: u64,

@@ -30,9 +30,9 @@ pub struct Replan {
     pub reason: Reason,
 }
 
-/// Rows are counted by stretches of an epoch: its `first` version, the next two, the next four and so on. The first tells
-/// most, and the others are for tables that grow. All workers count the same versions, or one that was ahead in such a
-/// table would seem to have a hot key.
+/// Rows are counted by stretches of an epoch: its `first` version, the next two, the next four and so on. The first
+/// tells most, and the others are for tables that grow. All workers count the same versions, or one that was ahead in
+/// such a table would seem to have a hot key.
 pub fn stretch_of(version: Version, first: Version) -> u32 {
     (version + 1 - first).ilog2()
 }

@@ -10,7 +10,7 @@ const MAX_UNABLE: usize = 4;
 /// It stays in the run's record until a version is saved.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RetryStatus {
-    /// Why the last epoch ended, if that was a worker's own trouble or its loss.
+    /// Why the last epoch ended, if that was a worker's own failure or its loss.
     pub cause: Option<Reason>,
     /// The workers that last failed to read an input, or to spill. Others are tried in their place.
     pub unable: Vec<String>,

@@ -24,8 +24,8 @@ pub enum Progress {
     },
 }
 
-/// Whether to go from `workers` to `available`. The least steady newcomer's machine has had so many `failures` in a row,
-/// and each after the first doubles the gain that is asked for.
+/// Whether to go from `workers` to `available`. The least steady newcomer's machine has had so many `failures` in a
+/// row, and each after the first doubles the gain that is asked for.
 pub fn is_worthwhile(progress: Progress, workers: usize, available: usize, failures: u32) -> bool {
     match progress {
         // The run began while most of the fleet was away, as after a power cut, and might take hours to prepare.

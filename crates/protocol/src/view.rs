@@ -264,7 +264,7 @@ pub struct NamedTable {
     pub arrow: Bytes,
 }
 
-/// A mistake in a workflow.
+/// An error in a workflow.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Diagnostic {
     /// Its line in the file, from 1.
@@ -281,8 +281,8 @@ pub struct Diagnostic {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 pub enum Refusal {
-    /// The workflow has mistakes.
-    #[error("the workflow has {} mistake(s)", .0.len())]
+    /// The workflow has errors.
+    #[error("the workflow has {} error(s)", .0.len())]
     Diagnostics(Vec<Diagnostic>),
     /// The request makes no sense, or does not fit the run's phase. Asking again will not help.
     #[error("{0}")]

@@ -1,9 +1,9 @@
 //! Which versions a reader may be shown.
 //!
-//! A commit is in the catalog before the run's witnesses have it, and a catalog that goes back may lose it in between. So
-//! a version is shown only once two witnesses have it, and the run's **high watermark** in the catalog says so, as in
-//! Kafka. A worker that cannot reach two witnesses shows the run up to its watermark. That is never less than any client
-//! has seen, and no recovery can take it back.
+//! A commit is in the catalog before the run's witnesses have it, and a catalog that goes back may lose it in between.
+//! So a version is shown only once two witnesses have it, and the run's **high watermark** in the catalog says so, as
+//! in Kafka. A worker that cannot reach two witnesses shows the run up to its watermark. That is never less than any
+//! client has seen, and no recovery can take it back.
 
 use serde::{Deserialize, Serialize};
 
@@ -30,8 +30,8 @@ impl HighWatermark {
         self.age >= record.age() || (is_of_its_term && self.version >= record.saved_version())
     }
 
-    /// The newest of the record's versions that may be shown, where `term` is the catalog's current one. That is unknown
-    /// if the watermark is behind and is of an earlier term, as it may have gone back with the catalog.
+    /// The newest of the record's versions that may be shown, where `term` is the catalog's current one. That is
+    /// unknown if the watermark is behind and is of an earlier term, as it may have gone back with the catalog.
     pub fn visible(watermark: Option<Self>, record: &RunRecord, term: TermNumber) -> Option<Version> {
         let saved = record.saved_version();
         match watermark.filter(|watermark| watermark.submission == record.facts.submission) {

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 
 use crate::{
     executor::Executor,
-    isolation::{Custody, Isolation, Permit},
+    isolation::{CrashScope, Isolation, Permit},
     memory::{Memory, rest_when_idle},
     message::{Forecast, Message, Reply, Request},
     meter::{Meters, Reading, Survey, gather},
@@ -88,12 +88,12 @@ impl Executors {
 
     /// Whether the run has an executor here, or a job on some thread.
     pub fn is_at_work(&self, run: RunTag) -> bool {
-        self.host.runtime.is_at_work(run) || self.running.lock().values().any(|it| it.start.custody.tag == run)
+        self.host.runtime.is_at_work(run) || self.running.lock().values().any(|it| it.start.crash_scope.tag == run)
     }
 
     /// If the run is suspected of a crash, waits until no other suspect is at work on this worker.
-    pub async fn isolate(&self, custody: &Custody) -> Option<Permit> {
-        self.isolation.admit(&*self.host.runtime, custody).await
+    pub async fn isolate(&self, crash_scope: &CrashScope) -> Option<Permit> {
+        self.isolation.admit(&*self.host.runtime, crash_scope).await
     }
 
     /// The merged reading of those workers that have one and answer.
@@ -104,7 +104,7 @@ impl Executors {
     /// Takes a one-way message. That of an epoch which this worker has left, or was never in, is dropped.
     pub fn receive(&self, Message { fence, from, body }: Message) {
         if let Some(executor) = self.get(fence) {
-            attribute(executor.start.custody.tag, || executor.receive(from, body));
+            attribute(executor.start.crash_scope.tag, || executor.receive(from, body));
         }
     }
 
@@ -115,27 +115,27 @@ impl Executors {
 
     async fn try_answer(self: &Arc<Self>, request: Request) -> Option<Reply> {
         Some(match request {
-            Request::Expect(forecast) => {
+            Request::PlanAhead(forecast) => {
                 let Forecast { owner, id, definition, sizing } = *forecast;
                 self.plans.plan(Turn::brief(&owner, &id), &definition, sizing, &Replan::default()).await;
                 Reply::Yes
             }
             Request::Start(start) => {
-                match attribute_future(start.custody.tag, Executor::join(self, *start, None)).await {
+                match attribute_future(start.crash_scope.tag, Executor::join(self, *start, None)).await {
                     Ok(executor) => Reply::Started(executor.start_row().await),
                     Err(cause) => Reply::Failed(cause),
                 }
             }
-            Request::Beat(fence) => {
+            Request::Heartbeat(fence) => {
                 self.get(fence)?.hear_coordinator();
                 Reply::Alive { draining: self.fleet.is_draining() }
             }
             Request::Effort(fence) => Reply::Efforts(self.get(fence)?.efforts_of_row().await?),
             Request::Statistics(fence, stretch) => Reply::Counts(self.get(fence)?.statistics_of_row(stretch).await?),
-            Request::Leftover(fence, stage) => Reply::Leftover(self.get(fence)?.loop_end.as_ref()?.take_split(stage)),
+            Request::StealSplit(fence, stage) => Reply::Split(self.get(fence)?.loop_end.as_ref()?.take_split(stage)),
             Request::Adopt(fence, shard) => {
                 let executor = self.get(fence)?;
-                attribute_future(executor.start.custody.tag, executor.adopt(shard)).await?;
+                attribute_future(executor.start.crash_scope.tag, executor.adopt(shard)).await?;
                 Reply::Yes
             }
             Request::Rows { fence, table, shard, from_batch } => {

@@ -16,7 +16,7 @@ const LOOK_GAP: Duration = Duration::from_millis(10);
 
 /// How the work of one run is marked, and kept apart from that of others.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Custody {
+pub struct CrashScope {
     /// What a crash in the run's work is reported under.
     pub tag: RunTag,
     is_suspect: bool,
@@ -25,7 +25,7 @@ pub struct Custody {
     fellow_suspects: Vec<RunTag>,
 }
 
-impl Custody {
+impl CrashScope {
     /// For the epoch that this record is about to have.
     pub fn of_epoch(record: &RunRecord, log: &CrashLog) -> Self {
         let (tag, evidence) = (record.tag(), log.against(record.tag()));
@@ -53,12 +53,12 @@ pub struct Permit(Arc<Shared<(RunTag, usize)>>);
 
 impl Isolation {
     /// If the run is a suspect, waits until no other suspect is at work.
-    pub async fn admit(&self, runtime: &dyn Runtime, custody: &Custody) -> Option<Permit> {
-        if !custody.is_suspect {
+    pub async fn admit(&self, runtime: &dyn Runtime, crash_scope: &CrashScope) -> Option<Permit> {
+        if !crash_scope.is_suspect {
             return None;
         }
-        let permit = self.take_turn(custody.tag).await;
-        while custody.fellow_suspects.iter().any(|&other| runtime.is_at_work(other)) {
+        let permit = self.take_turn(crash_scope.tag).await;
+        while crash_scope.fellow_suspects.iter().any(|&other| runtime.is_at_work(other)) {
             sleep(LOOK_GAP).await;
         }
         Some(permit)

@@ -1,8 +1,8 @@
 //! One worker's part in running workflows: stages, the channels between them, marker alignment, and memory.
 //!
 //! For each epoch that it joins, a worker has an [`Executor`]. That runs the versions which the coordinator opens, and
-//! reports their checkpoints and faults. This crate does not use the catalog or the runs' records, and all that it knows
-//! of the coordinator is the [`Feedback`] trait.
+//! reports their checkpoints and faults. This crate does not use the catalog or the runs' records, and all that it
+//! knows of the coordinator is the [`Feedback`] trait.
 //!
 //! | files | what they hold |
 //! | --- | --- |
@@ -11,7 +11,7 @@
 //! | `memory/` | the worker's budget, spilling, and the prepared tables |
 //! | `meter/` | rows, bytes and time, for `baton explain` and the console |
 //! | `message/` | what the workers of an epoch say to each other |
-//! | `roll_call` | the calls that the coordinator and the hubs make to their workers |
+//! | `fan_out` | the calls that the coordinator and the hubs make to their workers |
 //! | `isolation` | keeping apart the runs that are suspected of crashing workers |
 
 /// Emits an event of the trace, if the executor's worker keeps one.
@@ -25,16 +25,16 @@ macro_rules! trace {
 
 mod executor;
 mod executors;
+pub mod fan_out;
 mod isolation;
 mod memory;
 mod message;
 mod meter;
-pub mod roll_call;
 
 pub use crate::{
     executor::{Executor, Feedback, LoopLedger, evaluate_until},
     executors::Executors,
-    isolation::{Custody, Permit},
+    isolation::{CrashScope, Permit},
     memory::{Memory, is_split_wise, split_key},
     message::{
         Body, Effort, Fault, Forecast, Holding, Holdings, Message, Open, Piece, Reply, Request, RetryableFailure,

@@ -34,7 +34,8 @@ impl AdmissionQueue {
         Arc::new(Self { scheduler: Shared::new(Scheduler::new(policy)), opened: Instant::now(), fleet, registry })
     }
 
-    /// Starts the background tasks. `on_expiry` gets the id of each run whose coordinator has stopped renewing its reservation.
+    /// Starts the background tasks. `on_expiry` gets the id of each run whose coordinator has stopped renewing its
+    /// reservation.
     pub fn start(self: &Arc<Self>, on_expiry: impl Fn(&str) + Send + Sync + 'static) {
         let this = self.clone();
         self.fleet.host.spawn(async move {
@@ -106,7 +107,7 @@ async fn keep_time(queue: &AdmissionQueue, on_expiry: impl Fn(&str)) {
     }
 }
 
-/// Frees the reservations and places of runs whose farewell has not arrived, sooner than their leases would.
+/// Frees the reservations and places of runs whose `Leave` has not arrived, sooner than their leases would.
 async fn clear_ended(queue: &AdmissionQueue) {
     loop {
         queue.scheduler.until(|scheduler| !scheduler.is_idle()).await;

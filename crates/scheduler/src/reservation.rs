@@ -125,7 +125,7 @@ impl Drop for Reservation {
     }
 }
 
-/// One call at a time, so that no renewal overtakes the farewell.
+/// One call at a time, so that no renewal overtakes the `Leave`.
 async fn renew(fleet: Arc<Fleet>, lease: Arc<Shared<Lease>>) {
     let mut told = None;
     loop {

@@ -24,18 +24,18 @@ pub(crate) async fn report_speed_probes(fleet: Arc<Fleet>) {
             sleep(gap * SPEED_PROBES).await;
             continue;
         }
-        let mut speed_probes = Vec::new();
+        let mut samples = Vec::new();
         for _ in 0..SPEED_PROBES {
             sleep(gap).await;
-            speed_probes.push(fleet.host.runtime.speed_probe());
+            samples.push(fleet.host.runtime.speed_probe());
         }
         // One interruption says nothing.
-        speed_probes.sort_unstable();
-        speed_probes.pop();
-        let mean = speed_probes.iter().sum::<Duration>() / speed_probes.len() as u32;
-        let speed_probe = (mean + lately.unwrap_or(mean)) / 2;
-        lately = Some(speed_probe);
-        tracing::debug!(?speed_probe, "a speed probe has lately taken so long");
-        ask_scheduler(&fleet, &Request::SpeedProbe(fleet.me.name.clone(), speed_probe)).await;
+        samples.sort_unstable();
+        samples.pop();
+        let mean = samples.iter().sum::<Duration>() / samples.len() as u32;
+        let time = (mean + lately.unwrap_or(mean)) / 2;
+        lately = Some(time);
+        tracing::debug!(?time, "a speed probe has lately taken so long");
+        ask_scheduler(&fleet, &Request::SpeedProbe(fleet.me.name.clone(), time)).await;
     }
 }

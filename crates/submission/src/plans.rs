@@ -54,7 +54,7 @@ impl Plans {
         self.made_of(definition).summary.get_or_try_init(dry_run).await.cloned()
     }
 
-    /// The workflow's graph, or its mistakes.
+    /// The workflow's graph, or its diagnostics.
     async fn graph(&self, turn: Turn, definition: &Definition) -> Result<Arc<Graph>, Vec<Diagnostic>> {
         let compile = || {
             let definition = definition.clone();
@@ -63,7 +63,7 @@ impl Plans {
         self.made_of(definition).graph.get_or_init(compile).await.clone()
     }
 
-    /// Its plan, unless it has mistakes.
+    /// Its plan, unless it has errors.
     pub async fn plan(
         &self,
         turn: Turn,

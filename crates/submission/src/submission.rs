@@ -80,7 +80,7 @@ impl Definition {
         paths: &[InputPath],
         pins: Vec<Result<Snapshot, InputError>>,
     ) -> Result<(Self, Vec<PinnedInput>), Refusal> {
-        // That is no mistake, and the client should try again.
+        // That is not the workflow's error, and the client should try again.
         if let Some(Err(outage)) = pins.iter().find(|pin| matches!(pin, Err(InputError::Io { transient: true, .. }))) {
             return Err(Refusal::Unavailable(outage.to_string()));
         }
@@ -160,7 +160,7 @@ impl Submission {
         let (host, turn) = (&plans.host, Turn::brief(&request.owner, &request.id));
         let workflow = request.workflow.clone();
         let paths = plans.dry_runs.run(turn, move || dry_run::inputs(workflow)).await?;
-        // Before any file is looked at, as even a mistake would tell of its columns.
+        // Before any file is looked at, as even a diagnostic would tell of its columns.
         let sources =
             clearance.sources(&request.data, &Vec::from_iter(paths.iter().map(|input| input.path.clone())))?;
         let root = DataRoot { inputs, name: &request.data, turn };

@@ -32,7 +32,7 @@ pub struct Tuning {
     pub rows_per_worker: u64,
     /// Likewise a shard.
     pub rows_per_shard: u64,
-    /// Likewise a shard that keeps no further thread busy, and is there only so that a worker's share can be spread.
+    /// Likewise a shard that keeps no further thread busy, and is there only so that a worker's rows can be spread.
     pub rows_per_spreading_shard: u64,
     /// The loop takes several shards in one lane, if an exchange would otherwise have a piece for fewer rows than this.
     pub rows_per_piece: u64,

@@ -6,7 +6,7 @@
 //! stops. So no crash can leak a reservation, and a new scheduler knows all that the old one did within a second. Two
 //! schedulers at once admit too much, which costs time and nothing else.
 
-mod floor;
+mod occupancy;
 mod placements;
 mod queue;
 mod run;
@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::{placements::Lineup, scheduler::Scheduler};
+pub use self::{placements::WorkerRing, scheduler::Scheduler};
 use crate::{Digest, Epoch, checkpoint::RunKey};
 
 /// Applicants and coordinators repeat themselves at least this often.
@@ -126,7 +126,8 @@ pub struct Policy {
     pub small_slots: usize,
     /// How many large ones. A few fill each other's waits; more only make all of them end late.
     pub large_slots: usize,
-    /// After this long a run holds no slot, unless it ends soon; and must give its memory to one that has waited as long.
+    /// After this long a run holds no slot, unless it ends soon; and must give its memory to one that has waited as
+    /// long.
     pub turn: Duration,
 }
 

@@ -16,13 +16,13 @@ use crate::{Digest, copies::Member};
 const EXPRESS_ONE_IN: usize = 3;
 
 /// The fleet in the order of one set of data. Workers are given by their positions in `members`.
-pub struct Lineup<'a> {
+pub struct WorkerRing<'a> {
     /// By name.
     members: &'a [Member],
     places: Vec<u64>,
 }
 
-impl<'a> Lineup<'a> {
+impl<'a> WorkerRing<'a> {
     /// `members` are by name.
     pub fn new(members: &'a [Member], data: Digest) -> Self {
         let place = |member: &Member| {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Demand, Placement, floor::tables_on, queue::Obstacle};
+use super::{Demand, Placement, occupancy::tables_on, queue::Obstacle};
 use crate::{Digest, Epoch};
 
 /// A run need not yield until it has run this many times as long as it prepared, as it may have to prepare again.

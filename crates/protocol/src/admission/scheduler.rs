@@ -7,7 +7,7 @@ use std::{
 
 use super::{
     Application, CHOOSY_FROM_WORKERS, Place, Policy, RENEWAL_GAP, Standing, Verdict,
-    floor::{Choice, Floor, Lack, bytes_each, tables_on},
+    occupancy::{Choice, Lack, Occupancy, bytes_each, tables_on},
     queue::{Obstacle, in_turn},
     run::{Reservation, Run, State},
     speed_probes::SpeedProbes,
@@ -129,14 +129,15 @@ impl Scheduler {
         let slowness = self.speed_probes.slowness(members);
         if now >= self.large_due_at {
             self.large_due_at = now + LARGE_GAP;
-            self.admit_size(now, false, Floor::new(members, absent, &slowness, &self.policy, false));
+            self.admit_size(now, false, Occupancy::new(members, absent, &slowness, &self.policy, false));
         }
-        let mut floor = Floor::new(members, absent, &slowness, &self.policy, true);
+        let mut occupancy = Occupancy::new(members, absent, &slowness, &self.policy, true);
         let large = self.runs.values().filter(|run| run.demand.bytes > self.policy.small_bytes);
         large.filter_map(Run::reservation).for_each(|reservation| {
-            floor.note_large(&reservation.placement.workers, !reservation.is_cold || reservation.prepared_at.is_some())
+            occupancy
+                .note_large(&reservation.placement.workers, !reservation.is_cold || reservation.prepared_at.is_some())
         });
-        self.admit_size(now, true, floor);
+        self.admit_size(now, true, occupancy);
     }
 
     /// What to tell whoever has applied for this epoch.
@@ -186,10 +187,10 @@ impl Scheduler {
     /// Goes through one queue. The first run that has no room is counted as if it were admitted, so that those behind
     /// it take only what it will not need. So is any lean run that has waited for a turn, as it holds only one
     /// placement of many.
-    fn admit_size(&mut self, now: Duration, is_small: bool, mut floor: Floor) {
+    fn admit_size(&mut self, now: Duration, is_small: bool, mut occupancy: Occupancy) {
         let Policy { small_bytes, turn, .. } = self.policy;
         let is_of_size = |run: &Run| (run.demand.bytes <= small_bytes) == is_small;
-        let available = floor.available();
+        let available = occupancy.available();
         let wanted: usize =
             self.runs.values().filter(|run| is_of_size(run)).map(|run| run.demand.workers.min(available)).sum();
         let small = self.runs.values().filter(|run| !is_of_size(run)).filter_map(Run::reservation);
@@ -206,7 +207,7 @@ impl Scheduler {
                     && reservation.has_had_its_turn(now, turn);
                 if reservation.prepared_at.is_some() || now < reservation.since + TURNS_TO_OVERSTAY * turn {
                     let turns = if reservation.ends_soon { TURNS_TO_OVERSTAY } else { 1 };
-                    floor.reserve(
+                    occupancy.reserve(
                         &run.demand,
                         &reservation.placement.workers,
                         &reservation.coordinator,
@@ -224,9 +225,9 @@ impl Scheduler {
             let run = &self.runs[&key];
             let (demand, arrived) = (run.demand.clone(), run.arrived().expect("it waits"));
             let Choice { placement, lack } =
-                floor.choose(&demand, is_crowded, |tables| self.prepared.contains_key(&tables));
+                occupancy.choose(&demand, is_crowded, |tables| self.prepared.contains_key(&tables));
             let worker_group = &placement.workers;
-            let coordinator = floor.coordinator_for(worker_group, &run.from);
+            let coordinator = occupancy.coordinator_for(worker_group, &run.from);
             let obstacle = match lack {
                 _ if now < self.hushed_until && !is_small => Some(Obstacle::NewScheduler),
                 Some(Lack::Slots) => Some(Obstacle::Slots),
@@ -237,10 +238,10 @@ impl Scheduler {
                 None => self.preparer(now, tables_on(&demand, worker_group)).map(Obstacle::Preparing),
             };
             // One that only waits for the tables keeps its room, or all that want them would choose this one placement.
-            let may_reserve = lack == Some(Lack::Memory) || !floor.has_a_slot(&demand.analyst);
+            let may_reserve = lack == Some(Lack::Memory) || !occupancy.has_a_slot(&demand.analyst);
             let is_overdue = placement.is_lean && now >= arrived + turn;
             if lack.is_none() || (may_reserve && (!std::mem::replace(&mut has_reserved, true) || is_overdue)) {
-                floor.reserve(&demand, worker_group, &coordinator, true);
+                occupancy.reserve(&demand, worker_group, &coordinator, true);
                 if lack == Some(Lack::Memory) && now >= arrived + turn {
                     self.ask_to_yield(now, worker_group, is_of_size);
                 }

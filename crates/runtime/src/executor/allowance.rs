@@ -33,8 +33,8 @@ pub(super) fn sandbox_supervisor(host: &Host, memory: &Memory, start: &Start) ->
     Arc::new(Supervisor::new(memory_bytes, time, move || runtime.give_way()))
 }
 
-/// Does work on a run's rows. A panic there halts that run alone: such work changes nothing of the protocol's state, and
-/// what it leaves half done is dropped with the epoch.
+/// Does work on a run's rows. A panic there halts that run alone: such work changes nothing of the protocol's state,
+/// and what it leaves half done is dropped with the epoch.
 pub(super) fn contain<T, E: From<EvalError>>(work: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
     catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| {
         // A column that is too large to write out unwinds with its error. Any other message may quote data.

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 
 use crate::message::Effort;
 
-pub(super) struct Timesheet {
+pub(super) struct BusyTime {
     threads: u32,
     state: Mutex<State>,
 }
@@ -21,7 +21,7 @@ struct State {
     effort: Effort,
 }
 
-impl Timesheet {
+impl BusyTime {
     pub fn new(threads: usize) -> Self {
         Self { threads: threads as u32, state: Mutex::default() }
     }

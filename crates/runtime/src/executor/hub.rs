@@ -1,6 +1,6 @@
 //! Between the coordinator and one row of the grid. A hub copies what the coordinator has for everyone (`Start`,
-//! `Open`, beats, `Stop`), and merges what everyone has for the coordinator (`Checkpoint`, counts). So the coordinator
-//! deals with one worker a row.
+//! `Open`, heartbeats, `Stop`), and merges what everyone has for the coordinator (`Checkpoint`, counts). So the
+//! coordinator deals with one worker a row.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 
 use super::{Executor, version};
 use crate::{
+    fan_out,
     message::{Body, Effort, Fault, Joined, Open, Request, Work},
-    roll_call,
 };
 
 /// A hub passes checkpoints on once they have brought this many bytes, though more are to come.
@@ -22,8 +22,8 @@ const MAX_MERGED_BYTES: usize = 1 << 20;
 /// Every worker has one. It stays empty unless the worker is a hub.
 #[derive(Default)]
 pub(super) struct Hub {
-    /// How many beats have come from the coordinator.
-    beats: Shared<u64>,
+    /// How many heartbeats have come from the coordinator.
+    heartbeats: Shared<u64>,
     /// Whether an `Open` has come, which shows that the whole worker group has joined.
     has_begun: Mutex<bool>,
     checkpoints: Mutex<BTreeMap<Version, Checkpoints>>,
@@ -39,7 +39,7 @@ struct Checkpoints {
 
 impl Hub {
     pub fn hear_coordinator(&self) {
-        self.beats.update(|beats| *beats += 1);
+        self.heartbeats.update(|heartbeats| *heartbeats += 1);
     }
 }
 
@@ -60,16 +60,16 @@ impl Executor {
         let others = self.called();
         let mut holdings = vec![(self.topology.rank, self.holdings())];
         if !others.is_empty() {
-            others.iter().for_each(|&other| self.spawn(self.clone().pass_on_beats(other)));
+            others.iter().for_each(|&other| self.spawn(self.clone().pass_on_heartbeats(other)));
             let request = Request::Start(Box::new(self.start.clone()));
             let start =
-                |&other| roll_call::start(&self.fleet, &self.start.worker_group, self.topology.rank, other, &request);
+                |&other| fan_out::start(&self.fleet, &self.start.worker_group, self.topology.rank, other, &request);
             holdings.extend(try_join_all(others.iter().map(start).collect::<Vec<_>>()).await?.into_iter().flatten());
         }
         Ok(holdings)
     }
 
-    /// The epoch is over. A row whose hub is lost learns that from the next epoch, or from the lack of beats.
+    /// The epoch is over. A row whose hub is lost learns that from the next epoch, or from the lack of heartbeats.
     pub(super) fn stop_row(self: &Arc<Self>) {
         self.called().into_iter().for_each(|other| self.send(other, Body::Stop));
         self.leave();
@@ -77,24 +77,25 @@ impl Executor {
 
     /// What this worker has done so far, and each of its row if it is their hub.
     pub(crate) async fn efforts_of_row(&self) -> Option<Vec<(Rank, Effort)>> {
-        let mut efforts = roll_call::efforts(&self.fleet, &self.start, self.called()).await?;
-        efforts.push((self.topology.rank, self.timesheet.effort()));
+        let mut efforts = fan_out::efforts(&self.fleet, &self.start, self.called()).await?;
+        efforts.push((self.topology.rank, self.busy_time.effort()));
         Some(efforts)
     }
 
     /// Likewise their rows, added up.
     pub(crate) async fn statistics_of_row(&self, stretch: u32) -> Option<Vec<Count>> {
-        roll_call::statistics(&self.fleet, &self.start, self.called(), stretch, self.statistics(stretch)).await
+        fan_out::statistics(&self.fleet, &self.start, self.called(), stretch, self.statistics(stretch)).await
     }
 
-    /// One beat for each of the coordinator's, so that the row misses a silent coordinator as soon as its hub does.
-    async fn pass_on_beats(self: Arc<Self>, to: Rank) {
+    /// One heartbeat for each of the coordinator's, so that the row misses a silent coordinator as soon as its hub
+    /// does.
+    async fn pass_on_heartbeats(self: Arc<Self>, to: Rank) {
         let mut passed_on = 0;
         loop {
-            passed_on = self.hub.beats.wait(|beats| (*beats > passed_on).then_some(*beats)).await;
+            passed_on = self.hub.heartbeats.wait(|heartbeats| (*heartbeats > passed_on).then_some(*heartbeats)).await;
             let has_begun = *self.hub.has_begun.lock();
             if let Err(retryable_failure) =
-                roll_call::beat(&self.fleet, &self.start.worker_group, to, self.start.fence, has_begun).await
+                fan_out::heartbeat(&self.fleet, &self.start.worker_group, to, self.start.fence, has_begun).await
             {
                 return self.report(BEFORE_LOOP, Fault::RetryableFailure(retryable_failure));
             }

@@ -29,8 +29,8 @@ pub(super) type Feed = Box<dyn Iterator<Item = Result<Batch, Fault>> + Send>;
 /// Where a lane gets its rows.
 pub(super) enum Intake {
     Feed(Feed),
-    /// These rows, and then these columns of the splits that the coordinator has left over.
-    Leftovers(Option<Feed>, Vec<usize>),
+    /// These rows, and then these columns of the splits that it steals from the coordinator's pool.
+    Stealing(Option<Feed>, Vec<usize>),
     /// This queue of the stage's inlet.
     Inlet(usize),
     /// The rows of one carried table in these files.
@@ -114,10 +114,10 @@ impl Slot {
     }
 
     /// If the answer is lost, so is its split: the epoch must end.
-    async fn leftover(&self) -> Result<Option<Piece>, Fault> {
+    async fn steal_split(&self) -> Result<Option<Piece>, Fault> {
         let (fleet, start) = (&self.opened.executor.fleet, &self.opened.executor.start);
-        match fleet.call(&start.worker_group[start.coordinator], &Request::Leftover(start.fence, self.stage)).await {
-            Ok(Reply::Leftover(piece)) => Ok(piece),
+        match fleet.call(&start.worker_group[start.coordinator], &Request::StealSplit(start.fence, self.stage)).await {
+            Ok(Reply::Split(piece)) => Ok(piece),
             Ok(_) => Err(Fault::RetryableFailure(RetryableFailure::Regroup)),
             Err(error) => Err(Fault::RetryableFailure(RetryableFailure::lost(start.coordinator, &error))),
         }
@@ -169,9 +169,9 @@ impl Intake {
         let (executor, version) = (&slot.opened.executor, slot.opened.version);
         Ok(match self {
             Self::Feed(feed) => (std::mem::replace(feed, Box::new(std::iter::empty())), true),
-            Self::Leftovers(own, columns) => match own.take() {
+            Self::Stealing(own, columns) => match own.take() {
                 Some(feed) => (feed, false),
-                None => match slot.leftover().await? {
+                None => match slot.steal_split().await? {
                     Some(piece) => (read_split(executor, piece, columns), false),
                     None => (Box::new(std::iter::empty()), true),
                 },

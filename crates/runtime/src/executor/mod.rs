@@ -1,4 +1,4 @@
-//! One worker's share of one epoch: the stages, the channels between them, and the tables.
+//! An executor is one worker's part in one epoch: the stages, the channels between them, and the tables.
 //!
 //! ```text
 //! Open(v) ──► version ──► stage ──► lane ──► outlet ══► inlet ──► stage or table ──► ... ──► Checkpoint(v)
@@ -52,7 +52,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use self::{
-    ahead::ReadAhead, allowance::Allowance, effort::Timesheet, hub::Hub, inlet::Inlets, outlet::Outlet, relay::Relayed,
+    ahead::ReadAhead, allowance::Allowance, effort::BusyTime, hub::Hub, inlet::Inlets, outlet::Outlet, relay::Relayed,
     statistics::Statistics, tables::Tables, topology::Topology,
 };
 use crate::{
@@ -102,7 +102,7 @@ pub struct Executor {
     pinned: Mutex<Pinned>,
     /// By rank. A link is dialled when it is first used, and is never replaced: a new one could have missed a frame.
     links: Vec<OnceLock<Link>>,
-    timesheet: Timesheet,
+    busy_time: BusyTime,
     joined_at: Instant,
     statistics: Statistics,
     silent_checks: Mutex<u32>,
@@ -146,7 +146,7 @@ impl Executor {
             pinned: Mutex::new(memory.prepared.pin(&plan, &start.worker_group)),
             links: start.worker_group.iter().map(|_| OnceLock::new()).collect(),
             rules: memory.rules_for(&start, &plan.graph),
-            timesheet: Timesheet::new(host.runtime.threads()),
+            busy_time: BusyTime::new(host.runtime.threads()),
             statistics: Statistics::default(),
             joined_at: Instant::now(),
             silent_checks: Mutex::new(0),
@@ -154,7 +154,7 @@ impl Executor {
             sandboxes: allowance::sandbox_supervisor(host, memory, &start),
             ahead: ReadAhead::default(),
             saving: tokio::sync::Mutex::default(),
-            _timeout_guard: fleet.timeout_scale.bear_with(start.worker_group.len()),
+            _timeout_guard: fleet.timeout_scale.widen_for(start.worker_group.len()),
             over: CancellationToken::new(),
             executors: executors.clone(),
             host: host.clone(),
@@ -272,7 +272,7 @@ impl Executor {
 
     /// Starts a task that ends with the epoch.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        let (over, task) = (self.over.clone(), attribute_future(self.start.custody.tag, task));
+        let (over, task) = (self.over.clone(), attribute_future(self.start.crash_scope.tag, task));
         self.host.spawn(async move {
             tokio::select! {
                 biased;
@@ -295,7 +295,7 @@ impl Executor {
         let stages = self.plan.stages.len();
         let rank = version * (stages as u64 + 1) + stage.map_or(0, |stage| stages - stage) as u64;
         let (meter, runtime) = (self.meter.clone(), self.host.runtime.clone());
-        let permit = self.executors.isolate(&self.start.custody).await;
+        let permit = self.executors.isolate(&self.start.crash_scope).await;
         let job = move || {
             let _permit = permit;
             (meter.time(version, stage, work), runtime.job_time())
@@ -303,7 +303,7 @@ impl Executor {
         let mut turn = self.start.turn(rank);
         turn.is_brief &= self.joined_at.elapsed() < BRIEF_TIME;
         let (result, on_a_thread) = self.host.compute(turn, job).await;
-        self.timesheet.add_job(on_a_thread);
+        self.busy_time.add_job(on_a_thread);
         result
     }
 }

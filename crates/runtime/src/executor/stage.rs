@@ -136,9 +136,9 @@ async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
             let read = move |piece| {
                 reader.begun.take(id, &piece).unwrap_or_else(|| read_split(&reader.executor, piece, &read_columns))
             };
-            let then_leftovers = |intake| match intake {
-                Intake::Feed(own) if opened.work.with_leftovers.contains(&slot.stage) => {
-                    Intake::Leftovers(Some(own), columns.clone())
+            let then_steal = |intake| match intake {
+                Intake::Feed(own) if opened.work.may_steal.contains(&slot.stage) => {
+                    Intake::Stealing(Some(own), columns.clone())
                 }
                 other => other,
             };
@@ -151,7 +151,7 @@ async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
                 pieces.iter().map(lane).collect()
             } else {
                 let lanes = shared_by(pieces.len().clamp(1, threads), Vec::from(pieces).into_iter(), read);
-                lanes.into_iter().map(then_leftovers).collect()
+                lanes.into_iter().map(then_steal).collect()
             }
         }
         (Source::Checkpoint(table), _) => {

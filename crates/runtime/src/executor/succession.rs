@@ -6,10 +6,10 @@ use tokio::time::sleep;
 
 use super::Executor;
 
-/// The coordinator's beats are counted this often. Counting, and not timing, keeps a worker that was paused from
+/// The coordinator's heartbeats are counted this often. Counting, and not timing, keeps a worker that was paused from
 /// blaming it.
-const BEAT_CHECK: Duration = Duration::from_millis(250);
-/// After so many counts without a beat, the worker asks whether the run needs another coordinator.
+const HEARTBEAT_CHECK: Duration = Duration::from_millis(250);
+/// After so many counts without a heartbeat, the worker asks whether the run needs another coordinator.
 const SILENT_CHECKS_TO_DOUBT: u32 = 4;
 /// After so many it leaves the epoch.
 const SILENT_CHECKS_TO_LEAVE: u32 = 20;
@@ -36,7 +36,7 @@ impl Executor {
             self.link(self.start.coordinator);
         }
         loop {
-            sleep(BEAT_CHECK.mul_f64(self.fleet.timeout_scale.factor())).await;
+            sleep(HEARTBEAT_CHECK.mul_f64(self.fleet.timeout_scale.factor())).await;
             let mut silent_checks = self.silent_checks.lock();
             *silent_checks += 1;
             match *silent_checks {

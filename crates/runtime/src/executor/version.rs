@@ -110,7 +110,7 @@ impl Opened {
             executor.is_prepared.update(|is_prepared| *is_prepared = true);
         } else {
             let carried = carried::save(self, carried).await?;
-            executor.timesheet.end_version();
+            executor.busy_time.end_version();
             executor.send_checkpoint(version, carried);
         }
         Ok(())

@@ -45,7 +45,7 @@ pub(crate) fn is_kept(plan: &Plan, table: TableId) -> bool {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Extent {
-    /// This worker's whole share, in the worker group with this digest if that matters.
+    /// This worker's whole part, in the worker group with this digest if that matters.
     Whole(Digest),
     Split(Digest),
     /// Of so many shards, this one.

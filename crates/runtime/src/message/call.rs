@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Piece, RetryableFailure};
 use crate::{
-    isolation::Custody,
+    isolation::CrashScope,
     meter::{Reading, Survey},
 };
 
@@ -21,16 +21,16 @@ use crate::{
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     /// Plan this run, as it will probably begin soon. Gets [`Reply::Yes`].
-    Expect(Box<Forecast>),
+    PlanAhead(Box<Forecast>),
     /// Join an epoch. Gets [`Reply::Started`].
     Start(Box<Start>),
     /// The coordinator is alive. Gets [`Reply::Alive`] from a worker that is still in the epoch, and else
     /// [`Reply::No`].
-    Beat(Fence),
+    Heartbeat(Fence),
     /// How busy the epoch has kept the worker. Gets [`Reply::Efforts`].
     Effort(Fence),
-    /// To the coordinator: one more split for this stage to read before the loop. Gets [`Reply::Leftover`].
-    Leftover(Fence, StageId),
+    /// To the coordinator: one more split for this stage to read before the loop. Gets [`Reply::Split`].
+    StealSplit(Fence, StageId),
     /// Copy this shard from its owner, so as to own it in the next epoch. Gets [`Reply::Yes`] once that is done.
     Adopt(Fence, usize),
     /// Gets [`Reply::Rows`]: the next batches of one shard of a prepared table.
@@ -71,7 +71,7 @@ pub enum Reply {
     /// Encoded batches. There are none after the last.
     Rows(Vec<Bytes>),
     /// A split, if one is left.
-    Leftover(Option<Piece>),
+    Split(Option<Piece>),
     /// Merged over those workers that have one.
     Reading(Option<Box<Reading>>),
     /// By row counter of the plan: its own, and if it is a hub, added to those of its row.
@@ -129,7 +129,7 @@ pub struct Start {
     /// The run.
     pub run: RunKey,
     /// In case the run crashes the worker.
-    pub custody: Custody,
+    pub crash_scope: CrashScope,
     /// Which of its epochs this is.
     pub epoch: Epoch,
     /// The random number that all the epoch's messages carry.
@@ -183,7 +183,7 @@ pub type Holdings = BTreeMap<TableId, Holding>;
 /// What a worker has of one prepared table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Holding {
-    /// Its whole share, as the epoch with this fence built it.
+    /// All of its part, as the epoch with this fence built it.
     Whole(Fence),
     /// The rows that come from these splits.
     Splits(Vec<Digest>),

@@ -88,7 +88,7 @@ pub struct Work {
     /// What each stage reads. Before the loop, a stage runs only if it is listed, be it with nothing to read.
     pub stages: BTreeMap<StageId, Vec<Piece>>,
     /// Before the loop: the stages for which the coordinator has more splits, for whoever is done with its own.
-    pub with_leftovers: BTreeSet<StageId>,
+    pub may_steal: BTreeSet<StageId>,
     /// Before the loop: the digest of the coordinator's plan, which all these numbers refer to.
     pub plan: Option<Digest>,
     /// Before the loop: the tables that are needed.

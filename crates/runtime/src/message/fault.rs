@@ -63,7 +63,7 @@ pub enum RetryableFailure {
     Regroup,
     /// The reporter cannot read an input just now. Another worker may.
     Unreadable(String),
-    /// Other trouble on the worker that reports it.
+    /// Another failure on the worker that reports it.
     Local(String),
 }
 

@@ -28,7 +28,7 @@ const STACK_BYTES: usize = 16 << 20;
 /// Each is listed and read by the worker that takes the submission.
 const MAX_INPUTS: usize = 256;
 const MAX_DIAGNOSTICS: usize = 100;
-/// Of a mistake's cause, and of its hint. Either may quote the workflow.
+/// Of a diagnostic's cause, and of its hint. Either may quote the workflow.
 const MAX_MESSAGE_BYTES: usize = 2000;
 /// The largest worker group that Baton is made for.
 const MOST_WORKERS: usize = 1000;

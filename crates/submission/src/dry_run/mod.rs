@@ -35,7 +35,7 @@ pub(crate) fn inputs(workflow: String) -> Result<Vec<InputPath>, Refusal> {
     run(&Job::Inputs(workflow))
 }
 
-/// The mistakes that can be found although the inputs with a `None` could not be read.
+/// The errors that can be found although the inputs with a `None` could not be read.
 pub(crate) fn diagnostics(workflow: String, inputs: Vec<Option<Snapshot>>) -> Vec<Diagnostic> {
     match run::<()>(&Job::Diagnostics(workflow, inputs)) {
         Err(Refusal::Diagnostics(diagnostics)) => diagnostics,

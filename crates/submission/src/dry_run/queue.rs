@@ -28,8 +28,8 @@ impl DryRuns {
         Self { host: host.clone(), slots: Semaphore::new(AT_ONCE), analysts: Mutex::default() }
     }
 
-    /// Has a compute thread call `dry_run`, once there is room. The child runs in that thread's place, so it takes turns
-    /// with other work. If the future is dropped, as when the client goes away, the child is killed.
+    /// Has a compute thread call `dry_run`, once there is room. The child runs in that thread's place, so it takes
+    /// turns with other work. If the future is dropped, as when the client goes away, the child is killed.
     pub async fn run<T: Send + 'static>(
         &self,
         turn: Turn,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{CHOOSY_FROM_WORKERS, Demand, Lineup, Placement, Policy};
+use super::{CHOOSY_FROM_WORKERS, Demand, Placement, Policy, WorkerRing};
 use crate::{Digest, copies::Member};
 
 /// Beside the tables that it shares, a run is taken to need this part of their size for itself; and so much at least,
@@ -39,7 +39,7 @@ pub(super) struct Choice {
     pub lack: Option<Lack>,
 }
 
-pub(super) struct Floor<'a> {
+pub(super) struct Occupancy<'a> {
     /// By name.
     members: &'a [Member],
     workers: Vec<Worker>,
@@ -63,7 +63,7 @@ struct Worker {
     large_weight: usize,
 }
 
-impl<'a> Floor<'a> {
+impl<'a> Occupancy<'a> {
     /// For the small runs, which have a quarter of the memory, or for the large. `members` are by name.
     pub fn new(
         members: &'a [Member],
@@ -133,19 +133,19 @@ impl<'a> Floor<'a> {
     /// may be busier by one run.
     pub fn choose(&self, demand: &Demand, is_crowded: bool, prepared: impl Fn(Digest) -> bool) -> Choice {
         let slots = self.slots - if self.has_a_slot(&demand.analyst) { self.slots / 3 } else { 0 };
-        let (lineup, is_available) =
-            (Lineup::new(self.members, demand.data), |it: usize| self.workers[it].is_available);
+        let (ring, is_available) =
+            (WorkerRing::new(self.members, demand.data), |it: usize| self.workers[it].is_available);
         let mut placements = Vec::new();
         if is_crowded && demand.lean_workers < demand.workers {
-            placements = lineup.lean_placements(demand.lean_workers, demand.workers, is_available);
+            placements = ring.lean_placements(demand.lean_workers, demand.workers, is_available);
         }
         let is_lean =
             placements.first().is_some_and(|placement| placement.len() < demand.workers.min(self.available()));
         if placements.is_empty() {
-            placements = lineup.placements(demand.workers, is_available);
+            placements = ring.placements(demand.workers, is_available);
         }
         if self.is_small && self.members.len() >= CHOOSY_FROM_WORKERS {
-            placements.extend(lineup.cheapest(demand.workers, is_available, |worker| self.cost(worker, 0)));
+            placements.extend(ring.cheapest(demand.workers, is_available, |worker| self.cost(worker, 0)));
         }
         let cold_weight = if self.is_small { SMALL_COLD_WEIGHT } else { RUN_WEIGHT };
         let rate = |placement: Vec<usize>| {

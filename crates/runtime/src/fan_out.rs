@@ -55,15 +55,15 @@ pub async fn statistics(
     Some(sums)
 }
 
-/// One beat. Until the epoch `has_begun`, the worker may not have joined yet.
-pub async fn beat(
+/// One heartbeat. Until the epoch `has_begun`, the worker may not have joined yet.
+pub async fn heartbeat(
     fleet: &Fleet,
     worker_group: &[Member],
     rank: Rank,
     fence: Fence,
     has_begun: bool,
 ) -> Result<(), RetryableFailure> {
-    match fleet.call(&worker_group[rank], &Request::Beat(fence)).await {
+    match fleet.call(&worker_group[rank], &Request::Heartbeat(fence)).await {
         Ok(Reply::Alive { draining: true, .. }) => Err(RetryableFailure::Regroup),
         Ok(Reply::Alive { .. }) => Ok(()),
         Ok(_) if !has_begun => Ok(()),

@@ -1,11 +1,11 @@
-//! Watches each worker's pace, and moves shards from the slow to the fast. They are copied while the loop runs; then a
+//! Finds stragglers, and moves shards from them to faster workers. They are copied while the loop runs; then a
 //! new epoch begins, in which their new owners find them among their prepared tables.
 
 use std::{collections::BTreeSet, future::pending};
 
 use baton_cluster::Fleet;
-use baton_protocol::pace::{Move, Outlook, Pace, moves};
-use baton_runtime::{Effort, Reply, Request, Start, roll_call};
+use baton_protocol::stragglers::{Move, Outlook, Pace, moves};
+use baton_runtime::{Effort, Reply, Request, Start, fan_out};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -73,9 +73,9 @@ pub(crate) async fn even_out(lease: &Lease, loop_end: &LoopEnd, start: &Start) -
 }
 
 async fn efforts(fleet: &Fleet, start: &Start) -> Option<Vec<Effort>> {
-    let mut asked = roll_call::called_by_coordinator(&start.tuning, start.worker_group.len(), start.coordinator);
+    let mut asked = fan_out::called_by_coordinator(&start.tuning, start.worker_group.len(), start.coordinator);
     asked.push(start.coordinator);
-    let mut efforts = roll_call::efforts(fleet, start, asked).await?;
+    let mut efforts = fan_out::efforts(fleet, start, asked).await?;
     efforts.sort_by_key(|(rank, _)| *rank);
     Some(efforts.into_iter().map(|(_, effort)| effort).collect())
 }
