@@ -10,8 +10,8 @@ use datafusion_common::ScalarValue;
 
 /// A value together with its type. Two are equal only if no expression can tell them apart.
 ///
-/// A [`ScalarValue`] alone will not do as a key. Its equality ignores a timestamp's time zone. Its hash also ignores the
-/// type, and has only 64 bits for a list, so it cannot serve as a fingerprint either.
+/// A [`ScalarValue`] alone will not do as a key. Its equality ignores a timestamp's time zone. Its hash also ignores
+/// the type, and has only 64 bits for a list, so it cannot serve as a fingerprint either.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Constant {
     data_type: DataType,

@@ -63,7 +63,8 @@ fn is_total(expr: &Expr) -> bool {
         }
         Try(_) | ErrorOf(..) => true,
         Rules(_) | Raise(..) => false,
-        // These cannot fail, but the optimizer has put them where they belong, and this keeps its rules from moving them.
+        // These cannot fail, but the optimizer has put them where they belong, and this keeps its rules from moving
+        // them.
         RangeBucket(..) | Likely(..) => false,
     }
 }

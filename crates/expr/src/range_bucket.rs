@@ -1,7 +1,7 @@
 //! Range buckets, which partition numbers by value without a sample of the data.
 //!
-//! A value's bucket is its sign, its exponent and the first few bits of its fraction, as an integer. It never falls as the
-//! value rises, and is the same for values that SQL holds equal. Each doubling is cut into equal parts, which suits
+//! A value's bucket is its sign, its exponent and the first few bits of its fraction, as an integer. It never falls as
+//! the value rises, and is the same for values that SQL holds equal. Each doubling is cut into equal parts, which suits
 //! amounts, scores and counts alike.
 
 use arrow::datatypes::DataType;

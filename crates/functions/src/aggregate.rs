@@ -19,7 +19,8 @@ pub trait Aggregate: Sync {
     /// The state of no groups yet. With [`Kernels::Plain`] it should take no shortcuts: tests compare the two.
     fn accumulator(&self, signature: &Signature, kernels: Kernels) -> Box<dyn Accumulator>;
 
-    /// The result over each row's frame in a window. [`Frames::slide`] serves any state from which a row can be removed.
+    /// The result over each row's frame in a window. [`Frames::slide`] serves any state from which a row can be
+    /// removed.
     fn over_frames(&self, signature: &Signature, frames: &Frames, arguments: &[Column]) -> Result<Column>;
 
     /// Its other names in SQL.
@@ -89,7 +90,8 @@ pub enum Failure {
     SumOverflows,
 }
 
-/// How a result follows from the results for disjoint sets of rows. The optimizer then spreads a window over all shards.
+/// How a result follows from the results for disjoint sets of rows. The optimizer then spreads a window over all
+/// shards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Decomposition {
     /// It is the sum of their counts.
@@ -106,8 +108,8 @@ pub enum Decomposition {
 
 /// The running states of one call, one for each group. It is never given a row in which an argument is NULL.
 ///
-/// To cross the network, the **state** of each group becomes a row of a fixed number of columns, of any types. The first
-/// is NULL for a group without rows.
+/// To cross the network, the **state** of each group becomes a row of a fixed number of columns, of any types. The
+/// first is NULL for a group without rows.
 pub trait Accumulator: Send {
     /// How many columns its state has.
     fn width(&self) -> usize;

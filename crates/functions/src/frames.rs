@@ -22,7 +22,8 @@ pub struct Frames<'a> {
     pub distinct: Option<(Vec<u32>, usize)>,
     /// Only for a function whose [`crate::Decomposition`] is a sum or a mean.
     pub earlier: Option<Earlier<'a>>,
-    /// Gives numbers that sort as a column's values do, descending if asked. NULLs come last, and -0.0 is less than 0.0.
+    /// Gives numbers that sort as a column's values do, descending if asked. NULLs come last, and -0.0 is less than
+    /// 0.0.
     pub sort_keys: &'a dyn Fn(&Column, bool) -> Result<Vec<u64>>,
     /// Whether shortcuts may be taken.
     pub kernels: Kernels,
@@ -63,8 +64,8 @@ impl Frames<'_> {
         zip(&look_up(&totals, self.ends), &look_up(&totals, self.starts), |end, start| end - start)
     }
 
-    /// Moves a state from each frame to the next, which takes linear time, as frames hardly ever move backwards. It calls
-    /// `step` with 1 for each row that enters and with -1 for each that leaves, and `read` for each frame.
+    /// Moves a state from each frame to the next, which takes linear time, as frames hardly ever move backwards. It
+    /// calls `step` with 1 for each row that enters and with -1 for each that leaves, and `read` for each frame.
     pub fn slide<S, R: Copy>(
         &self,
         mut total: S,

@@ -11,12 +11,13 @@
 //!    - Implement [`Accumulator`]: the state of each group, and how rows and other states are merged into it.
 //!    - List the file's functions in a constant `FUNCTIONS`.
 //! 2. In `aggregates/mod.rs`, declare the module and add that constant to `REGISTRY`.
-//! 3. Add a case to `tests/cases/sql/`, and the name to the table in `docs/workflows.md`. If `baton-sql`'s `dialects.rs`
-//!    recommends a formula in its place, remove that.
+//! 3. Add a case to `tests/cases/sql/`, and the name to the table in `docs/workflows.md`. If `baton-sql`'s
+//!    `dialects.rs` recommends a formula in its place, remove that.
 //!
 //! NULLs, `DISTINCT`, `FILTER`, the split into a partial and a final phase, and errors in the arguments are handled for
-//! you. What you must ensure is that **the result depends on the multiset of rows alone, to the last bit**: not on their
-//! order, nor on how they were divided between partial states. So never add floats with `+`; use the sums in `exact/`.
+//! you. What you must ensure is that **the result depends on the multiset of rows alone, to the last bit**: not on
+//! their order, nor on how they were divided between partial states. So never add floats with `+`; use the sums in
+//! `exact/`.
 
 mod aggregate;
 mod aggregates;

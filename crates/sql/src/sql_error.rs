@@ -157,7 +157,8 @@ fn from_schema_error(error: &SchemaError) -> SqlError {
     }
 }
 
-/// Comes before the arguments that an aggregate expects, in a message that DataFusion wraps in its own. A `;` ends them.
+/// Comes before the arguments that an aggregate expects, in a message that DataFusion wraps in its own. A `;` ends
+/// them.
 pub(crate) const EXPECTS: &str = "the aggregate expects ";
 
 fn from_message(message: &str) -> SqlError {

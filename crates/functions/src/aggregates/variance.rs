@@ -1,8 +1,8 @@
 //! The variance and the standard deviation, of a sample and of a population.
 //!
-//! The textbook formula, `(n Σx² - (Σx)²) / (n (n - 1))`, loses every digit in floating point if the mean is large. Here
-//! both sums are exact, the formula is evaluated in big integers, and only the result is rounded. So it is the nearest
-//! `DOUBLE` to the true value, in any order of the rows.
+//! The textbook formula, `(n Σx² - (Σx)²) / (n (n - 1))`, loses every digit in floating point if the mean is large.
+//! Here both sums are exact, the formula is evaluated in big integers, and only the result is rounded. So it is the
+//! nearest `DOUBLE` to the true value, in any order of the rows.
 
 use std::sync::Arc;
 
@@ -282,8 +282,8 @@ impl Dyadic {
     }
 }
 
-/// The float nearest to `whole * 2^exponent`, or to a little more if it `has_fraction`. Ties go to even. `whole` is zero or
-/// has more than 53 bits.
+/// The float nearest to `whole * 2^exponent`, or to a little more if it `has_fraction`. Ties go to even. `whole` is
+/// zero or has more than 53 bits.
 fn nearest(whole: &BigUint, exponent: i64, has_fraction: bool) -> f64 {
     let Some(zeros) = whole.trailing_zeros() else { return 0.0 };
     let dropped = (whole.bits() as i64 - 53).max(LEAST_EXPONENT - exponent) as u64;

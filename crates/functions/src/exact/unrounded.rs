@@ -1,8 +1,8 @@
 //! Exact sums of floats as the values of a column, so that one operator can continue the sum of another.
 //!
-//! A join repeats one such sum for every row of a range bucket, and the rows are then shuffled and sorted. Only a column
-//! of text can be dictionary encoded, so each sum is stored as a text with one character for each byte. No other file
-//! knows that. A struct took twice the processor time: see `journal/aggregate-functions.md`.
+//! A join repeats one such sum for every row of a range bucket, and the rows are then shuffled and sorted. Only a
+//! column of text can be dictionary encoded, so each sum is stored as a text with one character for each byte. No other
+//! file knows that. A struct took twice the processor time: see `journal/aggregate-functions.md`.
 
 use std::{borrow::Borrow, sync::Arc};
 

@@ -1,4 +1,5 @@
-//! One aggregate call for all groups. It handles NULLs, `DISTINCT` and counts, and its function's accumulator does the rest.
+//! One aggregate call for all groups. It handles NULLs, `DISTINCT` and counts, and its function's accumulator does the
+//! rest.
 
 use arrow::{
     buffer::{BooleanBuffer, NullBuffer},
@@ -13,7 +14,8 @@ use crate::{
     keys::{KeyTable, first_rows},
 };
 
-/// Its state is that of its accumulator, and then its count. The first column is NULL for a group that has seen nothing.
+/// Its state is that of its accumulator, and then its count. The first column is NULL for a group that has seen
+/// nothing.
 pub(super) struct Call {
     groups: usize,
     signature: Signature,

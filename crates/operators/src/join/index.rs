@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use baton_columns::{Batch, Column, Int, Ints, Kernels, Selection, is_stored_as_ints, simd, with_ints};
 
-use super::{consecutive::Consecutive, ranks::Ranks, screen::Screen};
+use super::{bloom_filter::BloomFilter, consecutive::Consecutive, ranks::Ranks};
 use crate::{
     Result,
     keys::{Codes, Id, KeyTable, MISSING},
@@ -21,7 +21,7 @@ pub(crate) struct Index {
     pub keys: Arc<Keys>,
     /// For a consecutive key, the rows at [`Consecutive::places`].
     by_place: Option<Batch>,
-    screen: Screen,
+    bloom_filter: BloomFilter,
 }
 
 /// The part of an index that depends on the key columns alone.
@@ -72,7 +72,7 @@ impl Index {
     /// An index of rows that have the same keys, in the same order, as those of the index that `keys` is from.
     pub fn with_keys(rows: &Batch, keys: Arc<Keys>) -> Self {
         let by_place = if let Keys::Consecutive(consecutive) = &*keys { Some(consecutive.pad(rows)) } else { None };
-        Self { rows: rows.clone(), keys, by_place, screen: Screen::default() }
+        Self { rows: rows.clone(), keys, by_place, bloom_filter: BloomFilter::default() }
     }
 
     /// Looks up the key of each of `rows` rows. `own_key` computes that of the index's rows.
@@ -105,7 +105,7 @@ impl Index {
         let are_ints = !key.is_empty() && key.iter().all(|column| is_stored_as_ints(column.data_type()));
         if kernels == Kernels::Fast && are_ints && self.keys.has_table() {
             let key = Batch::new(key.to_vec(), rows);
-            return self.screen.find(&self.keys, &key, nulls_match, || own_key(&self.rows)).map(Found::Ids);
+            return self.bloom_filter.find(&self.keys, &key, nulls_match, || own_key(&self.rows)).map(Found::Ids);
         }
         Ok(Found::Ids(self.keys.find(key, rows, nulls_match)?))
     }

@@ -4,11 +4,11 @@
 //! has at most one match, which is the usual look-up, the left's columns are passed on as they are.
 
 mod bands;
+mod bloom_filter;
 mod consecutive;
 mod index;
 mod pairs;
 mod ranks;
-mod screen;
 
 use std::sync::Arc;
 

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use baton_columns::Iteration;
-use baton_operators::Thinning;
+use baton_operators::RelayTopK;
 use baton_plan::{EdgeId, FUNNEL_FACTOR, Route, Scope};
 use baton_protocol::{
     Digest, Rank, Version,
@@ -39,7 +39,7 @@ pub(super) struct Relayed {
     /// Those that this worker's channels go through.
     relays: Vec<Rank>,
     relay: Mutex<Relay<Bytes>>,
-    thinning: Option<Thinning>,
+    top_k: Option<RelayTopK>,
 }
 
 /// The most that a quiet channel of this edge carries in a version. It is 0 if the edge is not [`Relayed`].
@@ -73,8 +73,8 @@ impl Relayed {
         let served: Vec<_> = receivers.into_iter().filter(|&to| via(rank, to) == rank).collect();
         let senders = served.first().map_or(0, |&to| senders.iter().filter(|&&from| via(from, to) == rank).count());
         let relay = Mutex::new(Relay::new(senders, served));
-        let thinning = Thinning::of(&topology.plan, edge);
-        Some(Self { grid, rank, ends_on_coordinator, is_broadcast, quiet_bytes, relays, relay, thinning })
+        let top_k = RelayTopK::of(&topology.plan, edge);
+        Some(Self { grid, rank, ends_on_coordinator, is_broadcast, quiet_bytes, relays, relay, top_k })
     }
 
     /// What each relay is told when this worker closes a version. `used` has the receivers that got rows in it: with
@@ -134,8 +134,8 @@ impl Executor {
         let complete = relayed.relay.lock().accept(closing).map_err(Fault::garbled)?;
         for (to, merged) in complete {
             let bytes: usize = merged.rows.iter().map(|data| data.bytes).sum();
-            match relayed.thinning.clone().filter(|_| bytes > self.start.tuning.quiet_bytes / THINNING_DIVISOR) {
-                Some(thinning) => self.spawn(self.clone().send_thinned(edge, to, merged, thinning)),
+            match relayed.top_k.clone().filter(|_| bytes > self.start.tuning.quiet_bytes / THINNING_DIVISOR) {
+                Some(top_k) => self.spawn(self.clone().send_top_k(edge, to, merged, top_k)),
                 None => self.send(to, Body::Merged(edge, merged)),
             }
         }
@@ -143,7 +143,7 @@ impl Executor {
     }
 
     /// A later version may overtake this, which does no harm: each `Merged` is whole, and names its version.
-    async fn send_thinned(self: Arc<Self>, edge: EdgeId, to: Rank, mut merged: Merged<Bytes>, thinning: Thinning) {
+    async fn send_top_k(self: Arc<Self>, edge: EdgeId, to: Rank, mut merged: Merged<Bytes>, top_k: RelayTopK) {
         let (version, rows) = (merged.version, std::mem::take(&mut merged.rows));
         let stateless = Iteration::new(version, false, Vec::new(), self.rules.clone());
         let thin = move || {
@@ -153,7 +153,7 @@ impl Executor {
             }
             let mut thinned = Vec::new();
             for (part, batches) in by_part {
-                let encoded = thinning.apply(batches, &stateless)?.into_iter().map(|batch| batch.encode());
+                let encoded = top_k.apply(batches, &stateless)?.into_iter().map(|batch| batch.encode());
                 thinned.extend(encoded.map(|rows| Data { part, bytes: rows.len(), rows }));
             }
             Ok::<_, Fault>(thinned)

@@ -1,4 +1,5 @@
-//! `sum` and `avg` over the frames of a window. Because sums are exact, a frame can slide, taking out the rows it leaves.
+//! `sum` and `avg` over the frames of a window. Because sums are exact, a frame can slide, taking out the rows it
+//! leaves.
 
 use arrow::buffer::NullBuffer;
 use baton_columns::{

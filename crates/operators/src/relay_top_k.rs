@@ -13,11 +13,11 @@ use crate::{
     partial_top_k::{PartialTopK, PartialTopKSpec},
 };
 
-/// See the module.
+/// The partial top-k that a relay applies to the rows of one edge.
 #[derive(Clone)]
-pub struct Thinning(Arc<PartialTopKSpec>);
+pub struct RelayTopK(Arc<PartialTopKSpec>);
 
-impl Thinning {
+impl RelayTopK {
     /// If the edge's rows come straight from a partial top-k that goes by their columns alone, and so needs no state.
     pub fn of(plan: &Plan, edge: EdgeId) -> Option<Self> {
         let pipes = plan.stages[plan.edges[edge].from].operators();

@@ -19,14 +19,14 @@ const BITS_PER_KEY: usize = 32;
 /// The bits of more keys would not stay in the cache.
 const MOST_KEYS: usize = 256 << 10;
 
-/// A bit for the hash of each key of an index. It is made once enough look-ups have missed to pay for that.
+/// A Bloom filter of the keys of an index, with one hash. It is made once enough look-ups have missed to pay for that.
 #[derive(Default)]
-pub(super) struct Screen {
+pub(super) struct BloomFilter {
     misses: AtomicUsize,
     words: OnceLock<Vec<u32>>,
 }
 
-impl Screen {
+impl BloomFilter {
     /// As [`Keys::find`]. `own_key` gives the index's own keys.
     pub fn find(
         &self,
