@@ -38,6 +38,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [errors-as-values](errors-as-values.md): An error fails a run only if it reaches a result, and a second plan finds out whether it does.
 - [cache-keys](cache-keys.md): Every cache with its key; the wrong answers that came of incomplete keys, and how they are tested for.
 - [exact-sums](exact-sums.md): A float sum is exact, and rounded once.
+- [aggregate-functions](aggregate-functions.md): Each aggregate is behind one trait; the variance is exact; a struct for partial sums was twice as slow.
 - [inputs-by-content](inputs-by-content.md): Files are known by digests of their blocks, and no one machine's view of them is believed.
 - [reading-inputs](reading-inputs.md): Where files are cut, and how CSV is typed.
 - [reading-from-s3](reading-from-s3.md): Versions are pinned, the decoders are the same, and no row group is cut.

@@ -82,7 +82,7 @@ way is taken, and not the rows.
 | `--out` folders (`client/src/output/`) | the folder | the run's uid, which is the digest of its submission, with a random number in it | exact |
 | the console's tables, the Python client's runs | a page, an object | the uid | exact |
 | S3 clients and read-ahead (`connectors/src/store/s3/`) | the process, an open object | the bucket; an offset in one pinned version | exact |
-| group counts, trials and join screens (`operators/src/aggregate/`, `join/screen.rs`), the order of a prepared shard | a plan, an index | the operator | speed only |
+| group counts, trials and the Bloom filters of joins (`operators/src/aggregate/`, `join/bloom_filter.rs`), the order of a prepared shard | a plan, an index | the operator | speed only |
 | row counts and skews (`optimizer/src/replan.rs`) | a run | the node, and 64 bits of the key | speed only |
 | which runs prepare the same tables (`submission/src/demand.rs`) | the queue | digest of the fingerprints | speed only |
 | `why` | | It keeps nothing, and reads the saved versions each time. | |

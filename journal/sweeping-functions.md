@@ -6,7 +6,7 @@ rather than picking examples, and most of those tests found more.
 
 ## Hints that recommend a formula
 
-When a function such as `stddev` is refused, the error says what to write instead. The formula for the variance,
+When a function is refused, as `stddev` was at the time, the error says what to write instead. The formula for the variance,
 `avg(x * x) - avg(x) * avg(x)`, gave 0 or less when the mean was large. That for the median counted NULLs, and never averaged the middle pair.
 
 **Why the tests missed it.** They checked that a hint contained some words. Nothing ran a hint.
