@@ -183,7 +183,7 @@ fn syntax_that_would_be_ignored_is_refused_by_name() {
         ("SELECT count(*) OVER (ORDER BY id RANGE '-1' PRECEDING) FROM claims", "negative"),
         ("SELECT count(*) OVER (ORDER BY to_timestamp(id) RANGE 2 PRECEDING) FROM claims", "cannot be measured"),
         (&format!("SELECT count(*) FROM {span} GROUP BY span"), "INTERVAL in GROUP BY"),
-        (&format!("SELECT max(span) IS NULL FROM {span}"), "INTERVAL in `min` or `max`"),
+        (&format!("SELECT max(span) IS NULL FROM {span}"), "INTERVAL in `max`"),
         (&format!("SELECT DISTINCT span FROM {span}"), "INTERVAL in DISTINCT"),
         (&format!("{span} EXCEPT ALL {span}"), "INTERVAL in INTERSECT or EXCEPT"),
     ] {
