@@ -91,5 +91,5 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [checking-unsafe-code](checking-unsafe-code.md): Valgrind runs the kernels' tests in CI, and cargo-deny checks the dependencies.
 - [outside-suites](outside-suites.md): TPC-H, TPC-DS and a sample of sqllogictest run in CI, against DuckDB.
 - [other-peoples-workflows](other-peoples-workflows.md): 38 workflows by another hand found a plan that differed between workers, and seven slow wordings.
-- [aimed-queries](aimed-queries.md): An independent check with 521 hand-written queries found wrong answers in intervals, time zones and row comparisons.
+- [aimed-queries](aimed-queries.md): Two independent checks with hand-written queries found wrong answers in intervals, time zones, row comparisons, decimals and ignored syntax.
 - [new-hostile-inputs](new-hostile-inputs.md): An independent check with 431 hostile workflows, files and requests found 15 that harmed a worker, mostly through our own operators.

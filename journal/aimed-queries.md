@@ -5,7 +5,7 @@
 Random workflows had stopped finding wrong answers, but reading the code and aiming workflows at its assumptions had found
 eleven kinds. After those were fixed, someone who wrote none of the code did the same again.
 
-## What was tried
+## What the first check tried
 
 The check read the lowering of SQL, most rewrites, the plan that tracks errors, the fingerprints, the memos, the sieve and
 the fast kernels. It then ran 521 one-step workflows, written by hand, on tables of 12 to 150,000 rows. Each ran on three
@@ -13,7 +13,7 @@ clusters: one with the usual plan, one with `BATON_TRACK_ERRORS=true`, and one w
 About 160 were compared only between those plans and, by eye, with the rule for errors. The rest were also compared with
 DuckDB. The script was not kept. Each defect that was fixed is now a case in `tests/cases/`, which fails without the fix.
 
-## What it found
+## What the first check found
 
 | defect | fix | case |
 | --- | --- | --- |
@@ -30,7 +30,7 @@ DuckDB. The script was not kept. Each defect that was fixed is now a case in `te
 Only two of these came from Baton's own rewrites. The others came from DataFusion and Arrow, and were the same under every
 plan, so no comparison between plans could show them. The random workflows do not contain these forms of SQL.
 
-## What it did not find
+## What the first check did not find
 
 - DataFusion's display names gave no wrong answer in aggregates, `HAVING`, windows, `QUALIFY` or `DISTINCT ON`. The class is
   still closed place by place. Wrapping every cast and every pair of parentheses would close it at the root, but would also
@@ -39,11 +39,59 @@ plan, so no comparison between plans could show them. The random workflows do no
   failing row had one outcome under all three plans. The interpreter still does not know them.
 - Reading the sieve, the fingerprints and the memos suggested no defect, and no workflow was aimed at them.
 
+## The second check
+
+Another person, who also wrote none of the code, closed most of what the first check had left, and looked where it had not.
+Its scripts were not kept either, so its counts cannot be reproduced. Every workflow was compared with DuckDB, and each
+difference was judged by hand.
+
+| aimed at | how | result |
+| --- | --- | --- |
+| syntax that the parser accepts | 152 queries, written while reading the parser's syntax tree field by field | Over 20 were accepted with a part ignored or misread. |
+| scalar functions, operators and casts | 565 expressions, each over all combinations of 2 to 28 awkward values for each argument. An expression that only one of the two engines accepts was skipped, and so were some rows near those that fail. | Three hidden overflows, and the first sign of the defect with decimals. |
+| casts that DataFusion adds by itself | 206 expressions and queries that mix two types | The two defects that an analyst is most likely to meet: decimals with floats, and dates with numbers. |
+| the sieve, top-k, carried tables, `in_flight`, `until` and streams | 160 random workflows of 24 iterations over 60,000 rows, all on one cluster, so that they were offered each other's prepared tables. In some iteration, weights or cutoffs turn negative, huge, infinite or NaN, cutoffs turn NULL, and rules jump, are rewritten, come or go. | No difference. A profile of the workers showed that the sieve and the partial top-k were reached, but not in how many of the workflows. |
+
+| defect | fix | test |
+| --- | --- | --- |
+| For a `DECIMAL` column, `amount = 79269.19` was false for that very amount. Of 2,000 amounts, 697 were not equal to themselves as floats, in `BETWEEN`, `IN`, joins and `UNION` too. DataFusion casts the float to 15 places, and Arrow does that by a multiplication in floating point, which makes up digits. | Where the product is too large to be exact, the cast goes by the float's shortest digits. | `decimals_meet_floats` |
+| `filed > 20200131`, and `filed > 2020-01-31` without quotes, compared a date with a count of days since 1970. | Only `arrow_cast` may cast a number to a date. | `front_end.rs` |
+| A `RANGE` offset was cast to the type of the `ORDER BY`. It was rounded for a decimal, did not count days for a date, and made the frame unbounded if it overflowed an `INT`. | The offset gets a type of its own before DataFusion's coercion. | `range_offsets` |
+| `* REPLACE (x + 1 AS X)` replaced nothing, and neither did a misspelt name. `SELECT 5, count(*) ... GROUP BY ALL` gave no row for no rows. | The names are folded and must exist. Constants alone are not grouped by. | `group_by_all_and_wildcards` |
+| `* ILIKE`, `PARTITION (p)`, a `LIMIT` beside a `FETCH` and other clauses were ignored. `POSITIONAL JOIN` was a cross join, `x * 1_000` was `x * 1`, and the inside of `/*! ... */` was run. | `sql/src/query/ignored.rs` refuses them. It takes queries, selects, tables, joins and calls apart without `..`, so that a new clause of those does not compile until it is judged. | `front_end.rs` |
+| Intervals were ordered and grouped by their fields. | Orders, partitions and join keys go by length. `GROUP BY`, `DISTINCT`, `min` and `max` refuse an interval. | `intervals_in_order` |
+| `1 << 64` was 1, the milliseconds of a duration of 25 days were NULL, and `round(1e300, 15)` was infinite. | The first two are errors, and the last keeps its argument. | `shift_too_far`, `part_of_a_long_duration`, `rounding_large_floats` |
+| An error in the `WHERE` of a correlated scalar subquery failed the run, even behind a `CASE`. | Its left join is marked. When errors are tracked, such a join spoils columns and fails no row. | `guarded_correlated_subquery` |
+| A sum that overflowed 76 digits failed the run wherever it was computed, even if no result showed it. | A term of over 56 digits is an error, and so the sum cannot overflow. | `widest_sums` |
+
+Three of these were choices, and the alternatives were only weighed on paper.
+
+- **Decimals with floats.** We could have compared the two as floats, as DuckDB does. But DataFusion has chosen the types
+  before Baton sees the query, and `CASE` and `UNION` would have kept the false digits. Mending the cast covers all of them.
+  Small products still take Arrow's way, so `CAST(x AS DECIMAL(12, 2))` gives what it gave. A comparison with a column of
+  floats now writes most of them out as text, which is slower by an amount that was not measured.
+- **Intervals as keys.** We could have grouped by length and shown one normal form. But `30 days` would then come out as
+  `1 month`, and give another date when it is added to one.
+- **The widest sums.** The alternative was to carry such a sum as text, which needs a new kind of aggregate. The price of the
+  bound is that a sum of values with 57 to 76 digits, which could be right before, is now an error.
+
+**Why the tests missed them.** The functions had mostly been compared with themselves, as constants and as columns, which
+cannot show a cast that is wrong both ways. The random workflows use only the syntax that the documents list.
+
+**A wrong guess.** The sieve looked like the likeliest place, because it skips work on the strength of arithmetic with
+floats. Neither reading it nor running it found anything. As in the first check, nearly every wrong answer came from the
+parser, DataFusion or Arrow, and was the same under every plan.
+
 ## What is left
 
-- An error in the `WHERE` of a correlated scalar subquery makes the outer row a failed row, even behind a `CASE` that guards
-  it. Every plan agrees, and docs/workflows.md now says so. A fix needs a left join whose failed pairs only spoil its columns.
-- `ORDER BY`, `GROUP BY`, `min` and `max` of an `INTERVAL` still go by its fields, and `to_timestamp` gives no zone. Both
-  are in docs/workflows.md.
-- The offset of a `RANGE` frame over decimals is rounded to the column's scale, so `0.499 PRECEDING` reaches back by 0.50.
-- The two outcomes that docs/guarantees.md says can depend on the plan are as they were.
+- A damaged column of free text that is read only to break a window's ties can still fail a run under one plan and not under
+  another. It cannot change a row. docs/guarantees.md says so.
+- In a subquery that is correlated by more than equalities, an error in an outer column that it names spoils its value for all
+  outer rows, and not only for that one. Every plan agrees, and docs/workflows.md says so.
+- A whole list or struct of floats that is cast to decimals still goes by Arrow's multiplication. A cast from a decimal of
+  over 15 digits to a float is Arrow's too, and need not give the nearest float.
+- An interval that only breaks a tie, or lies inside a list or a struct, is still compared by its fields. `to_timestamp` gives
+  no zone. Both are in docs/workflows.md.
+- These differences from DuckDB were taken for DataFusion's dialect: `substr` from a negative place, `$1` in the replacement
+  of `regexp_replace`, NULL items in `array_has_any` and in the order of lists, the text of floats and timestamps, and `trunc`
+  of a `BIGINT`, which is a `DOUBLE`. Time zones, maps and the rarer list functions were hardly compared.

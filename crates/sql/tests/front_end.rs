@@ -178,6 +178,8 @@ fn syntax_that_would_be_ignored_is_refused_by_name() {
         ("SELECT * REPLACE (amount + 1 AS amont) FROM claims", "no column `amont`"),
         ("SELECT CAST(amount AS FLOAT(53)) FROM claims", "FLOAT(n)"),
         ("SELECT count(*) FROM claims GROUP BY ROLLUP (1)", "position in a grouping set"),
+        ("SELECT id FROM claims WHERE CAST(region AS DATE) > 2020-01-31", "compared with a DATE"),
+        ("SELECT id FROM claims WHERE CAST(region AS DATE) BETWEEN 20200101 AND 20201231", "compared with a DATE"),
         ("SELECT amount * 1_000 FROM claims", "`1_000` is not a number"),
         ("SELECT id FROM claims WHERE id = 1 /*! OR id = 2 */", "`/*!`"),
         ("SELECT count(*) OVER (ORDER BY id RANGE '-1' PRECEDING) FROM claims", "negative"),

@@ -32,6 +32,11 @@ pub(super) fn check_cast(from: &DataType, to: &DataType) -> Result<()> {
         }
         _ => Ok(leaf.clone()),
     })?;
+    // DataFusion casts so where a date meets a number, and `filed > 2020-01-31` would compare with day 1988 since 1970.
+    if from.is_integer() && *to == DataType::Date32 {
+        let hint = "write a date as DATE '2020-01-31'; `DATE '1970-01-01' + n` counts days";
+        return Err(SqlError::new("a number cannot be compared with a DATE, or be cast to one", hint));
+    }
     if to.is_null() || can_cast_types(from, to) {
         return Ok(());
     }

@@ -185,6 +185,14 @@ impl Site<'_, '_> {
         if SHORTHANDS.contains(&name) {
             let context = SimplifyContext::builder().with_schema(self.scope.schema.clone()).build();
             return match call.func.simplify(call.args.clone(), &context)? {
+                // `arrow_cast` names Arrow's type, and so asks for its count of days.
+                ExprSimplifyResult::Simplified(df::Expr::Cast(it))
+                    if name == "arrow_cast"
+                        && it.expr.get_type(&self.scope.schema)?.is_integer()
+                        && *data_type == DataType::Date32 =>
+                {
+                    Ok(cast(self.expr(&it.expr)?, data_type))
+                }
                 ExprSimplifyResult::Simplified(simple) => Ok(cast(self.expr(&simple)?, data_type)),
                 ExprSimplifyResult::Original(_) => Err(SqlError::unsupported(&format!("this `{name}`")).near(name)),
             };
