@@ -37,14 +37,16 @@ def other_ways(tmp_path_factory):
     """Clusters that run a workflow by other plans, and must give the same bits.
 
     Left to itself the planner never shuffles a small table. A number makes it choose at random, from that seed.
+    On the last cluster each workflow goes without its own half of the optimizer's rules.
     """
     with (
         Cluster(tmp_path_factory.mktemp("shuffling"), 4, BATON_STRATEGY="shuffle") as shuffling,
         Cluster(tmp_path_factory.mktemp("grid"), 7, BATON_STRATEGY="3", **GRID) as grid,
         Cluster(tmp_path_factory.mktemp("spilling"), 2, "--memory", "1MiB", BATON_STRATEGY="2") as spilling,
         Cluster(tmp_path_factory.mktemp("plain"), 2, BATON_STRATEGY="1", **PLAIN) as plain,
+        Cluster(tmp_path_factory.mktemp("fewer-rules"), 2, BATON_DISABLED_RULES="random") as fewer_rules,
     ):
-        yield {"shuffling": shuffling, "grid": grid, "spilling": spilling, "plain": plain}
+        yield {"shuffling": shuffling, "grid": grid, "spilling": spilling, "plain": plain, "fewer-rules": fewer_rules}
 
 
 @pytest.fixture(scope="session")

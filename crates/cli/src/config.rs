@@ -9,7 +9,7 @@ use anyhow::{Result, anyhow, bail};
 use baton_client::Identity;
 use baton_columns::{Kernels, simd::Level};
 use baton_node::Tuning;
-use baton_optimizer::Replanning;
+use baton_optimizer::{DisabledRules, Replanning};
 use baton_plan::Strategy;
 use baton_protocol::{admission::Policy, delivery};
 use clap::{
@@ -74,6 +74,11 @@ pub struct Config {
     /// from a seed, which is a number
     #[arg(long, env = "BATON_STRATEGY", default_value = "cheapest", help_heading = EXPERIMENTS)]
     strategy: Strategy,
+    /// The optimizer's rewrite rules to leave out, with commas between their names; or `all`; or `random`, for a half
+    /// that depends on the workflow. An unknown name gets the list of rules. `baton explain FILE` goes by it too
+    #[arg(long, env = "BATON_DISABLED_RULES", value_name = "RULES", default_value = "none")]
+    #[arg(help_heading = EXPERIMENTS)]
+    pub disabled_rules: DisabledRules,
     /// Whether a run starts with the plan that tracks errors, instead of changing to it once an expression has failed
     #[arg(long, env = "BATON_TRACK_ERRORS", default_value = "false", help_heading = EXPERIMENTS)]
     #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new())]
@@ -169,6 +174,7 @@ impl Config {
         let defaults = Tuning::default();
         Tuning {
             strategy: self.strategy,
+            disabled_rules: self.disabled_rules,
             replanning: self.replan,
             always_tracks_errors: self.track_errors,
             grid_from_workers: self.grid_from_workers.unwrap_or(defaults.grid_from_workers),

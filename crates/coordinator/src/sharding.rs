@@ -46,6 +46,7 @@ pub(crate) fn sizing(service: &CoordinatorService, layout: &Layout, worker_group
         tracks_errors: service.tuning.always_tracks_errors,
         table_bytes: service.fleet.me.table_bytes,
         strategy: service.tuning.strategy,
+        disabled_rules: service.tuning.disabled_rules.into(),
     }
 }
 

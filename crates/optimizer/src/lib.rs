@@ -2,23 +2,40 @@
 //!
 //! [`plan`] has four phases, each in its own folder:
 //!
-//! 1. `rewrite` changes the graph, and decides which nodes run only once.
-//! 2. `analysis` finds which columns matter, and guesses how many rows there are.
-//! 3. `layout` chooses where each node runs, by the estimated time of the whole run.
+//! 1. `rewrite` has the rules that change the graph. `rules.rs` lists them in their order.
+//! 2. `analysis` finds which columns matter, and estimates how many rows each node has.
+//! 3. `layout` chooses where each node runs, by the time that the cost model (`layout/cost.rs`) gives the whole run.
 //! 4. `cut` fuses the nodes into stages, and makes sure that they cannot deadlock.
 //!
-//! Once a run has counted its rows, [`replan`] says whether another plan would be better.
+//! Once a run has counted its rows and bytes, [`replan`] puts those counts through the same rules and the same cost
+//! model, and says whether another plan would be better.
+//!
+//! # How to add a rule
+//!
+//! 1. Write it in a file of its own in `rewrite/`, as a `fn(Graph) -> Graph`. `rebuild` walks the graph for you, and
+//!    `rewrite/unions.rs` is a short example. A rule that needs sizes is a `fn(Facts, Sizing) -> Facts`, and uses
+//!    `rebuild_sized`. It is asked again at each replan, with counted sizes for the nodes inside the loop.
+//! 2. Keep the rule on errors (`rewrite/errors/mod.rs`): you may evaluate an expression for more rows, but may never
+//!    skip an evaluation whose error would have reached a result. `Expr::can_fail` says when that is a concern.
+//! 3. Add a line to `RULES` in `rules.rs`, with a comment that says why it has that place. That gives it a switch
+//!    (`BATON_DISABLED_RULES=its-name`), and the random tests then run with and without it.
+//! 4. Add a small workflow that it changes to `tests/plans/rules.rs`. Write its snapshot with
+//!    `UPDATE_EXPECT=1 cargo test --release --workspace --test plans`, and read the result.
 
 mod analysis;
 mod cut;
 mod layout;
 mod replan;
 mod rewrite;
+mod rules;
+mod switches;
 
 use std::sync::Arc;
 
-use baton_plan::{Counts, Graph, Plan, Replan, Sizing, fingerprint_tables};
+use baton_plan::{Graph, Plan, Replan, Sizing, Strategy, fingerprint_tables};
 pub use replan::{Improvement, Replanning, replan};
+use rules::Rewritten;
+pub use switches::{DisabledRules, optional_rules};
 
 /// Plans a workflow. The same arguments give the same plan, in any process.
 pub fn plan(graph: Arc<Graph>, sizing: Sizing) -> Plan {
@@ -27,11 +44,7 @@ pub fn plan(graph: Arc<Graph>, sizing: Sizing) -> Plan {
 
 /// The same, for a run that may have been through a [`replan`].
 pub fn replanned(graph: Arc<Graph>, sizing: Sizing, replan: Replan) -> Plan {
-    let mut facts = analysis::Facts::of(rewrite::rewrite(&graph, sizing.all_rule_columns, sizing.tracks_errors));
-    if replan == Replan::default() {
-        facts = rewrite::push_down_top_k(facts, sizing);
-    }
-    let facts = settle(facts, sizing, &replan.shaping).counted(&replan.counts);
+    let facts = Rewritten::new(&graph, sizing).shaped_by(&replan.shaping).counted(&replan.counts);
     let layout = layout::lay_out(&facts, sizing, &replan.picks);
     let mut plan = Plan { replan, ..cut::cut(graph, sizing, &facts, &layout) };
     plan.validate();
@@ -39,12 +52,20 @@ pub fn replanned(graph: Arc<Graph>, sizing: Sizing, replan: Replan) -> Plan {
     plan
 }
 
-/// Makes the rewrites that go by sizes.
-fn settle(guessed: analysis::Facts, sizing: Sizing, counts: &Counts) -> analysis::Facts {
-    rewrite::cut_into_range_buckets(guessed.counted(counts), sizing)
-}
-
 /// About the most memory that one of the workflow's operators needs, in all its shards together.
 pub fn footprint_bytes(graph: &Graph) -> u64 {
-    analysis::Facts::of(rewrite::rewrite(graph, false, false)).footprint_bytes() as u64
+    // Only the rules that go by sizes would look at the workers, and they are not applied here.
+    let sizing = Sizing {
+        workers: 1,
+        shards: 1,
+        threads: 1,
+        is_loopback: false,
+        quiet_bytes: None,
+        all_rule_columns: false,
+        tracks_errors: false,
+        table_bytes: u64::MAX,
+        strategy: Strategy::Cheapest,
+        disabled_rules: 0,
+    };
+    Rewritten::new(graph, sizing).facts.footprint_bytes() as u64
 }

@@ -1,4 +1,4 @@
-//! Planning again, from the rows that a run has counted.
+//! Replanning, from the rows and bytes that a run has counted.
 //!
 //! A plan says where its rows can be counted ([`RowCounter`]). Given those counts, [`replan`] prices the rest of the
 //! run by the present plan and by the best one that it can find. If that is clearly better it gives a [`Replan`],
@@ -8,9 +8,9 @@ use baton_plan::{Count, Counts, Placement, Plan, Replan, RowCounter, Subject};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    analysis::{Facts, Samples},
-    layout::{self, Outlook, Present, Proposal, Skews},
-    rewrite,
+    analysis::Samples,
+    layout::{self, Outlook, Present, Proposal},
+    rules::Rewritten,
 };
 
 /// The rest of the run must be priced at no more than this part of what it is now. Prices are rough.
@@ -50,16 +50,11 @@ pub struct Improvement {
 /// Looks for a better plan for the `iterations` that are left. `shown` has a version's mean at each of the plan's row
 /// counters.
 pub fn replan(plan: &Plan, shown: &[Count], iterations: u64, replanning: Replanning) -> Option<Improvement> {
-    let guessed = Facts::of(rewrite::rewrite(&plan.graph, plan.sizing.all_rule_columns, plan.sizing.tracks_errors));
-    // Most of such a plan is idle in most versions, and its counts have misled the prices. See
-    // journal/top-k-pushdown.md.
-    if plan.replan == Replan::default() && rewrite::has_top_k_pushdown(&guessed, plan.sizing) {
-        return None;
-    }
-    let present = crate::settle(guessed.clone(), plan.sizing, &plan.replan.shaping).counted(&plan.replan.counts);
+    let rewritten = Rewritten::new(&plan.graph, plan.sizing);
+    let present = rewritten.shaped_by(&plan.replan.shaping).counted(&plan.replan.counts);
     let layout = layout::lay_out(&present, plan.sizing, &plan.replan.picks);
 
-    let (mut counts, mut samples, mut skews) = (Counts::new(), Samples::new(), Skews(plan.replan.hot_keys.clone()));
+    let (mut counts, mut samples, mut traffic) = (Counts::new(), Samples::new(), plan.replan.traffic.clone());
     for (row_counter, count) in plan.row_counters.iter().zip(shown) {
         if let Subject::Output(node) | Subject::Prepared(node) = row_counter.subject {
             counts.insert(present.names[node], count.rows.ceil() as u64);
@@ -67,12 +62,12 @@ pub fn replan(plan: &Plan, shown: &[Count], iterations: u64, replanning: Replann
         if let Subject::Key(node, column) = row_counter.subject {
             samples.extend(count.commonest().map(|share| ((present.names[node], column), share)));
         }
-        count.hottest().into_iter().for_each(|hottest| skews.learn(&present, &layout, row_counter.subject, hottest));
+        layout::learn(&mut traffic, plan, &present, &layout, (row_counter, count));
     }
     // No one knows when `until` will hold.
     let iterations = (if plan.graph.until.is_some() { iterations / 2 } else { iterations }).min(HORIZON_ITERATIONS);
-    let outlook = Outlook { sizing: plan.sizing, iterations, skews: &skews };
-    let (present, reshaped) = (present.counted(&counts), crate::settle(guessed, plan.sizing, &counts).counted(&counts));
+    let outlook = Outlook { sizing: plan.sizing, iterations, traffic: &traffic };
+    let (present, reshaped) = (present.counted(&counts), rewritten.shaped_by(&counts).counted(&counts));
     let [present, reshaped] = [present, reshaped].map(|facts| facts.sampled(&samples));
     let going_on = Present::new(&present, &layout, outlook);
     let mut proposals = vec![(going_on.propose(&present), &plan.replan.shaping)];
@@ -92,17 +87,16 @@ pub fn replan(plan: &Plan, shown: &[Count], iterations: u64, replanning: Replann
     let percent = 100.0 * price / present_price;
     pays.then(|| Improvement {
         reason: format!("{}; the rest of the run is priced at {percent:.0}% of what it was", surprise(plan, shown)),
-        replan: Replan { counts, shaping, hot_keys: skews.0, picks },
+        replan: Replan { counts, shaping, traffic, picks },
     })
 }
 
 /// What the row counters show that is worth telling: the count that was furthest off, and a hot key.
 fn surprise(plan: &Plan, shown: &[Count]) -> String {
     let counted = || {
-        plan.row_counters
-            .iter()
-            .zip(shown)
-            .filter(|(row_counter, count)| count.rows > 0.0 && !matches!(row_counter.subject, Subject::Key(..)))
+        plan.row_counters.iter().zip(shown).filter(|(row_counter, count)| {
+            count.rows > 0.0 && !matches!(row_counter.subject, Subject::Key(..) | Subject::Sent(..))
+        })
     };
     let error = |(row_counter, count): &(&RowCounter, &Count)| {
         let expected = row_counter.expected_rows as f64;

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Placement, Plan, StageId, TableId};
+use crate::{EdgeId, NodeId, Placement, Plan, StageId, TableId};
 
 /// A value may be in a sample so often, and be no more common than any other.
 const CHANCE_REPEATS: f64 = 5.0;
-/// No way to move so few rows is much dearer than another.
+/// No way to move so few rows is much slower than another.
 const FEW_ROWS: f64 = 20_000.0;
 /// A count must change by this factor to be news.
 const LEAST_CHANGE: f64 = 1.5;
@@ -35,6 +35,8 @@ pub enum Site {
     Source(StageId),
     /// The rows that come out of a stage's operator, by its position in [`crate::Stage::operators`].
     Operator(StageId, usize),
+    /// The rows that are sent down an edge, and their bytes.
+    Edge(EdgeId),
     /// The rows of a table.
     Table(TableId),
     /// A sample of a column of a prepared table. Each worker is a part, whose `most_rows` have its most common value.
@@ -50,6 +52,8 @@ pub enum Subject {
     Prepared(NodeId),
     /// Those of a node's input at this position, once they have been hashed.
     Hashed(NodeId, usize),
+    /// What is sent to a node for its input at this position: the rows, or an aggregate's partial groups.
+    Sent(NodeId, usize),
     /// A column of a handover, by which its rows could be sharded.
     Key(NodeId, usize),
 }
@@ -63,12 +67,14 @@ pub struct Count {
     pub most_rows: f64,
     /// How many lanes or parts there are.
     pub parts: f64,
+    /// Of an edge: the encoded bytes that went to other workers.
+    pub bytes: f64,
 }
 
 impl Count {
     /// Of one lane or part.
     pub fn of_part(rows: u64) -> Self {
-        Self { rows: rows as f64, most_rows: rows as f64, parts: 1.0 }
+        Self { rows: rows as f64, most_rows: rows as f64, parts: 1.0, bytes: 0.0 }
     }
 
     /// Adds that of other lanes, in the same versions.
@@ -76,6 +82,7 @@ impl Count {
         self.rows += other.rows;
         self.most_rows = self.most_rows.max(other.most_rows);
         self.parts += other.parts;
+        self.bytes += other.bytes;
     }
 
     /// This mean, with one more version of the same lanes, which is the `nth`.
@@ -84,6 +91,7 @@ impl Count {
         step(&mut self.rows, version.rows);
         step(&mut self.most_rows, version.most_rows);
         step(&mut self.parts, version.parts);
+        step(&mut self.bytes, version.bytes);
     }
 
     /// Of a sample: the share of the most common value, on the worker where that is greatest.

@@ -48,6 +48,17 @@ pub struct Sizing {
     pub table_bytes: u64,
     /// How it chooses where rows go.
     pub strategy: Strategy,
+    /// The rewrite rules that are switched off, as `baton_optimizer::DisabledRules` encodes them. Zero is none.
+    pub disabled_rules: u64,
+}
+
+impl Sizing {
+    /// How much the quiet channels of one edge may bring one worker in one version, where so many `edges` cross the
+    /// network in each of so many unfinished `versions`. Their rows need no credit, so all that can be on their way to a
+    /// worker must fit in an eighth of its memory for tables. As much again can wait in it as a relay.
+    pub fn quiet_room_bytes(&self, edges: usize, versions: u64) -> usize {
+        self.table_bytes as usize / 8 / edges / versions as usize
+    }
 }
 
 /// How the planner chooses among the ways to move rows. All give the same answer, so tests try each.

@@ -57,6 +57,7 @@ pub(crate) fn prepared_tables(graph: Arc<Graph>) -> Digest {
         tracks_errors: false,
         table_bytes: u64::MAX,
         strategy: Strategy::Shuffle,
+        disabled_rules: 0,
     };
     let plan = baton_optimizer::plan(graph, sizing);
     let read = plan.tables_read_in_loop();

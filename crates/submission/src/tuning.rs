@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use baton_optimizer::Replanning;
+use baton_optimizer::{DisabledRules, Replanning};
 use baton_plan::Strategy;
 use baton_protocol::{Rank, admission::Policy, grid::Grid};
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 pub struct Tuning {
     /// How the planner chooses where rows go.
     pub strategy: Strategy,
+    /// The rewrite rules that the optimizer leaves out.
+    pub disabled_rules: DisabledRules,
     /// When a run changes its plan, having counted its rows.
     pub replanning: Replanning,
     /// Whether a run tracks errors from the start, and not only once an expression has failed.
@@ -60,6 +62,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             strategy: Strategy::default(),
+            disabled_rules: DisabledRules::default(),
             replanning: Replanning::default(),
             always_tracks_errors: false,
             grid_from_workers: 48,

@@ -65,6 +65,7 @@ fn explain_file(workflow: WorkflowArgs, workers: usize, threads: usize, format: 
         tracks_errors: false,
         table_bytes: 2 << 30,
         strategy: Strategy::default(),
+        disabled_rules: crate::config::get().disabled_rules.into(),
     };
     let plan = baton_optimizer::plan(graph, sizing).to_string();
     format.answer(json!({ "plan": plan }), plan.trim_end());

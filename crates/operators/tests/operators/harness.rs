@@ -68,6 +68,7 @@ impl Chain {
                 tracks_errors: false,
                 table_bytes: 1 << 30,
                 strategy: Strategy::default(),
+                disabled_rules: 0,
             },
             stages: vec![Stage {
                 scope: Scope::EachVersion,

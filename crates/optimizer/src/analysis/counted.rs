@@ -29,6 +29,7 @@ impl Facts {
         if counts.is_empty() {
             return self;
         }
+        self.is_counted = true;
         let mut known = Known::default();
         for node in 0..self.names.len() {
             let count = counts.get(&self.names[node]);

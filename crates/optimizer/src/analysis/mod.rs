@@ -36,6 +36,8 @@ pub(crate) struct Facts {
     pub names: Vec<Name>,
     /// Whether a node has been counted, and had no rows.
     pub is_idle: Vec<bool>,
+    /// Whether the sizes inside the loop follow from counts, and not from guesses alone.
+    pub is_counted: bool,
 }
 
 impl Facts {
@@ -47,8 +49,9 @@ impl Facts {
             estimates: estimate::estimates(&scoped, &limits, estimate::Outlook::Likely, &counted::Known::default()),
             limits,
             keys: keys::key_columns(&scoped.graph),
-            names: (0..scoped.scopes.len()).map(|node| (node, 0)).collect(),
+            names: (0..scoped.scopes.len()).map(|node| node as Name).collect(),
             is_idle: vec![false; scoped.scopes.len()],
+            is_counted: false,
             scoped,
         }
     }

@@ -4,7 +4,7 @@ use baton_plan::{
     AggregateCall, Aggregation, Expr, NodeId, Operator, Placement, Relation, Route, SortKey, Top, Window, WindowCall,
 };
 
-use super::{Cutter, Home, flow::Flow};
+use super::{Cutter, Home, flow::Flow, row_counters::Spot};
 use crate::layout::Move;
 
 impl Cutter<'_> {
@@ -37,6 +37,7 @@ impl Cutter<'_> {
             _ => (Route::Coordinator, Placement::Coordinator),
         };
         let arrived = partial.at(self.draft.stream_tap(partial.tap, route, placement, &self.owner(node)));
+        self.count_arrival(node, 0, Spot::Tap(arrived.tap));
         self.produce(node, &arrived, Operator::MergeAggregate(bound), columns)
     }
 

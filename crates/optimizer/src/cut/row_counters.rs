@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_plan::{NodeId, Plan, Relation, RowCounter, Scope, Site, Subject, TableId};
+use baton_plan::{NodeId, Plan, Relation, Route, RowCounter, Scope, Site, Subject, TableId, Target};
 
 use super::{Cutter, draft::TapId};
 use crate::{analysis::Facts, layout::Move};
@@ -38,10 +38,15 @@ impl Cutter<'_> {
         self.draft.spots.extend(self.facts.keys[handover].iter().flat_map(|key| &key.columns).filter_map(spot));
     }
 
-    /// Notes where the rows of a node's input at position `side` arrive. If they are hashed, that shows how evenly.
+    /// Notes where the rows of a node's input at position `side` arrive. That shows their bytes, and if they are hashed,
+    /// how evenly.
     pub(super) fn count_arrival(&mut self, node: NodeId, side: usize, spot: Spot) {
-        if self.scope(node) == Scope::EachVersion && matches!(self.layout[node].method.moves[side], Move::Hash(_)) {
-            self.draft.spots.push((Subject::Hashed(node, side), spot));
+        let method = &self.layout[node].method;
+        if self.scope(node) == Scope::EachVersion && method.moves[side] != Move::Stay {
+            self.draft.spots.push((Subject::Sent(node, side), spot));
+            if matches!(method.moves[side], Move::Hash(_)) && !method.is_partial {
+                self.draft.spots.push((Subject::Hashed(node, side), spot));
+            }
         }
     }
 }
@@ -53,17 +58,20 @@ pub(super) fn row_counters(
     sites: impl Iterator<Item = (Subject, Site)>,
 ) -> Vec<RowCounter> {
     let is_in_loop = |(_, site): &(Subject, Site)| match *site {
-        Site::Source(_) | Site::Operator(..) => true,
+        Site::Source(_) | Site::Operator(..) | Site::Edge(_) => true,
         Site::Table(table) | Site::Sample(table, _) => plan.tables_read_in_loop().any(|read| read == table),
     };
     let row_counter = |(subject, site): (Subject, Site)| {
         let placement = match site {
             Site::Source(stage) | Site::Operator(stage, _) => plan.stages[stage].placement,
+            Site::Edge(edge) => plan.stages[plan.edges[edge].from].placement,
             Site::Table(table) | Site::Sample(table, _) => plan.tables[table].placement,
         };
         let node = match subject {
             Subject::Output(node) | Subject::Prepared(node) | Subject::Key(node, _) => node,
-            Subject::Hashed(node, side) => facts.graph().nodes[node].relation.inputs()[side],
+            Subject::Hashed(node, side) | Subject::Sent(node, side) => {
+                facts.graph().nodes[node].relation.inputs()[side]
+            }
         };
         RowCounter {
             site,
@@ -73,5 +81,15 @@ pub(super) fn row_counters(
             subject,
         }
     };
-    BTreeMap::from_iter(sites.filter(is_in_loop)).into_iter().map(row_counter).collect()
+    // What is sent is counted where it is encoded: at the edge that leads to its site.
+    let at_sender = |(subject, site): (Subject, Site)| {
+        let target = match (subject, site) {
+            (Subject::Sent(..), Site::Source(stage)) => Target::Stage(stage),
+            (Subject::Sent(..), Site::Table(table)) => Target::Table(table),
+            _ => return Some((subject, site)),
+        };
+        let edge = plan.edges.iter().position(|edge| edge.to == target && edge.route != Route::Local)?;
+        Some((subject, Site::Edge(edge)))
+    };
+    BTreeMap::from_iter(sites.filter(is_in_loop).filter_map(at_sender)).into_iter().map(row_counter).collect()
 }

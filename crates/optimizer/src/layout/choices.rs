@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use baton_plan::{Aggregation, Expr, Limit, NodeId, Relation, columns_of};
+use baton_plan::{Aggregation, Expr, Limit, NodeId, Relation, Traffic, columns_of};
 
 use super::{
-    Choice, Method, Skews,
+    Choice, Method,
     cost::{self, Load, Prices},
     spread::{Move, Spread},
+    traffic,
 };
 use crate::analysis::Facts;
 
@@ -17,14 +18,14 @@ pub(super) struct Chooser<'a> {
     pub facts: &'a Facts,
     /// The cluster.
     pub prices: &'a Prices,
-    /// What the run has shown of hot keys, if it has begun.
-    pub skews: Option<&'a Skews>,
+    /// What the run has shown so far; for a first plan, nothing.
+    pub traffic: &'a Traffic,
     /// The choices of the nodes before it.
     pub placed: &'a [Choice],
     /// The node.
     pub node: NodeId,
     /// For pricing the plan that a run has: lists even the ways that are never chosen for such rows, as it may have
-    /// taken one for others, and adds nothing for a risk.
+    /// taken one for others.
     pub takes_risks: bool,
 }
 
@@ -73,7 +74,13 @@ impl Chooser<'_> {
 
     /// The rows that the node takes from its input at position `side`.
     pub fn load(&self, input: NodeId, side: usize) -> Load {
-        Load { rows: self.facts.estimates[input].rows, row_bytes: self.facts.row_bytes(self.node, side) }
+        let row_bytes = self.counted(side).map_or_else(|| self.facts.row_bytes(self.node, side), |sent| sent.row_bytes);
+        Load { rows: self.facts.estimates[input].rows, row_bytes }
+    }
+
+    /// What a plan of this run has sent the node for its input at position `side`, if any has.
+    fn counted(&self, side: usize) -> Option<Load> {
+        self.traffic.inputs.get(&(self.facts.names[self.node], side)).map(|sent| Load::of(*sent))
     }
 
     /// Where the rows of `input` are after a move.
@@ -88,9 +95,8 @@ impl Chooser<'_> {
     }
 
     /// A spread of the rows of `node`, as uneven as the run has shown it to be.
-    pub fn corrected(&self, node: NodeId, mut spread: Spread) -> Spread {
-        self.skews.inspect(|skews| skews.correct(self.facts, node, &mut spread));
-        spread
+    pub fn corrected(&self, node: NodeId, spread: Spread) -> Spread {
+        traffic::corrected(self.traffic, self.facts, node, spread)
     }
 
     /// What a cost that is paid before the loop comes to in each iteration.
@@ -178,13 +184,7 @@ impl Chooser<'_> {
             let cost = self.prices.moving(load, from, &how, &to) + aggregating(&to, load.rows, groups);
             let whole = Choice::new(method.clone(), to.projected(&aggregation.keys), cost);
             if how != Move::Stay {
-                // Where partial groups are many they have few rows each, so their integers are narrow. A first
-                // plan does not count on that, as it does not know how many they will be.
-                let integer = if self.skews.is_some() { 3.0 } else { 8.0 };
-                let calls =
-                    aggregation.calls.iter().map(|call| if call.data_type.is_integer() { integer } else { 8.0 });
-                let row_bytes = 4.0 * aggregation.keys.len() as f64 + calls.sum::<f64>();
-                let partials = Load { rows: load.rows.min(groups * self.prices.lanes(from)), row_bytes };
+                let partials = self.partial_groups(input, aggregation);
                 let to = match &how {
                     Move::Hash(keys) => {
                         let position = |key| aggregation.keys.iter().position(|other| other == key);
@@ -214,11 +214,23 @@ impl Chooser<'_> {
         choices
     }
 
+    /// What the lanes send of an aggregate that each first computes over its own rows.
+    fn partial_groups(&self, input: NodeId, aggregation: &Aggregation) -> Load {
+        let rows = |node: NodeId| self.facts.estimates[node].rows;
+        let guess = Load {
+            rows: rows(input).min(rows(self.node) * self.prices.lanes(self.spread(input))),
+            row_bytes: 4.0 * aggregation.keys.len() as f64 + 8.0 * aggregation.calls.len() as f64,
+        };
+        self.traffic.partial_groups.get(&self.facts.names[self.node]).map_or(guess, |sent| Load::of(*sent))
+    }
+
     /// A window, a top or a single row: each partition is put in order in one lane.
     fn sorted(&self, input: NodeId, partition_by: &[Expr]) -> Vec<Choice> {
         let (from, mut load) = (self.spread(input), self.load(input, 0));
         if self.facts.limits[self.node].is_some() {
-            load.rows = load.rows.min(self.facts.estimates[self.node].rows * self.prices.lanes(from));
+            // A worker may have more lanes than threads, and each lane sends its own first rows.
+            let guess = load.rows.min(self.facts.estimates[self.node].rows * self.prices.lanes(from));
+            load.rows = self.counted(0).map_or(guess, |sent| sent.rows);
         }
         let choice = |how: Move| {
             let spread = self.after(input, &how);

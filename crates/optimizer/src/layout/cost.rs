@@ -1,12 +1,13 @@
-//! About how long things take, in nanoseconds on the busiest worker. Only the ratios matter.
+//! The cost model, for first plans and for replans alike: about how long things take, in nanoseconds on the busiest worker. Only the ratios matter.
 //!
 //! Every worker must come to the same plan, so logarithms and powers are `libm`'s: the platform's differ in their last
 //! bits from one processor to another.
 
-use baton_plan::{Expr, FUNNEL_FACTOR, Sizing};
+use baton_plan::{Expr, FUNNEL_FACTOR, Relation, Scope, Sizing};
+use baton_protocol::ledger::SPARE_UNFINISHED_VERSIONS;
 
 use super::spread::{Move, Spread};
-use crate::analysis::Estimate;
+use crate::analysis::{Estimate, Facts};
 
 /// A byte sent or received, for a worker of one thread: 50 MB/s. The network is taken to grow with the machine.
 const BYTE: f64 = 20.0;
@@ -57,6 +58,8 @@ pub(super) struct Prices {
     byte: f64,
     most_gathered_bytes: f64,
     quiet_bytes: Option<f64>,
+    /// What the relayed channels of one edge may bring one worker together.
+    room_bytes: f64,
 }
 
 /// Rows to move.
@@ -68,17 +71,26 @@ pub(super) struct Load {
     pub row_bytes: f64,
 }
 
+impl Load {
+    /// So many rows, which took so many bytes together.
+    pub fn of((rows, bytes): (u64, u64)) -> Self {
+        Self { rows: rows as f64, row_bytes: bytes as f64 / rows as f64 }
+    }
+}
+
 impl Prices {
     /// For the cluster of a run.
-    pub fn new(sizing: Sizing) -> Self {
+    pub fn new(sizing: Sizing, facts: &Facts) -> Self {
         let workers = sizing.workers.max(1) as f64;
         let most_gathered_bytes = MOST_GATHERED_BYTES.min(sizing.table_bytes as f64 / 4.0);
         let byte = if sizing.is_loopback && sizing.workers <= MOST_LOOPBACK_WORKERS { LOOPBACK_BYTE } else { BYTE };
         let quiet_bytes = sizing.quiet_bytes.map(|bytes| bytes as f64);
-        Self { most_gathered_bytes, quiet_bytes, byte, workers, threads: sizing.threads.max(1) as f64 }
+        let room_bytes =
+            sizing.quiet_room_bytes(exchanges(facts), facts.graph().in_flight + SPARE_UNFINISHED_VERSIONS) as f64;
+        Self { room_bytes, most_gathered_bytes, quiet_bytes, byte, workers, threads: sizing.threads.max(1) as f64 }
     }
 
-    /// What to multiply the price of a broadcast by, whose size may be wrong. It alone does not get cheaper with more
+    /// What to multiply the price of a broadcast by, whose size is only guessed. It alone does not get cheaper with more
     /// workers, so the wider the worker group, the worse it is to have guessed too low.
     pub fn broadcast_risk(&self) -> f64 {
         (self.workers.sqrt() / 2.0).clamp(1.0, 4.0)
@@ -132,9 +144,11 @@ impl Prices {
         let bytes = load.rows * load.row_bytes.max(1.0);
         let (sent, quiet_bytes) = (bytes * share(from, self.workers), self.quiet_bytes?);
         let pieces = (load.rows * share(from, self.workers)).min(self.workers * self.threads);
-        let is_funnel_quiet = sent <= quiet_bytes * FUNNEL_FACTOR as f64;
+        // The limits are those of the executor's relays. To go beyond one makes all of a channel's rows go direct.
+        let room_bytes = self.room_bytes / if from.is_one_lane() { 1.0 } else { self.workers };
+        let is_funnel_quiet = sent <= room_bytes.min(quiet_bytes * FUNNEL_FACTOR as f64);
         match how {
-            Move::Hash(_) => (sent / self.workers <= quiet_bytes)
+            Move::Hash(_) => (sent / self.workers <= quiet_bytes.min(room_bytes))
                 .then(|| (3.0 * sent + bytes * share(to, self.workers)) * self.byte + pieces * RELAYED_PIECE),
             // A relay gets what its row sends, and gives it to its column.
             Move::Broadcast => is_funnel_quiet.then(|| (2.0 * sent * self.workers.sqrt() + 2.0 * bytes) * self.byte),
@@ -159,6 +173,14 @@ impl Prices {
         };
         (frames / self.threads).max(self.workers) * MESSAGE + traffic * self.byte
     }
+}
+
+/// About how many edges of the loop will cross the network. It must be known before any is chosen.
+fn exchanges(facts: &Facts) -> usize {
+    use Relation::*;
+    let nodes = facts.graph().nodes.iter().zip(&facts.scoped.scopes);
+    let in_loop = nodes.filter(|(_, scope)| **scope == Scope::EachVersion);
+    in_loop.filter(|(node, _)| matches!(node.relation, Join(..) | Aggregate(..) | Window(..) | Top(..))).count().max(1)
 }
 
 /// The share of the rows that the busiest of so many `takers` gets.

@@ -30,7 +30,7 @@ impl Chooser<'_> {
                 self.meetings(inputs, join).into_iter().map(|moves| self.priced(inputs, join, moves, is_flipped)),
             );
         }
-        // To look rows up where they are costs little. To gather them gains as little, and is ruin if they are many.
+        // To look rows up where they are costs little. To gather them gains as little, and is very slow if they are many.
         let is_at_hand =
             |input| *self.spread(input) == Spread::Everywhere || self.facts.scoped.prepared(input).is_some();
         let is_risky = |choice: &Choice| {
@@ -137,8 +137,8 @@ impl Chooser<'_> {
                     _ => indexing + cost::STAGE,
                 };
             }
-            let is_risky = !is_prepared && !self.takes_risks;
-            if *how == Move::Broadcast && self.facts.scoped.scopes[input] == Scope::EachVersion && is_risky {
+            let is_guessed = !is_prepared && !self.facts.is_counted;
+            if *how == Move::Broadcast && self.facts.scoped.scopes[input] == Scope::EachVersion && is_guessed {
                 effort *= self.prices.broadcast_risk();
             }
             // A prepared side is moved before the loop, and keeps its index.

@@ -4,20 +4,20 @@
 //! shard a prepared table costs something now, and pays only in a later join. So each other choice is then tried in
 //! turn, and kept if the whole run becomes cheaper.
 
-mod again;
 mod choices;
 mod cost;
 mod join;
-mod skew;
 mod spread;
+mod traffic;
+mod underway;
 
-pub(crate) use again::{Outlook, Present, Proposal};
-use baton_plan::{NodeId, Scope, Sizing, Strategy};
-pub(crate) use skew::Skews;
+use baton_plan::{NodeId, Scope, Sizing, Strategy, Traffic};
 pub(crate) use spread::{Move, Spread};
+pub(crate) use traffic::learn;
+pub(crate) use underway::{Outlook, Present, Proposal};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::{again::Underway, choices::Chooser, cost::Prices};
+use self::{choices::Chooser, cost::Prices, underway::Underway};
 use crate::analysis::Facts;
 
 /// How many nodes the search may place before it settles for what it has; some tens of milliseconds.
@@ -63,9 +63,10 @@ impl Choice {
     }
 }
 
-/// The choice for each node: as in `picks`, if the run has been planned again.
+/// The choice for each node: as in `picks`, if the run has been replanned.
 pub(crate) fn lay_out(facts: &Facts, sizing: Sizing, picks: &[usize]) -> Vec<Choice> {
-    let (search, count) = (Search::new(facts, sizing), facts.graph().nodes.len());
+    let unknown = Traffic::default();
+    let (search, count) = (Search::new(facts, sizing, &unknown), facts.graph().nodes.len());
     match sizing.strategy {
         _ if picks.len() == count => search.complete(Vec::new(), |node, choices| picks[node] % choices.len()),
         Strategy::Cheapest => search.with_best_preparation(search.cheapest(vec![None; count])),
@@ -82,15 +83,16 @@ pub(crate) fn lay_out(facts: &Facts, sizing: Sizing, picks: &[usize]) -> Vec<Cho
 struct Search<'a> {
     facts: &'a Facts,
     prices: Prices,
+    traffic: &'a Traffic,
     /// Set if the run has begun.
-    underway: Option<Underway<'a>>,
+    underway: Option<Underway>,
     /// See [`Chooser::takes_risks`].
     takes_risks: bool,
 }
 
 impl<'a> Search<'a> {
-    fn new(facts: &'a Facts, sizing: Sizing) -> Self {
-        Self { facts, prices: Prices::new(sizing), underway: None, takes_risks: false }
+    fn new(facts: &'a Facts, sizing: Sizing, traffic: &'a Traffic) -> Self {
+        Self { facts, prices: Prices::new(sizing, facts), traffic, underway: None, takes_risks: false }
     }
 
     fn cheapest(&self, mut pinned: Vec<Option<Method>>) -> Vec<Choice> {
@@ -119,7 +121,7 @@ impl<'a> Search<'a> {
         best
     }
 
-    /// The search may have kept a dear choice before the loop only because a good one in the loop followed from it. So
+    /// The search may have kept a costly choice before the loop only because a good one in the loop followed from it. So
     /// the loop is held as it is, and what comes before it is placed afresh.
     fn with_best_preparation(&self, found: Vec<Choice>) -> Vec<Choice> {
         let in_loop = |(choice, scope): (&Choice, &Scope)| (*scope != Scope::Once).then(|| choice.method.clone());
@@ -145,8 +147,8 @@ impl<'a> Search<'a> {
     }
 
     fn choices(&self, node: NodeId, placed: &[Choice]) -> Vec<Choice> {
-        let (Self { facts, prices, takes_risks, .. }, skews) = (self, self.underway.as_ref().map(|run| run.skews));
-        let chooser = Chooser { facts, prices, skews, placed, node, takes_risks: *takes_risks };
+        let Self { facts, prices, traffic, takes_risks, .. } = self;
+        let chooser = Chooser { facts, prices, traffic, placed, node, takes_risks: *takes_risks };
         let correct = |choice: Choice| Choice { spread: chooser.corrected(node, choice.spread), ..choice };
         chooser.choices().into_iter().map(correct).collect()
     }

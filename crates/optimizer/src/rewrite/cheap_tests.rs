@@ -4,7 +4,7 @@ use baton_plan::{Graph, Join, Relation, both, holds_text};
 
 /// In each condition, the parts that read no text and cannot fail go ahead of the others. So no part sees more rows
 /// than before, unless it is harmless.
-pub(super) fn test_cheap_parts_first(graph: &mut Graph) {
+pub(crate) fn test_cheap_parts_first(mut graph: Graph) -> Graph {
     for node in &mut graph.nodes {
         if let Relation::Filter(_, condition) | Relation::Join(_, _, Join { condition: Some(condition), .. }) =
             &mut node.relation
@@ -14,4 +14,5 @@ pub(super) fn test_cheap_parts_first(graph: &mut Graph) {
             *condition = parts.into_iter().cloned().reduce(both).expect("a condition has a part");
         }
     }
+    graph
 }

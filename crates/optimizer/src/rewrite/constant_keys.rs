@@ -7,7 +7,7 @@ use baton_plan::{Aggregation, Expr, ExprKind, Graph, Node, NodeId, Relation, fie
 use super::rebuild;
 
 /// Groups by the other keys, if there are any, and adds the constants afterwards.
-pub(super) fn lift_constant_keys(graph: Graph) -> Graph {
+pub(crate) fn lift_constant_keys(graph: Graph) -> Graph {
     rebuild(graph, |graph, _, node| {
         let Relation::Aggregate(input, aggregation) = &node.relation else { return graph.add(node) };
         let constants: Vec<Option<Expr>> = aggregation.keys.iter().map(|key| constant(graph, *input, key)).collect();

@@ -10,7 +10,7 @@ use baton_plan::{
 use super::rebuild;
 
 /// Leaves no `DISTINCT` call in any `GROUP BY`.
-pub(super) fn split_distinct_aggregates(graph: Graph) -> Graph {
+pub(crate) fn split_distinct_aggregates(graph: Graph) -> Graph {
     rebuild(graph, |graph, _, node| match &node.relation {
         Relation::Aggregate(input, aggregation) if aggregation.calls.iter().any(|call| call.distinct) => {
             split(graph, &node, *input, aggregation)

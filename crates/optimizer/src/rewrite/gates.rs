@@ -9,7 +9,7 @@ use baton_plan::{Expr, Graph, JoinKind, Node, NodeId, Relation, columns_of};
 use super::{rebuild, scopes::varying_nodes};
 
 /// Tests each gate as early as it can be.
-pub(super) fn close_gates_early(graph: Graph) -> Graph {
+pub(crate) fn close_gates_early(graph: Graph) -> Graph {
     let gates = gates(&graph);
     let inputs: Vec<Vec<NodeId>> = graph.nodes.iter().map(|node| node.relation.inputs()).collect();
     rebuild(graph, |graph, old, mut node| {

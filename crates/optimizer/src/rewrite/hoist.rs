@@ -20,7 +20,7 @@ const LEAST_EFFORT: usize = Expr::CALL_EFFORT;
 const LEAST_ITERATIONS_PAST_FILTER: u64 = 20;
 
 /// Moves such parts into the nodes that run once.
-pub(super) fn hoist_fixed_parts(mut graph: Graph) -> Graph {
+pub(crate) fn hoist_fixed_parts(mut graph: Graph) -> Graph {
     if graph.iterations <= 1 {
         return graph;
     }

@@ -10,7 +10,7 @@ use super::{
 };
 
 /// Leaves no join key that reads anything but its row.
-pub(super) fn compute_varying_keys(graph: Graph) -> Graph {
+pub(crate) fn compute_varying_keys(graph: Graph) -> Graph {
     let varies = |(left, right): &(Expr, Expr)| left.depends_on_version() || right.depends_on_version();
     rebuild(graph, |graph, _, node| {
         let mut on_columns = node.clone();

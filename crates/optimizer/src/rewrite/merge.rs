@@ -8,7 +8,7 @@ use baton_plan::{Graph, NodeId, Relation};
 use super::{drop_unread, rebuild};
 
 /// Merges equal nodes, and drops those that nothing reads.
-pub(super) fn merge_equal_nodes(graph: Graph) -> Graph {
+pub(crate) fn merge_equal_nodes(graph: Graph) -> Graph {
     // The types tell apart `Values` that have no row.
     let mut seen: HashMap<(Relation, Vec<DataType>), NodeId> = HashMap::new();
     rebuild(drop_unread(graph), |graph, _, node| {

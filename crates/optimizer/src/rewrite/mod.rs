@@ -1,55 +1,35 @@
-//! Rewrites of the graph. Each gives a graph with the same answer.
+//! The rewrite rules, one to a file or folder. Each gives a graph with the same answer. `rules.rs` has their order.
 //!
 //! A rewrite may make an expression fail for a row that it need not have seen. That costs the run a second plan, and
 //! never changes its outcome. [`errors`] says what a rewrite must preserve.
 
 mod builder;
-mod cheap_tests;
-mod constant_keys;
+pub(crate) mod cheap_tests;
+pub(crate) mod constant_keys;
 mod descent;
-mod distinct;
-mod errors;
-mod gates;
-mod hoist;
-mod join_keys;
-mod merge;
-mod names;
-mod partition_totals;
-mod pushdown;
-mod range_buckets;
-mod rule_columns;
-mod scopes;
+pub(crate) mod distinct;
+pub(crate) mod errors;
+pub(crate) mod gates;
+pub(crate) mod hoist;
+pub(crate) mod join_keys;
+pub(crate) mod merge;
+pub(crate) mod names;
+pub(crate) mod partition_totals;
+pub(crate) mod pushdown;
+pub(crate) mod range_buckets;
+pub(crate) mod rule_columns;
+pub(crate) mod scopes;
 mod thresholds;
-mod tie_breakers;
-mod top_k_pushdown;
-mod unions;
+pub(crate) mod tie_breakers;
+pub(crate) mod top_k_pushdown;
+pub(crate) mod unions;
 
 use baton_plan::{Graph, Node, NodeId};
 
-pub(crate) use range_buckets::cut_into_range_buckets;
 pub(crate) use scopes::Scoped;
-pub(crate) use top_k_pushdown::{has_top_k_pushdown, push_down_top_k};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Applies every rewrite, and decides how often each node runs.
-pub(crate) fn rewrite(graph: &Graph, all_rule_columns: bool, tracks_errors: bool) -> Scoped {
-    let mut graph = merge::merge_equal_nodes(graph.clone());
-    if !all_rule_columns {
-        rule_columns::prune_rule_columns(&mut graph);
-        tie_breakers::prune_tie_breakers(&mut graph);
-    }
-    names::pass_names_back(&mut graph);
-    let graph = if tracks_errors { errors::track_errors(graph) } else { graph };
-    let graph = partition_totals::join_partition_totals(graph);
-    let graph = constant_keys::lift_constant_keys(graph);
-    let graph = unions::flatten_unions(graph);
-    let graph = gates::close_gates_early(graph);
-    let graph = pushdown::push_down(graph);
-    let mut graph = hoist::hoist_fixed_parts(graph);
-    cheap_tests::test_cheap_parts_first(&mut graph);
-    let graph = join_keys::compute_varying_keys(graph);
-    let graph = distinct::split_distinct_aggregates(graph);
-    scopes::assign_scopes(merge::merge_equal_nodes(graph))
-}
+use crate::analysis::Facts;
 
 /// Builds the graph anew, node by node, and drops what is then unread.
 ///
@@ -59,16 +39,22 @@ fn rebuild(graph: Graph, replace: impl FnMut(&mut Graph, NodeId, Node) -> NodeId
     drop_unread(replace_nodes(graph, replace))
 }
 
-/// Likewise. What takes a node's place has its scope.
-fn rebuild_scoped(scoped: Scoped, mut replace: impl FnMut(&mut Graph, NodeId, Node) -> NodeId) -> Scoped {
-    let mut scopes = Vec::new();
-    let graph = replace_nodes(scoped.graph, |graph, old, node| {
+/// Likewise, for a rule that goes by sizes. The node that takes another's place keeps its scope and its name, and so its
+/// counts. The nodes that are added with it have that scope too, and names that are made of that name and the `rule`.
+fn rebuild_sized(facts: Facts, rule: &str, mut replace: impl FnMut(&mut Graph, NodeId, Node) -> NodeId) -> Facts {
+    let mut labels = Vec::new();
+    let graph = replace_nodes(facts.scoped.graph, |graph, old, node| {
         let new = replace(graph, old, node);
-        scopes.resize(graph.nodes.len(), scoped.scopes[old]);
+        let name = |added: NodeId| match added.abs_diff(new) {
+            0 => facts.names[old],
+            distance => xxh3_64_with_seed(format!("{rule} {distance}").as_bytes(), facts.names[old]),
+        };
+        labels.extend((labels.len()..graph.nodes.len()).map(|added| (facts.scoped.scopes[old], name(added))));
         new
     });
-    let scopes = scopes.into_iter().zip(read_nodes(&graph)).filter_map(|(scope, is_read)| is_read.then_some(scope));
-    Scoped { scopes: scopes.collect(), graph: drop_unread(graph) }
+    let labels = labels.into_iter().zip(read_nodes(&graph)).filter_map(|(label, is_read)| is_read.then_some(label));
+    let (scopes, names) = labels.unzip();
+    Facts { names, ..Facts::of(Scoped { scopes, graph: drop_unread(graph) }) }
 }
 
 fn replace_nodes(mut graph: Graph, mut replace: impl FnMut(&mut Graph, NodeId, Node) -> NodeId) -> Graph {
@@ -92,7 +78,7 @@ fn read_nodes(graph: &Graph) -> Vec<bool> {
     is_read
 }
 
-fn drop_unread(mut graph: Graph) -> Graph {
+pub(crate) fn drop_unread(mut graph: Graph) -> Graph {
     let (is_read, mut moved) = (read_nodes(&graph), Vec::new());
     for (mut node, is_read) in std::mem::take(&mut graph.nodes).into_iter().zip(is_read) {
         moved.push(graph.nodes.len());

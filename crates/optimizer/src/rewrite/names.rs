@@ -3,7 +3,7 @@
 use baton_plan::{Graph, Relation, fields_of, schema_of};
 
 /// Passes names back from each node to those of the same query that it reads.
-pub(super) fn pass_names_back(graph: &mut Graph) {
+pub(crate) fn pass_names_back(mut graph: Graph) -> Graph {
     for node in (0..graph.nodes.len()).rev() {
         let passed = match &graph.nodes[node].relation {
             Relation::Aggregate(_, aggregation) => aggregation.keys.len(),
@@ -24,4 +24,5 @@ pub(super) fn pass_names_back(graph: &mut Graph) {
             }
         }
     }
+    graph
 }

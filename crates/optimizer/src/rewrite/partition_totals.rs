@@ -12,7 +12,7 @@ use datafusion_expr::{WindowFrameBound::CurrentRow, WindowFrameUnits};
 use super::rebuild;
 
 /// Replaces each window whose calls all aggregate their whole partition.
-pub(super) fn join_partition_totals(graph: Graph) -> Graph {
+pub(crate) fn join_partition_totals(graph: Graph) -> Graph {
     rebuild(graph, |graph, _, node| {
         if let Relation::Window(input, window) = &node.relation
             && let Some(calls) = window.calls.iter().map(|call| total(window, call)).collect()

@@ -14,7 +14,7 @@ use super::{
 };
 
 /// Moves what can be moved, through nodes that nothing else reads.
-pub(super) fn push_down(graph: Graph) -> Graph {
+pub(crate) fn push_down(graph: Graph) -> Graph {
     let readers = graph.reader_counts();
     let mut pusher = Pusher { varies: Vec::new(), is_shared: Vec::new(), one_row_states: one_row_states(&graph) };
     rebuild(graph, |graph, old, node| {

@@ -12,8 +12,8 @@ use datafusion_common::ScalarValue;
 use crate::analysis::is_free_text;
 
 /// Takes from each rule call the arguments that its rule set is not expected to need.
-pub(super) fn prune_rule_columns(graph: &mut Graph) {
-    let vocabularies: Vec<_> = (0..graph.state.len()).map(|state| Vocabulary::of(graph, state)).collect();
+pub(crate) fn prune_rule_columns(mut graph: Graph) -> Graph {
+    let vocabularies: Vec<_> = (0..graph.state.len()).map(|state| Vocabulary::of(&graph, state)).collect();
     for expr in graph.nodes.iter_mut().flat_map(|node| node.relation.exprs_mut()) {
         expr.visit_mut(&mut |part| {
             let ExprKind::Rules(call) = &mut part.kind else { return };
@@ -22,6 +22,7 @@ pub(super) fn prune_rule_columns(graph: &mut Graph) {
             }
         });
     }
+    graph
 }
 
 /// What the predicates of one rule set are made of.

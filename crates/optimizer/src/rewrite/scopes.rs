@@ -59,7 +59,7 @@ pub(super) fn node_varies(graph: &Graph, node: &Node, varies: &[bool]) -> bool {
 const SCOPES: [Scope; 3] = [Scope::Once, Scope::EachVersion, Scope::Until];
 
 /// Copies each node into the scopes that read it.
-pub(super) fn assign_scopes(mut graph: Graph) -> Scoped {
+pub(crate) fn assign_scopes(mut graph: Graph) -> Scoped {
     let varies = varying_nodes(&graph);
     // Picking columns costs nothing, so it stays with the reader, and all readers share one prepared table.
     let is_handover = |id: NodeId, node: &Node, scope: Scope| {

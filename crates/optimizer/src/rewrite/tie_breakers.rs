@@ -9,7 +9,7 @@ use baton_plan::{Graph, Relation};
 use crate::analysis::is_free_text;
 
 /// Keeps only the first tie breaker of each window that has prose among the others.
-pub(super) fn prune_tie_breakers(graph: &mut Graph) {
+pub(crate) fn prune_tie_breakers(mut graph: Graph) -> Graph {
     for node in &mut graph.nodes {
         let Relation::Window(_, window) = &mut node.relation else { continue };
         let others = || window.tie_breakers.iter().skip(1).map(|&column| node.schema.field(column));
@@ -18,4 +18,5 @@ pub(super) fn prune_tie_breakers(graph: &mut Graph) {
             window.tie_breakers.truncate(1);
         }
     }
+    graph
 }

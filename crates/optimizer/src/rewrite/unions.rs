@@ -5,7 +5,7 @@ use baton_plan::{Graph, NodeId, Relation};
 use super::rebuild;
 
 /// Replaces each union that only another union reads by its inputs.
-pub(super) fn flatten_unions(graph: Graph) -> Graph {
+pub(crate) fn flatten_unions(graph: Graph) -> Graph {
     let readers = graph.reader_counts();
     let is_private = |mut node: NodeId| loop {
         match graph.nodes[node].relation.as_renaming() {

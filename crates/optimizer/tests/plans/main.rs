@@ -3,6 +3,7 @@
 mod examples;
 mod replanning;
 mod rewrites;
+mod rules;
 
 use std::sync::Arc;
 
@@ -38,6 +39,7 @@ fn sizing(workers: usize) -> Sizing {
         tracks_errors: false,
         table_bytes: 2 << 30,
         strategy: Strategy::Cheapest,
+        disabled_rules: 0,
     }
 }
 

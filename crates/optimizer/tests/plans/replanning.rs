@@ -14,8 +14,8 @@ const TRUSTED: &str = include_str!("../../../../bench/workflows/trusted.yaml");
 /// `share`.
 fn shown(plan: &Plan, share: f64, rows: impl Fn(&RowCounter) -> f64) -> Vec<Count> {
     let count = |row_counter: &RowCounter| match row_counter.site {
-        Site::Sample(..) => Count { rows: 2000.0, most_rows: 2000.0 * share, parts: 1.0 },
-        _ => Count { rows: rows(row_counter), most_rows: rows(row_counter) / 32.0, parts: 32.0 },
+        Site::Sample(..) => Count { rows: 2000.0, most_rows: 2000.0 * share, parts: 1.0, bytes: 0.0 },
+        _ => Count { rows: rows(row_counter), most_rows: rows(row_counter) / 32.0, parts: 32.0, bytes: 0.0 },
     };
     plan.row_counters.iter().map(count).collect()
 }
@@ -86,4 +86,45 @@ fn any_counts_give_a_valid_plan_and_few_rows_are_no_reason_to_read_the_claims_ag
             plan = improved(&plan, &shown(&plan, 0.1, rows), 100, Replanning::Eagerly).unwrap_or(plan);
         }
     }
+}
+
+/// The first 500 claims of each of 20 partitions, from 64 workers that are wired as a grid.
+fn ranking(table_bytes: u64) -> Plan {
+    let workflow = "name: test\ninputs: {claims: claims/}\nloop: {iterations: 100}\nsteps:\n  \
+        scored: SELECT claim_id, (day + $iteration) % 20 AS team, amount_cents * $iteration AS score FROM claims\n  \
+        ranked: SELECT *, rank() OVER (PARTITION BY team ORDER BY score) AS place FROM scored\n  \
+        out: SELECT * FROM ranked WHERE place <= 500\nsinks: {out: {from: out}}";
+    plan(compile(workflow, 1_000_000_000), Sizing { table_bytes, ..grid() })
+}
+
+fn grid() -> Sizing {
+    Sizing { shards: 1024, threads: 1, quiet_bytes: Some(16 << 10), ..sizing(64) }
+}
+
+#[test]
+fn a_ranking_goes_to_the_coordinator_only_if_the_relays_have_room_to_thin_it() {
+    assert!(!hashes_in_loop(&ranking(2 << 30)));
+    assert!(hashes_in_loop(&ranking(64 << 20)));
+}
+
+#[test]
+fn rows_that_turn_out_to_be_wide_are_no_longer_sent_to_the_coordinator() {
+    let plan = ranking(2 << 30);
+    let after = |row_bytes: f64| {
+        let mut shown = shown(&plan, 0.0, |row_counter| row_counter.expected_rows as f64);
+        let edges = plan.row_counters.iter().zip(&mut shown).filter(|(at, _)| matches!(at.site, Site::Edge(_)));
+        edges.for_each(|(_, count)| *count = Count { rows: 64e3, bytes: 64e3 * row_bytes, ..Count::default() });
+        improved(&plan, &shown, 99, Replanning::IfItPays)
+    };
+    assert!(after(10.0).is_none());
+    assert!(hashes_in_loop(&after(2000.0).unwrap()));
+}
+
+#[test]
+fn a_plan_with_top_k_pushdown_is_replanned_like_any_other_and_can_keep_it() {
+    let pushes_down = |plan: &Plan| plan.to_string().contains("early_place");
+    let first = plan(compile(&example("calibrate"), 1_600_000_000), Sizing { strategy: Strategy::Random(2), ..grid() });
+    let shown = shown(&first, 0.0, |row_counter| row_counter.expected_rows as f64);
+    let next = improved(&first, &shown, 99, Replanning::Eagerly).expect("a random layout can be improved");
+    assert!(pushes_down(&first) && pushes_down(&next));
 }

@@ -108,25 +108,28 @@ fn a_total_over_a_partition_moves_no_rows() {
 
 #[test]
 fn a_large_partition_is_ranked_in_range_buckets() {
-    let has_bands = |partition: &str| {
+    let has_range_buckets = |partition: &str| {
         let rank = format!("percent_rank() OVER ({partition} ORDER BY amount_cents + $iteration)");
         with_steps(&[&format!("out: SELECT {rank} AS x FROM claims")]).to_string().contains("range_bucket(")
     };
-    assert_eq!(["", "PARTITION BY confirmed_fraud", "PARTITION BY policy_id"].map(has_bands), [true, true, false]);
+    assert_eq!(
+        ["", "PARTITION BY confirmed_fraud", "PARTITION BY policy_id"].map(has_range_buckets),
+        [true, true, false]
+    );
 }
 
 #[test]
 fn a_hot_key_is_split_for_running_sums_neighbours_and_dense_ranks() {
-    let has_bands = |call: &str, frame: &str| {
+    let has_range_buckets = |call: &str, frame: &str| {
         let over = format!("OVER (PARTITION BY confirmed_fraud ORDER BY amount_cents + $iteration {frame})");
         with_steps(&[&format!("out: SELECT {call} {over} AS x FROM claims")]).to_string().contains("range_bucket(")
     };
     for call in ["sum(day)", "avg(day)", "max(day)", "lag(day)", "lead(day, 3)", "dense_rank()"] {
-        assert!(has_bands(call, ""), "{call}");
+        assert!(has_range_buckets(call, ""), "{call}");
     }
-    assert!(has_bands("sum(day / 7.0)", "ROWS 5 PRECEDING"));
-    assert!(has_bands("sum(day / 7.0)", ""));
-    assert!(!has_bands("sum(day)", "RANGE 5 PRECEDING"));
+    assert!(has_range_buckets("sum(day / 7.0)", "ROWS 5 PRECEDING"));
+    assert!(has_range_buckets("sum(day / 7.0)", ""));
+    assert!(!has_range_buckets("sum(day)", "RANGE 5 PRECEDING"));
 }
 
 #[test]
@@ -213,7 +216,7 @@ fn a_prepared_table_is_sharded_by_all_columns_of_a_fine_key() {
 }
 
 #[test]
-fn a_score_is_sieved_only_if_it_matters_nowhere_below_a_bar() {
+fn a_score_is_sieved_only_if_it_matters_nowhere_below_a_threshold() {
     let exceptions = |out: &str| {
         let plan = usual_plan(&format!(
             "name: test\ninputs: {{claims: claims/}}\nloop: {{iterations: 50}}\nstate:\n  \

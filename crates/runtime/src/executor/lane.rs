@@ -213,14 +213,14 @@ impl Running {
         };
         let mut parcels = Vec::new();
         for output in outputs.into_iter().filter(|output| slot.is_wanted(output, part)) {
-            tally.send(output.edge, output.batch.rows(), output.batch.bytes(), || {
+            let (edge, rows) = (output.edge, output.batch.rows());
+            tally.send(edge, rows, output.batch.bytes(), || {
                 let (topology, routed) = (&slot.opened.executor.topology, parcels.len());
                 topology.route(output, part, &mut parcels);
-                parcels[routed..]
-                    .iter()
-                    .filter(|parcel| parcel.to != topology.rank)
-                    .map(|parcel| parcel.data.bytes)
-                    .sum()
+                let leaving = parcels[routed..].iter().filter(|parcel| parcel.to != topology.rank);
+                let network_bytes = leaving.map(|parcel| parcel.data.bytes).sum();
+                slot.opened.executor.count_sent(edge, slot.opened.version, rows, network_bytes);
+                network_bytes
             });
         }
         slot.opened.executor.meter.add_step(slot.stage, slot.opened.version, tally);

@@ -20,9 +20,6 @@ use parking_lot::Mutex;
 use super::{Executor, inlet::Rows, topology::Topology};
 use crate::message::{Body, Fault};
 
-/// Rows of quiet channels need no credit. Instead, all that can be on their way to one worker come to no more than its
-/// memory for tables, divided by this. As much again can wait in it as a relay.
-const MEMORY_DIVISOR: usize = 8;
 /// A channel that is used once has its connection to pay for too, so it stays quiet with so many times as much.
 const ONCE_FACTOR: usize = 2;
 /// Less than [`Tuning::quiet_bytes`] divided by this is not worth the way to a compute thread.
@@ -110,7 +107,7 @@ fn room_bytes(topology: &Topology, edge: EdgeId) -> usize {
     let is_rival = |&other: &EdgeId| topology.scope(other) == scope && plan.edges[other].route != Route::Local;
     let rivals = (0..plan.edges.len()).filter(is_rival).count();
     let versions = if scope == Scope::Once { 1 } else { plan.graph.in_flight + SPARE_UNFINISHED_VERSIONS };
-    plan.sizing.table_bytes as usize / MEMORY_DIVISOR / rivals / versions as usize
+    plan.sizing.quiet_room_bytes(rivals, versions)
 }
 
 fn via(grid: &Grid, ends_on_coordinator: bool, from: Rank, to: Rank) -> Rank {

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use baton_columns::{Selection, hash_rows};
 use baton_operators::OperatorStats;
-use baton_plan::{Count, Placement, Site, StageId};
+use baton_plan::{Count, EdgeId, Placement, Site, StageId};
 use baton_protocol::{BEFORE_LOOP, Version, replans::stretch_of};
 use parking_lot::Mutex;
 
@@ -38,6 +38,12 @@ impl Executor {
             let underway = &mut self.statistics.0.lock().underway;
             underway.entry(version).or_insert_with(|| self.no_counts())[row_counter].merge(Count::of_part(rows));
         }
+    }
+
+    pub(super) fn count_sent(&self, edge: EdgeId, version: Version, rows: usize, network_bytes: usize) {
+        let Some((counter, _)) = self.sites().find(|(_, site)| *site == Site::Edge(edge)) else { return };
+        let sent = Count { rows: rows as f64, bytes: network_bytes as f64, ..Count::default() };
+        self.statistics.0.lock().underway.entry(version).or_insert_with(|| self.no_counts())[counter].merge(sent);
     }
 
     /// All of a version's lanes have ended, and its tables are still there.
@@ -98,5 +104,10 @@ fn sample(parts: &Parts, column: usize) -> Count {
     }
     hashes.sort_unstable();
     let most_rows = hashes.chunk_by(u64::eq).map(<[_]>::len).max();
-    most_rows.map_or(Count::default(), |most| Count { rows: hashes.len() as f64, most_rows: most as f64, parts: 1.0 })
+    most_rows.map_or(Count::default(), |most| Count {
+        rows: hashes.len() as f64,
+        most_rows: most as f64,
+        parts: 1.0,
+        bytes: 0.0,
+    })
 }

@@ -144,6 +144,7 @@ fn try_later_plan(graph: &Arc<Graph>) {
         tracks_errors: true,
         table_bytes: 1 << 30,
         strategy: Strategy::Cheapest,
+        disabled_rules: 0,
     };
     let plan = Arc::new(baton_optimizer::plan(graph.clone(), sizing));
     _ = write!(String::new(), "{plan}");

@@ -27,7 +27,7 @@ use super::{
 };
 
 /// A graph with the same answer, which fails exactly when the rule says so.
-pub(super) fn track_errors(mut graph: Graph) -> Graph {
+pub(crate) fn track_errors(mut graph: Graph) -> Graph {
     let strict = strictness::strict_columns(&graph);
     let originals = std::mem::take(&mut graph.nodes);
     let mut tracked: Vec<Rows> = Vec::new();

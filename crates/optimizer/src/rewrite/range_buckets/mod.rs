@@ -18,7 +18,7 @@ use datafusion_common::ScalarValue;
 use datafusion_expr::{WindowFrameBound as Bound, WindowFrameUnits};
 
 use self::{neighbours::Reach, settling::Settling};
-use super::{Scoped, builder::Builder, descent::descend, rebuild};
+use super::{builder::Builder, descent::descend, rebuild_sized};
 use crate::analysis::Facts;
 
 /// With fewer rows in all, or in the average partition, the counting costs more than it can save.
@@ -69,23 +69,15 @@ pub(crate) fn cut_into_range_buckets(facts: Facts, sizing: Sizing) -> Facts {
     if methods.iter().all(Option::is_none) {
         return facts;
     }
-    let (mut scopes, mut names) = (Vec::new(), Vec::new());
-    let graph = rebuild(facts.scoped.graph, |graph, old, node| {
-        let new = match (&node.relation, &methods[old]) {
-            (Relation::Window(input, window), Some(Method::Count(needed))) => {
-                peers::count_peers(Builder { graph, owner: &node }, *input, window, needed)
-            }
-            (Relation::Window(input, window), Some(Method::Cut(bucketing))) => {
-                split::split(Builder { graph, owner: &node }, *input, window, bucketing)
-            }
-            _ => graph.add(node),
-        };
-        scopes.resize(graph.nodes.len(), facts.scoped.scopes[old]);
-        names.extend((names.len()..graph.nodes.len()).map(|added| (facts.names[old].0, new - added)));
-        new
-    });
-    assert_eq!(scopes.len(), graph.nodes.len(), "every node is still read");
-    Facts { names, ..Facts::of(Scoped { graph, scopes }) }
+    rebuild_sized(facts, "range buckets", |graph, old, node| match (&node.relation, &methods[old]) {
+        (Relation::Window(input, window), Some(Method::Count(needed))) => {
+            peers::count_peers(Builder { graph, owner: &node }, *input, window, needed)
+        }
+        (Relation::Window(input, window), Some(Method::Cut(bucketing))) => {
+            split::split(Builder { graph, owner: &node }, *input, window, bucketing)
+        }
+        _ => graph.add(node),
+    })
 }
 
 impl Method {

@@ -17,34 +17,25 @@ use datafusion_expr::Operator;
 use self::path::{Path, Step};
 use super::{
     builder::{Builder, binary, count, integer, numbering},
-    rebuild_scoped,
+    rebuild_sized,
 };
 use crate::analysis::Facts;
-
-/// Whether [`push_down_top_k`] would change anything.
-pub(crate) fn has_top_k_pushdown(facts: &Facts, sizing: Sizing) -> bool {
-    paths(facts, sizing).iter().any(Option::is_some)
-}
-
-fn paths(facts: &Facts, sizing: Sizing) -> Vec<Option<Path>> {
-    let is_forced = matches!(sizing.strategy, Strategy::Random(seed) if seed % 4 >= 2);
-    Path::all(facts, (sizing.workers * sizing.threads) as f64, is_forced)
-}
 
 /// Joins only the top-k candidates wherever that is likely to pay; or, to test it, wherever it can be done. No error is
 /// lost or added, so this rewrite may go by the size of the worker group.
 pub(crate) fn push_down_top_k(facts: Facts, sizing: Sizing) -> Facts {
-    let paths = paths(&facts, sizing);
+    let is_forced = matches!(sizing.strategy, Strategy::Random(seed) if seed % 4 >= 2);
+    let paths = Path::all(&facts, (sizing.workers * sizing.threads) as f64, is_forced);
     if paths.iter().all(Option::is_none) {
         return facts;
     }
-    Facts::of(rebuild_scoped(facts.scoped, |graph, old, mut node| {
+    rebuild_sized(facts, "top-k", |graph, old, mut node| {
         if let Some(path) = &paths[old] {
             let input = node.relation.inputs()[0];
             *node.relation.inputs_mut()[0] = Builder { graph, owner: &node }.enough_rows(input, path);
         }
         graph.add(node)
-    }))
+    })
 }
 
 impl Builder<'_> {
@@ -67,6 +58,8 @@ impl Builder<'_> {
         let of_others = self.among(JoinKind::Anti, survivors, &path.partition_by_at_end, short);
         let of_short = self.among(JoinKind::Semi, base, &path.partition_by, short);
         let of_short = self.follow(of_short, &steps, |builder, join, step| builder.only_if_any(short, join, step));
+        // The second copy is laid out for many rows, but what follows it must not be, as it nearly always has none.
+        let of_short = self.filter(of_short, Expr::literal(true.into()).with_share(0.0));
         self.add(Relation::Union(vec![of_others, of_short]), self.fields(end))
     }
 

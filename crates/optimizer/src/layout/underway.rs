@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use baton_plan::{NodeId, Relation, Scope, Sizing};
+use baton_plan::{NodeId, Relation, Scope, Sizing, Traffic};
 
-use super::{Choice, Method, Move, Search, Skews, Spread, choices, cost};
+use super::{Choice, Method, Move, Search, Spread, choices, cost};
 use crate::analysis::{Facts, Name};
 
 /// The best layout that was found, and what the rest of the run costs by it.
@@ -22,12 +22,11 @@ pub(crate) struct Outlook<'a> {
     pub sizing: Sizing,
     /// How many are left.
     pub iterations: u64,
-    pub skews: &'a Skews,
+    pub traffic: &'a Traffic,
 }
 
 /// What a run has at the moment of a search.
-pub(super) struct Underway<'a> {
-    pub skews: &'a Skews,
+pub(super) struct Underway {
     /// How many iterations are left.
     iterations: f64,
     /// How each node runs now, if the present plan has it.
@@ -70,10 +69,10 @@ impl<'a> Present<'a> {
     }
 
     fn search(&self, facts: &'a Facts) -> Search<'a> {
-        let Outlook { sizing, iterations, skews } = self.outlook;
+        let Outlook { sizing, iterations, traffic } = self.outlook;
         let (methods, readers) = (self.methods_in(facts), readers(facts));
-        let underway = Underway { skews, iterations: iterations as f64, methods, readers };
-        Search { underway: Some(underway), ..Search::new(facts, sizing) }
+        let underway = Underway { iterations: iterations as f64, methods, readers };
+        Search { underway: Some(underway), ..Search::new(facts, sizing, traffic) }
     }
 
     fn methods_in(&self, facts: &Facts) -> Vec<Option<Method>> {

@@ -1,0 +1,113 @@
+//! Every rewrite rule, in the order in which they run. The comment on each says why it has that place.
+
+use baton_plan::{Counts, Graph, Sizing};
+
+use crate::{analysis::Facts, rewrite::*, switches::DisabledRules};
+
+/// A rewrite, and when it is made.
+pub(crate) struct Rule {
+    /// What its switch and its snapshot are called.
+    pub name: &'static str,
+    pub when: When,
+    apply: Apply,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum When {
+    /// Unless it is switched off.
+    Enabled,
+    /// Likewise, and until the run has needed a column that such a rule dropped.
+    Speculative,
+    /// Always, because the operators cannot run a graph that it would have changed.
+    Required,
+    /// Once an expression of the run has failed.
+    TrackingErrors,
+}
+
+enum Apply {
+    /// It goes by the graph alone, so it does the same in every plan of a run.
+    Graph(fn(Graph) -> Graph),
+    /// It goes by sizes, so each replan decides anew. These rules run last, when each node has its scope.
+    Sized(fn(Facts, Sizing) -> Facts),
+}
+
+const fn rule(name: &'static str, when: When, apply: Apply) -> Rule {
+    Rule { name, when, apply }
+}
+
+pub(crate) const RULES: &[Rule] = {
+    use Apply::*;
+    use When::*;
+    &[
+        // First, because the other rules change a node only if they know all of its readers.
+        rule("merge-equal-nodes", Enabled, Graph(merge::merge_equal_nodes)),
+        // These two come before errors are tracked, so that a dropped column gets no column for its errors.
+        rule("prune-rule-columns", Speculative, Graph(rule_columns::prune_rule_columns)),
+        rule("prune-tie-breakers", Speculative, Graph(tie_breakers::prune_tie_breakers)),
+        // Before any rule copies a column's name into a node of its own.
+        rule("name-columns", Enabled, Graph(names::pass_names_back)),
+        // It defines when a run fails, so it must see each expression where the workflow has it: nothing has moved yet.
+        rule("track-errors", TrackingErrors, Graph(errors::track_errors)),
+        // Before push-down, as a filter can pass the join that this makes, and could not pass the window.
+        rule("join-partition-totals", Enabled, Graph(partition_totals::join_partition_totals)),
+        // After the rule above, whose aggregates may have constant keys too.
+        rule("lift-constant-keys", Enabled, Graph(constant_keys::lift_constant_keys)),
+        // Before gates are closed, which would put filters between the unions of a chain.
+        rule("flatten-unions", Enabled, Graph(unions::flatten_unions)),
+        // Before push-down, which would move each gate by itself and hide that several readers have the same one.
+        rule("close-gates-early", Enabled, Graph(gates::close_gates_early)),
+        // Before hoisting, so that an expression is computed ahead of the loop only for the rows that are left.
+        rule("push-down", Enabled, Graph(pushdown::push_down)),
+        // After everything that moves nodes out of the loop, as it adds columns to the last node before the loop.
+        rule("hoist-fixed-parts", Enabled, Graph(hoist::hoist_fixed_parts)),
+        // After hoisting, which turns a fixed search of a text into a cheap test of a column.
+        rule("test-cheap-parts-first", Enabled, Graph(cheap_tests::test_cheap_parts_first)),
+        // After the last rule that adds or moves a join which could have such keys.
+        rule("compute-varying-keys", Required, Graph(join_keys::compute_varying_keys)),
+        // Late, because the rules above handle one aggregate better than two levels of them and a join.
+        rule("split-distinct-aggregates", Required, Graph(distinct::split_distinct_aggregates)),
+        // The rules above add nodes for each reader separately, and some of those are equal.
+        rule("merge-new-nodes", Enabled, Graph(merge::merge_equal_nodes)),
+        // Before range buckets, as it looks for whole windows, and leaves them far fewer rows.
+        rule("push-down-top-k", Enabled, Sized(top_k_pushdown::push_down_top_k)),
+        // Last, because no other rule understands the many nodes that it makes of one window.
+        rule("cut-into-range-buckets", Enabled, Sized(range_buckets::cut_into_range_buckets)),
+    ]
+};
+
+fn active(graph: &Graph, sizing: Sizing) -> Vec<&'static Apply> {
+    let disabled = DisabledRules(sizing.disabled_rules).drawn_for(graph);
+    let is_active = |(position, rule): &(usize, &Rule)| match rule.when {
+        When::Enabled => !disabled.contains(*position),
+        When::Speculative => !disabled.contains(*position) && !sizing.all_rule_columns,
+        When::Required => true,
+        When::TrackingErrors => sizing.tracks_errors,
+    };
+    RULES.iter().enumerate().filter(is_active).map(|(_, rule)| &rule.apply).collect()
+}
+
+/// A graph after the rules that all plans of a run have in common.
+pub(crate) struct Rewritten {
+    pub facts: Facts,
+    sizing: Sizing,
+    rules: Vec<&'static Apply>,
+}
+
+impl Rewritten {
+    pub fn new(graph: &Graph, sizing: Sizing) -> Self {
+        let rules = active(graph, sizing);
+        let graph = rules.iter().fold(drop_unread(graph.clone()), |graph, rule| match rule {
+            Apply::Graph(apply) => apply(graph),
+            Apply::Sized(_) => graph,
+        });
+        Self { facts: Facts::of(scopes::assign_scopes(graph)), sizing, rules }
+    }
+
+    /// Applies the rules that go by sizes. A node that is not among the `counts` has its size guessed.
+    pub fn shaped_by(&self, counts: &Counts) -> Facts {
+        self.rules.iter().fold(self.facts.clone(), |facts, rule| match rule {
+            Apply::Graph(_) => facts,
+            Apply::Sized(apply) => apply(facts.counted(counts), self.sizing),
+        })
+    }
+}

@@ -1,0 +1,96 @@
+//! Switches rewrite rules off: to test that they change no answer, or to see what one is worth.
+
+use std::{fmt, hash::Hash, str::FromStr};
+
+use baton_plan::Graph;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::rules::{RULES, When};
+
+/// The rules that the optimizer leaves out. It is written as their names with commas between them, or as `none`, `all`
+/// or `random`. With `random`, each workflow leaves out its own half of the rules, and the same half in every run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct DisabledRules(pub(crate) u64);
+
+/// Any other value has a bit for each position in [`RULES`].
+const RANDOM: DisabledRules = DisabledRules(1 << 63);
+const _: () = assert!(RULES.len() < 63);
+
+/// The names of the rules that can be switched off, in the order in which they run.
+pub fn optional_rules() -> impl Iterator<Item = &'static str> {
+    switches().map(|(_, name)| name)
+}
+
+fn switches() -> impl Iterator<Item = (usize, &'static str)> {
+    let optional = RULES.iter().enumerate().filter(|(_, rule)| matches!(rule.when, When::Enabled | When::Speculative));
+    optional.map(|(position, rule)| (position, rule.name))
+}
+
+impl DisabledRules {
+    pub(crate) fn contains(self, position: usize) -> bool {
+        self.0 & 1 << position != 0
+    }
+
+    /// Makes the draw, if it is `random`. All workers come to the same one.
+    pub(crate) fn drawn_for(self, graph: &Graph) -> Self {
+        if self != RANDOM {
+            return self;
+        }
+        let mut hasher = Xxh3::new();
+        (0..graph.nodes.len()).for_each(|node| (graph.width(node), &graph.nodes[node].origin).hash(&mut hasher));
+        Self(hasher.digest() & !RANDOM.0)
+    }
+}
+
+impl FromStr for DisabledRules {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let bit = |name: &str| match switches().find(|(_, known)| *known == name.trim()) {
+            Some((position, _)) => Ok(1 << position),
+            None => {
+                let known = Vec::from_iter(optional_rules()).join(", ");
+                Err(format!("`{name}` is not `none`, `all`, `random` or one of these rules: {known}"))
+            }
+        };
+        match text {
+            "" | "none" => Ok(Self(0)),
+            "all" => Ok(Self(switches().map(|(position, _)| 1 << position).sum())),
+            "random" => Ok(RANDOM),
+            names => names.split(',').try_fold(0, |bits, name| Ok(bits | bit(name)?)).map(Self),
+        }
+    }
+}
+
+impl fmt::Display for DisabledRules {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let names = Vec::from_iter(switches().filter(|(position, _)| self.contains(*position)).map(|(_, name)| name));
+        match *self {
+            RANDOM => f.write_str("random"),
+            _ if names.is_empty() => f.write_str("none"),
+            _ => f.write_str(&names.join(",")),
+        }
+    }
+}
+
+impl TryFrom<String> for DisabledRules {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<DisabledRules> for String {
+    fn from(rules: DisabledRules) -> Self {
+        rules.to_string()
+    }
+}
+
+impl From<DisabledRules> for u64 {
+    fn from(rules: DisabledRules) -> Self {
+        rules.0
+    }
+}

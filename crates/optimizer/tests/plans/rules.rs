@@ -1,0 +1,107 @@
+//! A snapshot of what each rule does to a plan. `UPDATE_EXPECT=1` writes them anew.
+
+use baton_optimizer::{DisabledRules, optional_rules, plan};
+use baton_plan::Sizing;
+use expect_test::expect_file;
+
+use super::{compile, sizing};
+
+/// For each rule that has a switch, steps whose plan it changes.
+const OPTIONAL: &[(&str, &str)] = &[
+    (
+        "merge-equal-nodes",
+        "a: SELECT day, day + $iteration AS x FROM claims\n\
+         b: SELECT day, day + $iteration AS x FROM claims\n\
+         out: SELECT x FROM a WHERE day > 3 UNION ALL SELECT x FROM b WHERE day < 2",
+    ),
+    ("prune-rule-columns", "out: SELECT sum(rule_score(rules)) AS x FROM claims"),
+    ("prune-tie-breakers", "out: SELECT row_number() OVER (PARTITION BY policy_id ORDER BY day) AS x FROM claims"),
+    ("name-columns", "out: SELECT day + $iteration AS due, count(*) AS claims FROM claims GROUP BY 1"),
+    ("join-partition-totals", "out: SELECT sum(day + $iteration) OVER (PARTITION BY region) AS x FROM claims"),
+    ("lift-constant-keys", "out: SELECT DISTINCT region, 400 AS cutoff FROM claims"),
+    (
+        "flatten-unions",
+        "two: SELECT $iteration AS x UNION ALL SELECT $iteration + 1\n\
+         out: SELECT x FROM two UNION ALL SELECT $iteration + 2",
+    ),
+    (
+        "close-gates-early",
+        "out: SELECT * FROM (SELECT region, sum(day * $iteration) AS x FROM claims GROUP BY region) WHERE $last AND x > 0",
+    ),
+    ("push-down", "out: SELECT holder_age, cutoff FROM claims JOIN bar USING (region) JOIN policies USING (policy_id)"),
+    ("hoist-fixed-parts", "out: SELECT cutoff + amount_cents / 7 AS x FROM claims JOIN bar USING (region)"),
+    (
+        "test-cheap-parts-first",
+        "out: SELECT claim_id FROM claims WHERE notes LIKE '%' || $iteration AND day > $iteration",
+    ),
+    (
+        "merge-new-nodes",
+        "out: SELECT day FROM claims WHERE day > 3 AND day > $iteration \
+         UNION ALL SELECT day FROM claims WHERE day > 3 AND day < $iteration",
+    ),
+    (
+        "push-down-top-k",
+        "totals: SELECT policy_id, max(day + $iteration) AS total FROM claims GROUP BY 1\n\
+         out: SELECT claim_id, total FROM claims JOIN totals USING (policy_id) \
+         ORDER BY amount_cents DESC, claim_id LIMIT 5",
+    ),
+    ("cut-into-range-buckets", "out: SELECT rank() OVER (ORDER BY amount_cents + $iteration) AS x FROM claims"),
+];
+
+/// Likewise for the rules that have none. Their snapshots have only the plan with the rule.
+const REQUIRED: &[(&str, &str)] = &[
+    ("track-errors", "out: SELECT 100 / (cutoff - $iteration) AS x FROM bar WHERE cutoff > 5"),
+    ("compute-varying-keys", "out: SELECT claim_id FROM claims JOIN bar ON day + $iteration = cutoff"),
+    ("split-distinct-aggregates", "out: SELECT count(DISTINCT policy_id + $iteration) AS x FROM claims"),
+];
+
+fn explain(query: &str, sizing: Sizing) -> String {
+    let state = match query {
+        _ if query.contains("(rules)") => {
+            "rules: {start: \"SELECT 1 AS rule_id, 'day > 3' AS predicate, 9 AS weight\"}"
+        }
+        _ if query.contains(" bar") => "bar: {start: 'SELECT 0 AS region, 5 AS cutoff'}",
+        _ => "",
+    };
+    let steps = query.replace('\n', "\n  ");
+    let workflow = format!(
+        "name: test\ninputs: {{claims: claims/, policies: policies/}}\nloop: {{iterations: 50}}\n\
+         state: {{{state}}}\nsteps:\n  {steps}\nsinks: {{out: {{from: out}}}}\n"
+    );
+    plan(compile(&workflow, 10_000_000), sizing).to_string()
+}
+
+fn without(rules: &str) -> Sizing {
+    Sizing { disabled_rules: rules.parse::<DisabledRules>().unwrap().into(), ..sizing(4) }
+}
+
+#[test]
+fn each_switch_changes_a_plan_as_its_snapshot_shows() {
+    assert!(optional_rules().eq(OPTIONAL.iter().map(|(rule, _)| *rule)), "each rule needs a query here");
+    let mut idle: Vec<&str> = Vec::new();
+    for (rule, query) in OPTIONAL {
+        let [before, after] = [without(rule), sizing(4)].map(|sizing| explain(query, sizing));
+        idle.extend((before == after).then_some(*rule));
+        let snapshot = format!("{query}\n\n# Without the rule\n\n{before}\n# With the rule\n\n{after}");
+        expect_file![format!("snapshots/{rule}.txt")].assert_eq(&snapshot);
+    }
+    assert!(idle.is_empty(), "these rules do not change their queries: {idle:?}");
+}
+
+#[test]
+fn the_rules_without_a_switch_give_their_snapshots() {
+    for (rule, query) in REQUIRED {
+        let plan = explain(query, Sizing { tracks_errors: *rule == "track-errors", ..without("all") });
+        expect_file![format!("snapshots/{rule}.txt")].assert_eq(&format!("{query}\n\n{plan}"));
+    }
+}
+
+#[test]
+fn switches_are_read_as_they_are_written_and_unknown_names_are_refused() {
+    for text in ["none", "random", "push-down", "flatten-unions,push-down-top-k"] {
+        assert_eq!(text.parse::<DisabledRules>().unwrap().to_string(), text);
+    }
+    for text in ["pushdown", "push-down,", "track-errors"] {
+        assert!(text.parse::<DisabledRules>().unwrap_err().contains("hoist-fixed-parts"));
+    }
+}
