@@ -35,6 +35,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [sweeping-functions](sweeping-functions.md): Every function is called with constants and with columns, every hint is run, and `-0.0` keeps its sign.
 - [planner](planner.md): Our own planner prices the whole run, and takes out of the loop what it can.
 - [planning-again](planning-again.md): A run counts its rows, and ends its epoch if another plan is clearly cheaper.
+- [one-optimizer](one-optimizer.md): Rewrites are named rules with switches, and replans count bytes. Why one replan was 2.4 times slower.
 - [errors-as-values](errors-as-values.md): An error fails a run only if it reaches a result, and a second plan finds out whether it does.
 - [cache-keys](cache-keys.md): Every cache with its key; the wrong answers that came of incomplete keys, and how they are tested for.
 - [exact-sums](exact-sums.md): A float sum is exact, and rounded once.

@@ -68,7 +68,7 @@ under 20,000 rows.
 - **`trusted` on 64 workers took a worse plan**: 107 MB an iteration for 78. I blamed a broadcast, and made reviews wary of
   those (bd74759), which changed nothing. A partial group was priced at 32 bytes, and took 8. A truer price keeps the plan
   (0070d8e). First plans keep the old price, as with the new one `clearinghouse` on 64 workers took 69 CPU seconds for 18.
-  Bytes are still guessed, and not counted.
+  Bytes were still guessed then. [They are counted now](one-optimizer.md), and both special cases are gone.
 
 Two cautions were there from the start. A count of no rows is not believed: a step that waits for `$last` has them all in
 the end. And a later plan that runs out of memory does not pause the run, but sends it back to its first plan. That way

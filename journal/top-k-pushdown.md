@@ -43,6 +43,7 @@ took 0.57 s without top-k candidates and 0.43 s with (one run each).
 It did not go together with [planning again](planning-again.md), which was built at the same time. One of three runs on 64 machines
 changed to a plan that was priced 28% lower, and sent all top-k candidates to the coordinator. An iteration then took 0.67 s and not 0.28. A plan
 with top-k candidates is now never revised (c1453e9). Why the price was so wrong has not been found, and it may be wrong for other plans too.
+(It was [found later](one-optimizer.md), and such plans are replanned again.)
 
 The first plan shuffled every flagged row after all, since a semi join was taken to keep half of its rows whatever it was
 joined with. It now goes by the keys of both sides.
