@@ -42,6 +42,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [aggregate-functions](aggregate-functions.md): Each aggregate is behind one trait; the variance is exact; a struct for partial sums was twice as slow.
 - [inputs-by-content](inputs-by-content.md): Files are known by digests of their blocks, and no one machine's view of them is believed.
 - [reading-inputs](reading-inputs.md): Where files are cut, and how CSV is typed.
+- [sources-and-sinks](sources-and-sinks.md): A format, a store and a database are each one folder behind a trait, and a new format is sandboxed by default.
 - [reading-from-s3](reading-from-s3.md): Versions are pinned, the decoders are the same, and no row group is cut.
 
 ## Speed on one machine

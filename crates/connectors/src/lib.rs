@@ -27,7 +27,7 @@
 //!
 //! The format then works in every store and in streams. Its files are pinned by content, a folder that also holds other
 //! data is refused, and it runs in a sandbox, all without code of its own. Tests of this crate have no sandbox, so try
-//! it on a cluster too.
+//! it on a cluster too. `journal/sources-and-sinks.md` names a commit that adds JSON in this way.
 //!
 //! Which of a folder's files count is decided in one place, `source/files/`. Partition folders, and tables with a log
 //! such as Delta, are refused there today, and that is where reading them belongs.

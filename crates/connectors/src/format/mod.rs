@@ -38,7 +38,7 @@ pub(crate) trait Format: Sync {
     fn layout(&self) -> Layout;
 
     /// Finds the common columns and the rows of an input's `files`, and improves their layouts. If a file can be
-    /// judged without the others, [`survey_each`] does most of this.
+    /// judged without the others, [`survey_each`] does most of this. A sandbox calls it with one file at a time.
     fn survey(&self, opener: &Opener, files: &mut [File]) -> Result<Survey>;
 
     /// The rows of a piece of `file`. It is an error if the file has other columns than `wanted.schema`.
