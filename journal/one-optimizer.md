@@ -80,13 +80,14 @@ we did not adopt it. A term for the total work is the real remedy, and has not b
 ## Broadcasts
 
 A replan now prices a broadcast by its counted size, with no margin. A first plan keeps the margin for a guessed size:
-without it 22 of the 222 plans below change, among them those of `calibrate` and `rings` on 64 workers.
+without it 22 of the 198 plans below change, among them those of `calibrate` and `rings` on 64 workers.
 
 ## What changed elsewhere
 
-`bench/plans OLD NEW` compares the first plans of 37 workflows at six sizes; four more read streams, and are left out. Of those
-222 plans, two have another layout, both from the limit on relays: `referrals` at 10 million claims on 64 workers, and `triage` at 10
-billion on 400, which we could not time. Plans with top-k pushdown gain a filter on their idle branch.
+`bench/plans OLD NEW` compares the first plans of 33 workflows at six sizes; four more read streams, and are left out. Of those
+198 plans, two have another layout, both from the limit on relays: `referrals` at 10 million claims on 64 workers, and `triage` at 10
+billion on 400, which we could not time. Plans with top-k pushdown gain a filter on their idle branch. Against 314a03d the script
+also lists the plans with range buckets, which `explain` has since come to print differently.
 
 | seconds, from submit to the last row | before | after |
 | --- | --- | --- |
