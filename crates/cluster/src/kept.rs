@@ -8,6 +8,7 @@ use baton_protocol::{codec, record::RunRecord};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
+use crate::read_back::ReadBack;
 use crate::witness::{is_behind, is_news};
 
 const FOLDER: &str = "records-4";
@@ -35,9 +36,10 @@ impl KeptRecords {
     }
 
     /// Shows `see` each record that an earlier process kept. This comes before any write.
-    pub async fn read(&self, see: impl Fn(RunRecord)) {
+    pub async fn read(&self, read_back: &ReadBack, see: impl Fn(RunRecord)) {
         let read = async |path: String| {
-            let Some(record) = codec::unseal::<RunRecord>(&self.disk.read(&path).await.ok()?) else {
+            let Some(record) = codec::unseal::<RunRecord>(&read_back.insist(&path, || self.disk.read(&path)).await?)
+            else {
                 // If its run is long gone, nothing else would ever write over a damaged file, or remove it.
                 let _ = self.disk.remove(&path).await;
                 let _ = self.disk.sync_removals().await;
@@ -46,7 +48,7 @@ impl KeptRecords {
             // The earlier process may have died before its fsync, and the other file is written over next.
             Some((record, path.ends_with("@1"), self.disk.sync(&path).await.is_ok()))
         };
-        let paths = self.disk.list(FOLDER).await.unwrap_or_default();
+        let paths = read_back.insist(FOLDER, || self.disk.list(FOLDER)).await.unwrap_or_default();
         let mut files = stream::iter(paths.into_iter().map(read).collect::<Vec<_>>()).buffered(READS_AT_ONCE);
         while let Some(file) = files.next().await {
             let Some((record, is_in_second_file, is_fsynced)) = file else { continue };

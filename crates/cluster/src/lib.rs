@@ -23,6 +23,7 @@ mod horizon;
 mod kept;
 mod message;
 pub mod partial_partitions;
+mod read_back;
 mod recovery;
 mod registry;
 mod repair;

@@ -134,6 +134,7 @@ impl Cluster {
         let (witness, name) = (&registry.witness, || fleet.me.name.clone());
         let yes_or_no = |yes| if yes { Reply::Yes } else { Reply::No };
         match request {
+            Request::Ping if registry.witness.read_back.is_failing() => Reply::No,
             Request::Ping => self.alive(health()),
             Request::ProbePeers(members) => {
                 partial_partitions::probe_peers(fleet, members).await;

@@ -27,7 +27,10 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::{Fleet, Reply, Request, kept::KeptRecords, machines, watermarks::Watermarks, witness_state::StoredState};
+use crate::{
+    Fleet, Reply, Request, kept::KeptRecords, machines, read_back::ReadBack, watermarks::Watermarks,
+    witness_state::StoredState,
+};
 
 pub(crate) const WITNESS_TIMEOUT: Duration = Duration::from_millis(500);
 /// A witness that has not answered after this long is given up on.
@@ -52,6 +55,7 @@ pub struct Witness {
     has_read_disk: Shared<bool>,
     has_seen_all: AtomicBool,
     kept: KeptRecords,
+    pub(crate) read_back: ReadBack,
     /// The newest record of each id that two machines are known to have.
     replicated: Mutex<BTreeMap<String, RunRecord>>,
 }
@@ -66,6 +70,7 @@ impl Witness {
             has_seen_all,
             state: StoredState::new(host.disk.clone()),
             watermarks: Watermarks::new(catalog),
+            read_back: ReadBack::default(),
             kept: KeptRecords::new(host.disk),
             replicated,
         }
@@ -269,8 +274,8 @@ impl Witness {
 
     /// Recalls what an earlier process kept. Nothing else here answers until this is done.
     pub async fn read_disk(&self) {
-        self.fleet.remember(&self.state.read_disk().await.members);
-        self.kept.read(|record| self.see(record)).await;
+        self.fleet.remember(&self.state.read_disk(&self.read_back).await.members);
+        self.kept.read(&self.read_back, |record| self.see(record)).await;
         self.has_read_disk.update(|has| *has = true);
     }
 

@@ -11,6 +11,8 @@ use baton_protocol::{
 };
 use futures::TryFutureExt;
 
+use crate::read_back::ReadBack;
+
 pub(crate) struct StoredState {
     disk: Arc<dyn Disk>,
     /// Whether the disk has been read, and the newest state, which may not be written yet.
@@ -27,10 +29,13 @@ impl StoredState {
     }
 
     /// Recalls what an earlier process wrote. This comes before all else.
-    pub async fn read_disk(&self) -> WitnessState {
+    pub async fn read_disk(&self, read_back: &ReadBack) -> WitnessState {
         let mut written = self.written.lock().await;
         for path in [path(0), path(1)] {
-            let found = self.disk.read(&path).await.ok().and_then(|bytes| codec::unseal::<(u64, WitnessState)>(&bytes));
+            let found = read_back
+                .insist(&path, || self.disk.read(&path))
+                .await
+                .and_then(|bytes| codec::unseal::<(u64, WitnessState)>(&bytes));
             if let Some(found) = found.filter(|found| found.0 > written.0) {
                 // The earlier process may have died before its fsync, and the other file is written over next.
                 let _ = self.disk.sync(&path).await;

@@ -68,3 +68,8 @@ fn workers_with_empty_disks_do_not_take_an_emptied_catalog_for_a_new_cluster() {
 fn what_the_last_machine_has_shown_is_never_taken_back() {
     check("lone_reader", 20, ("versions that were withheld for lack of witnesses", 10));
 }
+
+#[test]
+fn a_witness_does_not_take_a_failed_read_for_an_empty_disk() {
+    check("flaky_witnesses", 60, ("orders that outlived failed reads", 60));
+}

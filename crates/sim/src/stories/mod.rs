@@ -6,6 +6,7 @@
 mod absent_replicas;
 mod bad_mounts;
 mod blank_workers;
+mod flaky_witnesses;
 mod half_cut_off;
 mod late_witnesses;
 mod lone_reader;
@@ -43,6 +44,7 @@ const STORIES: &[(&str, Story)] = &[
     ("lone_submission", |cluster, seed| lone_submission::story(cluster, seed).boxed()),
     ("blank_workers", |cluster, seed| blank_workers::story(cluster, seed).boxed()),
     ("lone_reader", |cluster, seed| lone_reader::story(cluster, seed).boxed()),
+    ("flaky_witnesses", |cluster, seed| flaky_witnesses::story(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.
