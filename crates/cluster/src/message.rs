@@ -165,7 +165,10 @@ impl Cluster {
             },
             Request::Recall(id) => Reply::Record(witness.recall(&id).await.map(Box::new)),
             Request::Watch(id, sequence) => yes_or_no(timeout(WATCH_TIME, witness.watch(&id, sequence)).await.is_ok()),
-            Request::LocalStore(baton_store::Request::Put(..)) if fleet.is_draining() => {
+            // Nor may others count on the copies that it has, or two that drain could each leave a file to the other.
+            Request::LocalStore(baton_store::Request::Put(..) | baton_store::Request::Lacks(..))
+                if fleet.is_draining() =>
+            {
                 Reply::LocalStore(baton_store::Reply::Failed("it is being drained".into()))
             }
             Request::LocalStore(request) => Reply::LocalStore(local_store.handle(request).await),
