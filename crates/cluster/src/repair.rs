@@ -176,9 +176,11 @@ async fn remove(cluster: &Cluster, run: &RunKey, files: &[FileName]) {
 /// Whether the run was deleted so long ago that it has no tombstone, or was never accepted.
 async fn is_long_gone(cluster: &Cluster, run: &RunKey) -> Result<bool, Unavailable> {
     let (registry, era) = (&cluster.registry, cluster.registry.era());
-    Ok(registry.horizon.may_have_passed(run)
+    // An emptied catalog has no horizon, but its witnesses remember one, and by that they have dropped the run's record.
+    let is_behind_witnesses = registry.recovery.trusted().is_some_and(|trust| run.generation < trust.term.horizon_ms);
+    Ok((is_behind_witnesses || registry.horizon.may_have_passed(run))
         && registry.get(&run.id).await?.record.is_none()
-        && registry.horizon.read().await?.has_passed(run)
+        && (is_behind_witnesses || registry.horizon.read().await?.has_passed(run))
         && registry.era() == era)
 }
 
