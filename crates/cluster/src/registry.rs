@@ -10,7 +10,6 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use baton_catalog::{Catalog, Era, Revision, Unavailable};
 use baton_host::Host;
 use baton_protocol::{
-    Version,
     horizon::Horizon,
     record::RunRecord,
     recovery::{Term, TermNumber},
@@ -112,14 +111,13 @@ impl Registry {
         self.witness.watermarks.raise(record).await
     }
 
-    /// For a client that only reads: the newest of the record's versions that may be shown. If no two witnesses take
-    /// the record soon, that is the run's watermark. So a run can say why it has paused, and the last machine can give
-    /// its rows.
-    pub async fn visible_version(&self, record: &RunRecord) -> Result<Version, Unavailable> {
+    /// For a client that only reads: how much of the record may be shown. If no two witnesses take the
+    /// record soon, that is the run's watermark. So a run can say why it has paused, and the last machine can give its rows.
+    pub async fn visible(&self, record: &RunRecord) -> Result<HighWatermark, Unavailable> {
         let time_limit = if self.witness.is_alone() { LONE_READ_TIMEOUT } else { READ_TIMEOUT };
         let obstacle = match timeout(time_limit, self.witness.replicate(record)).await {
             Ok(Ok(())) => match self.witness.watermarks.raise(record).await {
-                Ok(()) => return Ok(record.saved_version()),
+                Ok(()) => return Ok(HighWatermark::at(record)),
                 Err(error) if error.is_refusal() => error,
                 Err(error) => return Err(error),
             },

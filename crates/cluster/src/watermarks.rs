@@ -42,8 +42,7 @@ impl Watermarks {
 
     /// Returns once the catalog says that two witnesses have `record`, which they must.
     pub async fn raise(&self, record: &RunRecord) -> Result<(), Unavailable> {
-        // Only a run that has begun has versions to show.
-        if record.epoch == 0 || record.is_deleted() {
+        if record.is_deleted() {
             return Ok(());
         }
         let (id, raised) = (&record.run.id, HighWatermark::at(record));

@@ -16,7 +16,6 @@ use std::{
 use baton_catalog::Catalog;
 use baton_host::{Host, Shared};
 use baton_protocol::{
-    Version,
     checkpoint::{RunKey, is_valid_id},
     copies::{Copies, DURABLE_COPIES, Member, WANTED_COPIES, replicas},
     record::RunRecord,
@@ -121,9 +120,9 @@ impl Witness {
         self.recall(id).await
     }
 
-    /// Without the catalog: a record and a version that are as new as any that a client has been shown, if every member
+    /// Without the catalog: a record and a watermark that are as new as any that a client has been shown, if every member
     /// answers. One that is silent, dead or just started may have been the only one to see them.
-    pub async fn canvass(&self, id: &str) -> Option<(RunRecord, Version)> {
+    pub async fn canvass(&self, id: &str) -> Option<(RunRecord, HighWatermark)> {
         let members = self.fleet.known();
         let request = Request::Canvass(id.into(), members.len());
         if members.len() > MAX_CANVASSED {
@@ -146,7 +145,7 @@ impl Witness {
         // Our list of members may be as old as the record. A worker group that is all in it vouches for the rest.
         let record = self.recall(id).await.filter(|it| !it.workers.is_empty() && it.workers.iter().all(was_asked))?;
         let highest = watermarks.into_iter().max_by_key(|watermark| watermark.age);
-        HighWatermark::visible(highest, &record, term.max(record.term)).map(|version| (record, version))
+        HighWatermark::visible(highest, &record, term.max(record.term)).map(|visible| (record, visible))
     }
 
     /// Notes all the catalog's records.

@@ -31,8 +31,7 @@ impl Worker {
         let (turn, shown) = (Turn::brief(&record.facts.owner, id), record.clone());
         let explain = move || baton_runtime::explain(&plan, &reading, &shown);
         let mut explanation = parts.fleet.host.compute(turn, explain).await;
-        explanation.status =
-            explanation.status.up_to(parts.registry.visible_version(record).await.map_err(unavailable)?);
+        explanation.status = explanation.status.up_to(parts.registry.visible(record).await.map_err(unavailable)?);
         Ok(explanation)
     }
 }

@@ -83,20 +83,21 @@ impl Worker {
             let submission = parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
             let search_began = *search_began.get_or_insert_with(Instant::now);
             let (mut outputs, visible) =
-                join(versions_from(&parts.store, record, from), parts.registry.visible_version(record)).await;
+                join(versions_from(&parts.store, record, from), parts.registry.visible(record)).await;
             let visible = visible.map_err(unavailable)?;
-            if visible < record.saved_version() && read.from.is_none() {
-                from = visible.max(1);
+            if visible.is_behind(record) && read.from.is_none() {
+                from = visible.version.max(1);
                 outputs = versions_from(&parts.store, record, from).await;
-            } else if visible < record.saved_version() && from > visible {
-                // The version is withheld for now, and a follower asks again as soon as it is answered.
+            } else if visible.is_behind(record) && from > visible.version {
+                // The rest is withheld for now, and a follower asks again as soon as it is answered.
                 let _ = timeout_at(deadline, sleep(POLL)).await;
             }
             match outputs {
                 Ok(outputs) => {
                     let columns = submission.columns.clone();
                     let expand = |(version, output)| self.expand(record, &submission, version, output, read.sinks);
-                    let versions = try_join_all((from..=visible).zip(outputs).map(expand).collect::<Vec<_>>()).await?;
+                    let versions =
+                        try_join_all((from..=visible.version).zip(outputs).map(expand).collect::<Vec<_>>()).await?;
                     let mut status =
                         run_errors::status_with_data(&parts.store, &parts.registry.with_refusal(&entry, record))
                             .await

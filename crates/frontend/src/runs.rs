@@ -24,7 +24,7 @@ impl Worker {
         match self.parts.registry.get(id).await {
             Ok(entry) => {
                 let record = self.existing(&entry, id).await?;
-                let visible = self.parts.registry.visible_version(record).await.map_err(unavailable)?;
+                let visible = self.parts.registry.visible(record).await.map_err(unavailable)?;
                 let mut status =
                     run_errors::status_with_data(&self.parts.store, &self.parts.registry.with_refusal(&entry, record))
                         .await
@@ -44,7 +44,7 @@ impl Worker {
                 self.check_access(&record)?;
                 record.report(Phase::Paused, Some(no_quorum.to_string()));
                 let mut status = RunStatus { unconfirmed: true, ..run_errors::status_without_data(&record) };
-                if visible < status.saved_version {
+                if visible.is_behind(&record) {
                     status = RunStatus { reason: Some(no_quorum.to_string()), ..status.up_to(visible) };
                 }
                 status.deliveries.iter_mut().for_each(|delivery| delivery.reason = Some(no_quorum.to_string()));
@@ -155,7 +155,11 @@ impl Worker {
                 return Err(Refusal::Forbidden(format!("run {id} is {owner}'s; only they or an admin may do that")));
             }
             record.take_order(orders)?;
-            change(&mut record)?;
+            if let Err(refusal) = change(&mut record) {
+                // "It has ended" must not be taken back either.
+                self.parts.registry.confirm(before).await.map_err(unavailable)?;
+                return Err(refusal);
+            }
             // As it was written: with the old sequence number it would be no news, and no witness would be waited for.
             if let Some(written) = self.parts.registry.swap(&entry, record).await.map_err(unavailable)? {
                 let written = written.record.expect("a record was written");

@@ -130,13 +130,13 @@ pub struct RunStatus {
 }
 
 impl RunStatus {
-    /// The run as it may be shown if its [high watermark](crate::watermark) is at this version.
-    pub fn up_to(mut self, watermark: Version) -> Self {
-        if watermark < self.saved_version && self.phase.has_ended() {
-            let reason = "too few workers: two machines must have the run's last version on disk before it is shown";
+    /// The run as it may be shown if its [high watermark](crate::watermark) is this.
+    pub fn up_to(mut self, watermark: crate::watermark::HighWatermark) -> Self {
+        if self.phase.has_ended() && !watermark.has_ended {
+            let reason = "too few workers: two machines must have the end of the run on disk before it is shown";
             (self.phase, self.reason) = (Phase::Paused, Some(reason.into()));
         }
-        self.saved_version = self.saved_version.min(watermark);
+        self.saved_version = self.saved_version.min(watermark.version);
         self
     }
 }

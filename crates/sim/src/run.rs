@@ -46,6 +46,8 @@ struct Told {
 #[derive(Clone, Default)]
 struct Seen {
     version: Version,
+    /// How the run has ended.
+    ending: Option<Phase>,
     /// The last pause, resume or cancel, and its answer.
     order: Option<(Control, RunStatus)>,
 }
@@ -121,6 +123,15 @@ impl Run {
         let seen = &self.seen();
         let page = ask(&self.cluster, node, |worker| self.with_id(|id| async move { worker.read(&id, read).await }));
         Some(self.accept(Ok(page.await?.ok()?), |page| self.check_page(read, page, seen)).await)
+    }
+
+    /// Asks one node to cancel the run, whatever comes of it.
+    pub async fn try_to_cancel_at(&self, node: NodeId) {
+        self.told.lock().has_asked_to_cancel = true;
+        let cancel = |worker: Worker| {
+            self.with_id(|id| async move { worker.control(&id, Control::Cancel, Terms::default()).await })
+        };
+        ask(&self.cluster, node, cancel).await;
     }
 
     /// An attempt that its client has given up on, and that some node gets round to.
@@ -277,6 +288,8 @@ impl Run {
         durable::check_released(&status.id, status.saved_version, saved)?;
         in_order::check_status(status, seen.version)?;
         seen.order.iter().try_for_each(|(control, order)| orders::check(status, *control, order))?;
+        in_order::check_ending(status, seen.ending)?;
+        told.seen.ending = told.seen.ending.or(status.phase.has_ended().then_some(status.phase));
         pauses::check_reason(status)?;
         queue::check_place(status)?;
         if status.place.is_some() && told.last.as_ref().is_none_or(|last| last.place.is_none()) {

@@ -2,7 +2,7 @@
 
 use baton_protocol::{
     Version,
-    view::{Page, Read, RunStatus},
+    view::{Page, Phase, Read, RunStatus},
 };
 
 use super::{Verdict, require};
@@ -13,6 +13,12 @@ pub const RULE: &str = "promise 4, in order from any node";
 pub fn check_status(status: &RunStatus, seen: Version) -> Verdict {
     let RunStatus { id, saved_version, .. } = status;
     require!(RULE, *saved_version >= seen, "{id} went back from version {seen} to {saved_version}: {status:?}");
+    Ok(())
+}
+
+/// `seen` is how any client had been told that the run has ended.
+pub fn check_ending(status: &RunStatus, seen: Option<Phase>) -> Verdict {
+    require!(RULE, seen.is_none_or(|seen| seen == status.phase), "it was {seen:?}, and has become {status:?}");
     Ok(())
 }
 

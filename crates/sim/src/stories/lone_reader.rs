@@ -1,5 +1,6 @@
-//! All machines but the coordinator's lose power as it commits, and clients read from that one. Then it dies too, the
-//! catalog is emptied, and the others come back. Nothing that a client was shown may be taken back.
+//! All machines but the coordinator's lose power as it commits, and clients read from that one, perhaps after a
+//! cancel that has failed. Then it dies too, the catalog is emptied, and the others come back.
+//! Nothing that a client was shown may be taken back.
 
 use std::{sync::Arc, time::Duration};
 
@@ -43,6 +44,9 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     let others = Vec::from_iter(cluster.nodes().into_iter().filter(|&node| node != lone));
     others.iter().for_each(|&node| cluster.cut_power(cluster.machine(node)));
     sleep(chance.millis(0..=20_000)).await;
+    if chance.one_in(2) {
+        run.try_to_cancel_at(lone).await;
+    }
 
     match (run.status_at(lone).await, run.read_at(lone, NEWEST).await, run.read_at(lone, ALL).await) {
         (Some(status), Some(_), Some(_)) if status.saved_version < world.auditor.lock().saved_version(&status.uid) => {
