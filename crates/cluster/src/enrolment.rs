@@ -2,36 +2,46 @@
 //!
 //! A recovery must know every witness, even if the catalog has forgotten them all. So each worker keeps the list of
 //! members on its disk, and a new one acknowledges no record until it is on the disks of two witnesses. One of those is
-//! heard in any recovery. Only if it finds no two, as in a new cluster, does it begin without them.
+//! heard in any recovery. If it finds no two, nearly all members must know of it, or it must be one of the founders.
 
 use std::{sync::Arc, time::Duration};
 
 use baton_catalog::Unavailable;
-use baton_protocol::{copies::Member, recovery::WitnessState};
-use tokio::time::sleep;
+use baton_protocol::{
+    copies::Member,
+    recovery::{WitnessState, is_known_enough},
+};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Registry, Request};
+use crate::{Registry, Reply, Request};
 
 const PAUSE: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(100);
 /// When a whole fleet starts for the first time, there are hardly any witnesses to be found.
 const MAX_ASKED: usize = 32;
+/// In a fleet of more, a new worker looks for two witnesses for this long before it calls every member.
+const SEARCH_TIME: Duration = Duration::from_secs(5);
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) async fn run(registry: Arc<Registry>) {
     registry.fleet.until_listed().await;
+    let began = Instant::now();
     loop {
-        sleep(if stay_enrolled(&registry).await.is_ok() { PAUSE } else { RETRY }).await;
+        sleep(if stay_enrolled(&registry, began).await.is_ok() { PAUSE } else { RETRY }).await;
     }
 }
 
-async fn stay_enrolled(registry: &Registry) -> Result<(), Unavailable> {
+async fn stay_enrolled(registry: &Registry, began: Instant) -> Result<(), Unavailable> {
     let (state, term) = (&registry.witness.state, registry.recovery.trust().await?.term);
     let mut checked_ms = 0;
     if !state.peek(|state| state.is_enrolled).await {
         // An empty disk has no record whose delete it could have missed.
         checked_ms = registry.horizon.read().await?.last_turn_ms();
         registry.fleet.refresh().await?;
-        let _ = registry.witness.ask_two_machines("", &Request::Enrol(registry.fleet.me.clone()), MAX_ASKED).await;
+        if !term.founders.contains(&registry.fleet.me.name) && !introduce(registry, began).await {
+            return Err(Unavailable("too few workers know of this one".into()));
+        }
     }
     let update = |state: &mut WitnessState| {
         (state.is_enrolled, state.members) = (true, registry.fleet.known().to_vec());
@@ -45,8 +55,35 @@ async fn stay_enrolled(registry: &Registry) -> Result<(), Unavailable> {
     Ok(())
 }
 
-/// Notes a new worker. Gives whether this one is a witness, and has it on disk.
-pub(crate) async fn sponsor(registry: &Registry, member: Member) -> bool {
+/// Tells others of this worker. Gives whether every recovery will learn of it.
+async fn introduce(registry: &Registry, began: Instant) -> bool {
+    let (fleet, request) = (&registry.fleet, &Request::Enrol(registry.fleet.me.clone()));
+    // Each attempt asks others, as a large fleet that is starting has few witnesses.
+    let order = format!("{}{}", fleet.me.name, began.elapsed().as_millis());
+    if registry.witness.ask_two_machines(&order, request, MAX_ASKED).await.is_ok() {
+        return true;
+    } else if fleet.known().len() > MAX_ASKED && began.elapsed() < SEARCH_TIME {
+        return false;
+    }
+    let ask = async |member: &Member| {
+        // It may remember members that the catalog has forgotten.
+        let Ok(Reply::State { state, .. }) = fleet.call(member, &Request::Inquire).await else { return None };
+        fleet.remember(&state.members);
+        match fleet.call(member, request).await {
+            Ok(Reply::Fsynced(_)) => Some(true),
+            Ok(Reply::Yes) => Some(false),
+            _ => None,
+        }
+    };
+    let members = fleet.known();
+    let others = Vec::from_iter(members.iter().filter(|member| !member.gone && member.name != fleet.me.name));
+    let answers = join_all(Vec::from_iter(others.iter().map(|member| timeout(CALL_TIMEOUT, ask(member))))).await;
+    let answers = answers.into_iter().map(|answer| answer.ok().flatten());
+    fleet.known().len() == members.len() && is_known_enough(others.into_iter().zip(answers))
+}
+
+/// Notes a new worker on this one's disk.
+pub(crate) async fn sponsor(registry: &Registry, member: Member) -> Reply {
     registry.fleet.remember(std::slice::from_ref(&member));
     let is_own = member.name == registry.fleet.me.name;
     let add = |state: &mut WitnessState| {
@@ -55,7 +92,12 @@ pub(crate) async fn sponsor(registry: &Registry, member: Member) -> bool {
         }
     };
     let state = &registry.witness.state;
-    !is_own && state.peek(|state| state.is_enrolled).await && state.update(add).await.is_ok()
+    let is_witness = state.peek(|state| state.is_enrolled).await;
+    match !is_own && state.update(add).await.is_ok() {
+        true if is_witness => Reply::Fsynced(registry.fleet.me.machine.clone()),
+        true => Reply::Yes,
+        false => Reply::No,
+    }
 }
 
 /// Has others keep the records of a worker that is draining, and lists it as gone, so that no recovery waits for it.

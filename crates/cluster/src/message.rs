@@ -28,7 +28,8 @@ pub enum Request {
     Refresh,
     /// Keep this record, in case the catalog goes back in time. Gets [`Reply::Fsynced`], or [`Reply::Outdated`].
     Witness(Box<RunRecord>),
-    /// Keep this new worker in mind, in case the catalog forgets it. Gets [`Reply::Fsynced`] from a witness.
+    /// Keep this new worker in mind, in case the catalog forgets it. Gets [`Reply::Fsynced`] from a witness, and
+    /// [`Reply::Yes`] from another worker.
     Enrol(Member),
     /// Keep these revoked tokens in mind. Gets [`Reply::Fsynced`] from a witness.
     Revoke(Revocations),
@@ -142,10 +143,7 @@ impl Cluster {
             }
             Request::Refresh => yes_or_no(fleet.refresh().await.is_ok()),
             Request::Witness(record) => witness.acknowledge(*record).await,
-            Request::Enrol(member) => match enrolment::sponsor(registry, member).await {
-                true => Reply::Fsynced(fleet.me.machine.clone()),
-                false => Reply::No,
-            },
+            Request::Enrol(member) => enrolment::sponsor(registry, member).await,
             Request::Revoke(list) => revocations::acknowledge(registry, &list).await,
             Request::Recover => registry.recovery.coordinate().await.map_or(Reply::No, Reply::Awaited),
             Request::Inquire => Reply::State {

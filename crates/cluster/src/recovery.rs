@@ -133,7 +133,7 @@ impl Recovery {
         if !self.round(&mut term, &mut quorum, promise).await? {
             return Ok(());
         }
-        let recovered = term.recovered(self.host.runtime.random());
+        let recovered = Term { founders: quorum.founders(), ..term.recovered(self.host.runtime.random()) };
         loop {
             let (found, revision, _) = self.current_term().await?;
             if found.number != recovered.number || found.is_recovered {
@@ -164,7 +164,7 @@ impl Recovery {
                 if quorum.is_reached() {
                     return Ok(true);
                 }
-                calls.extend(quorum.absent().filter(|member| called.insert(member.name.clone())).cloned().map(call));
+                calls.extend(quorum.unheard().filter(|member| called.insert(member.name.clone())).cloned().map(call));
                 let next = async { if calls.is_empty() { std::future::pending().await } else { calls.next().await } };
                 let Ok(Some((reply, asked))) = timeout_at(retry_at, next).await else { break };
                 match reply {
@@ -180,7 +180,10 @@ impl Recovery {
                             return Ok(false);
                         }
                     }
-                    Ok(Reply::Promised { name, is_durable }) if name == asked => quorum.hear(&name, is_durable),
+                    Ok(Reply::Promised { name, is_durable }) if name == asked => {
+                        quorum.hear(&name, is_durable);
+                        failed.extend((!is_durable).then_some(asked));
+                    }
                     _ => failed.push(asked),
                 }
             }

@@ -50,6 +50,9 @@ pub struct Term {
     pub overlooked: Vec<Member>,
     /// The workers that an operator has declared gone during this recovery.
     pub excused: BTreeSet<String>,
+    /// If no worker had its disk, those that took part. Each of them learns of all the others from the catalog.
+    #[serde(default)]
+    pub founders: BTreeSet<String>,
 }
 
 /// What a witness keeps on its disk beside the records.
@@ -95,6 +98,7 @@ impl Term {
             horizon_ms: self.horizon_ms,
             overlooked: self.overlooked.clone(),
             excused: if goes_on { self.excused.clone() } else { BTreeSet::new() },
+            founders: BTreeSet::new(),
         };
         if goes_on && !own.origins.is_subset(&self.origins) {
             next.overlooked.extend(own.members.iter().cloned());
@@ -176,6 +180,16 @@ impl Quorum {
         self.heard.clear();
     }
 
+    /// Those that are to be asked in this round: a disk that was full may have room again.
+    pub fn unheard(&self) -> impl Iterator<Item = &Member> {
+        self.witnesses().map(|listing| &listing.member).filter(|member| self.heard.get(&member.name) != Some(&true))
+    }
+
+    /// See [`Term::founders`].
+    pub fn founders(&self) -> BTreeSet<String> {
+        self.heard.keys().filter(|_| !self.has_recalled).cloned().collect()
+    }
+
     /// Those that have not answered in this round.
     pub fn absent(&self) -> impl Iterator<Item = &Member> {
         self.witnesses().map(|listing| &listing.member).filter(|member| !self.heard.contains_key(&member.name))
@@ -187,15 +201,18 @@ impl Quorum {
     }
 
     /// Whether any two machines include one that has been heard. A witness that has lost its disk is as good as
-    /// absent. But if all have answered there is no one left to wait for.
+    /// absent. One machine alone is too few, as it may have missed a [new worker](is_known_enough). But if all have
+    /// answered there is no one left to wait for.
     pub fn is_reached(&self) -> bool {
         let is_missed = |listing: &&Listing| {
             let has_lost_disk = listing.has_empty_disk && (listing.is_recalled || !self.has_recalled);
             has_lost_disk || self.heard.get(&listing.member.name) != Some(&true)
         };
         let missed = BTreeSet::from_iter(self.witnesses().filter(is_missed).map(|listing| &listing.member.machine));
-        let has_another = self.witnesses().any(|listing| !missed.contains(&listing.member.machine));
-        self.unnamed() == 0 && (self.absent().next().is_none() || (missed.len() < DURABLE_COPIES && has_another))
+        let with_disks =
+            self.witnesses().filter(|listing| !listing.has_empty_disk).map(|listing| &listing.member.machine);
+        let has_two = BTreeSet::from_iter(with_disks).difference(&missed).count() >= DURABLE_COPIES;
+        self.unnamed() == 0 && (self.absent().next().is_none() || (missed.len() < DURABLE_COPIES && has_two))
     }
 
     fn witnesses(&self) -> impl Iterator<Item = &Listing> {
@@ -213,6 +230,19 @@ impl Quorum {
         *listing.lives.entry(member.life).or_default() |= member.gone;
         listing
     }
+}
+
+/// Whether every recovery will learn of a new worker, though fewer than two witnesses have it on their disks. These are
+/// all the other members, with whether each is a witness, or `None` if it has not noted the new worker.
+///
+/// A recovery hears two machines or all, so one machine need not know, provided that a witness does.
+pub fn is_known_enough<'a>(answers: impl IntoIterator<Item = (&'a Member, Option<bool>)>) -> bool {
+    let (mut unaware, mut has_witness) = (BTreeSet::new(), false);
+    for (member, answer) in answers {
+        unaware.extend(answer.is_none().then_some(&member.machine));
+        has_witness |= answer == Some(true);
+    }
+    unaware.len() <= usize::from(has_witness)
 }
 
 #[cfg(test)]
@@ -234,10 +264,12 @@ mod tests {
 
     #[test]
     fn all_machines_but_one_must_be_heard() {
-        for (machines, answers) in [("abc", "gg-"), ("abcc", "gg--"), ("ab", "g-"), ("abc", "eef"), ("a", "e")] {
+        for (machines, answers) in [("abc", "gg-"), ("abcc", "gg--"), ("ab", "gg"), ("abc", "eef"), ("a", "e")] {
             assert!(quorum(machines, answers).is_reached(), "{machines} {answers}");
         }
-        for (machines, answers) in [("abcd", "gg--"), ("abc", "ge-"), ("abc", "gf-"), ("ab", "e-"), ("aa", "g-")] {
+        for (machines, answers) in
+            [("abcd", "gg--"), ("abc", "ge-"), ("abc", "gf-"), ("ab", "g-"), ("ab", "e-"), ("aa", "g-")]
+        {
             assert!(!quorum(machines, answers).is_reached(), "{machines} {answers}");
         }
     }
@@ -262,6 +294,8 @@ mod tests {
         quorum.hear("0", true);
         assert!(!quorum.is_reached());
         quorum.list(&[], &Term { excused: ["1".into()].into(), ..Term::default() });
+        assert!(!quorum.is_reached());
+        quorum.hear("2", true);
         assert!(quorum.is_reached());
     }
 

@@ -65,18 +65,21 @@ pub fn drain(cluster: &Arc<Cluster>, node: NodeId) {
     });
 }
 
-/// What an operator does when the catalog has restarted and runs wait: declare gone the workers that have lost their
+/// What an operator does when a recovery or a new worker waits: declare gone the workers that have lost their
 /// disks for good. Any other is declared gone only where the rule itself cannot be met, so a recovery that hangs by
 /// mistake is not hidden.
 pub async fn forget_lost_workers(cluster: Arc<Cluster>) {
     let (world, mut waiting_since) = (&cluster.world, Duration::ZERO);
     loop {
         sleep(Duration::from_secs(1)).await;
-        if world.catalog.lock().recovered_term().is_some() {
+        let is_recovered = world.catalog.lock().recovered_term().is_some();
+        if is_recovered && cluster.machines_with_new_disks().is_empty() {
             waiting_since = world.now();
         } else if world.now() > waiting_since + OPERATOR_DELAY {
             let (nodes, count) = (cluster.nodes(), world.drives.lock().len());
-            for node in (0..count).filter(|&node| !nodes.contains(&node) || is_second_loss(&cluster, node)) {
+            for node in
+                (0..count).filter(|&node| !nodes.contains(&node) || (!is_recovered && is_second_loss(&cluster, node)))
+            {
                 let forget = async move |worker: Worker| worker.forget(&name(node)).await;
                 if let Some(Ok(())) = ask(&cluster, world.chance.pick(&nodes), forget).await {
                     world.count("workers that an operator declared gone");

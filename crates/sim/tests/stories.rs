@@ -73,3 +73,8 @@ fn what_the_last_machine_has_shown_is_never_taken_back() {
 fn a_witness_does_not_take_a_failed_read_for_an_empty_disk() {
     check("flaky_witnesses", 60, ("orders that outlived failed reads", 60));
 }
+
+#[test]
+fn a_recovery_learns_of_every_witness() {
+    check("unknown_witness", 20, ("orders that a new worker has witnessed", 4));
+}

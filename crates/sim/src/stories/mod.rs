@@ -15,6 +15,7 @@ mod old_records;
 mod restored_backup;
 mod runaway_run;
 mod twin_submissions;
+mod unknown_witness;
 
 use std::sync::Arc;
 
@@ -45,6 +46,7 @@ const STORIES: &[(&str, Story)] = &[
     ("blank_workers", |cluster, seed| blank_workers::story(cluster, seed).boxed()),
     ("lone_reader", |cluster, seed| lone_reader::story(cluster, seed).boxed()),
     ("flaky_witnesses", |cluster, seed| flaky_witnesses::story(cluster, seed).boxed()),
+    ("unknown_witness", |cluster, seed| unknown_witness::story(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.
