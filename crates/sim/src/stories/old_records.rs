@@ -1,5 +1,6 @@
 //! A run was deleted so long ago that its tombstone has gone, but one disk still has its live record. The power fails
-//! just as that worker is getting rid of it, and the catalog is lost too. The run must not come back.
+//! just as that worker is getting rid of it, and the catalog is lost too. The run must not come back, and its
+//! files must go.
 //!
 //! The disk is either one from before the delete, or a current one with the tombstone in one of the record's two files
 //! and the live record in the other.
@@ -63,4 +64,10 @@ pub async fn story(cluster: Arc<Cluster>, _seed: u64) {
     start_one_by_one(&cluster);
     sleep(4 * SETTLING_TIME).await;
     in_time(&cluster, "a status", run.check_is_gone()).await;
+    in_time(&cluster, "the run's files to go", async {
+        while files().keys().any(|path| path.starts_with("checkpoints-")) {
+            sleep(SETTLING_TIME).await;
+        }
+    })
+    .await;
 }
