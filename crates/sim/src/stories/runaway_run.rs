@@ -7,7 +7,7 @@ use baton_protocol::{
     crashes::tag_of,
     view::{Control, RunStatus},
 };
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::start_machines;
 use crate::{
@@ -21,6 +21,7 @@ use crate::{
 
 const RULE: &str = "a run that crashes workers is paused after at most two, and no other run is";
 const LOOK_GAP: Duration = Duration::from_millis(100);
+const TIME_TO_BEGIN: Duration = Duration::from_secs(10);
 
 pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     let (world, chance) = (&cluster.world, &cluster.world.chance);
@@ -32,19 +33,12 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     });
     let fed = chance.within(2..=DAYS / 2);
     (2..=fed).for_each(deliver);
-    // If there is room for only one run, the innocent one would keep it while it waits for its last batch.
-    in_time(&cluster, "the submissions", async {
-        culprit.submit().await;
-        while culprit.status().await.epoch == 0 {
-            sleep(LOOK_GAP).await;
-        }
-        innocent.submit().await;
-    })
-    .await;
+    in_time(&cluster, "the submissions", futures::future::join(culprit.submit(), innocent.submit())).await;
+    in_time(&cluster, "the culprit's turn", make_room(&culprit, &innocent)).await;
     let (guilty, bystander) = (tag_of(&culprit.status().await.uid), tag_of(&innocent.status().await.uid));
     world.dawdle(chance.any_scale(5000)).await;
 
-    *world.runaway.lock() = Some(Runaway { run: guilty, on: None, crashes: 0 });
+    *world.runaway.lock() = Some(Runaway { run: guilty, on: None });
     (fed + 1..DAYS).for_each(deliver);
     let mut crashes = 0;
     in_time(&cluster, "the culprit's pause", async {
@@ -62,7 +56,6 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
             tracing::info!("FAULT w{victim} runs out of memory");
             cluster.crash(victim, if crashes == 0 { vec![bystander, guilty] } else { vec![guilty] });
             crashes += 1;
-            world.runaway.lock().iter_mut().for_each(|runaway| runaway.crashes = crashes);
             world.dawdle(1000).await;
             cluster.start(victim);
         }
@@ -72,8 +65,6 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
         world.violate(RULE, format!("it took {crashes} crashes"));
     }
     world.count("runs that were paused for crashing workers");
-    *world.runaway.lock() = None;
-    world.mended();
 
     // If it were paused too, it would never end.
     deliver(DAYS);
@@ -81,10 +72,25 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     if !is_quarantined(&culprit.status().await) {
         world.violate(RULE, "the culprit has gone on by itself");
     }
+    *world.runaway.lock() = None;
     in_time(&cluster, "the resume", culprit.control(Control::Resume)).await;
     in_time(&cluster, "the culprit, now harmless", culprit.follow()).await;
 }
 
 fn is_quarantined(status: &RunStatus) -> bool {
     status.reason.as_ref().is_some_and(|reason| reason.contains("it crashes workers"))
+}
+
+/// If there is room for only one run and the innocent one has it, it would keep it while it waits for its last batch.
+async fn make_room(culprit: &Run, innocent: &Run) {
+    let until_begun = async || {
+        while culprit.status().await.epoch == 0 {
+            sleep(LOOK_GAP).await;
+        }
+    };
+    if timeout(TIME_TO_BEGIN, until_begun()).await.is_err() {
+        innocent.control(Control::Pause).await;
+        until_begun().await;
+        innocent.control(Control::Resume).await;
+    }
 }

@@ -55,15 +55,13 @@ pub struct World {
     end: OnceLock<Option<Violation>>,
 }
 
-/// A run whose jobs take more and more memory. They end only once one of them has crashed its worker.
+/// A run whose jobs never end, but take more and more memory.
 #[derive(Clone, Copy)]
 pub struct Runaway {
     /// Its tag.
     pub run: u64,
     /// The node that has last begun one of them.
     pub on: Option<NodeId>,
-    /// How many workers it has crashed.
-    pub crashes: u32,
 }
 
 /// The most milliseconds that things take while nothing is wrong.
