@@ -93,10 +93,8 @@ With these mended, at about 313269d, `cargo run --release --example simulate -- 
 which 61ac892 mends. None failed of the first 2,000 seeds of `failing_catalog`, the usual storm with every loss of the
 catalog in it.
 
-**What the rule cannot do.** To a worker with an empty disk, an empty catalog is a new cluster. Only an explicit
-bootstrap command could tell them apart. The first old worker to start sees that it was not asked, and has the recovery done
-again. The simulator found this history within 200 seeds, and now keeps new disks and an empty catalog apart.
-And a *reader* is answered after 2 s even if no two machines take the record, as a run must be able to say why it has paused.
+**What the rule could not do at first.** To a worker with an empty disk, an empty catalog was a new cluster. And a reader was
+answered after 2 s even if no two machines took the record. Both are mended [below](#what-an-independent-check-left-open).
 
 **Without a quorum**, `status` answers only if every member does, and has read the catalog since it started. Letting one
 machine be dead was wrong: it may have been the only one to show a client the newest version.
@@ -165,3 +163,74 @@ workflow. It is now on two machines before its record is written. The story is `
 accepted a submission with it 2.8 s later. The list had a mechanism of its own, in which each worker gave its copy back when
 it next looked, and nobody waited for that. The only test let both workers hear of the revocation first, and then waited
 for the news to spread. The list is now part of a witness's state and follows the one rule (`cluster/revocations.rs`).
+
+## What an independent check left open
+
+### An empty disk that meets an empty catalog
+
+A worker with an empty disk that was the first to reach an emptied catalog founded a new cluster. It said that the old runs
+did not exist, and accepted them again. The simulator had found this, and its storm had been changed to avoid it. That
+change is undone. Nothing on such a worker or in such a catalog differs from a new cluster, so the knowledge must come from outside.
+
+| option | verdict |
+| --- | --- |
+| a command that founds the cluster, like `cockroach init` | It is safe, but a fleet that is started with plain `baton worker` commands would no longer come up. |
+| a flag for the first start, like etcd's `--initial-cluster-state` | Operators keep one unit file for all machines, so the flag would still be there on the day that it does harm. |
+| the catalog's first start founds the cluster | A catalog cannot tell its first start from one with a wiped disk. |
+| **the number of workers to expect, like Consul's `bootstrap_expect`** | Chosen. It can stay in the unit file. If that many workers all have empty disks, no disk is left that knows better. |
+
+It is the same rule as before: all must be heard when empty disks are all there is. The number only stands in for the list
+of members that no one remembers. Its default is 2, which every fleet has. What remains is that two empty workers
+*without* the option still found a cluster if they come first. `baton up` and `baton run` pass the true number.
+
+### A reader without two witnesses
+
+A commit is in the catalog before the witnesses have it. If all other machines died in between, the last one showed the
+version after a timeout, and a loss of the catalog then took it back. The simulator's checker excused exactly that.
+
+| option | verdict |
+| --- | --- |
+| refuse the reader | A run could not say why it has paused, and the survivor of two machines could give no rows. |
+| show the newest version that this worker knows to be witnessed | Another worker may have shown a later one. |
+| have the witnesses take a commit before the catalog does | They would hold commits that then lose to a pause, and a recovery could not tell which. |
+| **raise a high watermark in the catalog before a version is shown** | Chosen. A worker without two witnesses shows the run up to it. |
+
+The timeout remains, but now decides only whether a reader gets the newest version or the one before. The price is one more
+read and write of the catalog for each commit, submission and order. A commit does not wait for it, but its readers do, and so
+do a run's first commit and the answer to a command. We have not timed that on a quiet host. The checker's excuse is gone.
+
+### A revoked token
+
+A read is served side by side with a refresh of the revocations. If the refresh failed because the catalog was recovering,
+and the read succeeded a moment later, the old list was used. Now an answer that used the catalog is given only after a
+refresh has succeeded (`api/src/guard.rs`). Its test is a unit test, as the gap is too short to aim at on real processes.
+
+## What 50,000 new seeds found
+
+Seven of the seeds 200000 to 249999 failed at fad8ed1. Their causes were read from their logs. The fixes change the order of
+events, so those seeds no longer replay the same histories, and stories take their place.
+
+| seeds | cause | fix | story |
+| --- | --- | --- | --- |
+| 215369, 215681, 217961 | A witness whose disk failed a read at its start took the file for absent. | It repeats the read, and takes no work meanwhile. | `flaky_witnesses` |
+| 242504 | A worker joined while only one other was up, and became a witness. A third then recovered the catalog without knowing of either's record. | See below. | `unknown_witness` |
+| 202212 | A cancel that no two machines had was shown as the run's end, and was then lost. | The watermark covers the end of a run too. | `lone_reader` |
+| 203838 | A power cut brought back files of a run whose tombstone had gone, and the emptied catalog had no horizon. | Repair also goes by the horizon that the witnesses remember. | `old_records` |
+| 212398 | A draining worker removed its copy of a file, counting on a copy on a worker that was draining too. | A draining worker confirms no copy. | none |
+
+A new worker used to begin without two sponsors if it found none. Now it needs two, or else all machines but one must have its
+name. For the second to be enough, a recovery must hear at least two machines. That has two costs. A fleet of two machines needs
+both, or `baton forget`, after the catalog has restarted. And a new worker cannot be the second machine while two or more are
+away and not forgotten, just as a Raft group cannot add a member without a majority.
+
+With each fix switched off in turn, its story failed as follows. With the fixes, none of these seeds fails
+(`cargo run --release --example simulate -- FIRST --count N`).
+
+| without | story | first seed | failed |
+| --- | --- | --- | --- |
+| the number of workers to expect | `blank_workers` | 3010000000 | 20 of 20 |
+| the watermark | `lone_reader` | 3011000000 | 20 of 20 |
+| the end of a run in the watermark | `lone_reader` | 3011000000 | 8 of 20 |
+| repeated reads | `flaky_witnesses` | 3012000000 | 22 of 60 |
+| the wait for sponsors | `unknown_witness` | 3013000000 | 9 of 20 |
+| the witnesses' horizon in repair | `old_records` | 3006000000 | 9 of 20 |

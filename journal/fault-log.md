@@ -81,3 +81,28 @@ had gone back. [That is mended](a-catalog-that-forgets.md#two-things-that-the-ru
 
 `machine.py` played the whole timetable of 55 faults on five workers and three catalog members, under 443 runs, with the commands
 of [tests/README.md](../tests/README.md). No promise was broken, and no node stopped by itself.
+
+## A second independent check
+
+Another engineer, who wrote none of them, read the changes that the first check had made (5bcabb6 to bf9761b), and a149675.
+
+| change | is it as strict as before? |
+| --- | --- |
+| `promises.py`, `test_checker.py`: an outage is judged from its start | Stricter. It judges every answer that it did, and those during a slow making too. The limits are the same. |
+| `fault_log.py`: a fault whose mending fails is logged | Stricter. `mending` is taken at the same moment as before. |
+| `test_saving.py`: only the runs' records count | Yes. The same waits and assertions apply, and a witness's own state can no longer satisfy one. |
+| `checks/orders.rs`, `run.rs`: a check goes by the order that was given, and a client never gives up a read | Stricter. |
+| `flapping.rs`: seeds in which every worker spills | Yes. They are added to CI's seeds, under the same limit. |
+| `bad_mounts.rs`: partial and stale copies meet other faults | Yes. No check has changed. Fewer seeds now end with such a copy still in place, as a storm clears it. |
+| a149675, `runaway_run`: the culprit is admitted first | The old story was wrong: with room for one run, the innocent one could keep it, and nothing ever crashed. But the change dropped every history in which the innocent run is first. **Mended:** both are submitted together again, and the innocent one is paused for a moment only if the culprit gets no turn. |
+| a149675, `runaway_run`: the culprit's jobs end after a crash, and before the innocent run is read | **No, and it is reverted.** The innocent run no longer had to finish beside jobs that hang. It was not needed: without it, and with the culprit admitted first, 150 of 150 seeds passed. |
+
+The three points that the first check left open are [closed](a-catalog-that-forgets.md#what-an-independent-check-left-open). That
+changed the simulator in these ways, which their author cannot judge independently:
+
+- The storm again lets new disks meet an emptied catalog. Its workers are told the size of their fleet.
+- No version that was shown may go back, whatever the catalog loses, and neither may the end of a run.
+- The operator no longer declares every worker gone after 80 s. Apart from workers that are lost for good, it does so only for
+  the machine of a lasting fault, and only if another machine has an empty disk, so that the rule cannot be met. It now also
+  declares lost workers gone when a new worker has waited for 20 s, and not only when a recovery has.
+- A unit test said that one of two machines is enough for a recovery. It now says that it is not.

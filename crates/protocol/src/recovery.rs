@@ -4,7 +4,7 @@
 //! records, as **witnesses**, and one rule says how the two fit together:
 //!
 //! > A change is acknowledged once two machines have fsynced it. A catalog that has started from its disks is believed
-//! > once all machines but one have brought it up to date.
+//! > once all machines but one, and at least two, have brought it up to date.
 //!
 //! Any two machines and all machines but one have a machine in common, so nothing that was acknowledged is lost. As in
 //! Paxos, each **recovery** begins a new [`Term`], and a witness that has taken part refuses records of earlier terms.
