@@ -75,6 +75,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 ## Around the engine
 
 - [splitting-the-worker](splitting-the-worker.md): The worker is eight crates that depend on each other in one direction, each with its own calls.
+- [standard-words](standard-words.md): The coined words and what replaced them; how the circle of imports in `columns` was untied.
 - [delivering-to-postgresql](delivering-to-postgresql.md): One sink writer for each connection; the database itself says what has arrived.
 - [types](types.md): A column keeps its unit and time zone from an input to every output, or is refused by name.
 - [access](access.md): Full ports close the heaviest caller's connections, no route can skip the audit, and runs are judged by the names of their inputs.
