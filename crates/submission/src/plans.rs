@@ -1,6 +1,13 @@
 //! Compiling and planning. Every worker plans for itself, and remembers what it has lately made.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use baton_host::{Host, Turn};
 use baton_operators::Program;
@@ -10,7 +17,7 @@ use baton_protocol::{
     view::{Diagnostic, Refusal},
 };
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::{sync::OnceCell, time::timeout};
 
 use crate::{
     Definition, Summary,
@@ -22,6 +29,8 @@ const MAX_REMEMBERED: usize = 8;
 pub const MAX_WORKFLOW_BYTES: usize = 32 << 10;
 /// Nor is one remembered whose graph has a greater [`Graph::size`].
 const MAX_GRAPH_SIZE: usize = 20_000;
+/// How long one run waits for what another is making of the same workflow.
+const SHARING_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What this worker has lately made of workflows, the newest first.
 pub struct Plans {
@@ -60,7 +69,7 @@ impl Plans {
             let definition = definition.clone();
             self.host.compute(turn, move || definition.compile())
         };
-        self.made_of(definition).graph.get_or_init(compile).await.clone()
+        get_or_make(&self.made_of(definition).graph, compile).await
     }
 
     /// Its plan, unless it has errors.
@@ -87,8 +96,8 @@ impl Plans {
             return Some(plan().await);
         }
         let made = self.made_of(definition);
-        let first = made.planned.get_or_init(plan).await;
-        Some(if first.1.sizing == sizing { first.clone() } else { plan().await })
+        let first = get_or_make(&made.planned, plan).await;
+        Some(if first.1.sizing == sizing { first } else { plan().await })
     }
 
     fn made_of(&self, definition: &Definition) -> Arc<Made> {
@@ -105,5 +114,22 @@ impl Plans {
     fn forget(&self, definition: &Definition) {
         let digest = definition.digest();
         self.made.lock().retain(|(known, _)| *known != digest);
+    }
+}
+
+/// What is in `cell`, or is being made for it. Another run's job may hang, and must not hold this one up for good.
+async fn get_or_make<T: Clone, F: Future<Output = T>>(cell: &OnceCell<T>, make: impl Fn() -> F) -> T {
+    let is_own = AtomicBool::new(false);
+    let mut shared = Box::pin(cell.get_or_init(|| {
+        is_own.store(true, Relaxed);
+        make()
+    }));
+    match timeout(SHARING_TIMEOUT, &mut shared).await {
+        Ok(made) => made.clone(),
+        Err(_) if is_own.load(Relaxed) => shared.await.clone(),
+        Err(_) => {
+            drop(shared);
+            make().await
+        }
     }
 }
