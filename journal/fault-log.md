@@ -95,7 +95,7 @@ Another engineer, who wrote none of them, read the changes that the first check 
 | `flapping.rs`: seeds in which every worker spills | Yes. They are added to CI's seeds, under the same limit. |
 | `bad_mounts.rs`: partial and stale copies meet other faults | Yes. No check has changed. Fewer seeds now end with such a copy still in place, as a storm clears it. |
 | a149675, `runaway_run`: the culprit is admitted first | The old story was wrong: with room for one run, the innocent one could keep it, and nothing ever crashed. But the change dropped every history in which the innocent run is first. **Mended:** both are submitted together again, and the innocent one is paused for a moment only if the culprit gets no turn. |
-| a149675, `runaway_run`: the culprit's jobs end after a crash, and before the innocent run is read | **No, and it is mended.** The innocent run no longer had to finish beside jobs that hang. The old story was wrong only at its end: it declared the culprit harmless, but left its earlier jobs hanging for ever, and in 1 of 150 seeds the resumed run then never ended. Now they hang until the resume, and end then. |
+| a149675, `runaway_run`: the culprit's jobs end after a crash, and before the innocent run is read | **No, and it is reverted.** The innocent run no longer had to finish beside jobs that hang, and that hid a real defect. A worker plans a workflow once for all its runs, so a run waited for ever if another run's planning job hung (seeds 3008000104 and 3008000213). It now plans for itself after 10 s, and the story's first 400 seeds pass. |
 
 The three points that the first check left open are [closed](a-catalog-that-forgets.md#what-an-independent-check-left-open). That
 changed the simulator in these ways, which their author cannot judge independently:

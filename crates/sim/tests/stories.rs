@@ -78,3 +78,11 @@ fn a_witness_does_not_take_a_failed_read_for_an_empty_disk() {
 fn a_recovery_learns_of_every_witness() {
     check("unknown_witness", 20, ("orders that a new worker has witnessed", 4));
 }
+
+#[test]
+fn a_run_does_not_wait_for_ever_for_a_runaway_runs_planning() {
+    for seed in [104, 213].map(|seed| first_seed_of("runaway_run") + seed) {
+        let summary = sweep(seed..seed + 1, None);
+        assert!(summary.failures.is_empty(), "{summary}");
+    }
+}

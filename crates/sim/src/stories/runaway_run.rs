@@ -73,7 +73,6 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
         world.violate(RULE, "the culprit has gone on by itself");
     }
     *world.runaway.lock() = None;
-    world.mended();
     in_time(&cluster, "the resume", culprit.control(Control::Resume)).await;
     in_time(&cluster, "the culprit, now harmless", culprit.follow()).await;
 }

@@ -55,7 +55,7 @@ pub struct World {
     end: OnceLock<Option<Violation>>,
 }
 
-/// A run whose jobs take more and more memory, and do not end for as long as it is one.
+/// A run whose jobs never end, but take more and more memory.
 #[derive(Clone, Copy)]
 pub struct Runaway {
     /// Its tag.

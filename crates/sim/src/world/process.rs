@@ -63,16 +63,13 @@ impl Runtime for Process {
     // Jobs end in any order, as they may on several threads.
     fn compute(&self, _: Turn, job: Box<dyn FnOnce() + Send>) {
         let (world, job_time) = (self.world.clone(), self.job_time.clone());
-        let mut is_runaway = false;
         if let Some(runaway) = world.runaway.lock().as_mut().filter(|runaway| runaway.run == current_tag()) {
-            (runaway.on, is_runaway) = (Some(self.id.node), true);
+            runaway.on = Some(self.id.node);
+            return;
         }
         let slowness = world.wires.lock().slow_processors.get(&self.machine).copied().unwrap_or(0);
         self.world.spawn(Owner::Process(self.id), async move {
             let began = world.now();
-            if is_runaway {
-                world.until(|world| world.runaway.lock().is_none()).await;
-            }
             world.dawdle(world.pace.compute + slowness).await;
             *job_time.lock() = world.now() - began;
             job();
