@@ -92,6 +92,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [independent-check](independent-check.md): Every promise, checked from the documents alone, on real machines.
 - [fault-log](fault-log.md): The log of a fault test says when an outage certainly held, and when it only may have.
 - [checking-unsafe-code](checking-unsafe-code.md): Valgrind runs the kernels' tests in CI, and cargo-deny checks the dependencies.
+- [a-newcomers-trial](a-newcomers-trial.md): An aggregate and a file format were added from the guide alone. Both worked, but the guide's test for a format proved nothing.
 - [outside-suites](outside-suites.md): TPC-H, TPC-DS and a sample of sqllogictest run in CI, against DuckDB.
 - [other-peoples-workflows](other-peoples-workflows.md): 38 workflows by another hand found a plan that differed between workers, and seven slow wordings.
 - [aimed-queries](aimed-queries.md): Two independent checks with hand-written queries found wrong answers in intervals, time zones, row comparisons, decimals and ignored syntax.

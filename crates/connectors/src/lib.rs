@@ -16,18 +16,9 @@
 //! | a place that keeps files | `store::Store` | `source::SOURCES` | `store/folder/`, `store/s3/` |
 //! | rows that are not in files | `source::Source` | `source::SOURCES` | `source/synthetic/` |
 //!
-//! Most new sources are formats. For one, such as newline-delimited JSON:
-//!
-//! 1. Make `format/json/mod.rs`, and implement `Format`. Its `layout` is `Layout::Records` with no cuts, so a file is
-//!    one piece unless `survey` notes the offsets at which records begin.
-//! 2. In `survey`, give `survey_each` a function that finds one file's columns and counts its rows.
-//! 3. In `decode`, give a `Decoder` for the piece. `format/columns.rs` matches a file's columns to the input's, and
-//!    makes the batches. Read with `OpenFile::read`, and pass its errors on unchanged: they say whether to try again.
-//! 4. Add it to `FORMATS`, and add a file of tests to `tests/inputs/`.
-//!
-//! The format then works in every store and in streams. Its files are pinned by content, a folder that also holds other
-//! data is refused, and it runs in a sandbox, all without code of its own. Tests of this crate have no sandbox, so try
-//! it on a cluster too. `journal/sources-and-sinks.md` names a commit that adds JSON in this way.
+//! Most new sources are formats, and `CONTRIBUTING.md` has the steps for adding one. A format works in every store and
+//! in streams. Its files are pinned by content, a folder that also holds other data is refused, and it runs in a
+//! sandbox, all without code of its own. Tests of this crate have no sandbox, so try it on a cluster too.
 //!
 //! Which of a folder's files count is decided in one place, `source/files/`. Partition folders, and tables with a log
 //! such as Delta, are refused there today, and that is where reading them belongs.

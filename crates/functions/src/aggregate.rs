@@ -20,7 +20,8 @@ pub trait Aggregate: Sync {
     fn accumulator(&self, signature: &Signature, kernels: Kernels) -> Box<dyn Accumulator>;
 
     /// The result over each row's frame in a window. [`Frames::slide`] serves any state from which a row can be
-    /// removed.
+    /// removed, and takes care of NULLs and `DISTINCT`. The function itself must give NULL for a frame in which no row
+    /// counts, unless it has a result [for no rows](Self::of_no_rows). [`Frames::counts`] shows which those are.
     fn over_frames(&self, signature: &Signature, frames: &Frames, arguments: &[Column]) -> Result<Column>;
 
     /// Its other names in SQL.
@@ -128,7 +129,8 @@ pub trait Accumulator: Send {
     /// Adds rows to their groups.
     fn update(&mut self, grouping: &Grouping, arguments: &[Column]) -> Result<()>;
 
-    /// Adds states to their groups. This must be commutative and associative, exactly.
+    /// Adds states to their groups. This must be commutative and associative, exactly. It is never given a state
+    /// whose first column is NULL.
     fn merge(&mut self, grouping: &Grouping, state: &[Column]) -> Result<()>;
 
     /// The state of each group. Its first column has `nulls`, which mark the groups without rows.

@@ -3,21 +3,18 @@
 //! The SQL front end, the optimizer and the operators hold an [`AggregateFunction`], and ask it what they need to know.
 //! This crate knows columns, and nothing of plans or stages.
 //!
-//! # How to add an aggregate
+//! | module | what it is |
+//! | --- | --- |
+//! | `aggregate` | the two traits that a function implements: [`Aggregate`] and [`Accumulator`] |
+//! | `aggregates` | the functions, and their registry |
+//! | `grouping` | the loops that take a batch's rows to their groups |
+//! | `frames` | the loops that go over a window's [`Frames`] |
+//! | `exact` | sums that do not depend on the order of their terms |
+//! | `ordering` | the order of values |
 //!
-//! 1. Write one file in `aggregates/`. `count.rs` is the shortest example, and `variance.rs` the most complete.
-//!    - Implement [`Aggregate`]: the name, the types, whether it can fail, and the result over a window's [`Frames`].
-//!      Its other methods only allow optimizations, and their defaults are always safe.
-//!    - Implement [`Accumulator`]: the state of each group, and how rows and other states are merged into it.
-//!    - List the file's functions in a constant `FUNCTIONS`.
-//! 2. In `aggregates/mod.rs`, declare the module and add that constant to `REGISTRY`.
-//! 3. Add a case to `tests/cases/sql/`, and the name to the table in `docs/workflows.md`. If `baton-sql`'s
-//!    `dialects.rs` recommends a formula in its place, remove that.
-//!
-//! NULLs, `DISTINCT`, `FILTER`, the split into a partial and a final phase, and errors in the arguments are handled for
-//! you. What you must ensure is that **the result depends on the multiset of rows alone, to the last bit**: not on
-//! their order, nor on how they were divided between partial states. So never add floats with `+`; use the sums in
-//! `exact/`.
+//! `CONTRIBUTING.md` has the steps for adding an aggregate. What each must ensure is that **the result depends on the
+//! multiset of rows alone, to the last bit**: not on their order, nor on how they were divided between partial states.
+//! So never add floats with `+`; use the sums in `exact/`.
 
 mod aggregate;
 mod aggregates;
