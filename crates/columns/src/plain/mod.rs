@@ -91,6 +91,7 @@ impl Call<'_> {
 
     fn dispatch(&self, arguments: Vec<ColumnarValue>, rows: usize) -> Result<ColumnarValue, EvalError> {
         let array = || arguments[0].to_array(rows);
+        let is_try = matches!(self.function, Function::TryCast);
         let array: ArrayRef = match self.function {
             Function::Binary(operator) => return binary(*operator, arguments, rows),
             Function::Scalar(function) => return scalar_function(function, arguments, self.data_type, rows),
@@ -100,8 +101,10 @@ impl Call<'_> {
             {
                 cast_to_text(&array()?)?
             }
-            Function::Cast | Function::TryCast if is_float_to_decimal(&arguments[0].data_type(), self.data_type) => {
-                floats_to_decimals(&array()?, self.data_type, matches!(self.function, Function::TryCast))?
+            Function::Cast | Function::TryCast
+                if is_float_to_decimal(&arguments[0].data_type(), self.data_type, is_try) =>
+            {
+                return self.dispatch(vec![floats_to_decimals(&array()?, self.data_type, is_try)?.into()], rows);
             }
             Function::Cast => return Ok(arguments[0].cast_to(self.data_type, None)?),
             Function::TryCast => compute::cast(&array()?, self.data_type)?,

@@ -117,10 +117,10 @@ pub fn cast(value: Expr, data_type: &DataType) -> Expr {
 }
 
 fn cast_constant(known: &ScalarValue, to: &DataType) -> datafusion_common::Result<ScalarValue> {
-    if !is_float_to_decimal(&known.data_type(), to) {
+    if !is_float_to_decimal(&known.data_type(), to, false) {
         return known.cast_to(to);
     }
-    ScalarValue::try_from_array(&floats_to_decimals(&known.to_array()?, to, false)?, 0)
+    ScalarValue::try_from_array(&floats_to_decimals(&known.to_array()?, to, false)?, 0)?.cast_to(to)
 }
 
 /// A timestamp that loses its zone keeps the time on its clock, as one that gains a zone does. Arrow would give the time
