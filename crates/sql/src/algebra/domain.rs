@@ -89,8 +89,11 @@ impl Domain {
         attach_aggregates(left, input, &keys, &calls)
     }
 
+    /// An error counts as NULL here. As a value of the domain it might match any outer row, and would spoil them all. The
+    /// outer row that holds it still gets it, through its own [`Self::keys`].
     fn values(&self) -> Rel {
-        let keys = self.new_copies().into_iter().zip(self.keys()).collect();
+        let or_null = |key: Expr| Expr { data_type: key.data_type.clone(), kind: ExprKind::Try(Box::new(key)) };
+        let keys = self.new_copies().into_iter().zip(self.keys().into_iter().map(or_null)).collect();
         Rel::new(Op::Aggregate(self.outer.clone(), keys, vec![]))
     }
 
