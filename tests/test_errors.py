@@ -91,7 +91,7 @@ def test_a_rule_fails_for_a_row_far_below_the_cutoff(predicate, guard, saved, cl
 def assert_saved_every_way(saved, iterations, workflow, data, clusters):
     for way, run in [(way, way.submit(workflow, data)) for way in clusters]:
         status = way.wait_for_phase(run, "finished" if saved == iterations else "failed")
-        assert status["saved_version"] == saved, status
+        assert (status["saved_version"] or 0) == saved, status
 
 
 def damage(file, column):
@@ -110,6 +110,40 @@ def test_a_damaged_column_fails_the_first_iteration_that_reads_it(column, saved,
     workflow, data = case.write(tmp_path, files=1)
     damage(data / "claims/part-000.parquet", column)
     assert_saved_every_way(saved, 20, workflow, data, [cluster, *other_ways.values()])
+
+
+# `notes` is read only to break ties. The claims of shop 0 tie in `day` and in `id`, unless the ids are unique.
+TIED = """
+name: tied
+inputs: {{claims: claims/}}
+loop: {{iterations: 2}}
+state:
+  rules: {{start: "SELECT 1 AS rule_id, 'day > 3' AS predicate, 1 AS weight", next: SELECT * FROM rules}}
+steps:
+  described: SELECT id, shop, day, notes FROM claims
+  placed: SELECT id, shop, row_number() OVER (PARTITION BY shop ORDER BY day) AS place FROM described
+  kept: SELECT * FROM placed WHERE {condition}
+  scored: SELECT sum(rule_score(rules)) AS total FROM claims
+sinks: {{kept: {{from: kept}}, scored: {{from: scored}}}}
+---
+data:
+  claims/: SELECT {id} AS id, i % 7 AS shop, i % 5 AS day, 'seen ' || i AS notes, i AS items FROM range(300) t(i)
+"""
+
+
+@pytest.mark.parametrize(("column", "saved"), [("notes", 0), ("items", 2)])
+@pytest.mark.parametrize(
+    ("ids", "condition"),
+    [("i", "true"), ("i * sign(i % 7)", "true"), ("i * sign(i % 7)", "shop > 0")],
+    ids=["no_tie", "tie", "tie_that_a_filter_may_drop"],
+)
+def test_a_tie_does_not_decide_whether_damage_is_noticed(column, saved, ids, condition, cluster, other_ways, tmp_path):
+    """A column that could break a tie is always read. One that only a rule could name is not read because of a tie."""
+    workflow, data = Case.parse("tied", TIED.format(id=ids, condition=condition)).write(tmp_path, files=1)
+    damage(data / "claims/part-000.parquet", column)
+    # Without the rule `prune-rule-columns`, a run reads every column that a rule could name.
+    ways = [way for name, way in other_ways.items() if column == "notes" or name != "fewer-rules"]
+    assert_saved_every_way(saved, 2, workflow, data, [cluster, *ways])
 
 
 @pytest.fixture(scope="module")

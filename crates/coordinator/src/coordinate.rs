@@ -140,6 +140,10 @@ pub(crate) async fn coordinate(
                 claimed.all_rule_columns = true;
                 claimed.replans.forget();
             }
+            Some(RetryableFailure::UnbrokenTie) => {
+                claimed.all_tie_breakers = true;
+                claimed.replans.forget();
+            }
             Some(RetryableFailure::UntrackedError) => {
                 claimed.tracks_errors = true;
                 claimed.replans.forget();

@@ -116,6 +116,7 @@ impl Coordinating<'_> {
 
         let mut sizing = sharding::sizing(service, &record.layout, self.worker_group);
         sizing.all_rule_columns = record.all_rule_columns;
+        sizing.all_tie_breakers = record.all_tie_breakers;
         sizing.tracks_errors = self.loop_end.tracks_errors;
         let start = Start {
             run: record.run.clone(),

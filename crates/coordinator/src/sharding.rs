@@ -43,6 +43,7 @@ pub(crate) fn sizing(service: &CoordinatorService, layout: &Layout, worker_group
         is_loopback: worker_group.iter().all(|member| member.address.starts_with("127.")),
         quiet_bytes: service.tuning.relayed_bytes(layout.homes.len()),
         all_rule_columns: false,
+        all_tie_breakers: false,
         tracks_errors: service.tuning.always_tracks_errors,
         table_bytes: service.fleet.me.table_bytes,
         strategy: service.tuning.strategy,

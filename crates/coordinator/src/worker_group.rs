@@ -58,6 +58,7 @@ impl Blocklist {
             | RetryableFailure::NoRoom(_)
             | RetryableFailure::Halted(_)
             | RetryableFailure::PrunedColumn
+            | RetryableFailure::UnbrokenTie
             | RetryableFailure::UntrackedError
             | RetryableFailure::Regroup => {}
         }

@@ -13,10 +13,14 @@ pub enum EvalError {
     /// Such an error from an earlier operator, which was carried as a value. It already names its query.
     #[error("{0}")]
     Carried(String),
-    /// A rule, or a tie in a window, needs a column that the plan left out.
+    /// A rule names a column that the plan left out.
     /// The run is planned again, with `Sizing::all_rule_columns`.
     #[error("the plan left out the column `{0}`, which is needed after all")]
     PrunedColumn(String),
+    /// A tie in a window needs a column that the plan left out.
+    /// The run is planned again, with `Sizing::all_tie_breakers`.
+    #[error("the plan left out the column `{0}`, which is needed to break a tie")]
+    UnbrokenTie(String),
     /// The worker cannot go on with it. Unlike those above, this depends on the worker.
     #[error("{0}")]
     NoRoom(String),

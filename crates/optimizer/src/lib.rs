@@ -62,6 +62,7 @@ pub fn footprint_bytes(graph: &Graph) -> u64 {
         is_loopback: false,
         quiet_bytes: None,
         all_rule_columns: false,
+        all_tie_breakers: false,
         tracks_errors: false,
         table_bytes: u64::MAX,
         strategy: Strategy::Cheapest,

@@ -12,12 +12,12 @@ pub(crate) struct Rule {
     apply: Apply,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 pub(crate) enum When {
     /// Unless it is switched off.
     Enabled,
-    /// Likewise, and until the run has needed a column that such a rule dropped.
-    Speculative,
+    /// Likewise, and until this function says that the run has needed a column that the rule dropped.
+    Speculative(fn(Sizing) -> bool),
     /// Always, because the operators cannot run a graph that it would have changed.
     Required,
     /// Once an expression of the run has failed.
@@ -42,8 +42,16 @@ pub(crate) const RULES: &[Rule] = {
         // First, because the other rules change a node only if they know all of its readers.
         rule("merge-equal-nodes", Enabled, Graph(merge::merge_equal_nodes)),
         // These two come before errors are tracked, so that a dropped column gets no column for its errors.
-        rule("prune-rule-columns", Speculative, Graph(rule_columns::prune_rule_columns)),
-        rule("prune-tie-breakers", Speculative, Graph(tie_breakers::prune_tie_breakers)),
+        rule(
+            "prune-rule-columns",
+            Speculative(|sizing| sizing.all_rule_columns),
+            Graph(rule_columns::prune_rule_columns),
+        ),
+        rule(
+            "prune-tie-breakers",
+            Speculative(|sizing| sizing.all_tie_breakers),
+            Graph(tie_breakers::prune_tie_breakers),
+        ),
         // Before any rule copies a column's name into a node of its own.
         rule("name-columns", Enabled, Graph(names::pass_names_back)),
         // It defines when a run fails, so it must see each expression where the workflow has it: nothing has moved yet.
@@ -79,7 +87,7 @@ fn active(graph: &Graph, sizing: Sizing) -> Vec<&'static Apply> {
     let disabled = DisabledRules(sizing.disabled_rules).drawn_for(graph);
     let is_active = |(position, rule): &(usize, &Rule)| match rule.when {
         When::Enabled => !disabled.contains(*position),
-        When::Speculative => !disabled.contains(*position) && !sizing.all_rule_columns,
+        When::Speculative(was_wrong) => !disabled.contains(*position) && !was_wrong(sizing),
         When::Required => true,
         When::TrackingErrors => sizing.tracks_errors,
     };

@@ -24,7 +24,8 @@ pub fn optional_rules() -> impl Iterator<Item = &'static str> {
 }
 
 fn switches() -> impl Iterator<Item = (usize, &'static str)> {
-    let optional = RULES.iter().enumerate().filter(|(_, rule)| matches!(rule.when, When::Enabled | When::Speculative));
+    let optional =
+        RULES.iter().enumerate().filter(|(_, rule)| matches!(rule.when, When::Enabled | When::Speculative(_)));
     optional.map(|(position, rule)| (position, rule.name))
 }
 

@@ -60,7 +60,7 @@ impl Printer<'_> {
             Source::Inputs { inputs, columns } => {
                 let files = each(inputs, |input| {
                     // The columns that are read are hashed below. The estimates only choose among plans.
-                    let Input { fingerprint, is_stream, name: _, schema: _, rows: _, variety: _ } =
+                    let Input { fingerprint, is_stream, name: _, schema: _, rows: _, variety: _, checked_columns: _ } =
                         &graph.inputs[*input];
                     hash((fingerprint, is_stream))
                 });

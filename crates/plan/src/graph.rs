@@ -53,6 +53,8 @@ pub struct Input {
     pub rows: u64,
     /// For each column, about the most different values that it has, if that is known. It may be empty.
     pub variety: Vec<Option<u64>>,
+    /// The columns that a scan decodes even if no operator reads them, because damage in them must fail the run.
+    pub checked_columns: Vec<usize>,
     /// Tells these files from any others, so that what is prepared from them can be shared between runs.
     pub fingerprint: u128,
 }
@@ -221,7 +223,7 @@ pub struct Window {
     pub order_by: Vec<SortKey>,
     /// The columns that order peers, ascending with NULLs last. Empty if no call can tell peers apart.
     pub tie_breakers: Vec<usize>,
-    /// The name of the first of those that were left out. A tie that remains is then [`crate::EvalError::PrunedColumn`].
+    /// The name of the first of those that were left out. A tie that remains is then [`crate::EvalError::UnbrokenTie`].
     pub pruned: Option<String>,
     /// What is computed for each row.
     pub calls: Vec<WindowCall>,

@@ -41,6 +41,8 @@ pub struct Sizing {
     pub quiet_bytes: Option<usize>,
     /// Keeps every column that a rule could name or that could break a tie, and not only those that are likely to.
     pub all_rule_columns: bool,
+    /// Keeps every column that could break a window's ties, and not only those that are likely to.
+    pub all_tie_breakers: bool,
     /// Carries errors as values, and fails only if one reaches a result. Without this a plan is faster, but stops at
     /// any expression that fails, which says nothing yet about the run.
     pub tracks_errors: bool,

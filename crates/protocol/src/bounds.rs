@@ -125,6 +125,7 @@ mod tests {
             missing: Some(file),
             replay_error: Some(full()),
             all_rule_columns: false,
+            all_tie_breakers: false,
             tracks_errors: false,
             replans,
             deleted_at_ms: Some(MOST),

@@ -83,8 +83,11 @@ pub struct RunRecord {
     pub missing: Option<FileName>,
     /// Why they could not be computed again. The run waits for a copy of the file, or for a user's order.
     pub replay_error: Option<Reason>,
-    /// A rule, or a tie in a window, has needed a column that the plan left out.
+    /// A rule has named a column that the plan left out.
     pub all_rule_columns: bool,
+    /// A tie in a window has needed a column that the plan left out.
+    #[serde(default)]
+    pub all_tie_breakers: bool,
     /// An expression has failed for some row, so the run needs a plan that finds out whether that matters.
     pub tracks_errors: bool,
     /// How it has been planned again, from counted rows.
@@ -163,6 +166,7 @@ impl RunRecord {
             missing: None,
             replay_error: None,
             all_rule_columns: false,
+            all_tie_breakers: false,
             tracks_errors: false,
             replans: Replans::default(),
             deleted_at_ms: None,

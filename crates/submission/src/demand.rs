@@ -54,6 +54,7 @@ pub(crate) fn prepared_tables(graph: Arc<Graph>) -> Digest {
         is_loopback: false,
         quiet_bytes: None,
         all_rule_columns: false,
+        all_tie_breakers: false,
         tracks_errors: false,
         table_bytes: u64::MAX,
         strategy: Strategy::Shuffle,

@@ -62,6 +62,7 @@ fn explain_file(workflow: WorkflowArgs, workers: usize, threads: usize, format: 
         is_loopback: workers <= resources::cores(),
         quiet_bytes: Tuning::default().relayed_bytes(workers),
         all_rule_columns: false,
+        all_tie_breakers: false,
         tracks_errors: false,
         table_bytes: 2 << 30,
         strategy: Strategy::default(),

@@ -84,7 +84,7 @@ impl WindowSpec {
             order.refine(tie_breakers().map(|column| (column.clone(), Direction::ASCENDING)))?;
             if order.has_ties() {
                 if let Some(column) = &self.window.pruned {
-                    return Err(EvalError::PrunedColumn(column.clone()));
+                    return Err(EvalError::UnbrokenTie(column.clone()));
                 }
                 let partition_by = self.partition_by.evaluate(&piece.rows, iteration)?;
                 order.split_zeros(partition_by.iter().chain(order_by).chain(tie_breakers()))?;

@@ -65,6 +65,7 @@ impl Chain {
                 is_loopback: false,
                 quiet_bytes: None,
                 all_rule_columns: false,
+                all_tie_breakers: false,
                 tracks_errors: false,
                 table_bytes: 1 << 30,
                 strategy: Strategy::default(),

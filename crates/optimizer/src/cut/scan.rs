@@ -1,6 +1,6 @@
 //! Where rows enter: from files, and from the work before the loop.
 
-use baton_plan::{NodeId, Placement, Relation, Source, Subject, fields_of, schema_of};
+use baton_plan::{Columns, NodeId, Placement, Relation, Source, Subject, fields_of, schema_of};
 
 use super::{
     Cutter, Home,
@@ -12,11 +12,12 @@ use crate::layout::Move;
 impl Cutter<'_> {
     /// A stage that reads the needed columns of `node` from these inputs, which all have its columns.
     pub(super) fn scan(&mut self, node: NodeId, inputs: Vec<usize>) -> Flow {
-        let columns: Vec<usize> = self.facts.needs.outputs[node].iter().copied().collect();
-        self.scan_columns(node, inputs, columns)
+        self.scan_columns(node, inputs, self.facts.needs.outputs[node].clone())
     }
 
-    fn scan_columns(&mut self, node: NodeId, inputs: Vec<usize>, columns: Vec<usize>) -> Flow {
+    fn scan_columns(&mut self, node: NodeId, inputs: Vec<usize>, mut columns: Columns) -> Flow {
+        columns.extend(&self.graph.inputs[inputs[0]].checked_columns);
+        let columns = Vec::from_iter(columns);
         let fields = fields_of(&self.graph.inputs[inputs[0]].schema);
         let schema = schema_of(columns.iter().map(|column| fields[*column].clone()));
         let source = Source::Inputs { inputs, columns: columns.clone() };
@@ -36,9 +37,13 @@ impl Cutter<'_> {
                 self.picked_input(*branch).filter(|(input, columns)| *columns == picked && !inputs.contains(input))?;
             inputs.push(input);
         }
-        let mut columns: Vec<usize> = self.facts.needs.outputs[union].iter().map(|column| picked[*column]).collect();
-        columns.sort_unstable();
-        columns.dedup();
+        // One stage reads the same columns of all its inputs, and only the picked ones are known to be alike.
+        let checked = |input: &usize| &self.graph.inputs[*input].checked_columns;
+        let first = checked(&inputs[0]);
+        if inputs.iter().any(|input| checked(input) != first) || first.iter().any(|column| !picked.contains(column)) {
+            return None;
+        }
+        let columns = self.facts.needs.outputs[union].iter().map(|column| picked[*column]).collect();
         Some(self.scan_columns(union, inputs, columns).picking(&picked))
     }
 

@@ -2,14 +2,19 @@
 //!
 //! A `row_number()` straight over an input has all its columns for tie breakers, prose included, which may be ten times
 //! the rest. But the first column is nearly always an id. A wrong guess costs time only: see
-//! [`baton_plan::EvalError::PrunedColumn`].
+//! [`baton_plan::EvalError::UnbrokenTie`].
+//!
+//! Whether a plan meets a tie depends on the plan, since a filter or a partial top-k may drop the tied rows first. So
+//! the scan still decodes the columns that are left out, and damage in them fails the run under every plan. They are
+//! neither sent nor kept.
 
-use baton_plan::{Graph, Relation};
+use baton_plan::{Columns, Graph, Relation};
 
-use crate::analysis::is_free_text;
+use crate::analysis::{Needs, is_free_text};
 
 /// Keeps only the first tie breaker of each window that has prose among the others.
 pub(crate) fn prune_tie_breakers(mut graph: Graph) -> Graph {
+    let needed_before = input_columns(&graph);
     for node in &mut graph.nodes {
         let Relation::Window(_, window) = &mut node.relation else { continue };
         let others = || window.tie_breakers.iter().skip(1).map(|&column| node.schema.field(column));
@@ -18,5 +23,20 @@ pub(crate) fn prune_tie_breakers(mut graph: Graph) -> Graph {
             window.tie_breakers.truncate(1);
         }
     }
+    let needed_after = input_columns(&graph);
+    for (input, (before, after)) in graph.inputs.iter_mut().zip(needed_before.iter().zip(&needed_after)) {
+        input.checked_columns.extend(before.difference(after));
+    }
     graph
+}
+
+/// For each input, the columns that some operator needs.
+fn input_columns(graph: &Graph) -> Vec<Columns> {
+    let mut columns = vec![Columns::new(); graph.inputs.len()];
+    for (node, needed) in graph.nodes.iter().zip(Needs::of(graph).outputs) {
+        if let Relation::Input(input) = node.relation {
+            columns[input].extend(needed);
+        }
+    }
+    columns
 }

@@ -36,6 +36,7 @@ fn sizing(workers: usize) -> Sizing {
         is_loopback: false,
         quiet_bytes: None,
         all_rule_columns: false,
+        all_tie_breakers: false,
         tracks_errors: false,
         table_bytes: 2 << 30,
         strategy: Strategy::Cheapest,

@@ -49,6 +49,9 @@ pub enum RetryableFailure {
     Missing(FileName),
     /// A rule names a column that the plan left out.
     PrunedColumn,
+    /// A tie in a window needs a column that the plan left out. Whether a plan meets the tie depends on the plan, so unlike
+    /// [`Self::PrunedColumn`] this must not change which columns of the inputs are read.
+    UnbrokenTie,
     /// An operator has failed in a plan that does not track errors.
     UntrackedError,
     /// Rows that the reporter had spilled could not be read back.
@@ -109,6 +112,7 @@ impl From<EvalError> for Fault {
             EvalError::Halted(cause) => Self::RetryableFailure(RetryableFailure::Halted(cause)),
             EvalError::Interrupted(cause) => Self::RetryableFailure(RetryableFailure::Local(cause)),
             EvalError::PrunedColumn(_) => Self::RetryableFailure(RetryableFailure::PrunedColumn),
+            EvalError::UnbrokenTie(_) => Self::RetryableFailure(RetryableFailure::UnbrokenTie),
         }
     }
 }

@@ -141,6 +141,7 @@ fn try_later_plan(graph: &Arc<Graph>) {
         is_loopback: false,
         quiet_bytes: Tuning::default().relayed_bytes(MOST_WORKERS),
         all_rule_columns: true,
+        all_tie_breakers: true,
         tracks_errors: true,
         table_bytes: 1 << 30,
         strategy: Strategy::Cheapest,
