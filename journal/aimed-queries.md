@@ -82,14 +82,36 @@ cannot show a cast that is wrong both ways. The random workflows use only the sy
 floats. Neither reading it nor running it found anything. As in the first check, nearly every wrong answer came from the
 parser, DataFusion or Arrow, and was the same under every plan.
 
+## The last three
+
+A third person closed three defects that the second check had left.
+
+**Damage in a column that only breaks ties.** The first plan left such columns out, and read them only if it met a tie.
+Whether it meets one depends on the plan, because a filter or a partial top-k may drop the tied rows first. The scan now
+decodes those columns in every plan and drops them at once, so they are still neither sent nor kept. The price is the
+decoding. On the data of `baton gen DIR --claims 2000000`, `baton run --workers 2` of a sum over
+`row_number() OVER (PARTITION BY policy_id ORDER BY day)` straight from `claims` took 0.24 to 0.31 s of user time before and
+0.64 to 0.70 s after (three runs each, in turns, on a busy host). No example's plan changed. The alternative, to stop leaving them out, would have brought back the 1.9 GB a worker of planner.md. Writing the
+test showed a second path: a tie set the same flag as a rule that names a new column, so it also made the run read every
+column that a rule could name. Ties now have their own flag. The test is
+`test_a_tie_does_not_decide_whether_damage_is_noticed`.
+
+**Floats inside lists and structs.** A cast now converts the floats that become decimals first, wherever they are nested,
+and leaves the rest to Arrow. The case is `decimals_meet_nested_floats`.
+
+**An error in an outer column of a correlated subquery.** 25 forms of subquery each had one outcome under eight kinds of
+plan, but the documented rule was false both ways. A subquery with only an equality and a `LIMIT`, a `DISTINCT` or a
+`GROUP BY` spoiled all outer rows, and one with an inequality and no matching rows did not. The cause was that the error
+became one of the distinct outer values for which the subquery is evaluated, and as a key it might match any row. It now
+counts as NULL among those values, and the outer row that holds it gets it through its own key. The case is
+`error_in_an_outer_column`. The subquery is then also evaluated for that NULL, so a join key inside it that fails for NULL
+still spoils all rows, in every plan alike.
+
 ## What is left
 
-- A damaged column of free text that is read only to break a window's ties can still fail a run under one plan and not under
-  another. It cannot change a row. docs/guarantees.md says so.
-- In a subquery that is correlated by more than equalities, an error in an outer column that it names spoils its value for all
-  outer rows, and not only for that one. Every plan agrees, and docs/workflows.md says so.
-- A whole list or struct of floats that is cast to decimals still goes by Arrow's multiplication. A cast from a decimal of
-  over 15 digits to a float is Arrow's too, and need not give the nearest float.
+- Switching the rule `prune-rule-columns` off makes a run notice damage in columns that no rule names. docs/guarantees.md
+  says so.
+- A cast from a decimal of over 15 digits to a float is Arrow's, and need not give the nearest float.
 - An interval that only breaks a tie, or lies inside a list or a struct, is still compared by its fields. `to_timestamp` gives
   no zone. Both are in docs/workflows.md.
 - These differences from DuckDB were taken for DataFusion's dialect: `substr` from a negative place, `$1` in the replacement

@@ -23,7 +23,7 @@ Times are for 10 million claims on 16 cores; CPU seconds are from a busy host.
 | A byte costs 20 ns, as between small machines. | On one host, `quantiles` copied all claims to the coordinator and sorted them on one thread, to save a shuffle: 9.2 to 9.8 s. | Over loopback a byte costs a tenth: 2.4 s, with [range buckets](hot-keys.md). |
 | The groups of a computed key are the product of its parts' values. | `buckets` seemed to have a group for each row, so every claim was shuffled. It has a few thousand. | A large aggregate always has a partial half, which lets rows pass if it finds that it does not help. With faster `\|\|`: 52 CPU seconds before, 14 after. |
 | Each filter in the loop keeps 5%. | After three, `backlog`'s window seemed to have about a thousand rows, and went to the coordinator. | Only the first keeps 5%, and later ones half. The run's time did not change: it goes into shuffling `notes` once. |
-| Any column may break a window's tie. | A `row_number()` straight over `claims` read, shuffled and kept `notes`: 1.9 GB a worker, 32 CPU seconds. | Only the first tie breaker is kept if the others include prose: 0.34 GB, 9 seconds. A tie that remains starts a new epoch with all of them. |
+| Any column may break a window's tie. | A `row_number()` straight over `claims` read, shuffled and kept `notes`: 1.9 GB a worker, 32 CPU seconds. | Only the first tie breaker is kept if the others include prose: 0.34 GB, 9 seconds. A tie that remains starts a new epoch with all of them. Since these figures were taken, the scan decodes the other columns and drops them ([why](aimed-queries.md#the-last-three)). |
 
 Sizes come from Parquet footers and from which columns are joined. Once it has counted its rows, a run may
 [plan again](planning-again.md).
