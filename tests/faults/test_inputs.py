@@ -213,3 +213,32 @@ def test_a_file_that_keeps_its_size_time_and_footer_gives_a_new_run_the_new_answ
         rewrite(data / "amounts/4.parquet", *(value.to_bytes(8, "little") for value in (777, 778)))
         assert total("after") == before + 1
     shutil.rmtree(data)
+
+
+def test_each_of_several_streams_is_read_as_most_machines_see_it(tmp_path):
+    """Each worker has a stray file in the batches of another stream. All see the last stream alike."""
+    streams, data, workflow = "abcd", tmp_path / "run/data", tmp_path / "workflow.yaml"
+    inputs = ", ".join(f'{stream}: "{stream}/{{iteration}}/"' for stream in streams)
+    union = " UNION ALL ".join(f"SELECT n FROM {stream}" for stream in streams)
+    workflow.write_text(
+        f"inputs: {{{inputs}}}\nloop: {{iterations: 8, in_flight: 4}}\nsinks: {{total: {{from: total}}}}\n"
+        f"steps: {{every: {union}, total: SELECT sum(n) AS total FROM every}}\n"
+    )
+    for power, stream in enumerate(streams):
+        for version in range(1, 9):
+            (data / f"{stream}/{version}").mkdir(parents=True)
+            (data / f"{stream}/{version}/0.csv").write_text(f"n\n{version * 10**power}\n")
+            (data / f"{stream}/{version}/_SUCCESS").touch()
+    with mounted_fleet(tmp_path, 3) as fleet:
+        for worker, own in zip(fleet.workers, streams, strict=False):
+            view = tmp_path / f"with-own-{own}"
+            shutil.copytree(data / own, view / own)
+            for batch in (view / own).iterdir():
+                (batch / "stray.csv").write_text("n\n1000000\n")
+            for shared in set(streams) - {own}:
+                (view / shared).symlink_to(data / shared)
+            mount(worker, view)
+        fleet.wait_for_workers()
+        Client(fleet.workers[0].address, fleet.width).run(workflow, ROOT, tmp_path / "out")
+    totals = oracle.read_output(tmp_path / "out")["sinks/total"]["total"].to_pylist()
+    assert sorted(totals) == [1111 * version for version in range(1, 9)]

@@ -10,6 +10,7 @@ use crate::{
     File, InputError, block_bytes,
     error::Result,
     source::{self, Survey},
+    store::folder::on_one_helper,
 };
 
 /// In the path of a stream, this stands for the number of a batch.
@@ -45,13 +46,20 @@ pub fn pin(root: &str, path: &str) -> Result<Snapshot, InputError> {
 
 /// The files of the input at `path`, or of its first batch if it is a stream. There is at least one.
 pub fn list(root: &str, path: &str) -> Result<Vec<File>, InputError> {
-    source::open(root)?.list(path)
+    on_one_helper(root, path, |root, path| source::open(root)?.list(path))
 }
 
 /// The files that a stream has for `iteration`, or `None` if its `_SUCCESS` file is not there yet. A later batch is
 /// not surveyed, so one with other columns is found out when it is read.
 pub fn list_batch(root: &str, path: &str, iteration: u64) -> Result<Option<Vec<File>>, InputError> {
     source::open(root)?.list_batch(path, iteration)
+}
+
+/// [`list_batch`] for each of several streams. In a folder this costs much less than a call for each.
+pub fn list_batches(root: &str, paths: &[String], iteration: u64) -> Vec<Result<Option<Vec<File>>, InputError>> {
+    let own = paths.to_vec();
+    let list_all = move |root: &str, _: &str| Ok(own.iter().map(|path| list_batch(root, path, iteration)).collect());
+    on_one_helper(root, root, list_all).unwrap_or_else(|error| vec![Err(error); paths.len()])
 }
 
 /// Reads all of the listed `files`, and gives them pinned. It is an error if this machine sees other files than those

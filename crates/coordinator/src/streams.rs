@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 use baton_connectors::File;
-use baton_inputs::{Asking, pin_batch};
+use baton_inputs::{Asking, pin_batches};
 use baton_plan::{Scope, Source};
 use baton_protocol::{
     Digest, Version,
@@ -11,7 +11,6 @@ use baton_protocol::{
 };
 use baton_runtime::{Body, Executor, Fault, Piece, Work};
 use baton_submission::Submission;
-use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::{
     sync::oneshot,
@@ -26,6 +25,8 @@ const SLOW_LISTING: Duration = Duration::from_secs(3);
 const ASKING_GAP: Duration = Duration::from_millis(500);
 /// With more versions in flight, the later ones are reading while the first ends.
 const MOST_IN_FLIGHT_TO_READ_AHEAD: u64 = 3;
+/// Batches are pinned at most so many versions ahead, as a loop that ends early has read them for nothing.
+const MOST_PINNED_AHEAD: u64 = 3;
 
 /// What the coordinator knows of the batches of the versions in flight.
 #[derive(Default)]
@@ -41,11 +42,6 @@ impl Batches {
     pub fn take_digest(&self, version: Version) -> Digest {
         self.digests.lock().remove(&version).expect("a version has its batches before it opens")
     }
-
-    async fn take_early(&self, version: Version) -> Option<Vec<Vec<File>>> {
-        let pinning = self.early.lock().remove(&version)?;
-        timeout(SLOW_LISTING, pinning).await.ok()?.ok()
-    }
 }
 
 /// For each input, the files that this version reads. Only the coordinator pins them, so all workers agree.
@@ -60,25 +56,22 @@ pub(crate) async fn await_batches(
     let inputs = &executor.plan.graph.inputs;
     let mut batches = vec![Vec::new(); inputs.len()];
     let mut awaited: Vec<usize> = (0..inputs.len()).filter(|&input| inputs[input].is_stream).collect();
+    let folder = |&input: &usize| submission.inputs[input].path.replace("{iteration}", &version.to_string());
+    let early = known.early.lock().remove(&version);
     if version == 1 {
         awaited.drain(..).for_each(|input| batches[input] = submission.inputs[input].files.clone());
-    } else if let Some(early) = known.take_early(version).await {
-        (batches, awaited) = (early, Vec::new());
+    } else if let Some(early) = early
+        && let Ok(early) = explain_if_slow(early, folder(&awaited[0]), reason).await
+    {
+        (batches, awaited, *reason.lock()) = (early, Vec::new(), None);
     }
     let mut ask_at = Instant::now();
     while !awaited.is_empty() {
         let asking = if Instant::now() >= ask_at { Asking::Always } else { Asking::OnceSeenHere };
         let (root, worker_group) = (executor.data_root(), &executor.start.worker_group);
-        let pin = |&input: &usize| pin_batch(root, worker_group, &submission.inputs[input].path, version, asking);
-        let folder = |&input: &usize| submission.inputs[input].path.replace("{iteration}", &version.to_string());
-        let mut listing = pin!(join_all(Vec::from_iter(awaited.iter().map(pin))));
-        let listed = match timeout(SLOW_LISTING, &mut listing).await {
-            Ok(listed) => listed,
-            Err(_) => {
-                *reason.lock() = Some(format!("the data root is slow to say what is in {}", folder(&awaited[0])));
-                listing.await
-            }
-        };
+        let paths = Vec::from_iter(awaited.iter().map(|&input| submission.inputs[input].path.clone()));
+        let pinning = pin_batches(root, worker_group, &paths, version, asking);
+        let listed = explain_if_slow(pinning, folder(&awaited[0]), reason).await;
         if asking == Asking::Always {
             ask_at = Instant::now() + ASKING_GAP;
         }
@@ -98,38 +91,41 @@ pub(crate) async fn await_batches(
     Ok(batches)
 }
 
-/// Now that `opened` is open, tells the workers what the version that waits for it will read, if that has arrived.
+async fn explain_if_slow<T>(pinning: impl Future<Output = T>, folder: String, reason: &Mutex<Option<String>>) -> T {
+    let mut pinning = pin!(pinning);
+    if let Ok(pinned) = timeout(SLOW_LISTING, &mut pinning).await {
+        return pinned;
+    }
+    *reason.lock() = Some(format!("the data root is slow to say what is in {folder}"));
+    pinning.await
+}
+
+/// Now that `opened` is open, pins a later version's batches if they have arrived, so that it need not wait for that. If
+/// few versions are in flight, the workers are also told to read them.
 pub(crate) fn announce_batches(executor: &Arc<Executor>, submission: &Submission, known: &Batches, opened: Version) {
     let (graph, root) = (&executor.plan.graph, submission.definition.data.clone());
-    let version = opened + graph.in_flight;
-    let path = |input: usize| graph.inputs[input].is_stream.then(|| submission.inputs[input].path.clone());
-    let paths: Vec<Option<String>> = (0..graph.inputs.len()).map(path).collect();
-    // A request to a bucket would hold a thread that an open version may want. In a grid the coordinator has few links.
-    let is_worthwhile =
-        graph.in_flight <= MOST_IN_FLIGHT_TO_READ_AHEAD && !root.contains("://") && !executor.has_grid();
-    if !is_worthwhile || version > graph.iterations || paths.iter().all(Option::is_none) {
+    let version = opened + graph.in_flight.min(MOST_PINNED_AHEAD);
+    let streams = Vec::from_iter((0..graph.inputs.len()).filter(|&input| graph.inputs[input].is_stream));
+    let paths = Vec::from_iter(streams.iter().map(|&input| submission.inputs[input].path.clone()));
+    // In a grid the coordinator has few links.
+    let reads_ahead = graph.in_flight <= MOST_IN_FLIGHT_TO_READ_AHEAD && !executor.has_grid();
+    // A request to a bucket would hold a thread that an open version may want.
+    if root.contains("://") || version > graph.iterations || streams.is_empty() {
         return;
     }
     let (coordinator, (pinned, pinning)) = (executor.clone(), oneshot::channel());
     known.early.lock().insert(version, pinning);
     executor.spawn(async move {
-        let mut batches = vec![Vec::new(); paths.len()];
-        for (batch, path) in batches.iter_mut().zip(&paths) {
-            let Some(path) = path else { continue };
-            let pinning = pin_batch(
-                coordinator.data_root(),
-                &coordinator.start.worker_group,
-                path,
-                version,
-                Asking::OnceSeenHere,
-            );
-            let Ok(Some(files)) = pinning.await else { return };
-            *batch = files;
+        let mut batches = vec![Vec::new(); coordinator.plan.graph.inputs.len()];
+        let (root, worker_group) = (coordinator.data_root(), &coordinator.start.worker_group);
+        let found = pin_batches(root, worker_group, &paths, version, Asking::OnceSeenHere).await;
+        for (input, batch) in streams.into_iter().zip(found) {
+            let Ok(Some(files)) = batch else { return };
+            batches[input] = files;
         }
-        for (rank, work) in share_out_batches(&coordinator, version, &batches).into_iter().enumerate() {
-            if !work.stages.is_empty() {
-                coordinator.send(rank, Body::ReadAhead(version, work));
-            }
+        let shares = if reads_ahead { share_out_batches(&coordinator, version, &batches) } else { Vec::new() };
+        for (rank, work) in shares.into_iter().enumerate().filter(|(_, work)| !work.stages.is_empty()) {
+            coordinator.send(rank, Body::ReadAhead(version, work));
         }
         let _ = pinned.send(batches);
     });

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use baton_connectors::{DigestCache, File, InputError};
 use baton_protocol::{Digest, copies::Member};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -63,6 +63,23 @@ pub(crate) async fn digest(root: DataRoot<'_>, listed: Vec<File>, may_cache: boo
     pinned.extend(digest_here(root, left, block_bytes, may_cache).await?);
     pinned.sort_unstable_by(|a, b| a.path.cmp(&b.path));
     Ok(pinned)
+}
+
+/// Pins several batches, each just as [`digest`] would, but reads all the small ones in one job. Gives `None` for a batch
+/// that has met an error, or was read together with one that has.
+pub(crate) async fn digest_batches(root: DataRoot<'_>, batches: Vec<Vec<File>>) -> Vec<Option<Vec<File>>> {
+    let small = Vec::from_iter(batches.iter().filter(|files| is_small(files)).flatten().cloned());
+    // Every small input has the smallest blocks, however many are read together.
+    let small = digest_here(root, small, baton_connectors::block_bytes(&[]), false);
+    let large = batches.iter().filter(|files| !is_small(files)).map(|files| digest(root, files.clone(), false));
+    let large = join_all(Vec::from_iter(large));
+    let (small, large) = join(small, large).await;
+    let (mut small, mut large) = (small.ok().map(Vec::into_iter), large.into_iter());
+    let pinned = |listed: &Vec<File>| match is_small(listed) {
+        true => Some(small.as_mut()?.take(listed.len()).collect()),
+        false => large.next()?.ok(),
+    };
+    batches.iter().map(pinned).collect()
 }
 
 /// Rendezvous hashing: when a worker comes or goes, no other worker's files move.

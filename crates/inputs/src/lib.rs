@@ -6,10 +6,12 @@
 //! | file | what it holds |
 //! | --- | --- |
 //! | `pin` | pinning an input, or a stream's batch, as most of the machines that are asked see it |
+//! | `batches` | pinning the batches of all of a version's streams, with one call for those on which machines agree |
 //! | `digests` | the reading that this takes, which is spread over the fleet and not repeated for unchanged files |
 //! | `inquiry` | trying a failed read on other workers. It fails the run only if none of them can do it |
 //! | `outages` | the data that this worker cannot read just now |
 
+mod batches;
 mod digests;
 mod inquiry;
 mod outages;
@@ -23,15 +25,16 @@ use baton_host::{
     Host, Turn,
     crash::{attribute_future, current_tag},
 };
-use baton_protocol::{Digest, copies::Member, crashes::RunTag};
+use baton_protocol::{Digest, Version, copies::Member, crashes::RunTag};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::pin::{Pinned, Source, View};
 
 pub use crate::{
+    batches::pin_batches,
     inquiry::{Doubt, Verdict, inquire},
-    pin::{Asking, pin_batch, pin_input},
+    pin::{Asking, pin_input},
 };
 
 /// One worker's view of the inputs.
@@ -91,6 +94,8 @@ pub(crate) enum Question {
     Digest { listed: Vec<File>, block_bytes: u64, may_cache: bool },
     /// Can you read this? With a `scope`, a worker that cannot has an outage until it can. Gets [`Answer::Checked`].
     Check { probe: Probe, scope: Option<String> },
+    /// What are the digests of your listings of these streams' batches? Gets [`Answer::Listed`].
+    List { paths: Vec<String>, version: Version },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,6 +104,7 @@ pub(crate) enum Answer {
     Pinned(Result<Pinned, InputError>),
     Digested(Result<Vec<File>, InputError>),
     Checked(Result<(), InputError>),
+    Listed(Vec<Digest>),
 }
 
 /// One worker's access to one data root.
@@ -127,6 +133,7 @@ impl DataRoot<'_> {
     async fn answer(self, question: Question) -> Answer {
         match question {
             Question::View(source, listing) => Answer::View(pin::view(self, &source, listing).await),
+            Question::List { paths, version } => Answer::Listed(batches::listing_digests(self, paths, version).await),
             Question::Pin(source) => Answer::Pinned(pin::pin_alone(self, &source).await),
             Question::Digest { listed, block_bytes, may_cache } => {
                 Answer::Digested(digests::digest_here(self, listed, block_bytes, may_cache).await)

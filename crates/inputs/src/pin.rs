@@ -17,10 +17,10 @@ use tokio::time::{sleep, timeout};
 
 use crate::{Answer, DataRoot, Question, digests};
 
-const FIRST_VOTERS: usize = 2;
+pub(crate) const FIRST_VOTERS: usize = 2;
 const MOST_VOTERS: usize = 8;
 /// If no vote comes for so long, more machines are asked.
-const VOTE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const VOTE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How soon a batch that only one machine sees is looked for again.
 const RETRY_GAP: Duration = Duration::from_millis(100);
 
@@ -60,7 +60,7 @@ pub enum Asking {
     OnceSeenHere,
 }
 
-type Listing = Result<Option<Vec<File>>, InputError>;
+pub(crate) type Listing = Result<Option<Vec<File>>, InputError>;
 
 /// Pins an input of a submission.
 pub async fn pin_input(root: DataRoot<'_>, path: &str) -> Result<Snapshot, InputError> {
@@ -85,7 +85,7 @@ pub async fn pin_input(root: DataRoot<'_>, path: &str) -> Result<Snapshot, Input
 }
 
 /// Pins a stream's batch, or gives `None` if it is not complete yet. The `worker_group` are asked first.
-pub async fn pin_batch(
+pub(crate) async fn pin_batch(
     root: DataRoot<'_>,
     worker_group: &[Member],
     path: &str,
@@ -206,7 +206,7 @@ async fn majority<'a>(
 
 /// One worker of each of several other machines, chosen at random, from the earlier lists first. Those that have lately
 /// been silent come last.
-fn voters<'a>(root: DataRoot<'_>, lists: &[&'a [Member]]) -> Vec<&'a Member> {
+pub(crate) fn voters<'a>(root: DataRoot<'_>, lists: &[&'a [Member]]) -> Vec<&'a Member> {
     let (fleet, turn) = (&root.inputs.fleet, root.inputs.host.runtime.random() as usize);
     let rotated = |list: &&'a [Member]| list.iter().cycle().skip(turn % list.len().max(1)).take(list.len());
     let mut voters = Vec::from_iter(lists.iter().flat_map(rotated).filter(|member| !member.gone));

@@ -10,7 +10,7 @@ use tokio::io::AsyncReadExt;
 
 const MAGIC: [u8; 6] = [PEER_BYTE, b'b', b'a', b't', b'o', b'n'];
 /// Goes up with any change to what nodes send each other, also inside messages.
-const PROTOCOL_VERSION: u16 = 5;
+const PROTOCOL_VERSION: u16 = 6;
 /// More than any host name with its port.
 const MAX_ADDRESS_BYTES: u16 = 512;
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::mount;
+use super::{FILES_PER_CALL, mount};
 use crate::{
     File, InputError, confine,
     error::Result,
@@ -70,20 +70,39 @@ pub(super) fn digest(root: &Path, files: &[File], block_bytes: u64) -> Result<Ve
     let block_bytes = block_bytes.clamp(BLOCK_BYTES.start, BLOCK_BYTES.end).next_power_of_two();
     let segments_of = |file: &File| file.bytes.div_ceil(SEGMENT_BYTES).max(1);
     let segments = files.iter().flat_map(|file| (0..segments_of(file)).map(move |at| (file, at * SEGMENT_BYTES)));
-    let segments = Vec::from_iter(segments);
-    let bytes: u64 = files.iter().map(|file| file.bytes).sum();
-    let grain = (segments.len() as u64 * SEGMENT_BYTES / 2 / bytes.max(1)).clamp(1, 32) as usize;
-    let of_segment = |&(file, start): &(&File, u64)| {
-        let own = file.clone();
-        let work = move |root: &Path, _: &str| digest_segment(root, &own, start, block_bytes);
-        mount::call(root, &file.path, file.bytes.min(SEGMENT_BYTES), work)
+    let of_group = |group: &Vec<(&File, u64)>| {
+        let own = Vec::from_iter(group.iter().map(|&(file, start)| (file.clone(), start)));
+        mount::call(root, &group[0].0.path, 0, move |root, _| {
+            let of_segment = |(file, start): (File, u64)| {
+                let (path, bytes) = (file.path.clone(), file.bytes.min(SEGMENT_BYTES));
+                mount::call(root, &path, bytes, move |root, _| digest_segment(root, &file, start, block_bytes))
+            };
+            own.into_iter().map(of_segment).collect::<Result<Vec<_>>>()
+        })
     };
-    let mut lists = parallel::map(&segments, grain, of_segment).into_iter();
+    let lists = parallel::map(&in_groups(segments), 1, of_group).into_iter().collect::<Result<Vec<_>>>()?;
+    let mut lists = lists.into_iter().flatten();
     let pinned = |file: &File| {
-        let list = lists.by_ref().take(segments_of(file) as usize).collect::<Result<Vec<_>>>()?.concat().into();
-        Ok(File { revision: Revision::Contents(Digests { block_bytes, list }), ..file.clone() })
+        let list = lists.by_ref().take(segments_of(file) as usize).collect::<Vec<_>>().concat().into();
+        File { revision: Revision::Contents(Digests { block_bytes, list }), ..file.clone() }
     };
-    files.iter().map(pinned).collect()
+    Ok(files.iter().map(pinned).collect())
+}
+
+/// Puts the segments of small files together, so that each group is worth waking a thread for.
+fn in_groups<'a>(segments: impl Iterator<Item = (&'a File, u64)>) -> Vec<Vec<(&'a File, u64)>> {
+    let (mut groups, mut bytes) = (Vec::<Vec<_>>::new(), 0);
+    for (file, start) in segments {
+        match groups.last_mut() {
+            Some(group) if bytes < SEGMENT_BYTES && group.len() < FILES_PER_CALL => group.push((file, start)),
+            _ => {
+                groups.push(vec![(file, start)]);
+                bytes = 0;
+            }
+        }
+        bytes += SEGMENT_BYTES.min(file.bytes - start);
+    }
+    groups
 }
 
 /// The digests of the blocks in one segment, followed by the tail's if that is the file's last segment.

@@ -91,6 +91,20 @@ impl Store for Folder {
     }
 }
 
+/// Does `work`, which looks at `path` and perhaps at more. If `root` is a folder, one helper thread is woken for all of
+/// its calls to the mount. Each of those still has a time limit of its own.
+pub(crate) fn on_one_helper<T: Send + 'static>(
+    root: &str,
+    path: &str,
+    work: impl FnOnce(&str, &str) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    if !crate::is_folder(root)? {
+        return work(root, path);
+    }
+    let name = root.to_owned();
+    mount::call(Path::new(root), path, 0, move |_, path| work(&name, path))
+}
+
 /// The error for a pinned file that is not there. A mount point with nothing mounted on it is empty or absent, so the
 /// file counts as removed only if the nearest folder above it has other things in it.
 fn absence(root: &Path, path: &str) -> InputError {

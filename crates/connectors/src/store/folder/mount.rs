@@ -3,16 +3,19 @@
 //! A system call on such a mount cannot be interrupted. So it is made on a helper thread, which is abandoned if the call
 //! takes too long, and the caller gets a transient error. A circuit breaker then refuses further calls below that data
 //! root at once. The limit decides only where a read is tried: it never fails a run.
+//!
+//! Waking a helper costs more than most system calls. So calls may be nested: the inner ones are made on the helper of the
+//! outer one, and each of them starts the time limit afresh.
 
 use std::{
-    cell::RefCell,
+    cell::{OnceCell, RefCell},
     collections::BTreeMap,
     fs, io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
         mpsc::{self, RecvTimeoutError},
     },
     thread,
@@ -44,7 +47,15 @@ static BREAKERS: Mutex<BTreeMap<PathBuf, Breaker>> = Mutex::new(BTreeMap::new())
 
 thread_local! {
     /// This thread's helper, which ends when this is dropped.
-    static HELPER: RefCell<Option<mpsc::Sender<Job>>> = const { RefCell::new(None) };
+    static HELPER: RefCell<Option<Helper>> = const { RefCell::new(None) };
+    /// Set if this thread is a helper. See [`Helper::ticks_left`].
+    static OWN_TICKS_LEFT: OnceCell<Arc<AtomicU32>> = const { OnceCell::new() };
+}
+
+struct Helper {
+    jobs: mpsc::Sender<Job>,
+    /// Until it is abandoned. Its caller counts this down.
+    ticks_left: Arc<AtomicU32>,
 }
 
 type Job = Box<dyn FnOnce() + Send>;
@@ -73,6 +84,9 @@ pub(crate) fn call<T: Send + 'static>(
     }
     let hangs = || InputError::unsettled(path, format!("{} does not answer; does its mount hang?", root.display()));
     let ticks = time_limit(root, bytes).ok_or_else(hangs)?;
+    if OWN_TICKS_LEFT.with(|own| own.get().map(|ticks_left| ticks_left.store(ticks, Relaxed))).is_some() {
+        return work(root, path);
+    }
     // Without a buffer, the result is either received or known to have come too late.
     let ((sender, receiver), own_root, own_path) = (mpsc::sync_channel(0), root.to_owned(), path.to_owned());
     let tag = crash::current_tag();
@@ -82,13 +96,15 @@ pub(crate) fn call<T: Send + 'static>(
         }
     };
     let helper = HELPER.take().map_or_else(start_helper, Ok).map_err(|error| InputError::unsettled(path, error))?;
-    helper.send(Box::new(job)).expect("a helper lives as long as its sender");
-    for _ in 0..ticks {
+    helper.ticks_left.store(ticks, Relaxed);
+    helper.jobs.send(Box::new(job)).expect("a helper lives as long as its sender");
+    loop {
         match receiver.recv_timeout(TICK) {
             Ok(result) => {
                 HELPER.set(Some(helper));
                 return result;
             }
+            Err(RecvTimeoutError::Timeout) if helper.ticks_left.fetch_sub(1, Relaxed) <= 1 => break,
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => panic!("a look at {path} has panicked"),
         }
@@ -132,10 +148,14 @@ fn read_cached(_: &fs::File, _: &mut [u8], _: u64) -> usize {
     0
 }
 
-fn start_helper() -> io::Result<mpsc::Sender<Job>> {
-    let (helper, jobs) = mpsc::channel::<Job>();
-    thread::Builder::new().name("mount".into()).spawn(move || jobs.into_iter().for_each(|job| job()))?;
-    Ok(helper)
+fn start_helper() -> io::Result<Helper> {
+    let ((jobs, received), ticks_left) = (mpsc::channel::<Job>(), Arc::new(AtomicU32::new(0)));
+    let own = ticks_left.clone();
+    thread::Builder::new().name("mount".into()).spawn(move || {
+        OWN_TICKS_LEFT.with(|cell| cell.set(own)).expect("the thread is new");
+        received.into_iter().for_each(|job| job());
+    })?;
+    Ok(Helper { jobs, ticks_left })
 }
 
 /// For how many ticks to wait for a call, if it may be made.

@@ -1,0 +1,106 @@
+//! Pins the batches that all of a run's streams have for one version.
+//!
+//! The vote in `pin` ends as soon as the first machine that answers sees the very same files, as it nearly always does on
+//! shared storage. That first step is taken here for all streams in one call, so a workflow with many streams pays for one
+//! round trip. Every batch that this does not settle gets a vote of its own.
+
+use std::time::Duration;
+
+use baton_connectors::{File, InputError};
+use baton_protocol::{Digest, Version, codec, copies::Member};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    Answer, Asking, DataRoot, Question, digests,
+    pin::{FIRST_VOTERS, Listing, VOTE_TIMEOUT, pin_batch, voters},
+};
+
+/// A second machine is asked if the first has not answered in this time.
+const HEDGE_DELAY: Duration = Duration::from_millis(20);
+
+/// For each of the streams at `paths`, its pinned batch, or `None` if that is not complete yet. The `worker_group` are
+/// asked first.
+pub async fn pin_batches(
+    root: DataRoot<'_>,
+    worker_group: &[Member],
+    paths: &[String],
+    version: Version,
+    asking: Asking,
+) -> Vec<Result<Option<Vec<File>>, InputError>> {
+    // All machines see a bucket alike, and its listings are slow enough to be worth making side by side.
+    let settled = match baton_connectors::is_folder(root.name) {
+        Ok(true) => pin_undisputed(root, worker_group, paths, version, asking).await,
+        _ => vec![None; paths.len()],
+    };
+    let or_vote = async |(path, settled): (&String, Option<Option<Vec<File>>>)| match settled {
+        Some(batch) => Ok(batch),
+        None => pin_batch(root, worker_group, path, version, asking).await,
+    };
+    join_all(Vec::from_iter(paths.iter().zip(settled).map(or_vote))).await
+}
+
+/// The outer `None` is for a batch that needs a vote, and the inner one for a batch that is not complete yet.
+async fn pin_undisputed(
+    root: DataRoot<'_>,
+    worker_group: &[Member],
+    paths: &[String],
+    version: Version,
+    asking: Asking,
+) -> Vec<Option<Option<Vec<File>>>> {
+    let (mut settled, mut seen) = (vec![None; paths.len()], Vec::new());
+    for (stream, listing) in list(root, paths.to_vec(), version).await.into_iter().enumerate() {
+        match listing {
+            Ok(Some(files)) => seen.push((stream, files)),
+            Ok(None) if asking == Asking::OnceSeenHere => settled[stream] = Some(None),
+            Ok(None) | Err(_) => {}
+        }
+    }
+    let fleet = root.inputs.fleet.known();
+    let voters = voters(root, &[worker_group, &fleet]);
+    if !seen.is_empty() && !voters.is_empty() {
+        let paths = Vec::from_iter(seen.iter().map(|(stream, _)| paths[*stream].clone()));
+        let answer = timeout(VOTE_TIMEOUT, first_answer(root, &voters, Question::List { paths, version })).await;
+        let mut theirs = answer.unwrap_or_default().into_iter();
+        seen.retain(|(_, files)| theirs.next() == Some(digest_of(&Ok(Some(files.clone())))));
+    }
+    let (streams, listed): (Vec<_>, Vec<_>) = seen.into_iter().unzip();
+    for (stream, pinned) in streams.into_iter().zip(digests::digest_batches(root, listed).await) {
+        settled[stream] = pinned.map(Some);
+    }
+    settled
+}
+
+/// It is empty if no one answers.
+async fn first_answer(root: DataRoot<'_>, voters: &[&Member], question: Question) -> Vec<Digest> {
+    let mut answers = FuturesUnordered::new();
+    for (place, &voter) in voters.iter().take(FIRST_VOTERS).enumerate() {
+        let question = question.clone();
+        answers.push(async move {
+            if place > 0 {
+                sleep(HEDGE_DELAY).await;
+            }
+            root.ask(voter, question).await
+        });
+    }
+    while let Some(answer) = answers.next().await {
+        if let Some(Answer::Listed(digests)) = answer {
+            return digests;
+        }
+    }
+    Vec::new()
+}
+
+/// This worker's answer to [`Question::List`]. A listing has each file's inode and times, so only a machine that sees the
+/// very same files gives the same digest.
+pub(crate) async fn listing_digests(root: DataRoot<'_>, paths: Vec<String>, version: Version) -> Vec<Digest> {
+    list(root, paths, version).await.iter().map(digest_of).collect()
+}
+
+fn digest_of(listing: &Listing) -> Digest {
+    Digest::of(&codec::encode(listing))
+}
+
+async fn list(root: DataRoot<'_>, paths: Vec<String>, version: Version) -> Vec<Listing> {
+    root.with(move |root| baton_connectors::list_batches(root, &paths, version)).await
+}
