@@ -25,8 +25,6 @@ const SLOW_LISTING: Duration = Duration::from_secs(3);
 const ASKING_GAP: Duration = Duration::from_millis(500);
 /// With more versions in flight, the later ones are reading while the first ends.
 const MOST_IN_FLIGHT_TO_READ_AHEAD: u64 = 3;
-/// Batches are pinned at most so many versions ahead, as a loop that ends early has read them for nothing.
-const MOST_PINNED_AHEAD: u64 = 3;
 
 /// What the coordinator knows of the batches of the versions in flight.
 #[derive(Default)]
@@ -100,17 +98,16 @@ async fn explain_if_slow<T>(pinning: impl Future<Output = T>, folder: String, re
     pinning.await
 }
 
-/// Now that `opened` is open, pins a later version's batches if they have arrived, so that it need not wait for that. If
-/// few versions are in flight, the workers are also told to read them.
+/// Now that `opened` is open, tells the workers what the version that waits for it will read, if that has arrived.
 pub(crate) fn announce_batches(executor: &Arc<Executor>, submission: &Submission, known: &Batches, opened: Version) {
     let (graph, root) = (&executor.plan.graph, submission.definition.data.clone());
-    let version = opened + graph.in_flight.min(MOST_PINNED_AHEAD);
+    let version = opened + graph.in_flight;
     let streams = Vec::from_iter((0..graph.inputs.len()).filter(|&input| graph.inputs[input].is_stream));
     let paths = Vec::from_iter(streams.iter().map(|&input| submission.inputs[input].path.clone()));
-    // In a grid the coordinator has few links.
-    let reads_ahead = graph.in_flight <= MOST_IN_FLIGHT_TO_READ_AHEAD && !executor.has_grid();
-    // A request to a bucket would hold a thread that an open version may want.
-    if root.contains("://") || version > graph.iterations || streams.is_empty() {
+    // A request to a bucket would hold a thread that an open version may want. In a grid the coordinator has few links.
+    let is_worthwhile =
+        graph.in_flight <= MOST_IN_FLIGHT_TO_READ_AHEAD && !root.contains("://") && !executor.has_grid();
+    if !is_worthwhile || version > graph.iterations || streams.is_empty() {
         return;
     }
     let (coordinator, (pinned, pinning)) = (executor.clone(), oneshot::channel());
@@ -123,9 +120,10 @@ pub(crate) fn announce_batches(executor: &Arc<Executor>, submission: &Submission
             let Ok(Some(files)) = batch else { return };
             batches[input] = files;
         }
-        let shares = if reads_ahead { share_out_batches(&coordinator, version, &batches) } else { Vec::new() };
-        for (rank, work) in shares.into_iter().enumerate().filter(|(_, work)| !work.stages.is_empty()) {
-            coordinator.send(rank, Body::ReadAhead(version, work));
+        for (rank, work) in share_out_batches(&coordinator, version, &batches).into_iter().enumerate() {
+            if !work.stages.is_empty() {
+                coordinator.send(rank, Body::ReadAhead(version, work));
+            }
         }
         let _ = pinned.send(batches);
     });
