@@ -75,7 +75,8 @@ bench/pinning examples/calibrate.yaml /tmp/claims OLD target/release/baton "BATO
 At this size the options cannot be told apart, except in the time until a run is accepted, where the cache's wait of
 20 ms shows. The cache is there for inputs that come from disks or a network, which this does not measure.
 
-Streams pay more, as each batch is read once more, with all its columns, and two other machines list it.
+Streams pay more, as each batch is read once more, with all its columns, and other machines list it. ([Many streams](#many-streams)
+has later figures.)
 
 | `daily` | cold: last row | processor | warm: last row | processor |
 | --- | --- | --- | --- | --- |
@@ -109,7 +110,7 @@ above it has something else in it, since a mount point with nothing mounted is e
 folder was really emptied waits, with that reason, until it is cancelled.
 
 Listing has the same problem, and there a partial copy would give a wrong answer and no error. So a submission or a
-batch is compared with two other machines' listings, which on shared storage costs one round trip, and a disagreement
+batch is compared with other machines' listings, which on shared storage costs one round trip, and a disagreement
 goes to a vote. A coordinator that does not see a batch asks others twice a second, or its missing mount would look like a late writer.
 
 ## Folders
@@ -149,6 +150,55 @@ abandoned, a circuit breaker refuses the others for that data root at once, but 
 could turn a slow mount into one that never works, so it doubles whenever the abandoned calls return after all.
 
 `tests/faults/test_mounts.py` has hangs, `EIO` and `EACCES`, on one worker and on all. The last two needed no change.
+
+## Many streams
+
+The figures above were taken with one stream. `examples/offices.yaml` has 64, which makes 3,840 small files, and it took
+nearly twice as long as at 05b55ff. No test failed, as speed is left to the benchmarks. A count of system calls showed the
+cause: 241,000 calls of `futex`, where there had been 48,000. The cost lay in waking threads, much more than in reading.
+Each batch had two calls to other machines and four jobs on compute threads, and these woke a mount's helper thread ten
+times in all.
+
+Three changes avoid that work. None of them changes what is believed.
+
+- **One call compares all of a version's batches** (`crates/inputs/src/batches.rs`). The vote always ended if the first
+  machine to answer saw the very same files. That step is now taken for all streams together, and any batch that it does
+  not settle gets the full vote. A second machine is asked only if the first has not answered after 20 ms.
+- **Calls to a mount may be nested.** A whole listing, with its checks for table formats, wakes the helper once. Each
+  inner call starts the time limit afresh, so a slow mount has as much time as before.
+- **Small batches are digested in one job**, with one helper for about 4 MiB or 32 files.
+
+These are medians of five turns on a quiet host with 32 cores, in seconds, with the range of the elapsed times. The three
+changes were measured only together. The data is from `baton gen D --claims 10000000 --streams`.
+
+```
+time taskset -c 0-15 baton run examples/offices.yaml --data D --out O --workers 4
+strace -f -c baton run examples/offices.yaml --data D --out O --workers 4
+```
+
+| | `offices`: elapsed | processor | `daily`: elapsed | processor |
+| --- | --- | --- | --- | --- |
+| 05b55ff, without digests or votes | 0.57 (0.55 to 0.59) | 4.22 | 0.37 (0.35 to 0.38) | 2.99 |
+| a vote for each stream (b7d1509) | 1.00 (1.00 to 1.07) | 7.83 | 0.44 (0.43 to 0.46) | 3.39 |
+| the three changes, and batches always pinned up to three versions ahead (86d1125) | 0.73 (0.70 to 0.74) | 5.19 | 0.44 (0.44 to 0.45) | 3.35 |
+| **the three changes alone** (f16bd6c) | 0.72 (0.70 to 0.76) | 5.10 | 0.43 (0.41 to 0.44) | 3.29 |
+
+The last two rows were measured with the changes applied to b7d1509. With the first of them, the calls of `futex` fell to 66,000,
+counted on a busy host. Pinning ahead was a wrong guess. Versions open one after another, so it seemed that pinning would
+hold up the loop. It gained nothing, probably because the workers have other versions to compute meanwhile, and it was removed.
+
+`daily` has one stream and gained nothing that can be told from noise. `offices` still takes 0.15 s and 0.9 s of processor
+time more than at 05b55ff. About 0.08 s of that is a fixed cost of every run, and has nothing to do with streams. The rest
+has these causes, as far as a profile on a busy host shows.
+
+- The helper threads have about 6% of the samples. They read and hash each batch for its digests, and list it on two
+  machines. Letting each reader digest what it reads would avoid that pass. But the pieces of one file are read by several
+  workers, and a read may be repeated elsewhere, so their digests would have to be reconciled. That is still not built.
+- A reader hashes the blocks that it reads, which is about 1% of the samples. That is the guarantee itself.
+- A reader wakes its helper once for each file, as an `open` can hang and no flag prevents that on every file system. Here
+  a split has one file, so one call for a whole split would save nothing.
+
+The screening of Parquet footers and page headers was a suspect too, but none of its functions is among the profile's first 40.
 
 ## What is left
 
