@@ -22,7 +22,7 @@ import oracle
 from harness import baton
 from harness.data import made_once
 
-from . import access, recovery
+from . import access, orders, recovery
 from .history import History
 from .promises import PROMISES
 
@@ -72,6 +72,18 @@ def broken_access(history):
     return [_describe(promise, breaches) for promise, breaches in found.items() if breaches]
 
 
+def broken_orders(history):
+    """One line for each promise that was broken to a run of record_orders.py."""
+    pairs = itertools.product(orders.by_run(history.orders), orders.PROMISES)
+    return [_describe(promise, breaches) for events, promise in pairs if (breaches := list(promise(events)))]
+
+
+def slow_followers(history):
+    """One line for each run whose follower waited too long. That is a time, so CI's tests do not ask for it."""
+    promise = recovery.a_follower_waits_under_5_s
+    return [_describe(promise, breaches) for run in history.runs if (breaches := list(promise(run)))]
+
+
 def _describe(promise, breaches):
     what, event = breaches[0]
     event = {key: value for key, value in event.items() if key not in ("files", "rows")}
@@ -85,6 +97,11 @@ def summary(history):
     if history.access:
         tried = Counter(f"{event['op']} {'refused' if event['exit'] else 'served'}" for event in history.access)
         lines.append(f"access: {dict(sorted(tried.items()))}")
+    if history.orders:
+        acknowledged = Counter(event["op"] for event in history.orders if event.get("exit") == 0)
+        lines.append(f"orders: {len(orders.by_run(history.orders))} runs; succeeded: {dict(acknowledged)}")
+    waits = [seconds for run in history.runs for seconds, _ in recovery.follower_waits(run)]
+    lines.append(f"the longest wait of a follower for what others had seen: {max(waits, default=0):.2f} s")
     return "\n".join(lines + recovery.table(history) + recovery.stalls(history))
 
 
@@ -108,7 +125,7 @@ def main():
         history = History(options.history)
         print(summary(history), flush=True)
         broken = [line for share in shares for line in share.result()] if history.runs else ["the history is empty"]
-    broken += broken_access(history)
+    broken += broken_access(history) + broken_orders(history) + slow_followers(history)
     print(*broken, f"{len(broken)} broken promises", sep="\n")
     sys.exit(bool(broken))
 

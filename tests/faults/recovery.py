@@ -7,6 +7,7 @@ from dataclasses import dataclass
 # A fault takes a moment to make, and versions that were on their way may still arrive after it.
 MAKING_S = 2
 STALL_S = 8
+FOLLOWER_S = 5
 
 
 @dataclass
@@ -48,6 +49,31 @@ def table(history):
     if idle := sum(not wait.runs for wait in by_kind["all"]):
         lines.append(f"{idle} faults met no run, and are left out of the times")
     return lines
+
+
+def follower_waits(run):
+    """For each line of `state --follow`, how long the follower got nothing while another client knew of that version.
+
+    If an outage falls in the wait, it counts from the first answer to a question that was asked after the outage.
+    """
+    outages = [fault for fault in run.history.faults if fault["outage"]]
+    others = [sighting for sighting in run.sightings if sighting.event["op"] != "state-line"]
+    lines = run.sent("state-line")
+    for since, line in zip(
+        [line["start"] for line in lines[:1]] + [line["end"] for line in lines], lines, strict=False
+    ):
+        if line["end"] - since < 0.5:
+            continue
+        calm = max((fault["mending"] for fault in outages if fault["start"] < line["end"]), default=0)
+        known = (it.end for it in others if it.version >= line["value"]["version"] and it.start > calm)
+        yield max(0, line["end"] - max(since, next(known, line["end"]))), line
+
+
+def a_follower_waits_under_5_s(run):
+    """The recorder's clients reach every worker that is up."""
+    for seconds, line in follower_waits(run):
+        if seconds >= FOLLOWER_S:
+            yield f"it waited {seconds:.1f} s for version {line['value']['version']}", line | {"value": None}
 
 
 def stalls(history):
