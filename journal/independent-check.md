@@ -25,6 +25,7 @@ were made by the fleet's own controls, and need the like on yours.
 | c1453e9 | 16 new machines | 103 | 510 | 0 | 0.38 s, 4.0 s |
 | c1453e9 | the second part, on those 16 machines | 9 | 99 | **1** reported, [the same error of the fault log](#what-went-wrong-with-the-check-itself) | 3.60 s, 9.8 s, with waits in the queue |
 | c1453e9 | 7 workers and 3 members on one host, beside the scenes and a whole CI run | 55 | 427 | 0 | 0.11 s, 3.4 s |
+| 26e5fda | [12 machines](#orders-postgresql-and-followers-on-12-machines) | 46 | 493, and 216 that were given orders | 0 | 0.30 s, 10.4 s |
 
 The 16 were virtual machines: 12 workers and 3 etcd members of one core each, and one of four cores for the clients and
 PostgreSQL. Four analysts kept up to four runs going on 100,000 claims, for 12 minutes. All four rounds of 103 had the same faults,
@@ -287,6 +288,63 @@ Findings, numbered on from those above:
 Nothing came of flipping bits in spill files, each of which ended the epoch. Nor of a worker whose clock went 400 days ahead or behind,
 or ahead in four steps of 20 days, before the catalog went back: live runs stayed, and a deleted one stayed deleted. The four steps did carry the
 horizon 40 days into the future. That trial is not among the scenes.
+
+## Orders, PostgreSQL and followers, on 12 machines
+
+Several promises were added or made stronger after c1453e9. Someone who wrote none of the engine, and did not read it, listed them from the
+requirements and `docs/`, and added what the recorder and the checker lacked. `test_order_checker.py` shows that each new check
+catches a forged history. All the earlier checks of `promises.py` were applied too.
+
+| promise | checked by |
+| --- | --- |
+| An acknowledged pause, resume, cancel or delete is never undone, even if the catalog comes back old or empty | the three `..._is_never_undone` of `orders.py`. `record_orders.py` keeps asking about each run through all later faults |
+| An acknowledged submission is never forgotten, and repeating it starts no second run | `a_submission_is_one_run_for_good` |
+| PostgreSQL never gets a version twice | `postgresql_gets_no_version_twice`, and `the_queue_gets_each_version_whole_and_once` |
+| One machine's trouble never fails a run | `a_submitted_run_ends_well`, with an empty mount, a damaged copy of the input, and a worker that keeps being killed |
+| A follower that can reach a worker of a saving run waits under 5 s | `a_follower_waits_under_5_s` in `recovery.py`, which counts from when another client knew of the version |
+
+The 12 were virtual machines: 8 workers and 3 etcd members of two cores each, and one of eight cores for the clients and
+PostgreSQL. There was no TLS. For six and a half minutes, four analysts ran seven workflows on 100,000 claims, and three more gave
+orders. The first 28 faults are the first 28 lines of `timetable.py`, with seed 1. The other 18 follow them, and were made with the
+fleet's own controls or with shell commands. A power loss drops the writes that were not synced. The times are to the next saved version, the
+worst of each kind, and after an outage they count from when its mending began.
+
+| fault | count | at 26e5fda |
+| --- | --- | --- |
+| kill or restart of one to three workers | 8 | 1.58 s |
+| kill of one catalog member | 2 | 1.69 s |
+| pause of one worker | 4 | 3.31 s |
+| pause of one, two or all catalog members, once with all workers | 4 | 0.60 s |
+| drain of one worker | 1 | 0.10 s |
+| empty, old or full disk of one worker or member | 10 | 1.88 s |
+| power loss of one member, or of one worker, whose disk once comes back old and once empty | 4 | 2.88 s |
+| power loss of every worker | 1 | 1.05 s |
+| power loss of the catalog, which comes back old | 1 | 7.06 s |
+| the same, and it comes back empty | 1 | 10.38 s |
+| power loss of all workers and members; the catalog comes back old or empty, and three workers 14 s late | 2 | 3.40 s |
+| partition of the workers in halves for 12 to 15 s: both ways, one way, and with a member | 3 | 3.15 s |
+| partition of every worker from the others for 14 s | 1 | 0.53 s |
+| one worker's input is an empty folder for 12 s, or damaged for 10 s | 2 | 1.38 s |
+| one worker is killed four times in 18 s | 1 | 0.15 s |
+| crash of PostgreSQL | 1 | 0.14 s |
+
+**At 26e5fda no promise was broken**, in one round. Of the 493 runs, 393 finished, 30 were cancelled, and 70 failed as they should, being
+`overflowing.yaml`. The 216 other runs got 86 pauses, 43 resumes, 128 cancels and 84 deletes that were acknowledged, and about 1,000
+repeated submissions. PostgreSQL held 411,708 rows of 259 runs, none of them twice. The longest wait of a follower was 1.39 s.
+No node panicked or stopped by itself. The round was judged on the clients' machine, which was then shut down by mistake before its
+history had been copied, so only the verdict and the nodes' logs could be read afterwards.
+
+The longest wait came after the catalog was emptied, with about 650 runs on record. By the logs, etcd took 2.2 s to form a quorum, and the
+workers took 4.4 s to write the records back. Runs that had not yet begun then said `looking for workers` for 3.3 s more. No limit is
+promised for this wait.
+
+What this check does not cover:
+
+- Forks, amendments, parameters and models, which are not built.
+- Hostile workflows, a run that crashes workers, the limits on a run, groups and the audit log.
+- On these machines: TLS and tokens, S3, spilling, `baton forget`, a machine that is replaced, slow disks, lossy networks and clocks that are wrong.
+- The wait of `results --follow`, and of a follower that reaches only some workers. Only `state --follow` is timed, and it reaches them all.
+- That a machine which keeps crashing at most doubles a run's time. The runs here are too short to show it.
 
 ## What went wrong with the check itself
 
