@@ -405,6 +405,16 @@ The changes from b44b8d8 to 4f5a783 were read, and not run, by someone who wrote
 | 4a54452 | The plain way of `run_every_way` also plans again eagerly | The same comparison, bit for bit. Its first random plan may now last for only part of a run |
 | 73e8bc5 | Two tests of plans allow a broadcast in the loop, of one column, from the coordinator or from a stage with top-k candidates | **Looser**, as top-k candidates need. But it bounds no rows, and holds for `rings`, `daily` and `offices` too: a large table of keys from the coordinator would pass. It should be allowed only in a plan with top-k candidates |
 
+The changes to the simulator in b6b79b6 and from there to d1085d2 were read, and not run, by someone who wrote none of them.
+
+| change | verdict |
+| --- | --- |
+| The storm's workers are told the size of their fleet | Stricter. Two exclusions are gone, so new disks now meet an emptied catalog. Workers that are not told the size are simulated only in `blank_workers` |
+| The check of promise 4 | Stricter. No version that was shown may go back, with no allowance for a catalog that forgets, and a run's end may not change |
+| `long_after` and `old_records` | Stricter. A deleted run's high watermark and its files must go too |
+| `runaway_run` | Stricter. The culprit's jobs never end, also while the innocent run finishes, and either run may be admitted first |
+| The operator also declares lost workers gone once a new worker has waited 20 s | **Looser.** The engine's new rule needs it when a new worker has fewer than two sponsors. But the operator does not ask whether that is so, and would also free a new worker that waits for a lost machine by mistake. It should act only when the rule cannot be met, as it does for the machine of a lasting fault. No check of an answer or of durability is touched |
+
 ## As a new user
 
 At a39f181, calibrate, daily, offices and rings on 1 million claims agreed with a separate implementation on DuckDB, on 2, 7
