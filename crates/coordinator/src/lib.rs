@@ -51,7 +51,7 @@ use baton_submission::{Submissions, Tuning};
 use serde::{Deserialize, Serialize};
 
 pub use crate::{
-    forecast::plan_ahead,
+    forecast::{compile_ahead, plan_ahead},
     offer::Offer,
     quarantine::UnreportedCrash,
     readings::Readings,

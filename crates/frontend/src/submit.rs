@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use baton_catalog::Unavailable;
 use baton_cluster::{Entry, run_errors};
-use baton_coordinator::{begin, consider, plan_ahead};
+use baton_coordinator::{begin, compile_ahead, consider, plan_ahead};
 use baton_protocol::{
     Digest, codec,
     record::{Facts, RunRecord},
@@ -16,6 +16,11 @@ use futures::future::{maybe_done, try_join};
 use crate::{Parts, Worker, deliveries, unavailable};
 
 impl Worker {
+    /// Gets ready for a submission that is about to come.
+    pub async fn warm_up(self) {
+        self.parts.plans.warm_up().await;
+    }
+
     /// Accepts a run, unless there is one with that id, which must then be of the same request. Returns once the
     /// submission is durable. `orders` is how many the client thinks that the id has had: see [`Refusal::Outdated`].
     pub async fn submit(&self, request: Submit, orders: Option<u64>) -> Result<RunStatus, Refusal> {
@@ -23,8 +28,17 @@ impl Worker {
         request.validate()?;
         let mut checked = pin!(maybe_done(async {
             let (tuning, table_bytes) = (&parts.coordinator.tuning, parts.fleet.me.table_bytes);
-            let checked =
-                Submission::new(&parts.plans, &parts.inputs, tuning, table_bytes, &request, &self.clearance).await;
+            let may_compile = |definition: &_| compile_ahead(&parts.coordinator, &request, definition);
+            let checked = Submission::new(
+                &parts.plans,
+                &parts.inputs,
+                tuning,
+                table_bytes,
+                &request,
+                &self.clearance,
+                may_compile,
+            )
+            .await;
             checked.inspect(|(submission, ..)| plan_ahead(&parts.coordinator, &request, &submission.definition))
         }));
         let mut found = pin!(try_join(parts.registry.get(id), parts.registry.horizon.read()));

@@ -115,6 +115,10 @@ impl Executors {
 
     async fn try_answer(self: &Arc<Self>, request: Request) -> Option<Reply> {
         Some(match request {
+            Request::CompileAhead(forecast) => {
+                self.plans.compile_ahead(Turn::brief(&forecast.owner, &forecast.id), &forecast.definition).await;
+                Reply::Yes
+            }
             Request::PlanAhead(forecast) => {
                 let Forecast { owner, id, definition, sizing } = *forecast;
                 self.plans.plan(Turn::brief(&owner, &id), &definition, sizing, &Replan::default()).await;

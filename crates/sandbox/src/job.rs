@@ -38,11 +38,16 @@ pub enum Event {
 /// Does a task that asks no questions, and blocks until it is done. Where no sandbox [`is_available`], the task runs on
 /// this thread and without limits.
 pub fn call(task: Task, limits: Limits, request: &[u8]) -> Result<Reply, Stop> {
-    call_with_progress(task, limits, request, &mut Vec::new())
+    call_with_progress(task, limits, request, &mut drop)
 }
 
-/// The same. It leaves in `progress` what the task last gave to [`report_progress`](crate::report_progress).
-pub fn call_with_progress(task: Task, limits: Limits, request: &[u8], progress: &mut Vec<u8>) -> Result<Reply, Stop> {
+/// The same. It calls `progress` with whatever the task gives to [`report_progress`](crate::report_progress).
+pub fn call_with_progress(
+    task: Task,
+    limits: Limits,
+    request: &[u8],
+    progress: &mut dyn FnMut(Vec<u8>),
+) -> Result<Reply, Stop> {
     if !is_available() {
         let bytes = catch_panic(|| (task.run)(request.to_vec())).map_err(Stop::Crash)?;
         return Ok(Reply { bytes, processor_time: Duration::ZERO });
@@ -82,15 +87,15 @@ impl Job {
 
     /// Waits for its next question, or its end.
     pub fn wait(&mut self) -> Result<Event, Stop> {
-        self.wait_with_progress(&mut Vec::new())
+        self.wait_with_progress(&mut drop)
     }
 
-    fn wait_with_progress(&mut self, progress: &mut Vec<u8>) -> Result<Event, Stop> {
+    fn wait_with_progress(&mut self, progress: &mut dyn FnMut(Vec<u8>)) -> Result<Event, Stop> {
         let frame::Frame { kind, numbers: [peak_bytes, microseconds], body } = self.talk(|socket| {
             let mut yielded_at = Instant::now();
             loop {
                 match frame::read(socket)? {
-                    frame if frame.kind == frame::PROGRESS => *progress = frame.body,
+                    frame if frame.kind == frame::PROGRESS => progress(frame.body),
                     frame => return Ok(frame),
                 }
                 // A job that reports often never lets a read time out.

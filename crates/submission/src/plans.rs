@@ -2,6 +2,7 @@
 
 use std::{
     collections::VecDeque,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -17,7 +18,10 @@ use baton_protocol::{
     view::{Diagnostic, Refusal},
 };
 use parking_lot::Mutex;
-use tokio::{sync::OnceCell, time::timeout};
+use tokio::{
+    sync::{OnceCell, mpsc},
+    time::timeout,
+};
 
 use crate::{
     Definition, Summary,
@@ -54,13 +58,39 @@ impl Plans {
         Arc::new(Self { host: host.clone(), dry_runs: DryRuns::new(host), made: Mutex::default() })
     }
 
-    /// Makes the workflow's dry run, unless it has lately passed one.
-    pub(crate) async fn check(&self, turn: Turn, definition: &Definition) -> Result<Summary, Refusal> {
-        let dry_run = || {
+    /// Starts a sandbox for a submission that is about to come.
+    pub async fn warm_up(&self) {
+        self.dry_runs.warm_up().await;
+    }
+
+    /// Makes the workflow's dry run, unless it has lately passed one. If that shows early on that compiling is safe,
+    /// `may_compile` is called.
+    pub(crate) async fn check(
+        &self,
+        turn: Turn,
+        definition: &Definition,
+        may_compile: impl FnOnce(),
+    ) -> Result<Summary, Refusal> {
+        let (compiled, mut has_compiled) = mpsc::channel(1);
+        let dry_run = move || {
             let definition = definition.clone();
-            self.dry_runs.run(turn, move || dry_run::check(definition))
+            self.dry_runs.run(turn, move || dry_run::check(definition, || _ = compiled.try_send(())))
         };
-        self.made_of(definition).summary.get_or_try_init(dry_run).await.cloned()
+        let made = self.made_of(definition);
+        let mut summary = pin!(made.summary.get_or_try_init(dry_run));
+        tokio::select! {
+            biased;
+            summary = &mut summary => return summary.cloned(),
+            Some(()) = has_compiled.recv() => may_compile(),
+        }
+        summary.await.cloned()
+    }
+
+    /// Compiles a workflow that will probably be planned soon.
+    pub async fn compile_ahead(&self, turn: Turn, definition: &Definition) {
+        if self.graph(turn, definition).await.is_ok_and(|graph| graph.size() > MAX_GRAPH_SIZE) {
+            self.forget(definition);
+        }
     }
 
     /// The workflow's graph, or its diagnostics.

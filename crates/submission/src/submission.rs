@@ -29,7 +29,7 @@ pub fn check(workflow: &str, data: &str) -> Result<Arc<Graph>, Refusal> {
     let paths = dry_run::inputs(workflow.into())?;
     let pins = paths.iter().map(|input| baton_connectors::pin(data, &input.path)).collect();
     let (definition, _) = Definition::new(workflow, data, &paths, pins)?;
-    dry_run::check(definition.clone())?;
+    dry_run::check(definition.clone(), || ())?;
     definition.compile().map_err(Refusal::Diagnostics)
 }
 
@@ -131,7 +131,7 @@ impl Definition {
         self.inputs.iter().map(|input| input.rows).sum()
     }
 
-    /// Only for a workflow that has passed its dry run.
+    /// Only for a workflow that a dry run has compiled.
     pub fn compile(&self) -> Result<Arc<Graph>, Vec<Diagnostic>> {
         let graph = Workflow::parse(&self.workflow)?.compile(&Vec::from_iter(self.inputs.iter().map(facts)))?;
         Ok(Arc::new(Graph { predicates: Arc::new(VettedPredicates), ..graph }))
@@ -149,6 +149,7 @@ pub(crate) fn facts(input: &Snapshot) -> InputFacts {
 
 impl Submission {
     /// Pins the inputs and checks the workflow. This reads files. A worker has `table_bytes` of memory for tables.
+    /// `may_compile` is called before the check has ended, if by then it is safe for any worker to compile the workflow.
     pub async fn new(
         plans: &Plans,
         inputs: &Arc<Inputs>,
@@ -156,6 +157,7 @@ impl Submission {
         table_bytes: u64,
         request: &Submit,
         clearance: &Clearance,
+        may_compile: impl FnOnce(&Definition),
     ) -> Result<(Self, Summary, Sources), Refusal> {
         let (host, turn) = (&plans.host, Turn::brief(&request.owner, &request.id));
         let workflow = request.workflow.clone();
@@ -171,7 +173,7 @@ impl Submission {
         let (workflow, data) = (request.workflow.clone(), request.data.clone());
         let define = move || Definition::new(&workflow, &data, &paths, pins);
         let (definition, inputs) = plans.dry_runs.run(turn, define).await?;
-        let summary = plans.check(turn, &definition).await?;
+        let summary = plans.check(turn, &definition, || may_compile(&definition)).await?;
 
         let Summary { rows, footprint_bytes, .. } = summary;
         let demand = demand::demand(request, &summary, tuning);

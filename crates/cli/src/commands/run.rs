@@ -85,9 +85,10 @@ impl Job<'_> {
     ) -> Result<Outcome> {
         let cluster = Attached::start(self.submission.workers.unwrap_or(2), memory_bytes).await?;
         let follow = async {
-            let client = cluster.client().await?;
+            let client = cluster.client()?;
+            let submitter = cluster.submitting_client().await?;
             let began = Instant::now();
-            submit::send(&client, self.source, &self.submission, self.format).await?;
+            submit::send(&submitter, self.source, &self.submission, self.format).await?;
             let mut progress = Progress::new();
             let watch = |event: &Event| {
                 progress.show(event);

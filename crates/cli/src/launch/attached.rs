@@ -9,7 +9,7 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail};
@@ -28,6 +28,9 @@ use crate::show;
 
 /// With no new version after each node could have died this often, restarts are not helping.
 const DEATHS_EACH: usize = 4;
+
+/// For a worker to start, and for a client to get an answer.
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Removing a file can mean a wait for the disk to discard its blocks, and a run leaves hundreds.
 const REMOVING_THREADS: usize = 24;
@@ -87,7 +90,8 @@ impl Attached {
 
     fn add(&mut self, node: Node, listener: TcpListener) -> Result<()> {
         self.workers.extend((node.role == Role::Worker).then(|| node.clone()));
-        let supervisor = Supervisor { node, listener, shared: self.shared.clone() };
+        let takes_submission = node.role == Role::Worker && self.workers.len() == 1;
+        let supervisor = Supervisor { node, listener, takes_submission, shared: self.shared.clone() };
         let child = supervisor.spawn()?;
         let (switch, orders) = mpsc::channel(1);
         self.switches.push(switch);
@@ -95,8 +99,31 @@ impl Attached {
         Ok(())
     }
 
-    /// A client, once every worker has joined, so that all of them take part in the first run.
-    pub async fn client(&self) -> Result<Client> {
+    /// A client of the first worker, which has a sandbox ready, once that knows of all workers, so that all take part in
+    /// the first run. They may not be witnesses yet: the submission is checked meanwhile, and waits for that to be saved.
+    pub async fn submitting_client(&self) -> Result<Client> {
+        let client = Client::plain(&self.workers[0].address, TIMEOUT)?;
+        let all_listed = async {
+            let began = Instant::now();
+            while !client.worker_addresses().await.is_ok_and(|listed| listed.len() >= self.workers.len()) {
+                tokio::time::sleep(began.elapsed() / 32).await;
+            }
+        };
+        tokio::select! {
+            () = all_listed => {}
+            ready = self.until_ready() => ready?,
+        }
+        Ok(client)
+    }
+
+    /// A client of all workers.
+    pub fn client(&self) -> Result<Client> {
+        let addresses: Vec<&str> = self.workers.iter().map(|worker| worker.address.as_str()).collect();
+        Ok(Client::plain(&addresses.join(","), TIMEOUT)?)
+    }
+
+    /// Waits for every worker, and names one that does not start.
+    async fn until_ready(&self) -> Result<()> {
         let transport = &Transport::new(Access::default());
         let joined = self.workers.iter().map(|worker| async move {
             let wait = async {
@@ -104,12 +131,10 @@ impl Attached {
                     tokio::time::sleep(Duration::from_millis(5)).await;
                 }
             };
-            let waited = tokio::time::timeout(Duration::from_secs(120), wait).await;
+            let waited = tokio::time::timeout(TIMEOUT, wait).await;
             waited.with_context(|| format!("{} did not start{}", worker.name, worker.log_tail()))
         });
-        try_join_all(joined).await?;
-        let addresses: Vec<&str> = self.workers.iter().map(|worker| worker.address.as_str()).collect();
-        Ok(Client::plain(&addresses.join(","), Duration::from_secs(120))?)
+        try_join_all(joined).await.map(drop)
     }
 
     /// What `work` gives, unless the nodes cannot be kept alive.
@@ -167,12 +192,14 @@ async fn listen() -> Result<(TcpListener, String)> {
 struct Supervisor {
     node: Node,
     listener: TcpListener,
+    takes_submission: bool,
     shared: Arc<Shared>,
 }
 
 impl Supervisor {
     fn spawn(&self) -> Result<Child> {
         let mut command = self.node.command(&self.shared.settings)?;
+        command.args(self.takes_submission.then_some("--warm-up"));
         Parent::offer(&mut command, &self.listener, self.shared.lifeline.try_clone()?, &self.shared.scratch);
         let child = tokio::process::Command::from(command).kill_on_drop(true).spawn();
         child.with_context(|| format!("cannot start {}", self.node.name))

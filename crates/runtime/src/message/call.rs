@@ -20,6 +20,8 @@ use crate::{
 /// A call to a worker about its part in runs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
+    /// Compile this workflow, which has not been accepted yet, and so must not be planned. Gets [`Reply::Yes`].
+    CompileAhead(Box<Forecast>),
     /// Plan this run, as it will probably begin soon. Gets [`Reply::Yes`].
     PlanAhead(Box<Forecast>),
     /// Join an epoch. Gets [`Reply::Started`].

@@ -41,6 +41,15 @@ pub(super) enum Job {
     Predicates(NewPredicates),
 }
 
+/// What the child tells its parent as it goes.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Progress {
+    /// It is working on this part of the workflow.
+    At(Location),
+    /// The workflow has compiled without errors, and planning begins.
+    Compiled,
+}
+
 /// All that a submission needs to know of the compiled workflow.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Summary {
@@ -106,6 +115,7 @@ fn inputs(workflow: &str) -> Result<Vec<InputPath>, Vec<Diagnostic>> {
 fn check(definition: Definition, is_sandboxed: bool) -> Result<Summary, Vec<Diagnostic>> {
     let workflow = Workflow::parse(&definition.workflow)?;
     let graph = Arc::new(compile(&workflow, &Vec::from_iter(definition.inputs.into_iter().map(Some)))?);
+    report_progress(&codec::encode(&Progress::Compiled));
     let footprint_bytes = || baton_optimizer::footprint_bytes(&graph);
     let prepared_tables = || demand::prepared_tables(graph.clone());
     // Without a sandbox, as in the simulator, there are no threads, and a further plan would protect nothing.
@@ -127,7 +137,7 @@ fn side_by_side<A: Send, B>(one: impl FnOnce() -> A + Send, other: impl FnOnce()
 
 fn compile(workflow: &Workflow, inputs: &[Option<Snapshot>]) -> Result<Graph, Vec<Diagnostic>> {
     let known = Vec::from_iter(inputs.iter().map(|input| input.as_ref().map(facts)));
-    let report = |location: &Location| report_progress(&codec::encode(location));
+    let report = |location: &Location| report_progress(&codec::encode(&Progress::At(location.clone())));
     workflow.compile_reporting(&Vec::from_iter(known.iter().map(Option::as_ref)), &report)
 }
 

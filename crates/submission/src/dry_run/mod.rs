@@ -9,7 +9,7 @@ mod job;
 mod predicates;
 mod queue;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use baton_connectors::Snapshot;
 use baton_protocol::{
@@ -20,7 +20,7 @@ use baton_sandbox::{Limits, Stop};
 use baton_sql::{InputPath, Location};
 use serde::de::DeserializeOwned;
 
-use self::job::Job;
+use self::job::{Job, Progress};
 use crate::Definition;
 
 pub use self::job::{DRY_RUN_TASK, Summary};
@@ -30,28 +30,49 @@ pub(crate) use self::{predicates::VettedPredicates, queue::DryRuns};
 const LIMITS: Limits =
     Limits { memory_bytes: 384 << 20, processor_time: Some(Duration::from_secs(15)), may_yield: true };
 
-/// The workflow's inputs. Like the next two functions, this blocks.
+/// A workflow that may yet be refused is compiled by workers only if the child took no longer than this to compile it.
+const QUICK_COMPILE: Duration = Duration::from_millis(100);
+
+/// Starts a child, and has it build the tables of functions that its first dry run would need. Like the next three
+/// functions, this blocks.
+pub(crate) fn warm_up() {
+    let workflow =
+        "{name: w, inputs: {}, loop: {iterations: 1}, steps: {s: SELECT abs(1) AS n}, sinks: {t: {from: s}}}";
+    diagnostics(workflow.into(), Vec::new());
+}
+
+/// The workflow's inputs.
 pub(crate) fn inputs(workflow: String) -> Result<Vec<InputPath>, Refusal> {
-    run(&Job::Inputs(workflow))
+    run(&Job::Inputs(workflow), || ())
 }
 
 /// The errors that can be found although the inputs with a `None` could not be read.
 pub(crate) fn diagnostics(workflow: String, inputs: Vec<Option<Snapshot>>) -> Vec<Diagnostic> {
-    match run::<()>(&Job::Diagnostics(workflow, inputs)) {
+    match run::<()>(&Job::Diagnostics(workflow, inputs), || ()) {
         Err(Refusal::Diagnostics(diagnostics)) => diagnostics,
         _ => Vec::new(),
     }
 }
 
-/// Compiles and plans the workflow. After this it is safe to do so anywhere.
-pub(crate) fn check(definition: Definition) -> Result<Summary, Refusal> {
-    run(&Job::Check { definition, is_sandboxed: baton_sandbox::is_available() })
+/// Compiles and plans the workflow. After this it is safe to do so anywhere. Before that, `may_compile` is called if
+/// compiling alone has proved to be safe and quick.
+pub(crate) fn check(definition: Definition, mut may_compile: impl FnMut()) -> Result<Summary, Refusal> {
+    let began = Instant::now();
+    run(&Job::Check { definition, is_sandboxed: baton_sandbox::is_available() }, || {
+        if began.elapsed() <= QUICK_COMPILE {
+            may_compile();
+        }
+    })
 }
 
-fn run<T: DeserializeOwned>(job: &Job) -> Result<T, Refusal> {
-    let mut progress = Vec::new();
+fn run<T: DeserializeOwned>(job: &Job, mut compiled: impl FnMut()) -> Result<T, Refusal> {
+    let mut reached = None;
+    let mut progress = |report: Vec<u8>| match codec::decode(&report).expect("this same program has encoded it") {
+        Progress::At(location) => reached = Some(location),
+        Progress::Compiled => compiled(),
+    };
     let reply = baton_sandbox::call_with_progress(DRY_RUN_TASK, LIMITS, &codec::encode(job), &mut progress);
-    let reply = reply.map_err(|stop| refusal(&stop, codec::decode(&progress).ok()))?;
+    let reply = reply.map_err(|stop| refusal(&stop, reached))?;
     codec::decode::<Result<T, _>>(&reply.bytes).expect("this same program has encoded it").map_err(Refusal::Diagnostics)
 }
 

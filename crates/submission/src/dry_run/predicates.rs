@@ -46,7 +46,9 @@ impl PredicateParser for VettedPredicates {
         }
         let job = Job::Predicates(NewPredicates::new(doubtful.iter().map(|&at| texts[at].into()).collect(), scope));
         let mut progress = Vec::new();
-        let outcome = baton_sandbox::call_with_progress(DRY_RUN_TASK, LIMITS, &codec::encode(&job), &mut progress);
+        let outcome = baton_sandbox::call_with_progress(DRY_RUN_TASK, LIMITS, &codec::encode(&job), &mut |report| {
+            progress = report
+        });
         outcome.map(drop).map_err(|stop| {
             let reached = doubtful[codec::decode(&progress).unwrap_or(0_usize)];
             let cause = format!("compiling its predicate {stop}");

@@ -46,6 +46,12 @@ impl DryRuns {
         self.host.compute(turn, move || supervisor.run(dry_run)).await
     }
 
+    /// Gets a child ready. Dry runs wait for that one meanwhile, as a second would start from nothing.
+    pub async fn warm_up(&self) {
+        let _slots = self.slots.acquire_many(AT_ONCE as u32).await;
+        self.host.compute(Turn::brief("", ""), super::warm_up).await;
+    }
+
     fn slots_of(&self, analyst: u64) -> Arc<Semaphore> {
         let mut analysts = self.analysts.lock();
         analysts.retain(|_, slots| slots.strong_count() > 0);
