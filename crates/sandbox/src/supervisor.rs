@@ -6,7 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -17,7 +17,7 @@ const TIME_SLICE: Duration = Duration::from_millis(50);
 thread_local! {
     static CURRENT: RefCell<Option<Arc<Supervisor>>> = const { RefCell::new(None) };
     /// When this thread's work is next to offer its thread. `None` while it must keep it.
-    static SLICE_END: Cell<Option<Instant>> = const { Cell::new(None) };
+    static SLICE_END: Cell<Option<Duration>> = const { Cell::new(None) };
 }
 
 /// Stands for one owner of work, such as a run on one worker. A thread has one while it is inside [`Supervisor::run`].
@@ -47,7 +47,7 @@ impl Supervisor {
             }
         }
         let _restore = Restore(CURRENT.replace(Some(self.clone())));
-        with_slice_end(Some(Instant::now() + TIME_SLICE), work)
+        with_slice_end(Some(coarse_now() + TIME_SLICE), work)
     }
 
     /// Runs `work`, for which other threads may be waiting on a lock. If it yielded, those could take every thread, and
@@ -58,7 +58,7 @@ impl Supervisor {
 
     /// Called between the steps of long work. Once in each time slice, it lets other work have this thread.
     pub fn yield_if_due() {
-        if SLICE_END.get().is_some_and(|end| end <= Instant::now()) {
+        if SLICE_END.get().is_some_and(|end| end <= coarse_now()) {
             Self::yield_thread();
         }
     }
@@ -95,7 +95,7 @@ impl Supervisor {
     pub(crate) fn yield_thread() {
         if SLICE_END.get().is_some() {
             Self::with(|current| (current.yield_thread)());
-            SLICE_END.set(Some(Instant::now() + TIME_SLICE));
+            SLICE_END.set(Some(coarse_now() + TIME_SLICE));
         }
     }
 
@@ -104,8 +104,21 @@ impl Supervisor {
     }
 }
 
-fn with_slice_end<T>(end: Option<Instant>, work: impl FnOnce() -> T) -> T {
-    struct Restore(Option<Instant>);
+/// The time as of the kernel's last tick, a few milliseconds ago. It is read before each operation on a column, where a
+/// precise clock took 1% of a run's processor time.
+fn coarse_now() -> Duration {
+    #[cfg(target_os = "linux")]
+    const CLOCK: libc::clockid_t = libc::CLOCK_MONOTONIC_COARSE;
+    #[cfg(not(target_os = "linux"))]
+    const CLOCK: libc::clockid_t = libc::CLOCK_MONOTONIC;
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the pointer is to a live value.
+    unsafe { libc::clock_gettime(CLOCK, &mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+fn with_slice_end<T>(end: Option<Duration>, work: impl FnOnce() -> T) -> T {
+    struct Restore(Option<Duration>);
     impl Drop for Restore {
         fn drop(&mut self) {
             SLICE_END.set(self.0);
@@ -119,7 +132,7 @@ fn with_slice_end<T>(end: Option<Instant>, work: impl FnOnce() -> T) -> T {
 fn long_work_yields_unless_others_wait_for_it() {
     let (yielded, yields) = std::sync::mpsc::channel();
     let long_step = || {
-        std::thread::sleep(TIME_SLICE);
+        std::thread::sleep(2 * TIME_SLICE);
         Supervisor::yield_if_due();
     };
     Arc::new(Supervisor::new(0, None, move || yielded.send(()).unwrap())).run(|| {
