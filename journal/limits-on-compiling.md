@@ -36,7 +36,7 @@ Counting is still used where the answer has to be the same every time, or where 
 
 **What it costs.** The aim was that a small run starts no later than before, and that is **missed**. These are times of a whole
 `baton run` of one iteration of calibrate, on 100,000 claims and two warm workers, in 50 turns. The host had 32 cores and a load
-average of 130, and the crates without kernels were built at `opt-level = 1`. There is no figure from a quiet machine yet.
+average of 130, and the crates without kernels were built at `opt-level = 1`.
 
     bench/submitting examples/calibrate.yaml /tmp/claims BEFORE AFTER --turns 50
 
@@ -47,8 +47,8 @@ average of 130, and the crates without kernels were built at `opt-level = 1`. Th
 
 A first version made its plans one after the other and remembered nothing. It added 24 ms to 52, and 28 ms to 45, at a load of 40.
 Now the child plans on three threads, a worker does not compile again in a child what it has lately checked, and one child is kept
-for ten minutes. On this host the gain from that is within the noise. Two things remain to be tried: the worker group could begin to compile
-as soon as the child has compiled, and an unchanged workflow's YAML need not go to the child again.
+for ten minutes. On this host the gain from that is within the noise. Since then the worker group begins to compile as soon
+as the child has compiled: [the-cost-of-a-start](the-cost-of-a-start.md) has that, and later figures.
 
 **Wrong guesses.**
 

@@ -1,0 +1,80 @@
+# What the checks before a run cost
+
+**Problem.** After 05b55ff a run gained several safeguards: a [dry run](limits-on-compiling.md) in a child process,
+[digests of its inputs](inputs-by-content.md), and [a recovery](a-catalog-that-forgets.md) that even a new cluster goes
+through. Each was put in series with the others. On a quiet host `baton run` of calibrate became 62 ms slower on 20,000
+claims, and 94 ms slower on 10 million. The aim was to win that back without dropping a check, and to hold the cost of
+containment to 3%. **About half of the first figure and a fifth of the second came back, and the 3% is not shown to be met.**
+
+## Where the time went
+
+The order of events is from `strace -f -ttt` of a run of one iteration, and the shares are from `perf record`. Both were
+taken on a busy host, so they show proportions and no more.
+
+1. The client waited until every worker was a witness. That takes two rounds of calls, and several fsyncs on each
+   worker. Before, it had waited only until they were listed in the catalog.
+2. Only then did the submitting worker start a sandbox, which had to build DataFusion's tables of functions.
+3. For an input of over 64 MiB, the workers wait 20 ms and then read all of it. That reading, and the checks of blocks
+   later, show as about 1.5% more processor time in copying and hashing.
+4. The sandbox compiled the workflow (about 9 ms) and made its trial plans (about 18 ms). The plan for 1,000 workers takes
+   three times as long as either of the others.
+5. Only then did the workers compile and plan. At 05b55ff they had done so while the submission was being checked.
+6. During the run, the evaluator read the precise clock after each step of an expression, to see whether its time slice
+   was over. Reading the clock went from 0.4% of the processor time to 1.2%.
+
+## What changed
+
+- **`baton run` submits as soon as all workers are listed**, so steps 2 to 4 overlap with step 1. The worker already checked a
+  submission while it waited for the catalog's recovery, and still saves nothing before that has ended. As a result, the
+  time that `baton run` prints now includes the end of its cluster's start. Compare whole commands.
+- **The worker that will take that submission starts its sandbox at once**, and has it compile a tiny workflow. Other
+  workers do not, since a sandbox that is not used only takes memory.
+- **Workers compile while the sandbox plans.** The sandbox reports when it has compiled, and that proves compiling safe.
+  The workflow may still be refused, so workers do this only if the sandbox took under 0.1 s. They plan only when the
+  dry run has ended.
+- **Time slices go by the kernel's coarse clock.** A slice has 50 ms, so an error of one tick does not matter.
+
+## Results
+
+These are from a quiet machine with 32 cores, of which the runs had 16. The binaries took turns. "Before" is 26e5fda,
+"after" is that with these changes, and "without containment" is "after" with `bench/without-containment.patch`.
+
+    taskset -c 0-15 bench/cold-start examples/calibrate.yaml DATA BINARY... --turns 16    # 20 turns on 20,000 claims
+    taskset -c 0-15 bench/submitting examples/calibrate.yaml DATA BINARY... --turns 30    # 100,000 claims
+
+| median in ms (quartiles) | 05b55ff | before | after | without containment |
+| --- | --- | --- | --- | --- |
+| whole command, 10 million claims | 628 (601 to 636) | 722 (702 to 745) | 703 (664 to 718) | 681 (664 to 707) |
+| its processor time, in seconds | 7.54 | 8.09 | 8.03 | 7.98 |
+| whole command, 20,000 claims | 144 (142 to 148) | 206 (194 to 215) | 173 (167 to 179) | 156 (152 to 163) |
+| running cluster, edited workflow | 48 (44 to 50) | 69 (66 to 71) | 66 (61 to 70) | 54 (52 to 58) |
+| running cluster, unchanged workflow | 39 (37 to 42) | 50 (42 to 59) | 47 (42 to 58) | 47 (43 to 52) |
+
+**Containment costs calibrate 22 ms, or 3.2%, on 10 million claims**, and 0.6% of its processor time. The quartiles
+overlap, so the true figure may lie on either side of 3%. The smaller runs show that it is mostly a fixed 12 to 17 ms, which is
+11% of the run on 20,000 claims. The patched binary still marks whose work a thread is doing, in case of a crash, and its
+submitting worker compiles twice. The processor times leave out the sandbox's own.
+
+The four changes were not timed one by one. On a running cluster only the last two apply, and there the gain of 3 ms is
+within the noise. So most of the 33 ms on 20,000 claims must come from the first two. The gain on 10 million claims is
+within the quartiles too.
+
+One observation does not fit. Three further runs of each binary on 20,000 claims, one after another from a shell and with
+`--json`, took 194 to 201 ms after the changes and 200 to 212 ms before them, and three on 10 million claims showed no
+gain. The other binaries' times on 20,000 claims matched the table. We do not know why. Eight more turns of `bench/cold-start`,
+with the cluster's folders in memory, showed the gain again: 155 ms against 185.
+
+## What remains, and why
+
+- **The trial plans** still come before the workers' own plans. That is what protects the workers, so only a faster planner
+  can shorten it.
+- **The wait of 20 ms and the first reading of a large input.** Reading at once would leave the first files out of the cache, to
+  be read again by the next submission. That is a bad trade where inputs come over a network. Comparing a file's time with
+  a clock gave wrong answers before. The dry run could overlap with the reading, if its summary did not depend on the
+  inputs' fingerprints. None of these was built.
+- **53 ms on 10 million claims are not containment.** By the table, 12 ms of that are there in a small run too. The wait and
+  the reading probably explain most of the rest, but they were not timed apart, and neither was the high watermark.
+
+**Wrong guesses.** We suspected the allocator's count of bytes, but it sits behind the per-thread stacks of free blocks, and
+does not show in a profile. We thought that the client made a dry run too, but only `baton check` and the like do. And
+`strace` showed 15 ms between asking for a sandbox and its `execve`, which is probably the tracer's own cost.
