@@ -220,10 +220,10 @@ impl Auditor {
         Ok(())
     }
 
-    /// Whether the run with this uid has failed, and some disk has the full message of its error.
+    /// Whether the run with this uid has failed and is not deleted, and some disk has the full message of its error.
     pub fn has_full_message(world: &World, uid: &str) -> bool {
         let record = world.catalog.lock().entries.values().filter_map(record).find(|it| it.status().uid == uid);
-        let file = record.and_then(|record| Some((record.error_file?, record.run)));
+        let file = record.filter(|it| !it.is_deleted()).and_then(|record| Some((record.error_file?, record.run)));
         file.is_some_and(|(file, run)| durable::any_copy(&world.drives.lock(), &run, &file).is_some())
     }
 
