@@ -223,6 +223,10 @@ name. For the second to be enough, a recovery must hear at least two machines. T
 both, or `baton forget`, after the catalog has restarted. And a new worker cannot be the second machine while two or more are
 away and not forgotten, just as a Raft group cannot add a member without a majority.
 
+In seed 321497 every witness had lost its disk, and the workers with new disks waited for ever for a crashed worker that had
+already fsynced their names, because each attempt to enrol counted only its own answers. A new worker now remembers who has
+noted it, but if no witness is left, a member that went down before it could note the name must still return or be forgotten.
+
 With each fix switched off in turn, its story failed as follows. With the fixes, none of these seeds fails
 (`cargo run --release --example simulate -- FIRST --count N`).
 

@@ -4,7 +4,7 @@
 //! members on its disk, and a new one acknowledges no record until it is on the disks of two witnesses. One of those is
 //! heard in any recovery. If it finds no two, nearly all members must know of it, or it must be one of the founders.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_catalog::Unavailable;
 use baton_protocol::{
@@ -24,22 +24,25 @@ const MAX_ASKED: usize = 32;
 const SEARCH_TIME: Duration = Duration::from_secs(5);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// The members that have noted this worker on their disks, by name, and in which [`Member::life`] they did.
+type Informed = BTreeMap<String, u64>;
+
 pub(crate) async fn run(registry: Arc<Registry>) {
     registry.fleet.until_listed().await;
-    let began = Instant::now();
+    let (began, mut informed) = (Instant::now(), Informed::new());
     loop {
-        sleep(if stay_enrolled(&registry, began).await.is_ok() { PAUSE } else { RETRY }).await;
+        sleep(if stay_enrolled(&registry, began, &mut informed).await.is_ok() { PAUSE } else { RETRY }).await;
     }
 }
 
-async fn stay_enrolled(registry: &Registry, began: Instant) -> Result<(), Unavailable> {
+async fn stay_enrolled(registry: &Registry, began: Instant, informed: &mut Informed) -> Result<(), Unavailable> {
     let (state, term) = (&registry.witness.state, registry.recovery.trust().await?.term);
     let mut checked_ms = 0;
     if !state.peek(|state| state.is_enrolled).await {
         // An empty disk has no record whose delete it could have missed.
         checked_ms = registry.horizon.read().await?.last_turn_ms();
         registry.fleet.refresh().await?;
-        if !term.founders.contains(&registry.fleet.me.name) && !introduce(registry, began).await {
+        if !term.founders.contains(&registry.fleet.me.name) && !introduce(registry, began, informed).await {
             return Err(Unavailable("too few workers know of this one".into()));
         }
     }
@@ -56,7 +59,7 @@ async fn stay_enrolled(registry: &Registry, began: Instant) -> Result<(), Unavai
 }
 
 /// Tells others of this worker. Gives whether every recovery will learn of it.
-async fn introduce(registry: &Registry, began: Instant) -> bool {
+async fn introduce(registry: &Registry, began: Instant, informed: &mut Informed) -> bool {
     let (fleet, request) = (&registry.fleet, &Request::Enrol(registry.fleet.me.clone()));
     // Each attempt asks others, as a large fleet that is starting has few witnesses.
     let order = format!("{}{}", fleet.me.name, began.elapsed().as_millis());
@@ -78,8 +81,14 @@ async fn introduce(registry: &Registry, began: Instant) -> bool {
     let members = fleet.known();
     let others = Vec::from_iter(members.iter().filter(|member| !member.gone && member.name != fleet.me.name));
     let answers = join_all(Vec::from_iter(others.iter().map(|member| timeout(CALL_TIMEOUT, ask(member))))).await;
-    let answers = answers.into_iter().map(|answer| answer.ok().flatten());
-    fleet.known().len() == members.len() && is_known_enough(others.into_iter().zip(answers))
+    let answers = Vec::from_iter(others.into_iter().zip(answers).map(|(member, answer)| {
+        let answer = answer.ok().flatten();
+        informed.extend(answer.map(|_| (member.name.clone(), member.life)));
+        // What a member has fsynced in an earlier attempt stays on its disk while it is down. It does not count as a
+        // witness, though, as that would excuse another machine from knowing.
+        (member, answer.or((informed.get(&member.name) == Some(&member.life)).then_some(false)))
+    }));
+    fleet.known().len() == members.len() && is_known_enough(answers)
 }
 
 /// Notes a new worker on this one's disk.

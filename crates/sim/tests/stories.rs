@@ -86,3 +86,8 @@ fn a_run_does_not_wait_for_ever_for_a_runaway_runs_planning() {
         assert!(summary.failures.is_empty(), "{summary}");
     }
 }
+
+#[test]
+fn new_workers_do_not_wait_for_a_dead_one_that_has_noted_them() {
+    check("replaced_witnesses", 10, ("submissions that only new workers have witnessed", 10));
+}

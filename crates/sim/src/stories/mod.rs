@@ -12,6 +12,7 @@ mod late_witnesses;
 mod lone_reader;
 mod lone_submission;
 mod old_records;
+mod replaced_witnesses;
 mod restored_backup;
 mod runaway_run;
 mod twin_submissions;
@@ -47,6 +48,7 @@ const STORIES: &[(&str, Story)] = &[
     ("lone_reader", |cluster, seed| lone_reader::story(cluster, seed).boxed()),
     ("flaky_witnesses", |cluster, seed| flaky_witnesses::story(cluster, seed).boxed()),
     ("unknown_witness", |cluster, seed| unknown_witness::story(cluster, seed).boxed()),
+    ("replaced_witnesses", |cluster, seed| replaced_witnesses::story(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.
