@@ -48,6 +48,11 @@ Twice the checker was wrong. It wanted a cancelled run's carried rows to be comp
 nothing will ever read them; it still wants two copies while there is one. And when a lost checkpoint was made again to the
 same bytes, it went on guarding the files of the one before.
 
+In seed 303712 at f1ae5af, all three founders were lost before any new worker had become a witness, and then one of the new
+workers was isolated, so the others could never enrol and no run could save its first version. The isolated worker already
+had their names on its disk, but each attempt to enrol forgot the answers to the earlier ones; now an answer counts until the
+worker that gave it restarts (`cluster/enrolment.rs`).
+
 ## The checks can fail
 
 `crates/sim/planted/run` applies each patch in turn, and runs seeds 0 to 299, which are those of every test run. The first

@@ -64,3 +64,8 @@ fn a_seed_gives_the_same_history_twice() {
     }
     assert_ne!(simulate(1000).trace, simulate(1001).trace);
 }
+
+#[test]
+fn new_workers_enrol_though_one_that_knows_of_them_has_since_been_isolated() {
+    assert_eq!(simulate(303_712).violation, None);
+}
