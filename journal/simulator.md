@@ -53,6 +53,28 @@ workers was isolated, so the others could never enrol and no run could save its 
 had their names on its disk, but each attempt to enrol forgot the answers to the earlier ones; now an answer counts until the
 worker that gave it restarts (`cluster/enrolment.rs`).
 
+## Two sweeps of 50,000 seeds
+
+Each was `cargo run --release --example simulate -- FIRST --count 50000`, in slices on 10 machines of 8 cores, where it takes
+about four minutes. Each story also ran with 300 new seeds. No seed gave a wrong row.
+
+| commit | first seed | failures | what became of them |
+| --- | --- | --- | --- |
+| fad8ed1 | 200000 | 7, of which 5 broke a promise or lost sight of a run | [All were mended](a-catalog-that-forgets.md), one of them without a test. |
+| f1ae5af | 300000 | 11, and one of the story `flapping` | See below. All were waits that did not end, or took too long. |
+
+Five of the second sweep's failures were the check's own mistake: it waited for the status of a run that had been deleted
+(b691905). Five pass since 57a3d72, the fix to enrolment that is described above, though only two of those were traced to it.
+Two still fail at afb6dde, and no third sweep has been run.
+
+- **304175.** Two of three machines lose their disks, and the third is then cut off in one direction for good. The two take a
+  run from each other every 5 s, and save nothing. We think that they cannot become witnesses without the third, and that
+  `Lease::write` holds its lock while it waits for witnesses, so that the coordinator's heartbeats stop. That is from reading
+  the code, and has not been confirmed. At the least the run should pause and say why.
+- **5000020027.** A machine that is cut off every 3 s makes the run take 184 s, against 86 s if it stays dead, where twice is
+  the limit. Only one epoch is lost. After it the run has the same number of workers but another coordinator, and we have not
+  found why it is slower.
+
 ## The checks can fail
 
 `crates/sim/planted/run` applies each patch in turn, and runs seeds 0 to 299, which are those of every test run. The first
