@@ -73,3 +73,15 @@ version while a straggler finishes the earlier one, which is what `in_flight` as
 senders, since it would only hoard.
 
 **Tests.** `test_a_skewed_join_holds_few_bytes_however_large_the_data`, `test_a_join_with_64_upstream_workers_holds_few_bytes`.
+
+## A later change to the test
+
+The first of those tests required that 10 million claims hold less than twice the bytes of 1 million. That assumed that the
+small run uses up its credit. Since batches are [digested before their version opens](inputs-by-content.md), versions open
+further apart, and it often does not. In six runs it held 1.6 to 5.5 MiB, where 05b55ff held 5.7 to 6.7. The test then failed
+with 2.0 MiB against 8.4, although the large run held just what it always had. Slowing one worker did not fill the credit
+reliably either (1.1 to 6.6 MiB in eight runs). So both runs must now hold under 11 MiB, which is less than twice the least
+that 05b55ff's small run held.
+
+An independent check agreed that the old test was wrong and that the new one is as strict. It added that 11 MiB comes from
+measurement (13 large runs held 7.9 to 8.6), and not from the credit, which by itself allows about 30 MiB over all edges.

@@ -14,10 +14,11 @@ def test_a_skewed_join_holds_few_bytes_however_large_the_data(cache, tmp_path):
         data = claims_data(cache, claims)
         return feared.skewed_join(tmp_path / name, data, cache, workers=4, **variables).held_bytes
 
-    # A million claims are about enough to use up every channel's credit. Whole batches make the peak vary a little.
-    small, large = held(1_000_000, "small"), held(10_000_000, "large")
-    assert small < 32 * MIB and large < 32 * MIB
-    assert large < 2 * small
+    # A million claims that use up the shuffle's credit hold 5.7 MiB or more, and ten times the data may not double
+    # that. It is a constant, because whether the small run does use up its credit depends on timing.
+    most = 11 * MIB
+    assert held(1_000_000, "small") < most
+    assert held(10_000_000, "large") < most
     assert held(10_000_000, "unbounded", **feared.UNBOUNDED) > 32 * MIB, "this run would not have shown the failure"
 
 
