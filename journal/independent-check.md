@@ -26,6 +26,7 @@ were made by the fleet's own controls, and need the like on yours.
 | c1453e9 | the second part, on those 16 machines | 9 | 99 | **1** reported, [the same error of the fault log](#what-went-wrong-with-the-check-itself) | 3.60 s, 9.8 s, with waits in the queue |
 | c1453e9 | 7 workers and 3 members on one host, beside the scenes and a whole CI run | 55 | 427 | 0 | 0.11 s, 3.4 s |
 | 26e5fda | [12 machines](#orders-postgresql-and-followers-on-12-machines) | 46 | 493, and 216 that were given orders | 0 | 0.30 s, 10.4 s |
+| afb6dde | 12 new machines | 46 | 318, and 207 that were given orders | 0 | 0.27 s, 7.3 s |
 
 The 16 were virtual machines: 12 workers and 3 etcd members of one core each, and one of four cores for the clients and
 PostgreSQL. Four analysts kept up to four runs going on 100,000 claims, for 12 minutes. All four rounds of 103 had the same faults,
@@ -231,6 +232,7 @@ Every round that has a verdict is here, but for two of `slow` in which no shard 
 | | about 1a10149 | 16 | 120 | 0 | 1.59 s, 4.5 s |
 | | 4f5a783 | 16 | 149 | 0 | 2.47 s, 8.8 s |
 | | c1453e9 | 16 | 203 | 0 | 2.27 s, 7.3 s |
+| | afb6dde | 16 | 218 | 0 | 1.56 s, 3.9 s |
 | `spilling` | 8ea9642 | 7 | 173 | 0 | 1.00 s, 2.9 s |
 | | about 7602ce8 | 7 | 144 | 0 | 1.39 s, 4.1 s |
 | | about 752e818 | 7 | 132 | 0 | 1.11 s, 2.3 s |
@@ -309,24 +311,24 @@ orders. The first 28 faults are the first 28 lines of `timetable.py`, with seed 
 fleet's own controls or with shell commands. A power loss drops the writes that were not synced. The times are to the next saved version, the
 worst of each kind, and after an outage they count from when its mending began.
 
-| fault | count | at 26e5fda |
-| --- | --- | --- |
-| kill or restart of one to three workers | 8 | 1.58 s |
-| kill of one catalog member | 2 | 1.69 s |
-| pause of one worker | 4 | 3.31 s |
-| pause of one, two or all catalog members, once with all workers | 4 | 0.60 s |
-| drain of one worker | 1 | 0.10 s |
-| empty, old or full disk of one worker or member | 10 | 1.88 s |
-| power loss of one member, or of one worker, whose disk once comes back old and once empty | 4 | 2.88 s |
-| power loss of every worker | 1 | 1.05 s |
-| power loss of the catalog, which comes back old | 1 | 7.06 s |
-| the same, and it comes back empty | 1 | 10.38 s |
-| power loss of all workers and members; the catalog comes back old or empty, and three workers 14 s late | 2 | 3.40 s |
-| partition of the workers in halves for 12 to 15 s: both ways, one way, and with a member | 3 | 3.15 s |
-| partition of every worker from the others for 14 s | 1 | 0.53 s |
-| one worker's input is an empty folder for 12 s, or damaged for 10 s | 2 | 1.38 s |
-| one worker is killed four times in 18 s | 1 | 0.15 s |
-| crash of PostgreSQL | 1 | 0.14 s |
+| fault | count | at 26e5fda | at afb6dde |
+| --- | --- | --- | --- |
+| kill or restart of one to three workers | 8 | 1.58 s | 0.31 s |
+| kill of one catalog member | 2 | 1.69 s | 1.47 s |
+| pause of one worker | 4 | 3.31 s | 3.16 s |
+| pause of one, two or all catalog members, once with all workers | 4 | 0.60 s | 0.75 s |
+| drain of one worker | 1 | 0.10 s | 0.20 s |
+| empty, old or full disk of one worker or member | 10 | 1.88 s | 1.36 s |
+| power loss of one member, or of one worker, whose disk once comes back old and once empty | 4 | 2.88 s | 2.62 s |
+| power loss of every worker | 1 | 1.05 s | 1.75 s |
+| power loss of the catalog, which comes back old | 1 | 7.06 s | 7.28 s |
+| the same, and it comes back empty | 1 | 10.38 s | 5.79 s |
+| power loss of all workers and members; the catalog comes back old or empty, and three workers 14 s late | 2 | 3.40 s | 3.73 s |
+| partition of the workers in halves for 12 to 15 s: both ways, one way, and with a member | 3 | 3.15 s | 2.48 s |
+| partition of every worker from the others for 14 s | 1 | 0.53 s | 2.18 s |
+| one worker's input is an empty folder for 12 s, or damaged for 10 s | 2 | 1.38 s | 0.25 s |
+| one worker is killed four times in 18 s | 1 | 0.15 s | 0.21 s |
+| crash of PostgreSQL | 1 | 0.14 s | 2.07 s |
 
 **At 26e5fda no promise was broken**, in one round. Of the 493 runs, 393 finished, 30 were cancelled, and 70 failed as they should, being
 `overflowing.yaml`. The 216 other runs got 86 pauses, 43 resumes, 128 cancels and 84 deletes that were acknowledged, and about 1,000
@@ -337,6 +339,22 @@ history had been copied, so only the verdict and the nodes' logs could be read a
 The longest wait came after the catalog was emptied, with about 650 runs on record. By the logs, etcd took 2.2 s to form a quorum, and the
 workers took 4.4 s to write the records back. Runs that had not yet begun then said `looking for workers` for 3.3 s more. No limit is
 promised for this wait.
+
+**The check was repeated at afb6dde, after the last fixes, and again no promise was broken.** It was run once, on 12 new machines, with the
+same faults, timetable and seeds. Of the 318 runs, 255 finished, 18 were cancelled, and 45 failed as they should. The 207 other runs got
+82 pauses, 41 resumes, 123 cancels and 79 deletes that were acknowledged. PostgreSQL held 270,518 rows of 240 runs, none of them twice.
+The longest wait of a follower was 1.92 s, and no run waited over 8 s, outages aside. No node panicked or stopped by itself.
+At the end `status` listed every run that had been accepted and not deleted, but for two. Their deletes had been refused with `too few workers`
+during a partition and had taken effect all the same, which `docs/guarantees.md` allows.
+
+That round got through 35% fewer runs than the first in the same time. The logs point to slower machines: from starting a worker's Python launcher to
+the worker's first line of log took 236 ms in the median, against 144 ms. The two commits were not timed on one fleet, so a loss in the engine
+is not ruled out.
+
+The scene `secured` was also run once at afb6dde, on one host. It had found [a revoked token's submission](a-catalog-that-forgets.md) and had not been
+replayed since that was mended. It revoked 77 tokens and deleted 82 runs through 16 faults, and no promise was broken. The defect was seen
+with a revocation 0.1 s before the catalog went back. Here too the last one came 0.1 s before the catalog was set back, and 1.2 s before it was
+emptied.
 
 What this check does not cover:
 
@@ -414,6 +432,7 @@ The changes to the simulator in b6b79b6 and from there to d1085d2 were read, and
 | `long_after` and `old_records` | Stricter. A deleted run's high watermark and its files must go too |
 | `runaway_run` | Stricter. The culprit's jobs never end, also while the innocent run finishes, and either run may be admitted first |
 | The operator also declares lost workers gone once a new worker has waited 20 s | **Looser.** The engine's new rule needs it when a new worker has fewer than two sponsors. But the operator does not ask whether that is so, and would also free a new worker that waits for a lost machine by mistake. It should act only when the rule cannot be met, as it does for the machine of a lasting fault. No check of an answer or of durability is touched |
+| b691905, read later: the full message of a deleted run's error is no longer asked for | The old check was wrong: it waited for the status of a deleted run, which has none. Every run that is not deleted is checked as before |
 
 ## As a new user
 
