@@ -48,3 +48,12 @@ expression can apply a rule set, and a rule set is made of expressions.
 Only the last was built. The price is one downcast, by which the rule cache keeps the sieve's findings without knowing
 their type. The compiler does not check layers inside a crate, so a test reads the table in `lib.rs` and does. Inside
 `eval/` and `column/`, files still refer to each other both ways.
+
+## Whether the restructuring changed the speed
+
+We timed fad8ed1 against 26e5fda, between which `worker` was split, `columns` was untied, and the traits and the optimizer's
+rules were made. Some fixes landed between them too. These are whole `baton run --workers 4` commands on 16 cores and
+10 million claims, in three turns; `bench/cold-start` makes such a comparison. All digests were equal. A turn of all nine
+examples took 13.0, 12.0 and 12.1 s before, and 11.7, 12.5 and 12.2 s after. `calibrate` alone, as the median of five runs
+in each turn, took 0.69, 0.65 and 0.65 s before, and 0.65, 0.75 and 0.77 s after. So the total is within the noise, but
+`calibrate` was slower in two turns of three, and we have not found out whether that is real.
