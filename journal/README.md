@@ -51,6 +51,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [bottlenecks](bottlenecks.md): Each bottleneck since, in turn.
 - [unseen-workflows](unseen-workflows.md): Eight new workflows, four held out by lot; what the other four showed to be slow.
 - [rule-evaluation](rule-evaluation.md): Vectorised kernels, against compiled code and remembered results.
+- [fixed-parts-of-rules](fixed-parts-of-rules.md): A rule's fixed test of a text is computed as the rows are read, and the text is not kept.
 - [many-groups](many-groups.md): Keys in order need no table, and groups in no order are radix partitioned and grouped in the cache.
 - [sieve](sieve.md): Only the rows that could reach the cutoff are scored.
 - [top-k-pushdown](top-k-pushdown.md): A queue ranks first, and joins only the rows that are near its top.

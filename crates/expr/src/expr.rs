@@ -83,7 +83,8 @@ pub struct RuleCall {
     pub state: usize,
     /// Whether the rules are those of `Relation::NewestState`, and not those of the version at hand.
     pub is_newest: bool,
-    /// The columns that a predicate may name: those of the query's `FROM`.
+    /// The columns that a predicate may name: those of the query's `FROM`. After them come those that stand for
+    /// [fixed parts](ScopeColumn::stands_for).
     pub scope: Arc<[ScopeColumn]>,
     /// The value of each column of `scope`, or `None` where the plan expects that no predicate names it.
     pub arguments: Vec<Option<Expr>>,
@@ -107,6 +108,9 @@ pub struct ScopeColumn {
     pub name: String,
     /// Its type.
     pub data_type: DataType,
+    /// Set if the plan has computed this expression of the other columns ahead. Such a column has no name. A predicate
+    /// reads it wherever it has that very expression.
+    pub stands_for: Option<Expr>,
 }
 
 /// Reads a rule's predicate. Predicates are data, so this happens while the run goes on.
@@ -114,9 +118,33 @@ pub trait PredicateParser: Debug + Send + Sync {
     /// The boolean expression that `text` means. Its columns are positions in `scope`.
     fn parse(&self, text: &str, scope: &Arc<[ScopeColumn]>) -> Result<Expr, EvalError>;
 
+    /// Whether `text` is known to be safe to parse without [`PredicateParser::vet`].
+    fn is_simple(&self, _text: &str, _scope: &[ScopeColumn]) -> bool {
+        false
+    }
+
     /// Makes sure that it is safe to parse all of `texts`. An error comes with the position of the text to blame.
     fn vet(&self, _texts: &[&str], _scope: &[ScopeColumn]) -> Result<(), (usize, EvalError)> {
         Ok(())
+    }
+}
+
+impl ScopeColumn {
+    /// A column of a query's `FROM`.
+    pub fn new(table: Option<String>, name: String, data_type: DataType) -> Self {
+        Self { table, name, data_type, stands_for: None }
+    }
+
+    /// The value of a fixed part of some predicates.
+    pub fn standing_for(part: Expr) -> Self {
+        Self { table: None, name: String::new(), data_type: part.data_type.clone(), stands_for: Some(part) }
+    }
+}
+
+impl RuleCall {
+    /// The parts of predicates that it gets as its last arguments.
+    pub fn fixed_parts(&self) -> impl Iterator<Item = &Expr> {
+        self.scope.iter().filter_map(|column| column.stands_for.as_ref())
     }
 }
 

@@ -68,6 +68,8 @@ pub(crate) const RULES: &[Rule] = {
         rule("push-down", Enabled, Graph(pushdown::push_down)),
         // After everything that moves nodes out of the loop, as it adds columns to the last node before the loop.
         rule("hoist-fixed-parts", Enabled, Graph(hoist::hoist_fixed_parts)),
+        // After hoisting, which leaves the fixed searches of a text just above the last join before the loop.
+        rule("search-text-early", Enabled, Graph(early_text::search_text_early)),
         // After hoisting, which turns a fixed search of a text into a cheap test of a column.
         rule("test-cheap-parts-first", Enabled, Graph(cheap_tests::test_cheap_parts_first)),
         // After the last rule that adds or moves a join which could have such keys.

@@ -20,7 +20,7 @@ use crate::{
     types::type_name,
 };
 
-/// See [`Predicates::is_simple`].
+/// See `is_simple`.
 const MAX_SIMPLE_BYTES: usize = 512;
 const MAX_SIMPLE_AMBIGUITIES: usize = 4;
 
@@ -28,22 +28,25 @@ const MAX_SIMPLE_AMBIGUITIES: usize = 4;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Predicates;
 
-impl Predicates {
+impl PredicateParser for Predicates {
     /// Whether `text` is sure to be compiled in little time and memory: it is short, and only computes with columns and
-    /// constants by operators. This lists what is known to be harmless, so whatever it overlooks is merely not simple.
-    pub fn is_simple(text: &str, scope: &[ScopeColumn]) -> bool {
-        use Keyword::{AND, BETWEEN, FALSE, IN, IS, NOT, NULL, NoKeyword, OR, TRUE};
+    /// constants, by operators and a few functions. This lists what is known to be harmless, so whatever it overlooks is
+    /// merely not simple.
+    fn is_simple(&self, text: &str, scope: &[ScopeColumn]) -> bool {
+        use Keyword::{AND, BETWEEN, FALSE, ILIKE, IN, IS, LIKE, NOT, NULL, NoKeyword, OR, TRUE};
         if text.len() > MAX_SIMPLE_BYTES {
             return false;
         }
         let Ok(tokens) = Tokenizer::new(&GenericDialect, text).tokenize() else { return false };
         // At each of these tokens the parser may try two readings of the rest, or an operand may be copied.
         let (mut ambiguities, mut follows_name) = (0, false);
-        for token in tokens.iter().filter(|token| !matches!(token, Token::Whitespace(_))) {
+        let mut tokens = tokens.iter().filter(|token| !matches!(token, Token::Whitespace(_))).peekable();
+        while let Some(token) = tokens.next() {
             let mut is_name = false;
             match token {
+                Token::Word(word) if is_simple_function(&word.value) && tokens.peek() == Some(&&Token::LParen) => {}
                 Token::Word(word) => match word.keyword {
-                    AND | OR | IS | IN | NULL | TRUE | FALSE => {}
+                    AND | OR | IS | IN | LIKE | ILIKE | NULL | TRUE | FALSE => {}
                     NOT | BETWEEN => ambiguities += 1,
                     NoKeyword => is_name = true,
                     _ if scope.iter().any(|column| column.name.eq_ignore_ascii_case(&word.value)) => {
@@ -61,15 +64,20 @@ impl Predicates {
         }
         ambiguities <= MAX_SIMPLE_AMBIGUITIES
     }
-}
 
-impl PredicateParser for Predicates {
     fn parse(&self, text: &str, scope: &Arc<[ScopeColumn]>) -> Result<Expr, EvalError> {
         with_stack_for(text.len(), || predicate(text, scope)).map_err(|sql_error| {
             let shown: String = text.chars().take(200).collect();
             EvalError::Invalid(format!("bad predicate `{shown}`: {} ({})", sql_error.cause, sql_error.hint))
         })
     }
+}
+
+/// Of constants, these give a result that is hardly larger than their arguments, in one pass.
+fn is_simple_function(name: &str) -> bool {
+    let names =
+        "lower upper length char_length character_length strpos contains starts_with ends_with left right substr";
+    names.split(' ').any(|known| known.eq_ignore_ascii_case(name))
 }
 
 fn predicate(text: &str, scope: &[ScopeColumn]) -> Result<Expr, SqlError> {

@@ -118,6 +118,7 @@ fn a_chain_of_unions_is_one_node() {
 #[test]
 fn predicates_name_the_columns_of_their_scope() {
     let column = |table: &str, name: &str| ScopeColumn {
+        stands_for: None,
         table: Some(table.into()),
         name: name.into(),
         data_type: DataType::Int64,
@@ -144,14 +145,14 @@ fn predicates_name_the_columns_of_their_scope() {
 
 #[test]
 fn only_short_predicates_of_operators_are_simple() {
-    let column = |name: &str| ScopeColumn { table: None, name: name.into(), data_type: DataType::Int64 };
+    let column = |name: &str| ScopeColumn::new(None, name.into(), DataType::Int64);
     let scope = [column("day"), column("position")];
     for simple in ["amount > 400000", "c.kind IN ('a', 'b') AND NOT day BETWEEN 1 AND 5.5", "position IS NULL"] {
-        assert!(Predicates::is_simple(simple, &scope), "{simple}");
+        assert!(Predicates.is_simple(simple, &scope), "{simple}");
     }
     let long = format!("amount{} > 1", " + 1".repeat(200));
     for other in ["f(day) > 1", "position (day) > 1", "day::INT > 1", "CASE WHEN a THEN b END", "(((((a)))))", &long] {
-        assert!(!Predicates::is_simple(other, &scope), "{other}");
+        assert!(!Predicates.is_simple(other, &scope), "{other}");
     }
 }
 

@@ -89,7 +89,7 @@ pub fn expression(text: &str) -> Expr {
 }
 
 fn rules(function: RuleFunction) -> ExprKind {
-    let column = |(name, data_type): (&str, DataType)| ScopeColumn { table: None, name: name.into(), data_type };
+    let column = |(name, data_type): (&str, DataType)| ScopeColumn::new(None, name.into(), data_type);
     let arguments = scope().into_iter().map(|(name, _)| Some(expression(name))).collect();
     ExprKind::Rules(RuleCall {
         function,

@@ -9,7 +9,7 @@ use arrow::{
     array::{Array, ArrayRef, AsArray, RecordBatch},
     datatypes::{DataType, Float64Type, Int64Type},
 };
-use baton_expr::{EvalError, PredicateParser, ScopeColumn, Sieving};
+use baton_expr::{EvalError, Expr, PredicateParser, ScopeColumn, Sieving};
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 
@@ -102,7 +102,7 @@ impl RuleCache {
         let blame = |row: usize, error: EvalError| error.within(&format!("rule {}", ids[row]));
         let new_rows = Vec::from_iter(order.iter().copied().filter(|&row| !parsed.lock().has(text(row))));
         let new_texts = Vec::from_iter(new_rows.iter().map(|&row| text(row)));
-        self.parser.vet(&new_texts, scope).map_err(|(at, error)| blame(new_rows[at], error))?;
+        self.parser.vet(&new_texts, named(scope)).map_err(|(at, error)| blame(new_rows[at], error))?;
         let predicate = |&row: &usize| self.parse(text(row), scope, &parsed).map_err(|error| blame(row, error));
         let predicates = order.iter().map(predicate).collect::<Result<Vec<_>, _>>()?;
         let still = parsed.lock().note(version, &predicates);
@@ -118,7 +118,9 @@ impl RuleCache {
         if let Some(known) = parsed.lock().get(text) {
             return Ok(known);
         }
-        let predicate = Arc::new(Predicate::new(self.parser.parse(text, scope)?, self.room.clone()));
+        let mut expression = self.parser.parse(text, &named(scope).into())?;
+        read_fixed_parts(&mut expression, scope);
+        let predicate = Arc::new(Predicate::new(expression, self.room.clone()));
         parsed.lock().insert(text.into(), predicate.clone());
         Ok(predicate)
     }
@@ -159,6 +161,19 @@ impl Parsed {
         }
         self.newer_bytes += text.len();
         self.newer.insert(text, predicate);
+    }
+}
+
+/// The columns that a predicate's text can name.
+fn named(scope: &[ScopeColumn]) -> &[ScopeColumn] {
+    &scope[..scope.partition_point(|column| column.stands_for.is_none())]
+}
+
+/// Replaces each part that the plan has computed ahead by the column that has its values.
+fn read_fixed_parts(expr: &mut Expr, scope: &[ScopeColumn]) {
+    match scope.iter().position(|column| column.stands_for.as_ref() == Some(expr)) {
+        Some(position) => *expr = Expr::column(position, expr.data_type.clone()),
+        None => expr.children_mut().into_iter().for_each(|child| read_fixed_parts(child, scope)),
     }
 }
 

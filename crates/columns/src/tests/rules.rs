@@ -28,9 +28,7 @@ fn rules(function: RuleFunction, scope: &[DataType], kept: usize, data_type: &Da
         is_newest: false,
         function,
         state: 0,
-        scope: columns()
-            .map(|(at, data_type)| ScopeColumn { table: None, name: format!("c{at}"), data_type })
-            .collect(),
+        scope: columns().map(|(at, data_type)| ScopeColumn::new(None, format!("c{at}"), data_type)).collect(),
         arguments: columns().map(|(at, data_type)| (at < kept).then(|| Expr::column(at, data_type))).collect(),
     };
     typed(ExprKind::Rules(call), data_type)

@@ -20,23 +20,42 @@ const LEAST_EFFORT: usize = Expr::CALL_EFFORT;
 const LEAST_ITERATIONS_PAST_FILTER: u64 = 20;
 
 /// Moves such parts into the nodes that run once.
-pub(crate) fn hoist_fixed_parts(mut graph: Graph) -> Graph {
+pub(crate) fn hoist_fixed_parts(graph: Graph) -> Graph {
     if graph.iterations <= 1 {
         return graph;
     }
     let nodes = graph.nodes.iter().zip(varying_nodes(&graph));
-    let is_prepared = nodes.map(|(node, varies)| !varies && node.relation.as_renaming().is_none()).collect();
-    let mut hoister = Hoister { is_prepared, extras: vec![Vec::new(); graph.nodes.len()] };
+    // A node that only picks columns is left with its reader, and so does not run once.
+    let is_target: Vec<bool> = nodes.map(|(node, varies)| !varies && node.relation.as_renaming().is_none()).collect();
+    let is_reader = is_target.iter().map(|is_target| !is_target).collect();
+    move_parts(graph, Goal { is_target, is_reader, is_wanted: |part| part.effort() >= LEAST_EFFORT })
+}
+
+/// Which fixed parts are to move, and where to.
+pub(super) struct Goal {
+    /// For each node, whether a part that comes down to it is computed from its rows.
+    pub is_target: Vec<bool>,
+    /// For each node, whether parts are taken out of its expressions.
+    pub is_reader: Vec<bool>,
+    pub is_wanted: fn(&Expr) -> bool,
+}
+
+/// Computes the largest wanted parts at the first target below their reader, and passes their values up.
+pub(super) fn move_parts(mut graph: Graph, goal: Goal) -> Graph {
+    let mut hoister = Hoister { goal, extras: vec![Vec::new(); graph.nodes.len()] };
     let mut reads_extras = vec![false; graph.nodes.len()];
     let mut rewritten = graph.nodes.clone();
     for (id, node) in rewritten.iter_mut().enumerate() {
         if let Relation::Project(input, _) | Relation::Filter(input, _) | Relation::Aggregate(input, _) = node.relation
-            && !hoister.is_prepared[id]
+            && hoister.goal.is_reader[id]
         {
             for expr in node.relation.exprs_mut() {
-                reads_extras[id] |= hoister.replace_parts(&graph, id, input, expr, true);
+                reads_extras[id] |= hoister.replace_parts(&graph, id, input, expr, Use::Certain);
             }
         }
+    }
+    if !reads_extras.contains(&true) {
+        return graph;
     }
     graph.nodes = rewritten;
 
@@ -53,32 +72,41 @@ pub(crate) fn hoist_fixed_parts(mut graph: Graph) -> Graph {
 /// A value that a node is to give after its own columns.
 #[derive(Clone, PartialEq)]
 enum Extra {
-    /// The node runs once. This is computed from its columns, for the given reader.
+    /// The node is a target. This is computed from its columns, for the given reader.
     Computed(Expr, NodeId),
     /// It passes on the extra at this position of the input at this side.
     Passed { side: usize, position: usize },
 }
 
+/// How a part is used where it is now.
+#[derive(Clone, Copy, PartialEq)]
+enum Use {
+    /// It is evaluated for every row.
+    Certain,
+    /// It may be left out for some rows.
+    Possible,
+    /// It is a rule's argument that takes the place of a text, and so is worth a column however little effort it takes.
+    InPlaceOfText,
+}
+
+impl Use {
+    fn unless(self, may_be_left_out: bool) -> Self {
+        if may_be_left_out && self == Self::Certain { Self::Possible } else { self }
+    }
+}
+
 struct Hoister {
-    /// Whether each node runs once. One that only picks columns is left with its reader, and does not count.
-    is_prepared: Vec<bool>,
+    goal: Goal,
     extras: Vec<Vec<Extra>>,
 }
 
 impl Hoister {
     /// Replaces the largest parts that can move by extras of `input`, and says whether there were any.
-    fn replace_parts(
-        &mut self,
-        graph: &Graph,
-        reader: NodeId,
-        input: NodeId,
-        expr: &mut Expr,
-        is_certain: bool,
-    ) -> bool {
+    fn replace_parts(&mut self, graph: &Graph, reader: NodeId, input: NodeId, expr: &mut Expr, used: Use) -> bool {
         if !expr.depends_on_version()
-            && expr.effort() >= LEAST_EFFORT
+            && (used == Use::InPlaceOfText || (self.goal.is_wanted)(expr))
             && !columns_of([&*expr]).is_empty()
-            && let Some(position) = self.request(graph, reader, input, expr.clone(), is_certain)
+            && let Some(position) = self.request(graph, reader, input, expr.clone(), used)
         {
             *expr = Expr::column(graph.width(input) + position, expr.data_type.clone());
             return true;
@@ -89,18 +117,26 @@ impl Hoister {
             ExprKind::Rules(_) | ExprKind::Try(_) | ExprKind::ErrorOf(..) => 0,
             _ => usize::MAX,
         };
-        let mut has_changed = false;
-        for (position, child) in expr.children_mut().into_iter().enumerate() {
-            has_changed |= self.replace_parts(graph, reader, input, child, is_certain && position < certain_children);
+        let fixed_parts = if let ExprKind::Rules(call) = &expr.kind { call.fixed_parts().count() } else { 0 };
+        let (children, mut has_changed) = (expr.children_mut(), false);
+        let first_fixed_part = children.len() - fixed_parts;
+        for (position, child) in children.into_iter().enumerate() {
+            let used = match used {
+                _ if position >= first_fixed_part && child.as_column().is_none() => Use::InPlaceOfText,
+                Use::InPlaceOfText => Use::Possible,
+                used => used.unless(position >= certain_children),
+            };
+            has_changed |= self.replace_parts(graph, reader, input, child, used);
         }
         has_changed
     }
 
     /// Has `node` give the value of `expr` as an extra, if it can be computed once. Gives its position among the
-    /// extras. `is_certain` says that it is now evaluated for each of the node's rows.
-    fn request(&mut self, graph: &Graph, reader: NodeId, node: NodeId, expr: Expr, is_certain: bool) -> Option<usize> {
-        let extra = if !self.is_prepared[node] {
+    /// extras.
+    fn request(&mut self, graph: &Graph, reader: NodeId, node: NodeId, expr: Expr, used: Use) -> Option<usize> {
+        let extra = if !self.goal.is_target[node] {
             if let Relation::Filter(_, condition) = &graph.nodes[node].relation
+                && used != Use::InPlaceOfText
                 && !is_worth_all_rows(graph, &expr, condition)
             {
                 return None;
@@ -109,9 +145,9 @@ impl Hoister {
             let keeps_rows = keeps_rows_at_first(graph, node, side);
             Extra::Passed {
                 side,
-                position: self.request(graph, reader, input, exprs.pop()?, is_certain && keeps_rows)?,
+                position: self.request(graph, reader, input, exprs.pop()?, used.unless(!keeps_rows))?,
             }
-        } else if is_certain || !expr.can_fail() {
+        } else if used == Use::Certain || !expr.can_fail() {
             let known =
                 self.extras[node].iter().find(|extra| matches!(extra, Extra::Computed(known, _) if *known == expr));
             known.cloned().unwrap_or(Extra::Computed(expr, reader))
@@ -135,12 +171,12 @@ impl Hoister {
         wide_inputs: &[NodeId],
         reads_extras: bool,
     ) -> (NodeId, NodeId) {
-        if self.is_prepared[old] && !self.extras[old].is_empty() {
+        if self.goal.is_target[old] && !self.extras[old].is_empty() {
             let narrow = graph.add(node.clone());
             // One at a time, so that each error names its own step.
             let wide = self.extras[old].iter().fold(narrow, |wide, extra| match extra {
                 Extra::Computed(expr, reader) => append(graph, &originals[*reader], wide, std::slice::from_ref(expr)),
-                Extra::Passed { .. } => unreachable!("a node that runs once computes its extras"),
+                Extra::Passed { .. } => unreachable!("a target computes its extras"),
             });
             // All readers go by way of the wide node, so that they share one prepared table.
             return (cut_back(graph, &node, wide), wide);
@@ -164,7 +200,7 @@ impl Hoister {
         let of_left = self.extras[originals[old].relation.inputs()[0]].len();
         let position = |extra: &Extra| match extra {
             Extra::Passed { side, position } => own + side * of_left + position,
-            Extra::Computed(..) => unreachable!("a node that varies passes its extras on"),
+            Extra::Computed(..) => unreachable!("any other node passes its extras on"),
         };
         let picked: Vec<usize> = (0..own).chain(self.extras[old].iter().map(position)).collect();
         let relation = Relation::Project(all, picked.iter().map(|column| graph.column(all, *column)).collect());

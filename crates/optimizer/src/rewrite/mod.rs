@@ -8,6 +8,7 @@ pub(crate) mod cheap_tests;
 pub(crate) mod constant_keys;
 mod descent;
 pub(crate) mod distinct;
+pub(crate) mod early_text;
 pub(crate) mod errors;
 pub(crate) mod gates;
 pub(crate) mod hoist;

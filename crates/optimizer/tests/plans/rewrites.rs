@@ -172,6 +172,36 @@ fn only_the_columns_that_rules_mention_are_read_until_a_rule_proves_that_wrong()
 }
 
 #[test]
+fn a_text_that_rules_test_in_fixed_ways_is_not_kept() {
+    let keeps_notes = |predicate: &str| {
+        let workflow = format!(
+            "name: test\ninputs: {{claims: claims/}}\nloop: {{iterations: 5}}\nstate:\n  rules:\n    \
+             start: SELECT 1 AS rule_id, {predicate} AS predicate, 1 AS weight FROM (VALUES ('7')) AS t(x)\n\
+             steps:\n  out: SELECT sum(rule_score(rules)) AS total FROM claims\nsinks:\n  out: {{from: out}}\n"
+        );
+        let plan = plan(compile(&workflow, 1000), sizing(2));
+        plan.tables.iter().any(|table| table.schema.index_of("notes").is_ok())
+    };
+    for fixed in [
+        "'notes LIKE ''%police%'''",
+        "'lower(notes) NOT LIKE ''%a%'' AND day > ' || x",
+        "'day > ' || x || ' OR notes IS NULL'",
+        "'length(notes) > ' || x",
+    ] {
+        assert!(!keeps_notes(fixed), "{fixed}");
+    }
+    for other in [
+        "'notes LIKE ''%' || x || '%'''",
+        "'notes > ' || x",
+        "'notes = channel'",
+        "'CAST(notes AS INT) > 1'",
+        "replace('notes LIKE ''%?%''', '?', x)",
+    ] {
+        assert!(keeps_notes(other), "{other}");
+    }
+}
+
+#[test]
 fn prepared_tables_are_known_by_their_rows_alone() {
     let kept = |text: &str| -> Vec<u128> {
         let plan = usual_plan(text);
@@ -189,7 +219,8 @@ fn prepared_tables_are_known_by_their_rows_alone() {
     assert_eq!(shared_with_calibrate("400 AS cutoff", "450 AS cutoff"), (4, 4));
     assert_eq!(shared_with_calibrate("400 AS cutoff FROM claims", "400 AS cutoff FROM claims WHERE day = 1"), (3, 4));
     assert_eq!(shared_with_calibrate("least(99,", "least(98,"), (3, 4));
-    assert_eq!(shared_with_calibrate("JOIN providers v", "LEFT JOIN providers v"), (3, 4));
+    // The providers differ too: the rules' test of `specialty` is computed below an inner join only.
+    assert_eq!(shared_with_calibrate("JOIN providers v", "LEFT JOIN providers v"), (2, 4));
 }
 
 #[test]

@@ -31,6 +31,10 @@ const OPTIONAL: &[(&str, &str)] = &[
     ("push-down", "out: SELECT holder_age, cutoff FROM claims JOIN bar USING (region) JOIN policies USING (policy_id)"),
     ("hoist-fixed-parts", "out: SELECT cutoff + amount_cents / 7 AS x FROM claims JOIN bar USING (region)"),
     (
+        "search-text-early",
+        "out: SELECT holder_age + $iteration AS x, notes LIKE '%police%' AS y FROM claims JOIN policies USING (policy_id)",
+    ),
+    (
         "test-cheap-parts-first",
         "out: SELECT claim_id FROM claims WHERE notes LIKE '%' || $iteration AND day > $iteration",
     ),

@@ -109,7 +109,7 @@ impl Lowered {
         }
         let from = self.scope.from.as_deref().unwrap_or_default().iter();
         let others = from.filter(|(column, _)| column.table.is_some() || column.name != name).cloned();
-        let unqualified = ScopeColumn { table: None, name: name.clone(), data_type: merged[0].data_type.clone() };
+        let unqualified = ScopeColumn::new(None, name.clone(), merged[0].data_type.clone());
         self.scope.from = Some(others.chain([(unqualified, merged[0].clone())]).collect());
     }
 }

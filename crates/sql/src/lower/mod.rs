@@ -103,7 +103,7 @@ impl Lowered {
     fn table(rel: Rel, schema: DFSchemaRef, columns: Vec<Column>) -> Self {
         let from = schema.iter().zip(&columns).map(|((table, field), column)| {
             let (table, data_type) = (table.map(|table| table.table().to_owned()), column.data_type.clone());
-            (ScopeColumn { table, name: field.name().clone(), data_type }, column.clone())
+            (ScopeColumn::new(table, field.name().clone(), data_type), column.clone())
         });
         let from = Some(from.collect());
         Self { rel, scope: Scope { schema, columns, from }, order: vec![] }

@@ -39,8 +39,12 @@ impl PredicateParser for VettedPredicates {
         Predicates.parse(text, scope)
     }
 
+    fn is_simple(&self, text: &str, scope: &[ScopeColumn]) -> bool {
+        Predicates.is_simple(text, scope)
+    }
+
     fn vet(&self, texts: &[&str], scope: &[ScopeColumn]) -> Result<(), (usize, EvalError)> {
-        let doubtful = Vec::from_iter((0..texts.len()).filter(|&at| !Predicates::is_simple(texts[at], scope)));
+        let doubtful = Vec::from_iter((0..texts.len()).filter(|&at| !self.is_simple(texts[at], scope)));
         if doubtful.is_empty() || !baton_sandbox::is_available() {
             return Ok(());
         }
@@ -71,11 +75,8 @@ impl NewPredicates {
     /// Does what the worker will: it keeps them all in memory, and stops at the first that is bad.
     pub fn compile(self) {
         let schema = ipc::decode(&self.columns).expect("this same program has encoded it").schema();
-        let column = |(field, table): (&Arc<Field>, _)| ScopeColumn {
-            table,
-            name: field.name().clone(),
-            data_type: field.data_type().clone(),
-        };
+        let column =
+            |(field, table): (&Arc<Field>, _)| ScopeColumn::new(table, field.name().clone(), field.data_type().clone());
         let scope = schema.fields().iter().zip(self.tables).map(column).collect();
         let parse = |(at, text): (usize, &String)| {
             report_progress(&codec::encode(&at));
