@@ -65,15 +65,20 @@ about four minutes. Each story also ran with 300 new seeds. No seed gave a wrong
 
 Five of the second sweep's failures were the check's own mistake: it waited for the status of a run that had been deleted
 (b691905). Five pass since 57a3d72, the fix to enrolment that is described above, though only two of those were traced to it.
-Two still fail at afb6dde, and no third sweep has been run.
+The last two took longer to understand. Each is now a test in `crates/sim/tests/seeds.rs`.
 
-- **304175.** Two of three machines lose their disks, and the third is then cut off in one direction for good. The two take a
-  run from each other every 5 s, and save nothing. We think that they cannot become witnesses without the third, and that
-  `Lease::write` holds its lock while it waits for witnesses, so that the coordinator's heartbeats stop. That is from reading
-  the code, and has not been confirmed. At the least the run should pause and say why.
-- **5000020027.** A machine that is cut off every 3 s makes the run take 184 s, against 86 s if it stays dead, where twice is
-  the limit. Only one epoch is lost. After it the run has the same number of workers but another coordinator, and we have not
-  found why it is slower.
+- **304175.** Two of three machines lose their disks, and the third is then cut off for good. The two took a run from each other
+  every 5 s, and saved nothing. They cannot become witnesses without the third, which might come back to an emptied catalog and
+  recover it without knowing of them. So a new run must wait. But its coordinator waited while it held the lock on the run's
+  record, so it stopped renewing its lease, and gave no reason. It now waits outside the lock, and the run pauses and says why.
+  Only `baton forget` can end that wait. The simulated operator did not know this case, and now gives that command when the
+  machine that is away is the last one with a witness's disk.
+- **5000020027.** A machine that is cut off every 3 s made the run take 184 s, against 86 s if it stayed dead, where twice is
+  the limit. Only one epoch was lost, but another worker took over. Our first guess was that it had fewer threads, and we made
+  the stronger worker take over. That changed nothing: it had more. The trace then showed one edge falling 80 s behind. The new
+  coordinator owned half of the rows, and its rows to itself were cut into slices, each of which was charged for the whole
+  dictionary that they share: 197 bytes, where the same rows from another worker cost 49. With the simulator's window of 64 bytes,
+  that halved the channel's speed. A slice is now charged its part of the batch, and the run takes 109 s.
 
 ## The checks can fail
 

@@ -70,13 +70,7 @@ impl Lease {
             }
             change(&mut record);
             record.enforce(&self.service.quota);
-            // Rows may be delivered as soon as they are saved, so from then on the run must never be accepted anew.
-            let before = entry.record.as_ref().filter(|before| before.saved.is_none() && record.saved.is_some());
-            if let Some(before) = before
-                && registry.confirm(before).await.is_err()
-            {
-                sleep(RETRY).await;
-            } else if let Ok(Some(written)) = registry.swap(&entry, record.clone()).await {
+            if let Ok(Some(written)) = registry.swap(&entry, record.clone()).await {
                 *self.record.lock() = written.record.clone().unwrap_or(record);
                 (*entry, *self.counted_to.lock()) = (written, now);
                 return Ok(());
@@ -95,6 +89,16 @@ impl Lease {
                 }
             }
         }
+    }
+
+    /// Returns once the run's record is on two witnesses. Meanwhile `obstacle` says why it is not. No write waits for
+    /// this, so the lease is still renewed.
+    pub async fn confirm(&self, obstacle: &Mutex<Option<String>>) {
+        while let Err(cause) = self.service.registry.confirm(&self.record()).await {
+            *obstacle.lock() = Some(cause.to_string());
+            sleep(RETRY).await;
+        }
+        *obstacle.lock() = None;
     }
 
     /// A coordinator that alone has lost the catalog would otherwise keep its reservation and its worker group's memory

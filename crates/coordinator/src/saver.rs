@@ -94,6 +94,10 @@ impl<'a> Saver<'a> {
 
     async fn commit(&self, saved: Option<Saved>, ending: Option<&Ending>) -> Result<(), Deposed> {
         let before = self.lease.record().saved_version();
+        // Rows may be delivered as soon as they are saved, so from then on the run must never be accepted anew.
+        if before == 0 && saved.is_some() {
+            self.lease.confirm(&self.loop_end.obstacle).await;
+        }
         let Lease { service, run, epoch, .. } = self.lease;
         let error_file = match ending {
             Some(Ending::Failed(failure)) => Some(

@@ -77,9 +77,9 @@ pub async fn forget_lost_workers(cluster: Arc<Cluster>) {
             waiting_since = world.now();
         } else if world.now() > waiting_since + OPERATOR_DELAY {
             let (nodes, count) = (cluster.nodes(), world.drives.lock().len());
-            for node in
-                (0..count).filter(|&node| !nodes.contains(&node) || (!is_recovered && is_second_loss(&cluster, node)))
-            {
+            let is_in_the_way =
+                |node| (!is_recovered && is_second_loss(&cluster, node)) || is_last_witness(&cluster, node);
+            for node in (0..count).filter(|&node| !nodes.contains(&node) || is_in_the_way(node)) {
                 let forget = async move |worker: Worker| worker.forget(&name(node)).await;
                 if let Some(Ok(())) = ask(&cluster, world.chance.pick(&nodes), forget).await {
                     world.count("workers that an operator declared gone");
@@ -97,4 +97,11 @@ fn is_second_loss(cluster: &Cluster, node: NodeId) -> bool {
     // Either end of a broken path may be the one that is not heard.
     let is_away = machine == victim || fault == Fault::BrokenPath;
     is_away && cluster.machines_with_new_disks().iter().any(|&other| other != machine)
+}
+
+/// Whether this node is away for as long as the runs last, while every other machine has an empty disk. None of those
+/// can become a witness, because this one might come back to an emptied catalog and recover it without knowing of them.
+fn is_last_witness(cluster: &Cluster, node: NodeId) -> bool {
+    let (machine, blank) = (cluster.machine(node), cluster.machines_with_new_disks());
+    is_second_loss(cluster, node) && cluster.machines().iter().all(|other| *other == machine || blank.contains(other))
 }

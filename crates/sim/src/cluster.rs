@@ -87,9 +87,9 @@ impl Cluster {
             return;
         }
         state.lives += 1;
-        tracing::info!("w{node} starts on m{}", state.machine);
         let process = Process::start(&self.world, ProcessId { node, life: state.lives }, state.machine, &address(node));
         let machine = format!("m{}", state.machine);
+        tracing::info!(threads = baton_host::Runtime::threads(&*process), "w{node} starts on {machine}");
         let budgets = if *self.has_little_memory.lock() { [64 << 10; 3] } else { [64 << 10, 1 << 30, 1 << 30] };
         let config = Config {
             name: name(node),

@@ -69,3 +69,13 @@ fn a_seed_gives_the_same_history_twice() {
 fn new_workers_enrol_though_one_that_knows_of_them_has_since_been_isolated() {
     assert_eq!(simulate(303_712).violation, None);
 }
+
+#[test]
+fn a_run_that_waits_for_witnesses_pauses_and_keeps_its_coordinator() {
+    assert_eq!(simulate(304_175).violation, None);
+}
+
+#[test]
+fn a_coordinators_own_rows_take_no_more_credit_than_they_take_memory() {
+    assert_eq!(simulate(5_000_020_027).violation, None);
+}

@@ -160,11 +160,13 @@ impl Topology {
             let to = receivers.next().expect("a local edge has one receiver");
             return parcels.push(Parcel { edge, to, data: Data { part, bytes: 0, rows: Rows::Batch(batch) } });
         }
+        // Slices share their buffers, a dictionary above all, so each is charged only its part of the whole.
+        let (whole_bytes, whole_rows) = (batch.bytes(), batch.rows().max(1));
         for batch in slices(batch, MAX_FRAME_BYTES.min(self.windows[edge] / 2)) {
             let mut encoded = None;
             for to in receivers.clone() {
                 let (bytes, rows) = if to == self.rank {
-                    (batch.bytes(), Rows::Batch(batch.clone()))
+                    ((whole_bytes * batch.rows()).div_ceil(whole_rows), Rows::Batch(batch.clone()))
                 } else {
                     let encoded = encoded.get_or_insert_with(|| batch.encode());
                     (encoded.len(), Rows::Encoded(encoded.clone()))
