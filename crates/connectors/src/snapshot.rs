@@ -21,7 +21,7 @@ pub(crate) const ITERATION: &str = "{iteration}";
 pub struct Snapshot {
     /// Its files, by name.
     pub files: Vec<File>,
-    /// How many rows they have.
+    /// How many rows they have. For a batch of a synthetic stream this is an estimate.
     pub rows: u64,
     /// For each column, about the most different values that it has, if the files show that. It may be empty.
     pub variety: Vec<Option<u64>>,

@@ -8,7 +8,7 @@ use arrow::{
 };
 
 use crate::{
-    DAYS, OFFICES, Spec, Table,
+    DAYS, Spec, Table,
     draw::{Draw, exp2, log2, scale},
     tables::{crooked, ints, longs, tenure, words},
 };
@@ -141,10 +141,4 @@ impl<'a> Claims<'a> {
 pub(crate) fn day(seed: u64) -> impl Fn(i64) -> i64 {
     let draw = Draw::new(seed, 5);
     move |claim| 1 + draw.below(DAYS, claim)
-}
-
-/// The office that took a claim.
-pub(crate) fn office(seed: u64) -> impl Fn(i64) -> usize {
-    let draw = Draw::new(seed, 40);
-    move |claim| (draw.below(OFFICES + 19, claim) - 19).max(0) as usize
 }

@@ -15,12 +15,10 @@ use parquet::{
 };
 use rayon::prelude::*;
 
-use crate::{DAYS, OFFICES, Spec, Table, claims};
+use crate::{DAYS, OFFICES, Spec, StreamBatch, Table};
 
 const ROWS_PER_FILE: u64 = 500_000;
 const ROWS_PER_GROUP: usize = 125_000;
-/// Smaller, because a thread holds an unfinished row group of every office.
-const ROWS_PER_OFFICE_GROUP: usize = 16_384;
 const ROWS_PER_BATCH: usize = 8192;
 /// Columns with so many values that a dictionary only costs time.
 const PLAIN_COLUMNS: [&str; 5] = ["claim_id", "policy_id", "amount_cents", "premium_cents", "notes"];
@@ -62,46 +60,35 @@ pub fn write(dir: &Path, spec: &Spec) -> Result<Summary, WriteError> {
         parts.extend((0..count).map(|part| (table, part)));
     }
     let days = if spec.streams { DAYS } else { 0 };
+    let of_day = |day| (0..OFFICES).map(Some).chain([None]).map(move |office| StreamBatch { day, office });
+    let batches = Vec::from_iter((1..=days).flat_map(of_day));
     let tables = parts.par_iter().with_max_len(1).map(|&(table, part)| write_part(dir, spec, table, part));
-    let streams = (0..days as usize).into_par_iter().with_max_len(1).map(|day| write_day(dir, spec, day as i64 + 1));
+    let streams = batches.par_iter().with_max_len(1).map(|&batch| write_batch(dir, spec, batch));
     let bytes = tables.chain(streams).sum::<Result<u64, WriteError>>()?;
     let [claims, policies, providers] = Table::ALL.map(|table| table.row_count(spec));
-    Ok(Summary { claims, policies, providers, files: parts.len() as u64 + days * (1 + OFFICES), bytes })
+    Ok(Summary { claims, policies, providers, files: (parts.len() + batches.len()) as u64, bytes })
 }
 
 fn write_part(dir: &Path, spec: &Spec, table: Table, part: u64) -> Result<u64, WriteError> {
-    let mut file = TableFile::create(dir.join(table.name()), part, spec, table, ROWS_PER_GROUP)?;
+    let mut file = TableFile::create(dir.join(table.name()), part, spec, table)?;
     let first = part * ROWS_PER_FILE;
     (first..table.row_count(spec).min(first + ROWS_PER_FILE)).try_for_each(|id| file.push(id as i64))?;
     file.finish()
 }
 
-/// Finding a day's claims takes one hash for each claim of any day, which is less than sorting them would.
-fn write_day(dir: &Path, spec: &Spec, day: i64) -> Result<u64, WriteError> {
-    let create = |folder: String, group| TableFile::create(dir.join(folder), 0, spec, Table::Claims, group);
-    let mut whole_day = create(format!("days/{day}"), ROWS_PER_GROUP)?;
-    let mut offices = (0..OFFICES)
-        .map(|office| create(format!("offices/{office}/{day}"), ROWS_PER_OFFICE_GROUP))
-        .collect::<Result<Vec<_>, _>>()?;
-    let (day_of, office_of) = (claims::day(spec.seed), claims::office(spec.seed));
-    for id in (0..spec.claims as i64).filter(|&id| day_of(id) == day) {
-        whole_day.push(id)?;
-        offices[office_of(id)].push(id)?;
-    }
-    let finish = |file: TableFile| {
-        let path = file.path.with_file_name("_SUCCESS");
-        let bytes = file.finish()?;
-        fs::write(&path, "").map(|()| bytes).map_err(|cause| WriteError { path, cause })
-    };
-    offices.into_iter().chain([whole_day]).map(finish).sum()
+fn write_batch(dir: &Path, spec: &Spec, batch: StreamBatch) -> Result<u64, WriteError> {
+    let mut file = TableFile::create(dir.join(batch.folder()), 0, spec, Table::Claims)?;
+    batch.select(spec, 0..spec.claims as i64).try_for_each(|id| file.push(id))?;
+    let path = file.path.with_file_name("_SUCCESS");
+    let bytes = file.finish()?;
+    fs::write(&path, "").map(|()| bytes).map_err(|cause| WriteError { path, cause })
 }
 
 fn part_name(part: u64) -> String {
     format!("part-{part:05}.parquet")
 }
 
-/// A file being written, under a hidden name. It holds no descriptor between writes, as thousands are under way at
-/// once.
+/// A file being written, under a hidden name.
 struct TableFile {
     path: PathBuf,
     hidden: PathBuf,
@@ -113,14 +100,14 @@ struct TableFile {
 }
 
 impl TableFile {
-    fn create(folder: PathBuf, part: u64, spec: &Spec, table: Table, group_rows: usize) -> Result<Self, WriteError> {
+    fn create(folder: PathBuf, part: u64, spec: &Spec, table: Table) -> Result<Self, WriteError> {
         let (path, hidden) = (folder.join(part_name(part)), folder.join(format!(".{}", part_name(part))));
         let created = fs::create_dir_all(&folder).and_then(|()| fs::write(&hidden, ""));
         created.map_err(|cause| WriteError { path: path.clone(), cause })?;
         let mut properties = WriterProperties::builder()
             .set_compression(Compression::SNAPPY)
             .set_statistics_enabled(EnabledStatistics::Chunk)
-            .set_max_row_group_row_count(Some(group_rows));
+            .set_max_row_group_row_count(Some(ROWS_PER_GROUP));
         for column in PLAIN_COLUMNS {
             properties = properties.set_column_dictionary_enabled(column.into(), false);
         }

@@ -6,9 +6,11 @@
 mod claims;
 mod draw;
 mod files;
+mod streams;
 mod tables;
 
 pub use files::{Summary, WriteError, write};
+pub use streams::StreamBatch;
 pub use tables::Table;
 
 /// How many days the claims are spread over. The first is day 1.

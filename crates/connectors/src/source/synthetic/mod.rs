@@ -1,9 +1,7 @@
-//! The claims tables without files: the rows that `baton gen` would write, made when they are read.
-
-use std::ops::Range;
+//! The claims tables and streams without files: the rows that `baton gen` would write, made when they are read.
 
 use arrow::array::RecordBatch;
-use baton_datagen::{Spec, Table};
+use baton_datagen::{Spec, StreamBatch, Table};
 
 use super::{Decoder, Source, Survey, Wanted};
 use crate::{
@@ -11,6 +9,7 @@ use crate::{
     error::Result,
     file::{Layout, Revision},
     root::inside,
+    snapshot::ITERATION,
     split::{Piece, scale},
     store::Store,
 };
@@ -42,27 +41,35 @@ fn parse_settings(settings: &str) -> Option<Spec> {
 }
 
 impl Source for Synthetic {
-    /// A table is one file, of about the size that it has in Parquet, so that splits of a size hold as many rows.
+    /// A table or a batch is one file, of about the size that it has in Parquet, so that splits of a size hold as many
+    /// rows.
     fn list(&self, path: &str) -> Result<Vec<File>> {
-        let path = inside(path)?;
-        let table = table_at(&path)?;
-        let bytes = table.row_count(&self.0) * if table == Table::Claims { 54 } else { 12 };
+        let path = inside(&path.replace(ITERATION, "1"))?;
+        let contents = Contents::at(&path)?;
+        let row_bytes = if contents.table == Table::Claims { 54 } else { 12 };
+        let bytes = contents.rows(&self.0).max(1) * row_bytes;
         Ok(vec![File { path, bytes, revision: Revision::Synthetic, layout: Layout::Rows }])
     }
 
-    fn list_batch(&self, path: &str, _: u64) -> Result<Option<Vec<File>>> {
-        Err(InputError::path(path, "is a stream, and synthetic data has none"))
+    /// Every day has arrived, and no batch ever comes after the last.
+    fn list_batch(&self, path: &str, iteration: u64) -> Result<Option<Vec<File>>> {
+        let folder = inside(&path.replace(ITERATION, &iteration.to_string()))?;
+        StreamBatch::in_folder(&folder).map(|_| self.list(&folder)).transpose()
     }
 
     fn survey(&self, path: &str, _: &mut [File]) -> Result<Survey> {
-        let table = table_at(&inside(path)?)?;
-        Ok(Survey { schema: table.schema(), rows: table.row_count(&self.0), variety: Vec::new() })
+        let contents = Contents::at(&inside(&path.replace(ITERATION, "1"))?)?;
+        Ok(Survey { schema: contents.table.schema(), rows: contents.rows(&self.0), variety: Vec::new() })
     }
 
     fn decode(&self, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {
-        let table = table_at(&piece.file.path)?;
+        let Contents { table, batch } = Contents::at(&piece.file.path)?;
         let id_at = |offset| scale(table.row_count(&self.0), offset, piece.file.bytes) as i64;
-        Ok(Box::new(Rows { spec: self.0, table, ids: id_at(piece.start)..id_at(piece.end), wanted }))
+        let range = id_at(piece.start)..id_at(piece.end);
+        Ok(match batch {
+            Some(batch) => Box::new(Rows { spec: self.0, table, ids: batch.select(&self.0, range), wanted }),
+            None => Box::new(Rows { spec: self.0, table, ids: range, wanted }),
+        })
     }
 
     fn store(&self) -> Option<&dyn Store> {
@@ -70,20 +77,34 @@ impl Source for Synthetic {
     }
 }
 
-fn table_at(path: &str) -> Result<Table> {
-    let table = Table::ALL.into_iter().find(|table| table.name() == path);
-    table.ok_or_else(|| InputError::path(path, "is not in synthetic data, which has claims/, policies/ and providers/"))
+/// What a path stands for: a table, or those of its rows that are in one batch of a stream.
+struct Contents {
+    table: Table,
+    batch: Option<StreamBatch>,
+}
+
+impl Contents {
+    fn at(path: &str) -> Result<Self> {
+        let batch = StreamBatch::in_folder(path);
+        let table = Table::ALL.into_iter().find(|table| table.name() == path).or(batch.map(|_| Table::Claims));
+        let absent = "is not in synthetic data, which has claims/, policies/, providers/, days/D/ and offices/K/D/";
+        Ok(Self { table: table.ok_or_else(|| InputError::path(path, absent))?, batch })
+    }
+
+    fn rows(&self, spec: &Spec) -> u64 {
+        self.batch.map_or(self.table.row_count(spec), |batch| batch.expected_rows(spec))
+    }
 }
 
 /// The rows of one piece.
-struct Rows {
+struct Rows<Ids> {
     spec: Spec,
     table: Table,
-    ids: Range<i64>,
+    ids: Ids,
     wanted: Wanted,
 }
 
-impl Decoder for Rows {
+impl<Ids: Iterator<Item = i64> + Send> Decoder for Rows<Ids> {
     fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
         let ids: Vec<i64> = self.ids.by_ref().take(self.wanted.batch_rows).collect();
         Ok((!ids.is_empty()).then(|| self.table.rows(&self.spec, &ids, &self.wanted.columns)))
