@@ -7,11 +7,13 @@ import statistics
 import subprocess
 import sys
 import tempfile
-import time
 from pathlib import Path
+
+from processor_time import run_timed
 
 ROOT = Path(__file__).resolve().parent.parent
 CACHE = Path(os.environ.get("BATON_BENCH_CACHE", ROOT / ".cache/bench"))
+WORKFLOW_FOLDERS = ("examples", "bench/workflows", "bench/workflows/variants")
 sys.path.insert(0, str(ROOT / "tests"))
 
 try:
@@ -49,7 +51,7 @@ class Bench:
 
     def __init__(self, options):
         self.options = options
-        named = (ROOT / folder / f"{options.workflow}.yaml" for folder in ("examples", "bench/workflows"))
+        named = (ROOT / folder / f"{options.workflow}.yaml" for folder in WORKFLOW_FOLDERS)
         self.workflow = next((file for file in named if file.exists()), Path(options.workflow))
         text = self.workflow.read_text()
         workflow = oracle.Workflow.parse(text)
@@ -65,19 +67,18 @@ class Bench:
         workflow = oracle.Workflow.parse(text)
         return made_once(CACHE / f"answer-{self.workflow.stem}-{key}", lambda out: oracle.run(workflow, self.data, out))
 
-    def time(self, program, *options):
+    def time(self, program, *options, reads_workflow=True):
         """Runs `program FILE --data ROOT --out DIR options`, and checks its answer.
 
-        Returns the seconds that the whole command took, and what it printed.
+        Returns the seconds that the whole command took, and what it printed. It leaves `processor_seconds` set.
         """
         with tempfile.TemporaryDirectory(dir=CACHE) as scratch:
             out = Path(scratch, "out")
-            command = [str(word) for word in (*program, self.workflow, "--data", self.data, "--out", out, *options)]
+            file = [self.workflow] if reads_workflow else []
+            command = [str(word) for word in (*program, *file, "--data", self.data, "--out", out, *options)]
             everywhere = os.sched_getaffinity(0)
             os.sched_setaffinity(0, self.cores)
-            began = time.perf_counter()
-            done = subprocess.run(command, capture_output=True, text=True)
-            seconds = time.perf_counter() - began
+            done, seconds, self.processor_seconds = run_timed(command)
             os.sched_setaffinity(0, everywhere)
             if done.returncode != 0:
                 sys.exit(f"{' '.join(command)} failed:\n{done.stderr[-3000:]}")
