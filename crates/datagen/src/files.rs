@@ -49,6 +49,11 @@ pub struct WriteError {
 /// Writes `claims/`, `policies/` and `providers/` in `dir`, and the streams if they are asked for. Files of an earlier
 /// call are replaced. It uses every core, and memory that does not grow with the data.
 pub fn write(dir: &Path, spec: &Spec) -> Result<Summary, WriteError> {
+    write_slice(dir, spec, 0, 1)
+}
+
+/// As [`write`], but only every `slices`th file, from number `slice` on. So several machines can share the work.
+pub fn write_slice(dir: &Path, spec: &Spec, slice: usize, slices: usize) -> Result<Summary, WriteError> {
     let mut parts = Vec::new();
     for table in Table::ALL {
         let count = table.row_count(spec).div_ceil(ROWS_PER_FILE).max(1);
@@ -61,7 +66,8 @@ pub fn write(dir: &Path, spec: &Spec) -> Result<Summary, WriteError> {
     }
     let days = if spec.streams { DAYS } else { 0 };
     let of_day = |day| (0..OFFICES).map(Some).chain([None]).map(move |office| StreamBatch { day, office });
-    let batches = Vec::from_iter((1..=days).flat_map(of_day));
+    let batches = Vec::from_iter((1..=days).flat_map(of_day).skip(slice).step_by(slices));
+    let parts = Vec::from_iter(parts.into_iter().skip(slice).step_by(slices));
     let tables = parts.par_iter().with_max_len(1).map(|&(table, part)| write_part(dir, spec, table, part));
     let streams = batches.par_iter().with_max_len(1).map(|&batch| write_batch(dir, spec, batch));
     let bytes = tables.chain(streams).sum::<Result<u64, WriteError>>()?;

@@ -9,7 +9,7 @@ mod files;
 mod streams;
 mod tables;
 
-pub use files::{Summary, WriteError, write};
+pub use files::{Summary, WriteError, write, write_slice};
 pub use streams::StreamBatch;
 pub use tables::Table;
 

@@ -81,3 +81,13 @@ fn each_stream_holds_every_claim_once() {
     assert_eq!(all, ids(&dir.join("claims")));
     assert!((15..27).contains(&(by_office[0] / by_office[1])));
 }
+
+#[test]
+fn slices_make_up_the_whole() {
+    let (whole, sliced) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let spec = Spec { claims: 1000, seed: 1, streams: true };
+    let whole = write(whole.path(), &spec).unwrap();
+    let slices = [0, 1, 2].map(|slice| baton_datagen::write_slice(sliced.path(), &spec, slice, 3).unwrap());
+    assert_eq!(slices.iter().map(|slice| slice.files).sum::<u64>(), whole.files);
+    assert_eq!(slices.iter().map(|slice| slice.bytes).sum::<u64>(), whole.bytes);
+}
