@@ -25,6 +25,8 @@ pub struct Snapshot {
     pub rows: u64,
     /// For each column, about the most different values that it has, if the files show that. It may be empty.
     pub variety: Vec<Option<u64>>,
+    /// The columns of integers that its files seem to be sorted by.
+    pub sorted_columns: Vec<usize>,
     /// Tells these files from any others, by their paths and contents.
     pub fingerprint: u128,
     #[serde(with = "as_flatbuffer")]
@@ -71,7 +73,7 @@ pub fn digest(root: &str, files: &[File], block_bytes: u64) -> Result<Vec<File>,
 /// Finds the columns and rows of an input whose `files` have their digests. Every Parquet footer is read, and all of a
 /// CSV file.
 pub fn survey(root: &str, path: &str, mut files: Vec<File>) -> Result<Snapshot, InputError> {
-    let Survey { schema, rows, variety } = source::open(root)?.survey(path, &mut files)?;
+    let Survey { schema, rows, variety, sorted_columns } = source::open(root)?.survey(path, &mut files)?;
     // A column that no file gives a type is text, which any later value of a CSV stream fits.
     let typed = |field: &Arc<Field>| match field.data_type() {
         DataType::Null => Arc::new(Field::new(field.name(), DataType::Utf8, true)),
@@ -80,7 +82,7 @@ pub fn survey(root: &str, path: &str, mut files: Vec<File>) -> Result<Snapshot, 
     let schema = Arc::new(Schema::new(schema.fields().iter().map(typed).collect::<Vec<_>>()));
     let mut hasher = Xxh3::new();
     (root, path.contains(ITERATION).then_some(path), &files).hash(&mut hasher);
-    Ok(Snapshot { files, rows, variety, fingerprint: hasher.digest128(), schema })
+    Ok(Snapshot { files, rows, variety, sorted_columns, fingerprint: hasher.digest128(), schema })
 }
 
 /// A schema in Arrow's own encoding, which holds any type.

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use baton_plan::{Edge, Placement, Plan, Role, Route, Scope, Source, StageId, TableId, Target};
+use baton_plan::{Edge, Placement, Plan, Role, Route, Scope, Source, Stage, StageId, TableId, Target};
 use baton_protocol::{
     Digest, Rank,
     balance::{Job, balance},
@@ -15,6 +15,8 @@ use baton_submission::Submission;
 /// An input is cut into about this many splits, within bounds. The worker group has no say in it, so that the
 /// prepared rows of a split can be used by any later worker group.
 const SPLITS: u64 = 128;
+/// Whoever reads a split of a table that is fetched from also answers for its keys, and some ranges of keys are hot.
+const FETCHED_SPLITS: u64 = 4096;
 pub(crate) const MAX_SPLIT_BYTES: u64 = 64 << 20;
 
 /// The work before the loop, which goes on from `head`: what is common to all workers, and what each has besides.
@@ -114,6 +116,8 @@ impl Preparation<'_> {
             self.common.shards.insert(Target::Stage(id), shards.clone());
         }
         stage.tables_read().into_iter().for_each(|table| self.need(table, &shards));
+        // Any row may fetch from any shard.
+        stage.fetches().into_iter().for_each(|(_, table)| self.need(table, all_shards));
     }
 
     /// Gives whether the stage has to run, which it does not if the worker group has kept all that is wanted of it.
@@ -156,7 +160,10 @@ impl Preparation<'_> {
     /// input, unless its splits are kept: twenty senders would each have gigabytes for a worker group of hundreds.
     fn split_bytes(&self, stage: StageId, input_bytes: u64, wanted: &[Target]) -> u64 {
         let least = self.start.tuning.min_split_bytes;
-        let usual = (input_bytes / SPLITS).clamp(least, MAX_SPLIT_BYTES);
+        let is_fetched =
+            |stage: &Stage| stage.fetches().iter().any(|(_, table)| wanted.contains(&Target::Table(*table)));
+        let splits = if self.plan.stages.iter().any(is_fetched) { FETCHED_SPLITS } else { SPLITS };
+        let usual = (input_bytes / splits).clamp(least, MAX_SPLIT_BYTES);
         let is_broadcast = self.plan.edges.iter().any(|edge| edge.from == stage && edge.route == Route::Broadcast);
         let is_kept = wanted.iter().any(|to| matches!(*to, Target::Table(table) if is_split_wise(self.plan, table)));
         if is_broadcast && !is_kept { usual.min(input_bytes.max(least).div_ceil(self.own.len() as u64)) } else { usual }

@@ -90,7 +90,7 @@ fn note_read(pipe: &Pipe, read: &mut BTreeSet<usize>) -> Option<()> {
             return Some(());
         }
         Operator::Filter(condition) => note_columns(condition, read),
-        Operator::Join(_, join) => {
+        Operator::Join(_, join) | Operator::Fetch(_, join, _) => {
             join.keys.iter().map(|(left, _)| left).chain(&join.condition).for_each(|value| note_columns(value, read));
         }
         Operator::Unnest(lists) => read.extend(lists),

@@ -8,7 +8,7 @@ use std::{
 use baton_columns::{BATCH_ROWS, Batch, Column, Iteration};
 use baton_plan::EdgeId;
 
-use crate::{Destinations, Result, coalesce::Coalescer};
+use crate::{Destinations, Question, Result, coalesce::Coalescer};
 
 /// How often a lane calls its [`Supervisor`].
 const SUPERVISION_GAP: Duration = Duration::from_micros(250);
@@ -57,6 +57,17 @@ pub(crate) trait Operation: Send {
     fn finish(&mut self, _next: &mut Downstream) -> Result<()> {
         Ok(())
     }
+
+    /// For an operator whose rows wait for other workers: asks a question, or gives one batch that has its answer.
+    /// Gives whether it did either.
+    fn resume(&mut self, _next: &mut Downstream) -> Result<bool> {
+        Ok(false)
+    }
+
+    /// Whether it has rows that only [`Self::resume`] will give. Until then its readers cannot finish.
+    fn has_rows_to_resume(&self) -> bool {
+        false
+    }
 }
 
 /// An operator and its readers. Those that do not run in this version are left out.
@@ -66,6 +77,8 @@ pub(crate) struct Node {
     pub position: usize,
     pub origin: Arc<str>,
     pub readers: Readers,
+    /// Whether [`Operation::finish`] has been called.
+    pub has_ended: bool,
 }
 
 /// The operators that get the rows of another, or of the source.
@@ -86,6 +99,7 @@ pub struct Lane {
     held_bytes: usize,
     destinations: Vec<(EdgeId, Destinations)>,
     relies_on_source: bool,
+    question: Option<Question>,
 }
 
 impl Lane {
@@ -99,6 +113,7 @@ impl Lane {
             held_bytes: 0,
             destinations: Vec::new(),
             relies_on_source: false,
+            question: None,
         }
     }
 
@@ -124,19 +139,37 @@ impl Lane {
         self.drive(outputs, lasting.as_ref().map_or(&[], Batch::columns), |source| source.emit(batch))
     }
 
-    /// Ends the source, and appends all that is left. The figures are in the order of [`baton_plan::Stage::operators`].
+    /// Does a little of the work on rows that wait in a fetch, and gives whether there was any to do. A lane with
+    /// fetches should get no further rows until there is none. After each call, look for a [`Self::question`].
+    pub fn resume(&mut self, outputs: &mut Vec<Output>) -> Result<bool> {
+        self.drive(outputs, &[], |source| source.resume_readers())
+    }
+
+    /// Takes the question that must be answered before the lane can go on, if there is one.
+    pub fn question(&mut self) -> Option<Question> {
+        self.question.take()
+    }
+
+    /// Ends the source, and appends what is left. Gives whether that was all. If not, the rest waits in a fetch: call
+    /// [`Self::resume`] until it has nothing to do, and then this again.
+    pub fn drain(&mut self, outputs: &mut Vec<Output>) -> Result<bool> {
+        self.drive(outputs, &[], |source| source.finish_readers())
+    }
+
+    /// Ends the source, and appends all that is left. A lane with fetches must have been [drained](Self::drain). The
+    /// figures are in the order of [`baton_plan::Stage::operators`].
     pub fn finish(&mut self, outputs: &mut Vec<Output>) -> Result<Vec<OperatorStats>> {
-        self.drive(outputs, &[], |source| source.finish_readers())?;
+        assert!(self.drain(outputs)?, "rows are left in a fetch");
         self.readers = Readers::default();
         Ok(self.stats.clone())
     }
 
-    fn drive(
+    fn drive<T>(
         &mut self,
         outputs: &mut Vec<Output>,
         lasting: &[Column],
-        work: impl FnOnce(&mut Downstream) -> Result<()>,
-    ) -> Result<()> {
+        work: impl FnOnce(&mut Downstream) -> Result<T>,
+    ) -> Result<T> {
         if !self.is_bound {
             bind(&self.readers, &self.iteration)?;
             self.is_bound = true;
@@ -146,6 +179,7 @@ impl Lane {
             destinations: &self.destinations,
             lasting,
             outputs,
+            question: &mut self.question,
             supervisor: &mut self.supervisor,
             supervised_at: None,
             held_bytes: &mut self.held_bytes,
@@ -175,6 +209,7 @@ struct Ledger<'a> {
     destinations: &'a [(EdgeId, Destinations)],
     lasting: &'a [Column],
     outputs: &'a mut Vec<Output>,
+    question: &'a mut Option<Question>,
     supervisor: &'a mut Option<Supervisor>,
     supervised_at: Option<Instant>,
     held_bytes: &'a mut usize,
@@ -277,32 +312,52 @@ impl Downstream<'_, '_> {
         self.ledger.outputs.push(output);
     }
 
-    fn finish_readers(&mut self) -> Result<()> {
+    /// Hands a question to the worker.
+    pub fn ask(&mut self, question: Question) {
+        assert!(self.ledger.question.replace(question).is_none(), "a lane has one question at a time");
+    }
+
+    /// Resumes one operator. The last of a chain goes first, so that rows do not pile up in it.
+    fn resume_readers(&mut self) -> Result<bool> {
+        for reader in 0..self.readers.nodes.len() {
+            if self.run(reader, |operation, next| Ok(next.resume_readers()? || operation.resume(next)?))? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Gives whether they have all finished.
+    fn finish_readers(&mut self) -> Result<bool> {
         match self.readers.coalescer.as_mut().and_then(Coalescer::take) {
             Some(batch) => self.deliver(&batch)?,
             None => self.position.into_iter().for_each(|position| self.ledger.charge(position)),
         }
-        (0..self.readers.nodes.len()).try_for_each(|reader| {
-            self.run(reader, |operation, next| {
-                operation.finish(next)?;
-                next.finish_readers()
-            })
+        (0..self.readers.nodes.len()).try_fold(true, |have_finished, reader| {
+            let had_ended = std::mem::replace(&mut self.readers.nodes[reader].has_ended, true);
+            let has_finished = self.run(reader, |operation, next| {
+                if !had_ended {
+                    operation.finish(next)?;
+                }
+                Ok(!operation.has_rows_to_resume() && next.finish_readers()?)
+            })?;
+            Ok(have_finished && has_finished)
         })
     }
 
-    fn run(
+    fn run<T>(
         &mut self,
         reader: usize,
-        work: impl FnOnce(&mut dyn Operation, &mut Downstream) -> Result<()>,
-    ) -> Result<()> {
-        let Node { operation, position, origin, readers } = &mut self.readers.nodes[reader];
+        work: impl FnOnce(&mut dyn Operation, &mut Downstream) -> Result<T>,
+    ) -> Result<T> {
+        let Node { operation, position, origin, readers, .. } = &mut self.readers.nodes[reader];
         let mut next =
             Downstream { iteration: self.iteration, position: Some(*position), readers, ledger: self.ledger };
         let held_before = operation.held_bytes();
         let result = work(operation.as_mut(), &mut next);
         *self.ledger.held_bytes = (*self.ledger.held_bytes + operation.held_bytes()).saturating_sub(held_before);
         self.ledger.charge(*position);
-        result.and_then(|()| self.ledger.report()).map_err(|error| {
+        result.and_then(|done| self.ledger.report().map(|()| done)).map_err(|error| {
             match std::mem::replace(&mut self.ledger.has_named_error, true) {
                 true => error,
                 false => error.within(origin),

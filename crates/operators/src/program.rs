@@ -6,11 +6,14 @@ use baton_columns::{Batch, Evaluator, Iteration, Kernels};
 use baton_plan::{Operator, Pipe, Plan, Sieving, StageId, TableId};
 
 use crate::{
-    Lane, Part,
+    Directory, Holder, Lane, Part, Result,
     aggregate::{self, AggregateSpec, Phase},
     cluster,
     coalesce::{Coalescer, Read, read_by},
-    join::{Join, JoinSpec},
+    join::{
+        Join, JoinSpec,
+        fetch::{Fetch, FetchSpec},
+    },
     lane::{Node, Operation, Readers},
     partial_top_k::{PartialTopK, PartialTopKSpec},
     rowwise::{Filter, Pass, Project, Single},
@@ -33,6 +36,8 @@ struct CompiledStage {
     readers: CompiledReaders,
     operators: usize,
     lookups: usize,
+    /// Each with its origin.
+    fetches: Vec<(Arc<FetchSpec>, Arc<str>)>,
 }
 
 struct CompiledPipe {
@@ -49,8 +54,14 @@ struct CompiledReaders {
     coalesces: Option<Read>,
 }
 
-/// Makes an operator with nothing accumulated, given the stage's lookups.
-type Starter = Box<dyn Fn(&[Arc<Part>]) -> Box<dyn Operation> + Send + Sync>;
+/// Makes an operator with nothing accumulated, given the stage's tables.
+type Starter = Box<dyn Fn(&Tables) -> Box<dyn Operation> + Send + Sync>;
+
+/// What a lane's joins look rows up in, and where its fetches ask.
+struct Tables {
+    lookups: Vec<Arc<Part>>,
+    directories: Vec<Arc<Directory>>,
+}
 
 impl Program {
     /// Compiles every stage, with the kernels that the environment asks for.
@@ -61,9 +72,21 @@ impl Program {
     /// Compiles every stage. The answers are the same with any kernels.
     pub fn with_kernels(plan: Arc<Plan>, kernels: Kernels) -> Arc<Self> {
         let stages = plan.stages.iter().enumerate().map(|(id, stage)| {
-            let mut compiler = Compiler { plan: &plan, sievings: plan.sievings(id), kernels, operators: 0, lookups: 0 };
+            let mut compiler = Compiler {
+                plan: &plan,
+                sievings: plan.sievings(id),
+                kernels,
+                operators: 0,
+                lookups: 0,
+                fetches: Vec::new(),
+            };
             let readers = compiler.readers(&stage.pipes, true);
-            CompiledStage { readers, operators: compiler.operators, lookups: compiler.lookups }
+            CompiledStage {
+                readers,
+                operators: compiler.operators,
+                lookups: compiler.lookups,
+                fetches: compiler.fetches,
+            }
         });
         let cluster_keys = (0..plan.tables.len()).map(|table| cluster::key_of(&plan, table)).collect();
         Arc::new(Self { stages: stages.collect(), cluster_keys, kernels })
@@ -84,21 +107,41 @@ impl Program {
 
     /// A lane of `stage` for one version. `lookups` are in the order of [`baton_plan::Stage::lookups`].
     pub fn lane(&self, stage: StageId, iteration: Arc<Iteration>, lookups: Vec<Arc<Part>>) -> Lane {
+        self.fetching_lane(stage, iteration, lookups, Vec::new())
+    }
+
+    /// The same, for a stage that may have fetches. `directories` are in the order of [`baton_plan::Stage::fetches`].
+    pub fn fetching_lane(
+        &self,
+        stage: StageId,
+        iteration: Arc<Iteration>,
+        lookups: Vec<Arc<Part>>,
+        directories: Vec<Arc<Directory>>,
+    ) -> Lane {
         let stage = &self.stages[stage];
         assert_eq!(lookups.len(), stage.lookups, "a lane needs one part for each join");
-        Lane::new(start(&stage.readers, &lookups, iteration.is_last()), stage.operators, iteration)
+        assert_eq!(directories.len(), stage.fetches.len(), "a lane needs one directory for each fetch");
+        let tables = Tables { lookups, directories };
+        Lane::new(start(&stage.readers, &tables, iteration.is_last()), stage.operators, iteration)
+    }
+
+    /// Indexes one worker's rows of the table of one of [`baton_plan::Stage::fetches`].
+    pub fn holder(&self, stage: StageId, fetch: usize, rows: Vec<Batch>, iteration: &Iteration) -> Result<Holder> {
+        let (spec, origin) = &self.stages[stage].fetches[fetch];
+        Holder::new(spec.clone(), rows, iteration).map_err(|error| error.within(origin))
     }
 }
 
-fn start(readers: &CompiledReaders, lookups: &[Arc<Part>], is_last: bool) -> Readers {
+fn start(readers: &CompiledReaders, tables: &Tables, is_last: bool) -> Readers {
     let node = |pipe: &CompiledPipe| Node {
-        operation: (pipe.start)(lookups),
+        operation: (pipe.start)(tables),
+        has_ended: false,
         position: pipe.position,
         origin: pipe.origin.clone(),
         readers: if is_last && pipe.skips_readers_at_last {
             Readers::default()
         } else {
-            start(&pipe.readers, lookups, is_last)
+            start(&pipe.readers, tables, is_last)
         },
     };
     Readers {
@@ -114,6 +157,7 @@ struct Compiler<'a> {
     kernels: Kernels,
     operators: usize,
     lookups: usize,
+    fetches: Vec<(Arc<FetchSpec>, Arc<str>)>,
 }
 
 impl Compiler<'_> {
@@ -143,7 +187,7 @@ impl Compiler<'_> {
         };
         if let Some(sieving) = self.sievings[self.operators - 1].take().filter(|_| kernels == Kernels::Fast) {
             let spec = Arc::new(SievedSpec::new(&pipe.operator, &sieving));
-            return Box::new(move |lookups| Box::new(Sieved::new(spec.clone(), lookups)));
+            return Box::new(move |tables| Box::new(Sieved::new(spec.clone(), &tables.lookups)));
         }
         match &pipe.operator {
             Operator::Project(values) => starter(Evaluator::with_kernels(values, kernels), Project),
@@ -154,7 +198,13 @@ impl Compiler<'_> {
                 let spec = JoinSpec::new(join, &pipe.schema, kernels).read_by(&pipe.readers);
                 let (spec, lookup) = (Arc::new(spec), self.lookups);
                 self.lookups += 1;
-                Box::new(move |lookups| Box::new(Join::new(spec.clone(), lookups[lookup].clone())))
+                Box::new(move |tables| Box::new(Join::new(spec.clone(), tables.lookups[lookup].clone())))
+            }
+            Operator::Fetch(table, join, partitioning) => {
+                let spec = FetchSpec::new(pipe, join, partitioning, &self.plan.tables[*table].schema, kernels);
+                let (spec, fetch) = (Arc::new(spec), self.fetches.len());
+                self.fetches.push((spec.clone(), pipe.origin.clone()));
+                Box::new(move |tables| Box::new(Fetch::new(spec.clone(), fetch, tables.directories[fetch].clone())))
             }
             Operator::Aggregate(aggregation) => aggregate(aggregation, Phase::Whole),
             Operator::PartialAggregate(aggregation) => aggregate(aggregation, Phase::Partial),
@@ -175,7 +225,7 @@ impl Compiler<'_> {
 fn gives_few_at_a_time(operator: &Operator) -> bool {
     match operator {
         Operator::Aggregate(of) | Operator::PartialAggregate(of) | Operator::MergeAggregate(of) => of.calls.is_empty(),
-        other => matches!(other, Operator::Filter(_) | Operator::Join(..)),
+        other => matches!(other, Operator::Filter(_) | Operator::Join(..) | Operator::Fetch(..)),
     }
 }
 

@@ -29,6 +29,8 @@ enum Apply {
     Graph(fn(Graph) -> Graph),
     /// It goes by sizes, so each replan decides anew. These rules run last, when each node has its scope.
     Sized(fn(Facts, Sizing) -> Facts),
+    /// It leaves the graph alone, and gives the layout one more choice.
+    Layout,
 }
 
 const fn rule(name: &'static str, when: When, apply: Apply) -> Rule {
@@ -82,8 +84,18 @@ pub(crate) const RULES: &[Rule] = {
         rule("push-down-top-k", Enabled, Sized(top_k_pushdown::push_down_top_k)),
         // Last, because no other rule understands the many nodes that it makes of one window.
         rule("cut-into-range-buckets", Enabled, Sized(range_buckets::cut_into_range_buckets)),
+        rule(FETCH_BY_KEY, Enabled, Layout),
     ]
 };
+
+/// Lets a join before the loop fetch its matches: see `layout/fetch.rs`.
+pub(crate) const FETCH_BY_KEY: &str = "fetch-by-key";
+
+/// Whether the layout may make the choice that has this name.
+pub(crate) fn is_enabled(name: &str, graph: &Graph, sizing: Sizing) -> bool {
+    let position = RULES.iter().position(|rule| rule.name == name).expect("there is such a rule");
+    !DisabledRules(sizing.disabled_rules).drawn_for(graph).contains(position)
+}
 
 fn active(graph: &Graph, sizing: Sizing) -> Vec<&'static Apply> {
     let disabled = DisabledRules(sizing.disabled_rules).drawn_for(graph);
@@ -108,7 +120,7 @@ impl Rewritten {
         let rules = active(graph, sizing);
         let graph = rules.iter().fold(drop_unread(graph.clone()), |graph, rule| match rule {
             Apply::Graph(apply) => apply(graph),
-            Apply::Sized(_) => graph,
+            Apply::Sized(_) | Apply::Layout => graph,
         });
         Self { facts: Facts::of(scopes::assign_scopes(graph)), sizing, rules }
     }
@@ -116,7 +128,7 @@ impl Rewritten {
     /// Applies the rules that go by sizes. A node that is not among the `counts` has its size guessed.
     pub fn shaped_by(&self, counts: &Counts) -> Facts {
         self.rules.iter().fold(self.facts.clone(), |facts, rule| match rule {
-            Apply::Graph(_) => facts,
+            Apply::Graph(_) | Apply::Layout => facts,
             Apply::Sized(apply) => apply(facts.counted(counts), self.sizing),
         })
     }

@@ -60,8 +60,16 @@ impl Printer<'_> {
             Source::Inputs { inputs, columns } => {
                 let files = each(inputs, |input| {
                     // The columns that are read are hashed below. The estimates only choose among plans.
-                    let Input { fingerprint, is_stream, name: _, schema: _, rows: _, variety: _, checked_columns: _ } =
-                        &graph.inputs[*input];
+                    let Input {
+                        fingerprint,
+                        is_stream,
+                        name: _,
+                        schema: _,
+                        rows: _,
+                        variety: _,
+                        sorted_columns: _,
+                        checked_columns: _,
+                    } = &graph.inputs[*input];
                     hash((fingerprint, is_stream))
                 });
                 let fields = |column: usize| each(inputs, |input| hash(graph.inputs[*input].schema.field(column)));
@@ -109,7 +117,10 @@ impl Printer<'_> {
                 Print { rows: input.rows, columns: each(exprs, column) }
             }
             Operator::Filter(condition) => select(input.expr(condition)),
-            Operator::Join(table, join) => input.join(&self.arrived(Target::Table(*table)), join),
+            // Where the matches come from makes no difference to the rows.
+            Operator::Join(table, join) | Operator::Fetch(table, join, _) => {
+                input.join(&self.arrived(Target::Table(*table)), join)
+            }
             Operator::Aggregate(aggregation) | Operator::PartialAggregate(aggregation) => {
                 input.select(discriminant(operator)).aggregate(aggregation)
             }

@@ -53,6 +53,8 @@ pub struct Input {
     pub rows: u64,
     /// For each column, about the most different values that it has, if that is known. It may be empty.
     pub variety: Vec<Option<u64>>,
+    /// The columns of integers that its files seem to be sorted by.
+    pub sorted_columns: Vec<usize>,
     /// The columns that a scan decodes even if no operator reads them, because damage in them must fail the run.
     pub checked_columns: Vec<usize>,
     /// Tells these files from any others, so that what is prepared from them can be shared between runs.

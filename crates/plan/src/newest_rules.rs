@@ -53,7 +53,9 @@ fn exprs(operator: &Operator) -> Vec<&Expr> {
     match operator {
         Project(exprs) => exprs.iter().collect(),
         Filter(condition) => vec![condition],
-        Join(_, join) => join.keys.iter().flat_map(|(left, right)| [left, right]).chain(&join.condition).collect(),
+        Join(_, join) | Fetch(_, join, _) => {
+            join.keys.iter().flat_map(|(left, right)| [left, right]).chain(&join.condition).collect()
+        }
         Aggregate(it) | PartialAggregate(it) | MergeAggregate(it) => {
             it.keys.iter().chain(it.calls.iter().flat_map(|call| &call.arguments)).collect()
         }

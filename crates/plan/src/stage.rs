@@ -191,6 +191,10 @@ pub enum Operator {
     /// else all that this worker has. A right or full join is used only where no other lane sees the same right rows
     /// with other left rows.
     Join(TableId, Join),
+    /// The same, but the right side is the whole table, of which each worker has a part. The lane sends its keys to
+    /// the workers that hold them, and gets their matches back. It runs only before the loop, in a stage that is on all
+    /// workers, and is never a right or a full join.
+    Fetch(TableId, Join, Partitioning),
     /// All rows of a group are in this lane.
     Aggregate(Aggregation),
     /// Gives the keys, then one column for each call that only [`Operator::MergeAggregate`] can read, and whose type
@@ -220,6 +224,26 @@ pub enum Operator {
     UnlessLast,
     /// Sends the rows down an edge. It has no readers, and each edge has one.
     Send(EdgeId),
+}
+
+/// How the rows that an [`Operator::Fetch`] looks for are divided among the workers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Partitioning {
+    /// The table is sharded by the join's keys at these positions.
+    Hash(Vec<usize>),
+    /// The table is scattered, and each worker tells the others which ranges of the key it has. That is right for any
+    /// table, and fast for one that was read from sorted files.
+    Range,
+}
+
+impl Partitioning {
+    /// Whether a join's key has ranges: it is one integer, date or timestamp, and NULL matches nothing.
+    pub fn may_be_by_range(join: &Join) -> bool {
+        use arrow::datatypes::DataType::*;
+        let [(key, _)] = &join.keys[..] else { return false };
+        let is_int = matches!(key.data_type, Int8 | Int16 | Int32 | Int64 | UInt8 | UInt16 | UInt32);
+        !join.nulls_match && (is_int || matches!(key.data_type, Date32 | Date64 | Timestamp(..)))
+    }
 }
 
 /// How many rows of a group matter.
@@ -337,9 +361,20 @@ impl Stage {
         self.operators().into_iter().filter_map(table).collect()
     }
 
-    /// The same, and its source if that is a table.
+    /// For each [`Operator::Fetch`]: its position in [`Self::operators`], and its table. That must be complete on every
+    /// worker before the stage starts on any.
+    pub fn fetches(&self) -> Vec<(usize, TableId)> {
+        let fetch = |(at, pipe): (usize, &Pipe)| match pipe.operator {
+            Operator::Fetch(table, ..) => Some((at, table)),
+            _ => None,
+        };
+        self.operators().into_iter().enumerate().filter_map(fetch).collect()
+    }
+
+    /// The tables of both, and its source if that is a table.
     pub fn tables_read(&self) -> Vec<TableId> {
         let mut tables = self.lookups();
+        tables.extend(self.fetches().into_iter().map(|(_, table)| table));
         if let Source::Table(table) = self.source {
             tables.push(table);
         }

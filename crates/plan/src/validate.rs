@@ -3,8 +3,8 @@
 use arrow::datatypes::{DataType, Schema};
 
 use crate::{
-    EdgeId, Expr, JoinKind, Operator, Pipe, Placement, Plan, Role, Route, Scope, Source, Stage, StageId, TableId,
-    Target,
+    EdgeId, Expr, JoinKind, Operator, Partitioning, Pipe, Placement, Plan, Role, Route, Scope, Source, Stage, StageId,
+    TableId, Target,
 };
 
 impl Plan {
@@ -118,14 +118,18 @@ impl Plan {
         Some(match operator {
             Operator::Project(exprs) => exprs.iter().map(typed).collect(),
             Operator::Filter(condition) => passing(vec![condition]),
-            Operator::Join(table, join) => {
+            Operator::Join(table, join) | Operator::Fetch(table, join, _) => {
                 let (here, there) = (stage.placement, self.readable(id, *table));
                 let is_answer =
                     self.edges.iter().any(|edge| edge.to == Target::Table(*table) && edge.route == Route::Answer);
-                assert!(
-                    there == Replicated || is_answer || (here == there && here != Scattered),
-                    "stage {id} misses rows to look up"
-                );
+                let finds_all = match operator {
+                    Operator::Fetch(..) if is_one_lane || stage.scope != Scope::Once => false,
+                    Operator::Fetch(..) if join.kind.keeps_right_rows() => false,
+                    Operator::Fetch(.., Partitioning::Hash(parts)) => there == Sharded && !parts.is_empty(),
+                    Operator::Fetch(..) => matches!(there, Scattered | Sharded) && Partitioning::may_be_by_range(join),
+                    _ => there == Replicated || is_answer || (here == there && here != Scattered),
+                };
+                assert!(finds_all, "stage {id} misses rows to look up");
                 assert!(
                     !join.kind.keeps_right_rows() || is_one_lane || there == Sharded,
                     "stage {id} repeats right rows"

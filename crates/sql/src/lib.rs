@@ -66,6 +66,8 @@ pub struct InputFacts {
     pub rows: u64,
     /// For each column, about the most different values that it has, if that is known. It may be empty.
     pub variety: Vec<Option<u64>>,
+    /// The columns of integers that its files seem to be sorted by.
+    pub sorted_columns: Vec<usize>,
     /// Tells these files from any others.
     pub fingerprint: u128,
 }

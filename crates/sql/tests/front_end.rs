@@ -12,7 +12,10 @@ fn compile(sections: &str) -> Result<Graph, Vec<Diagnostic>> {
     let columns = [("id", DataType::Int64), ("amount", DataType::Int64), ("region", DataType::Utf8)];
     let schema = Arc::new(Schema::new(columns.map(|(name, data_type)| Field::new(name, data_type, true)).to_vec()));
     let workflow = Workflow::parse(&format!("{sections}\n{settings}\ninputs: {{claims: claims/}}\n"))?;
-    workflow.compile(&vec![InputFacts { schema, rows: 1000, variety: vec![], fingerprint: 0 }; workflow.inputs().len()])
+    workflow.compile(&vec![
+        InputFacts { schema, rows: 1000, variety: vec![], sorted_columns: vec![], fingerprint: 0 };
+        workflow.inputs().len()
+    ])
 }
 
 fn step(sql: &str) -> Result<Graph, Vec<Diagnostic>> {

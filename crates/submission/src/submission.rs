@@ -143,6 +143,7 @@ pub(crate) fn facts(input: &Snapshot) -> InputFacts {
         schema: input.schema(),
         rows: input.rows,
         variety: input.variety.clone(),
+        sorted_columns: input.sorted_columns.clone(),
         fingerprint: input.fingerprint,
     }
 }

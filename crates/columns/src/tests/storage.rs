@@ -39,6 +39,7 @@ fn rows_survive_every_change_of_storage() {
         assert_same(&column, &array);
         let batch = Batch::new(vec![column], rows);
         assert_same(Batch::decode(batch.encode()).unwrap().column(0), &array);
+        assert_same(Batch::decode(batch.encode_packed()).unwrap().column(0), &array);
         assert_same(Batch::decode_spilled(batch.encode_to_spill()).unwrap().column(0), &array);
     });
 }
@@ -116,7 +117,9 @@ fn hashes_are_those_of_the_values() {
 fn damaged_bytes_are_refused() {
     let bytes = Random::new(3).batch().slice(0, 0).encode();
     let batch = Batch::new(vec![ints(&[1, 700, 3]), texts(&["a", "a", "b"]).compact(), floats(&[0.5; 3])], 3);
-    for bytes in [bytes, batch.encode()] {
+    let packed = [Vec::from_iter((0..20).map(|at| at * at)), Vec::from_iter((0..20).map(|at| 900 >> (at % 10)))];
+    let packed = Batch::new(packed.iter().map(|values| ints(values)).collect(), 20).encode_packed();
+    for bytes in [bytes, batch.encode(), packed] {
         for at in 0..bytes.len() {
             assert!(Batch::decode(bytes.slice(..at)).is_err());
             let mut damaged = bytes.to_vec();

@@ -11,7 +11,7 @@ use arrow::{
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{ASCENDING, DecodeError, LONG_STEP, MAX_DEPTH, SIMPLE_TYPES, SPILL_ALIGNMENT, form};
+use super::{ASCENDING, DecodeError, LONG_STEP, MAX_DEPTH, PACKED, SIMPLE_TYPES, SPILL_ALIGNMENT, form, packing};
 use crate::{
     Batch, Column, Dictionary, Int, Ints, Values,
     column::{Width, int_scalar, with_width},
@@ -31,7 +31,7 @@ const VIEW_MASKS: [u128; 13] = {
 type Result<T> = std::result::Result<T, DecodeError>;
 
 impl Batch {
-    /// The batch that [`Batch::encode`] wrote. It keeps no hold on `bytes`.
+    /// The batch that [`Batch::encode`] or [`Batch::encode_packed`] wrote. It keeps no hold on `bytes`.
     pub fn decode(bytes: Bytes) -> Result<Self> {
         Self::read(&bytes, None)
     }
@@ -118,9 +118,20 @@ impl<'a> Reader<'a> {
                 4 => simd::map(self.chunks(rows)?, |bytes| slot(u32::from_le_bytes(bytes).into())),
                 8 => simd::map(self.chunks(rows)?, |bytes| slot(u64::from_le_bytes(bytes))),
                 ASCENDING => self.steps(rows, slot)?,
+                PACKED => self.packed(rows)?.unpack(rows, min)?,
                 _ => return Err(DecodeError("integers have no known width")),
             })
         }))
+    }
+
+    fn packed(&mut self, rows: usize) -> Result<packing::Packed<&'a [u8]>> {
+        let (width, are_steps) = (self.byte()?, self.byte()? != 0);
+        if width > 32 || rows == 0 {
+            return Err(DecodeError("integers are packed in no known way"));
+        }
+        let least_step = if are_steps { Some(self.count()? as u64) } else { None };
+        let (low, high_bytes) = (self.bytes(packing::low_bytes(rows, width))?, self.count()?);
+        Ok(packing::Packed { least_step, width, low, high: self.bytes(high_bytes)? })
     }
 
     fn steps<T: Int>(&mut self, rows: usize, slot: impl Fn(u64) -> T) -> Result<Vec<T>> {

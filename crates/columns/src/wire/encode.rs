@@ -9,7 +9,7 @@ use arrow::{
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{ASCENDING, LONG_STEP, MAX_DEPTH, SIMPLE_TYPES, SPILL_ALIGNMENT, form};
+use super::{ASCENDING, LONG_STEP, MAX_DEPTH, PACKED, SIMPLE_TYPES, SPILL_ALIGNMENT, form, packing};
 use crate::{
     Batch, Column, Int, Ints, Values,
     column::{Width, to_stored_arrow, with_width},
@@ -21,18 +21,27 @@ const _: () = assert!(cfg!(target_endian = "little"), "buffers are written as th
 impl Batch {
     /// The batch as bytes that describe themselves. Equal rows that are stored differently may give different bytes.
     pub fn encode(&self) -> Bytes {
-        let mut bytes = self.write(self.rows() * self.columns().len() * 2, false);
+        self.encode_as(Layout::WholeBytes)
+    }
+
+    /// Likewise, with integers in as few bits as they need. That takes a few nanoseconds longer for each.
+    pub fn encode_packed(&self) -> Bytes {
+        self.encode_as(Layout::Packed)
+    }
+
+    fn encode_as(&self, layout: Layout) -> Bytes {
+        let mut bytes = self.write(self.rows() * self.columns().len() * 2, layout);
         bytes.shrink_to_fit();
         bytes.into()
     }
 
     /// Likewise, but for this program alone to read back with [`Batch::decode_spilled`], which copies no numbers.
     pub fn encode_to_spill(&self) -> Vec<u8> {
-        self.write(self.bytes() + 2 * SPILL_ALIGNMENT * self.columns().len(), true)
+        self.write(self.bytes() + 2 * SPILL_ALIGNMENT * self.columns().len(), Layout::Spill)
     }
 
-    fn write(&self, likely_bytes: usize, is_spill: bool) -> Vec<u8> {
-        let mut out = Writer(Vec::with_capacity(64 + likely_bytes), is_spill);
+    fn write(&self, likely_bytes: usize, layout: Layout) -> Vec<u8> {
+        let mut out = Writer(Vec::with_capacity(64 + likely_bytes), layout);
         out.count(self.rows());
         out.count(self.columns().len());
         self.columns().iter().for_each(|column| out.column(column, 0));
@@ -42,8 +51,19 @@ impl Batch {
     }
 }
 
-/// The bytes so far, and whether they are to be spilled.
-struct Writer(Vec<u8>, bool);
+/// Fewer integers than this would not make up for the longer header of the packed form.
+const LEAST_PACKED: usize = 16;
+
+/// How numbers are written.
+#[derive(Clone, Copy, PartialEq)]
+enum Layout {
+    WholeBytes,
+    Packed,
+    Spill,
+}
+
+/// The bytes so far.
+struct Writer(Vec<u8>, Layout);
 
 impl Writer {
     fn column(&mut self, column: &Column, depth: usize) {
@@ -108,12 +128,21 @@ impl Writer {
     }
 
     fn ints(&mut self, ints: &Ints) {
-        if self.1 {
+        if self.1 == Layout::Spill {
             let narrow = ints.narrowed();
             self.bounds(narrow.min(), narrow.max());
             return self.slots(narrow.buffer());
         }
         let (min, max) = ints.exact_bounds();
+        if self.1 == Layout::Packed
+            && ints.len() >= LEAST_PACKED
+            && min < max
+            && let Some(packed) = with_ints!(ints, |slots| packing::pack(slots, min, max))
+        {
+            self.0.push(PACKED);
+            self.bounds(min, max);
+            return self.packed(&packed);
+        }
         let width = match max.abs_diff(min) {
             0 => None,
             1..0x100 => Some(Width::I8),
@@ -137,6 +166,14 @@ impl Writer {
         }))
     }
 
+    fn packed(&mut self, packing::Packed { least_step, width, low, high }: &packing::Packed<Vec<u8>>) {
+        self.0.extend([*width, least_step.is_some().into()]);
+        least_step.iter().for_each(|&step| self.count(step as usize));
+        self.0.extend_from_slice(low);
+        self.count(high.len());
+        self.0.extend_from_slice(high);
+    }
+
     fn steps(&mut self, slots: &[impl Int], most_steps: usize) {
         let (mut steps, mut count, mut previous) = (vec![LONG_STEP; most_steps], 0, slots[0].wide());
         for slot in slots {
@@ -155,7 +192,7 @@ impl Writer {
     }
 
     fn slots(&mut self, slots: &[u8]) {
-        if self.1 {
+        if self.1 == Layout::Spill {
             self.0.resize(self.0.len().next_multiple_of(SPILL_ALIGNMENT), 0);
         }
         self.0.extend_from_slice(slots);

@@ -7,10 +7,11 @@
 //!
 //! Counts are LEB128, and everything else is little-endian. Integers are written as their distance from the least, in
 //! as few whole bytes as the greatest needs; or, if they ascend in small steps as the keys of a shard do, as those
-//! steps. A type without a layout of its own travels as an Arrow IPC stream.
+//! steps. Where bytes cost more than time, as on a real network, they are packed into bits instead (`packing`). A type without a layout of its own travels as an Arrow IPC stream.
 
 mod decode;
 mod encode;
+mod packing;
 
 use arrow::datatypes::DataType;
 
@@ -39,6 +40,9 @@ mod form {
 
 /// In place of the integers' width: the length of their steps follows, and then those, a byte each.
 const ASCENDING: u8 = 0x80;
+/// Likewise: the width of the low bits follows, whether they are steps, [the least step], the low bits, and the length
+/// and the bytes of the high bits. See [`packing::Packed`].
+const PACKED: u8 = 0x81;
 /// A step of this size leads to no integer, but is followed by more.
 const LONG_STEP: u8 = u8::MAX;
 

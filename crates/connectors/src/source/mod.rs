@@ -51,6 +51,8 @@ pub(crate) struct Survey {
     pub rows: u64,
     /// See [`crate::Snapshot::variety`].
     pub variety: Vec<Option<u64>>,
+    /// See [`crate::Snapshot::sorted_columns`].
+    pub sorted_columns: Vec<usize>,
 }
 
 /// What to read of an input.

@@ -28,6 +28,16 @@ fn footers_show_about_how_many_values_a_column_has() {
 }
 
 #[test]
+fn footers_show_which_columns_the_files_are_sorted_by() {
+    let data = Data::new();
+    for (name, first) in [("t/a.parquet", 100), ("t/b.parquet", 0)] {
+        let columns = [("mixed", longs(first / 2..first / 2 + 100)), ("id", longs(first..first + 100))];
+        data.write(name, encode(&columns, None));
+    }
+    assert_eq!(data.pin("t").unwrap().sorted_columns, [1]);
+}
+
+#[test]
 fn every_row_is_read_once_however_a_file_is_cut() {
     let data = Data::new();
     let columns = sample(5000);

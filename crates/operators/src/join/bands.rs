@@ -59,6 +59,6 @@ impl Join {
         if spec.gives_pairs() {
             bands.iter().try_for_each(|(mask, pairs)| next.emit(pairs.filter(mask)))?;
         }
-        self.emit_left(left, matched, next)
+        self.matcher.emit_left(left, matched, next)
     }
 }

@@ -6,11 +6,12 @@
 mod bands;
 mod bloom_filter;
 mod consecutive;
+pub(crate) mod fetch;
 mod index;
 mod pairs;
 mod ranks;
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use arrow::{
     buffer::{BooleanBuffer, NullBuffer},
@@ -100,6 +101,12 @@ pub(crate) struct Join {
     spec: Arc<JoinSpec>,
     right: Arc<Part>,
     index: Option<Arc<Index>>,
+    matcher: Matcher,
+}
+
+/// Makes the join's rows, once the right rows with each left row's key have been found.
+struct Matcher {
+    spec: Arc<JoinSpec>,
     /// For a right or full join, which right rows have had a match.
     right_matched: Vec<bool>,
 }
@@ -107,7 +114,7 @@ pub(crate) struct Join {
 impl Join {
     pub fn new(spec: Arc<JoinSpec>, right: Arc<Part>) -> Self {
         let right_matched = if spec.keeps_right() { vec![false; right.rows()] } else { Vec::new() };
-        Self { spec, right, index: None, right_matched }
+        Self { matcher: Matcher { spec: spec.clone(), right_matched }, spec, right, index: None }
     }
 
     fn index(&mut self, iteration: &Iteration) -> Result<Arc<Index>> {
@@ -119,6 +126,29 @@ impl Join {
         let build = |rows: &Batch| Index::build(rows, &right_key.evaluate_under_lock(rows, iteration)?, *kernels);
         let index = self.right.index(name, build)?;
         Ok(self.index.insert(index).clone())
+    }
+}
+
+impl Matcher {
+    /// Each left row has the id of its key, or [`MISSING`]. `rows_of` gives the rows of `right` for an id, and if keys are
+    /// unique, that is the row with its number.
+    fn push_found(
+        &mut self,
+        left: Batch,
+        right: &Batch,
+        ids: Vec<Id>,
+        is_unique: bool,
+        rows_of: impl Fn(Id) -> Range<u32>,
+        next: &mut Downstream,
+    ) -> Result<()> {
+        match &self.spec.condition {
+            None if !self.spec.gives_pairs() => self.emit_left(left, has_match(&ids), next),
+            _ if is_unique && !self.spec.keeps_right() && !ids.contains(&MISSING) => {
+                self.push_beside(left, &rows_at(right, ids), next)
+            }
+            None if is_unique => self.push_unique(left, right, ids, next),
+            _ => self.push_repeated(left, right, ids.iter().map(|&id| rows_of(id)), next),
+        }
     }
 
     /// Each row of `left` has the same key as the row of `right` beside it, and as no other.
@@ -136,12 +166,12 @@ impl Join {
     }
 
     /// Every id is the number of a right row or [`MISSING`], and there is no further condition.
-    fn push_unique(&mut self, left: Batch, index: &Index, ids: Vec<Id>, next: &mut Downstream) -> Result<()> {
+    fn push_unique(&mut self, left: Batch, right: &Batch, ids: Vec<Id>, next: &mut Downstream) -> Result<()> {
         if self.spec.keeps_right() {
             ids.iter().filter(|&&id| id != MISSING).for_each(|&id| self.right_matched[id as usize] = true);
         }
         let matched = has_match(&ids);
-        let right = index.rows.take(&Selection::with_nulls(ids, Some(NullBuffer::new(matched.clone()))));
+        let right = right.take(&Selection::with_nulls(ids, Some(NullBuffer::new(matched.clone()))));
         match self.spec.kind {
             JoinKind::Left | JoinKind::Full => next.emit(beside(&left, &right)),
             _ => next.emit(self.spec.pairs(&left, &right).filter(&matched)),
@@ -164,27 +194,32 @@ impl Join {
     }
 
     /// Lists every pair of rows with one key, a batch at a time.
-    fn push_repeated(&mut self, left: Batch, index: &Index, ids: &[Id], next: &mut Downstream) -> Result<()> {
+    fn push_repeated(
+        &mut self,
+        left: Batch,
+        right: &Batch,
+        matches: impl Iterator<Item = Range<u32>>,
+        next: &mut Downstream,
+    ) -> Result<()> {
         let mut left_matched = vec![false; left.rows()];
         let mut pairs = Pairs::default();
-        for (&id, row) in ids.iter().zip(0..) {
-            let mut matches = index.keys.rows_of(id);
+        for (mut matches, row) in matches.zip(0..) {
             while !matches.is_empty() {
                 let end = matches.end.min(matches.start + (BATCH_ROWS - pairs.rows) as u32);
                 pairs.push(row, std::mem::replace(&mut matches.start, end)..end);
                 if pairs.rows == BATCH_ROWS {
-                    self.emit_pairs(&left, index, std::mem::take(&mut pairs), &mut left_matched, next)?;
+                    self.emit_pairs(&left, right, std::mem::take(&mut pairs), &mut left_matched, next)?;
                 }
             }
         }
-        self.emit_pairs(&left, index, pairs, &mut left_matched, next)?;
+        self.emit_pairs(&left, right, pairs, &mut left_matched, next)?;
         if self.spec.kind == JoinKind::Inner { Ok(()) } else { self.emit_left(left, left_matched.into(), next) }
     }
 
     fn emit_pairs(
         &mut self,
         left: &Batch,
-        index: &Index,
+        right: &Batch,
         pairs: Pairs,
         left_matched: &mut [bool],
         next: &mut Downstream,
@@ -193,7 +228,7 @@ impl Join {
             return Ok(());
         }
         let left_rows = pairs.left_rows();
-        let candidates = self.spec.pairs(&left.take(&left_rows), &pairs.take_right(&index.rows));
+        let candidates = self.spec.pairs(&left.take(&left_rows), &pairs.take_right(right));
         let matched = match &self.spec.condition {
             Some(condition) => condition.evaluate(&candidates, next.iteration)?[0].true_rows(),
             None => BooleanBuffer::new_set(candidates.rows()),
@@ -248,7 +283,7 @@ impl Operation for Join {
             && (2..=left.rows()).contains(&index.rows.rows())
             && !self.spec.keeps_right()
         {
-            return self.push_row_by_row(left, &index.rows, condition, next);
+            return self.matcher.push_row_by_row(left, &index.rows, condition, next);
         }
         // A right or full join must know which of the right's rows were found, which only ids tell.
         let found = match self.spec.keeps_right() && index.rows.rows() > 0 {
@@ -258,18 +293,10 @@ impl Operation for Join {
             })?,
         };
         let ids = match found {
-            Found::One(positions, right) => return self.push_beside(left, &right.take(&positions), next),
+            Found::One(positions, right) => return self.matcher.push_beside(left, &right.take(&positions), next),
             Found::Ids(ids) => ids,
         };
-        let is_unique = index.keys.is_unique();
-        match &self.spec.condition {
-            None if !self.spec.gives_pairs() => self.emit_left(left, has_match(&ids), next),
-            _ if is_unique && !self.spec.keeps_right() && !ids.contains(&MISSING) => {
-                self.push_beside(left, &rows_at(&index.rows, ids), next)
-            }
-            None if is_unique => self.push_unique(left, &index, ids, next),
-            _ => self.push_repeated(left, &index, &ids, next),
-        }
+        self.matcher.push_found(left, &index.rows, ids, index.keys.is_unique(), |id| index.keys.rows_of(id), next)
     }
 
     fn finish(&mut self, next: &mut Downstream) -> Result<()> {
@@ -277,13 +304,13 @@ impl Operation for Join {
         if self.spec.right_exprs.iter().any(|expr| !matches!(expr.kind, ExprKind::Column(_))) {
             self.index(next.iteration)?;
         }
-        if !self.right_matched.contains(&false) {
+        if !self.matcher.right_matched.contains(&false) {
             return Ok(());
         }
         let rows = self.index.as_ref().map_or_else(|| self.right.whole(), |index| index.rows.clone());
-        let alone = rows.filter(&self.right_matched.iter().map(|matched| !matched).collect());
+        let alone = rows.filter(&self.matcher.right_matched.iter().map(|matched| !matched).collect());
         let left_columns = self.spec.schema.fields().len() - alone.columns().len();
-        next.emit(beside(&self.nulls(0..left_columns, alone.rows()), &alone))
+        next.emit(beside(&self.matcher.nulls(0..left_columns, alone.rows()), &alone))
     }
 }
 

@@ -5,7 +5,7 @@ mod buckets;
 mod digits;
 mod packing;
 mod presorted;
-mod radix;
+pub(crate) mod radix;
 
 use std::ops::Range;
 

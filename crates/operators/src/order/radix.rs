@@ -8,7 +8,7 @@ const FEW_WORDS: usize = 256;
 const SPARE_BITS: u32 = 5;
 
 /// Sorts by the `bits` bits from `lowest` on. The words are equal above those.
-pub(super) fn sort(words: &mut [u64], spare: &mut Vec<u64>, lowest: u32, bits: u32) {
+pub(crate) fn sort(words: &mut [u64], spare: &mut Vec<u64>, lowest: u32, bits: u32) {
     if words.len() < FEW_WORDS {
         return words.sort_unstable();
     }

@@ -89,13 +89,17 @@ impl Chain {
     }
 
     fn lane_of(&self, program: &Program) -> Lane {
+        program.lane(0, self.iteration(), self.lookups.clone())
+    }
+
+    pub fn iteration(&self) -> Arc<Iteration> {
         let iteration = Iteration::new(
             1,
             self.is_last,
             Vec::new(),
             RuleCache::new(self.plan().graph.predicates.clone(), self.plan().graph.state_names()).into(),
         );
-        program.lane(0, Arc::new(iteration), self.lookups.clone())
+        Arc::new(iteration)
     }
 
     pub fn outputs(&self, kernels: Kernels, batches: Vec<Batch>) -> Result<Vec<Output>, EvalError> {

@@ -6,7 +6,8 @@ use datafusion_expr::Operator as Binary;
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::{
-    harness::Chain,
+    fetch,
+    harness::{Chain, KERNELS},
     model::{self, assert_same_rows},
     table::{Row, Table, any_types, for_seeds, null},
 };
@@ -54,9 +55,11 @@ fn check(random: &mut StdRng, left: &Table, right: &Table) {
         want.extend(alone.map(|b| [&nulls[..], b].concat()));
     }
     let keys = left.columns(0..last).into_iter().zip(right.columns(0..last)).collect();
-    let chain =
-        chain(random, left, right, Join { kind, keys, nulls_match, condition: condition.clone(), is_subquery: false });
-    assert_same_rows(chain.agreed_rows(random, left).unwrap(), want);
+    let join = Join { kind, keys, nulls_match, condition: condition.clone(), is_subquery: false };
+    assert_same_rows(chain(random, left, right, join.clone()).agreed_rows(random, left).unwrap(), want.clone());
+    for kernels in KERNELS.into_iter().filter(|_| last > 0 && !kind.keeps_right_rows()) {
+        assert_same_rows(fetch::rows(random, kernels, left, right, &join), want.clone());
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 
 mod aggregate;
 mod carried;
+mod fetch;
 mod harness;
 mod join;
 mod lane;

@@ -64,7 +64,11 @@ impl Facts {
     /// About how many bytes a row has when `reader` takes it from its input at position `side`.
     pub fn row_bytes(&self, reader: NodeId, side: usize) -> f64 {
         let input = self.graph().nodes[reader].relation.inputs()[side];
-        let schema = &self.graph().nodes[input].schema;
-        self.needs.inputs[reader][side].iter().map(|column| estimate::value_bytes(schema.field(*column))).sum()
+        self.needs.inputs[reader][side].iter().map(|column| self.value_bytes(input, *column)).sum()
+    }
+
+    /// The same for one column of a node.
+    pub fn value_bytes(&self, node: NodeId, column: usize) -> f64 {
+        estimate::value_bytes(self.graph().nodes[node].schema.field(column))
     }
 }

@@ -93,7 +93,7 @@ impl Draft {
             return *equal;
         }
         let (stage, reader) = (self.taps[tap].stage, self.taps.len());
-        if let Operator::Join(table, _) = operator {
+        if let Operator::Join(table, _) | Operator::Fetch(table, ..) = operator {
             self.stages[stage].lookups.push(table);
         }
         let is_guarded = self.taps[tap].is_guarded || operator == Operator::UnlessLast;

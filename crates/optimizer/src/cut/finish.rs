@@ -86,7 +86,7 @@ impl Live<'_> {
             self.taps[id] |= self.mark(*reader);
         }
         match tap.operator {
-            Some(Operator::Join(table, _)) => self.tables[table] |= self.taps[id],
+            Some(Operator::Join(table, _) | Operator::Fetch(table, ..)) => self.tables[table] |= self.taps[id],
             Some(Operator::Send(edge)) => {
                 self.taps[id] = match self.draft.edges[edge].to {
                     Target::Stage(stage) => self.taps[self.draft.stages[stage].source_tap],
@@ -134,6 +134,7 @@ impl Copier<'_> {
         let tap = &self.live.draft.taps[id];
         let operator = match tap.operator.clone().expect("only a source has no operator") {
             Operator::Join(table, join) => Operator::Join(renumbered(self.tables, table), join),
+            Operator::Fetch(table, join, by) => Operator::Fetch(renumbered(self.tables, table), join, by),
             Operator::Send(edge) => {
                 let edge = &self.live.draft.edges[edge];
                 let to = match edge.to {

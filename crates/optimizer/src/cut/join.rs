@@ -64,7 +64,10 @@ impl Cutter<'_> {
             fields.extend(fields_of(&self.graph.nodes[node].schema).pop());
             columns.push(Some(probe_width));
         }
-        let operator = Operator::Join(stored.table, bound);
+        let operator = match self.layout[node].method.fetches.clone() {
+            Some(partitioning) => Operator::Fetch(stored.table, bound, partitioning),
+            None => Operator::Join(stored.table, bound),
+        };
         Flow { tap: self.draft.attach(probe.tap, operator, schema_of(fields), &self.owner(node)), columns }
     }
 

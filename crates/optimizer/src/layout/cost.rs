@@ -7,7 +7,10 @@ use baton_plan::{Expr, FUNNEL_FACTOR, Relation, Scope, Sizing};
 use baton_protocol::ledger::SPARE_UNFINISHED_VERSIONS;
 
 use super::spread::{Move, Spread};
-use crate::analysis::{Estimate, Facts};
+use crate::{
+    analysis::{Estimate, Facts},
+    rules,
+};
 
 /// A byte sent or received, for a worker of one thread: 50 MB/s. The network is taken to grow with the machine.
 const BYTE: f64 = 20.0;
@@ -36,6 +39,12 @@ pub(super) const INSERT: f64 = 20.0;
 pub(super) const PASSING: f64 = 1.2;
 /// A wrong guess about so few rows cannot cost much.
 pub(super) const FEW_ROWS: f64 = 100_000.0;
+/// A row that waits while its key is sorted and asked for, and then picks up its match.
+pub(super) const FETCHED_ROW: f64 = 30.0;
+/// Packing and unpacking one byte of a request or an answer.
+const PACKED_BYTE: f64 = 2.0;
+/// What the time of a choice is multiplied by, if a worker may not have the memory for it.
+pub(super) const OUT_OF_MEMORY: f64 = 1e6;
 /// A row that is sorted.
 pub(super) const SORT: f64 = 80.0;
 /// One column of a row that is read from its file.
@@ -54,6 +63,8 @@ const HOT_SHARE: f64 = 0.3;
 pub(super) struct Prices {
     /// How many workers there are.
     pub workers: f64,
+    /// Whether joins may fetch by key.
+    pub may_fetch: bool,
     threads: f64,
     byte: f64,
     most_gathered_bytes: f64,
@@ -87,7 +98,16 @@ impl Prices {
         let quiet_bytes = sizing.quiet_bytes.map(|bytes| bytes as f64);
         let room_bytes =
             sizing.quiet_room_bytes(exchanges(facts), facts.graph().in_flight + SPARE_UNFINISHED_VERSIONS) as f64;
-        Self { room_bytes, most_gathered_bytes, quiet_bytes, byte, workers, threads: sizing.threads.max(1) as f64 }
+        let may_fetch = rules::is_enabled(rules::FETCH_BY_KEY, facts.graph(), sizing);
+        Self {
+            may_fetch,
+            room_bytes,
+            most_gathered_bytes,
+            quiet_bytes,
+            byte,
+            workers,
+            threads: sizing.threads.max(1) as f64,
+        }
     }
 
     /// What to multiply the price of a broadcast by, whose size is only guessed. It alone does not get cheaper with more
@@ -114,7 +134,24 @@ impl Prices {
         let bytes = load.rows * load.row_bytes.max(1.0);
         let network = self.relayed(load, from, how, to).unwrap_or_else(|| self.direct(load, from, how, to));
         let time = STAGE + (self.markers(from, how) + network) / self.threads + self.work(from, load.rows * SENT_ROW);
-        if to.is_one_lane() && bytes > self.most_gathered_bytes { time * 1e6 } else { time }
+        if to.is_one_lane() && bytes > self.most_gathered_bytes { time * OUT_OF_MEMORY } else { time }
+    }
+
+    /// About how many of so many probing rows ask for their matches together: those of one split.
+    pub fn window_rows(&self, rows: f64) -> f64 {
+        (rows / 128.0).clamp(100_000.0, 1_000_000.0).min(rows)
+    }
+
+    /// Sending keys in so many `messages`, and as many back with their matches. Every worker does both.
+    pub fn fetching(&self, messages: f64, requests: Load, answers: Load) -> f64 {
+        let bytes = requests.rows * requests.row_bytes + answers.rows * answers.row_bytes;
+        let network = 2.0 * (messages * MESSAGE + bytes * self.byte) / self.workers / self.threads;
+        network + self.work(&Spread::Scattered, (requests.rows + answers.rows) * SENT_ROW + bytes * PACKED_BYTE)
+    }
+
+    /// Whether each worker can keep its share of these rows in memory, all at once and with an index.
+    pub fn can_hold(&self, load: Load, spread: &Spread) -> bool {
+        load.rows * load.row_bytes * share(spread, self.workers) <= self.most_gathered_bytes
     }
 
     /// What the coordinator gets of a partial top-k of so many `kept_rows` from each lane. Relays cut the lists of

@@ -25,6 +25,7 @@ impl Chooser<'_> {
                 }
                 choices.push(self.priced(inputs, join, moves, is_flipped));
                 choices.extend(self.asking(inputs, join, is_flipped));
+                choices.extend(self.fetching(inputs, join, is_flipped));
             }
             choices.extend(
                 self.meetings(inputs, join).into_iter().map(|moves| self.priced(inputs, join, moves, is_flipped)),
@@ -67,8 +68,8 @@ impl Chooser<'_> {
         meetings
     }
 
-    /// The probing rows stay, and ask the other side's shards for their keys. Not before the loop, where a table that
-    /// comes straight from the files can be made again a split at a time.
+    /// The probing rows stay, and ask the other side's shards for their keys. This is for the loop, where the
+    /// keys of a whole version are asked for at once. Before the loop, [`Self::fetching`] takes its place.
     fn asking(&self, inputs: [NodeId; 2], join: &Join, is_flipped: bool) -> Option<Choice> {
         let (probe, lookup) = if is_flipped { (1, 0) } else { (0, 1) };
         let (here, there) = (self.spread(inputs[probe]), self.spread(inputs[lookup]));
@@ -163,13 +164,13 @@ impl Chooser<'_> {
 }
 
 /// The left's keys, and the right's.
-fn side_keys(join: &Join) -> [Vec<Expr>; 2] {
+pub(super) fn side_keys(join: &Join) -> [Vec<Expr>; 2] {
     let (left, right) = join.keys.iter().cloned().unzip();
     [left, right]
 }
 
 /// A joined row stays where its probing side was. The key holds for each side that is never filled with NULLs.
-fn joined_spread(place: &Spread, is_flipped: bool, left_width: usize, join: &Join) -> Spread {
+pub(super) fn joined_spread(place: &Spread, is_flipped: bool, left_width: usize, join: &Join) -> Spread {
     let has_left = !join.kind.keeps_right_rows();
     let has_right = matches!(join.kind, JoinKind::Inner | JoinKind::Right);
     place.renamed(|part| {

@@ -6,12 +6,13 @@
 
 mod choices;
 mod cost;
+mod fetch;
 mod join;
 mod spread;
 mod traffic;
 mod underway;
 
-use baton_plan::{NodeId, Scope, Sizing, Strategy, Traffic};
+use baton_plan::{NodeId, Partitioning, Scope, Sizing, Strategy, Traffic};
 pub(crate) use spread::{Move, Spread};
 pub(crate) use traffic::learn;
 pub(crate) use underway::{Outlook, Present, Proposal};
@@ -45,6 +46,8 @@ pub(crate) struct Method {
     pub is_flipped: bool,
     /// For a join whose probing rows stay and ask for their matches: the keys that the other side is sharded by.
     pub asks_by: Option<Vec<usize>>,
+    /// For a join whose probing rows stay and fetch their matches, before the loop: where those are.
+    pub fetches: Option<Partitioning>,
     /// For an aggregate: that each lane aggregates its rows before it sends them.
     pub is_partial: bool,
     /// For a handover: that the loop reads the prepared table shard by shard.
@@ -53,7 +56,7 @@ pub(crate) struct Method {
 
 impl Method {
     fn moving(moves: Vec<Move>) -> Self {
-        Self { moves, is_flipped: false, asks_by: None, is_partial: false, keeps_shards: false }
+        Self { moves, is_flipped: false, asks_by: None, fetches: None, is_partial: false, keeps_shards: false }
     }
 }
 

@@ -1,7 +1,7 @@
 //! The examples get the plans that one would write by hand.
 
 use baton_optimizer::plan;
-use baton_plan::{Edge, Operator, Pipe, Placement, Plan, Route, Scope, Sizing, Source, Strategy, Target};
+use baton_plan::{Edge, Operator, Partitioning, Pipe, Placement, Plan, Route, Scope, Sizing, Source, Strategy, Target};
 
 use super::{compile, example, operators, sizing, stages, usual_plan};
 
@@ -73,7 +73,18 @@ fn calibrate_on_a_fleet_joins_top_k_candidates_or_sends_keys_and_broadcasts_no_r
     }
     let plan = wide(400);
     let has_policies = |table: &&baton_plan::Table| table.schema.index_of("premium_cents").is_ok();
-    assert!(plan.tables.iter().filter(has_policies).all(|table| table.placement == Placement::Sharded), "{plan}");
+    assert!(plan.tables.iter().filter(has_policies).all(|table| table.placement != Placement::Replicated), "{plan}");
+}
+
+#[test]
+fn calibrate_on_a_fleet_leaves_claims_and_policies_where_they_are_read() {
+    for workers in [32, 320, 1000] {
+        let sizing = Sizing { threads: 1, quiet_bytes: (workers > 48).then_some(16 << 10), ..sizing(workers) };
+        let plan = plan(compile(&example("calibrate"), 10_000_000_000.min(30_000_000 * workers as u64)), sizing);
+        let fetches = operators(&plan, Scope::Once, |it| matches!(it, Operator::Fetch(.., Partitioning::Range)));
+        let mut before_loop = plan.edges.iter().filter(|edge| plan.stages[edge.from].scope == Scope::Once);
+        assert!(fetches.len() == 1 && !before_loop.any(|edge| matches!(edge.route, Route::Hash(_))), "{plan}");
+    }
 }
 
 #[test]

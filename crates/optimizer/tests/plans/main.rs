@@ -23,7 +23,13 @@ fn compile(text: &str, claims: u64) -> Arc<Graph> {
             "offices" => (Table::Claims, claims / 60 / 64),
             _ => (Table::Claims, claims),
         };
-        InputFacts { schema: Arc::new(table.schema()), rows, variety: vec![], fingerprint: rows.into() }
+        InputFacts {
+            schema: Arc::new(table.schema()),
+            rows,
+            variety: vec![],
+            sorted_columns: vec![0],
+            fingerprint: rows.into(),
+        }
     });
     Arc::new(workflow.compile(&facts.collect::<Vec<_>>()).unwrap())
 }

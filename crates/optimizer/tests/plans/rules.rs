@@ -50,6 +50,11 @@ const OPTIONAL: &[(&str, &str)] = &[
          ORDER BY amount_cents DESC, claim_id LIMIT 5",
     ),
     ("cut-into-range-buckets", "out: SELECT rank() OVER (ORDER BY amount_cents + $iteration) AS x FROM claims"),
+    (
+        "fetch-by-key",
+        "out: SELECT max(a.notes || (b.day * $iteration)) AS x \
+         FROM claims a JOIN claims b ON b.claim_id = a.claim_id - 1 AND b.policy_id = a.policy_id",
+    ),
 ];
 
 /// Likewise for the rules that have none. Their snapshots have only the plan with the rule.

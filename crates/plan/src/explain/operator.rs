@@ -4,8 +4,8 @@ use arrow::datatypes::Schema;
 
 use super::{expr::sql, list};
 use crate::{
-    AggregateCall, Aggregation, EdgeId, Expr, Join, JoinKind, Limit, Operator, Pipe, Plan, Route, SortKey, TableId,
-    Target, Top, Window,
+    AggregateCall, Aggregation, EdgeId, Expr, Join, JoinKind, Limit, Operator, Partitioning, Pipe, Plan, Route,
+    SortKey, TableId, Target, Top, Window,
 };
 
 /// An expression is cut off after so many characters.
@@ -21,6 +21,11 @@ impl Plan {
             Operator::Project(exprs) => words.project(exprs, &pipe.schema),
             Operator::Filter(condition) => format!("keep rows where {}", words.expr(condition)),
             Operator::Join(table, join) => words.join(*table, join),
+            Operator::Fetch(table, join, partitioning) => {
+                let holders =
+                    if *partitioning == Partitioning::Range { "where they were read" } else { "their shards" };
+                format!("{}, <=> fetching the matches from {holders}", words.join(*table, join))
+            }
             Operator::Aggregate(aggregation) => words.aggregation(aggregation),
             Operator::PartialAggregate(aggregation) => format!("{}, over its own rows", words.aggregation(aggregation)),
             Operator::MergeAggregate(_) => "combine the groups".into(),

@@ -1,15 +1,23 @@
 //! Drives one lane: a step on a compute thread, then its rows are sent, then the next step.
 //!
-//! A compute thread never waits. Waiting for rows or for credit happens between steps, where it holds up no one else.
+//! A compute thread never waits. Waiting for rows, for credit or for answers happens between steps, where it holds up no one else.
 
 use std::sync::Arc;
 
-use baton_columns::Batch;
-use baton_operators::{Destinations, Lane, OperatorStats, Output};
+use baton_columns::{BATCH_ROWS, Batch};
+use baton_operators::{Destinations, Directory, Lane, OperatorStats, Output};
 use baton_plan::{EdgeId, Placement, Route, StageId, Target};
 use baton_protocol::{BEFORE_LOOP, checkpoint::FileName};
+use tokio::sync::Semaphore;
 
-use super::{carried, inlet::Rows, stage::read_split, topology::Parcel, version::Opened};
+use super::{
+    carried,
+    fetch::{Answered, Asking},
+    inlet::Rows,
+    stage::read_split,
+    topology::Parcel,
+    version::Opened,
+};
 use crate::{
     memory::Parts,
     message::{Fault, Piece, Reply, Request, RetryableFailure},
@@ -42,6 +50,11 @@ pub(super) struct Slot {
     pub opened: Arc<Opened>,
     pub stage: StageId,
     pub lookups: Vec<Parts>,
+    /// One for each of the stage's fetches.
+    pub directories: Vec<Arc<Directory>>,
+    /// A stage with fetches has more lanes than threads. Each keeps one of these permits until it has to wait for
+    /// answers. If they took turns step by step instead, they would all come to wait at the same moment.
+    pub threads: Semaphore,
     /// Rows for other edges are not wanted.
     pub edges: Vec<EdgeId>,
     /// Whether the source is a table that is all in memory, with room to spare.
@@ -56,11 +69,13 @@ struct Running {
     lane: Option<Lane>,
     feed: Feed,
     is_last_feed: bool,
+    answered: Option<Answered>,
 }
 
 enum Step {
     Paused(Running),
     Hungry(Running),
+    Asks(Running, Asking),
     Finished(Vec<OperatorStats>),
 }
 
@@ -74,8 +89,14 @@ pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut intake: Intake) -> Re
     if is_spare && is_last_feed && feed.size_hint().1 == Some(0) {
         return Ok(());
     }
-    let mut running = Running { slot: slot.clone(), part, lane: None, feed, is_last_feed };
+    let mut running = Running { slot: slot.clone(), part, lane: None, feed, is_last_feed, answered: None };
+    // A lane that waits for an inlet's rows must not keep others from taking theirs.
+    let takes_turns = !slot.directories.is_empty() && !matches!(intake, Intake::Inlet(_));
+    let mut turn = None;
     loop {
+        if takes_turns && turn.is_none() {
+            turn = slot.threads.acquire().await.ok();
+        }
         let (step, parcels) = executor.compute(opened.version, Some(slot.stage), || running.step()).await?;
         for parcel in parcels {
             let (edge, version) = (parcel.edge, opened.version);
@@ -86,6 +107,10 @@ pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut intake: Intake) -> Re
             Step::Hungry(running) => {
                 let (feed, is_last_feed) = intake.next(slot).await?;
                 Running { feed, is_last_feed, ..running }
+            }
+            Step::Asks(running, asking) => {
+                turn = None;
+                Running { answered: Some(executor.ask(asking).await), ..running }
             }
             Step::Finished(stats) => {
                 executor.meter.add_lane(slot.stage, &stats);
@@ -102,7 +127,8 @@ impl Slot {
         let lookups = self.lookups.iter().map(|parts| &parts[part % parts.len()]);
         let supervisor = self.opened.executor.supervisor(lookups.clone().map(|part| part.loading_bytes()).sum())?;
         let lookups = lookups.map(|part| part.load()).collect::<Result<_, _>>()?;
-        let mut lane = self.opened.executor.program.lane(self.stage, self.opened.iteration.clone(), lookups);
+        let Opened { executor, iteration, .. } = &*self.opened;
+        let mut lane = executor.program.fetching_lane(self.stage, iteration.clone(), lookups, self.directories.clone());
         lane.supervise(Box::new(supervisor));
         if self.has_lasting_source {
             lane.rely_on_source();
@@ -192,6 +218,8 @@ impl Running {
     fn step(mut self) -> Result<(Step, Vec<Parcel>), Fault> {
         let (slot, part) = (self.slot.clone(), self.part);
         let mut lane = self.lane.take().map_or_else(|| slot.lane(part), Ok)?;
+        let (executor, has_fetches) = (&slot.opened.executor, !slot.directories.is_empty());
+        self.answered.take().map_or(Ok(()), |answered| answered.decode(executor))?;
         let mut outputs = Vec::new();
         let mut rows = 0;
         let mut tally = Tally::new(&slot.opened.executor.plan.stages[slot.stage].source);
@@ -199,14 +227,26 @@ impl Running {
             let is_alone = outputs.is_empty() && !slot.opened.executor.host.runtime.has_waiting_jobs();
             if rows >= if is_alone { LONG_STEP_ROWS } else { STEP_ROWS }
                 || outputs.iter().map(|output: &Output| output.batch.bytes()).sum::<usize>() >= STEP_BYTES
+                || (rows > 0 && executor.fetches.is_asked() && executor.host.runtime.has_waiting_jobs())
             {
                 break Step::Paused(Self { lane: Some(lane), ..self });
+            }
+            if has_fetches && lane.resume(&mut outputs)? {
+                if let Some(question) = lane.question() {
+                    break Step::Asks(
+                        Self { lane: Some(lane), ..self },
+                        Asking::encode(executor, slot.stage, question),
+                    );
+                }
+                rows += BATCH_ROWS;
+                continue;
             }
             match tally.read(|| self.feed.next().transpose())? {
                 Some(batch) => {
                     rows += batch.rows();
                     lane.push(batch, &mut outputs)?;
                 }
+                None if self.is_last_feed && has_fetches && !lane.drain(&mut outputs)? => {}
                 None if self.is_last_feed => break Step::Finished(lane.finish(&mut outputs)?),
                 None => break Step::Hungry(Self { lane: Some(lane), ..self }),
             }

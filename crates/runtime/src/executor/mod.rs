@@ -8,7 +8,7 @@
 //! has a current state or a current version: the only way to an operator is through that task.
 //!
 //! - The way of a row: `stage`, `lane`, `topology`, `outlet`, `inlet`; and into `tables` by `fill` and `arrange`.
-//!   A stream's rows may begin it early, in `ahead`.
+//!   A stream's rows may begin it early, in `ahead`. Before the loop, a row may stay and `fetch` its matches.
 //! - From one version to the next: `carried`; and on the coordinator, `feedback` and `until`.
 //! - In a grid: `relay` and `hub`.
 //! - Beside the loop: `succession` watches the coordinator, `allowance` keeps the run within its means, `effort` and
@@ -20,6 +20,7 @@ mod arrange;
 mod carried;
 mod effort;
 mod feedback;
+mod fetch;
 mod fill;
 mod handover;
 mod hub;
@@ -52,8 +53,8 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use self::{
-    ahead::ReadAhead, allowance::Allowance, effort::BusyTime, hub::Hub, inlet::Inlets, outlet::Outlet, relay::Relayed,
-    statistics::Statistics, tables::Tables, topology::Topology,
+    ahead::ReadAhead, allowance::Allowance, effort::BusyTime, fetch::Fetches, hub::Hub, inlet::Inlets, outlet::Outlet,
+    relay::Relayed, statistics::Statistics, tables::Tables, topology::Topology,
 };
 use crate::{
     Executors,
@@ -93,6 +94,7 @@ pub struct Executor {
     hub: Hub,
     inlets: Inlets,
     tables: Tables,
+    fetches: Fetches,
     /// For each stage, the newest version that it has finished here.
     finished: Vec<Shared<Version>>,
     /// Whether the work before the loop is done.
@@ -138,6 +140,7 @@ impl Executor {
             outlets: (0..plan.edges.len()).map(|edge| Outlet::new(&topology, edge, start.first)).collect(),
             relayed: (0..plan.edges.len()).map(|edge| Relayed::new(&topology, &start.tuning, edge)).collect(),
             hub: Hub::default(),
+            fetches: Fetches::default(),
             inlets: Inlets::new(&topology, start.first),
             meter: executors.meters.start(&start, rank, &plan),
             tables: Tables::new(&topology),
@@ -216,6 +219,7 @@ impl Executor {
                 self.deliver(edge, from, frames.into_iter().map(|frame| frame.map(inlet::Rows::Encoded)))
             }
             (Body::Credit(edge, bytes), _) => self.credit(edge, from, bytes),
+            (Body::Fetch(message), _) => self.fetches.receive(from, message),
             (Body::Closing(edge, closing), _) => self.relay(edge, closing),
             (Body::Merged(edge, merged), _) => self.deliver_merged(edge, from, merged),
             (Body::Checkpoint { version, workers, carried }, Some(loop_end)) => {

@@ -17,10 +17,12 @@ use futures::{
     stream,
 };
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use super::{
     Executor,
     allowance::contain,
+    fetch,
     lane::{self, Feed, Intake, Slot},
     version::Opened,
 };
@@ -56,13 +58,17 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
         _ => false,
     };
     let edges = opened.live_edges(id);
-    let slot = Arc::new(Slot { opened: opened.clone(), stage: id, lookups, edges, has_lasting_source });
+    let directories = executor.directories(id, lanes_at_once(executor, id)).await;
+    let threads = Semaphore::new(executor.host.runtime.threads());
+    let slot =
+        Arc::new(Slot { opened: opened.clone(), stage: id, lookups, directories, threads, edges, has_lasting_source });
     let intakes = intakes(&slot).await?;
     // Lanes that share an inlet must all be running: the rows for one that is not would use up the others' credit.
     let share_an_inlet = matches!(intakes.first(), Some(Intake::Inlet(_)));
-    let at_once = if share_an_inlet { usize::MAX } else { lanes_at_once(&slot) };
+    let at_once = if share_an_inlet { usize::MAX } else { lanes_at_once(executor, id) };
     let lanes: Vec<_> = intakes.into_iter().enumerate().map(|(part, intake)| lane::run(&slot, part, intake)).collect();
     stream::iter(lanes).buffer_unordered(at_once).try_collect::<()>().await?;
+    executor.end_fetches(id);
 
     for &edge in &slot.edges {
         executor.close(edge, version, opened.digest).await;
@@ -90,17 +96,17 @@ async fn bind_rules(opened: &Arc<Opened>, id: StageId) {
     host.compute(start.turn(0), bind).await;
 }
 
-fn lanes_at_once(slot: &Slot) -> usize {
-    let Executor { host, memory, plan, .. } = &*slot.opened.executor;
-    let is_reader = matches!(plan.stages[slot.stage].source, Source::Inputs { .. });
-    host.runtime.threads().min(if is_reader { memory.readers() } else { usize::MAX })
+fn lanes_at_once(Executor { host, memory, plan, start, .. }: &Executor, id: StageId) -> usize {
+    let is_reader = matches!(plan.stages[id].source, Source::Inputs { .. });
+    let per_thread = if start.is_tight || plan.stages[id].fetches().is_empty() { 1 } else { fetch::LANES_PER_THREAD };
+    (host.runtime.threads() * per_thread).min(if is_reader { memory.readers() } else { usize::MAX })
 }
 
 /// Where each lane gets its rows.
 async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
     let (opened, executor) = (&slot.opened, &slot.opened.executor);
     let stage = &executor.plan.stages[slot.stage];
-    let threads = lanes_at_once(slot);
+    let threads = lanes_at_once(executor, slot.stage);
     let parts = executor.topology.parts(Target::Stage(slot.stage));
     let pieces = opened.work.stages.get(&slot.stage).map_or(&[][..], Vec::as_slice);
     Ok(match (&stage.source, stage.placement) {

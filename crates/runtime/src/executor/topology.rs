@@ -168,12 +168,17 @@ impl Topology {
                 let (bytes, rows) = if to == self.rank {
                     ((whole_bytes * batch.rows()).div_ceil(whole_rows), Rows::Batch(batch.clone()))
                 } else {
-                    let encoded = encoded.get_or_insert_with(|| batch.encode());
+                    let encoded = encoded.get_or_insert_with(|| self.encode(&batch));
                     (encoded.len(), Rows::Encoded(encoded.clone()))
                 };
                 parcels.push(Parcel { edge, to, data: Data { part, bytes, rows } });
             }
         }
+    }
+
+    /// Over loopback, a byte costs less than packing it would.
+    fn encode(&self, batch: &Batch) -> bytes::Bytes {
+        if self.plan.sizing.is_loopback { batch.encode() } else { batch.encode_packed() }
     }
 
     fn has_channel(&self, edge: EdgeId, from: Rank, to: Rank) -> bool {

@@ -13,7 +13,7 @@ use baton_protocol::{BEFORE_LOOP, Digest, Version};
 use bytes::Bytes;
 use futures::{FutureExt, TryStreamExt, future::try_join4, stream::FuturesUnordered};
 
-use super::{Executor, ahead::Begun, carried, feedback, stage};
+use super::{Executor, ahead::Begun, carried, feedback, fetch, stage};
 use crate::{
     memory::Keeping,
     message::{Fault, Open, Supply, Work},
@@ -81,6 +81,9 @@ impl Opened {
         let dataflow = FuturesUnordered::new();
         for stage in self.stages() {
             dataflow.push(executor.meter.follow(Target::Stage(stage), version, stage::run(self, stage)).boxed());
+            for number in 0..executor.plan.stages[stage].fetches().len() {
+                dataflow.push(fetch::serve(self, (stage, number)).boxed());
+            }
         }
         for target in self.targets() {
             if let Target::Table(table) = target {

@@ -13,7 +13,7 @@ use baton_protocol::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Fault;
+use super::{Fault, Fetching};
 
 /// A message of the epoch with this fence. Those from one worker to another arrive in order, or the epoch ends.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,6 +39,8 @@ pub enum Body {
     Frames(EdgeId, Vec<Frame<Bytes>>),
     /// Against the flow of that channel: so many bytes may follow.
     Credit(EdgeId, usize),
+    /// Before the loop: between the askers and the holders of a join that fetches by key.
+    Fetch(Fetching),
     /// To a relay: the sender's quiet channels of that edge have ended a version.
     Closing(EdgeId, Closing<Bytes>),
     /// From a relay: so have those of its whole row.

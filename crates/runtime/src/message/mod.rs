@@ -3,9 +3,11 @@
 mod call;
 mod epoch;
 mod fault;
+mod fetch;
 
 pub use self::{
     call::{Effort, Forecast, Holding, Holdings, Joined, Reply, Request, Start},
     epoch::{Body, Message, Open, Piece, Supply, Work},
     fault::{Fault, RetryableFailure},
+    fetch::{FetchId, Fetching},
 };

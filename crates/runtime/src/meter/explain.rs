@@ -77,6 +77,7 @@ impl Figures<'_> {
                 let step = steps.entry(pipe.origin.to_string()).or_default();
                 step.rows = step.rows.max(operator.rows_in).max(operator.rows_out);
                 step.busy_s += operator.busy_s;
+                step.network_bytes += operator.network_bytes;
                 if let Operator::Send(edge) = pipe.operator {
                     let edge = &self.reading.edges[edge];
                     step.bytes += edge.bytes;

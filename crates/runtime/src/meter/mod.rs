@@ -175,8 +175,22 @@ impl Meter {
     pub fn add_lane(&self, stage: StageId, stats: &[OperatorStats]) {
         for (operator, stats) in self.counts.lock().reading.stages[stage].operators.iter_mut().zip(stats) {
             let busy_s = Duration::from_nanos(stats.nanoseconds).as_secs_f64();
-            operator.add(OperatorReading { rows_in: stats.rows_in, rows_out: stats.rows_out, busy_s });
+            operator.add(OperatorReading {
+                rows_in: stats.rows_in,
+                rows_out: stats.rows_out,
+                network_bytes: 0,
+                busy_s,
+            });
         }
+    }
+
+    /// Work for a fetch, apart from its lanes' own. If it was a holder's, no job of the stage has counted its time.
+    pub fn add_fetch(&self, stage: StageId, operator: usize, network_bytes: usize, busy: Duration, is_holders: bool) {
+        let (mut counts, network_bytes, busy_s) = (self.counts.lock(), network_bytes as u64, busy.as_secs_f64());
+        counts.totals(BEFORE_LOOP).network_bytes += network_bytes;
+        let stage = &mut counts.reading.stages[stage];
+        stage.busy_s += if is_holders { busy_s } else { 0.0 };
+        stage.operators[operator].add(OperatorReading { network_bytes, busy_s, ..OperatorReading::default() });
     }
 
     /// A version's `Checkpoint` has passed through this worker.

@@ -63,6 +63,8 @@ pub(super) struct Standing {
 pub(super) struct OperatorReading {
     pub rows_in: u64,
     pub rows_out: u64,
+    /// Of a fetch: its requests and its answers.
+    pub network_bytes: u64,
     pub busy_s: f64,
 }
 
@@ -210,6 +212,7 @@ impl OperatorReading {
     pub fn add(&mut self, other: Self) {
         self.rows_in += other.rows_in;
         self.rows_out += other.rows_out;
+        self.network_bytes += other.network_bytes;
         self.busy_s += other.busy_s;
     }
 }

@@ -61,7 +61,10 @@ impl Query {
         let schema = Arc::new(Schema::new(kinds.iter().enumerate().map(field).collect::<Vec<_>>()));
         let steps = format!("steps:\n  s: |\n    SELECT {expression} AS v FROM t\n");
         let workflow = Workflow::parse(&format!("inputs: {{t: t/}}\nloop: {{iterations: 1}}\n{steps}")).unwrap();
-        workflow.compile(&[InputFacts { schema, rows: 1, variety: vec![], fingerprint: 0 }]).ok().map(Self)
+        workflow
+            .compile(&[InputFacts { schema, rows: 1, variety: vec![], sorted_columns: vec![], fingerprint: 0 }])
+            .ok()
+            .map(Self)
     }
 
     /// What one row gives, on which both kinds of kernel must agree. An `Err` is a defect of the engine.

@@ -43,7 +43,8 @@ impl Format for Parquet {
             let layout = Layout::RowGroups { count: Some(footer.full_row_groups()) };
             Ok(FileSurvey { schema: footer.schema.into(), rows: footer.rows, layout })
         })?;
-        Ok(Survey { variety: variety::variety(opener, files, &survey.schema), ..survey })
+        let (variety, sorted_columns) = variety::guess(opener, files, &survey.schema);
+        Ok(Survey { variety, sorted_columns, ..survey })
     }
 
     fn decode(&self, file: Arc<OpenFile>, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {

@@ -1,4 +1,4 @@
-//! Guesses from a footer how many different values each column has. Only the choice of plan depends on it.
+//! Guesses from a footer how many different values each column has, and which are sorted. Only the choice of plan depends on it.
 
 use arrow::datatypes::Schema;
 use parquet::file::{
@@ -14,28 +14,42 @@ const ENTRY_BYTES: i64 = 4;
 /// A writer gives up on a dictionary when it grows large, so a large one says nothing.
 const MOST_DICTIONARY_BYTES: i64 = 128 << 10;
 
-/// For each column, about the most values that it has, if that shows. The first and the last file are enough to span
-/// a column that the files are sorted by.
-pub(super) fn variety(opener: &Opener, files: &[File], schema: &Schema) -> Vec<Option<u64>> {
+/// For each column, about the most values that it has, if that shows; and the columns that seem to be sorted. The first
+/// and the last file are enough to span a column that the files are sorted by.
+pub(super) fn guess(opener: &Opener, files: &[File], schema: &Schema) -> (Vec<Option<u64>>, Vec<usize>) {
     let ends = files.iter().take(1).chain(files.iter().skip(1).next_back());
     let read = |file| Footer::read_keeping(&*opener.open(file)?, ParquetStatisticsPolicy::KeepAll);
     let footers: Vec<Footer> = ends.filter_map(|file| read(file).ok()).collect();
-    let of_column = |name: &String| {
+    let chunks_of = |name: &String| {
         let groups = footers.iter().flat_map(|footer| footer.metadata.row_groups());
         let named = |chunk: &&ColumnChunkMetaData| chunk.column_path().parts() == std::slice::from_ref(name);
-        let chunks: Vec<_> = groups.flat_map(|group| group.columns()).filter(named).collect();
-        span(&chunks).or_else(|| chunks.iter().try_fold(None, |most, chunk| Some(most.max(Some(entries(chunk)?))))?)
+        groups.flat_map(|group| group.columns()).filter(named).collect::<Vec<_>>()
     };
-    schema.fields().iter().map(|field| of_column(field.name())).collect()
+    let variety = |chunks: &Vec<&ColumnChunkMetaData>| {
+        span(chunks).or_else(|| chunks.iter().try_fold(None, |most, chunk| Some(most.max(Some(entries(chunk)?))))?)
+    };
+    let columns: Vec<_> = schema.fields().iter().map(|field| chunks_of(field.name())).collect();
+    (columns.iter().map(variety).collect(), (0..columns.len()).filter(|&at| is_sorted(&columns[at])).collect())
+}
+
+/// The least and the greatest integer of a chunk.
+fn range(chunk: &&ColumnChunkMetaData) -> Option<(i64, i64)> {
+    match chunk.statistics()? {
+        Statistics::Int32(ints) => Some((i64::from(*ints.min_opt()?), i64::from(*ints.max_opt()?))),
+        Statistics::Int64(ints) => Some((*ints.min_opt()?, *ints.max_opt()?)),
+        _ => None,
+    }
+}
+
+/// Whether there are several chunks, and their ranges at most touch. The order of the files does not matter.
+fn is_sorted(chunks: &[&ColumnChunkMetaData]) -> bool {
+    let Some(mut ranges) = chunks.iter().map(range).collect::<Option<Vec<_>>>() else { return false };
+    ranges.sort_unstable();
+    ranges.len() > 1 && ranges.is_sorted_by(|before, after| before.1 <= after.0 && before.0 < after.1)
 }
 
 /// How many integers lie between the least and the greatest.
 fn span(chunks: &[&ColumnChunkMetaData]) -> Option<u64> {
-    let range = |chunk: &&ColumnChunkMetaData| match chunk.statistics()? {
-        Statistics::Int32(ints) => Some((i64::from(*ints.min_opt()?), i64::from(*ints.max_opt()?))),
-        Statistics::Int64(ints) => Some((*ints.min_opt()?, *ints.max_opt()?)),
-        _ => None,
-    };
     let (least, greatest) = chunks.iter().filter_map(range).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))?;
     Some(greatest.abs_diff(least).saturating_add(1))
 }

@@ -59,7 +59,12 @@ impl Source for Synthetic {
 
     fn survey(&self, path: &str, _: &mut [File]) -> Result<Survey> {
         let contents = Contents::at(&inside(&path.replace(ITERATION, "1"))?)?;
-        Ok(Survey { schema: contents.table.schema(), rows: contents.rows(&self.0), variety: Vec::new() })
+        Ok(Survey {
+            schema: contents.table.schema(),
+            rows: contents.rows(&self.0),
+            variety: Vec::new(),
+            sorted_columns: vec![0],
+        })
     }
 
     fn decode(&self, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {
