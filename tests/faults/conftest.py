@@ -4,7 +4,7 @@ import pytest
 
 from .fleet import Fleet
 from .network import Namespaces
-from .trial import under_load
+from .trial import HERE, under_load
 
 
 @pytest.fixture
@@ -16,6 +16,14 @@ def load(claims, cache):
 @pytest.fixture
 def fleet(tmp_path):
     return Fleet(tmp_path)
+
+
+@pytest.fixture
+def endless(tmp_path):
+    """A workflow that is always saving, and that outlasts the test."""
+    path = tmp_path / "endless.yaml"
+    path.write_text((HERE / "witness.yaml").read_text().replace("iterations: 300", "iterations: 1000000"))
+    return path
 
 
 @pytest.fixture

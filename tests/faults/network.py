@@ -69,6 +69,23 @@ class Namespaces:
         for receiver in receivers:
             self.shell(f"nft add rule ip cuts incoming ip saddr '{{ {', '.join(senders)} }}' drop", receiver)
 
+    def lose(self, hosts, percent):
+        """From now on, so many in a hundred of the packets between these hosts vanish."""
+        rule = f"ip saddr '{{ {', '.join(hosts)} }}' numgen random mod 100 lt {percent} drop"
+        for receiver in hosts:
+            self.shell(f"nft add rule ip cuts incoming {rule}", receiver)
+
+    def reset(self, hosts):
+        """From now on, a TCP packet between these hosts now and then breaks its connection, as a firewall may."""
+        rule = f"ip saddr '{{ {', '.join(hosts)} }}' tcp flags psh numgen random mod 100 lt 1 reject with tcp reset"
+        for receiver in hosts:
+            self.shell(f"nft add rule ip cuts incoming {rule}", receiver)
+
+    def narrow(self, host, mbit_s, queue_ms):
+        """From now on, `host` receives at this rate, through a queue that drops what would wait longer."""
+        device = f"v{list(self._holders).index(host)}"
+        self.shell(f"tc qdisc replace dev {device} root tbf rate {mbit_s}mbit burst 32k latency {queue_ms}ms")
+
     def heal(self):
         for host in filter(None, self._holders):
             self.shell("nft flush chain ip cuts incoming", host)

@@ -3,20 +3,9 @@
 import json
 import subprocess
 
-import pytest
-
 from harness import baton, wait_for
 
 from .fleet import Fleet
-from .trial import HERE
-
-
-@pytest.fixture
-def endless(tmp_path):
-    """A workflow that is always saving, and that outlasts the test."""
-    path = tmp_path / "endless.yaml"
-    path.write_text((HERE / "witness.yaml").read_text().replace("iterations: 300", "iterations: 1000000"))
-    return path
 
 
 def test_a_follower_leaves_workers_that_reach_no_copy(endless, claims, namespaces, tmp_path):

@@ -25,7 +25,6 @@ use crate::{
     Reply, Request,
     partial_partitions::PartialPartitions,
     rpc::{self, Rpc},
-    timeout_scale::TimeoutScale,
 };
 
 const PREFIX: &str = "members/";
@@ -47,8 +46,6 @@ pub struct Fleet {
     pub host: Host,
     /// The members that it cannot reach, although others can.
     pub partial_partitions: PartialPartitions,
-    /// How long it waits for a silent member.
-    pub timeout_scale: Arc<TimeoutScale>,
     catalog: Arc<dyn Catalog>,
     /// By name. No one is ever dropped, so a catalog that has lost its list does not take ours with it.
     members: Mutex<Arc<[Member]>>,
@@ -77,7 +74,6 @@ impl Fleet {
         Self {
             members: Mutex::new(Arc::new([me.clone()])),
             me,
-            timeout_scale: TimeoutScale::new(peers.clone()),
             peers,
             catalog,
             roster: Mutex::default(),
@@ -316,6 +312,7 @@ impl Fleet {
         let by_name: BTreeMap<_, _> = list(&members).into_iter().map(|member| (member.name.clone(), member)).collect();
         *members = by_name.into_values().collect();
         self.observe_failures(members.iter());
+        self.peers.set_members(members.iter().filter(|member| !member.gone).map(|it| (&*it.address, &*it.machine)));
         members.clone()
     }
 }

@@ -6,7 +6,7 @@
 //!
 //! | files | what they hold |
 //! | --- | --- |
-//! | `fleet`, `timeout_scale`, `partial_partitions` | the members, calls to them, and which of them do not answer |
+//! | `fleet`, `partial_partitions` | the members, calls to them, and which of them do not answer |
 //! | `rpc`, `message` | typed calls, which the crates above use too; and this crate's own |
 //! | `registry`, `horizon`, `event_log` | the runs' records in the catalog, when tombstones go, and the log of changes |
 //! | `witness`, `witness_state`, `kept`, `enrolment` | the copies of those records on this worker's disk |
@@ -32,7 +32,6 @@ pub mod rpc;
 pub mod run_errors;
 mod spares;
 mod submissions;
-mod timeout_scale;
 mod watermarks;
 mod witness;
 mod witness_state;
@@ -52,7 +51,6 @@ pub use crate::{
     recovery::Recovery,
     registry::{Entry, Registry},
     submissions::SubmissionStore,
-    timeout_scale::TimeoutGuard,
     witness::Witness,
 };
 

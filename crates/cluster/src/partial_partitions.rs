@@ -13,8 +13,10 @@ use tokio::time::{sleep, timeout};
 
 use crate::{Fleet, Reply, Request};
 
-/// Shorter than a connection's timeout. A worker that was only slow is cleared by its next answer.
+/// Shorter than the failure detector takes. A worker that was only slow is cleared by its next answer.
 const TIMEOUT: Duration = Duration::from_millis(500);
+/// All are dialled at once, so in a wider worker group the calls get longer in proportion.
+const CALLS_PER_TIMEOUT: usize = 125;
 const RETRY: Duration = Duration::from_millis(200);
 /// However many are named, only so many more look for themselves.
 const MOST_PROBERS: usize = 32;
@@ -45,7 +47,7 @@ pub async fn find_extent(fleet: &Fleet, worker_group: &[Member], pair: [&Member;
 
 /// Calls each of `worker_group`, and notes those that do not answer.
 pub(crate) async fn probe_peers(fleet: &Arc<Fleet>, worker_group: Vec<Member>) {
-    let time_limit = TIMEOUT.mul_f64(fleet.timeout_scale.factor());
+    let time_limit = TIMEOUT * worker_group.len().div_ceil(CALLS_PER_TIMEOUT) as u32;
     let probe = async |member: Member| {
         let is_cut_off = timeout(time_limit, is_cut_off(fleet, &member)).await.unwrap_or(true);
         if is_cut_off && fleet.partial_partitions.0.lock().insert(member.name.clone()) {

@@ -112,7 +112,6 @@ pub(crate) async fn coordinate(
             None => (&record.workers, record.lean_width),
         };
         let wanted = lean_width.unwrap_or(submission.demand.workers).min(MAX_RUN_WORKERS);
-        let _timeout_guard = service.fleet.timeout_scale.widen_for(wanted.min(service.fleet.known().len()));
         let mut gathered = match worker_group::gather(service, names, wanted, &submission, &blocklist).await {
             Ok(gathered) => gathered,
             Err(reason) => return step_down(service, &entry, record, Some(reason)).await,

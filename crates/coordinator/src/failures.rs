@@ -1,7 +1,11 @@
 //! What a coordinator does about failing machines: it reports the failures that it meets, and hands the run over if its
 //! own machine keeps failing. The policy is in [`baton_protocol::backoff`].
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use baton_cluster::Fleet;
 use baton_protocol::{admission::Placement, copies::Member, record::RunRecord};
@@ -11,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{Offer, Request, offer::TIME_TO_CLAIM, worker_group::first_available};
 
-/// So many workers of other machines are asked whether this one is cut off, and get so long to answer.
+/// Workers of so many other machines are asked whether this one is cut off, and get so long to answer.
 const BYSTANDERS: usize = 8;
 const BYSTANDER_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -28,9 +32,10 @@ pub(crate) async fn diagnose(fleet: &Arc<Fleet>, worker_group: &[Member], retrya
         let bystanders = worker_group.iter().chain(members.iter().filter(|member| !fleet.is_suspect(member)));
         let bystanders =
             bystanders.filter(|it| !it.draining && it.machine != lost.machine && it.machine != fleet.me.machine);
-        let bystanders = Vec::from_iter(bystanders.take(BYSTANDERS));
-        let time_limit = BYSTANDER_TIMEOUT.mul_f64(fleet.timeout_scale.factor());
-        !bystanders.is_empty() && !matches!(timeout(time_limit, first_available(fleet, bystanders)).await, Ok(Some(_)))
+        let mut machines = BTreeSet::new();
+        let bystanders = Vec::from_iter(bystanders.filter(|it| machines.insert(&it.machine)).take(BYSTANDERS));
+        !bystanders.is_empty()
+            && !matches!(timeout(BYSTANDER_TIMEOUT, first_available(fleet, bystanders)).await, Ok(Some(_)))
     };
     let failed = if is_cut_off { members.iter().find(|member| member.name == fleet.me.name) } else { Some(lost) };
     // It has been in this epoch, so any earlier failure of it had ended.

@@ -10,10 +10,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{CoordinatorService, Offer, Request, coordinate::coordinate, unreadable};
 
-/// A coordinator that neither answers nor writes to its record for this long is replaced.
-const SILENT_LEASE: Duration = Duration::from_millis(1200);
-/// One that answers may be waiting for a slow catalog, or be cut off from it. It gets this long.
-const ANSWERING_LEASE: Duration = Duration::from_secs(5);
+/// A coordinator that does not write to its record is replaced as soon as the failure detector gives it up. Otherwise it
+/// may be waiting for a slow catalog, or be cut off from it, and gets this long.
+const LEASE: Duration = Duration::from_secs(5);
+/// A call can also fail at once, for a reason that may be this worker's own. Then the coordinator gets this long.
+const UNREACHABLE_LEASE: Duration = Duration::from_millis(1200);
 const LOOK_GAP: Duration = Duration::from_millis(200);
 
 /// The runs that this worker coordinates, or is thinking of coordinating.
@@ -117,18 +118,14 @@ async fn vacancy(service: &CoordinatorService, id: &str) -> Result<Option<Epoch>
     };
     let (question, since) = (Request::Coordinates(id.into()), Instant::now());
     loop {
-        let lease = match timeout(
-            SILENT_LEASE,
-            service.fleet.call_at(&coordinator.name, &coordinator.address, &question),
-        )
-        .await
-        {
-            Ok(Ok(true)) => ANSWERING_LEASE,
+        let ask = service.fleet.call_at(&coordinator.name, &coordinator.address, &question);
+        let has_run_out = match timeout(LEASE, ask).await {
+            Ok(Ok(true)) => since.elapsed() >= LEASE,
             Ok(Ok(_)) => return Ok(Some(record.epoch)),
             Ok(Err(error)) if error.is_gone() => return Ok(Some(record.epoch)),
-            Ok(Err(_)) | Err(_) => SILENT_LEASE,
+            Ok(Err(error)) => error.is_silent() || since.elapsed() >= UNREACHABLE_LEASE,
+            Err(_) => true,
         };
-        let has_run_out = since.elapsed() >= lease;
         if service.registry.get(id).await?.record.is_none_or(|now| now.sequence != record.sequence) {
             return Ok(None);
         } else if has_run_out {

@@ -13,6 +13,7 @@ mod resident;
 mod shared;
 mod spill;
 mod tcp;
+mod udp;
 
 use std::{
     io,
@@ -143,13 +144,17 @@ pub type Socket = Box<dyn Stream>;
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
-/// Connections to and from other nodes.
+/// Connections and datagrams, to and from other nodes.
 #[async_trait]
 pub trait Network: Send + Sync {
     /// Connects to `host:port`. `ConnectionRefused` means that no process listens there.
     async fn connect(&self, address: &str) -> io::Result<Socket>;
     /// The next connection from another node.
     async fn accept(&self) -> Socket;
+    /// Sends a few hundred bytes at most to `host:port`. They may be lost, repeated or overtaken, and others may read them.
+    fn send_datagram(&self, address: &str, contents: Bytes);
+    /// The next datagram from another node.
+    async fn receive_datagram(&self) -> Bytes;
 }
 
 /// Whole files in one folder. A path has `/` between its parts, and folders come and go with their files.

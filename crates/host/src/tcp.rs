@@ -4,6 +4,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use baton_security::{Accepted, Credentials};
+use bytes::Bytes;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::AsyncWriteExt,
@@ -12,7 +13,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{Network, PEER_BYTE, PortLimits, Slot, Socket, accept_all};
+use crate::{Network, PEER_BYTE, PortLimits, Slot, Socket, accept_all, udp::Udp};
 
 /// Every worker of a large cluster may dial at the same moment, and a dropped SYN costs a second.
 const BACKLOG: u32 = 4096;
@@ -43,6 +44,8 @@ pub async fn listen(address: &str) -> io::Result<TcpListener> {
 
 pub(crate) struct Tcp {
     peers: Mutex<mpsc::Receiver<Socket>>,
+    /// None if another process has the port for datagrams.
+    udp: Option<Arc<Udp>>,
     credentials: Option<Arc<Credentials>>,
 }
 
@@ -59,6 +62,8 @@ impl Tcp {
         listener: TcpListener,
         credentials: Option<Arc<Credentials>>,
     ) -> (Tcp, mpsc::Receiver<(Socket, Slot)>) {
+        let udp = listener.local_addr().and_then(|address| Udp::bind(address, credentials.clone()));
+        let udp = udp.inspect_err(|error| tracing::warn!(%error, "without its UDP port, this worker may be taken for dead when it is only slow")).ok();
         let (to_peers, peers) = mpsc::channel(BACKLOG as usize);
         let (to_clients, clients) = mpsc::channel(BACKLOG as usize);
         let demultiplexer =
@@ -70,7 +75,7 @@ impl Tcp {
                 _ = accept_all(listener, LIMITS, |stream, slot| demultiplexer.clone().take(stream, slot)) => {}
             }
         });
-        (Tcp { peers: Mutex::new(peers), credentials }, clients)
+        (Tcp { peers: Mutex::new(peers), udp, credentials }, clients)
     }
 }
 
@@ -92,6 +97,19 @@ impl Network for Tcp {
     async fn accept(&self) -> Socket {
         match self.peers.lock().await.recv().await {
             Some(socket) => socket,
+            None => std::future::pending().await,
+        }
+    }
+
+    fn send_datagram(&self, address: &str, contents: Bytes) {
+        if let Some(udp) = &self.udp {
+            udp.send(address, contents);
+        }
+    }
+
+    async fn receive_datagram(&self) -> Bytes {
+        match &self.udp {
+            Some(udp) => udp.receive().await,
             None => std::future::pending().await,
         }
     }

@@ -62,7 +62,7 @@ fn measure(credentials: Option<Arc<Credentials>>) {
             let (link, message, began) = (peers.link(address), [Bytes::from(vec![1; bytes])], Instant::now());
             let cpu_before_s = cpu_s();
             for burst in 0..messages {
-                link.send(&message);
+                link.send(0, &message);
                 if burst % 100 == 0 {
                     tokio::task::yield_now().await;
                 }

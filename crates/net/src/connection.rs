@@ -4,8 +4,7 @@ use std::{
     collections::BTreeMap,
     mem,
     pin::pin,
-    sync::{Arc, OnceLock},
-    time::Duration,
+    sync::{Arc, OnceLock, Weak},
 };
 
 use bytes::Bytes;
@@ -19,49 +18,63 @@ use crate::{
     outbox::Outbox,
 };
 
+/// A socket that is stuck for so many of the failure detector's ticks, on a path that is clear, is replaced. TCP would
+/// wait twice as long after each packet that is lost in a row. The next socket gets twice as long as this.
+const REDIAL_TICKS: u32 = 12;
+/// After so many, the connection is given up although its peer answers probes: a firewall may let only those through.
+const STUCK_TICKS: u32 = 160;
+/// What has been read is acknowledged in the packet of the next frame once it is this much.
+const ACK_IN_PASSING_BYTES: u64 = 256;
+/// From this much on, it gets a packet of its own. So a small reply costs none.
+const ACK_ALONE_BYTES: u64 = 16 << 10;
+
 pub(crate) struct Connection {
-    pub address: String,
+    pub address: Arc<str>,
     pub outbox: Outbox,
-    /// How long the peer may be silent. The node has one such limit for all its connections.
-    silence: Arc<Mutex<Duration>>,
+    /// None for a node's connection to itself, which is neither watched nor paced.
+    detector: Option<Arc<FailureDetector>>,
+    this: Weak<Connection>,
     owed: Mutex<Owed>,
-    began_waiting: Notify,
+    redial: Notify,
     error: OnceLock<NetError>,
     broke: Notify,
 }
 
-/// What the peer owes this end.
+/// What the peer owes this end, besides acknowledgements.
 #[derive(Default)]
 struct Owed {
     replies: BTreeMap<u64, oneshot::Sender<Bytes>>,
     calls_made: u64,
-    sent_bytes: u64,
-    acknowledged_bytes: u64,
-    /// Whether there was a sign of life since the last look.
-    heard: bool,
-}
-
-impl Owed {
-    fn is_anything(&self) -> bool {
-        self.acknowledged_bytes < self.sent_bytes || !self.replies.is_empty()
-    }
+    /// Whether a socket is being dialled.
+    welcome: bool,
+    /// Whether the peer's machine has closed the last socket.
+    was_closed: bool,
+    read_bytes: u64,
+    is_watched: bool,
+    /// Whether something that was owed has come since the last tick.
+    has_progress: bool,
+    stuck_ticks: u32,
+    /// At how many of those the socket was last replaced.
+    redialled_at: u32,
 }
 
 impl Connection {
-    pub fn new(address: &str, silence: Arc<Mutex<Duration>>) -> Connection {
-        Connection {
+    pub fn new(address: &str, detector: Option<Arc<FailureDetector>>) -> Arc<Connection> {
+        Arc::new_cyclic(|this| Connection {
             address: address.into(),
             outbox: Outbox::default(),
-            silence,
+            detector,
+            this: this.clone(),
             owed: Mutex::default(),
-            began_waiting: Notify::new(),
+            redial: Notify::new(),
             error: OnceLock::new(),
             broke: Notify::new(),
-        }
+        })
     }
 
-    pub fn send(&self, parts: &[Bytes]) {
-        self.push(Frame { kind: Kind::Message, number: 0, parts: parts.to_vec() });
+    pub fn send(&self, stream: u64, parts: &[Bytes]) {
+        let frame = Frame { kind: Kind::Message, number: 0, parts: parts.to_vec() };
+        self.push(|outbox| if self.detector.is_some() { outbox.push_paced(stream, frame) } else { outbox.push(frame) });
     }
 
     pub async fn call(&self, request: Bytes) -> Result<Bytes, NetError> {
@@ -73,7 +86,7 @@ impl Connection {
             owed.replies.insert(number, sender);
             Call { connection: self, number }
         };
-        self.push(Frame { kind: Kind::Request, number: call.number, parts: vec![request] });
+        self.push(|outbox| outbox.push(Frame { kind: Kind::Request, number: call.number, parts: vec![request] }));
         tokio::select! {
             biased;
             Ok(reply) = reply => Ok(reply),
@@ -81,70 +94,120 @@ impl Connection {
         }
     }
 
-    fn push(&self, frame: Frame) {
-        let mut owed = self.owed.lock();
-        let was_settled = owed.acknowledged_bytes == owed.sent_bytes;
-        owed.sent_bytes += frame.wire_bytes() as u64;
-        drop(owed);
-        if let Err(cause) = self.outbox.push(frame) {
-            self.fail(cause);
-        } else if was_settled {
-            self.began_waiting.notify_one();
+    fn push(&self, push: impl FnOnce(&Outbox) -> Result<(), Cause>) {
+        let read_bytes = self.owed.lock().read_bytes;
+        self.outbox.acknowledge(read_bytes, ACK_IN_PASSING_BYTES);
+        match push(&self.outbox) {
+            Ok(()) => self.begin_waiting(),
+            Err(cause) => self.fail(cause),
         }
     }
 
-    pub fn is_idle(&self) -> bool {
-        !self.owed.lock().is_anything()
+    /// Has the failure detector look at this connection.
+    pub fn begin_waiting(&self) {
+        if let Some(detector) = &self.detector
+            && !mem::replace(&mut self.owed.lock().is_watched, true)
+        {
+            detector.watch(self.this.clone());
+        }
     }
 
-    pub fn hear(&self) {
-        self.owed.lock().heard = true;
+    fn is_waiting(&self, owed: &Owed) -> bool {
+        owed.welcome || !owed.replies.is_empty() || !self.outbox.is_acknowledged()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        !self.is_waiting(&self.owed.lock()) && !self.outbox.has_bulk()
+    }
+
+    /// A socket is about to be dialled.
+    pub fn await_welcome(&self, was_closed: bool) {
+        let mut owed = self.owed.lock();
+        (owed.welcome, owed.was_closed) = (true, was_closed);
+        drop(owed);
+        self.begin_waiting();
+    }
+
+    pub fn take_welcome(&self, offset: u64) -> Result<(), Cause> {
+        let mut owed = self.owed.lock();
+        (owed.welcome, owed.was_closed) = (false, false);
+        drop(owed);
+        self.take_ack(offset)
+    }
+
+    /// A peer that talks but no longer gets what it is sent makes no progress.
+    pub fn take_ack(&self, offset: u64) -> Result<(), Cause> {
+        let has_progress = self.outbox.take_ack(offset)?;
+        self.owed.lock().has_progress |= has_progress;
+        Ok(())
     }
 
     pub fn take_reply(&self, number: u64, reply: Bytes) {
         let mut owed = self.owed.lock();
-        owed.heard = true;
+        owed.has_progress = true;
         if let Some(caller) = owed.replies.remove(&number) {
             let _ = caller.send(reply);
         }
     }
 
-    pub fn take_ack(&self, bytes: u64) -> Result<(), Cause> {
+    /// This end has read up to `offset`.
+    pub fn note_read(&self, offset: u64, is_inside_reply: bool) {
         let mut owed = self.owed.lock();
-        if !(owed.acknowledged_bytes..=owed.sent_bytes).contains(&bytes) {
-            return Err(Cause::Garbled("an impossible acknowledgement"));
+        owed.read_bytes = offset;
+        // Acknowledgements queue behind a large reply, so its progress stands in for them.
+        owed.has_progress |= is_inside_reply;
+        drop(owed);
+        if !is_inside_reply {
+            self.outbox.acknowledge(offset, ACK_ALONE_BYTES);
         }
-        // A peer that talks but no longer gets what it is sent is as good as silent.
-        owed.heard |= bytes > owed.acknowledged_bytes || bytes == owed.sent_bytes;
-        owed.acknowledged_bytes = bytes;
-        Ok(())
     }
 
-    pub fn time_limit(&self) -> FailureDetector {
-        FailureDetector::lasting(*self.silence.lock())
+    /// One tick of the failure detector. Gives for how many in a row the connection has waited without progress, or
+    /// none if it has not waited in this one. A tick that `is_late` begins the count again.
+    pub fn tick(&self, is_late: bool) -> Option<u32> {
+        self.outbox.age_permits();
+        let mut owed = self.owed.lock();
+        let (has_progress, is_waiting) = (mem::take(&mut owed.has_progress), self.is_waiting(&owed));
+        if has_progress || !is_waiting || is_late {
+            (owed.stuck_ticks, owed.redialled_at) = (0, 0);
+        }
+        owed.stuck_ticks += u32::from(is_waiting && !has_progress);
+        owed.is_watched = false;
+        let stuck_ticks = owed.stuck_ticks;
+        drop(owed);
+        if stuck_ticks >= STUCK_TICKS {
+            self.fail(Cause::Stuck);
+        }
+        if self.error().is_some() {
+            return None;
+        } else if is_waiting {
+            self.begin_waiting();
+        }
+        (is_waiting || has_progress).then_some(stuck_ticks)
     }
 
-    /// Ends when the peer has owed something for too long without a sign of life.
-    pub async fn fall_silent(&self) {
-        let mut detector = self.time_limit();
-        loop {
-            while !self.owed.lock().is_anything() {
-                self.began_waiting.notified().await;
-                detector = self.time_limit();
-            }
-            let patient = detector.tick().await;
-            let mut owed = self.owed.lock();
-            if mem::take(&mut owed.heard) || !owed.is_anything() {
-                detector = self.time_limit();
-            } else if !patient {
-                return;
-            }
+    /// See [`REDIAL_TICKS`].
+    pub fn redial_if_stuck(&self) {
+        let mut owed = self.owed.lock();
+        if owed.stuck_ticks >= 2 * owed.redialled_at + REDIAL_TICKS {
+            owed.redialled_at = owed.stuck_ticks;
+            self.redial.notify_waiters();
         }
+    }
+
+    pub async fn told_to_redial(&self) {
+        self.redial.notified().await;
+    }
+
+    /// The peer has failed. If its sockets were closed first, its process has died, and another holds its port open.
+    pub fn give_up(&self) {
+        let was_closed = self.owed.lock().was_closed;
+        self.fail(if was_closed { Cause::Gone } else { Cause::Silent });
     }
 
     /// Breaks the connection. The first cause is the one that is kept.
     pub fn fail(&self, cause: Cause) {
-        if self.error.set(NetError { address: self.address.clone(), cause }).is_ok() {
+        if self.error.set(NetError { address: self.address.to_string(), cause }).is_ok() {
             self.outbox.close();
             self.broke.notify_waiters();
         }

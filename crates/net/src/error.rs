@@ -17,17 +17,25 @@ impl NetError {
     pub fn is_gone(&self) -> bool {
         self.cause == Cause::Gone
     }
+
+    /// Whether the failure detector has given the peer up.
+    pub fn is_silent(&self) -> bool {
+        self.cause == Cause::Silent
+    }
 }
 
 /// What happened to a connection.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Cause {
-    /// Refused, reset or closed.
+    /// Refused, or answered by another process than before.
     #[error("is gone")]
     Gone,
     /// No sign of life in time: dead, paused or cut off.
     #[error("is silent")]
     Silent,
+    /// It answers probes, but nothing gets through on the connection, however often that is dialled.
+    #[error("is alive, but its connection is stuck")]
+    Stuck,
     /// Some other error of the socket, perhaps on this machine.
     #[error("cannot be reached: {0}")]
     Unreachable(String),

@@ -28,6 +28,12 @@ pub(crate) enum Kind {
     Reply,
     /// The number counts the bytes of frames that have been read.
     Ack,
+    /// Asks for an `Ack` at once.
+    AckRequest,
+    /// The answer to a hello, with a number as in an `Ack`. Like `GoAway`, it is not itself counted.
+    Welcome,
+    /// The answer to a hello that would resume a connection which this process does not have.
+    Unknown,
 }
 
 /// A frame on its way out.
@@ -38,6 +44,10 @@ pub(crate) struct Frame {
 }
 
 impl Frame {
+    pub fn empty(kind: Kind, number: u64) -> Frame {
+        Frame { kind, number, parts: Vec::new() }
+    }
+
     pub fn body_bytes(&self) -> usize {
         self.parts.iter().map(Bytes::len).sum()
     }
@@ -80,7 +90,8 @@ impl Header {
         if xxh3_64(fields) as u32 != checksum.get_u32_le() {
             return Err(Cause::Garbled("a damaged frame header"));
         }
-        let kinds = [Kind::GoAway, Kind::Message, Kind::Request, Kind::Reply, Kind::Ack];
+        use Kind::*;
+        let kinds = [GoAway, Message, Request, Reply, Ack, AckRequest, Welcome, Unknown];
         let kind = *kinds.get(fields.get_u8() as usize).ok_or(Cause::Garbled("an unknown kind of frame"))?;
         let (number, body_bytes, checksum) = (fields.get_u64_le(), fields.get_u32_le() as usize, fields.get_u64_le());
         if body_bytes > MAX_MESSAGE_BYTES {

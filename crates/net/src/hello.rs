@@ -1,29 +1,49 @@
-//! The first bytes of a connection. Frames follow at once, without waiting for an answer.
+//! The first bytes on a socket. They say which connection it is to carry, and from where on.
 //!
 //! ```text
-//! PEER_BYTE | "baton" | protocol version: u16 | the address's length: u16 | the address that was dialled
+//! PEER_BYTE | "baton" | protocol version: u16 | the rest's length: u16 | Hello | its checksum: u64
 //! ```
 
 use baton_host::{PEER_BYTE, Socket};
 use bytes::BufMut;
+use serde::{Deserialize, Serialize};
 use tokio::io::AsyncReadExt;
+use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: [u8; 6] = [PEER_BYTE, b'b', b'a', b't', b'o', b'n'];
 /// Goes up with any change to what nodes send each other, also inside messages.
-const PROTOCOL_VERSION: u16 = 6;
-/// More than any host name with its port.
-const MAX_ADDRESS_BYTES: u16 = 512;
+pub(crate) const PROTOCOL_VERSION: u16 = 7;
+/// More than any two host names with their ports, and the numbers.
+const MAX_HELLO_BYTES: u16 = 1024;
+const CHECKSUM_BYTES: u16 = 8;
 
-pub(crate) fn encode(address: &str) -> Vec<u8> {
-    let mut hello = MAGIC.to_vec();
-    hello.put_u16_le(PROTOCOL_VERSION);
-    hello.put_u16_le(address.len() as u16);
-    hello.put_slice(address.as_bytes());
-    hello
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Hello {
+    /// The address that was dialled.
+    pub to: String,
+    pub from: String,
+    /// A random number, which is the same on all sockets of the connection.
+    pub connection: u64,
+    /// Counts those sockets, so that a hello that was held up cannot displace a later one.
+    pub attempt: u64,
+    /// How many bytes the dialling end has read, if the connection has been welcomed before.
+    pub resumes_at: Option<u64>,
+}
+
+impl Hello {
+    pub fn encode(&self) -> Vec<u8> {
+        let rest = postcard::to_stdvec(self).expect("a hello is plain data");
+        let mut hello = MAGIC.to_vec();
+        hello.put_u16_le(PROTOCOL_VERSION);
+        hello.put_u16_le(rest.len() as u16 + CHECKSUM_BYTES);
+        hello.put_slice(&rest);
+        hello.put_u64_le(xxh3_64(&rest));
+        hello
+    }
 }
 
 /// Reads a hello. An error is the reason for hanging up, in words for the other end's operator.
-pub(crate) async fn expect(socket: &mut Socket, own_address: &str) -> Result<(), String> {
+pub(crate) async fn expect(socket: &mut Socket, own_address: &str) -> Result<Hello, String> {
     let cut_short = |error| format!("the hello was cut short: {error}");
     let mut fixed = [0; 10];
     socket.read_exact(&mut fixed).await.map_err(cut_short)?;
@@ -37,15 +57,15 @@ pub(crate) async fn expect(socket: &mut Socket, own_address: &str) -> Result<(),
              run the same release of Baton on every node"
         ));
     }
-    let mut dialled = Vec::new();
+    let mut rest = Vec::new();
     let length = u16::from_le_bytes([fixed[8], fixed[9]]);
-    socket.take(length.min(MAX_ADDRESS_BYTES).into()).read_to_end(&mut dialled).await.map_err(cut_short)?;
+    socket.take(length.min(MAX_HELLO_BYTES).into()).read_to_end(&mut rest).await.map_err(cut_short)?;
+    let checked = rest.split_last_chunk().filter(|(rest, checksum)| xxh3_64(rest).to_le_bytes() == **checksum);
+    let checked = checked.filter(|_| rest.len() == usize::from(length));
+    let hello: Hello = checked.and_then(|(rest, _)| postcard::from_bytes(rest).ok()).ok_or("the hello is damaged")?;
     // A name may come to point at another machine, which must not be counted as the one that was meant.
-    if dialled != own_address.as_bytes() {
-        return Err(format!(
-            "this is {own_address}, not {:.100}",
-            String::from_utf8_lossy(&dialled).escape_debug().to_string()
-        ));
+    if hello.to != own_address {
+        return Err(format!("this is {own_address}, not {:.100}", hello.to.escape_debug().to_string()));
     }
-    Ok(())
+    Ok(hello)
 }

@@ -2,9 +2,21 @@
 //!
 //! A node dials up to three connections to a peer, each when it is first needed: one for the link, and one for each
 //! class of calls, so that neither a checkpoint nor a shuffle holds up a vote. Messages and requests go from the end
-//! that dialled (`outbound`) to the end that accepted (`inbound`); replies and acknowledgements go back. Only the
-//! dialling end judges silence, and only while it waits for something. An idle connection has no timer and no buffer.
+//! that dialled (`outbound`) to the end that accepted (`inbound`), and replies go back. An idle connection has no timer.
+//!
+//! A connection outlives its socket. Each end keeps what it has sent until that is acknowledged (`retransmit`), so a
+//! socket that breaks or sticks is replaced, and the bytes go on from where the other end has read to. A connection ends
+//! only if the peer's process is gone, or if the `failure_detector` finds that the peer has failed or is cut off.
+//!
+//! | files | what they hold |
+//! | --- | --- |
+//! | `hello`, `frame`, `reader`, `writer` | the bytes on a socket |
+//! | `outbox`, `retransmit`, `pacer` | what one end has yet to send or may have to send again, and when bulk may leave |
+//! | `connection`, `outbound` | the end that dials |
+//! | `inbound`, `caller` | the end that accepts |
+//! | `failure_detector/` | probes by datagram, and the verdict on a quiet peer |
 
+mod caller;
 mod connection;
 mod error;
 mod failure_detector;
@@ -13,12 +25,14 @@ mod hello;
 mod inbound;
 mod outbound;
 mod outbox;
+mod pacer;
 mod reader;
+mod retransmit;
+mod writer;
 
 use std::{
     collections::BTreeMap,
     sync::{Arc, Weak},
-    time::Duration,
 };
 
 use async_trait::async_trait;
@@ -26,7 +40,7 @@ use baton_host::Host;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::{connection::Connection, failure_detector::SILENCE};
+use crate::{connection::Connection, failure_detector::FailureDetector, pacer::Pacer};
 pub use crate::{
     error::{Cause, NetError},
     frame::MAX_MESSAGE_BYTES,
@@ -56,12 +70,13 @@ pub struct Peers(Arc<Node>);
 
 struct Node {
     host: Host,
-    own_address: String,
+    own_address: Arc<str>,
     /// The accepting task owns the service, which usually owns a `Peers`.
     service: Weak<dyn Service>,
     /// By address: one table for each class of `Traffic`, and then the links.
     connections: [Mutex<BTreeMap<String, Arc<Connection>>>; 3],
-    silence: Arc<Mutex<Duration>>,
+    detector: Arc<FailureDetector>,
+    pacer: Arc<Pacer>,
 }
 
 const LINKS: usize = 2;
@@ -69,15 +84,23 @@ const LINKS: usize = 2;
 impl Peers {
     /// Starts serving. Peers must dial `own_address`, letter for letter.
     pub fn start(host: Host, own_address: String, service: Arc<dyn Service>) -> Peers {
-        let (connections, silence) = (Default::default(), Arc::new(Mutex::new(SILENCE)));
-        let node = Node { host, own_address, service: Arc::downgrade(&service), connections, silence };
-        node.host.spawn(inbound::accept_all(node.host.clone(), node.own_address.as_str().into(), service));
-        Peers(Arc::new(node))
+        let own_address = Arc::<str>::from(own_address);
+        let node = Arc::new(Node {
+            detector: FailureDetector::start(&host, own_address.clone()),
+            pacer: Pacer::new(host.runtime.threads()),
+            service: Arc::downgrade(&service),
+            connections: Default::default(),
+            own_address,
+            host,
+        });
+        node.host.spawn(inbound::accept_all(node.clone(), service));
+        Peers(node)
     }
 
-    /// From now on, a peer may be silent so many times as long as usual.
-    pub fn set_timeout_scale(&self, timeout_scale: f64) {
-        *self.0.silence.lock() = SILENCE.mul_f64(timeout_scale);
+    /// Takes the address and the machine of each node of the cluster, this one too. These are asked to check a
+    /// suspicion, and only their probes are answered.
+    pub fn set_members<'a>(&self, members: impl Iterator<Item = (&'a str, &'a str)>) {
+        self.0.detector.set_members(members);
     }
 
     /// Sends a request, and waits for the reply for as long as the peer shows signs of life. After an error, or if
@@ -103,7 +126,8 @@ impl Peers {
         if let Some(connection) = connections.get(address).filter(|connection| connection.error().is_none()) {
             return connection.clone();
         }
-        let connection = Arc::new(Connection::new(address, self.0.silence.clone()));
+        let is_remote = *address != *self.0.own_address;
+        let connection = Connection::new(address, is_remote.then(|| self.0.detector.clone()));
         connections.insert(address.into(), connection.clone());
         drop(connections);
         self.0.host.spawn(self.0.clone().drive(table, connection.clone()));
@@ -116,7 +140,7 @@ impl Node {
         let carry = async {
             match self.service.upgrade().filter(|_| connection.address == self.own_address) {
                 Some(service) => outbound::loop_back(&self.host, service, &connection).await,
-                None => outbound::dial(&self.host, &connection).await,
+                None => outbound::carry(&self, &connection).await,
             }
         };
         tokio::select! {
@@ -125,21 +149,22 @@ impl Node {
             cause = carry => connection.fail(cause),
         }
         let mut connections = self.connections[table].lock();
-        if connections.get(&connection.address).is_some_and(|current| Arc::ptr_eq(current, &connection)) {
-            connections.remove(&connection.address);
+        if connections.get(&*connection.address).is_some_and(|current| Arc::ptr_eq(current, &connection)) {
+            connections.remove(&*connection.address);
         }
     }
 }
 
-/// Messages to one peer, over one connection: they arrive in order and without a gap, up to where it breaks.
+/// Messages to one peer, over one connection. Those of one stream arrive in order and without a gap, up to where the
+/// link breaks. A small message may overtake the large ones of other streams.
 #[derive(Clone)]
 pub struct Link(Arc<Connection>);
 
 impl Link {
-    /// Queues one message, made of `parts`. If the link has broken, or breaks now because its backlog is beyond all
-    /// reason, the message is dropped.
-    pub fn send(&self, parts: &[Bytes]) {
-        self.0.send(parts);
+    /// Queues one message of `stream`, made of `parts`. If the link has broken, or breaks now because its backlog is
+    /// beyond all reason, the message is dropped.
+    pub fn send(&self, stream: u64, parts: &[Bytes]) {
+        self.0.send(stream, parts);
     }
 
     /// Waits until the link breaks, which is for good.

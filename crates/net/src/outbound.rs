@@ -1,41 +1,133 @@
-//! Carries a connection from the end that dials.
+//! Carries a connection from the end that dials, over one socket after another.
 
-use std::sync::Arc;
+use std::{convert::Infallible, io::ErrorKind, sync::Arc, time::Duration};
 
 use baton_host::{Host, Socket};
-use tokio::io::{AsyncRead, AsyncWriteExt};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
+    time::{Instant, sleep},
+};
 
-use crate::{Cause, Service, connection::Connection, frame::Kind, hello, reader::Reader};
+use crate::{
+    Cause, Node, Service,
+    connection::Connection,
+    failure_detector::TICK,
+    frame::{HEADER_BYTES, Header, Kind},
+    hello::Hello,
+    reader::Reader,
+};
 
-/// Connects, and carries frames until something goes wrong.
-pub(crate) async fn dial(host: &Host, connection: &Connection) -> Cause {
-    let socket = tokio::select! {
-        biased;
-        socket = greet(host, &connection.address) => socket,
-        () = connection.time_limit().run_out() => Err(Cause::Silent),
-    };
-    let (mut reading, mut writing) = match socket {
-        Ok(socket) => tokio::io::split(socket),
-        Err(cause) => return cause,
-    };
-    // Silence is judged last, when all that has arrived has been read.
-    tokio::select! {
-        biased;
-        outcome = connection.outbox.write_to(&mut writing) => outcome.map_or_else(Cause::from, |()| Cause::Overflow),
-        cause = listen(&mut reading, connection) => cause,
-        () = connection.fall_silent() => Cause::Silent,
+/// After so many sockets in a row that were closed at once, the next is not dialled before a tick has passed. A dying
+/// process may still accept one or two.
+const PROMPT_ATTEMPTS: u32 = 3;
+const SHORT_LIFE: Duration = Duration::from_millis(100);
+
+/// Why a socket is given up.
+enum End {
+    /// The peer's machine has closed or reset it.
+    Closed,
+    /// It makes no progress.
+    Stuck,
+    /// Another would do no better.
+    Fatal(Cause),
+}
+
+impl From<Cause> for End {
+    fn from(cause: Cause) -> End {
+        match cause {
+            Cause::Gone => End::Closed,
+            Cause::Silent => End::Stuck,
+            cause => End::Fatal(cause),
+        }
     }
 }
 
-async fn greet(host: &Host, address: &str) -> Result<Socket, Cause> {
-    let mut socket = host.network.connect(address).await?;
-    socket.write_all(&hello::encode(address)).await?;
-    socket.flush().await?;
-    Ok(socket)
+impl From<std::io::Error> for End {
+    fn from(error: std::io::Error) -> End {
+        if error.kind() == ErrorKind::ConnectionRefused { End::Fatal(Cause::Gone) } else { Cause::from(error).into() }
+    }
 }
 
-async fn listen(socket: &mut (impl AsyncRead + Unpin), connection: &Connection) -> Cause {
-    let mut reader = Reader::default();
+/// Carries frames until something goes wrong that a new socket cannot mend.
+pub(crate) async fn carry(node: &Node, connection: &Connection) -> Cause {
+    let (to, from) = (connection.address.to_string(), node.own_address.to_string());
+    let mut hello = Hello { to, from, connection: node.host.runtime.random(), attempt: 0, resumes_at: None };
+    let (mut reader, mut was_closed, mut short_lives) = (Reader::default(), false, 0);
+    loop {
+        connection.await_welcome(was_closed);
+        if short_lives >= PROMPT_ATTEMPTS {
+            sleep(TICK).await;
+        }
+        let dialled_at = Instant::now();
+        let end = tokio::select! {
+            biased;
+            Err(end) = carry_on_one_socket(node, connection, &mut hello, &mut reader) => end,
+            () = connection.told_to_redial() => End::Stuck,
+        };
+        was_closed = match end {
+            End::Fatal(cause) => return cause,
+            End::Closed => true,
+            End::Stuck => false,
+        };
+        if !was_closed {
+            tracing::info!(peer = hello.to, "a connection is stuck, and is dialled again");
+        }
+        short_lives = if dialled_at.elapsed() < SHORT_LIFE { short_lives + 1 } else { 0 };
+        hello.attempt += 1;
+        hello.resumes_at = hello.resumes_at.map(|_| reader.offset());
+    }
+}
+
+async fn carry_on_one_socket(
+    node: &Node,
+    connection: &Connection,
+    hello: &mut Hello,
+    reader: &mut Reader,
+) -> Result<Infallible, End> {
+    let mut socket = node.host.network.connect(&connection.address).await?;
+    socket.write_all(&hello.encode()).await?;
+    socket.flush().await?;
+    // No frame leaves before the welcome. So a connection that was never welcomed can be begun again with whatever
+    // process answers, and no request is acted on twice.
+    connection.take_welcome(expect_welcome(&mut socket).await?)?;
+    hello.resumes_at = Some(reader.offset());
+    let (mut reading, mut writing) = tokio::io::split(socket);
+    let pace = async {
+        loop {
+            connection.outbox.take_turn(&node.pacer).await;
+            connection.begin_waiting();
+        }
+    };
+    tokio::select! {
+        biased;
+        never = pace => never,
+        outcome = connection.outbox.write_to(&mut writing) => Err(outcome.map_or_else(End::from, |()| Cause::Overflow.into())),
+        cause = listen(node, &mut reading, connection, reader) => Err(cause.into()),
+    }
+}
+
+/// Gives the offset up to which the peer has read.
+async fn expect_welcome(socket: &mut Socket) -> Result<u64, End> {
+    let mut header = [0; HEADER_BYTES];
+    socket.read_exact(&mut header).await?;
+    let header = Header::decode(&header)?;
+    let mut body = Vec::new();
+    socket.take(header.body_bytes as u64).read_to_end(&mut body).await?;
+    header.check(&body)?;
+    match header.kind {
+        Kind::Welcome => Ok(header.number),
+        Kind::Unknown => Err(End::Fatal(Cause::Gone)),
+        Kind::GoAway => Err(Cause::Rejected(String::from_utf8_lossy(&body).into()).into()),
+        _ => Err(Cause::Garbled("a frame before the welcome").into()),
+    }
+}
+
+async fn listen(
+    node: &Node,
+    socket: &mut (impl AsyncRead + Unpin),
+    connection: &Connection,
+    reader: &mut Reader,
+) -> Cause {
     loop {
         let read = reader.read(socket, |header, body| match header.kind {
             Kind::Reply => {
@@ -44,15 +136,13 @@ async fn listen(socket: &mut (impl AsyncRead + Unpin), connection: &Connection) 
             }
             Kind::Ack => connection.take_ack(header.number),
             Kind::GoAway => Err(Cause::Rejected(String::from_utf8_lossy(&body).into())),
-            Kind::Message | Kind::Request => Err(Cause::Garbled("a frame in the wrong direction")),
+            _ => Err(Cause::Garbled("a frame in the wrong direction")),
         });
         if let Err(cause) = read.await {
             return cause;
         }
-        // Acknowledgements queue behind a large reply, so its progress stands in for them.
-        if reader.missing_bytes() > 0 {
-            connection.hear();
-        }
+        node.detector.hear(&connection.address);
+        connection.note_read(reader.offset(), reader.missing_bytes() > 0);
     }
 }
 

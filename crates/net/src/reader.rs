@@ -27,15 +27,17 @@ pub(crate) struct Reader {
     header_bytes: usize,
     header: Option<Header>,
     body: Vec<u8>,
+    offset: u64,
 }
 
 impl Reader {
-    /// Reads once, hands over each frame that is then whole, and gives the number of bytes read.
+    /// Reads once, and hands over each frame that is then whole. After an error of the socket, or if the future is
+    /// dropped, it can go on with another socket.
     pub async fn read(
         &mut self,
         socket: &mut (impl AsyncRead + Unpin),
         mut take: impl FnMut(Header, Bytes) -> Result<(), Cause>,
-    ) -> Result<usize, Cause> {
+    ) -> Result<(), Cause> {
         let count = if self.missing_bytes() >= CHUNK_BYTES {
             self.make_room(CHUNK_BYTES);
             let count = socket.take(self.missing_bytes() as u64).read_buf(&mut self.body).await?;
@@ -50,7 +52,13 @@ impl Reader {
             })
             .await?
         };
-        if count == 0 { Err(io::Error::from(io::ErrorKind::UnexpectedEof).into()) } else { Ok(count) }
+        self.offset += count as u64;
+        if count == 0 { Err(io::Error::from(io::ErrorKind::UnexpectedEof).into()) } else { Ok(()) }
+    }
+
+    /// How many bytes it has read.
+    pub fn offset(&self) -> u64 {
+        self.offset
     }
 
     /// What the body that is being read still lacks.

@@ -134,6 +134,7 @@ impl Executors {
                 self.get(fence)?.hear_coordinator();
                 Reply::Alive { draining: self.fleet.is_draining() }
             }
+            Request::IsRunning(fence) => self.get(fence).map(|_| Reply::Yes)?,
             Request::Effort(fence) => Reply::Efforts(self.get(fence)?.efforts_of_row().await?),
             Request::Statistics(fence, stretch) => Reply::Counts(self.get(fence)?.statistics_of_row(stretch).await?),
             Request::StealSplit(fence, stage) => Reply::Split(self.get(fence)?.loop_end.as_ref()?.take_split(stage)),

@@ -21,7 +21,7 @@ use tokio::{net::TcpStream, time::timeout};
 use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor, TlsConnector, client, server};
 use x509_cert::{Certificate, der::Decode};
 
-use crate::{BadToken, Bearer, explain, now_ms, tls};
+use crate::{BadToken, Bearer, DatagramKeys, explain, now_ms, tls};
 
 const PEER_PROTOCOL: &[u8] = b"baton-peer";
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(30);
@@ -54,6 +54,7 @@ pub struct Credentials {
     to_catalog: ClientConfig,
     from_nodes: Arc<ServerConfig>,
     from_clients: Arc<ServerConfig>,
+    datagrams: DatagramKeys,
     token_key: [u8; ED25519_KEY_BYTES],
     expires_at_s: u64,
 }
@@ -100,7 +101,11 @@ impl Credentials {
             anyhow::Ok(Arc::new(config))
         };
         let nodes = WebPkiClientVerifier::builder_with_provider(roots.clone(), tls::provider()).build()?;
-        let from_nodes = accepting(nodes, PEER_PROTOCOL)?;
+        let from_nodes = accepting(nodes.clone(), PEER_PROTOCOL)?;
+        let signing_key = tls::provider().key_provider.load_private_key(key.clone_key())?;
+        let signer = signing_key.choose_scheme(&nodes.supported_verify_schemes()).context("the key cannot sign")?;
+        let datagrams =
+            DatagramKeys { certificate: chain[0].clone(), intermediates: chain[1..].to_vec(), signer, nodes };
         let from_clients = accepting(WebPkiClientVerifier::no_client_auth(), b"http/1.1")?;
         let mut to_catalog = tls::dialling(roots)?.with_client_auth_cert(chain, key)?;
         to_catalog.resumption = Resumption::disabled();
@@ -112,6 +117,7 @@ impl Credentials {
             to_catalog,
             from_nodes,
             from_clients,
+            datagrams,
             token_key,
             expires_at_s,
         })
@@ -120,6 +126,11 @@ impl Credentials {
     /// When the certificate stops being accepted, in seconds since 1970.
     pub fn expires_at_s(&self) -> u64 {
         self.expires_at_s
+    }
+
+    /// For the failure detector's probes.
+    pub fn datagrams(&self) -> &DatagramKeys {
+        &self.datagrams
     }
 
     /// For etcd, which reads them itself.

@@ -5,10 +5,12 @@
 
 mod authority;
 mod credentials;
+mod datagram;
 mod tls;
 mod token;
 
 pub use authority::Authority;
 pub use credentials::{Accepted, Credentials, Files};
+pub use datagram::DatagramKeys;
 pub use tls::{client_config, explain};
 pub use token::{BadToken, Bearer, is_valid_name, now_ms};

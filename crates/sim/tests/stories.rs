@@ -91,3 +91,8 @@ fn a_run_does_not_wait_for_ever_for_a_runaway_runs_planning() {
 fn new_workers_do_not_wait_for_a_dead_one_that_has_noted_them() {
     check("replaced_witnesses", 10, ("submissions that only new workers have witnessed", 10));
 }
+
+#[test]
+fn a_congested_network_ends_no_epoch_and_hides_no_death() {
+    check("congestion", 12, ("deaths that were noticed in a congested network", 12));
+}

@@ -1,5 +1,6 @@
 //! Calls and links, on a paused clock unless a test needs real sockets.
 
+mod resuming;
 mod wires;
 
 use std::{sync::Arc, time::Duration};
@@ -32,7 +33,7 @@ async fn messages_of_any_size_arrive_in_order_at_a_peer_and_at_oneself() {
     let messages = [0, 1, 24, 25, 4095, 4096, 32 << 10, 7, (1 << 20) + 1, 9 << 20, 3].map(pattern);
     for (address, receiver) in [("b", &b), ("a", &a)] {
         for message in &messages {
-            a.peers.link(address).send(&[message.slice(..message.len() / 3), message.slice(message.len() / 3..)]);
+            a.peers.link(address).send(0, &[message.slice(..message.len() / 3), message.slice(message.len() / 3..)]);
         }
         assert!(timeout(MINUTE, a.peers.link(address).broken()).await.is_err());
         assert!(*receiver.echo.0.lock() == messages);
@@ -46,7 +47,7 @@ async fn a_burst_takes_one_packet_and_one_acknowledgement_and_idling_takes_none(
     let link = a.peers.link("b");
     sleep(MINUTE).await;
     wires.conditions.lock().packets = 0;
-    (0..500).for_each(|_| link.send(&[pattern(20)]));
+    (0..500).for_each(|_| link.send(0, &[pattern(20)]));
     sleep(60 * MINUTE).await;
     assert_eq!((b.echo.0.lock().len(), wires.conditions.lock().packets), (500, 2));
 }
@@ -75,14 +76,14 @@ async fn a_silent_link_stays_broken_and_the_next_one_dials_again() {
     sleep(MINUTE).await;
     wires.conditions.lock().hold_forward = true;
     let started = Instant::now();
-    link.send(&["first".into()]);
+    link.send(0, &["first".into()]);
     assert_eq!(link.broken().await.cause, Cause::Silent);
     assert!((1400..1800).contains(&started.elapsed().as_millis()));
 
     wires.conditions.lock().hold_forward = false;
-    link.send(&["dropped".into()]);
+    link.send(0, &["dropped".into()]);
     sleep(MINUTE).await;
-    a.peers.link("b").send(&["anew".into()]);
+    a.peers.link("b").send(0, &["anew".into()]);
     sleep(MINUTE).await;
     assert_eq!(*b.echo.0.lock(), ["first", "anew"]);
 }
@@ -129,7 +130,7 @@ async fn a_backlog_has_a_bound() {
     let parts = vec![pattern(1 << 20); MAX_MESSAGE_BYTES >> 20];
     for address in ["a", "b"] {
         let link = a.peers.link(address);
-        (0..3).for_each(|_| link.send(&parts));
+        (0..3).for_each(|_| link.send(0, &parts));
         assert_eq!(link.broken().await.cause, Cause::Overflow);
     }
 }
@@ -149,11 +150,19 @@ async fn the_wrong_node_and_the_wrong_version_are_refused_in_words() {
 
 /// What a link with these messages puts on the wire to "b".
 async fn recording(messages: &[Bytes]) -> Vec<u8> {
-    let (wires, mut bytes) = (Wires::default(), Vec::new());
+    let (wires, mut bytes) = (Wires::default(), Vec::with_capacity(1024));
     let (a, b) = (wires.node("a"), wires.node("b"));
     b.machine.stop_tasks();
-    messages.iter().for_each(|message| a.peers.link("b").send(std::slice::from_ref(message)));
-    b.machine.accept().await.read_to_end(&mut bytes).await.unwrap();
+    messages.iter().for_each(|message| a.peers.link("b").send(0, std::slice::from_ref(message)));
+    // Frames follow only a welcome, so another "b" is given the bytes, and answers them.
+    let other = Wires::default().node("b");
+    let (mut near, mut far) = (b.machine.accept().await, other.machine.connect("b").await.unwrap());
+    let mut welcome = [0; 25];
+    near.read_buf(&mut bytes).await.unwrap();
+    far.write_all(&bytes).await.unwrap();
+    far.read_exact(&mut welcome).await.unwrap();
+    near.write_all(&welcome).await.unwrap();
+    near.read_to_end(&mut bytes).await.unwrap();
     bytes
 }
 

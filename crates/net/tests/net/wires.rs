@@ -3,7 +3,10 @@
 use std::{
     collections::BTreeMap,
     io,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, SystemTime},
 };
 
@@ -22,17 +25,35 @@ use tokio::{
 
 #[derive(Default)]
 pub struct Conditions {
-    /// Nothing gets from the dialling end to the other.
+    /// Nothing gets from the dialling end to the other, and no datagram gets anywhere.
     pub hold_forward: bool,
+    /// The same for the first so many sockets that were dialled, while datagrams pass.
+    pub stuck_sockets: usize,
+    pub sockets: usize,
+    /// A socket is closed in the middle of each packet with a number that this divides.
+    pub close_every: Option<usize>,
     /// The time for each packet of up to 64 KiB.
     pub packet_time: Duration,
     pub packets: usize,
+}
+
+impl Conditions {
+    fn holds(&self, socket: usize) -> bool {
+        self.hold_forward || socket <= self.stuck_sockets
+    }
+
+    /// Tells whether it is its socket's last.
+    fn count_packet(&mut self) -> bool {
+        self.packets += 1;
+        self.close_every.is_some_and(|every| self.packets.is_multiple_of(every))
+    }
 }
 
 #[derive(Clone, Default)]
 pub struct Wires {
     pub conditions: Arc<Mutex<Conditions>>,
     listeners: Arc<Mutex<BTreeMap<String, mpsc::UnboundedSender<Socket>>>>,
+    mailboxes: Arc<Mutex<BTreeMap<String, mpsc::UnboundedSender<Bytes>>>>,
 }
 
 /// Keeps the messages that it gets. Echoes a request, after as many seconds as its first byte says.
@@ -62,7 +83,9 @@ pub struct Node {
 pub struct Machine {
     wires: Wires,
     incoming: tokio::sync::Mutex<mpsc::UnboundedReceiver<Socket>>,
+    datagrams: tokio::sync::Mutex<mpsc::UnboundedReceiver<Bytes>>,
     tasks: Mutex<JoinSet<()>>,
+    random: AtomicU64,
 }
 
 impl Machine {
@@ -79,10 +102,15 @@ impl Wires {
     pub fn node_known_as(&self, address: &str, own_address: &str) -> Node {
         let (sender, incoming) = mpsc::unbounded_channel();
         self.listeners.lock().insert(address.into(), sender);
-        let machine = Arc::new(Machine { wires: self.clone(), incoming: incoming.into(), tasks: Mutex::default() });
+        let (sender, datagrams) = mpsc::unbounded_channel();
+        self.mailboxes.lock().insert(address.into(), sender);
+        let (incoming, datagrams, (tasks, random)) = (incoming.into(), datagrams.into(), Default::default());
+        let machine = Arc::new(Machine { wires: self.clone(), incoming, datagrams, tasks, random });
         let host = Host { runtime: machine.clone(), network: machine.clone(), disk: Arc::new(NoDisk) };
         let echo = Arc::new(Echo::default());
-        Node { peers: Peers::start(host, own_address.into(), echo.clone()), echo, machine }
+        let peers = Peers::start(host, own_address.into(), echo.clone());
+        peers.set_members([("a", "a"), ("b", "b")].into_iter());
+        Node { peers, echo, machine }
     }
 
     pub fn kill(&self, address: &str, node: &Node) {
@@ -90,16 +118,16 @@ impl Wires {
         node.machine.stop_tasks();
     }
 
-    async fn carry(self, mut from: impl AsyncRead + Unpin, mut to: impl AsyncWrite + Unpin, forward: bool) {
+    async fn carry(self, mut from: impl AsyncRead + Unpin, mut to: impl AsyncWrite + Unpin, forward: Option<usize>) {
         let mut packet = vec![0; 64 << 10];
         while let Ok(count @ 1..) = from.read(&mut packet).await {
-            while forward && self.conditions.lock().hold_forward {
+            while forward.is_some_and(|socket| self.conditions.lock().holds(socket)) {
                 sleep(Duration::from_millis(10)).await;
             }
             let packet_time = self.conditions.lock().packet_time;
             sleep(packet_time).await;
-            self.conditions.lock().packets += 1;
-            if to.write_all(&packet[..count]).await.is_err() {
+            let is_last = self.conditions.lock().count_packet();
+            if to.write_all(&packet[..if is_last { count / 2 } else { count }]).await.is_err() || is_last {
                 break;
             }
         }
@@ -116,8 +144,10 @@ impl Network for Machine {
         let listener = self.wires.listeners.lock().get(address).cloned().ok_or(io::ErrorKind::ConnectionRefused)?;
         let ((near, near_wire), (far, far_wire)) = (duplex(64 << 10), duplex(64 << 10));
         let ((from_near, to_near), (from_far, to_far)) = (split(near_wire), split(far_wire));
-        tokio::spawn(self.wires.clone().carry(from_near, to_far, true));
-        tokio::spawn(self.wires.clone().carry(from_far, to_near, false));
+        self.wires.conditions.lock().sockets += 1;
+        let number = self.wires.conditions.lock().sockets;
+        tokio::spawn(self.wires.clone().carry(from_near, to_far, Some(number)));
+        tokio::spawn(self.wires.clone().carry(from_far, to_near, None));
         let _ = listener.send(Box::new(far));
         Ok(Box::new(near))
     }
@@ -125,6 +155,21 @@ impl Network for Machine {
     async fn accept(&self) -> Socket {
         match self.incoming.lock().await.recv().await {
             Some(socket) => socket,
+            None => std::future::pending().await,
+        }
+    }
+
+    fn send_datagram(&self, address: &str, contents: Bytes) {
+        let mut conditions = self.wires.conditions.lock();
+        conditions.packets += 1;
+        if let Some(mailbox) = self.wires.mailboxes.lock().get(address).filter(|_| !conditions.hold_forward) {
+            let _ = mailbox.send(contents);
+        }
+    }
+
+    async fn receive_datagram(&self) -> Bytes {
+        match self.datagrams.lock().await.recv().await {
+            Some(contents) => contents,
             None => std::future::pending().await,
         }
     }
@@ -162,7 +207,7 @@ impl Runtime for Machine {
     }
 
     fn random(&self) -> u64 {
-        0
+        self.random.fetch_add(1, Relaxed)
     }
 
     fn wall_clock(&self) -> SystemTime {

@@ -41,7 +41,7 @@ use std::{
     time::Duration,
 };
 
-use baton_cluster::{Fleet, TimeoutGuard};
+use baton_cluster::Fleet;
 use baton_host::{Host, Shared, crash::attribute_future};
 use baton_inputs::DataRoot;
 use baton_net::Link;
@@ -102,7 +102,8 @@ pub struct Executor {
     /// What this worker has told the coordinator that it holds, kept from eviction until the work before the loop is
     /// done.
     pinned: Mutex<Pinned>,
-    /// By rank. A link is dialled when it is first used, and is never replaced: a new one could have missed a frame.
+    /// By rank. A link is dialled when it is first used. It outlives its sockets, and is never replaced once it has
+    /// broken: a new one could have missed a frame.
     links: Vec<OnceLock<Link>>,
     busy_time: BusyTime,
     joined_at: Instant,
@@ -113,7 +114,6 @@ pub struct Executor {
     ahead: ReadAhead,
     /// In a run that is short of memory, versions take turns at saving their carried rows.
     saving: tokio::sync::Mutex<()>,
-    _timeout_guard: TimeoutGuard,
     over: CancellationToken,
 }
 
@@ -157,7 +157,6 @@ impl Executor {
             sandboxes: allowance::sandbox_supervisor(host, memory, &start),
             ahead: ReadAhead::default(),
             saving: tokio::sync::Mutex::default(),
-            _timeout_guard: fleet.timeout_scale.widen_for(start.worker_group.len()),
             over: CancellationToken::new(),
             executors: executors.clone(),
             host: host.clone(),
@@ -237,10 +236,10 @@ impl Executor {
         outcome.unwrap_or_else(|fault| self.report(BEFORE_LOOP, fault));
     }
 
-    /// Sends a message to a worker of the epoch, behind all earlier ones to it.
+    /// Sends a message to a worker of the epoch, behind all earlier ones of its [stream](Message::stream).
     pub fn send(self: &Arc<Self>, to: Rank, body: Body) {
         let message = Message { fence: self.start.fence, from: self.topology.rank, body };
-        self.link(to).send(&[codec::encode(&message)]);
+        self.link(to).send(message.stream(), &[codec::encode(&message)]);
     }
 
     fn report(self: &Arc<Self>, version: Version, mut fault: Fault) {

@@ -5,13 +5,16 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::sleep;
 
 use super::Executor;
+use crate::message::{Reply, Request};
 
 /// The coordinator's heartbeats are counted this often. Counting, and not timing, keeps a worker that was paused from
 /// blaming it.
 const HEARTBEAT_CHECK: Duration = Duration::from_millis(250);
-/// After so many counts without a heartbeat, the worker asks whether the run needs another coordinator.
+/// After so many counts without a heartbeat, the worker looks into whether the run needs another coordinator.
+const SILENT_CHECKS_TO_LOOK: u32 = 3;
+/// After so many it no longer tells clients that it works on the run.
 const SILENT_CHECKS_TO_DOUBT: u32 = 4;
-/// After so many it leaves the epoch.
+/// After so many it leaves the epoch, unless the coordinator says that the epoch goes on.
 const SILENT_CHECKS_TO_LEAVE: u32 = 20;
 /// Each worker that stands ahead in line to replace a lost coordinator gets this long to do so.
 const SUCCESSION_GAP: Duration = Duration::from_millis(100);
@@ -36,15 +39,24 @@ impl Executor {
             self.link(self.start.coordinator);
         }
         loop {
-            sleep(HEARTBEAT_CHECK.mul_f64(self.fleet.timeout_scale.factor())).await;
-            let mut silent_checks = self.silent_checks.lock();
-            *silent_checks += 1;
-            match *silent_checks {
-                SILENT_CHECKS_TO_DOUBT => self.seek_new_coordinator(),
-                SILENT_CHECKS_TO_LEAVE => return self.leave(),
-                _ => {}
+            sleep(HEARTBEAT_CHECK).await;
+            let silent_checks = {
+                let mut silent_checks = self.silent_checks.lock();
+                *silent_checks += 1;
+                *silent_checks
+            };
+            if silent_checks == SILENT_CHECKS_TO_LOOK {
+                self.seek_new_coordinator();
+            } else if silent_checks.is_multiple_of(SILENT_CHECKS_TO_LEAVE) && !self.is_still_running().await {
+                return self.leave();
             }
         }
+    }
+
+    /// Heartbeats may only be held up on their way through a hub.
+    async fn is_still_running(&self) -> bool {
+        let coordinator = &self.start.worker_group[self.start.coordinator];
+        matches!(self.fleet.call(coordinator, &Request::IsRunning(self.start.fence)).await, Ok(Reply::Yes))
     }
 
     /// How many workers are to replace a lost coordinator rather than this one.
@@ -53,12 +65,15 @@ impl Executor {
         (self.topology.rank + 2 * workers - self.start.coordinator - 1) % workers
     }
 
+    /// Does nothing if a heartbeat comes before it is this worker's turn.
     pub(super) fn seek_new_coordinator(&self) {
         let ahead = self.ahead_in_line();
-        let (executors, id) = (self.executors.clone(), self.start.run.id.clone());
+        let (executors, id, fence) = (self.executors.clone(), self.start.run.id.clone(), self.start.fence);
         self.host.spawn(async move {
             sleep(SUCCESSION_GAP * ahead as u32).await;
-            executors.orphans.update(|orphans| orphans.insert(id));
+            if executors.get(fence).is_none_or(|executor| *executor.silent_checks.lock() >= SILENT_CHECKS_TO_LOOK) {
+                executors.orphans.update(|orphans| orphans.insert(id));
+            }
         });
     }
 }

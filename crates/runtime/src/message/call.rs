@@ -29,6 +29,8 @@ pub enum Request {
     /// The coordinator is alive. Gets [`Reply::Alive`] from a worker that is still in the epoch, and else
     /// [`Reply::No`].
     Heartbeat(Fence),
+    /// To the coordinator, whose heartbeats are overdue. Gets [`Reply::Yes`] if the epoch goes on.
+    IsRunning(Fence),
     /// How busy the epoch has kept the worker. Gets [`Reply::Efforts`].
     Effort(Fence),
     /// To the coordinator: one more split for this stage to read before the loop. Gets [`Reply::Split`].

@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Fault, Fetching};
 
-/// A message of the epoch with this fence. Those from one worker to another arrive in order, or the epoch ends.
+/// A message of the epoch with this fence. Those of one stream from one worker to another arrive in order, or the
+/// epoch ends.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message {
     /// The epoch's.
@@ -24,6 +25,18 @@ pub struct Message {
     pub from: Rank,
     /// What it says.
     pub body: Body,
+}
+
+impl Message {
+    /// Each channel is a stream, and so is credit, and so is all the rest. So a marker waits behind the rows of its own
+    /// channel, and not behind those of other channels or runs.
+    pub fn stream(&self) -> u64 {
+        self.fence.wrapping_add(match self.body {
+            Body::Credit(..) => 1,
+            Body::Frames(edge, _) => 2 + edge as u64,
+            _ => 0,
+        })
+    }
 }
 
 /// What a [`Message`] says.

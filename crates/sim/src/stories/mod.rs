@@ -6,6 +6,7 @@
 mod absent_replicas;
 mod bad_mounts;
 mod blank_workers;
+mod congestion;
 mod flaky_witnesses;
 mod half_cut_off;
 mod late_witnesses;
@@ -49,6 +50,7 @@ const STORIES: &[(&str, Story)] = &[
     ("flaky_witnesses", |cluster, seed| flaky_witnesses::story(cluster, seed).boxed()),
     ("unknown_witness", |cluster, seed| unknown_witness::story(cluster, seed).boxed()),
     ("replaced_witnesses", |cluster, seed| replaced_witnesses::story(cluster, seed).boxed()),
+    ("congestion", |cluster, seed| congestion::story(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

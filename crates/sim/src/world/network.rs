@@ -1,17 +1,21 @@
-//! Connections that behave as TCP does: bytes arrive in order, late, or not until a partition heals.
+//! Connections that behave as TCP does: bytes arrive in order, late, or not until a partition heals. And datagrams,
+//! which are late or lost.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     future::pending,
     io::{self, ErrorKind},
     sync::Arc,
+    time::Duration,
 };
 
 use async_trait::async_trait;
 use baton_host::{Network, Socket};
+use bytes::Bytes;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf, duplex, split},
     sync::mpsc,
+    time::sleep,
 };
 
 use super::{MachineId, Owner, Process, World};
@@ -20,6 +24,10 @@ use super::{MachineId, Owner, Process, World};
 pub const CATALOG: MachineId = usize::MAX;
 const SOCKET_BUFFER_BYTES: usize = 32 << 10;
 const LISTEN_BACKLOG: usize = 1024;
+/// As many as Linux holds for a process that does not read them.
+const DATAGRAM_BACKLOG: usize = 256;
+/// TCP sends a lost packet again after this time, which doubles with each loss in a row.
+const FIRST_RETRANSMISSION: Duration = Duration::from_millis(200);
 
 /// The state of the machines and of the network between them.
 #[derive(Default)]
@@ -30,10 +38,13 @@ pub struct Wires {
     pub delays: BTreeMap<MachineId, u64>,
     /// The most milliseconds that are added to each of a machine's compute jobs.
     pub slow_processors: BTreeMap<MachineId, u64>,
+    /// How many in a hundred of a machine's packets are lost.
+    pub losses: BTreeMap<MachineId, usize>,
     unpowered: BTreeSet<MachineId>,
     power_cuts: BTreeMap<MachineId, u64>,
     resets: BTreeMap<MachineId, u64>,
     listeners: BTreeMap<String, (MachineId, Option<mpsc::Sender<Socket>>)>,
+    mailboxes: BTreeMap<String, mpsc::Sender<Bytes>>,
 }
 
 impl Wires {
@@ -44,7 +55,14 @@ impl Wires {
         receiver
     }
 
+    pub(super) fn open_mailbox(&mut self, address: &str) -> mpsc::Receiver<Bytes> {
+        let (sender, receiver) = mpsc::channel(DATAGRAM_BACKLOG);
+        self.mailboxes.insert(address.into(), sender);
+        receiver
+    }
+
     pub fn stop_listening(&mut self, address: &str) {
+        self.mailboxes.remove(address);
         self.listeners.entry(address.into()).and_modify(|(_, listener)| *listener = None);
     }
 
@@ -84,8 +102,18 @@ impl World {
         self.dawdle(self.pace.network + delay).await;
     }
 
+    fn loses_packet(&self, from: MachineId, to: MachineId) -> bool {
+        let percent = self.wires.lock().losses.get(&from).copied();
+        percent.is_some_and(|percent| from != to && self.chance.below(100) < percent)
+    }
+
     /// The time until a packet gets through, being sent again and again.
     async fn deliver(&self, from: MachineId, to: MachineId) {
+        let mut timer = FIRST_RETRANSMISSION;
+        while self.loses_packet(from, to) {
+            sleep(timer).await;
+            timer *= 2;
+        }
         self.fly(from).await;
         if !self.wires.lock().is_open(from, to) {
             self.until(|world| world.wires.lock().is_open(from, to)).await;
@@ -121,6 +149,27 @@ impl Network for Process {
     async fn accept(&self) -> Socket {
         match self.incoming.lock().await.recv().await {
             Some(socket) => socket,
+            None => pending().await,
+        }
+    }
+
+    fn send_datagram(&self, address: &str, contents: Bytes) {
+        let (world, from, address) = (self.world.clone(), self.machine, address.to_owned());
+        let Some(to) = world.wires.lock().listeners.get(&address).map(|(machine, _)| *machine) else { return };
+        if world.loses_packet(from, to) || !world.wires.lock().is_open(from, to) {
+            return;
+        }
+        self.world.spawn(Owner::Outside, async move {
+            world.fly(from).await;
+            if let Some(mailbox) = world.wires.lock().mailboxes.get(&address) {
+                let _ = mailbox.try_send(contents);
+            }
+        });
+    }
+
+    async fn receive_datagram(&self) -> Bytes {
+        match self.datagrams.lock().await.recv().await {
+            Some(contents) => contents,
             None => pending().await,
         }
     }

@@ -7,6 +7,7 @@ use std::{
 
 use baton_catalog::Era;
 use baton_host::{Host, Runtime, Socket, Turn, crash::current_tag};
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::sync::{Mutex, mpsc};
 
@@ -25,6 +26,7 @@ pub struct Process {
     pub(super) world: Arc<World>,
     pub(super) machine: MachineId,
     pub(super) incoming: Mutex<mpsc::Receiver<Socket>>,
+    pub(super) datagrams: Mutex<mpsc::Receiver<Bytes>>,
     pub(super) era: parking_lot::Mutex<Era>,
     threads: usize,
     /// How long the job that is running now was made to wait, which stands for its time on a thread.
@@ -43,6 +45,7 @@ impl Process {
             world: world.clone(),
             machine,
             incoming,
+            datagrams: Mutex::new(world.wires.lock().open_mailbox(address)),
             era: Default::default(),
             threads,
             job_time: Arc::default(),

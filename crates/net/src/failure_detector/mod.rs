@@ -1,0 +1,188 @@
+//! Tells a peer that has failed from one that is slow.
+//!
+//! A connection that waits for its peer is looked at in each tick. If it makes no progress, that is only a suspicion,
+//! as it may be waiting behind other traffic or for TCP to send a lost packet again. The peer is then probed with
+//! datagrams, directly and through helpers, and `suspicion` decides what their answers mean. While all connections
+//! make progress no datagram is sent, and while none waits there is no timer.
+
+mod datagram;
+mod suspicion;
+
+use std::{
+    collections::BTreeMap,
+    mem,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use baton_host::Host;
+use parking_lot::Mutex;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep},
+};
+
+use self::{
+    datagram::{Datagram, Probe},
+    suspicion::{Address, PING_FROM_TICKS, Suspicions, Waiting},
+};
+use crate::connection::Connection;
+
+pub(crate) const TICK: Duration = Duration::from_millis(125);
+/// After a tick that took longer, this node has been paused or starved, and what it has not heard proves nothing.
+const LATE_TICK: Duration = Duration::from_millis(500);
+
+pub(crate) struct FailureDetector {
+    host: Host,
+    own_address: Address,
+    /// Those that have begun to wait since the last tick, or were still waiting then.
+    watched: Mutex<Vec<Weak<Connection>>>,
+    began_watching: Notify,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// In the order of their addresses.
+    members: Vec<Member>,
+    suspicions: Suspicions,
+}
+
+struct Member {
+    address: Address,
+    machine: String,
+    heard_at: Option<Instant>,
+}
+
+impl FailureDetector {
+    pub fn start(host: &Host, own_address: Address) -> Arc<Self> {
+        let (watched, began_watching, state) = Default::default();
+        let detector = Arc::new(Self { host: host.clone(), own_address, watched, began_watching, state });
+        host.spawn(detector.clone().answer_probes());
+        host.spawn(detector.clone().keep_watch());
+        detector
+    }
+
+    /// Takes each member's address and machine.
+    pub fn set_members<'a>(&self, members: impl Iterator<Item = (&'a str, &'a str)>) {
+        let mut state = self.state.lock();
+        let member = |(address, machine): (&str, &str)| Member {
+            address: address.into(),
+            machine: machine.into(),
+            heard_at: state.member(address).and_then(|member| member.heard_at),
+        };
+        let mut members: Vec<_> = members.map(member).collect();
+        members.sort_by(|a, b| a.address.cmp(&b.address));
+        state.members = members;
+    }
+
+    /// Looks at the connection in each tick, until it waits for nothing.
+    pub fn watch(&self, connection: Weak<Connection>) {
+        let mut watched = self.watched.lock();
+        if watched.is_empty() {
+            self.began_watching.notify_one();
+        }
+        watched.push(connection);
+    }
+
+    /// Bytes have come from this address, so this node can vouch for it.
+    pub fn hear(&self, address: &str) {
+        let mut state = self.state.lock();
+        state.suspicions.hear(address);
+        if let Some(position) = state.position(address) {
+            state.members[position].heard_at = Some(Instant::now());
+        }
+    }
+
+    async fn keep_watch(self: Arc<Self>) {
+        loop {
+            while self.watched.lock().is_empty() {
+                self.state.lock().suspicions.restart();
+                self.began_watching.notified().await;
+            }
+            let before = Instant::now();
+            sleep(TICK).await;
+            self.tick(before.elapsed() > LATE_TICK);
+        }
+    }
+
+    fn tick(&self, is_late: bool) {
+        let watched = Vec::from_iter(mem::take(&mut *self.watched.lock()).iter().filter_map(Weak::upgrade));
+        let mut waiting = BTreeMap::<Address, Waiting>::new();
+        let mut stuck = Vec::new();
+        for connection in watched {
+            let Some(stuck_ticks) = connection.tick(is_late) else { continue };
+            let peer = waiting.entry(connection.address.clone()).or_default();
+            peer.has_progress |= stuck_ticks == 0;
+            peer.is_stuck |= stuck_ticks >= PING_FROM_TICKS;
+            stuck.extend((stuck_ticks > 0).then_some(connection));
+        }
+        let mut state = self.state.lock();
+        let mut suspicions = mem::take(&mut state.suspicions);
+        if is_late {
+            suspicions.restart();
+        }
+        let actions = suspicions.tick(&waiting, |suspect| self.pick_helper(&state, suspect));
+        let stuck = Vec::from_iter(stuck.into_iter().map(|it| (suspicions.is_path_clear(&it.address), it)));
+        state.suspicions = suspicions;
+        drop(state);
+
+        actions.probes.into_iter().for_each(|(to, probe)| self.send(&to, probe));
+        for (is_path_clear, connection) in stuck {
+            if actions.failed.contains(&connection.address) {
+                connection.give_up();
+            } else if is_path_clear {
+                connection.redial_if_stuck();
+            }
+        }
+    }
+
+    /// A worker on the suspect's machine fails with it, and one on this machine has this node's network.
+    fn pick_helper(&self, state: &State, suspect: &str) -> Option<Address> {
+        let machines = [suspect, &self.own_address].map(|it| state.member(it).map(|member| &member.machine));
+        let first = self.host.runtime.random() as usize % state.members.len().max(1);
+        let mut members = state.members[first..].iter().chain(&state.members[..first]);
+        members.find(|member| !machines.contains(&Some(&member.machine))).map(|member| member.address.clone())
+    }
+
+    async fn answer_probes(self: Arc<Self>) {
+        loop {
+            let bytes = self.host.network.receive_datagram().await;
+            if let Some(datagram) = Datagram::decode(&bytes).filter(|it| *it.to == *self.own_address) {
+                self.answer(datagram.from, datagram.probe);
+            }
+        }
+    }
+
+    /// Only members are sent anything, so that a forged datagram cannot aim this node at a stranger.
+    fn answer(&self, from: &str, probe: Probe) {
+        self.hear(from);
+        let mut state = self.state.lock();
+        let member = state.member(from).map(|member| member.address.clone());
+        match (probe, member) {
+            (Probe::Ack(tick), _) => state.suspicions.take_ack(from, tick),
+            (_, None) => {}
+            (Probe::Ping(tick), Some(_)) => self.send(from, Probe::Ack(tick)),
+            (Probe::PingRequest(suspect), Some(_)) => {
+                let Some(Member { heard_at, .. }) = state.member(&suspect) else { return };
+                self.send(&suspect, Probe::Ping(0));
+                self.send(from, Probe::Report(suspect, heard_at.map(|at| at.elapsed().as_millis() as u64)));
+            }
+            (Probe::Report(suspect, ago), Some(helper)) => state.suspicions.take_report(helper, &suspect, ago),
+        }
+    }
+
+    fn send(&self, to: &str, probe: Probe) {
+        self.host.network.send_datagram(to, Datagram { from: &self.own_address, to, probe }.encode());
+    }
+}
+
+impl State {
+    fn position(&self, address: &str) -> Option<usize> {
+        self.members.binary_search_by(|member| (*member.address).cmp(address)).ok()
+    }
+
+    fn member(&self, address: &str) -> Option<&Member> {
+        self.position(address).map(|position| &self.members[position])
+    }
+}

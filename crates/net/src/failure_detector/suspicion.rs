@@ -1,0 +1,244 @@
+//! When a quiet peer counts as failed. This is a pure state machine, whose time is a count of ticks.
+//!
+//! ```text
+//! quiet for 0.5 s ──► ping it ──► 0.75 s: ask helpers on third machines to ping it too
+//!   it answers, by any way                         it is only slow, and its connections wait on
+//!   a helper has tried, and none has heard of it   it has failed, after 1.5 s (2.25 s in a congested network)
+//!   a helper hears it, or no helper answers        the fault is on the way to it, which has failed after 4 s
+//! ```
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use super::{TICK, datagram::Probe};
+
+/// An acknowledgement is due after two ticks.
+pub(crate) const PING_FROM_TICKS: u32 = 4;
+const ASK_HELPERS_FROM_TICKS: u32 = 6;
+const FAILED_TICKS: u32 = 12;
+/// Takes the place of that for [`CONGESTED_TICKS`] after a peer has answered that helpers were already being asked about.
+const FAILED_TICKS_IF_CONGESTED: u32 = 18;
+const CONGESTED_TICKS: u64 = 80;
+const CUT_OFF_TICKS: u32 = 32;
+
+const HELPERS: usize = 3;
+/// A helper pings once for each report, so by this one its first ping has had a few ticks to be answered.
+const REPORTS_TO_CONFIRM: u32 = 4;
+/// So many suspects are probed in a tick, the longest quiet first, so that the cost does not grow with the fleet.
+const MOST_PROBED: usize = 32;
+/// An answer that took no longer shows that there is no long queue on the way. That holds for [`CLEAR_TICKS`].
+const PROMPT_TICKS: u64 = 2;
+const CLEAR_TICKS: u64 = 8;
+
+pub(super) type Address = Arc<str>;
+
+/// The connections to one peer that have waited for it in the last tick.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Waiting {
+    /// Whether any of them has got something of what it waited for.
+    pub has_progress: bool,
+    /// Whether any has not, for [`PING_FROM_TICKS`].
+    pub is_stuck: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Suspicions {
+    now: u64,
+    suspects: BTreeMap<Address, Suspect>,
+    /// Those that have failed, and have not answered since. They get no benefit of the doubt a second time.
+    failed: BTreeSet<Address>,
+    congested_until: u64,
+}
+
+#[derive(Default)]
+struct Suspect {
+    /// Since it last showed that it hears this node.
+    quiet_ticks: u32,
+    /// In how many of those it was pinged.
+    pings: u32,
+    /// Since this node or any helper had anything from it.
+    unheard_ticks: u32,
+    /// How many reports each helper has given.
+    reports: BTreeMap<Address, u32>,
+    clear_until: u64,
+}
+
+/// What is to be done after a tick.
+#[derive(Default)]
+pub(super) struct Actions {
+    pub probes: Vec<(Address, Probe)>,
+    pub failed: Vec<Address>,
+}
+
+impl Suspicions {
+    /// `pick_helper` draws a node that shares no machine with this one or with the suspect, if there is any.
+    pub fn tick(
+        &mut self,
+        waiting: &BTreeMap<Address, Waiting>,
+        pick_helper: impl Fn(&str) -> Option<Address>,
+    ) -> Actions {
+        self.now += 1;
+        let mut due = Vec::new();
+        for (address, &Waiting { has_progress, is_stuck }) in waiting {
+            if has_progress {
+                self.acquit(address);
+            }
+            let suspect = self.suspects.entry(address.clone()).or_default();
+            suspect.quiet_ticks += u32::from(!has_progress);
+            suspect.unheard_ticks += u32::from(!has_progress);
+            if suspect.quiet_ticks >= PING_FROM_TICKS || (is_stuck && self.now.is_multiple_of(PING_FROM_TICKS.into())) {
+                due.push((Reverse(suspect.quiet_ticks), address));
+            }
+        }
+        self.suspects.retain(|address, _| waiting.contains_key(address));
+        due.sort_unstable();
+
+        let (mut actions, mut probed) = (Actions::default(), 0);
+        for (_, address) in due {
+            if self.has_failed(address, || pick_helper(address).is_some()) {
+                self.suspects.remove(address);
+                self.failed.insert(address.clone());
+                actions.failed.push(address.clone());
+            } else if probed < MOST_PROBED {
+                probed += 1;
+                self.probe(address, &pick_helper, &mut actions.probes);
+            }
+        }
+        actions
+    }
+
+    fn has_failed(&self, address: &str, has_helpers: impl Fn() -> bool) -> bool {
+        let suspect = &self.suspects[address];
+        let limit = if self.now < self.congested_until { FAILED_TICKS_IF_CONGESTED } else { FAILED_TICKS };
+        let is_confirmed = || {
+            suspect.unheard_ticks >= limit
+                && (suspect.reports.values().any(|&reports| reports >= REPORTS_TO_CONFIRM) || !has_helpers())
+        };
+        // One that had to wait for its turn is still pinged in at least half as many ticks.
+        let has_been_quiet = |ticks| suspect.quiet_ticks >= ticks && suspect.pings >= (ticks - PING_FROM_TICKS) / 2;
+        has_been_quiet(CUT_OFF_TICKS)
+            || (has_been_quiet(FAILED_TICKS) && (self.failed.contains(address) || is_confirmed()))
+    }
+
+    fn probe(
+        &mut self,
+        address: &Address,
+        pick_helper: impl Fn(&str) -> Option<Address>,
+        probes: &mut Vec<(Address, Probe)>,
+    ) {
+        let suspect = self.suspects.get_mut(address).expect("whoever is waited for has an entry");
+        suspect.pings += 1;
+        probes.push((address.clone(), Probe::Ping(self.now)));
+        if suspect.quiet_ticks >= ASK_HELPERS_FROM_TICKS {
+            // Helpers that answer are kept. The others may have failed too, and are drawn again.
+            let mut helpers = BTreeSet::from_iter(suspect.reports.keys().take(HELPERS).cloned());
+            helpers.extend((helpers.len()..HELPERS).filter_map(|_| pick_helper(address)));
+            probes.extend(helpers.into_iter().map(|helper| (helper, Probe::PingRequest(address.to_string()))));
+        }
+    }
+
+    /// The peer has shown that it hears this node.
+    fn acquit(&mut self, address: &str) {
+        let had_failed = self.failed.remove(address);
+        let Some(suspect) = self.suspects.get_mut(address) else { return };
+        if suspect.quiet_ticks >= ASK_HELPERS_FROM_TICKS && !had_failed {
+            self.congested_until = self.now + CONGESTED_TICKS;
+        }
+        *suspect = Suspect { clear_until: suspect.clear_until, ..Suspect::default() };
+    }
+
+    /// The peer has answered the ping of that tick.
+    pub fn take_ack(&mut self, from: &str, tick: u64) {
+        self.acquit(from);
+        if let Some(suspect) = self.suspects.get_mut(from).filter(|_| self.now.saturating_sub(tick) <= PROMPT_TICKS) {
+            suspect.clear_until = self.now + CLEAR_TICKS;
+        }
+    }
+
+    /// Something has come from the peer, which may yet hear nothing.
+    pub fn hear(&mut self, from: &str) {
+        if let Some(suspect) = self.suspects.get_mut(from) {
+            suspect.unheard_ticks = 0;
+        }
+    }
+
+    pub fn take_report(&mut self, helper: Address, about: &str, heard_ago_ms: Option<u64>) {
+        let Some(suspect) = self.suspects.get_mut(about) else { return };
+        *suspect.reports.entry(helper).or_default() += 1;
+        let ticks = heard_ago_ms.and_then(|ms| u32::try_from(ms.div_ceil(TICK.as_millis() as u64)).ok());
+        suspect.unheard_ticks = suspect.unheard_ticks.min(ticks.unwrap_or(u32::MAX));
+    }
+
+    /// Whether pings get to the peer and back at once. A connection that is stuck even so is waiting for TCP's timer.
+    pub fn is_path_clear(&self, address: &str) -> bool {
+        self.suspects.get(address).is_some_and(|suspect| self.now < suspect.clear_until)
+    }
+
+    /// Begins all counts again.
+    pub fn restart(&mut self) {
+        self.suspects.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn waiting_for(peers: usize) -> BTreeMap<Address, Waiting> {
+        (0..peers).map(|peer| (peer.to_string().into(), Waiting::default())).collect()
+    }
+
+    /// The tick in which peer "0" fails, if it does. `answer` is given each probe.
+    fn verdict(suspicions: &mut Suspicions, answer: impl Fn(&mut Suspicions, Probe)) -> Option<u32> {
+        (1..200).find(|_| {
+            let actions = suspicions.tick(&waiting_for(1), |_| Some("helper".into()));
+            actions.probes.into_iter().for_each(|(_, probe)| answer(suspicions, probe));
+            !actions.failed.is_empty()
+        })
+    }
+
+    fn helper_reports(heard_ago_ms: Option<u64>) -> impl Fn(&mut Suspicions, Probe) {
+        move |suspicions, probe| {
+            if let Probe::PingRequest(about) = probe {
+                suspicions.take_report("helper".into(), &about, heard_ago_ms);
+            }
+        }
+    }
+
+    #[test]
+    fn a_peer_that_no_one_hears_fails_soon_and_one_that_answers_never() {
+        assert_eq!(verdict(&mut Suspicions::default(), helper_reports(None)), Some(FAILED_TICKS));
+        assert_eq!(verdict(&mut Suspicions::default(), |suspicions, _| suspicions.take_ack("0", 0)), None);
+    }
+
+    #[test]
+    fn a_node_that_hears_no_helper_is_slow_to_accuse() {
+        assert_eq!(verdict(&mut Suspicions::default(), |_, _| {}), Some(CUT_OFF_TICKS));
+    }
+
+    #[test]
+    fn a_peer_that_only_others_hear_is_cut_off_later_and_sooner_the_second_time() {
+        let mut suspicions = Suspicions::default();
+        assert_eq!(verdict(&mut suspicions, helper_reports(Some(100))), Some(CUT_OFF_TICKS));
+        assert_eq!(verdict(&mut suspicions, helper_reports(Some(100))), Some(FAILED_TICKS));
+    }
+
+    #[test]
+    fn a_false_suspicion_makes_the_next_verdict_later() {
+        let mut suspicions = Suspicions::default();
+        (0..ASK_HELPERS_FROM_TICKS).for_each(|_| drop(suspicions.tick(&waiting_for(1), |_| None)));
+        suspicions.take_ack("0", 0);
+        assert_eq!(verdict(&mut suspicions, helper_reports(None)), Some(FAILED_TICKS_IF_CONGESTED));
+    }
+
+    #[test]
+    fn a_thousand_suspects_cost_no_more_in_a_tick_than_a_few_dozen() {
+        let (mut suspicions, waiting) = (Suspicions::default(), waiting_for(1000));
+        for _ in 0..100 {
+            assert!(suspicions.tick(&waiting, |_| Some("helper".into())).probes.len() <= MOST_PROBED * (1 + HELPERS));
+        }
+    }
+}
