@@ -6,6 +6,8 @@
 //!   a helper has tried, and none has heard of it   it has failed, after 1.5 s (2.25 s in a congested network)
 //!   a helper hears it, or no helper answers        the fault is on the way to it, which has failed after 4 s
 //! ```
+//!
+//! In a cluster without a third machine, the node has to go by its own pings.
 
 use std::{
     cmp::Reverse,
@@ -113,9 +115,9 @@ impl Suspicions {
     fn has_failed(&self, address: &str, has_helpers: impl Fn() -> bool) -> bool {
         let suspect = &self.suspects[address];
         let limit = if self.now < self.congested_until { FAILED_TICKS_IF_CONGESTED } else { FAILED_TICKS };
-        let is_confirmed = || {
-            suspect.unheard_ticks >= limit
-                && (suspect.reports.values().any(|&reports| reports >= REPORTS_TO_CONFIRM) || !has_helpers())
+        let is_confirmed = || match has_helpers() {
+            true => suspect.unheard_ticks >= limit && suspect.reports.values().any(|&it| it >= REPORTS_TO_CONFIRM),
+            false => suspect.quiet_ticks >= limit,
         };
         // One that had to wait for its turn is still pinged in at least half as many ticks.
         let has_been_quiet = |ticks| suspect.quiet_ticks >= ticks && suspect.pings >= (ticks - PING_FROM_TICKS) / 2;

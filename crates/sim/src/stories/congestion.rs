@@ -35,7 +35,6 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     in_time(&cluster, "the submission", run.submit()).await;
     in_time(&cluster, "the first versions", advance(2)).await;
 
-    let before = run.status().await;
     world.wires.lock().losses.extend((0..MACHINES).map(|machine| (machine, LOSS_PERCENT)));
     for day in 3..=6 {
         world.wires.lock().reset_connections(chance.below(MACHINES));
@@ -43,8 +42,9 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
         sleep(Duration::from_secs(5)).await;
     }
     let status = run.status().await;
-    if status.epoch > before.epoch {
-        world.violate(RULE, format!("{} epochs were lost: {status:?}", status.epoch - before.epoch));
+    let on_purpose = world.counts.lock().get("changes of plan").copied().unwrap_or(0);
+    if status.epoch > 1 + on_purpose {
+        world.violate(RULE, format!("an epoch was lost, besides {on_purpose} for changes of plan: {status:?}"));
     }
 
     // The detectors are still wary, but the claim of the next epoch, which shows their verdict, is not held up.
