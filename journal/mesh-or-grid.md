@@ -81,6 +81,7 @@ the 16 KiB, which comes from arithmetic (50 MB/s, and 50 to 100 µs a packet) an
 - **The timeout grows with the worker group.** Above 125 workers the 1.5 s that a peer may be silent grows in proportion: 4.8 s at
   400. One late packet on any of n² links would otherwise end the epoch. The price is that a machine which vanishes
   without closing its sockets is missed that much later. At first it grew with the fleet, and so small runs paid too.
+  This has since been [replaced](slow-is-not-dead.md).
 
 **What we had missed.** The coordinator still had 1,200 connections at 400 workers after `Stop` went through the hubs (b2dc52c).
 Looking for them showed one worker sending a small table to all 400, 38 MB, because that table was one split. At 10

@@ -3,6 +3,8 @@
 Workers talk to each other over TCP. This entry is about the failure detector on those connections: how a worker notices
 that a peer has stopped answering, without every pair of workers exchanging heartbeats.
 
+What happens after 0.5 s of silence has since been replaced: see [slow-is-not-dead.md](slow-is-not-dead.md).
+
 ## The problem
 
 Recovery starts when a failure is noticed, so that must be quick. But heartbeats between all pairs of 1,000 workers are
