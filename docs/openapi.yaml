@@ -455,19 +455,34 @@ components:
         network_bytes: {type: integer}
     Stage:
       type: object
-      required: [when, title, input, rows, bytes, busy_s, reading_s, done_after_s, slowest, progress, operators]
+      required: [when, title, input, rows, bytes, scanned, busy_s, reading_s, done_after_s, slowest, progress, operators]
       properties:
         when: {enum: [once, in_loop, until]}
         title: {type: string}
         input: {type: [string, "null"], description: The input that it reads.}
         rows: {type: integer}
         bytes: {type: integer}
+        scanned:
+          description: Where the columns of a fixed input have come from. The last two are a worker's cache.
+          type: object
+          required: [source, disk, memory]
+          properties:
+            source: {$ref: "#/components/schemas/Amount"}
+            disk: {$ref: "#/components/schemas/Amount"}
+            memory: {$ref: "#/components/schemas/Amount"}
         busy_s: {type: number}
         reading_s: {type: number}
         done_after_s: {type: number}
         slowest: {oneOf: [{type: array, prefixItems: [{type: string}, {type: number}], items: false}, {type: "null"}]}
         progress: {oneOf: [{$ref: "#/components/schemas/Progress"}, {type: "null"}]}
         operators: {type: array, items: {$ref: "#/components/schemas/Operator"}}
+    Amount:
+      type: object
+      required: [columns, values, bytes]
+      properties:
+        columns: {type: integer, description: Each column of each split counts as one.}
+        values: {type: integer, description: "Their rows, added up."}
+        bytes: {type: integer, description: Their size in memory.}
     Progress:
       type: object
       required: [oldest, newest, behind]

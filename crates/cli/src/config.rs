@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, env, path::PathBuf, sync::OnceLock, time::Durat
 use anyhow::{Result, anyhow, bail};
 use baton_client::Identity;
 use baton_columns::{Kernels, simd::Level};
-use baton_node::Tuning;
+use baton_node::{CacheBudgets, Tuning};
 use baton_optimizer::{DisabledRules, Replanning};
 use baton_plan::Strategy;
 use baton_protocol::{admission::Policy, delivery};
@@ -56,6 +56,14 @@ pub struct Config {
     #[arg(long, env = "BATON_CACHE_DIGESTS", help_heading = NODES, default_value_t = Tuning::default().caches_digests)]
     #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new())]
     cache_digests: bool,
+    /// How much of a worker's memory the cached columns of inputs may take, or `0` to cache none. They always make way
+    /// for runs. Left out, it is all the memory for tables; but `0` in `baton run`, whose workers serve only one run
+    #[arg(long, env = "BATON_CACHE_MEMORY", value_name = "SIZE", value_parser = parse_budget, help_heading = NODES)]
+    pub cache_memory: Option<u64>,
+    /// How much of a worker's disk its cached columns and prepared tables may take, or `0` to write none. They always
+    /// leave a quarter of the disk free, up to 16 GiB. Left out, it is four times `--memory`; but `0` in `baton run`
+    #[arg(long, env = "BATON_CACHE_DISK", value_name = "SIZE", value_parser = parse_budget, help_heading = NODES)]
+    pub cache_disk: Option<u64>,
     /// When a run changes its plan after counting its rows: never, for a clear gain, or for any gain
     #[arg(long, env = "BATON_REPLAN", default_value = "auto", help_heading = NODES)]
     #[arg(value_parser = one_of(&[
@@ -96,6 +104,14 @@ pub struct Config {
     #[arg(long, env = "BATON_CREDIT_BYTES", value_name = "SIZE", help_heading = EXPERIMENTS)]
     #[arg(default_value_t = Tuning::default().credit_bytes as u64, value_parser = parse_size)]
     credit_bytes: u64,
+    /// A shuffle before the loop is cut into waves of about this much input for each thread, and a failure loses only
+    /// the unfinished waves. Left out, it is 192 MiB between machines, and there are no waves over loopback
+    #[arg(long, env = "BATON_WAVE_BYTES", value_name = "SIZE", value_parser = parse_size, help_heading = EXPERIMENTS)]
+    wave_bytes: Option<u64>,
+    /// No split of an input is made smaller than this
+    #[arg(long, env = "BATON_SPLIT_BYTES", value_name = "SIZE", help_heading = EXPERIMENTS)]
+    #[arg(default_value_t = Tuning::default().min_split_bytes, value_parser = parse_size)]
+    split_bytes: u64,
     /// For how many milliseconds, at least, workers are timed before shards are moved off a straggler
     #[arg(long, env = "BATON_PACE_MS", value_name = "N", help_heading = EXPERIMENTS)]
     #[arg(default_value_t = Tuning::default().pace_time.as_millis() as u64)]
@@ -170,6 +186,10 @@ impl Config {
         self.owner.clone().or_else(login).unwrap_or_else(|| "anonymous".into())
     }
 
+    pub fn cache_budgets(&self) -> CacheBudgets {
+        CacheBudgets { column_bytes: self.cache_memory, disk_bytes: self.cache_disk }
+    }
+
     pub fn tuning(&self) -> Tuning {
         let defaults = Tuning::default();
         Tuning {
@@ -181,6 +201,8 @@ impl Config {
             quiet_bytes: self.quiet_bytes,
             credit_bytes: self.credit_bytes as usize,
             pace_time: Duration::from_millis(self.pace_ms),
+            wave_bytes: self.wave_bytes,
+            min_split_bytes: self.split_bytes,
             caches_digests: self.cache_digests,
             admission: Policy { large_slots: self.large_runs, ..defaults.admission },
             ..defaults
@@ -206,6 +228,10 @@ fn bad_value(command: &Command, mut error: clap::Error) -> anyhow::Error {
 fn one_of<T: Copy + Send + Sync>(choices: &'static [(&str, T)]) -> impl TypedValueParser<Value = T> {
     PossibleValuesParser::new(choices.iter().map(|(name, _)| *name))
         .map(|text| choices.iter().find(|(name, _)| *name == text).expect("clap has checked it").1)
+}
+
+fn parse_budget(text: &str) -> Result<u64, String> {
+    if text.trim() == "0" { Ok(0) } else { parse_size(text) }
 }
 
 /// The library takes any word that is no level for a module, so `debgu` would turn the whole log off.

@@ -112,6 +112,11 @@ fn is_plain(location: &str) -> bool {
     !has_odd_part && !location.contains(['%', '\\', '?', '#']) && !location.contains(char::is_control)
 }
 
+/// Whether the operator allows this data root.
+pub fn is_allowed(root: &str) -> bool {
+    check_root(root).is_ok()
+}
+
 /// Refuses a data root that the operator has not allowed.
 pub(crate) fn check_root(root: &str) -> Result<()> {
     match ALLOWED.get().filter(|allowed| !allowed.has_root(root)) {

@@ -36,7 +36,7 @@ mod source;
 mod split;
 mod store;
 
-pub use confine::AllowedRoots;
+pub use confine::{AllowedRoots, is_allowed};
 pub use error::InputError;
 pub use file::{File, identity};
 pub use format::DECODE_TASK;

@@ -8,6 +8,8 @@ use crate::{File, file::Layout};
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Split {
     pub(crate) pieces: Vec<Piece>,
+    /// What [`split`] was asked for. With the same size it gives this split again.
+    pub target_bytes: u64,
 }
 
 /// The part `start..end` of a file. With [`Layout::Records`] these are offsets. Otherwise they stand for that fraction
@@ -41,7 +43,7 @@ pub fn split(files: &[File], target_bytes: u64) -> Vec<Split> {
                 room = Some(bytes - file.bytes);
             }
             _ => {
-                splits.extend(pieces.into_iter().map(|piece| Split { pieces: vec![piece] }));
+                splits.extend(pieces.into_iter().map(|piece| Split { pieces: vec![piece], target_bytes }));
                 room = target_bytes.checked_sub(file.bytes);
             }
         }

@@ -135,10 +135,12 @@ impl Coordinating<'_> {
             parts_each: sharding::parts_each(service, self.submission, self.worker_group),
             owners: record.layout.owners(&record.workers),
             tuning: service.tuning.within(service.executors.memory.budget_bytes),
+            may_restore: !blocklist.has_damaged_cache,
             first: head.version + 1,
         };
         let (executor, holdings) = self.start_worker_group(start).await?;
-        let (common, own) = preparation::share_out(&executor, self.submission, &holdings, &head);
+        let (common, own) =
+            preparation::share_out(&executor, self.submission, &holdings, &head, &self.loop_end.split_pool);
         // What is computed again stops at the saved version, where it must match what clients may have seen.
         let stop_after = replay.as_ref().map(|replay| replay.saved.head.version);
         self.loop_end.begin(&executor, &head, common, own);
@@ -152,7 +154,7 @@ impl Coordinating<'_> {
             reviewed = self.review(lost) => reviewed?,
             served = probation::serve(self.lease), if is_on_probation => served?,
             () = more_workers, if !is_on_probation => {}
-            moved = stragglers::even_out(self.lease, &self.loop_end, &executor.start), if lost.is_none() => moved?,
+            moved = stragglers::even_out(self.lease, &self.loop_end, &executor), if lost.is_none() => moved?,
             planned = replan::improve(self.lease, &self.loop_end, &executor), if lost.is_none() => planned?,
         }
         let is_still_led = self.lease.record().is_coordinated_under(self.lease.fence);

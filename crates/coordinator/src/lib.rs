@@ -33,6 +33,7 @@ mod replay;
 mod saver;
 mod scale_out;
 mod sharding;
+mod splits;
 mod stragglers;
 mod streams;
 mod takeover;

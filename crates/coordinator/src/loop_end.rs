@@ -72,8 +72,7 @@ impl LoopEnd {
     }
 
     /// Puts the checkpoint's states back on the back edge, and opens the work before the loop.
-    pub(crate) fn begin(&self, executor: &Arc<Executor>, head: &Head, mut common: Work, mut own: Vec<Work>) {
-        common.may_steal = self.split_pool.hold_back(executor, &mut own);
+    pub(crate) fn begin(&self, executor: &Arc<Executor>, head: &Head, common: Work, own: Vec<Work>) {
         self.ledger.update(|ledger| {
             *ledger =
                 Ledger::new(self.workers, executor.plan.graph.in_flight, head.version).with_relays(executor.has_grid());
@@ -215,8 +214,8 @@ impl Feedback for LoopEnd {
         self.batches.take_digest(version)
     }
 
-    fn take_split(&self, stage: StageId) -> Option<Piece> {
-        self.split_pool.take(stage)
+    fn take_split(&self, stage: StageId, wave: usize, rank: Rank) -> Option<Piece> {
+        self.split_pool.take(stage, wave, rank)
     }
 
     fn fault(&self, reporter: Rank, version: Version, fault: Fault) {

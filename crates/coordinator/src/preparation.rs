@@ -1,35 +1,28 @@
 //! Decides the work before the loop: which tables must be built, given what the worker group has kept, and who reads
 //! what.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use baton_plan::{Edge, Placement, Plan, Role, Route, Scope, Source, Stage, StageId, TableId, Target};
-use baton_protocol::{
-    Digest, Rank,
-    balance::{Job, balance},
-    checkpoint::Head,
-};
-use baton_runtime::{Executor, Holding, Holdings, Piece, Start, Supply, Work, is_split_wise, split_key};
+use baton_plan::{Edge, Placement, Plan, Role, Route, Scope, Source, StageId, TableId, Target};
+use baton_protocol::{Rank, checkpoint::Head};
+use baton_runtime::{Executor, Holding, Holdings, Piece, Start, Supply, Work, is_split_wise};
 use baton_submission::Submission;
 
-/// An input is cut into about this many splits, within bounds. The worker group has no say in it, so that the
-/// prepared rows of a split can be used by any later worker group.
-const SPLITS: u64 = 128;
-/// Whoever reads a split of a table that is fetched from also answers for its keys, and some ranges of keys are hot.
-const FETCHED_SPLITS: u64 = 4096;
-pub(crate) const MAX_SPLIT_BYTES: u64 = 64 << 20;
+use crate::{splits::Scan, work_stealing::SplitPool};
 
 /// The work before the loop, which goes on from `head`: what is common to all workers, and what each has besides.
+/// The splits that are held back go into `split_pool`.
 pub(crate) fn share_out(
     executor: &Executor,
     submission: &Submission,
     holdings: &[Holdings],
     head: &Head,
+    split_pool: &SplitPool,
 ) -> (Work, Vec<Work>) {
     let (plan, start) = (&*executor.plan, &executor.start);
     let own = vec![Work::default(); holdings.len()];
     let common = Work { plan: Some(executor.plan_digest()), ..Work::default() };
-    let mut preparation = Preparation { plan, start, submission, holdings, common, own };
+    let mut preparation = Preparation { plan, start, submission, holdings, split_pool, common, own };
     let all_shards = BTreeSet::from_iter(0..plan.sizing.shards);
     plan.tables_read_in_loop().for_each(|table| preparation.need(table, &all_shards));
     for (id, table) in plan.tables.iter().enumerate() {
@@ -51,6 +44,7 @@ struct Preparation<'a> {
     start: &'a Start,
     submission: &'a Submission,
     holdings: &'a [Holdings],
+    split_pool: &'a SplitPool,
     /// What is the same for every worker.
     common: Work,
     /// By rank: what a worker reads, and what it uses again.
@@ -60,7 +54,7 @@ struct Preparation<'a> {
 impl Preparation<'_> {
     /// Someone will read the table; if it is sharded, these shards of it.
     fn need(&mut self, table: TableId, shards: &BTreeSet<usize>) {
-        let holding = |rank: Rank| self.holdings[rank].get(&table);
+        let holding = |rank: Rank| self.holdings[rank].tables.get(&table);
         let mut holdings = (0..self.holdings.len()).map(holding);
         let supply = match self.plan.tables[table].placement {
             _ if self.plan.tables[table].scope != Scope::Once => return,
@@ -122,62 +116,25 @@ impl Preparation<'_> {
 
     /// Gives whether the stage has to run, which it does not if the worker group has kept all that is wanted of it.
     fn share_out_splits(&mut self, stage: StageId, inputs: &[usize], wanted: &[Target]) -> bool {
-        let mut splits = Vec::new();
-        for &input in inputs {
-            let files = &self.submission.inputs[input].files;
-            let split_bytes = self.split_bytes(stage, files.iter().map(|file| file.bytes).sum(), wanted);
-            let of_input = baton_connectors::split(files, split_bytes);
-            splits.extend(of_input.into_iter().map(|split| (split_key(self.plan, input, &split), input, split)));
-        }
-        let kept: Vec<_> = (0..self.own.len()).map(|rank| self.kept_splits(rank, wanted)).collect();
-        let mut holders = BTreeMap::<_, Vec<_>>::new();
-        for (rank, keys) in kept.iter().enumerate() {
-            keys.iter().for_each(|key| holders.entry(key).or_default().push(rank));
-        }
-        let holders = |key| holders.get(key).cloned().unwrap_or_default();
-        let jobs: Vec<_> =
-            splits.iter().map(|(key, _, split)| Job { weight: split.bytes(), holders: holders(key) }).collect();
-
-        let mut must_run = jobs.is_empty();
-        for ((key, input, split), rank) in splits.into_iter().zip(balance(&jobs, &self.start.capacities)) {
-            if kept[rank].contains(&key) {
-                let tables =
-                    wanted.iter().filter_map(|target| if let Target::Table(id) = target { Some(*id) } else { None });
-                for table in tables {
-                    let supply = self.own[rank].tables.entry(table).or_insert(Supply::Splits(Vec::new()));
-                    let Supply::Splits(kept) = supply else { unreachable!("a worker's own tables are split-wise") };
-                    kept.push(key);
-                }
-            } else {
-                self.own[rank].stages.entry(stage).or_default().push(Piece::Split(input, split));
-                must_run = true;
+        let Self { plan, start, submission, holdings, .. } = *self;
+        let assignment =
+            Scan { plan, start, submission, holdings, stage, inputs, wanted, shards: &self.common.shards }.assign();
+        for split in &assignment.splits {
+            for &table in &split.kept_in {
+                let supply = self.own[split.rank].tables.entry(table).or_insert(Supply::Splits(Vec::new()));
+                let Supply::Splits(kept) = supply else { unreachable!("a worker's own tables are split-wise") };
+                kept.push(split.key);
             }
         }
+        let is_all_kept = assignment.splits.iter().all(|split| split.kept_in.len() == wanted.len());
+        let must_run = assignment.splits.is_empty() || !is_all_kept;
+        self.common.waves.extend(assignment.waves.clone());
+        if self.split_pool.deal(start, stage, assignment, wanted.len(), &mut self.own) {
+            self.common.may_steal.insert(stage);
+        }
+        if !must_run {
+            self.own.iter_mut().for_each(|work| drop(work.stages.remove(&stage)));
+        }
         must_run
-    }
-
-    /// Whoever reads a split that goes to every worker sends it as many times. So all workers get a piece of such an
-    /// input, unless its splits are kept: twenty senders would each have gigabytes for a worker group of hundreds.
-    fn split_bytes(&self, stage: StageId, input_bytes: u64, wanted: &[Target]) -> u64 {
-        let least = self.start.tuning.min_split_bytes;
-        let is_fetched =
-            |stage: &Stage| stage.fetches().iter().any(|(_, table)| wanted.contains(&Target::Table(*table)));
-        let splits = if self.plan.stages.iter().any(is_fetched) { FETCHED_SPLITS } else { SPLITS };
-        let usual = (input_bytes / splits).clamp(least, MAX_SPLIT_BYTES);
-        let is_broadcast = self.plan.edges.iter().any(|edge| edge.from == stage && edge.route == Route::Broadcast);
-        let is_kept = wanted.iter().any(|to| matches!(*to, Target::Table(table) if is_split_wise(self.plan, table)));
-        if is_broadcast && !is_kept { usual.min(input_bytes.max(least).div_ceil(self.own.len() as u64)) } else { usual }
-    }
-
-    /// The splits that a worker need not read, as it has their rows for everything that is wanted.
-    fn kept_splits(&self, rank: Rank, wanted: &[Target]) -> BTreeSet<Digest> {
-        let kept_for = |target: &Target| match target {
-            Target::Table(table) => match self.holdings[rank].get(table) {
-                Some(Holding::Splits(splits)) => splits.iter().copied().collect(),
-                _ => BTreeSet::new(),
-            },
-            Target::Stage(_) => BTreeSet::new(),
-        };
-        wanted.iter().map(kept_for).reduce(|all, next| &all & &next).unwrap_or_default()
     }
 }

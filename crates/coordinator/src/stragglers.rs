@@ -1,11 +1,14 @@
-//! Finds stragglers, and moves shards from them to faster workers. They are copied while the loop runs; then a
-//! new epoch begins, in which their new owners find them among their prepared tables.
+//! Finds stragglers, and moves shards from them to faster workers, and splits in proportion. They are copied while
+//! the loop runs; then a new epoch begins, in which their new owners find them among their prepared tables.
 
 use std::{collections::BTreeSet, future::pending};
 
 use baton_cluster::Fleet;
-use baton_protocol::stragglers::{Move, Outlook, Pace, moves};
-use baton_runtime::{Effort, Reply, Request, Start, fan_out};
+use baton_protocol::{
+    Rank,
+    stragglers::{Outlook, Pace, moves},
+};
+use baton_runtime::{Effort, Executor, Movable, Reply, Request, Start, fan_out};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -23,8 +26,8 @@ const FIRST_STRETCH_VERSIONS: u64 = 4;
 const LATER_STRETCH_VERSIONS: u64 = 12;
 
 /// Returns once shards have moved.
-pub(crate) async fn even_out(lease: &Lease, loop_end: &LoopEnd, start: &Start) -> Result<(), Deposed> {
-    let (service, record) = (&lease.service, lease.record());
+pub(crate) async fn even_out(lease: &Lease, loop_end: &LoopEnd, executor: &Executor) -> Result<(), Deposed> {
+    let (service, record, start) = (&lease.service, lease.record(), &executor.start);
     let shards_each = record.layout.shards / record.layout.homes.len();
     if shards_each < LEAST_SHARDS_EACH || start.is_tight {
         return pending().await;
@@ -60,10 +63,25 @@ pub(crate) async fn even_out(lease: &Lease, loop_end: &LoopEnd, start: &Start) -
             most_shards: shards_each + shards_each / 2,
         };
         tracing::debug!(run = start.run.id, ?worker_group, ?outlook, "the worker group's pace");
-        let copied = copy(&service.fleet, start, moves(worker_group, outlook)).await;
+        let mut copied = moves(worker_group, outlook);
+        let shards = copied.iter().map(|moved| (moved.from, moved.to, Movable::Shard(moved.shard)));
+        let mut has_arrived = copy(&service.fleet, start, shards.collect()).await.into_iter();
+        copied.retain(|_| has_arrived.next() == Some(true));
         if !copied.is_empty() {
             let from = BTreeSet::from_iter(copied.iter().map(|moved| &start.worker_group[moved.from].name));
-            tracing::info!(run = start.run.id, shards = copied.len(), ?from, "shards move away from slow workers");
+            let (mut layout, tables) = (record.layout.clone(), Vec::from_iter(executor.plan.tables_read_in_loop()));
+            layout.apply(&copied, &record.workers);
+            // The next epoch reads a split again if it has not arrived.
+            let splits = loop_end.split_pool.moves(&tables, &layout.capacities(&record.workers));
+            let splits =
+                copy(&service.fleet, start, splits).await.into_iter().filter(|&has_arrived| has_arrived).count();
+            tracing::info!(
+                run = start.run.id,
+                shards = copied.len(),
+                splits,
+                ?from,
+                "shards move away from slow workers"
+            );
             lease.write(|record| record.layout.apply(&copied, &record.workers)).await?;
             loop_end.wind_down(lease).await;
             return Ok(());
@@ -80,11 +98,10 @@ async fn efforts(fleet: &Fleet, start: &Start) -> Option<Vec<Effort>> {
     Some(efforts.into_iter().map(|(_, effort)| effort).collect())
 }
 
-/// Gives the moves whose rows have arrived.
-async fn copy(fleet: &Fleet, start: &Start, moves: Vec<Move>) -> Vec<Move> {
-    let copy = async |moved: Move| {
-        let reply = fleet.call(&start.worker_group[moved.to], &Request::Adopt(start.fence, moved.shard)).await;
-        matches!(reply, Ok(Reply::Yes)).then_some(moved)
+/// Copies each from the first worker to the second. Gives for each whether its rows have arrived.
+async fn copy(fleet: &Fleet, start: &Start, moves: Vec<(Rank, Rank, Movable)>) -> Vec<bool> {
+    let copy = async |(from, to, part): (Rank, Rank, Movable)| {
+        matches!(fleet.call(&start.worker_group[to], &Request::Adopt(start.fence, from, part)).await, Ok(Reply::Yes))
     };
-    join_all(moves.into_iter().map(copy).collect::<Vec<_>>()).await.into_iter().flatten().collect()
+    join_all(moves.into_iter().map(copy).collect::<Vec<_>>()).await
 }

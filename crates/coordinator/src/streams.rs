@@ -7,7 +7,7 @@ use baton_inputs::{Asking, pin_batches};
 use baton_plan::{Scope, Source};
 use baton_protocol::{
     Digest, Version,
-    balance::{Job, balance},
+    balance::{Job, Slack, balance},
 };
 use baton_runtime::{Body, Executor, Fault, Piece, Work};
 use baton_submission::Submission;
@@ -17,7 +17,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::preparation::MAX_SPLIT_BYTES;
+use crate::splits::MAX_SPLIT_BYTES;
 
 /// After this the run's status says that it is the data root that is waited for, and not the batch's writer.
 const SLOW_LISTING: Duration = Duration::from_secs(3);
@@ -146,7 +146,7 @@ pub(crate) fn share_out_batches(executor: &Executor, version: Version, batches: 
         };
         let splits: Vec<_> = inputs.iter().flat_map(splits_of).collect();
         let jobs: Vec<_> = splits.iter().map(|(_, split)| Job { weight: split.bytes(), holders: Vec::new() }).collect();
-        for ((input, split), rank) in splits.into_iter().zip(balance(&jobs, &capacities)) {
+        for ((input, split), rank) in splits.into_iter().zip(balance(&jobs, &capacities, Slack::Small)) {
             // The largest split goes to another worker in each version, so versions that overlap even each other out.
             let rank = (rank + version as usize) % worker_group.len();
             work[rank].stages.entry(id).or_default().push(Piece::Split(input, split));

@@ -1,35 +1,166 @@
-//! Work stealing: splits go to whoever asks first. Before the loop, every worker has to take in its shards, however
-//! slow it is; but it can leave most of the reading to the others.
+//! Work stealing before the loop. The coordinator holds back part of each worker's splits, and hands them out as they
+//! are asked for: a worker's own first, and then those of the worker that is furthest behind.
+//!
+//! A split that its worker has in its cache is never held back, as any other would have to read it from the source.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use baton_plan::{Route, StageId};
-use baton_runtime::{Executor, Piece, Work};
+use baton_plan::{StageId, TableId};
+use baton_protocol::{
+    Rank,
+    balance::{Job, Slack, balance},
+};
+use baton_runtime::{Movable, Piece, SplitKey, Start, Work};
 use parking_lot::Mutex;
 
+use crate::splits::Assignment;
+
+/// See the module. It also knows who ends up with each split whose rows are kept.
 #[derive(Default)]
-pub(crate) struct SplitPool(Mutex<BTreeMap<StageId, Vec<Piece>>>);
+pub(crate) struct SplitPool(Mutex<BTreeMap<StageId, Pool>>);
+
+/// Of one stage.
+struct Pool {
+    /// The worker of each split, its key, and its size.
+    splits: Vec<(Rank, SplitKey, u64)>,
+    /// By wave and rank, each with its position in `splits`. The next is the last.
+    held_back: BTreeMap<(usize, Rank), Vec<(usize, Piece)>>,
+    /// By rank, if rows stay where they are read.
+    shares: Option<Vec<Share>>,
+    tables: Vec<TableId>,
+}
+
+/// Rows that stay are worked on in every iteration, so an uneven share costs more than the wait that it saves. Only a
+/// worker that is clearly behind is stolen from, and a thief takes no more than a later epoch would leave it.
+struct Share {
+    /// It is stolen from while more than so many of its splits are held back.
+    tolerated: usize,
+    /// It steals no split that would take it beyond this.
+    most_bytes: u64,
+    bytes: u64,
+}
 
 impl SplitPool {
-    /// Takes most splits out of each worker's own work. Gives the stages that it has taken any of.
-    pub(crate) fn hold_back(&self, executor: &Executor, own: &mut [Work]) -> BTreeSet<StageId> {
-        // Rows that stay where they are read are that worker's for the whole run, so they must be dealt out evenly.
-        let keeps_rows =
-            |stage| executor.plan.edges.iter().any(|edge| edge.from == stage && edge.route == Route::Local);
-        let mut split_pool = self.0.lock();
-        for (work, member) in own.iter_mut().zip(&executor.start.worker_group) {
-            for (&stage, pieces) in work.stages.iter_mut().filter(|(stage, _)| !keeps_rows(**stage)) {
-                let given = (pieces.len() * executor.start.tuning.given_percent / 100).max(member.threads);
-                if pieces.len() > given && matches!(pieces[0], Piece::Split(..)) {
-                    split_pool.entry(stage).or_default().extend(pieces.drain(given..));
-                }
+    /// Lists the splits that the stage must read in their workers' `own` work, but for those that it holds back. Gives
+    /// whether there are such.
+    pub(crate) fn deal(
+        &self,
+        start: &Start,
+        stage: StageId,
+        assignment: Assignment,
+        wanted: usize,
+        own: &mut [Work],
+    ) -> bool {
+        let Assignment { splits, waves, tables, stays } = assignment;
+        let owners = Vec::from_iter(splits.iter().map(|split| (split.rank, split.key, split.split.bytes())));
+        let mut lists = BTreeMap::<(usize, Rank), (Vec<Piece>, Vec<(usize, Piece)>)>::new();
+        for (position, split) in splits.into_iter().enumerate().filter(|(_, split)| split.kept_in.len() < wanted) {
+            let (cached, uncached) = lists.entry((split.wave, split.rank)).or_default();
+            let piece = Piece::Split(split.input, split.split);
+            if split.is_cached { cached.push(piece) } else { uncached.push((position, piece)) }
+        }
+
+        let (percent, mut held_back) = (start.tuning.given_percent * if stays { 2 } else { 1 }, BTreeMap::new());
+        for wave in 0..waves.values().next().map_or(1, |waves| waves.count) {
+            for (rank, (work, member)) in own.iter_mut().zip(&start.worker_group).enumerate() {
+                let (cached, mut uncached) = lists.remove(&(wave, rank)).unwrap_or_default();
+                let given = (uncached.len() * percent / 100).max(member.threads).min(uncached.len());
+                let rest = Vec::from_iter(uncached.drain(given..).rev());
+                held_back.extend((!rest.is_empty()).then_some(((wave, rank), rest)));
+                let pieces = (wave > 0).then_some(Piece::EndOfWave).into_iter().chain(cached);
+                work.stages
+                    .entry(stage)
+                    .or_default()
+                    .extend(pieces.chain(uncached.into_iter().map(|(_, piece)| piece)));
             }
         }
-        split_pool.keys().copied().collect()
+        let (is_holding_back, shares) = (!held_back.is_empty(), stays.then(|| shares(start, &owners)));
+        self.0.lock().insert(stage, Pool { splits: owners, held_back, shares, tables });
+        is_holding_back
     }
 
-    /// Each is given out once.
-    pub fn take(&self, stage: StageId) -> Option<Piece> {
-        self.0.lock().get_mut(&stage)?.pop()
+    /// Each split is given out once. A worker is told that a wave has no more only when none of its own is left.
+    pub fn take(&self, stage: StageId, wave: usize, rank: Rank) -> Option<Piece> {
+        self.0.lock().get_mut(&stage)?.take(wave, rank)
+    }
+
+    /// The rows of `tables` that must change hands, from whom and to whom, for the workers to have these capacities.
+    pub fn moves(&self, tables: &[TableId], capacities: &[u64]) -> Vec<(Rank, Rank, Movable)> {
+        let mut moves = Vec::new();
+        for pool in self.0.lock().values() {
+            let jobs = pool.splits.iter().map(|&(owner, _, weight)| Job { weight, holders: vec![owner] });
+            for (&(from, key, _), to) in
+                pool.splits.iter().zip(balance(&Vec::from_iter(jobs), capacities, Slack::Small))
+            {
+                let moved = pool.tables.iter().filter(|table| from != to && tables.contains(table));
+                moves.extend(moved.map(|&table| (from, to, Movable::Split(table, key))));
+            }
+        }
+        moves
+    }
+}
+
+impl Pool {
+    fn take(&mut self, wave: usize, rank: Rank) -> Option<Piece> {
+        let has_own = self.held_back.get(&(wave, rank)).is_some_and(|own| !own.is_empty());
+        let from = if has_own { rank } else { self.victim(wave, rank)? };
+        let (position, piece) = self.held_back.get_mut(&(wave, from))?.pop()?;
+        let (owner, _, bytes) = &mut self.splits[position];
+        *owner = rank;
+        if let Some(shares) = &mut self.shares {
+            shares[from].bytes -= *bytes;
+            shares[rank].bytes += *bytes;
+        }
+        Some(piece)
+    }
+
+    fn victim(&self, wave: usize, thief: Rank) -> Option<Rank> {
+        let share = |rank: Rank| self.shares.as_ref().and_then(|shares| shares.get(rank));
+        let room = match &self.shares {
+            Some(shares) => shares.get(thief).map_or(0, |share| share.most_bytes.saturating_sub(share.bytes)),
+            None => u64::MAX,
+        };
+        let fits = |left: &[(usize, Piece)]| left.last().is_some_and(|(next, _)| self.splits[*next].2 <= room);
+        let all = self.held_back.range((wave, 0)..(wave + 1, 0)).filter(|(_, left)| fits(left));
+        let behind = all.map(|(&(_, rank), left)| (left.len(), rank));
+        behind.filter(|&(left, rank)| left > share(rank).map_or(0, |share| share.tolerated)).max().map(|(_, rank)| rank)
+    }
+}
+
+fn shares(start: &Start, splits: &[(Rank, SplitKey, u64)]) -> Vec<Share> {
+    let (all_bytes, all_capacity) =
+        (splits.iter().map(|split| split.2).sum::<u64>(), start.capacities.iter().sum::<u64>());
+    let share = |&capacity: &u64| {
+        let fair = |all: u64| (u128::from(all) * u128::from(capacity) / u128::from(all_capacity)) as u64;
+        let tolerated = (fair(splits.len() as u64) as usize / 8).max(1);
+        Share { tolerated, most_bytes: Slack::Small.added_to(fair(all_bytes).into()) as u64, bytes: 0 }
+    };
+    let mut shares = Vec::from_iter(start.capacities.iter().map(share));
+    splits.iter().for_each(|&(owner, _, bytes)| shares[owner].bytes += bytes);
+    shares
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Three workers of 16 splits, of which the first has so many held back. Gives how many each then has, after the
+    /// others have taken all that they can.
+    fn after_stealing(held_back: usize, stays: bool) -> [usize; 3] {
+        let share = |_| Share { tolerated: 2, most_bytes: 18, bytes: 16 };
+        let mut pool = Pool {
+            splits: (0..48).map(|split| (split / 16, SplitKey::default(), 1)).collect(),
+            held_back: [((0, 0), (0..held_back).map(|split| (split, Piece::EndOfWave)).collect())].into(),
+            shares: stays.then(|| (0..3).map(share).collect()),
+            tables: Vec::new(),
+        };
+        while pool.take(0, 1).is_some() | pool.take(0, 2).is_some() {}
+        [0, 1, 2].map(|rank| pool.splits.iter().filter(|split| split.0 == rank).count())
+    }
+
+    #[test]
+    fn rows_that_stay_are_stolen_only_from_a_slow_worker_and_within_a_bound() {
+        assert_eq!([after_stealing(2, true), after_stealing(8, true)], [[16, 16, 16], [12, 18, 18]]);
+        assert_eq!(after_stealing(8, false), [8, 20, 20]);
     }
 }

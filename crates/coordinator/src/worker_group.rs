@@ -28,7 +28,11 @@ const BLAME_TIME: Duration = Duration::from_secs(30);
 /// Blame for retryable failures that no death explains, nor any partial partition: a link that only loses packets, or a
 /// machine's own fault.
 #[derive(Default)]
-pub(crate) struct Blocklist(BTreeMap<String, (u32, Instant)>);
+pub(crate) struct Blocklist {
+    blame: BTreeMap<String, (u32, Instant)>,
+    /// After a power cut every disk may have a torn table, and each would otherwise cost an epoch of its own.
+    pub has_damaged_cache: bool,
+}
 
 impl Blocklist {
     pub fn note(
@@ -50,6 +54,7 @@ impl Blocklist {
                 }
             }
             RetryableFailure::Local(_) | RetryableFailure::DamagedSpill => blamed.push(&worker_group[reporter]),
+            RetryableFailure::DamagedCache => self.has_damaged_cache = true,
             // The reporter has already tried for many seconds.
             RetryableFailure::Unreadable(_) | RetryableFailure::CannotSpill(_) => {
                 self.block(&worker_group[reporter].name)
@@ -63,12 +68,12 @@ impl Blocklist {
             | RetryableFailure::Regroup => {}
         }
         for member in blamed {
-            self.0.insert(member.name.clone(), (self.against(&member.name) + 1, Instant::now()));
+            self.blame.insert(member.name.clone(), (self.against(&member.name) + 1, Instant::now()));
         }
     }
 
     pub fn block(&mut self, name: &str) {
-        self.0.insert(name.into(), (self.against(name).max(FAILURES_TO_BLOCK), Instant::now()));
+        self.blame.insert(name.into(), (self.against(name).max(FAILURES_TO_BLOCK), Instant::now()));
     }
 
     pub fn should_resign(&self, name: &str) -> bool {
@@ -76,7 +81,7 @@ impl Blocklist {
     }
 
     fn against(&self, name: &str) -> u32 {
-        self.0.get(name).filter(|(_, newest)| newest.elapsed() < BLAME_TIME).map_or(0, |(count, _)| *count)
+        self.blame.get(name).filter(|(_, newest)| newest.elapsed() < BLAME_TIME).map_or(0, |(count, _)| *count)
     }
 }
 

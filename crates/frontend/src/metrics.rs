@@ -2,6 +2,8 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use baton_runtime::CacheMetrics;
+
 use crate::Worker;
 
 /// See the module. Counts are since the process began.
@@ -25,6 +27,8 @@ pub struct WorkerMetrics {
     pub held_bytes: u64,
     /// The rows that have gone to disk for lack of room, by their size in memory.
     pub spilled_bytes: u64,
+    /// Its cache of columns and prepared tables.
+    pub cache: CacheMetrics,
     /// The versions that it has saved, as a coordinator.
     pub saved_versions: u64,
     /// The epochs that it has begun, but for each run's first: after a failure, a pause or a change of worker group.
@@ -45,6 +49,7 @@ impl Worker {
             table_bytes: parts.executors.memory.table_bytes(),
             held_bytes: parts.executors.memory.held_bytes(),
             spilled_bytes: parts.executors.memory.spilled_bytes.load(Relaxed),
+            cache: parts.executors.memory.cache_metrics(),
             saved_versions: event_log.saved_versions.load(Relaxed),
             later_epochs: event_log.later_epochs.load(Relaxed),
         }

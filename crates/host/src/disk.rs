@@ -15,7 +15,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 
-use crate::{Disk, Spilled, spill::SpillFiles};
+use crate::{
+    Disk, Space, Spilled, idle,
+    spill::{self, SpillFiles},
+};
 
 const LOCK: &str = ".lock";
 const SPILL: &str = ".spill";
@@ -69,11 +72,15 @@ impl Folder {
         path: &str,
         work: impl FnOnce(&Files, &Path) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
+        let (files, path) = (self.0.clone(), self.locate(path)?);
+        tokio::task::spawn_blocking(move || work(&files, &path)).await?
+    }
+
+    fn locate(&self, path: &str) -> io::Result<PathBuf> {
         if path.starts_with('/') || path.split('/').any(|part| part.starts_with('.')) {
             return Err(io::Error::new(ErrorKind::InvalidInput, format!("{path:?} is not a path within the folder")));
         }
-        let (files, path) = (self.0.clone(), self.0.root.join(path));
-        tokio::task::spawn_blocking(move || work(&files, &path)).await?
+        Ok(self.0.root.join(path))
     }
 }
 
@@ -84,7 +91,17 @@ impl Disk for Folder {
     }
 
     async fn write(&self, path: &str, contents: Bytes) -> io::Result<()> {
-        self.at(path, move |files, path| files.write(path, &contents)).await
+        self.at(path, move |files, path| files.write(path, |temporary| fs::write(temporary, &contents))).await
+    }
+
+    async fn write_when_idle(&self, path: &str, contents: Bytes) -> io::Result<()> {
+        let (files, path, (sender, receiver)) = (self.0.clone(), self.locate(path)?, tokio::sync::oneshot::channel());
+        idle::spawn(move || drop(sender.send(files.write(&path, |temporary| idle::write(temporary, &contents)))));
+        receiver.await.map_err(io::Error::other)?
+    }
+
+    async fn space(&self) -> Option<Space> {
+        self.at("", |_, root| spill::space(&File::open(root)?)).await.ok()?
     }
 
     async fn sync(&self, path: &str) -> io::Result<()> {
@@ -129,9 +146,9 @@ impl Disk for Folder {
 }
 
 impl Files {
-    fn write(&self, path: &Path, contents: &[u8]) -> io::Result<()> {
+    fn write(&self, path: &Path, fill: impl Fn(&Path) -> io::Result<()>) -> io::Result<()> {
         let temporary = self.root.join(INCOMING).join(self.writes.fetch_add(1, Ordering::Relaxed).to_string());
-        let attempt = || fs::write(&temporary, contents).and_then(|()| self.move_in(&temporary, path));
+        let attempt = || fill(&temporary).and_then(|()| self.move_in(&temporary, path));
         let outcome = match attempt() {
             Err(error) if error.kind() == ErrorKind::NotFound => self.recreate().and_then(|()| attempt()),
             outcome => outcome,

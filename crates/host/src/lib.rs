@@ -4,8 +4,10 @@
 //! the simulator can run the real worker, on one thread with a paused clock, and replay it from a seed. That also
 //! needs `biased` in every `select!`, and no iteration over a randomly seeded hash map.
 
+mod build_id;
 pub mod crash;
 mod disk;
+mod idle;
 mod pool;
 mod port;
 mod real;
@@ -76,6 +78,16 @@ impl Host {
             Err(_) => std::future::pending().await,
         }
     }
+
+    /// Runs `work` with what the runs leave of the processor.
+    pub async fn compute_when_idle<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        self.runtime.compute_when_idle(Box::new(move || drop(sender.send(work()))));
+        match receiver.await {
+            Ok(result) => result,
+            Err(_) => std::future::pending().await,
+        }
+    }
 }
 
 /// A job's place in the queue for the compute threads.
@@ -108,6 +120,10 @@ pub trait Runtime: Send + Sync {
     fn spawn(&self, task: BoxFuture<'static, ()>);
     /// Queues a job for the compute threads. Each caller waits for its job, which bounds the queue.
     fn compute(&self, turn: Turn, job: Box<dyn FnOnce() + Send>);
+    /// Starts a job that has the lowest priority, and takes no compute thread.
+    fn compute_when_idle(&self, job: Box<dyn FnOnce() + Send>) {
+        self.compute(Turn::brief("", ""), job);
+    }
     /// Called by a long job now and then, with no lock held. Returns when it is again the job's turn.
     fn give_way(&self);
     /// Whether some job may be waiting for a thread.
@@ -130,6 +146,10 @@ pub trait Runtime: Send + Sync {
     /// another folder to simulate a missing mount or a stale copy.
     fn locate(&self, data_root: &str) -> String {
         data_root.into()
+    }
+    /// It differs between any two builds of the program.
+    fn build_id(&self) -> u128 {
+        0
     }
     /// A random number.
     fn random(&self) -> u64;
@@ -162,6 +182,14 @@ pub trait Network: Send + Sync {
 pub trait Disk: Send + Sync {
     /// Creates or replaces a file, whole or not at all. A power cut may undo or damage it until `sync` has returned.
     async fn write(&self, path: &str, contents: Bytes) -> io::Result<()>;
+    /// The same, with the lowest priority, and in steps so small that no `sync` has to wait long for it.
+    async fn write_when_idle(&self, path: &str, contents: Bytes) -> io::Result<()> {
+        self.write(path, contents).await
+    }
+    /// How large and how full the file system is, if it tells.
+    async fn space(&self) -> Option<Space> {
+        None
+    }
     /// Makes a file and its name survive a power cut.
     async fn sync(&self, path: &str) -> io::Result<()>;
     /// All of a file.
@@ -175,6 +203,15 @@ pub trait Disk: Send + Sync {
     async fn list(&self, folder: &str) -> io::Result<Vec<String>>;
     /// Sets bytes aside until the result is dropped, or the node dies. This blocks, so it is for compute threads.
     fn spill(&self, contents: &[u8]) -> io::Result<Box<dyn Spilled>>;
+}
+
+/// The room on a file system, which other nodes and programs may share.
+#[derive(Clone, Copy, Debug)]
+pub struct Space {
+    /// In all.
+    pub size_bytes: u64,
+    /// What this user may still write.
+    pub free_bytes: u64,
 }
 
 /// Bytes that were set aside on disk.

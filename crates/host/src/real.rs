@@ -12,7 +12,7 @@ use baton_security::Credentials;
 use futures::{FutureExt, future::BoxFuture};
 use tokio::{net::TcpListener, runtime::Handle, sync::mpsc};
 
-use crate::{Host, Runtime, Slot, Socket, Turn, crash, disk::Folder, pool::Pool, resident, tcp::Tcp};
+use crate::{Host, Runtime, Slot, Socket, Turn, build_id, crash, disk::Folder, idle, pool::Pool, resident, tcp::Tcp};
 
 /// The speed probe sorts this many numbers.
 const SPEED_PROBE_NUMBERS: u32 = 12_000;
@@ -51,6 +51,14 @@ impl Runtime for Threads {
 
     fn compute(&self, turn: Turn, job: Box<dyn FnOnce() + Send>) {
         self.pool.push(turn, job);
+    }
+
+    fn compute_when_idle(&self, job: Box<dyn FnOnce() + Send>) {
+        idle::spawn(job);
+    }
+
+    fn build_id(&self) -> u128 {
+        build_id::build_id()
     }
 
     fn give_way(&self) {

@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::Spilled;
+use crate::{Space, Spilled};
 
 /// A file takes no more after this, and is closed when the last of its bytes are dropped.
 const FILE_BYTES: u64 = 256 << 20;
@@ -21,8 +21,8 @@ const OPEN_FILES: usize = 4;
 /// Only whole blocks can be given back to the file system.
 const BLOCK_BYTES: u64 = 4 << 10;
 /// This part of the disk is never spilled to, up to so many bytes.
-const RESERVE_DIVISOR: u128 = 8;
-const MOST_RESERVE_BYTES: u128 = 1 << 30;
+const RESERVE_DIVISOR: u64 = 8;
+const MOST_RESERVE_BYTES: u64 = 1 << 30;
 
 pub(crate) struct SpillFiles {
     /// The name that a file has while it is being created.
@@ -70,6 +70,13 @@ impl SpillFiles {
 
 /// Spilling leaves part of the disk free, so that every run can still save.
 fn check_reserve(file: &File, bytes: usize) -> io::Result<()> {
+    let is_low =
+        |disk: Space| disk.free_bytes < (disk.size_bytes / RESERVE_DIVISOR).min(MOST_RESERVE_BYTES) + bytes as u64;
+    if space(file)?.is_some_and(is_low) { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+}
+
+/// Of the file system that the file is on. Some give no size.
+pub(crate) fn space(file: &File) -> io::Result<Option<Space>> {
     let mut disk = MaybeUninit::<libc::statvfs>::uninit();
     // SAFETY: the descriptor is open, and the call fills `disk` if it succeeds.
     let Some(disk) =
@@ -77,10 +84,8 @@ fn check_reserve(file: &File, bytes: usize) -> io::Result<()> {
     else {
         return Err(io::Error::last_os_error());
     };
-    let [size, free] = [disk.f_blocks, disk.f_bavail].map(|blocks| u128::from(blocks) * u128::from(disk.f_frsize));
-    // Some file systems give no size.
-    let is_low = size > 0 && free < (size / RESERVE_DIVISOR).min(MOST_RESERVE_BYTES) + bytes as u128;
-    if is_low { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    let bytes = |blocks| u64::try_from(u128::from(blocks) * u128::from(disk.f_frsize)).unwrap_or(u64::MAX);
+    Ok((disk.f_blocks > 0).then(|| Space { size_bytes: bytes(disk.f_blocks), free_bytes: bytes(disk.f_bavail) }))
 }
 
 impl Spilled for Extent {

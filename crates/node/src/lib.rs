@@ -25,6 +25,7 @@ use crate::dispatch::{Dispatcher, Services};
 
 pub use baton_cluster::report_crash;
 pub use baton_optimizer::Replanning;
+pub use baton_runtime::CacheBudgets;
 
 pub use baton_submission::{DRY_RUN_TASK, Tuning, check};
 
@@ -43,6 +44,8 @@ pub struct Config {
     pub bootstrap_expect: usize,
     /// Its memory budget.
     pub memory_bytes: u64,
+    /// How much its cache may keep.
+    pub cache: CacheBudgets,
     /// The names of the database connections that it has been given.
     pub connections: Vec<String>,
     /// Whether it reports every marker, operator and checkpoint, as `tracing` events with the target `baton::trace`.
@@ -58,7 +61,7 @@ pub struct Config {
 /// Starts a worker, which joins the cluster as soon as the catalog answers.
 pub fn start(config: Config, host: Host, catalog: Arc<dyn Catalog>) -> Worker {
     let Config { tuning, quota, .. } = config;
-    let memory = Memory::new(&host, config.memory_bytes);
+    let memory = Memory::new(&host, config.memory_bytes, config.cache);
     let me = Member {
         name: config.name,
         machine: config.machine,

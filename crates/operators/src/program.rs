@@ -1,9 +1,9 @@
 //! A plan with its expressions compiled, so that starting a lane only allocates.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use baton_columns::{Batch, Evaluator, Iteration, Kernels};
-use baton_plan::{Operator, Pipe, Plan, Sieving, StageId, TableId};
+use baton_plan::{EdgeId, Operator, Pipe, Plan, Sieving, StageId, TableId};
 
 use crate::{
     Directory, Holder, Lane, Part, Result,
@@ -38,9 +38,13 @@ struct CompiledStage {
     lookups: usize,
     /// Each with its origin.
     fetches: Vec<(Arc<FetchSpec>, Arc<str>)>,
+    /// For each of its first pipes, what that reads of the source.
+    read: Vec<Read>,
 }
 
 struct CompiledPipe {
+    /// Those that it or its readers send down.
+    edges: Vec<EdgeId>,
     start: Starter,
     position: usize,
     origin: Arc<str>,
@@ -86,6 +90,7 @@ impl Program {
                 operators: compiler.operators,
                 lookups: compiler.lookups,
                 fetches: compiler.fetches,
+                read: stage.pipes.chunks(1).map(read_by).collect(),
             }
         });
         let cluster_keys = (0..plan.tables.len()).map(|table| cluster::key_of(&plan, table)).collect();
@@ -107,22 +112,24 @@ impl Program {
 
     /// A lane of `stage` for one version. `lookups` are in the order of [`baton_plan::Stage::lookups`].
     pub fn lane(&self, stage: StageId, iteration: Arc<Iteration>, lookups: Vec<Arc<Part>>) -> Lane {
-        self.fetching_lane(stage, iteration, lookups, Vec::new())
+        self.fetching_lane(stage, iteration, lookups, Vec::new(), &[])
     }
 
     /// The same, for a stage that may have fetches. `directories` are in the order of [`baton_plan::Stage::fetches`].
+    /// The lane leaves out the operators that lead only to `unwanted` edges.
     pub fn fetching_lane(
         &self,
         stage: StageId,
         iteration: Arc<Iteration>,
         lookups: Vec<Arc<Part>>,
         directories: Vec<Arc<Directory>>,
+        unwanted: &[EdgeId],
     ) -> Lane {
         let stage = &self.stages[stage];
         assert_eq!(lookups.len(), stage.lookups, "a lane needs one part for each join");
         assert_eq!(directories.len(), stage.fetches.len(), "a lane needs one directory for each fetch");
         let tables = Tables { lookups, directories };
-        Lane::new(start(&stage.readers, &tables, iteration.is_last()), stage.operators, iteration)
+        Lane::new(start(&stage.readers, &tables, iteration.is_last(), unwanted), stage.operators, iteration)
     }
 
     /// Indexes one worker's rows of the table of one of [`baton_plan::Stage::fetches`].
@@ -130,9 +137,32 @@ impl Program {
         let (spec, origin) = &self.stages[stage].fetches[fetch];
         Holder::new(spec.clone(), rows, iteration).map_err(|error| error.within(origin))
     }
+
+    /// The positions of the source's columns that a lane without those edges reads, or `None` if it may read any.
+    pub fn read_without(&self, stage: StageId, unwanted: &[EdgeId]) -> Option<BTreeSet<usize>> {
+        let CompiledStage { readers, read, .. } = &self.stages[stage];
+        let wanted = Vec::from_iter(readers.pipes.iter().zip(read).filter(|(pipe, _)| pipe.is_wanted(unwanted)));
+        if wanted.len() == read.len() {
+            return None;
+        }
+        wanted.into_iter().try_fold(BTreeSet::new(), |all, (_, read)| Some(&all | read.as_deref()?))
+    }
 }
 
-fn start(readers: &CompiledReaders, tables: &Tables, is_last: bool) -> Readers {
+impl CompiledPipe {
+    fn is_wanted(&self, unwanted: &[EdgeId]) -> bool {
+        self.edges.is_empty() || self.edges.iter().any(|edge| !unwanted.contains(edge))
+    }
+}
+
+fn edges_of(pipe: &Pipe) -> Vec<EdgeId> {
+    match pipe.operator {
+        Operator::Send(edge) => vec![edge],
+        _ => pipe.readers.iter().flat_map(edges_of).collect(),
+    }
+}
+
+fn start(readers: &CompiledReaders, tables: &Tables, is_last: bool, unwanted: &[EdgeId]) -> Readers {
     let node = |pipe: &CompiledPipe| Node {
         operation: (pipe.start)(tables),
         has_ended: false,
@@ -141,11 +171,11 @@ fn start(readers: &CompiledReaders, tables: &Tables, is_last: bool) -> Readers {
         readers: if is_last && pipe.skips_readers_at_last {
             Readers::default()
         } else {
-            start(&pipe.readers, tables, is_last)
+            start(&pipe.readers, tables, is_last, unwanted)
         },
     };
     Readers {
-        nodes: readers.pipes.iter().map(node).collect(),
+        nodes: readers.pipes.iter().filter(|pipe| pipe.is_wanted(unwanted)).map(node).collect(),
         coalescer: readers.coalesces.clone().map(Coalescer::new),
     }
 }
@@ -169,6 +199,7 @@ impl Compiler<'_> {
         let compile = |pipe: &Pipe| {
             self.operators += 1;
             CompiledPipe {
+                edges: edges_of(pipe),
                 position: self.operators - 1,
                 start: self.operator(pipe),
                 origin: pipe.origin.clone(),

@@ -72,7 +72,7 @@ impl Aligner {
                 self.expect_state(version, state)?;
                 (version, Place::Open)
             }
-            (Place::Open, Frame::Data(_)) => (version, Place::Open),
+            (Place::Open, Frame::Data(_) | Frame::EndOfWave) => (version, Place::Open),
             (Place::Open, Frame::Close(_)) => {
                 self.tally(version).closed += 1;
                 (version, Place::Closed)

@@ -94,6 +94,9 @@ pub struct Stage {
     pub rows: u64,
     /// Their size in memory, if the source is an input.
     pub bytes: u64,
+    /// Where the columns of a fixed input have come from.
+    #[serde(default)]
+    pub scanned: Scanned,
     /// All of its time.
     pub busy_s: f64,
     /// The part of that which went into getting its source's rows.
@@ -106,6 +109,51 @@ pub struct Stage {
     pub progress: Option<Progress>,
     /// Its operators, each before its readers.
     pub operators: Vec<Operator>,
+}
+
+/// Where the columns of fixed inputs have come from. A split counts once it has been read to its end.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Scanned {
+    /// The data root.
+    pub source: Amount,
+    /// The cache on a worker's disk.
+    pub disk: Amount,
+    /// The cache in its memory.
+    pub memory: Amount,
+}
+
+/// So much of an input.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Amount {
+    /// Each column of each split counts as one.
+    pub columns: u64,
+    /// Their rows, added up.
+    pub values: u64,
+    /// Their size in memory. A column that is cached is compact, so it is smaller than the same one that is not.
+    pub bytes: u64,
+}
+
+impl Scanned {
+    /// Each amount, with the word for where it is from.
+    pub fn by_origin(&self) -> [(&'static str, Amount); 3] {
+        [("source", self.source), ("disk", self.disk), ("memory", self.memory)]
+    }
+
+    /// Adds `other` to this.
+    pub fn add(&mut self, other: &Self) {
+        self.source.add(&other.source);
+        self.disk.add(&other.disk);
+        self.memory.add(&other.memory);
+    }
+}
+
+impl Amount {
+    /// Adds `other` to this.
+    pub fn add(&mut self, other: &Self) {
+        self.columns += other.columns;
+        self.values += other.values;
+        self.bytes += other.bytes;
+    }
 }
 
 /// Which versions a stage is on. It is idle if `oldest` is past `newest`.

@@ -18,6 +18,8 @@ pub enum Frame<R> {
     Open(Version, Digest),
     /// Rows.
     Data(Data<R>),
+    /// Before the loop, in a shuffle that can be resumed: the sender has no more rows from this wave of splits.
+    EndOfWave,
     /// The version has no more rows on this channel.
     Close(Version),
     /// Everything ahead of this belongs to the version's checkpoint, and nothing behind it does.
@@ -48,6 +50,7 @@ impl<R> Frame<R> {
         match self {
             Self::Open(version, digest) => Frame::Open(version, digest),
             Self::Data(data) => Frame::Data(data.map(change)),
+            Self::EndOfWave => Frame::EndOfWave,
             Self::Close(version) => Frame::Close(version),
             Self::Checkpoint(version) => Frame::Checkpoint(version),
         }
@@ -57,7 +60,7 @@ impl<R> Frame<R> {
     pub fn marker(&self) -> Option<(&'static str, Version)> {
         match *self {
             Self::Open(version, _) => Some(("open", version)),
-            Self::Data(_) => None,
+            Self::Data(_) | Self::EndOfWave => None,
             Self::Close(version) => Some(("close", version)),
             Self::Checkpoint(version) => Some(("checkpoint", version)),
         }

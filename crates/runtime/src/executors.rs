@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use crate::{
     executor::Executor,
     isolation::{CrashScope, Isolation, Permit},
-    memory::{Memory, rest_when_idle},
+    memory::{Memory, rest_when_idle, write_when_idle},
     message::{Forecast, Message, Reply, Request},
     meter::{Meters, Reading, Survey, gather},
 };
@@ -61,9 +61,10 @@ impl Executors {
         Arc::new(Self { memory, traces, host, fleet, store, inputs, plans, meters, isolation, running, orphans })
     }
 
-    /// Starts the task that gives memory back while there are no executors.
+    /// Starts the tasks that give memory back, and write the cache to disk, while there are no executors.
     pub fn start(self: &Arc<Self>) {
         self.host.spawn(rest_when_idle(self.clone()));
+        self.host.spawn(write_when_idle(self.clone()));
     }
 
     /// The executor of the epoch with this fence, if the worker is in it.
@@ -137,14 +138,16 @@ impl Executors {
             Request::IsRunning(fence) => self.get(fence).map(|_| Reply::Yes)?,
             Request::Effort(fence) => Reply::Efforts(self.get(fence)?.efforts_of_row().await?),
             Request::Statistics(fence, stretch) => Reply::Counts(self.get(fence)?.statistics_of_row(stretch).await?),
-            Request::StealSplit(fence, stage) => Reply::Split(self.get(fence)?.loop_end.as_ref()?.take_split(stage)),
-            Request::Adopt(fence, shard) => {
+            Request::NextSplit { fence, stage, wave, rank } => {
+                Reply::Split(self.get(fence)?.loop_end.as_ref()?.take_split(stage, wave, rank))
+            }
+            Request::Adopt(fence, owner, part) => {
                 let executor = self.get(fence)?;
-                attribute_future(executor.start.crash_scope.tag, executor.adopt(shard)).await?;
+                attribute_future(executor.start.crash_scope.tag, executor.adopt(owner, part)).await?;
                 Reply::Yes
             }
-            Request::Rows { fence, table, shard, from_batch } => {
-                Reply::Rows(self.get(fence)?.rows_of(table, shard, from_batch).await?)
+            Request::Rows { fence, table, part, from_batch } => {
+                Reply::Rows(self.get(fence)?.rows_of(table, part, from_batch).await?)
             }
             Request::Survey(survey) => Reply::Reading(self.survey(survey).await.map(Box::new)),
             Request::CanSpill => {

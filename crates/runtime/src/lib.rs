@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | `executors` | the worker's executors, what they have in common, and the answers to calls |
 //! | `executor/` | one epoch on one worker: versions, lanes, channels and tables |
-//! | `memory/` | the worker's budget, spilling, and the prepared tables |
+//! | `memory/` | the worker's budget, spilling, and the cache of columns and prepared tables |
 //! | `meter/` | rows, bytes and time, for `baton explain` and the console |
 //! | `message/` | what the workers of an epoch say to each other |
 //! | `fan_out` | the calls that the coordinator and the hubs make to their workers |
@@ -35,10 +35,10 @@ pub use crate::{
     executor::{Executor, Feedback, LoopLedger, evaluate_until},
     executors::Executors,
     isolation::{CrashScope, Permit},
-    memory::{Memory, is_split_wise, split_key},
+    memory::{CacheBudgets, CacheMetrics, Memory, SplitKey, is_resumable, is_split_wise},
     message::{
-        Body, Effort, Fault, Forecast, Holding, Holdings, Message, Open, Piece, Reply, Request, RetryableFailure,
-        Start, Supply, Work,
+        Body, Effort, Fault, Forecast, Holding, Holdings, Message, Movable, Open, Piece, Reply, Request,
+        RetryableFailure, Start, Supply, Waves, Work,
     },
     meter::{Reading, Survey, explain},
 };

@@ -99,6 +99,7 @@ impl Cluster {
             bootstrap_expect,
             // With the smaller budget nearly every table is spilled.
             memory_bytes: self.world.chance.pick(&budgets).max(*self.least_memory_bytes.lock()),
+            cache: Default::default(),
             connections: Vec::new(),
             trace: true,
             tuning: self.tuning,

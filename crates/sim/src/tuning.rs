@@ -10,7 +10,7 @@ use crate::world::Chance;
 pub fn tuning(chance: &Chance) -> Tuning {
     let usual = Tuning::default();
     let strategy = chance.pick(&["cheapest".into(), "shuffle".into(), chance.bits().to_string()]);
-    Tuning {
+    let tuning = Tuning {
         strategy: strategy.parse().expect("each is a strategy"),
         credit_bytes: chance.pick(&[0, usual.credit_bytes]),
         min_window_bytes: chance.pick(&[64, 1024]),
@@ -28,7 +28,9 @@ pub fn tuning(chance: &Chance) -> Tuning {
         },
         quiet_bytes: chance.pick(&[0, 20, 200, usual.quiet_bytes]),
         ..usual
-    }
+    };
+    // Half of all seeds cut their shuffles into waves.
+    Tuning { wave_bytes: (tuning.min_window_bytes == 64).then_some(1), ..tuning }
 }
 
 pub fn with_many_shards(chance: &Chance, tuning: Tuning) -> Tuning {

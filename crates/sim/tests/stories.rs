@@ -96,3 +96,17 @@ fn new_workers_do_not_wait_for_a_dead_one_that_has_noted_them() {
 fn a_congested_network_ends_no_epoch_and_hides_no_death() {
     check("congestion", 12, ("deaths that were noticed in a congested network", 12));
 }
+
+#[test]
+fn what_workers_have_kept_changes_no_answer() {
+    let summary = sweep(first_seed_of("kept_work")..first_seed_of("kept_work") + 40, None);
+    assert!(summary.failures.is_empty(), "{summary}");
+    for what in [
+        "read columns from disk",
+        "restored tables from disk",
+        "found a damaged file in their cache",
+        "resumed a shuffle",
+    ] {
+        assert!(summary.counts.contains_key(&format!("workers that have {what}")), "none has {what}:\n{summary}");
+    }
+}

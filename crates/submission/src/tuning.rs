@@ -40,8 +40,11 @@ pub struct Tuning {
     pub rows_per_piece: u64,
     /// The workers' pace is measured over no less time, and shards move only to gain more.
     pub pace_time: Duration,
-    /// Before a shuffle, a worker is given this many hundredths of its due splits, and asks for more as it goes.
+    /// Before a shuffle, a worker is given this many hundredths of the splits that it must read from the source, and asks
+    /// for more as it goes. It is given twice as many if their rows stay where they are read.
     pub given_percent: usize,
+    /// A wave of a shuffle has about this much input for each thread. `None` leaves it to the kind of network.
+    pub wave_bytes: Option<u64>,
     /// No split of an input is made smaller.
     pub min_split_bytes: u64,
     /// Loop End saves up to this much of a version's carried rows, from all workers together, which spares each of them
@@ -75,6 +78,7 @@ impl Default for Tuning {
             rows_per_piece: 50_000,
             pace_time: Duration::from_secs(1),
             given_percent: 25,
+            wave_bytes: None,
             min_split_bytes: 6 << 20,
             inline_carried_bytes: 2 << 20,
             file_bytes: 8 << 20,

@@ -15,7 +15,7 @@ use axum::{
     response::Response,
     routing::get,
 };
-use baton_frontend::Worker;
+use baton_frontend::{Worker, WorkerMetrics};
 use baton_protocol::view::{Phase, RunStatus, WorkerStatus};
 
 use prometheus::{IntCounterVec, opts};
@@ -63,6 +63,7 @@ async fn own(State(metrics): State<Arc<Metrics>>, Extension(worker): Extension<W
     page.counter("baton_spilled_bytes_total", "Bytes spilled to disk.", it.spilled_bytes as f64);
     page.counter("baton_saved_versions_total", "Versions saved as a run's coordinator.", it.saved_versions as f64);
     page.counter("baton_restarts_total", "Epochs begun, other than a run's first.", it.later_epochs as f64);
+    add_cache(&page, &it);
     page.add(Ok(metrics.responses.clone()));
     if let Some(guard) = &metrics.guard {
         let help = "When this worker's certificate expires.";
@@ -70,6 +71,28 @@ async fn own(State(metrics): State<Arc<Metrics>>, Extension(worker): Extension<W
     }
     process::add_to(&page);
     page
+}
+
+fn add_cache(page: &Page, WorkerMetrics { cache, .. }: &WorkerMetrics) {
+    for (origin, amount) in cache.scanned.by_origin() {
+        let figures = [
+            ("columns", "Columns of splits", amount.columns),
+            ("values", "Values", amount.values),
+            ("bytes", "Bytes, as they are in memory,", amount.bytes),
+        ];
+        for (unit, what, value) in figures {
+            let help = format!("{what} that scans of fixed inputs have read from {origin}.");
+            page.counter(&format!("baton_scan_{origin}_{unit}_total"), &help, value as f64);
+        }
+    }
+    page.gauge("baton_cache_column_bytes", "The memory that cached columns take.", cache.column_bytes);
+    page.gauge("baton_cache_disk_bytes", "The size of the cache's files.", cache.disk_bytes);
+    page.gauge("baton_cache_unwritten_entries", "Entries that wait to be written to disk.", cache.unwritten_entries);
+    let (restored, damaged) = (cache.restored_bytes as f64, cache.damaged_files as f64);
+    page.counter("baton_cache_restored_bytes_total", "Bytes of prepared tables read back from disk.", restored);
+    page.counter("baton_cache_damaged_files_total", "Files of the cache that were unreadable or damaged.", damaged);
+    let help = "Rows of shuffles that had arrived in an earlier epoch, and were not sent again.";
+    page.counter("baton_cache_resumed_rows_total", help, cache.resumed_rows as f64);
 }
 
 async fn cluster(Extension(worker): Extension<Worker>) -> Page {

@@ -24,7 +24,10 @@ use tokio::{
 };
 
 use super::{Node, Parent, Role, Settings, resources};
-use crate::show;
+use crate::{
+    config::{self, Config},
+    show,
+};
 
 /// With no new version after each node could have died this often, restarts are not helping.
 const DEATHS_EACH: usize = 4;
@@ -200,6 +203,10 @@ impl Supervisor {
     fn spawn(&self) -> Result<Child> {
         let mut command = self.node.command(&self.shared.settings)?;
         command.args(self.takes_submission.then_some("--warm-up"));
+        // No later run will come for what these workers could cache.
+        let Config { cache_memory, cache_disk, .. } = config::get();
+        command.env("BATON_CACHE_MEMORY", cache_memory.unwrap_or(0).to_string());
+        command.env("BATON_CACHE_DISK", cache_disk.unwrap_or(0).to_string());
         Parent::offer(&mut command, &self.listener, self.shared.lifeline.try_clone()?, &self.shared.scratch);
         let child = tokio::process::Command::from(command).kill_on_drop(true).spawn();
         child.with_context(|| format!("cannot start {}", self.node.name))

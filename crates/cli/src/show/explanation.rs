@@ -47,6 +47,14 @@ fn describe_stage(explanation: &Explanation, stage: &Stage, lines: &mut Vec<Stri
         return lines.push(row("", "", "", "", &format!("{}: {why}", stage.title)));
     };
     lines.push(row(&rows(stage.rows), &bytes(stage.bytes), "", &time(stage.reading_s), &stage.title));
+    for (origin, amount) in stage.scanned.by_origin().into_iter().filter(|(_, amount)| amount.columns > 0) {
+        let text = format!(
+            "  from {origin}: {} of splits, with {} values",
+            count(amount.columns, "column"),
+            rows(amount.values)
+        );
+        lines.push(row("", &bytes(amount.bytes), "", "", &text));
+    }
     for operator in &stage.operators {
         let edge = operator.edge.map(|edge| &explanation.edges[edge]);
         let (sent, network) = edge.map(|edge| (bytes(edge.bytes), bytes(edge.network_bytes))).unwrap_or_default();

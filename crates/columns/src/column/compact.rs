@@ -13,6 +13,9 @@ use crate::{hash::hash_text_at, with_ints};
 impl Column {
     /// The same rows, holding on to little more memory than [`Column::bytes`] says. A constant stays one.
     pub fn materialise(&self) -> Self {
+        if self.is_shareable() {
+            return self.clone();
+        }
         if let Some(value) = self.as_constant() {
             return Self::constant(value.clone(), self.rows());
         }
@@ -34,7 +37,7 @@ impl Column {
 
     /// The same rows, materialised in the fewest bytes: integers narrow with exact bounds, and repeated text as codes.
     pub fn compact(&self) -> Self {
-        if self.as_constant().is_some() || self.rows() == 0 {
+        if self.is_shareable() || self.as_constant().is_some() || self.rows() == 0 {
             return self.materialise();
         }
         let values = match self.values() {

@@ -12,6 +12,7 @@ mod ints;
 mod look_up;
 mod selection;
 mod serial;
+mod share;
 mod values;
 pub(crate) mod width;
 
@@ -59,6 +60,8 @@ struct Inner {
     longest: OnceLock<usize>,
     answers: Mutex<Option<Box<Answers>>>,
     age: serial::Age,
+    /// See [`Column::shareable`].
+    charge: OnceLock<Box<dyn Send + Sync>>,
 }
 
 enum Form {
@@ -126,8 +129,8 @@ impl Column {
 
     #[inline(always)]
     fn of_form(data_type: DataType, rows: usize, form: Form) -> Self {
-        let (tally, bytes, longest, answers, age) = Default::default();
-        Self(Arc::new(Inner { data_type, rows, form, tally, bytes, longest, answers, age }))
+        let (tally, bytes, longest, answers, age, charge) = Default::default();
+        Self(Arc::new(Inner { data_type, rows, form, tally, bytes, longest, answers, age, charge }))
     }
 
     /// Its type in the plan.

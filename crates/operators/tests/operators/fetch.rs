@@ -38,7 +38,8 @@ pub fn rows(random: &mut StdRng, kernels: Kernels, left: &Table, right: &Table, 
     let holders: Vec<_> = parts.into_iter().map(|part| program.holder(0, 0, part, &iteration).unwrap()).collect();
     let summaries = holders.iter().map(|holder| holder.summary().clone()).collect();
     let directory = Directory::new(summaries, owners, *[1, 2000, usize::MAX].choose(random).unwrap());
-    let (mut lane, mut outputs) = (program.fetching_lane(0, iteration, Vec::new(), vec![directory.into()]), Vec::new());
+    let (mut lane, mut outputs) =
+        (program.fetching_lane(0, iteration, Vec::new(), vec![directory.into()], &[]), Vec::new());
     for batch in left.batches(random) {
         lane.push(batch, &mut outputs).unwrap();
         catch_up(&mut lane, &holders, &mut outputs);

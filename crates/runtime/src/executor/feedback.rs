@@ -27,8 +27,8 @@ pub trait Feedback: Send + Sync {
     fn ledger(&self) -> &Shared<LoopLedger>;
     /// The digest of the streams' batches that an open version reads. It is asked for once.
     fn take_input_digest(&self, version: Version) -> Digest;
-    /// One more split for this stage to read before the loop, if any is left.
-    fn take_split(&self, stage: StageId) -> Option<Piece>;
+    /// One more split of this wave for a worker's stage to read before the loop, if any is left for it.
+    fn take_split(&self, stage: StageId, wave: usize, rank: Rank) -> Option<Piece>;
     /// A worker cannot finish a version.
     fn fault(&self, reporter: Rank, version: Version, fault: Fault);
 }

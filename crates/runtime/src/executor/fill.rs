@@ -1,7 +1,7 @@
 //! Fills a version's tables: with the rows that their edges bring, and with what this worker has kept.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -9,44 +9,85 @@ use std::{
 };
 
 use baton_plan::{Placement, TableId, Target};
-use baton_protocol::{Digest, frame::Data};
+use baton_protocol::frame::Data;
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 
 use super::{
     Executor,
     allowance::contain,
     inlet::{Rows, Taken},
     version::Opened,
+    waves::Resumed,
 };
 use crate::{
-    memory::{Keeping, Parts, SpillBuffer, Stored, split_key},
-    message::{Fault, Piece, Supply},
+    memory::{Keeping, Key, Parts, SpillBuffer, Stored, is_kept, is_lane_wise},
+    message::{Fault, Supply},
 };
 
 /// Less than this is decoded on the spot, which is quicker than the way to a compute thread and back.
 const INLINE_BYTES: usize = 64 << 10;
 
+/// What lanes have made of the tables that are [lane-wise](is_lane_wise): the finished parts, and the size of all rows.
+#[derive(Default)]
+pub(super) struct Built(Mutex<BTreeMap<TableId, (Vec<Keyed>, u64)>>);
+
+type Keyed = (Key, Arc<Stored>);
+
 impl Opened {
     /// Collects a table's rows until all its channels have closed the version.
     pub async fn fill(&self, table: TableId) -> Result<(), Fault> {
-        let (executor, version) = (&self.executor, self.version);
-        let splits = self.splits_read_into(table);
-        let count = splits.as_ref().map_or(executor.topology.parts(Target::Table(table)), Vec::len);
+        let (executor, target) = (&self.executor, Target::Table(table));
+        let count = executor.topology.parts(target);
         let mut arrived = vec![Vec::new(); count];
-        for (part, spill_buffer) in
-            self.gather(Target::Table(table), 0, executor.tables.keeping(table), &AtomicU64::new(0)).await?
-        {
+        for (part, spill_buffer) in self.gather(target, 0, executor.tables.keeping(table), &AtomicU64::new(0)).await? {
             arrived[part % count].push(spill_buffer);
         }
-        let arrived = try_join_all(
-            arrived.into_iter().map(|spill_buffers| self.arranged(table, spill_buffers)).collect::<Vec<_>>(),
-        )
-        .await?;
-        let schema = &executor.plan.tables[table].schema;
-        let built = arrived.into_iter().map(|spill_buffers| Stored::new(schema.clone(), spill_buffers)).collect();
-        self.keep(table, splits, &built);
-        executor.tables.set(table, version, self.with_kept_parts(table, built)?);
+        let Executor { memory, plan, start, topology, .. } = &**executor;
+        if is_lane_wise(plan, table) {
+            assert!(arrived.iter().all(Vec::is_empty), "the rows of a lane-wise table stay with their lanes");
+            let built = self.built.0.lock().remove(&table).unwrap_or_default().0;
+            return self.complete(table, built);
+        }
+        if is_kept(plan, table) && plan.tables[table].placement == Placement::Sharded {
+            let wanted = topology.shards.iter().zip(arrived).filter(|(shard, _)| self.wants(target, **shard));
+            let finish = async |(&shard, rows): (&usize, Vec<_>)| {
+                // Arranging copies the rows, and the waves would hold on to the originals.
+                self.work.waves.contains_key(&target).then(|| self.drop_waves(target, Some(shard)));
+                self.finish_part(table, Key::shard(plan, table, shard), rows).await
+            };
+            return self.complete(table, try_join_all(Vec::from_iter(wanted.map(finish))).await?);
+        }
+        let arrived = try_join_all(Vec::from_iter(arrived.into_iter().map(|rows| self.arranged(table, rows)))).await?;
+        let parts =
+            Parts::from_iter(arrived.into_iter().map(|rows| Stored::new(plan.tables[table].schema.clone(), rows)));
+        if is_kept(plan, table) {
+            memory.cache.keep_built_by(Key::whole(plan, table, &start.worker_group), start.fence, parts.clone());
+        }
+        executor.tables.set(table, self.version, parts);
         Ok(())
+    }
+
+    /// A lane has made so many more bytes of a lane-wise table.
+    pub fn count_built(&self, table: TableId, bytes: usize) -> Result<(), Fault> {
+        let mut built = self.built.0.lock();
+        let (_, all_bytes) = built.entry(table).or_default();
+        *all_bytes += bytes as u64;
+        Ok(self.executor.check_table(*all_bytes)?)
+    }
+
+    /// A lane has made all of one part of a lane-wise table.
+    pub async fn add_built(&self, table: TableId, key: Key, rows: Vec<Arc<SpillBuffer>>) -> Result<(), Fault> {
+        let part = self.finish_part(table, key, rows).await?;
+        self.built.0.lock().entry(table).or_default().0.push(part);
+        Ok(())
+    }
+
+    /// A part is kept at once, so that it outlives the epoch even if the rest of its table is never finished.
+    async fn finish_part(&self, table: TableId, key: Key, rows: Vec<Arc<SpillBuffer>>) -> Result<Keyed, Fault> {
+        let part = Stored::new(self.executor.plan.tables[table].schema.clone(), self.arranged(table, rows).await?);
+        self.executor.memory.cache.keep(key, vec![part.clone()]);
+        Ok((key, part))
     }
 
     /// Puts all rows of one queue of an inlet to rest. Gives each batch with its part. All queues of the inlet add to
@@ -58,9 +99,12 @@ impl Opened {
         keeping: Keeping,
         gathered_bytes: &AtomicU64,
     ) -> Result<Vec<(usize, Arc<SpillBuffer>)>, Fault> {
-        let mut gathered = Vec::new();
+        let parts =
+            if let Target::Table(_) = target { 0..self.executor.topology.parts(target) } else { queue..queue + 1 };
+        let resumed = self.resume(target, parts)?.map(|Resumed { kept, arrivals }| (kept, Some(arrivals)));
+        let (mut gathered, mut arrivals) = resumed.unwrap_or_default();
         loop {
-            let Taken { rows, is_last } = self.executor.take(target, self.version, queue).await;
+            let Taken { rows, is_last, waves, whole_waves } = self.executor.take(target, self.version, queue).await;
             let (memory, bytes) = (self.executor.memory.clone(), rows.iter().map(|data| data.bytes).sum());
             let is_quick = bytes < INLINE_BYTES && memory.has_room(bytes, keeping);
             let spill_buffer = move |data: Data<Rows>| match data.rows {
@@ -75,6 +119,11 @@ impl Opened {
             }?;
             let bytes = spill_buffers.iter().map(|(_, spill_buffer)| spill_buffer.bytes as u64).sum::<u64>();
             self.executor.check_table(gathered_bytes.fetch_add(bytes, Relaxed) + bytes)?;
+            if let Some(arrivals) = &mut arrivals {
+                let rows = spill_buffers.iter().zip(waves);
+                rows.for_each(|((part, spill_buffer), wave)| arrivals.add(wave, *part, Some(spill_buffer.clone())));
+                arrivals.keep(whole_waves);
+            }
             gathered.extend(spill_buffers);
             if is_last {
                 return Ok(gathered);
@@ -82,45 +131,31 @@ impl Opened {
         }
     }
 
-    /// For a table that is kept split by split: the splits that its stage reads here.
-    pub fn splits_read_into(&self, table: TableId) -> Option<Vec<Digest>> {
-        let Some(Supply::Splits(_)) = self.work.tables.get(&table) else { return None };
-        let key = |piece: &Piece| match piece {
-            Piece::Split(input, split) => Some(split_key(&self.executor.plan, *input, split)),
-            Piece::Saved(_) => None,
-        };
-        Some(self.work.stages.get(&self.senders(Target::Table(table)).next()?)?.iter().filter_map(key).collect())
-    }
-
-    /// Completes what has been built of a table with what this worker has kept of it.
-    pub fn with_kept_parts(&self, table: TableId, built: Parts) -> Result<Parts, Fault> {
-        let (plan, topology) = (&self.executor.plan, &self.executor.topology);
-        let pinned = self.executor.pinned.lock();
-        let shard = |(part, shard): (usize, &usize), needed: &BTreeSet<usize>| match () {
-            () if self.wants(Target::Table(table), *shard) => built.get(part).cloned(),
-            () if needed.contains(shard) => pinned.shard(table, plan.sizing.shards, *shard),
+    /// Sets a prepared table: the shards or splits that have been `built`, and what this worker has kept of it.
+    pub fn complete(&self, table: TableId, mut built: Vec<Keyed>) -> Result<(), Fault> {
+        let Executor { plan, start, topology, tables, pinned, movable, .. } = &*self.executor;
+        let kept = |key: Key| Some((key, pinned.lock().parts.get(&key)?.first()?.clone()));
+        let shard = |&shard: &usize, needed: &BTreeSet<usize>| match Key::shard(plan, table, shard) {
+            key if self.wants(Target::Table(table), shard) => built.iter().find(|part| part.0 == key).cloned(),
+            key if needed.contains(&shard) => kept(key),
             // No lane of this shard runs, so it is never read.
-            () => Some(Stored::new(plan.tables[table].schema.clone(), Vec::new())),
+            key => Some((key, Stored::new(plan.tables[table].schema.clone(), Vec::new()))),
         };
-        let parts = match self.work.tables.get(&table) {
-            Some(Supply::Held) => pinned.whole(table),
-            Some(Supply::Splits(splits)) => pinned.splits(table, splits).map(|kept| [built, kept].concat()),
-            Some(Supply::Shards(needed)) => topology.shards.iter().enumerate().map(|own| shard(own, needed)).collect(),
-            Some(Supply::Build) | None => Some(built),
+        let parts: Option<Vec<Keyed>> = match &self.work.tables[&table] {
+            Supply::Held => kept(Key::whole(plan, table, &start.worker_group)).map(|whole| vec![whole]),
+            Supply::Shards(needed) => topology.shards.iter().map(|own| shard(own, needed)).collect(),
+            Supply::Splits(splits) => built
+                .drain(..)
+                .map(Some)
+                .chain(splits.iter().map(|&split| kept(Key::split(plan, table, split))))
+                .collect(),
+            Supply::Build => Some(built),
         };
-        parts.ok_or_else(|| Fault::garbled("the coordinator counts on a prepared table that this worker never had"))
-    }
-
-    fn keep(&self, table: TableId, splits: Option<Vec<Digest>>, built: &Parts) {
-        let Executor { memory, plan, start, topology, .. } = &*self.executor;
-        if let Some(splits) = splits {
-            memory.prepared.keep_splits(plan, table, &splits, built);
-        } else if plan.tables[table].placement == Placement::Sharded {
-            let shards =
-                topology.shards.iter().zip(built).filter(|(shard, _)| self.wants(Target::Table(table), **shard));
-            shards.for_each(|(&shard, part)| memory.prepared.keep_shard(plan, table, shard, part));
-        } else {
-            memory.prepared.keep_whole(plan, table, &start.worker_group, start.fence, built);
+        let parts = parts.ok_or_else(Fault::not_kept)?;
+        if self.is_read_by_the_loop(table) {
+            movable.lock().extend(parts.clone());
         }
+        tables.set(table, self.version, parts.into_iter().map(|(_, part)| part).collect());
+        Ok(())
     }
 }

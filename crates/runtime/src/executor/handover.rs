@@ -1,16 +1,16 @@
-//! Copies a shard's prepared rows to its next owner, while the loop goes on.
+//! Copies the prepared rows of a shard or a split to their next owner, while the loop goes on.
 
 use std::sync::Arc;
 
 use baton_columns::Batch;
 use baton_plan::{Placement, TableId};
-use baton_protocol::{BEFORE_LOOP, Version};
+use baton_protocol::{BEFORE_LOOP, Rank, Version};
 use bytes::Bytes;
 
 use super::Executor;
 use crate::{
-    memory::{Stored, is_kept},
-    message::{Fault, Reply, Request},
+    memory::{Key, Stored, is_kept},
+    message::{Fault, Movable, Reply, Request},
 };
 
 /// About this much is asked for at a time.
@@ -19,14 +19,13 @@ const CHUNK_BYTES: usize = 2 << 20;
 const URGENT: Version = BEFORE_LOOP;
 
 impl Executor {
-    /// Fetches the shard from its owner, and leaves it where the next epoch looks for prepared tables.
-    pub(crate) async fn adopt(self: Arc<Self>, shard: usize) -> Option<()> {
-        let owner = &self.start.worker_group[*self.start.owners.get(shard)?];
-        let prepared = &self.memory.prepared;
-        for table in self.movable_tables().into_iter().filter(|&table| !prepared.has_shard(&self.plan, table, shard)) {
+    /// Fetches the rows from their owner, and leaves them where the next epoch looks for prepared tables.
+    pub(crate) async fn adopt(self: Arc<Self>, owner: Rank, part: Movable) -> Option<()> {
+        let (owner, cache) = (self.start.worker_group.get(owner)?, &self.memory.cache);
+        for (table, key) in self.movable_parts(part).into_iter().filter(|&(_, key)| cache.get(key).is_none()) {
             let mut spill_buffers = Vec::new();
             loop {
-                let request = Request::Rows { fence: self.start.fence, table, shard, from_batch: spill_buffers.len() };
+                let request = Request::Rows { fence: self.start.fence, table, part, from_batch: spill_buffers.len() };
                 let Reply::Rows(batches) = self.fleet.call(owner, &request).await.ok()? else { return None };
                 if batches.is_empty() {
                     break;
@@ -36,19 +35,16 @@ impl Executor {
                 let buffer_all = || Ok::<_, Fault>(batches.into_iter().map(spill_buffer).collect::<Option<Vec<_>>>());
                 spill_buffers.extend(self.compute(URGENT, None, buffer_all).await.ok()??);
             }
-            let part = Stored::new(self.plan.tables[table].schema.clone(), spill_buffers);
-            prepared.keep_shard(&self.plan, table, shard, &part);
+            cache.keep(key, vec![Stored::new(self.plan.tables[table].schema.clone(), spill_buffers)]);
         }
         Some(())
     }
 
-    /// The next batches of one of this worker's shards. There are none after the last.
-    pub(crate) async fn rows_of(&self, table: TableId, shard: usize, from_batch: usize) -> Option<Vec<Bytes>> {
-        let part = self.topology.shards.binary_search(&shard).ok()?;
-        if !self.movable_tables().contains(&table) {
-            return None;
-        }
-        let part = self.tables.try_get(table, BEFORE_LOOP)?.swap_remove(part);
+    /// The next batches of one of this worker's shards or splits. There are none after the last.
+    pub(crate) async fn rows_of(&self, table: TableId, part: Movable, from_batch: usize) -> Option<Vec<Bytes>> {
+        let (_, key) = self.movable_parts(part).into_iter().find(|(movable, _)| *movable == table)?;
+        // The cache's entry may be replaced between two calls, by another run's with the same rows in other batches.
+        let part = self.movable.lock().get(&key)?.clone();
         let encode = move || {
             let (mut batches, mut bytes) = (Vec::new(), 0);
             for spill_buffer in part.spill_buffers.iter().skip(from_batch) {
@@ -64,10 +60,16 @@ impl Executor {
         self.compute(URGENT, None, encode).await.ok()
     }
 
-    /// The sharded prepared tables that the loop reads. A new epoch makes or restores all others.
-    fn movable_tables(&self) -> Vec<TableId> {
-        let is_movable =
-            |&table: &TableId| is_kept(&self.plan, table) && self.plan.tables[table].placement == Placement::Sharded;
-        self.plan.tables_read_in_loop().filter(is_movable).collect()
+    /// Only the prepared tables that the loop reads are moved. A new epoch makes or restores all others.
+    fn movable_parts(&self, part: Movable) -> Vec<(TableId, Key)> {
+        let plan = &self.plan;
+        let key = |table: TableId| match part {
+            Movable::Shard(shard) if is_kept(plan, table) && plan.tables[table].placement == Placement::Sharded => {
+                Some((table, Key::shard(plan, table, shard)))
+            }
+            Movable::Split(of, split) if of == table => Some((table, Key::split(plan, table, split))),
+            _ => None,
+        };
+        plan.tables_read_in_loop().filter_map(key).collect()
     }
 }

@@ -63,6 +63,10 @@ pub(super) struct Taken {
     pub rows: Vec<Data<Rows>>,
     /// Whether the version has no more.
     pub is_last: bool,
+    /// The wave of each of `rows`.
+    pub waves: Vec<usize>,
+    /// Of so many waves, the queue has now given all rows.
+    pub whole_waves: usize,
 }
 
 pub(super) struct Inlets {
@@ -88,12 +92,17 @@ struct State {
     aligner: Aligner,
     receivers: Vec<Receiver>,
     slots: BTreeMap<(Version, usize), Queue>,
+    /// How many waves each channel has ended, and the least of those.
+    ended_waves: Vec<usize>,
+    whole_waves: usize,
+    /// By queue: [`Taken::whole_waves`], as it was last given.
+    given_waves: Vec<usize>,
 }
 
 #[derive(Default)]
 struct Queue {
-    /// Each with its channel, unless it came through a relay and so took no credit.
-    rows: VecDeque<(Option<usize>, Data<Rows>)>,
+    /// Each with its channel, unless it came through a relay and so took no credit; and with its wave.
+    rows: VecDeque<(Option<usize>, usize, Data<Rows>)>,
     bytes: usize,
 }
 
@@ -128,9 +137,10 @@ impl Inlets {
     fn hold(&self, state: &mut State, slot: (Version, usize), channel: Option<usize>, data: Data<Rows>) {
         let held_bytes = self.held_bytes.fetch_add(data.bytes, Relaxed) + data.bytes;
         self.most_held_bytes.fetch_max(held_bytes, Relaxed);
+        let wave = channel.map_or(0, |channel| state.ended_waves[channel]);
         let queue = state.slots.entry(slot).or_default();
         queue.bytes += data.bytes;
-        queue.rows.push_back((channel, data));
+        queue.rows.push_back((channel, wave, data));
     }
 
     fn of(&self, target: Target) -> &Inlet {
@@ -153,6 +163,9 @@ impl Inlet {
             aligner: aligner(channels.len(), first),
             receivers: channels.iter().map(|&(edge, from)| Receiver::new(topology.window_bytes(edge, from))).collect(),
             slots: BTreeMap::new(),
+            ended_waves: vec![0; channels.len()],
+            whole_waves: 0,
+            given_waves: vec![0; queues],
         };
         let wake_bytes = (smallest_window / 2 / queues).clamp(1, TAKE_BYTES / 2);
         Self { channels, queues, wake_bytes, state: Shared::new(state) }
@@ -178,8 +191,15 @@ impl Executor {
                         (&self.start.run.id, self.start.epoch, &self.start.worker_group[from].name);
                     trace!(self, event = "marker_received", run, epoch, version, marker, edge, from);
                 }
-                if let Frame::Data(data) = frame {
-                    self.inlets.hold(state, (version, data.part % inlet.queues), Some(channel), data);
+                match frame {
+                    Frame::Data(data) => {
+                        self.inlets.hold(state, (version, data.part % inlet.queues), Some(channel), data)
+                    }
+                    Frame::EndOfWave => {
+                        state.ended_waves[channel] += 1;
+                        state.whole_waves = state.ended_waves.iter().copied().min().unwrap_or(0);
+                    }
+                    _ => {}
                 }
             }
             Ok(())
@@ -210,22 +230,31 @@ impl Executor {
             let is_closed = state.aligner.is_closed(version);
             // A stage makes something smaller of a version's rows, so it may take them early. A table would only hoard.
             let may_take = matches!(target, Target::Stage(_)) || state.aligner.has_reached(version);
+            // A whole wave is taken however few its rows are, as it is kept only then.
+            let (mut whole_waves, given_waves) = (state.whole_waves, &mut state.given_waves[queue]);
+            let is_due = is_closed || whole_waves > *given_waves;
             let Some(waiting) = state.slots.get_mut(&(version, queue)) else {
-                return is_closed.then(|| Taken { rows: Vec::new(), is_last: true });
+                *given_waves = whole_waves;
+                return is_due.then(|| Taken { rows: Vec::new(), is_last: is_closed, waves: Vec::new(), whole_waves });
             };
-            if !is_closed && (!may_take || waiting.bytes < inlet.wake_bytes) {
+            if !is_due && (!may_take || waiting.bytes < inlet.wake_bytes) {
                 return None;
             }
-            let (mut rows, mut bytes) = (Vec::new(), 0);
-            while let Some((channel, data)) = waiting.rows.pop_front_if(|_| bytes < TAKE_BYTES) {
+            let (mut rows, mut waves, mut bytes) = (Vec::new(), Vec::new(), 0);
+            while let Some((channel, wave, data)) = waiting.rows.pop_front_if(|_| bytes < TAKE_BYTES) {
                 credits.extend(channel.and_then(|channel| Some((channel, state.receivers[channel].used(data.bytes)?))));
                 bytes += data.bytes;
                 rows.push(data);
+                waves.push(wave);
             }
+            if whole_waves > 0 {
+                whole_waves = waiting.rows.iter().map(|(_, wave, _)| *wave).fold(whole_waves, usize::min);
+            }
+            *given_waves = whole_waves;
             waiting.bytes -= bytes;
             self.inlets.held_bytes.fetch_sub(bytes, Relaxed);
             let is_drained = waiting.rows.is_empty() && state.slots.remove(&(version, queue)).is_some();
-            Some(Taken { rows, is_last: is_closed && is_drained })
+            Some(Taken { rows, is_last: is_closed && is_drained, waves, whole_waves })
         };
         let taken = inlet.state.wait(attempt).await;
         for (channel, bytes) in credits {

@@ -2,25 +2,28 @@
 //!
 //! A compute thread never waits. Waiting for rows, for credit or for answers happens between steps, where it holds up no one else.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use baton_columns::{BATCH_ROWS, Batch};
 use baton_operators::{Destinations, Directory, Lane, OperatorStats, Output};
-use baton_plan::{EdgeId, Placement, Route, StageId, Target};
+use baton_plan::{EdgeId, Placement, Route, StageId, TableId, Target};
 use baton_protocol::{BEFORE_LOOP, checkpoint::FileName};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::{
     carried,
     fetch::{Answered, Asking},
     inlet::Rows,
-    stage::read_split,
+    scan,
+    splits::SplitQueue,
     topology::Parcel,
     version::Opened,
+    waves::Arrivals,
 };
 use crate::{
-    memory::Parts,
-    message::{Fault, Piece, Reply, Request, RetryableFailure},
+    memory::{Key, Parts, SpillBuffer, SplitKey, is_lane_wise},
+    message::Fault,
     meter::Tally,
 };
 
@@ -37,15 +40,18 @@ pub(super) type Feed = Box<dyn Iterator<Item = Result<Batch, Fault>> + Send>;
 /// Where a lane gets its rows.
 pub(super) enum Intake {
     Feed(Feed),
-    /// These rows, and then these columns of the splits that it steals from the coordinator's pool.
-    Stealing(Option<Feed>, Vec<usize>),
+    /// One split after another, before the loop.
+    Splits(Arc<SplitQueue>),
     /// This queue of the stage's inlet.
     Inlet(usize),
+    /// The same, after the rows that earlier epochs have brought, in a shuffle that can be resumed.
+    Waves(usize, Vec<(usize, Arc<SpillBuffer>)>, Arc<Mutex<Arrivals>>),
     /// The rows of one carried table in these files.
     Checkpoint(usize, Vec<FileName>),
 }
 
 /// What the lanes of one stage in one version have in common.
+#[derive(Clone)]
 pub(super) struct Slot {
     pub opened: Arc<Opened>,
     pub stage: StageId,
@@ -54,11 +60,15 @@ pub(super) struct Slot {
     pub directories: Vec<Arc<Directory>>,
     /// A stage with fetches has more lanes than threads. Each keeps one of these permits until it has to wait for
     /// answers. If they took turns step by step instead, they would all come to wait at the same moment.
-    pub threads: Semaphore,
+    pub threads: Arc<Semaphore>,
     /// Rows for other edges are not wanted.
     pub edges: Vec<EdgeId>,
     /// Whether the source is a table that is all in memory, with room to spare.
     pub has_lasting_source: bool,
+    /// Before the loop, a stage that reads an input has a slot for each wave; and for each split, if it keeps the rows
+    /// of each apart.
+    pub wave: usize,
+    pub split: Option<SplitKey>,
 }
 
 /// A lane and the rows that it has yet to take.
@@ -91,8 +101,8 @@ pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut intake: Intake) -> Re
     }
     let mut running = Running { slot: slot.clone(), part, lane: None, feed, is_last_feed, answered: None };
     // A lane that waits for an inlet's rows must not keep others from taking theirs.
-    let takes_turns = !slot.directories.is_empty() && !matches!(intake, Intake::Inlet(_));
-    let mut turn = None;
+    let takes_turns = !slot.directories.is_empty() && !matches!(intake, Intake::Inlet(_) | Intake::Waves(..));
+    let (mut turn, mut own_parts) = (None, slot.own_parts(part));
     loop {
         if takes_turns && turn.is_none() {
             turn = slot.threads.acquire().await.ok();
@@ -100,6 +110,13 @@ pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut intake: Intake) -> Re
         let (step, parcels) = executor.compute(opened.version, Some(slot.stage), || running.step()).await?;
         for parcel in parcels {
             let (edge, version) = (parcel.edge, opened.version);
+            if let (Some((table, _, rows)), Rows::Buffered(spill_buffer)) =
+                (own_parts.get_mut(&edge), &parcel.data.rows)
+            {
+                opened.count_built(*table, spill_buffer.bytes)?;
+                rows.push(spill_buffer.clone());
+                continue;
+            }
             executor.meter.send(slot.stage, edge, version, executor.emit(version, opened.digest, parcel)).await;
         }
         running = match step {
@@ -116,19 +133,53 @@ pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut intake: Intake) -> Re
                 executor.meter.add_lane(slot.stage, &stats);
                 executor.count_lane(slot.stage, opened.version, &stats);
                 audit(slot, &stats);
+                for (table, key, rows) in own_parts.into_values() {
+                    opened.add_built(table, key, rows).await?;
+                }
                 return Ok(());
             }
         };
     }
 }
 
+/// A part of a table that one lane makes by itself, with its rows so far.
+type OwnPart = (TableId, Key, Vec<Arc<SpillBuffer>>);
+
 impl Slot {
+    /// The same, for lanes whose rows are not wanted on these edges.
+    pub fn without(&self, is_unwanted: impl Fn(EdgeId) -> bool) -> Self {
+        Self { edges: self.edges.iter().copied().filter(|&edge| !is_unwanted(edge)).collect(), ..self.clone() }
+    }
+
+    /// Lanes leave out the operators that lead only to these.
+    pub fn unwanted_edges(&self) -> Vec<EdgeId> {
+        let edges = &self.opened.executor.plan.edges;
+        (0..edges.len()).filter(|edge| edges[*edge].from == self.stage && !self.edges.contains(edge)).collect()
+    }
+
+    /// By edge, for the lane of `part`.
+    fn own_parts(&self, part: usize) -> BTreeMap<EdgeId, OwnPart> {
+        let plan = &self.opened.executor.plan;
+        let own_part = |&edge: &EdgeId| {
+            let target @ Target::Table(table) = plan.edges[edge].to else { return None };
+            let key = match (self.split, self.shard(part)) {
+                (Some(split), _) => Key::split(plan, table, split),
+                (_, Some(shard)) if self.opened.wants(target, shard) => Key::shard(plan, table, shard),
+                _ => return None,
+            };
+            is_lane_wise(plan, table).then_some((edge, (table, key, Vec::new())))
+        };
+        self.edges.iter().filter_map(own_part).collect()
+    }
+
     fn lane(&self, part: usize) -> Result<Lane, Fault> {
         let lookups = self.lookups.iter().map(|parts| &parts[part % parts.len()]);
         let supervisor = self.opened.executor.supervisor(lookups.clone().map(|part| part.loading_bytes()).sum())?;
         let lookups = lookups.map(|part| part.load()).collect::<Result<_, _>>()?;
-        let Opened { executor, iteration, .. } = &*self.opened;
-        let mut lane = executor.program.fetching_lane(self.stage, iteration.clone(), lookups, self.directories.clone());
+        let Opened { executor, iteration, version, .. } = &*self.opened;
+        let unwanted = if *version == BEFORE_LOOP { self.unwanted_edges() } else { Vec::new() };
+        let mut lane =
+            executor.program.fetching_lane(self.stage, iteration.clone(), lookups, self.directories.clone(), &unwanted);
         lane.supervise(Box::new(supervisor));
         if self.has_lasting_source {
             lane.rely_on_source();
@@ -139,27 +190,18 @@ impl Slot {
         Ok(lane)
     }
 
-    /// If the answer is lost, so is its split: the epoch must end.
-    async fn steal_split(&self) -> Result<Option<Piece>, Fault> {
-        let (fleet, start) = (&self.opened.executor.fleet, &self.opened.executor.start);
-        match fleet.call(&start.worker_group[start.coordinator], &Request::StealSplit(start.fence, self.stage)).await {
-            Ok(Reply::Split(piece)) => Ok(piece),
-            Ok(_) => Err(Fault::RetryableFailure(RetryableFailure::Regroup)),
-            Err(error) => Err(Fault::RetryableFailure(RetryableFailure::lost(start.coordinator, &error))),
-        }
-    }
-
     /// Where a hashed edge's rows go, unless that is simply to every shard.
     fn destinations(&self, edge: EdgeId) -> Option<Destinations> {
-        let Opened { executor, version, work, .. } = &*self.opened;
+        let Opened { executor, version, .. } = &*self.opened;
         let (edge, shards) = (&executor.plan.edges[edge], executor.plan.sizing.shards);
         match edge.route {
             Route::Hash(_) | Route::Ask(_) if *version != BEFORE_LOOP => {
                 Some(executor.topology.loop_destinations.clone())
             }
             Route::Hash(_) => {
-                let wanted = work.shards.get(&edge.to).filter(|wanted| wanted.len() < shards)?;
-                Some(Destinations::new((0..shards).map(|shard| wanted.contains(&shard).then_some(shard))))
+                let wanted =
+                    (0..shards).map(|shard| self.opened.wants_in_wave(edge.to, shard, self.wave).then_some(shard));
+                wanted.clone().any(|shard| shard.is_none()).then(|| Destinations::new(wanted))
             }
             _ => None,
         }
@@ -195,13 +237,18 @@ impl Intake {
         let (executor, version) = (&slot.opened.executor, slot.opened.version);
         Ok(match self {
             Self::Feed(feed) => (std::mem::replace(feed, Box::new(std::iter::empty())), true),
-            Self::Stealing(own, columns) => match own.take() {
-                Some(feed) => (feed, false),
-                None => match slot.steal_split().await? {
-                    Some(piece) => (read_split(executor, piece, columns), false),
-                    None => (Box::new(std::iter::empty()), true),
-                },
+            Self::Splits(queue) => match queue.next().await {
+                Some(piece) => (scan::open(executor, slot.stage, piece, &slot.unwanted_edges()).await, false),
+                None => (Box::new(std::iter::empty()), true),
             },
+            Self::Waves(_, kept, _) if !kept.is_empty() => {
+                (Box::new(std::mem::take(kept).into_iter().map(|(_, spill_buffer)| spill_buffer.load())), false)
+            }
+            Self::Waves(queue, _, arrivals) => {
+                let taken = executor.take(Target::Stage(slot.stage), version, *queue).await;
+                let is_last = taken.is_last;
+                (Arrivals::feed(arrivals, taken), is_last)
+            }
             Self::Inlet(queue) => {
                 let taken = executor.take(Target::Stage(slot.stage), version, *queue).await;
                 (Box::new(taken.rows.into_iter().map(|data| data.rows.decode())), taken.is_last)

@@ -8,11 +8,13 @@
 //! has a current state or a current version: the only way to an operator is through that task.
 //!
 //! - The way of a row: `stage`, `lane`, `topology`, `outlet`, `inlet`; and into `tables` by `fill` and `arrange`.
-//!   A stream's rows may begin it early, in `ahead`. Before the loop, a row may stay and `fetch` its matches.
+//!   A stream's rows may begin it early, in `ahead`.
+//! - Before the loop: `splits` hands an input's splits to lanes, and `scan` reads each through the cache. A row may stay
+//!   and `fetch` its matches. `waves` keeps what a shuffle has brought, and `restore` reads tables back from disk.
 //! - From one version to the next: `carried`; and on the coordinator, `feedback` and `until`.
 //! - In a grid: `relay` and `hub`.
 //! - Beside the loop: `succession` watches the coordinator, `allowance` keeps the run within its means, `effort` and
-//!   `handover` let shards leave a slow worker, and `statistics` counts rows for a better plan.
+//!   `handover` let shards and splits leave a slow worker, and `statistics` counts rows for a better plan.
 
 mod ahead;
 mod allowance;
@@ -28,6 +30,9 @@ mod inlet;
 mod lane;
 mod outlet;
 mod relay;
+mod restore;
+mod scan;
+mod splits;
 mod stage;
 mod statistics;
 mod succession;
@@ -35,8 +40,10 @@ mod tables;
 mod topology;
 mod until;
 mod version;
+mod waves;
 
 use std::{
+    collections::BTreeMap,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -58,7 +65,7 @@ use self::{
 };
 use crate::{
     Executors,
-    memory::{Memory, Pinned},
+    memory::{Key, Memory, Pinned, Stored},
     message::{Body, Fault, Holdings, Message, RetryableFailure, Start},
     meter::Meter,
 };
@@ -102,6 +109,10 @@ pub struct Executor {
     /// What this worker has told the coordinator that it holds, kept from eviction until the work before the loop is
     /// done.
     pinned: Mutex<Pinned>,
+    /// The shards and splits of the prepared tables that the loop reads, for a worker that takes one over.
+    movable: Mutex<BTreeMap<Key, Arc<Stored>>>,
+    /// What a worker has kept from a data root must not outlive its permission to read that.
+    may_use_cache: bool,
     /// By rank. A link is dialled when it is first used. It outlives its sockets, and is never replaced once it has
     /// broken: a new one could have missed a frame.
     links: Vec<OnceLock<Link>>,
@@ -136,6 +147,7 @@ impl Executor {
         let (program, plan) = planning.await.ok_or("the workflow was accepted by another release of Baton")?;
 
         let topology = Topology::new(plan.clone(), rank, &start);
+        let may_use_cache = baton_connectors::is_allowed(&start.definition.data);
         let executor = Arc::new(Self {
             outlets: (0..plan.edges.len()).map(|edge| Outlet::new(&topology, edge, start.first)).collect(),
             relayed: (0..plan.edges.len()).map(|edge| Relayed::new(&topology, &start.tuning, edge)).collect(),
@@ -146,7 +158,9 @@ impl Executor {
             tables: Tables::new(&topology),
             finished: plan.stages.iter().map(|_| Shared::new(start.first - 1)).collect(),
             is_prepared: Shared::default(),
-            pinned: Mutex::new(memory.prepared.pin(&plan, &start.worker_group)),
+            pinned: Mutex::new(if may_use_cache { memory.cache.pin(&plan, &start) } else { Pinned::default() }),
+            movable: Mutex::default(),
+            may_use_cache,
             links: start.worker_group.iter().map(|_| OnceLock::new()).collect(),
             rules: memory.rules_for(&start, &plan.graph),
             busy_time: BusyTime::new(host.runtime.threads()),
@@ -176,9 +190,9 @@ impl Executor {
         Ok(executor)
     }
 
-    /// The prepared tables that this worker has for the plan.
+    /// What this worker has kept for the plan.
     pub fn holdings(&self) -> Holdings {
-        self.pinned.lock().holdings()
+        self.pinned.lock().holdings.clone()
     }
 
     /// By this, workers check that they have all made the same plan.
@@ -247,7 +261,8 @@ impl Executor {
             Fault::RetryableFailure(RetryableFailure::NoRoom(cause)) if self.memory.is_disk_full() => {
                 fault = Fault::RetryableFailure(RetryableFailure::CannotSpill(cause.clone()));
             }
-            Fault::RetryableFailure(RetryableFailure::DamagedSpill) => self.memory.prepared.clear(),
+            Fault::RetryableFailure(RetryableFailure::DamagedSpill) => self.memory.cache.clear(),
+            Fault::RetryableFailure(RetryableFailure::DamagedCache) => self.memory.cache.files.forget_tables(),
             Fault::RetryableFailure(RetryableFailure::Unreadable(_)) => {
                 self.executors.inputs.note_outage(&self.start.definition.data)
             }

@@ -120,6 +120,21 @@ impl Executor {
         self.outlets[edge].0.wait(attempt).await;
     }
 
+    /// Ends a wave on all channels of an edge before the loop. A relay would not keep the marker in its place among the
+    /// rows, so no channel stays quiet.
+    pub(super) fn end_wave(self: &Arc<Self>, edge: EdgeId, state: Digest) {
+        self.outlets[edge].0.update(|channels| {
+            if self.relayed[edge].is_some() {
+                channels.used = (0..channels.channels.len()).collect();
+            }
+            for position in 0..channels.channels.len() {
+                channels.push_kept_back(position, state);
+                channels.push(position, state, Frame::EndOfWave);
+                self.flush(edge, channels, position);
+            }
+        });
+    }
+
     /// Ends `version` on all channels of the edge.
     pub(super) async fn close(self: &Arc<Self>, edge: EdgeId, version: Version, state: Digest) {
         let outlet = &self.outlets[edge].0;

@@ -24,6 +24,7 @@ use super::{
     allowance::contain,
     fetch,
     lane::{self, Feed, Intake, Slot},
+    splits,
     version::Opened,
 };
 use crate::{
@@ -59,15 +60,29 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
     };
     let edges = opened.live_edges(id);
     let directories = executor.directories(id, lanes_at_once(executor, id)).await;
-    let threads = Semaphore::new(executor.host.runtime.threads());
-    let slot =
-        Arc::new(Slot { opened: opened.clone(), stage: id, lookups, directories, threads, edges, has_lasting_source });
-    let intakes = intakes(&slot).await?;
-    // Lanes that share an inlet must all be running: the rows for one that is not would use up the others' credit.
-    let share_an_inlet = matches!(intakes.first(), Some(Intake::Inlet(_)));
-    let at_once = if share_an_inlet { usize::MAX } else { lanes_at_once(executor, id) };
-    let lanes: Vec<_> = intakes.into_iter().enumerate().map(|(part, intake)| lane::run(&slot, part, intake)).collect();
-    stream::iter(lanes).buffer_unordered(at_once).try_collect::<()>().await?;
+    let threads = Arc::new(Semaphore::new(executor.host.runtime.threads()));
+    let slot = Arc::new(Slot {
+        opened: opened.clone(),
+        stage: id,
+        lookups,
+        directories,
+        threads,
+        edges,
+        has_lasting_source,
+        wave: 0,
+        split: None,
+    });
+    if version == BEFORE_LOOP && matches!(stage.source, Source::Inputs { .. }) {
+        splits::run(&slot, lanes_at_once(executor, id)).await?;
+    } else {
+        let intakes = intakes(&slot).await?;
+        // Lanes that share an inlet must all be running: the rows for one that is not would use up the others' credit.
+        let share_an_inlet = matches!(intakes.first(), Some(Intake::Inlet(_) | Intake::Waves(..)));
+        let at_once = if share_an_inlet { usize::MAX } else { lanes_at_once(executor, id) };
+        let lanes: Vec<_> =
+            intakes.into_iter().enumerate().map(|(part, intake)| lane::run(&slot, part, intake)).collect();
+        stream::iter(lanes).buffer_unordered(at_once).try_collect::<()>().await?;
+    }
     executor.end_fetches(id);
 
     for &edge in &slot.edges {
@@ -120,7 +135,13 @@ async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
             };
             shards.into_iter().map(feed).map(Intake::Feed).collect()
         }
-        (Source::Edges, _) => (0..parts).map(Intake::Inlet).collect(),
+        (Source::Edges, _) => {
+            let intake = |part: usize| match opened.resume(Target::Stage(slot.stage), [part].into_iter())? {
+                Some(resumed) => Ok(Intake::Waves(part, resumed.kept, Arc::new(Mutex::new(resumed.arrivals)))),
+                None => Ok(Intake::Inlet(part)),
+            };
+            (0..parts).map(intake).collect::<Result<_, Fault>>()?
+        }
         (Source::Table(table), placement) => {
             let parts = executor.tables.get(*table, opened.version).await;
             let rows: usize = parts.iter().map(|part| part.rows()).sum();
@@ -142,23 +163,7 @@ async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
             let read = move |piece| {
                 reader.begun.take(id, &piece).unwrap_or_else(|| read_split(&reader.executor, piece, &read_columns))
             };
-            let then_steal = |intake| match intake {
-                Intake::Feed(own) if opened.work.may_steal.contains(&slot.stage) => {
-                    Intake::Stealing(Some(own), columns.clone())
-                }
-                other => other,
-            };
-            let keeps_splits_apart = |&edge: &usize| match executor.plan.edges[edge].to {
-                Target::Table(table) => slot.opened.splits_read_into(table).is_some(),
-                Target::Stage(_) => false,
-            };
-            if slot.edges.iter().any(keeps_splits_apart) {
-                let lane = |piece: &Piece| Intake::Feed(Box::new([piece.clone()].into_iter().flat_map(read.clone())));
-                pieces.iter().map(lane).collect()
-            } else {
-                let lanes = shared_by(pieces.len().clamp(1, threads), Vec::from(pieces).into_iter(), read);
-                lanes.into_iter().map(then_steal).collect()
-            }
+            shared_by(pieces.len().clamp(1, threads), Vec::from(pieces).into_iter(), read)
         }
         (Source::Checkpoint(table), _) => {
             let file = |piece: &Piece| if let Piece::Saved(file) = piece { Some(*file) } else { None };

@@ -13,7 +13,7 @@ use baton_protocol::{BEFORE_LOOP, Digest, Version};
 use bytes::Bytes;
 use futures::{FutureExt, TryStreamExt, future::try_join4, stream::FuturesUnordered};
 
-use super::{Executor, ahead::Begun, carried, feedback, fetch, stage};
+use super::{Executor, ahead::Begun, carried, feedback, fetch, fill::Built, stage};
 use crate::{
     memory::Keeping,
     message::{Fault, Open, Supply, Work},
@@ -30,6 +30,7 @@ pub(super) struct Opened {
     pub iteration: Arc<Iteration>,
     pub work: Work,
     pub begun: Begun,
+    pub built: Built,
 }
 
 /// An `Open` has come round the back edge.
@@ -48,6 +49,7 @@ pub(super) fn open(
         iteration: Arc::new(Iteration::new(version, last, state.clone(), executor.rules.clone())),
         digest: Digest::of_parts(&encoded_state),
         begun: executor.ahead.open(version),
+        built: Built::default(),
         version,
         last,
         encoded_state,
@@ -77,6 +79,7 @@ pub(super) fn part_of(rows: &RecordBatch) -> Part {
 impl Opened {
     async fn run(self: &Arc<Self>) -> Result<(), Fault> {
         let (executor, version) = (&self.executor, self.version);
+        self.restore().await?;
         self.provide_tables()?;
         let dataflow = FuturesUnordered::new();
         for stage in self.stages() {
@@ -110,6 +113,7 @@ impl Opened {
         executor.meter.add_version(version);
         if version == BEFORE_LOOP {
             *executor.pinned.lock() = Default::default();
+            self.work.waves.keys().for_each(|&target| self.drop_waves(target, None));
             executor.is_prepared.update(|is_prepared| *is_prepared = true);
         } else {
             let carried = carried::save(self, carried).await?;
@@ -131,7 +135,7 @@ impl Opened {
         self.provide_state(Role::State, &self.state);
         for &table in self.work.tables.keys().filter(|&&table| !self.is_live(Target::Table(table))) {
             if executor.topology.hosts(executor.plan.tables[table].placement) {
-                executor.tables.set(table, self.version, self.with_kept_parts(table, Vec::new())?);
+                self.complete(table, Vec::new())?;
             }
         }
         Ok(())

@@ -4,7 +4,7 @@
 //! the size of a shard: a run that would not fit gets many, and works on a few at a time. All of those
 //! are counts and guesses, so `pressure` also watches the size of the process, and sends rows to disk as it grows.
 
-mod prepared;
+mod cache;
 mod pressure;
 mod rest;
 mod rules;
@@ -15,16 +15,17 @@ use std::sync::{
     atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
-use baton_columns::{Allocator, Batch, RuleCache};
+use baton_columns::{Allocator, Batch, Column, RuleCache};
 use baton_host::{Disk, Host, Spilled};
 use baton_operators::Part;
 use baton_plan::{Placement, Plan, Scope, TableId};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
-pub use self::prepared::{is_split_wise, split_key};
-use self::{prepared::Prepared, pressure::Pressure, spill_buffer::Counted};
+pub use self::cache::{CacheBudgets, CacheMetrics, SplitKey, is_resumable, is_split_wise};
+use self::{cache::Cache, pressure::Pressure, spill_buffer::Counted};
 pub(crate) use self::{
-    prepared::{Pinned, is_kept},
+    cache::{Extent, Key, Pinned, is_kept, is_lane_wise, shuffle_fingerprint, write_when_idle},
     rest::rest_when_idle,
     spill_buffer::{Parts, SpillBuffer, Stored},
 };
@@ -52,6 +53,9 @@ impl Keeping {
     /// For rows that are soon read and dropped. Prepared rows leave room for them.
     pub const PASSING: Self = Self { up_to_percent: 100, weight: 1 };
 
+    /// For the rows of a prepared table that no join looks up.
+    pub const PREPARED: Self = Self { up_to_percent: 75, weight: 1 };
+
     /// For rows that must stay in memory.
     pub const RESIDENT: Self = Self { up_to_percent: u64::MAX, weight: 1 };
 
@@ -61,7 +65,7 @@ impl Keeping {
         let up_to_percent = match (table.placement, table.scope) {
             // Every lane needs all of it at once. The planner makes such a table only of what it expects to be small.
             (Placement::Replicated | Placement::Coordinator, _) if is_looked_up => Self::RESIDENT.up_to_percent,
-            (_, Scope::Once) => 75,
+            (_, Scope::Once) => Self::PREPARED.up_to_percent,
             _ => Self::PASSING.up_to_percent,
         };
         Self { up_to_percent, weight: if is_looked_up { LOOKUP_WEIGHT } else { 1 } }
@@ -74,7 +78,7 @@ impl Keeping {
 
 /// A worker's memory budget, and the rows that are counted against it.
 pub struct Memory {
-    pub(crate) prepared: Prepared,
+    pub(crate) cache: Cache,
     pressure: Pressure,
     disk: Arc<dyn Disk>,
     /// For the whole process.
@@ -86,6 +90,8 @@ pub struct Memory {
     pub spilled_bytes: AtomicU64,
     /// Whether the last rows that should have gone to disk could not.
     is_disk_full: AtomicBool,
+    /// Wakes the task that removes the cache's files when the disk runs short.
+    spilling: Notify,
     /// How many the worker has joined.
     epochs: AtomicU64,
     /// Of the last one that it left.
@@ -94,12 +100,13 @@ pub struct Memory {
 
 impl Memory {
     /// With nothing held.
-    pub fn new(host: &Host, budget_bytes: u64) -> Self {
+    pub fn new(host: &Host, budget_bytes: u64, cache_budgets: CacheBudgets) -> Self {
         let working_bytes = BASE_BYTES + THREAD_BYTES * host.runtime.threads() as u64;
         // A quarter of the rest is for operators, and for what the allocator has not given back yet.
         let table_bytes = (budget_bytes.saturating_sub(working_bytes) / 4 * 3).max(budget_bytes / LEAST_TABLES_DIVISOR);
         Self {
-            prepared: Prepared::new(table_bytes),
+            cache: Cache::new(host, budget_bytes, table_bytes, cache_budgets),
+            spilling: Notify::new(),
             pressure: Pressure::new(host.runtime.clone(), budget_bytes),
             disk: host.disk.clone(),
             budget_bytes,
@@ -133,7 +140,7 @@ impl Memory {
     /// What the budget has for operators, once tables that no run is using have made way for `wanted_bytes`.
     pub(crate) fn make_room_for_operators(&self, wanted_bytes: u64) -> u64 {
         let room = || self.budget_bytes.saturating_sub(BASE_BYTES + self.held_bytes());
-        while room() < wanted_bytes && self.prepared.evict_one() {}
+        while room() < wanted_bytes && self.cache.evict_one() {}
         room()
     }
 
@@ -145,6 +152,11 @@ impl Memory {
     /// Whether rows at rest have filled both the memory and what they may have of the disk.
     pub(crate) fn is_exhausted(&self) -> bool {
         self.is_disk_full() && self.pressure.is_over(0)
+    }
+
+    /// See [`CacheMetrics`].
+    pub fn cache_metrics(&self) -> CacheMetrics {
+        self.cache.metrics()
     }
 
     /// The rows at rest that are in memory.
@@ -170,13 +182,16 @@ impl Memory {
     /// Puts a batch to rest. This may write to disk, so it belongs on a compute thread unless there is room.
     pub(crate) fn buffer(&self, batch: Batch, keeping: Keeping) -> Arc<SpillBuffer> {
         let (rows, bytes) = (batch.rows(), batch.bytes());
-        while !self.is_within_count(bytes, keeping) && self.prepared.evict_one() {}
+        // The columns that come from the cache have been counted, and their weight is all that is left to add.
+        let shared = batch.columns().iter().filter(|column| column.is_shareable()).map(Column::bytes).sum::<usize>();
+        let counted = (bytes * keeping.weight as usize).saturating_sub(shared);
+        let added = counted.div_ceil(keeping.weight as usize);
+        while !self.is_within_count(added, keeping) && self.cache.evict_one() {}
         // With a full disk the rows stay in memory after all: that may cost time, where giving up would cost the run.
-        if let Some(spilled) = (!self.has_room(bytes, keeping)).then(|| self.spill(&batch)).flatten() {
+        if let Some(spilled) = (!self.has_room(added, keeping)).then(|| self.spill(&batch)).flatten() {
             return SpillBuffer::on_disk(rows, bytes, spilled);
         }
-        let spill_buffer =
-            SpillBuffer::in_memory(batch, bytes, Counted::new(bytes as u64 * keeping.weight, &self.held_bytes));
+        let spill_buffer = SpillBuffer::in_memory(batch, bytes, Counted::new(counted as u64, &self.held_bytes));
         if keeping.may_spill() {
             self.pressure.note(&spill_buffer);
         }
@@ -185,6 +200,7 @@ impl Memory {
 
     fn spill(&self, batch: &Batch) -> Option<Box<dyn Spilled>> {
         Allocator::set_frugal(true);
+        self.spilling.notify_one();
         let spilled = self.disk.spill(&batch.encode_to_spill()).ok();
         self.is_disk_full.store(spilled.is_none(), Relaxed);
         self.spilled_bytes.fetch_add(spilled.as_ref().map_or(0, |_| batch.bytes() as u64), Relaxed);

@@ -119,7 +119,7 @@ impl Memory {
     /// Drops tables that no run is using, and then sends rows to disk. Gives whether it has freed anything.
     fn free(&self, bytes: u64) -> bool {
         let (before, mut freed_bytes) = (self.held_bytes(), 0);
-        while freed_bytes < bytes && self.prepared.evict_one() {
+        while freed_bytes < bytes && self.cache.evict_one() {
             freed_bytes = before.saturating_sub(self.held_bytes());
         }
         while freed_bytes < bytes

@@ -1,4 +1,4 @@
-//! A worker that has had no run for a while gives back all that it can, but for its prepared tables.
+//! A worker that has had no run for a while gives back all that it can, but for its cache.
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use baton_cluster::rpc::Rpc;
 use baton_host::Turn;
 use baton_net::Traffic;
-use baton_plan::{Count, Replan, Sizing, StageId, TableId};
+use baton_plan::{Count, Replan, Sizing, StageId, TableId, Target};
 use baton_protocol::{Digest, Epoch, Fence, Rank, Version, admission::Demand, checkpoint::RunKey, copies::Member};
 use baton_submission::{Definition, Tuning};
 use bytes::Bytes;
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Piece, RetryableFailure};
 use crate::{
+    SplitKey,
     isolation::CrashScope,
     meter::{Reading, Survey},
 };
@@ -33,18 +34,27 @@ pub enum Request {
     IsRunning(Fence),
     /// How busy the epoch has kept the worker. Gets [`Reply::Efforts`].
     Effort(Fence),
-    /// To the coordinator: one more split for this stage to read before the loop. Gets [`Reply::Split`].
-    StealSplit(Fence, StageId),
-    /// Copy this shard from its owner, so as to own it in the next epoch. Gets [`Reply::Yes`] once that is done.
-    Adopt(Fence, usize),
-    /// Gets [`Reply::Rows`]: the next batches of one shard of a prepared table.
+    /// To the coordinator: one more split to read before the loop. Gets [`Reply::Split`].
+    NextSplit {
+        /// The epoch's.
+        fence: Fence,
+        /// The one that will read it.
+        stage: StageId,
+        /// The one that the caller is on.
+        wave: usize,
+        /// The caller.
+        rank: Rank,
+    },
+    /// Copy these rows from their owner, so as to own them in the next epoch. Gets [`Reply::Yes`] once that is done.
+    Adopt(Fence, Rank, Movable),
+    /// Gets [`Reply::Rows`]: the next batches of one part of a prepared table.
     Rows {
         /// The epoch's.
         fence: Fence,
         /// In the epoch's plan.
         table: TableId,
         /// One that the worker owns.
-        shard: usize,
+        part: Movable,
         /// How many batches the caller has already.
         from_batch: usize,
     },
@@ -54,6 +64,15 @@ pub enum Request {
     Statistics(Fence, u32),
     /// Whether the worker's disk has room for spilled rows.
     CanSpill,
+}
+
+/// Prepared rows that can change hands while the loop goes on.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Movable {
+    /// This shard of every table.
+    Shard(usize),
+    /// This split of one.
+    Split(TableId, SplitKey),
 }
 
 /// The answer to a [`Request`].
@@ -162,6 +181,8 @@ pub struct Start {
     pub is_tight: bool,
     /// Its functions have no limit of time.
     pub may_be_slow: bool,
+    /// Whether workers offer the prepared tables on their disks. They do not once one has been found damaged.
+    pub may_restore: bool,
     /// The first version to run.
     pub first: Version,
 }
@@ -181,8 +202,16 @@ impl Start {
 /// What a worker holds, and if it is a hub, each of its row. Or else a retryable failure, and who reports it.
 pub type Joined = Result<Vec<(Rank, Holdings)>, (Rank, RetryableFailure)>;
 
-/// The prepared tables that a worker has from earlier epochs and runs.
-pub type Holdings = BTreeMap<TableId, Holding>;
+/// What a worker has for a plan from earlier epochs and runs, in memory or on disk.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Holdings {
+    /// Its prepared tables.
+    pub tables: BTreeMap<TableId, Holding>,
+    /// For each input, the splits of which it has any column, and how many of those that the plan reads.
+    pub columns: BTreeMap<usize, BTreeMap<SplitKey, usize>>,
+    /// For each shuffle, and the [digest](super::Waves::digest) of its waves: each shard and wave that it has.
+    pub waves: BTreeMap<(Target, Digest), Vec<(usize, usize)>>,
+}
 
 /// What a worker has of one prepared table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -190,7 +219,7 @@ pub enum Holding {
     /// All of its part, as the epoch with this fence built it.
     Whole(Fence),
     /// The rows that come from these splits.
-    Splits(Vec<Digest>),
+    Splits(Vec<SplitKey>),
     /// These of its shards.
     Shards(Vec<usize>),
 }

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Fault, Fetching};
+use crate::SplitKey;
 
 /// A message of the epoch with this fence. Those of one stream from one worker to another arrive in order, or the
 /// epoch ends.
@@ -110,6 +111,29 @@ pub struct Work {
     pub tables: BTreeMap<TableId, Supply>,
     /// Before the loop: for each sharded stage or table, the shards that want rows.
     pub shards: BTreeMap<Target, BTreeSet<usize>>,
+    /// Before the loop: the stages and tables whose rows come in waves.
+    pub waves: BTreeMap<Target, Waves>,
+}
+
+/// How far a shuffle that can be resumed has come in earlier epochs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Waves {
+    /// Of the splits that each wave has.
+    pub digest: Digest,
+    /// How many there are, at most [`Self::MOST`].
+    pub count: usize,
+    /// For each shard, a bit for each wave whose rows its owner has kept.
+    pub kept: Vec<u8>,
+}
+
+impl Waves {
+    /// With more, a failure would lose less, and every run would send more markers and smaller batches.
+    pub const MOST: usize = u8::BITS as usize;
+
+    /// Whether the shard's owner has the rows of this wave.
+    pub fn is_kept(&self, shard: usize, wave: usize) -> bool {
+        self.kept[shard] >> wave & 1 == 1
+    }
 }
 
 /// Something that a stage reads.
@@ -119,6 +143,8 @@ pub enum Piece {
     Split(usize, Split),
     /// A file of the checkpoint.
     Saved(FileName),
+    /// The splits that follow belong to the next wave.
+    EndOfWave,
 }
 
 /// Where a prepared table comes from.
@@ -129,7 +155,7 @@ pub enum Supply {
     /// The worker has it.
     Held,
     /// The worker has the rows of these splits, and its stage, if it runs, reads the others.
-    Splits(Vec<Digest>),
+    Splits(Vec<SplitKey>),
     /// These shards are needed. Their owners have those that want no rows.
     Shards(BTreeSet<usize>),
 }

@@ -56,6 +56,8 @@ pub enum RetryableFailure {
     UntrackedError,
     /// Rows that the reporter had spilled could not be read back.
     DamagedSpill,
+    /// A prepared table that the reporter had on its disk could not be read back.
+    DamagedCache,
     /// The run needs more memory or disk than the reporter has.
     NoRoom(String),
     /// The same, while the reporter cannot spill. Its disk may be full or broken through no fault of the run's.
@@ -74,6 +76,10 @@ impl Fault {
     /// Bytes from a peer that make no sense. That is never the workflow's fault.
     pub(crate) fn garbled(error: impl std::fmt::Display) -> Self {
         Self::RetryableFailure(RetryableFailure::Local(error.to_string()))
+    }
+
+    pub(crate) fn not_kept() -> Self {
+        Self::garbled("the coordinator counts on prepared rows that this worker never had")
     }
 
     /// An error in reading a split of the input with this name.

@@ -6,8 +6,8 @@ mod fault;
 mod fetch;
 
 pub use self::{
-    call::{Effort, Forecast, Holding, Holdings, Joined, Reply, Request, Start},
-    epoch::{Body, Message, Open, Piece, Supply, Work},
+    call::{Effort, Forecast, Holding, Holdings, Joined, Movable, Reply, Request, Start},
+    epoch::{Body, Message, Open, Piece, Supply, Waves, Work},
     fault::{Fault, RetryableFailure},
     fetch::{FetchId, Fetching},
 };

@@ -124,6 +124,7 @@ impl Figures<'_> {
             input: self.input(&stage.source),
             rows: figures.rows,
             bytes: figures.bytes,
+            scanned: figures.scanned,
             busy_s: figures.busy_s,
             reading_s: figures.reading_s,
             done_after_s: figures.done_after_s,

@@ -16,7 +16,7 @@ use std::{
 use baton_columns::Batch;
 use baton_operators::OperatorStats;
 use baton_plan::{EdgeId, Plan, Source, StageId, Target};
-use baton_protocol::{BEFORE_LOOP, Epoch, Rank, Version, checkpoint::RunKey};
+use baton_protocol::{BEFORE_LOOP, Epoch, Rank, Version, checkpoint::RunKey, explanation::Scanned};
 use parking_lot::Mutex;
 
 pub(crate) use self::gather::gather;
@@ -170,6 +170,10 @@ impl Meter {
             edge.encoding_s += sent.encoding.as_secs_f64();
         }
         counts.totals(version).network_bytes += tally.sent.iter().map(|sent| sent.network_bytes as u64).sum::<u64>();
+    }
+
+    pub fn add_scan(&self, stage: StageId, scanned: &Scanned) {
+        self.counts.lock().reading.stages[stage].scanned.add(scanned);
     }
 
     pub fn add_lane(&self, stage: StageId, stats: &[OperatorStats]) {

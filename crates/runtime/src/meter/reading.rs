@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use baton_plan::{Plan, Replan, Sizing, Stage};
-use baton_protocol::{Epoch, Rank, Version};
+use baton_protocol::{Epoch, Rank, Version, explanation::Scanned};
 use serde::{Deserialize, Serialize};
 
 /// What one or more workers have counted of a run: rows, bytes and time, by stage and by edge.
@@ -31,6 +31,7 @@ pub struct Reading {
 pub(super) struct StageReading {
     pub rows: u64,
     pub bytes: u64,
+    pub scanned: Scanned,
     pub busy_s: f64,
     pub reading_s: f64,
     /// How many versions a worker has finished it in.
@@ -157,6 +158,7 @@ impl StageReading {
         self.slots = self.slots.max(other.slots);
         self.rows += other.rows;
         self.bytes += other.bytes;
+        self.scanned.add(&other.scanned);
         self.busy_s += other.busy_s;
         self.reading_s += other.reading_s;
         self.done_after_s = self.done_after_s.max(other.done_after_s);

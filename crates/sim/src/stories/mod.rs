@@ -9,6 +9,7 @@ mod blank_workers;
 mod congestion;
 mod flaky_witnesses;
 mod half_cut_off;
+mod kept_work;
 mod late_witnesses;
 mod lone_reader;
 mod lone_submission;
@@ -51,6 +52,7 @@ const STORIES: &[(&str, Story)] = &[
     ("unknown_witness", |cluster, seed| unknown_witness::story(cluster, seed).boxed()),
     ("replaced_witnesses", |cluster, seed| replaced_witnesses::story(cluster, seed).boxed()),
     ("congestion", |cluster, seed| congestion::story(cluster, seed).boxed()),
+    ("kept_work", |cluster, seed| kept_work::story(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

@@ -1,0 +1,198 @@
+//! Cuts the inputs of one stage into splits before the loop, and decides which worker reads which: as far as an even
+//! share allows, the one that has kept the split's prepared rows, or else its columns.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use baton_connectors::Split;
+use baton_plan::{Plan, Route, Stage, StageId, TableId, Target};
+use baton_protocol::{
+    Digest, Rank,
+    balance::{Job, Slack, balance},
+};
+use baton_runtime::{Holding, Holdings, SplitKey, Start, Waves, is_resumable, is_split_wise};
+use baton_submission::Submission;
+
+/// An input is cut into at least this many splits, and into so many for each worker; if its size allows. One split more
+/// then slows a worker by a sixteenth, so a dead worker's splits can be spread without holding every iteration up.
+const SPLITS: u64 = 128;
+const SPLITS_EACH: u64 = 16;
+/// Whoever reads a split of a table that is fetched from also answers for its keys, and some ranges of keys are hot.
+const FETCHED_SPLITS: u64 = 4096;
+pub(crate) const MAX_SPLIT_BYTES: u64 = 64 << 20;
+/// A wave is about three of the largest splits for each thread.
+const WAVE_BYTES: u64 = 3 * MAX_SPLIT_BYTES;
+
+/// One stage that reads inputs, and what the worker group has kept.
+pub(crate) struct Scan<'a> {
+    pub plan: &'a Plan,
+    pub start: &'a Start,
+    pub submission: &'a Submission,
+    pub holdings: &'a [Holdings],
+    pub stage: StageId,
+    pub inputs: &'a [usize],
+    /// The ends of its edges that want rows.
+    pub wanted: &'a [Target],
+    /// For those that are sharded, the shards that do.
+    pub shards: &'a BTreeMap<Target, BTreeSet<usize>>,
+}
+
+/// A split, and the worker that it goes to.
+pub(crate) struct Assigned {
+    pub input: usize,
+    pub split: Split,
+    pub key: SplitKey,
+    pub wave: usize,
+    pub rank: Rank,
+    /// The tables for which that worker has its rows.
+    pub kept_in: Vec<TableId>,
+    /// Whether the worker has anything of it, so that no other should read it.
+    pub is_cached: bool,
+}
+
+/// See [`Scan::assign`].
+pub(crate) struct Assignment {
+    pub splits: Vec<Assigned>,
+    /// For each shuffle that can be resumed, if the splits are divided into waves.
+    pub waves: BTreeMap<Target, Waves>,
+    /// The wanted tables that are kept split by split.
+    pub tables: Vec<TableId>,
+    /// Whether some rows stay where they are read. Those are the reader's for the whole run, so shares must be even.
+    pub stays: bool,
+}
+
+impl Scan<'_> {
+    /// Leaves out the splits whose rows have all arrived in an earlier epoch.
+    pub fn assign(&self) -> Assignment {
+        let as_split_wise = |target: &Target| match *target {
+            Target::Table(table) if is_split_wise(self.plan, table) => Some(table),
+            _ => None,
+        };
+        let tables = Vec::from_iter(self.wanted.iter().filter_map(as_split_wise));
+        let mut edges = self.plan.edges.iter().filter(|edge| edge.from == self.stage);
+        let stays = edges.any(|edge| edge.route == Route::Local && self.wanted.contains(&edge.to));
+
+        let mut splits = Vec::new();
+        for &input in self.inputs {
+            for split in baton_connectors::split(&self.submission.inputs[input].files, self.split_bytes(input, &tables))
+            {
+                let key = SplitKey::in_table(self.plan, input, &split);
+                splits.push(Assigned { input, split, key, wave: 0, rank: 0, kept_in: Vec::new(), is_cached: false });
+            }
+        }
+        let waves = if stays || self.start.is_tight { BTreeMap::new() } else { self.divide_into_waves(&mut splits) };
+        let wanted_waves = Vec::from_iter((0..Waves::MOST).map(|wave| self.wants_wave(&waves, wave)));
+        splits.retain(|split| wanted_waves[split.wave]);
+        self.place(&mut splits, &tables, if stays { Slack::Small } else { Slack::Large });
+        Assignment { splits, waves, tables, stays }
+    }
+
+    fn place(&self, splits: &mut [Assigned], tables: &[TableId], slack: Slack) {
+        // For each split and each worker that has any of it: in which tables, and how many of its columns.
+        let (mut rows, mut columns) = (BTreeMap::<_, BTreeMap<_, Vec<_>>>::new(), BTreeMap::<_, BTreeMap<_, _>>::new());
+        for (rank, holdings) in self.holdings.iter().enumerate() {
+            for (table, &key) in kept_splits(holdings, tables) {
+                rows.entry(key).or_default().entry(rank).or_default().push(table);
+            }
+            for (&key, &count) in self.inputs.iter().filter_map(|input| holdings.columns.get(input)).flatten() {
+                columns.entry(key).or_default().insert(rank, count);
+            }
+        }
+        let worth_of_holders = |split: &Assigned| {
+            let of_columns =
+                (!columns.is_empty()).then(|| columns.get(&SplitKey::of(self.plan, split.input, &split.split)));
+            let mut worth = BTreeMap::from_iter(
+                of_columns.flatten().into_iter().flatten().map(|(&rank, &count)| (rank, (0, count))),
+            );
+            worth.extend(rows.get(&split.key).into_iter().flatten().map(|(&rank, tables)| (rank, (tables.len(), 0))));
+            worth
+        };
+        let worths = Vec::from_iter(splits.iter().map(worth_of_holders));
+        let job = |(split, worth): (&Assigned, &BTreeMap<Rank, (usize, usize)>)| {
+            let best = worth.values().max();
+            let holders = worth.iter().filter(|(_, worth)| Some(*worth) == best).map(|(&rank, _)| rank).collect();
+            Job { weight: split.split.bytes(), holders }
+        };
+        let chosen = balance(&Vec::from_iter(splits.iter().zip(&worths).map(job)), &self.start.capacities, slack);
+        for ((split, worth), rank) in splits.iter_mut().zip(worths).zip(chosen) {
+            split.rank = rank;
+            split.kept_in = rows.get_mut(&split.key).and_then(|holders| holders.remove(&rank)).unwrap_or_default();
+            split.is_cached = worth.get(&rank).is_some_and(|&worth| worth > (0, 0));
+        }
+    }
+
+    /// What is kept of an input is named by its splits. So it is cut as it was before, unless little of that is left or
+    /// those splits are far too large for this worker group.
+    fn split_bytes(&self, input: usize, tables: &[TableId]) -> u64 {
+        let bytes: u64 = self.submission.inputs[input].files.iter().map(|file| file.bytes).sum();
+        let ideal = self.ideal_split_bytes(bytes, !tables.is_empty());
+        let mut kept_bytes = BTreeMap::<u64, u64>::new();
+        for holdings in self.holdings {
+            // A table does not tell which input a split is of.
+            let of_tables = kept_splits(holdings, tables).map(|(_, key)| key).filter(|_| self.inputs.len() == 1);
+            for key in holdings.columns.get(&input).into_iter().flat_map(BTreeMap::keys).chain(of_tables) {
+                *kept_bytes.entry(key.target_bytes).or_default() += key.target_bytes;
+            }
+        }
+        kept_bytes.retain(|&size, kept| size <= 3 * ideal && *kept >= bytes / 4);
+        kept_bytes.into_iter().max_by_key(|&(size, kept)| (kept, size == ideal)).map_or(ideal, |(size, _)| size)
+    }
+
+    /// It goes by the workers that the run was planned for, so that all its epochs have the same splits.
+    fn ideal_split_bytes(&self, input_bytes: u64, is_kept: bool) -> u64 {
+        let (least, workers) = (self.start.tuning.min_split_bytes, self.plan.sizing.workers as u64);
+        let mut fetched = self.plan.stages.iter().flat_map(Stage::fetches);
+        let splits =
+            if fetched.any(|(_, table)| self.wanted.contains(&Target::Table(table))) { FETCHED_SPLITS } else { SPLITS };
+        let splits_each = splits.max(input_bytes.div_ceil(MAX_SPLIT_BYTES)).div_ceil(workers).max(SPLITS_EACH);
+        let usual = input_bytes.div_ceil(splits_each * workers).max(least);
+        // Whoever reads a split that goes to every worker sends it as many times. So all workers get a piece of such an
+        // input, unless its splits are kept: twenty senders would each have gigabytes for a worker group of hundreds.
+        let is_broadcast = self.plan.edges.iter().any(|edge| edge.from == self.stage && edge.route == Route::Broadcast);
+        if is_broadcast && !is_kept { usual.min(input_bytes.max(least).div_ceil(workers)) } else { usual }
+    }
+
+    /// The waves depend on the splits and the plan alone. They are in the order in which splits are dealt out, so every
+    /// worker has its share of each.
+    fn divide_into_waves(&self, splits: &mut [Assigned]) -> BTreeMap<Target, Waves> {
+        let (plan, sizing) = (self.plan, self.plan.sizing);
+        // Building a few lost shards again is quick, and waves would only add markers to it.
+        let is_long = |target: &Target| is_resumable(plan, *target) && 2 * self.shards[target].len() > sizing.shards;
+        let targets = Vec::from_iter(self.wanted.iter().copied().filter(is_long));
+        let wave_bytes = self.start.tuning.wave_bytes.unwrap_or(if sizing.is_loopback { u64::MAX } else { WAVE_BYTES });
+        let bytes: u64 = splits.iter().map(|split| split.split.bytes()).sum();
+        let count = (bytes / (sizing.workers * sizing.threads) as u64 / wave_bytes.max(1)) as usize;
+        let (count, all) = (count.min(Waves::MOST).min(splits.len()), splits.len());
+        if count < 2 || targets.is_empty() {
+            return BTreeMap::new();
+        }
+        splits.sort_by_key(|split| Reverse(split.split.bytes()));
+        splits.iter_mut().enumerate().for_each(|(position, split)| split.wave = position * count / all);
+        let names = splits.iter().map(|split| split.key.digest.0.to_le_bytes());
+        let digest = Digest::of_parts(names.chain([(count as u128).to_le_bytes()]));
+        let waves = |target: Target| {
+            let mut kept = vec![0; sizing.shards];
+            for (rank, holdings) in self.holdings.iter().enumerate() {
+                let held = holdings.waves.get(&(target, digest)).into_iter().flatten();
+                held.filter(|(shard, _)| self.start.owners[*shard] == rank)
+                    .for_each(|&(shard, wave)| kept[shard] |= 1 << wave);
+            }
+            (target, Waves { digest, count, kept })
+        };
+        targets.into_iter().map(waves).collect()
+    }
+
+    fn wants_wave(&self, waves: &BTreeMap<Target, Waves>, wave: usize) -> bool {
+        let lacks = |target, waves: &Waves| self.shards[target].iter().any(|&shard| !waves.is_kept(shard, wave));
+        self.wanted.iter().any(|target| waves.get(target).is_none_or(|waves| lacks(target, waves)))
+    }
+}
+
+fn kept_splits<'a>(holdings: &'a Holdings, tables: &'a [TableId]) -> impl Iterator<Item = (TableId, &'a SplitKey)> {
+    tables.iter().flat_map(|&table| {
+        let splits = if let Some(Holding::Splits(splits)) = holdings.tables.get(&table) { &splits[..] } else { &[] };
+        splits.iter().map(move |split| (table, split))
+    })
+}

@@ -1,0 +1,191 @@
+//! The cache's files on the worker's disk. Each is one entry, and its name holds the entry's key and its size, so a new
+//! process learns what it has from a listing. No file is ever fsynced, and none is believed before it is checked.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use baton_columns::Batch;
+use baton_host::Host;
+use baton_protocol::codec;
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use super::{CacheMetrics, Key, format, of_fingerprint};
+
+const FOLDER: &str = "cache";
+/// No file counts as less, which bounds their number.
+const LEAST_FILE_BYTES: u64 = 64 << 10;
+/// A file is in memory whole while it is written or read, so it may have at most this part of the worker's.
+const MEMORY_DIVISOR: u64 = 12;
+/// A column serves any workflow, and spares the source. So it outlasts a table by so many ticks of the cache's clock.
+const COLUMN_ADVANTAGE: u64 = 256;
+
+/// See the module.
+pub(crate) struct Files {
+    host: Host,
+    pub(super) budget_bytes: u64,
+    most_file_bytes: u64,
+    index: Mutex<Index>,
+    restored_bytes: AtomicU64,
+    damaged_files: AtomicU64,
+}
+
+#[derive(Default)]
+struct Index {
+    by_key: BTreeMap<Key, File>,
+    bytes: u64,
+    /// The paths of the files that are no longer in the index, until they have been removed.
+    garbage: Vec<String>,
+}
+
+#[derive(Clone, Copy)]
+struct File {
+    bytes: u64,
+    /// The file with the least is the first to go.
+    worth: u64,
+}
+
+impl Files {
+    pub fn new(host: &Host, budget_bytes: u64, memory_bytes: u64) -> Self {
+        let (index, restored_bytes, damaged_files) = Default::default();
+        let most_file_bytes = (memory_bytes / MEMORY_DIVISOR).min(budget_bytes);
+        Self { host: host.clone(), budget_bytes, most_file_bytes, index, restored_bytes, damaged_files }
+    }
+
+    /// The bytes of the entry's file, if there is one. They have yet to pass [`Self::decode`].
+    pub async fn read(&self, key: Key) -> Option<Bytes> {
+        let file = *self.index.lock().by_key.get(&key)?;
+        self.host.disk.read(&self.path(key, file.bytes)).await.inspect_err(|_| self.reject(key)).ok()
+    }
+
+    /// The entry's batches, if the file is sound. This belongs on a compute thread.
+    pub fn decode(&self, key: Key, file: &Bytes) -> Option<Vec<Batch>> {
+        let batches = format::decode(self.host.runtime.build_id(), key, file);
+        match &batches {
+            None => self.reject(key),
+            Some(_) if key.is_column() => {}
+            Some(_) => drop(self.restored_bytes.fetch_add(file.len() as u64, Relaxed)),
+        }
+        batches
+    }
+
+    /// A table's file is promised to the coordinator before it is read, so a damaged one costs an epoch. After one such
+    /// file the others are not promised again.
+    pub fn forget_tables(&self) {
+        let keys = Vec::from_iter(self.index.lock().by_key.keys().copied().filter(|key| !key.is_column()));
+        keys.into_iter().for_each(|key| self.forget(key));
+    }
+
+    pub(super) fn keys(&self, fingerprint: u128) -> Vec<Key> {
+        of_fingerprint(&self.index.lock().by_key, fingerprint).map(|(key, _)| *key).collect()
+    }
+
+    pub(super) fn touch(&self, key: Key, clock: u64) {
+        self.index.lock().by_key.entry(key).and_modify(|file| file.worth = worth(key, clock));
+    }
+
+    /// Whether an entry of this size should be written.
+    pub(super) fn wants(&self, key: Key, bytes: u64) -> bool {
+        key.is_lasting() && bytes <= self.most_file_bytes && !self.index.lock().by_key.contains_key(&key)
+    }
+
+    pub(super) fn bytes(&self) -> u64 {
+        self.index.lock().bytes
+    }
+
+    pub(super) fn metrics(&self) -> CacheMetrics {
+        let (restored_bytes, damaged_files) = (self.restored_bytes.load(Relaxed), self.damaged_files.load(Relaxed));
+        CacheMetrics { disk_bytes: self.bytes(), restored_bytes, damaged_files, ..CacheMetrics::default() }
+    }
+
+    /// Finds the files that earlier processes have left. Those of another build are garbage.
+    pub(super) async fn list(&self) -> io::Result<()> {
+        for path in self.host.disk.list(FOLDER).await? {
+            match parse(&path).filter(|&(key, bytes)| self.path(key, bytes) == path) {
+                Some((key, bytes)) => self.add(key, bytes, 0),
+                None => self.index.lock().garbage.push(path),
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn write(&self, key: Key, batches: Vec<Batch>, clock: u64) -> io::Result<()> {
+        let build = self.host.runtime.build_id();
+        let file = self.host.compute_when_idle(move || format::encode(build, key, &batches)).await;
+        let bytes = file.len() as u64;
+        self.host.disk.write_when_idle(&self.path(key, bytes), file).await?;
+        self.add(key, bytes, clock);
+        Ok(())
+    }
+
+    /// Gives up files of so many bytes, the least worth first. If the room is for a `newcomer`, which has its last use
+    /// beside it, none goes unless enough are worth less than that. Gives whether the room has been found.
+    pub(super) fn evict(&self, bytes: u64, newcomer: Option<(Key, u64)>) -> bool {
+        if bytes == 0 {
+            return true;
+        }
+        let limit = newcomer.map_or(u64::MAX, |(key, clock)| worth(key, clock));
+        let mut files = Vec::from_iter(self.index.lock().by_key.iter().map(|(key, file)| (*key, *file)));
+        files.retain(|(_, file)| file.worth < limit);
+        files.sort_by_key(|(_, file)| file.worth);
+        let mut freed_bytes = 0;
+        files.retain(|(_, file)| {
+            let goes = freed_bytes < bytes;
+            freed_bytes += file.bytes.max(LEAST_FILE_BYTES);
+            goes
+        });
+        if freed_bytes >= bytes || newcomer.is_none() {
+            files.into_iter().for_each(|(key, _)| self.forget(key));
+        }
+        freed_bytes >= bytes
+    }
+
+    /// A file that cannot be removed is found again by the next process.
+    pub(super) async fn remove_garbage(&self) {
+        let garbage = std::mem::take(&mut self.index.lock().garbage);
+        for path in garbage {
+            let _ = self.host.disk.remove(&path).await;
+        }
+    }
+
+    fn add(&self, key: Key, bytes: u64, clock: u64) {
+        self.forget(key);
+        let (mut index, path) = (self.index.lock(), self.path(key, bytes));
+        index.garbage.retain(|garbage| *garbage != path);
+        index.bytes += bytes.max(LEAST_FILE_BYTES);
+        index.by_key.insert(key, File { bytes, worth: worth(key, clock) });
+    }
+
+    fn reject(&self, key: Key) {
+        self.damaged_files.fetch_add(1, Relaxed);
+        self.forget(key);
+    }
+
+    pub(super) fn forget(&self, key: Key) {
+        let mut index = self.index.lock();
+        if let Some(File { bytes, .. }) = index.by_key.remove(&key) {
+            index.bytes -= bytes.max(LEAST_FILE_BYTES);
+            index.garbage.push(self.path(key, bytes));
+        }
+    }
+
+    fn path(&self, key: Key, bytes: u64) -> String {
+        let kind = if key.is_column() { "columns" } else { "tables" };
+        let key = String::from_iter(codec::encode(&key).iter().map(|byte| format!("{byte:02x}")));
+        format!("{FOLDER}/{:032x}/{kind}/{key}-{bytes}", self.host.runtime.build_id())
+    }
+}
+
+fn worth(key: Key, clock: u64) -> u64 {
+    clock + if key.is_column() { COLUMN_ADVANTAGE } else { 0 }
+}
+
+fn parse(path: &str) -> Option<(Key, u64)> {
+    let (key, bytes) = path.rsplit_once('/')?.1.split_once('-')?;
+    let byte = |digits| u8::from_str_radix(str::from_utf8(digits).ok()?, 16).ok();
+    let key: Vec<u8> = key.as_bytes().chunks(2).map(byte).collect::<Option<_>>()?;
+    Some((codec::decode(&key).ok()?, bytes.parse::<u32>().ok()?.into()))
+}

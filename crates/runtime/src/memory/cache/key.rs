@@ -1,0 +1,157 @@
+//! The names of what a worker keeps. A name holds all that the rows depend on, so equal names mean equal rows.
+
+use std::hash::Hash;
+
+use baton_connectors::Split;
+use baton_plan::{Placement, Plan, Role, Route, Scope, Source, TableId, Target};
+use baton_protocol::{Digest, codec, copies::Member};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::message::Start;
+
+/// Names one entry of the cache.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Key {
+    /// Of a prepared table, an input or a shuffle.
+    pub fingerprint: u128,
+    pub extent: Extent,
+}
+
+/// Which part of that it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Extent {
+    /// All of a table that is not spread over the workers.
+    Whole,
+    /// This worker's part of a scattered table, in the worker group with this digest.
+    Share(Digest),
+    /// The rows of a table that come from one split.
+    Split(SplitKey),
+    /// Of so many shards of a table, this one.
+    Shard(usize, usize),
+    /// One column of a split of an input.
+    Column(SplitKey, Digest),
+    /// What one wave of splits has brought to one shard. `waves` says which splits each wave has.
+    Wave { waves: Digest, shard: usize, wave: usize },
+}
+
+/// Names a split of an input.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SplitKey {
+    /// The size that the input was cut to. A later run cuts it the same way, so as to find the same splits.
+    pub target_bytes: u64,
+    /// Of the input and the split.
+    pub digest: Digest,
+}
+
+impl SplitKey {
+    /// As the rows of a prepared table are named. A union may read one input twice, or two inputs may be the same
+    /// files, and the table then has the split's rows twice.
+    pub fn in_table(plan: &Plan, input: usize, split: &Split) -> Self {
+        let (earlier, fingerprint) = (&plan.graph.inputs[..input], plan.graph.inputs[input].fingerprint);
+        let twins_before = earlier.iter().filter(|other| other.fingerprint == fingerprint).count();
+        let key = Self::of(plan, input, split);
+        Self { digest: digest((key.digest, twins_before)), ..key }
+    }
+
+    /// As its columns are named. One file can give other rows as part of another input, whose columns it is read as.
+    pub fn of(plan: &Plan, input: usize, split: &Split) -> Self {
+        Self { target_bytes: split.target_bytes, digest: digest((plan.graph.inputs[input].fingerprint, split)) }
+    }
+}
+
+impl Key {
+    /// The least key with this fingerprint.
+    pub fn first(fingerprint: u128) -> Self {
+        Self { fingerprint, extent: Extent::Whole }
+    }
+
+    pub fn whole(plan: &Plan, table: TableId, worker_group: &[Member]) -> Self {
+        let extent = match plan.tables[table].placement {
+            Placement::Scattered => Extent::Share(Digest::of_parts(worker_group.iter().map(|member| &member.name))),
+            _ => Extent::Whole,
+        };
+        Self { fingerprint: plan.tables[table].fingerprint, extent }
+    }
+
+    pub fn split(plan: &Plan, table: TableId, split: SplitKey) -> Self {
+        Self { fingerprint: plan.tables[table].fingerprint, extent: Extent::Split(split) }
+    }
+
+    pub fn shard(plan: &Plan, table: TableId, shard: usize) -> Self {
+        Self { fingerprint: plan.tables[table].fingerprint, extent: Extent::Shard(plan.sizing.shards, shard) }
+    }
+
+    pub fn column(plan: &Plan, input: usize, split: SplitKey, column: usize) -> Self {
+        let extent = Extent::Column(split, column_digest(plan, input, column));
+        Self { fingerprint: plan.graph.inputs[input].fingerprint, extent }
+    }
+
+    pub fn is_column(&self) -> bool {
+        matches!(self.extent, Extent::Column(..))
+    }
+
+    /// Whether it can be of use to a later process. A share belongs to one build of its table, and a wave to one run.
+    pub fn is_lasting(&self) -> bool {
+        !matches!(self.extent, Extent::Share(_) | Extent::Wave { .. })
+    }
+}
+
+/// Of a column's position, name and type.
+pub(crate) fn column_digest(plan: &Plan, input: usize, column: usize) -> Digest {
+    digest((column, plan.graph.inputs[input].schema.field(column)))
+}
+
+/// The fingerprint of the rows that a shuffle brings to `target`. It has all that the plan is made from, and the run, so
+/// they serve only a later epoch of the same run with the same plan.
+pub(crate) fn shuffle_fingerprint(start: &Start, target: Target) -> u128 {
+    Digest::of(&codec::encode(&(&start.run, start.definition.digest(), start.sizing, &start.revision, target))).0
+}
+
+/// Whether the table is prepared, and can serve any run.
+pub(crate) fn is_kept(plan: &Plan, table: TableId) -> bool {
+    plan.tables[table].scope == Scope::Once && plan.tables[table].role == Role::Rows
+}
+
+/// Whether each of the table's rows comes from one split, on the worker that read it. Such a table is kept split by
+/// split, so that a change of worker group rebuilds only the splits that change hands.
+pub fn is_split_wise(plan: &Plan, table: TableId) -> bool {
+    plan.tables[table].placement == Placement::Scattered
+        && local_source(plan, table).is_some_and(|stage| matches!(stage.source, Source::Inputs { .. }))
+}
+
+/// Whether each part of the table is made by one lane: that of its split, or of its shard. The part is complete, and is
+/// kept, as soon as that lane ends.
+pub(crate) fn is_lane_wise(plan: &Plan, table: TableId) -> bool {
+    let is_shard_wise = plan.tables[table].placement == Placement::Sharded
+        && local_source(plan, table).is_some_and(|stage| stage.placement == Placement::Sharded);
+    is_shard_wise || is_split_wise(plan, table)
+}
+
+/// The stage that alone fills a kept table, on the worker where it runs.
+fn local_source(plan: &Plan, table: TableId) -> Option<&baton_plan::Stage> {
+    let mut edges = plan.edges.iter().filter(|edge| edge.to == Target::Table(table));
+    let edge = edges.next().filter(|edge| is_kept(plan, table) && edge.route == Route::Local)?;
+    edges.next().is_none().then(|| &plan.stages[edge.from])
+}
+
+/// Whether the target gets all its rows from one shuffle of an input. Only such a shuffle is cut into waves.
+pub fn is_resumable(plan: &Plan, target: Target) -> bool {
+    let edges = Vec::from_iter(plan.edges.iter().filter(|edge| edge.to == target));
+    let [edge] = edges[..] else { return false };
+    let (sender, is_hashed) = (&plan.stages[edge.from], matches!(edge.route, Route::Hash(_)));
+    let placement = match target {
+        Target::Stage(stage) => plan.stages[stage].placement,
+        Target::Table(table) => plan.tables[table].placement,
+    };
+    is_hashed
+        && placement == Placement::Sharded
+        && sender.scope == Scope::Once
+        && matches!(sender.source, Source::Inputs { .. })
+}
+
+fn digest(value: impl Hash) -> Digest {
+    let mut hasher = Xxh3::new();
+    value.hash(&mut hasher);
+    Digest(hasher.digest128())
+}

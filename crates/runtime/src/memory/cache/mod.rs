@@ -1,0 +1,221 @@
+//! What a worker keeps from one epoch to the next, and from one run to another: the columns that it has read, the
+//! prepared tables that it has made, and what has arrived of a shuffle.
+//!
+//! All of it can be made again, so it is only a cache: no one waits for an entry that is missing.
+//!
+//! - This file has the entries in memory, and decides which are dropped first. `key` names them.
+//! - `pinned` finds those that fit an epoch's plan, and `columns` admits and counts the columns of inputs.
+//! - `files` has the copies on disk, `format` their bytes, and `writer` the task that writes and removes them.
+
+mod columns;
+mod files;
+mod format;
+mod key;
+mod pinned;
+mod writer;
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use baton_host::Host;
+use baton_protocol::Fence;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+pub use self::key::{SplitKey, is_resumable, is_split_wise};
+use self::{columns::Columns, files::Files};
+pub(crate) use self::{
+    key::{Extent, Key, is_kept, is_lane_wise, shuffle_fingerprint},
+    pinned::Pinned,
+    writer::write_when_idle,
+};
+use super::Parts;
+
+/// What an entry is counted as beyond its rows, so that many empty ones are bounded too.
+const ENTRY_BYTES: u64 = 4 << 10;
+/// All entries are added up each time that this part of the budget has been added.
+const TRIM_DIVISOR: u64 = 64;
+
+/// How much a worker may keep.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CacheBudgets {
+    /// For the columns of inputs, within the memory for tables. Left out, it is all of that. Zero turns them off.
+    pub column_bytes: Option<u64>,
+    /// For the files of columns and prepared tables. Left out, it is four times the worker's memory.
+    pub disk_bytes: Option<u64>,
+}
+
+/// What a worker's cache holds, and what it has done since the process began.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CacheMetrics {
+    /// The columns of inputs that scans have read.
+    pub scanned: baton_protocol::explanation::Scanned,
+    /// The columns in memory, also those that prepared tables share.
+    pub column_bytes: u64,
+    /// Its files.
+    pub disk_bytes: u64,
+    /// The entries in memory that have yet to be written to disk.
+    pub unwritten_entries: u64,
+    /// The prepared tables that were read back from disk.
+    pub restored_bytes: u64,
+    /// The rows of shuffles that had arrived in an earlier epoch, and were not sent again.
+    pub resumed_rows: u64,
+    /// The files that could not be read, or did not hold what their names say.
+    pub damaged_files: u64,
+}
+
+/// See the module.
+pub(crate) struct Cache {
+    /// What no run is using may take this much. It also makes way for any run that needs room.
+    budget_bytes: u64,
+    entries: Mutex<Entries>,
+    pub columns: Columns,
+    pub files: Files,
+    pub resumed_rows: AtomicU64,
+}
+
+#[derive(Default)]
+struct Entries {
+    by_key: BTreeMap<Key, Entry>,
+    /// It goes up by two for each epoch that the worker joins. The columns which that has yet to read are one ahead.
+    clock: u64,
+    /// Those that are not on disk, and since when.
+    unwritten: BTreeMap<Key, Instant>,
+    /// Whether an unwritten entry has been dropped since the writer last asked.
+    has_lost_unwritten: bool,
+    added_bytes: u64,
+}
+
+struct Entry {
+    parts: Parts,
+    bytes: u64,
+    /// For a share, the epoch that has built it.
+    built_by: Fence,
+    last_use: u64,
+}
+
+impl Entry {
+    /// Whether dropping it would free nothing.
+    fn is_in_use(&self, key: &Key) -> bool {
+        let first = self.parts.first().and_then(|part| part.spill_buffers.first());
+        let has_shared_rows = match key.extent {
+            Extent::Column(..) => first.and_then(|first| first.batch()).is_some_and(|it| it.column(0).is_shared()),
+            Extent::Wave { .. } => first.is_some_and(|first| Arc::strong_count(first) > 1),
+            _ => false,
+        };
+        has_shared_rows || self.parts.iter().any(|part| Arc::strong_count(part) > 1)
+    }
+}
+
+impl Cache {
+    pub fn new(host: &Host, memory_bytes: u64, table_bytes: u64, budgets: CacheBudgets) -> Self {
+        Self {
+            budget_bytes: table_bytes,
+            entries: Mutex::default(),
+            resumed_rows: 0.into(),
+            columns: Columns::new(budgets.column_bytes.unwrap_or(table_bytes)),
+            files: Files::new(host, budgets.disk_bytes.unwrap_or(memory_bytes.saturating_mul(4)), memory_bytes),
+        }
+    }
+
+    /// The entry, if it is in memory.
+    pub fn get(&self, key: Key) -> Option<Parts> {
+        let entries = &mut *self.entries.lock();
+        self.files.touch(key, entries.clock);
+        let entry = entries.by_key.get_mut(&key)?;
+        entry.last_use = entries.clock;
+        Some(entry.parts.clone())
+    }
+
+    pub fn keep(&self, key: Key, parts: Parts) {
+        self.keep_built_by(key, 0, parts);
+    }
+
+    pub fn keep_built_by(&self, key: Key, built_by: Fence, parts: Parts) {
+        let bytes = ENTRY_BYTES + parts.iter().map(|part| part.bytes() as u64).sum::<u64>();
+        let mut entries = self.entries.lock();
+        let entry = Entry { parts, bytes, built_by, last_use: entries.clock };
+        entries.by_key.insert(key, entry);
+        if self.files.wants(key, bytes) {
+            entries.unwritten.entry(key).or_insert_with(Instant::now);
+        }
+        entries.added_bytes += bytes;
+        if entries.added_bytes > self.budget_bytes / TRIM_DIVISOR {
+            entries.added_bytes = 0;
+            let idle = entries.by_key.iter().filter(|(key, entry)| !entry.is_in_use(key));
+            let mut idle_bytes: u64 = idle.map(|(_, entry)| entry.bytes).sum();
+            while idle_bytes > self.budget_bytes
+                && let Some(evicted) = entries.evict(|_, _| true)
+            {
+                idle_bytes = idle_bytes.saturating_sub(evicted.bytes);
+            }
+        }
+    }
+
+    /// Drops the least recently used entry that no run is using, if there is one.
+    pub fn evict_one(&self) -> bool {
+        let evicted = self.entries.lock().evict(|_, _| true);
+        evicted.is_some()
+    }
+
+    /// The same, among the entries that pass the test and that the newest epoch has no use for.
+    pub fn evict_older(&self, may_go: impl Fn(&Key) -> bool) -> bool {
+        let mut entries = self.entries.lock();
+        let clock = entries.clock;
+        entries.evict(|key, entry| entry.last_use < clock && may_go(key)).is_some()
+    }
+
+    /// Drops the entries with this fingerprint that pass the test.
+    pub fn remove(&self, fingerprint: u128, goes: impl Fn(Extent) -> bool) {
+        let mut entries = self.entries.lock();
+        let keys = of_fingerprint(&entries.by_key, fingerprint).map(|(key, _)| *key).filter(|key| goes(key.extent));
+        for key in Vec::from_iter(keys) {
+            entries.by_key.remove(&key);
+            entries.unwritten.remove(&key);
+        }
+    }
+
+    /// Drops an entry, and its file.
+    pub fn discard(&self, key: Key) {
+        self.remove(key.fingerprint, |extent| extent == key.extent);
+        self.files.forget(key);
+    }
+
+    /// Drops all that is in memory.
+    pub fn clear(&self) {
+        let mut entries = self.entries.lock();
+        entries.by_key.clear();
+        entries.unwritten.clear();
+    }
+
+    pub fn metrics(&self) -> CacheMetrics {
+        let unwritten_entries = self.entries.lock().unwritten.len() as u64;
+        let (scanned, column_bytes) = self.columns.figures();
+        let resumed_rows = self.resumed_rows.load(Relaxed);
+        CacheMetrics { scanned, column_bytes, unwritten_entries, resumed_rows, ..self.files.metrics() }
+    }
+}
+
+impl Entries {
+    fn evict(&mut self, may_go: impl Fn(&Key, &Entry) -> bool) -> Option<Entry> {
+        // Of one epoch's entries, waves serve only if it fails, and its tables are the dearest to make again.
+        let worth = |key: &Key| match key.extent {
+            Extent::Wave { .. } => 0,
+            Extent::Column(..) => 1,
+            _ => 2,
+        };
+        let idle = self.by_key.iter().filter(|(key, entry)| may_go(key, entry) && !entry.is_in_use(key));
+        let key = *idle.min_by_key(|(key, entry)| (entry.last_use, worth(key)))?.0;
+        self.has_lost_unwritten |= self.unwritten.remove(&key).is_some();
+        self.by_key.remove(&key)
+    }
+}
+
+fn of_fingerprint<T>(by_key: &BTreeMap<Key, T>, fingerprint: u128) -> impl Iterator<Item = (&Key, &T)> {
+    by_key.range(Key::first(fingerprint)..).take_while(move |(key, _)| key.fingerprint == fingerprint)
+}

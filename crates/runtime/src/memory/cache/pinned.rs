@@ -1,0 +1,114 @@
+//! What the cache has for one epoch's plan. The worker reports that to the coordinator, which then counts on it; so
+//! tables and waves are kept from eviction until the work before the loop is done.
+//!
+//! Columns are not. They only make a worker the best one for a split, and a scan reads from the source what it misses.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_plan::{Placement, Plan, Scope, Source, TableId, Target};
+
+use super::{
+    Cache, Entries, Extent, Key, is_kept, is_resumable, is_split_wise, key::column_digest, of_fingerprint,
+    shuffle_fingerprint,
+};
+use crate::{
+    memory::Parts,
+    message::{Holding, Holdings, Start},
+};
+
+/// See the module.
+#[derive(Default)]
+pub(crate) struct Pinned {
+    pub holdings: Holdings,
+    /// The entries that are in memory. The others of `holdings` are on disk.
+    pub parts: BTreeMap<Key, Parts>,
+}
+
+impl Cache {
+    pub fn pin(&self, plan: &Plan, start: &Start) -> Pinned {
+        let entries = &mut *self.entries.lock();
+        entries.clock += 2;
+        let mut pinning = Pinning { cache: self, entries, plan, start, pinned: Pinned::default() };
+        (0..plan.tables.len()).filter(|&table| is_kept(plan, table)).for_each(|table| pinning.table(table));
+        let targets = BTreeSet::from_iter(plan.edges.iter().map(|edge| edge.to));
+        targets.into_iter().filter(|&target| is_resumable(plan, target)).for_each(|target| pinning.waves(target));
+        pinning.columns();
+        pinning.pinned
+    }
+}
+
+struct Pinning<'a> {
+    cache: &'a Cache,
+    entries: &'a mut Entries,
+    plan: &'a Plan,
+    start: &'a Start,
+    pinned: Pinned,
+}
+
+impl Pinning<'_> {
+    fn table(&mut self, table: TableId) {
+        let (plan, whole) = (self.plan, Key::whole(self.plan, table, &self.start.worker_group));
+        let (is_split_wise, is_sharded) =
+            (is_split_wise(plan, table), plan.tables[table].placement == Placement::Sharded);
+        let (mut splits, mut shards, mut holding) = (Vec::new(), Vec::new(), None);
+        for key in self.keys(whole.fingerprint, self.start.may_restore) {
+            match key.extent {
+                Extent::Split(split) if is_split_wise => splits.push(split),
+                Extent::Shard(of, shard) if is_sharded && of == plan.sizing.shards => shards.push(shard),
+                _ if key == whole && !is_split_wise && !is_sharded => {
+                    holding = Some(Holding::Whole(self.entries.by_key.get(&key).map_or(0, |entry| entry.built_by)));
+                }
+                _ => continue,
+            }
+            self.pin(key);
+        }
+        let holding = holding.or((!splits.is_empty()).then_some(Holding::Splits(splits)));
+        let holding = holding.or((!shards.is_empty()).then_some(Holding::Shards(shards)));
+        self.pinned.holdings.tables.extend(holding.map(|holding| (table, holding)));
+    }
+
+    fn waves(&mut self, target: Target) {
+        for key in self.keys(shuffle_fingerprint(self.start, target), false) {
+            let Extent::Wave { waves, shard, wave } = key.extent else { continue };
+            let held = self.pinned.holdings.waves.entry((target, waves)).or_default();
+            held.push((shard, wave));
+            self.pin(key);
+        }
+    }
+
+    /// Counts for each split how many of the columns that the plan reads are here.
+    fn columns(&mut self) {
+        let mut wanted = BTreeMap::<usize, BTreeSet<_>>::new();
+        for stage in self.plan.stages.iter().filter(|stage| stage.scope == Scope::Once) {
+            let Source::Inputs { inputs, columns } = &stage.source else { continue };
+            for &input in inputs {
+                wanted.entry(input).or_default().extend(columns.iter().map(|&it| column_digest(self.plan, input, it)));
+            }
+        }
+        for (input, wanted) in wanted {
+            for key in self.keys(self.plan.graph.inputs[input].fingerprint, true) {
+                let Extent::Column(split, column) = key.extent else { continue };
+                let count = self.pinned.holdings.columns.entry(input).or_default().entry(split).or_default();
+                if wanted.contains(&column) {
+                    *count += 1;
+                    self.touch(key, self.entries.clock + 1);
+                }
+            }
+        }
+    }
+
+    fn keys(&self, fingerprint: u128, with_files: bool) -> BTreeSet<Key> {
+        let files = if with_files { self.cache.files.keys(fingerprint) } else { Vec::new() };
+        of_fingerprint(&self.entries.by_key, fingerprint).map(|(key, _)| *key).chain(files).collect()
+    }
+
+    fn pin(&mut self, key: Key) {
+        self.touch(key, self.entries.clock);
+        self.pinned.parts.extend(self.entries.by_key.get(&key).map(|entry| (key, entry.parts.clone())));
+    }
+
+    fn touch(&mut self, key: Key, clock: u64) {
+        self.cache.files.touch(key, clock);
+        self.entries.by_key.entry(key).and_modify(|entry| entry.last_use = clock);
+    }
+}
