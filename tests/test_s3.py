@@ -90,6 +90,29 @@ def test_large_row_groups_and_csv_files_take_few_requests(s3, proxy, cluster, tm
     assert len(proxy.log) < 200, len(proxy.log)
 
 
+@pytest.mark.parametrize("group_rows", [50_000, 1_500_000], ids=["small row groups", "one row group"])
+def test_only_the_columns_that_are_read_are_fetched_and_only_once(group_rows, s3, proxy, cluster, tmp_path):
+    chance, rows = random.Random(1), 1_500_000
+    columns = {
+        name: pa.Array.from_buffers(pa.int64(), rows, [None, pa.py_buffer(chance.randbytes(8 * rows))])
+        for name in "axb"
+    }
+    (tmp_path / "data").mkdir()
+    pq.write_table(pa.table(columns), tmp_path / "data/t.parquet", row_group_size=group_rows, use_dictionary=False)
+    workflow = tmp_path / "workflow.yaml"
+    workflow.write_text("""
+        loop: {iterations: 1}
+        inputs: {t: t.parquet}
+        steps: {sums: "SELECT sum(a % 999) a, sum(b % 999) b FROM t"}
+        sinks: {sums: {from: sums}}""")
+    bucket = s3.new_bucket()
+    s3.upload(tmp_path / "data", bucket, "data")
+    cluster.run(workflow, f"s3://{bucket}/data", tmp_path / "got")
+    cluster.run(workflow, tmp_path / "data", tmp_path / "want")
+    oracle.compare(tmp_path / "want", tmp_path / "got", exact=True)
+    assert 16 * rows <= sum(request[3] for request in proxy.log) < 1.05 * 16 * rows
+
+
 class StalledRun:
     """A run whose inputs are pinned, and which has not read them, as the store has failed since the submission."""
 

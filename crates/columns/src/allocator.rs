@@ -21,9 +21,13 @@ const HEAP: Metered<MiMalloc> = Metered(MiMalloc);
 /// Sizes up to `1 << SMALL_BITS` go in steps of 16 bytes.
 const SMALL_BITS: u32 = 9;
 const SMALL_CLASSES: usize = (1 << SMALL_BITS) / 16;
-/// From there up to `1 << LARGE_BITS` each doubling has four sizes, as in mimalloc, so rounding wastes nothing more.
-const LARGE_BITS: u32 = 20;
-const CLASSES: usize = SMALL_CLASSES + 4 * (LARGE_BITS - SMALL_BITS) as usize;
+/// From there up to `1 << SLICE_BITS` each doubling has four sizes, as in mimalloc, so rounding wastes nothing more.
+const SLICE_BITS: u32 = 16;
+const MEDIUM_CLASSES: usize = SMALL_CLASSES + 4 * (SLICE_BITS - SMALL_BITS) as usize;
+/// mimalloc gives a larger block whole slices of that size, with room for a header, so 128 KiB would take 192. Each
+/// number of slices from 2 up to this is a class, whose blocks are one page smaller than those slices.
+const MOST_SLICES: usize = 17;
+const CLASSES: usize = MEDIUM_CLASSES + MOST_SLICES - 1;
 /// What Arrow asks for. It also keeps a vector from straddling two cache lines.
 const LARGE_ALIGNMENT: usize = 128;
 /// mimalloc's blocks of whole pages start on a page. Asked for any less, it does not notice, and takes the next size.
@@ -209,15 +213,18 @@ fn class_of(layout: Layout) -> Option<usize> {
     if last < 1 << SMALL_BITS {
         return (layout.align() <= 16).then_some(last / 16);
     }
-    let doubling = last.ilog2();
-    (doubling < LARGE_BITS && layout.align() <= LARGE_ALIGNMENT)
-        .then(|| SMALL_CLASSES + 4 * (doubling - SMALL_BITS) as usize + (last >> (doubling - 2) & 3))
+    let class = match last.ilog2() {
+        doubling @ ..SLICE_BITS => SMALL_CLASSES + 4 * (doubling - SMALL_BITS) as usize + (last >> (doubling - 2) & 3),
+        _ => MEDIUM_CLASSES + (last.saturating_add(PAGE_BYTES) >> SLICE_BITS) - 1,
+    };
+    (class < CLASSES && layout.align() <= LARGE_ALIGNMENT).then_some(class)
 }
 
 #[inline]
 fn layout_of(class: usize) -> Layout {
     let (size, alignment) = match class.checked_sub(SMALL_CLASSES) {
         None => (16 * (class + 1), 16),
+        Some(_) if class >= MEDIUM_CLASSES => (((class - MEDIUM_CLASSES + 2) << SLICE_BITS) - PAGE_BYTES, PAGE_BYTES),
         Some(large) => {
             let size = (5 + large % 4) << (large / 4 + SMALL_BITS as usize - 2);
             (size, if size.is_multiple_of(PAGE_BYTES) { PAGE_BYTES } else { LARGE_ALIGNMENT })
@@ -233,10 +240,23 @@ mod tests {
 
     #[test]
     fn a_size_gets_the_smallest_class_that_holds_it() {
-        for size in 1..(1 << LARGE_BITS) + 10 {
+        for size in 1..(MOST_SLICES << SLICE_BITS) + 10 {
             let Some(class) = class_of(Layout::from_size_align(size, 8).unwrap()) else { continue };
             assert!(class < CLASSES && size <= layout_of(class).size());
             assert!(class == 0 || size > layout_of(class - 1).size());
+        }
+    }
+
+    #[test]
+    fn the_columns_of_full_batches_lie_side_by_side() {
+        let layout = Layout::array::<i32>(crate::BATCH_ROWS).unwrap();
+        // SAFETY: each block is freed once, with its layout.
+        unsafe {
+            let mut blocks = [(); 64].map(|()| Allocator.alloc(layout));
+            blocks.sort_unstable();
+            let closest = blocks.windows(2).map(|pair| pair[1].addr() - pair[0].addr()).min();
+            blocks.into_iter().for_each(|block| Allocator.dealloc(block, layout));
+            assert_eq!(closest, Some(128 << 10));
         }
     }
 

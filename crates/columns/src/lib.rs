@@ -57,4 +57,6 @@ pub use sieve::{Sieve, Sifted, Sifter};
 pub use wire::DecodeError;
 
 /// The rows of a batch that is large enough to hide the cost of starting each kernel, and still fits the cache.
-pub const BATCH_ROWS: usize = 32 * 1024;
+///
+/// It is just under a power of two, so that a column of 4 or 8 bytes a row fills one of the allocator's large blocks.
+pub const BATCH_ROWS: usize = 31 * 1024;

@@ -62,8 +62,8 @@ pub(crate) enum Revision {
     Synthetic,
 }
 
-/// What the file system says about a file's last change. Stamps are only ever compared for equality, and never with a
-/// clock. The device is left out, as each machine numbers a shared file system in its own way.
+/// What the file system says about a file's last change. Stamps are compared for equality, and never put in order.
+/// The device is left out, as each machine numbers a shared file system in its own way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Stamp {
     inode: u64,

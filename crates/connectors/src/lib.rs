@@ -43,9 +43,12 @@ pub use format::DECODE_TASK;
 pub use probe::Probe;
 pub use reader::{Reader, read};
 pub use root::{answers, is_folder, poll_gap, resolve_root};
-pub use snapshot::{Snapshot, digest, list, list_batch, list_batches, pin, survey};
+pub use snapshot::{Snapshot, bulky_columns, digest, list, list_batch, list_batches, pin, survey};
 pub use split::{Split, split};
-pub use store::folder::{DigestCache, block_bytes, watch_mounts};
+pub use store::{
+    folder::{DigestCache, block_bytes, watch_mounts},
+    s3::{S3Traffic, s3_traffic},
+};
 
-/// The most rows in a batch.
-const BATCH_ROWS: usize = 16_384;
+/// The most rows in a batch. Prepared tables have batches of this size, so they can keep those that are read as they are.
+pub const BATCH_ROWS: usize = 31 * 1024;

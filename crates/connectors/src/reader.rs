@@ -1,8 +1,14 @@
 //! Reads a split, one piece after another.
 
-use std::vec;
+use std::{
+    collections::VecDeque,
+    panic::resume_unwind,
+    sync::Arc,
+    thread::{self, JoinHandle},
+};
 
 use arrow::{array::RecordBatch, datatypes::SchemaRef};
+use baton_host::crash;
 
 use crate::{
     BATCH_ROWS, InputError, Split,
@@ -12,19 +18,33 @@ use crate::{
     split::Piece,
 };
 
+/// Of a bucket, pieces are opened ahead until they cover so many bytes of their files, or are so many.
+const AHEAD_BYTES: u64 = 16 << 20;
+const MOST_PIECES_AHEAD: usize = 8;
+
+type Opening = JoinHandle<Result<Box<dyn Decoder>>>;
+
 /// The batches of a split. None is empty, and nothing follows an error.
 pub struct Reader {
-    source: Box<dyn Source>,
+    source: Arc<dyn Source>,
     wanted: Wanted,
-    pieces: vec::IntoIter<Piece>,
     current: Option<Box<dyn Decoder>>,
+    /// The next pieces, with their bytes. Each has a thread that waits for its footer and requests its first chunks.
+    opening: VecDeque<(u64, Opening)>,
+    /// The pieces after those.
+    pieces: VecDeque<Piece>,
 }
 
 /// Reads the `columns` of `schema`, in that order, from a split. Every file must have exactly the columns of `schema`.
 /// Text may come as `Utf8`, `Utf8View` or a dictionary, and differently in each batch.
+///
+/// This does not wait. From a bucket it begins to fetch, so make the next split's reader while this one is at work.
 pub fn read(root: &str, split: &Split, schema: &SchemaRef, columns: &[usize]) -> Result<Reader, InputError> {
     let wanted = Wanted { schema: schema.clone(), columns: columns.into(), batch_rows: BATCH_ROWS };
-    Ok(Reader { source: source::open(root)?, wanted, pieces: split.pieces.clone().into_iter(), current: None })
+    let (source, pieces) = (source::open(root)?.into(), split.pieces.clone().into());
+    let mut reader = Reader { source, wanted, current: None, opening: VecDeque::new(), pieces };
+    reader.open_ahead();
+    Ok(reader)
 }
 
 impl Iterator for Reader {
@@ -33,7 +53,7 @@ impl Iterator for Reader {
     fn next(&mut self) -> Option<Self::Item> {
         let next = self.advance();
         if next.is_err() {
-            (self.pieces, self.current) = Default::default();
+            (self.current, self.opening, self.pieces) = Default::default();
         }
         next.transpose()
     }
@@ -48,9 +68,34 @@ impl Reader {
                 return Ok(Some(batch));
             }
             self.current = None;
-            let Some(piece) = self.pieces.next() else { return Ok(None) };
-            inside(&piece.file.path)?;
-            self.current = Some(self.source.decode(&piece, self.wanted.clone())?);
+            if let Some((_, opening)) = self.opening.pop_front() {
+                self.open_ahead();
+                self.current = Some(opening.join().unwrap_or_else(|panic| resume_unwind(panic))?);
+            } else if let Some(piece) = self.pieces.pop_front() {
+                self.current = Some(open(&*self.source, &piece, self.wanted.clone())?);
+            } else {
+                return Ok(None);
+            }
         }
     }
+
+    fn open_ahead(&mut self) {
+        while self.opening.len() < MOST_PIECES_AHEAD
+            && self.opening.iter().map(|(bytes, _)| bytes).sum::<u64>() < AHEAD_BYTES
+            && let Some(piece) = self.pieces.front().filter(|piece| piece.file.is_object()).cloned()
+        {
+            let (source, wanted, tag) = (self.source.clone(), self.wanted.clone(), crash::current_tag());
+            let bytes = piece.end.saturating_sub(piece.start);
+            let work = move || crash::attribute(tag, || open(&*source, &piece, wanted));
+            // If the system has no thread to spare, the piece is opened when its turn comes.
+            let Ok(opening) = thread::Builder::new().name("baton-open".into()).spawn(work) else { return };
+            self.opening.push_back((bytes, opening));
+            self.pieces.pop_front();
+        }
+    }
+}
+
+fn open(source: &dyn Source, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {
+    inside(&piece.file.path)?;
+    source.decode(piece, wanted)
 }

@@ -9,12 +9,16 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::{
     File, InputError, block_bytes,
     error::Result,
+    format, parallel,
     source::{self, Survey},
     store::folder::on_one_helper,
 };
 
 /// In the path of a stream, this stands for the number of a batch.
 pub(crate) const ITERATION: &str = "{iteration}";
+
+/// A smaller file is read whole in the time that it takes to make sense of its footer.
+const LEAST_BYTES_TO_OMIT: u64 = 1 << 20;
 
 /// A fixed input as it was at submission, or a stream's first batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,7 +47,7 @@ impl Snapshot {
 /// Pins the input at `path`, or its first batch if it is a stream, on this machine alone.
 pub fn pin(root: &str, path: &str) -> Result<Snapshot, InputError> {
     let listed = list(root, path)?;
-    survey(root, path, digest(root, &listed, block_bytes(&listed))?)
+    survey(root, path, digest(root, &listed, block_bytes(&listed), &[])?)
 }
 
 /// The files of the input at `path`, or of its first batch if it is a stream. There is at least one.
@@ -64,10 +68,28 @@ pub fn list_batches(root: &str, paths: &[String], iteration: u64) -> Vec<Result<
     on_one_helper(root, root, list_all).unwrap_or_else(|error| vec![Err(error); paths.len()])
 }
 
-/// Reads all of the listed `files`, and gives them pinned. It is an error if this machine sees other files than those
-/// that were listed, be they copies. Objects in a bucket are pinned by their listing, and are not read.
-pub fn digest(root: &str, files: &[File], block_bytes: u64) -> Result<Vec<File>, InputError> {
-    source::open(root)?.store().map_or_else(|| Ok(files.into()), |store| store.digest(files, block_bytes))
+/// The columns of text or bytes that take a large part of a listed file, and so are worth leaving out of its pin if they
+/// will not be read. It is only a hint: a file that cannot be read has none.
+pub fn bulky_columns(root: &str, listed: &File) -> Vec<String> {
+    let columns = || {
+        let file = source::open(root).ok()?.store()?.open_listed(listed)?;
+        format::of(&listed.path)?.bulky_columns(&file).ok()
+    };
+    columns().unwrap_or_default()
+}
+
+/// Reads the listed `files`, and gives them pinned. It is an error if this machine sees other files than those that were
+/// listed, be they copies. Objects in a bucket are pinned by their listing, and are not read.
+///
+/// Bytes that belong only to the `omitted` columns may be left out. Reading those columns is then an error.
+pub fn digest(root: &str, files: &[File], block_bytes: u64, omitted: &[String]) -> Result<Vec<File>, InputError> {
+    let source = source::open(root)?;
+    let Some(store) = source.store() else { return Ok(files.into()) };
+    let coverage = |file: &File| {
+        let format = format::of(&file.path).filter(|_| !omitted.is_empty() && file.bytes >= LEAST_BYTES_TO_OMIT)?;
+        format.ranges_without(&store.open_listed(file)?, omitted)
+    };
+    store.digest(&parallel::map(files, 32, |file| (file.clone(), coverage(file))), block_bytes)
 }
 
 /// Finds the columns and rows of an input whose `files` have their digests. Every Parquet footer is read, and all of a

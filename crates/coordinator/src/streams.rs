@@ -54,7 +54,7 @@ pub(crate) async fn await_batches(
     let inputs = &executor.plan.graph.inputs;
     let mut batches = vec![Vec::new(); inputs.len()];
     let mut awaited: Vec<usize> = (0..inputs.len()).filter(|&input| inputs[input].is_stream).collect();
-    let folder = |&input: &usize| submission.inputs[input].path.replace("{iteration}", &version.to_string());
+    let folder = |&input: &usize| submission.inputs[input].scope.path.replace("{iteration}", &version.to_string());
     let early = known.early.lock().remove(&version);
     if version == 1 {
         awaited.drain(..).for_each(|input| batches[input] = submission.inputs[input].files.clone());
@@ -67,8 +67,8 @@ pub(crate) async fn await_batches(
     while !awaited.is_empty() {
         let asking = if Instant::now() >= ask_at { Asking::Always } else { Asking::OnceSeenHere };
         let (root, worker_group) = (executor.data_root(), &executor.start.worker_group);
-        let paths = Vec::from_iter(awaited.iter().map(|&input| submission.inputs[input].path.clone()));
-        let pinning = pin_batches(root, worker_group, &paths, version, asking);
+        let scopes = Vec::from_iter(awaited.iter().map(|&input| submission.inputs[input].scope.clone()));
+        let pinning = pin_batches(root, worker_group, &scopes, version, asking);
         let listed = explain_if_slow(pinning, folder(&awaited[0]), reason).await;
         if asking == Asking::Always {
             ask_at = Instant::now() + ASKING_GAP;
@@ -103,7 +103,7 @@ pub(crate) fn announce_batches(executor: &Arc<Executor>, submission: &Submission
     let (graph, root) = (&executor.plan.graph, submission.definition.data.clone());
     let version = opened + graph.in_flight;
     let streams = Vec::from_iter((0..graph.inputs.len()).filter(|&input| graph.inputs[input].is_stream));
-    let paths = Vec::from_iter(streams.iter().map(|&input| submission.inputs[input].path.clone()));
+    let scopes = Vec::from_iter(streams.iter().map(|&input| submission.inputs[input].scope.clone()));
     // A request to a bucket would hold a thread that an open version may want. In a grid the coordinator has few links.
     let is_worthwhile =
         graph.in_flight <= MOST_IN_FLIGHT_TO_READ_AHEAD && !root.contains("://") && !executor.has_grid();
@@ -115,7 +115,7 @@ pub(crate) fn announce_batches(executor: &Arc<Executor>, submission: &Submission
     executor.spawn(async move {
         let mut batches = vec![Vec::new(); coordinator.plan.graph.inputs.len()];
         let (root, worker_group) = (coordinator.data_root(), &coordinator.start.worker_group);
-        let found = pin_batches(root, worker_group, &paths, version, Asking::OnceSeenHere).await;
+        let found = pin_batches(root, worker_group, &scopes, version, Asking::OnceSeenHere).await;
         for (input, batch) in streams.into_iter().zip(found) {
             let Ok(Some(files)) = batch else { return };
             batches[input] = files;

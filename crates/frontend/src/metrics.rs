@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use baton_connectors::{S3Traffic, s3_traffic};
 use baton_runtime::CacheMetrics;
 
 use crate::Worker;
@@ -33,6 +34,8 @@ pub struct WorkerMetrics {
     pub saved_versions: u64,
     /// The epochs that it has begun, but for each run's first: after a failure, a pause or a change of worker group.
     pub later_epochs: u64,
+    /// What it has asked of object stores.
+    pub s3: S3Traffic,
 }
 
 impl Worker {
@@ -52,6 +55,7 @@ impl Worker {
             cache: parts.executors.memory.cache_metrics(),
             saved_versions: event_log.saved_versions.load(Relaxed),
             later_epochs: event_log.later_epochs.load(Relaxed),
+            s3: s3_traffic(),
         }
     }
 }

@@ -12,44 +12,45 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Answer, Asking, DataRoot, Question, digests,
+    Answer, Asking, DataRoot, InputScope, Question, digests,
     pin::{FIRST_VOTERS, Listing, VOTE_TIMEOUT, pin_batch, voters},
 };
 
 /// A second machine is asked if the first has not answered in this time.
 const HEDGE_DELAY: Duration = Duration::from_millis(20);
 
-/// For each of the streams at `paths`, its pinned batch, or `None` if that is not complete yet. The `worker_group` are
+/// For each of the `streams`, its pinned batch, or `None` if that is not complete yet. The `worker_group` are
 /// asked first.
 pub async fn pin_batches(
     root: DataRoot<'_>,
     worker_group: &[Member],
-    paths: &[String],
+    streams: &[InputScope],
     version: Version,
     asking: Asking,
 ) -> Vec<Result<Option<Vec<File>>, InputError>> {
     // All machines see a bucket alike, and its listings are slow enough to be worth making side by side.
     let settled = match baton_connectors::is_folder(root.name) {
-        Ok(true) => pin_undisputed(root, worker_group, paths, version, asking).await,
-        _ => vec![None; paths.len()],
+        Ok(true) => pin_undisputed(root, worker_group, streams, version, asking).await,
+        _ => vec![None; streams.len()],
     };
-    let or_vote = async |(path, settled): (&String, Option<Option<Vec<File>>>)| match settled {
+    let or_vote = async |(stream, settled): (&InputScope, Option<Option<Vec<File>>>)| match settled {
         Some(batch) => Ok(batch),
-        None => pin_batch(root, worker_group, path, version, asking).await,
+        None => pin_batch(root, worker_group, stream, version, asking).await,
     };
-    join_all(Vec::from_iter(paths.iter().zip(settled).map(or_vote))).await
+    join_all(Vec::from_iter(streams.iter().zip(settled).map(or_vote))).await
 }
 
 /// The outer `None` is for a batch that needs a vote, and the inner one for a batch that is not complete yet.
 async fn pin_undisputed(
     root: DataRoot<'_>,
     worker_group: &[Member],
-    paths: &[String],
+    streams: &[InputScope],
     version: Version,
     asking: Asking,
 ) -> Vec<Option<Option<Vec<File>>>> {
-    let (mut settled, mut seen) = (vec![None; paths.len()], Vec::new());
-    for (stream, listing) in list(root, paths.to_vec(), version).await.into_iter().enumerate() {
+    let (mut settled, mut seen) = (vec![None; streams.len()], Vec::new());
+    let paths = Vec::from_iter(streams.iter().map(|stream| stream.path.clone()));
+    for (stream, listing) in list(root, paths.clone(), version).await.into_iter().enumerate() {
         match listing {
             Ok(Some(files)) => seen.push((stream, files)),
             Ok(None) if asking == Asking::OnceSeenHere => settled[stream] = Some(None),
@@ -64,8 +65,9 @@ async fn pin_undisputed(
         let mut theirs = answer.unwrap_or_default().into_iter();
         seen.retain(|(_, files)| theirs.next() == Some(digest_of(&Ok(Some(files.clone())))));
     }
-    let (streams, listed): (Vec<_>, Vec<_>) = seen.into_iter().unzip();
-    for (stream, pinned) in streams.into_iter().zip(digests::digest_batches(root, listed).await) {
+    let (seen, listed): (Vec<_>, Vec<_>) =
+        seen.into_iter().map(|(stream, files)| (stream, (files, &streams[stream].omitted[..]))).unzip();
+    for (stream, pinned) in seen.into_iter().zip(digests::digest_batches(root, listed).await) {
         settled[stream] = pinned.map(Some);
     }
     settled

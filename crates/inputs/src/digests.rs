@@ -19,7 +19,7 @@ const JOB_BYTES: u64 = 256 << 20;
 const TIMEOUT: Duration = Duration::from_secs(10);
 const SLOWEST_BYTES_PER_S: u64 = 5 << 20;
 
-fn is_small(files: &[File]) -> bool {
+pub(crate) fn is_small(files: &[File]) -> bool {
     bytes_of(files) <= SMALL_BYTES
 }
 
@@ -28,12 +28,17 @@ fn bytes_of(files: &[File]) -> u64 {
 }
 
 /// The `listed` files, pinned. Only a worker that sees those very files can help, and this one reads what is left.
-pub(crate) async fn digest(root: DataRoot<'_>, listed: Vec<File>, may_cache: bool) -> Result<Vec<File>, InputError> {
+pub(crate) async fn digest(
+    root: DataRoot<'_>,
+    listed: Vec<File>,
+    omitted: &[String],
+    may_cache: bool,
+) -> Result<Vec<File>, InputError> {
     let block_bytes = baton_connectors::block_bytes(&listed);
     if !listed.iter().any(File::needs_digest) {
         return Ok(listed);
     } else if is_small(&listed) {
-        return digest_here(root, listed, block_bytes, false).await;
+        return digest_here(root, listed, block_bytes, omitted, false).await;
     }
     let fleet = &root.inputs.fleet;
     let mut helpers = fleet.known().to_vec();
@@ -46,7 +51,7 @@ pub(crate) async fn digest(root: DataRoot<'_>, listed: Vec<File>, may_cache: boo
         }
         let ask = async |(helper, listed): (usize, Vec<File>)| {
             let time_limit = TIMEOUT + Duration::from_secs(bytes_of(&listed) / SLOWEST_BYTES_PER_S);
-            let question = Question::Digest { listed: listed.clone(), block_bytes, may_cache };
+            let question = Question::Digest { listed: listed.clone(), block_bytes, omitted: omitted.into(), may_cache };
             (helper, listed, timeout(time_limit, root.ask(&helpers[helper], question)).await)
         };
         let asked = Vec::from_iter(share_out(std::mem::take(&mut left), &helpers).into_iter().map(ask));
@@ -60,23 +65,29 @@ pub(crate) async fn digest(root: DataRoot<'_>, listed: Vec<File>, may_cache: boo
             }
         }
     }
-    pinned.extend(digest_here(root, left, block_bytes, may_cache).await?);
+    pinned.extend(digest_here(root, left, block_bytes, omitted, may_cache).await?);
     pinned.sort_unstable_by(|a, b| a.path.cmp(&b.path));
     Ok(pinned)
 }
 
-/// Pins several batches, each just as [`digest`] would, but reads all the small ones in one job. Gives `None` for a batch
-/// that has met an error, or was read together with one that has.
-pub(crate) async fn digest_batches(root: DataRoot<'_>, batches: Vec<Vec<File>>) -> Vec<Option<Vec<File>>> {
-    let small = Vec::from_iter(batches.iter().filter(|files| is_small(files)).flatten().cloned());
+/// Pins several batches, each just as [`digest`] would, but reads the small ones in one job as far as they leave out the
+/// same columns. Gives `None` for a batch that has met an error, or was read together with one that has.
+pub(crate) async fn digest_batches(root: DataRoot<'_>, batches: Vec<(Vec<File>, &[String])>) -> Vec<Option<Vec<File>>> {
+    let mut small = BTreeMap::<&[String], Vec<File>>::new();
+    for (files, omitted) in batches.iter().filter(|(files, _)| is_small(files)) {
+        small.entry(omitted).or_default().extend_from_slice(files);
+    }
+    let kinds = Vec::from_iter(small.keys().copied());
     // Every small input has the smallest blocks, however many are read together.
-    let small = digest_here(root, small, baton_connectors::block_bytes(&[]), false);
-    let large = batches.iter().filter(|files| !is_small(files)).map(|files| digest(root, files.clone(), false));
-    let large = join_all(Vec::from_iter(large));
-    let (small, large) = join(small, large).await;
-    let (mut small, mut large) = (small.ok().map(Vec::into_iter), large.into_iter());
-    let pinned = |listed: &Vec<File>| match is_small(listed) {
-        true => Some(small.as_mut()?.take(listed.len()).collect()),
+    let block_bytes = baton_connectors::block_bytes(&[]);
+    let small = small.into_iter().map(|(omitted, files)| digest_here(root, files, block_bytes, omitted, false));
+    let large = batches.iter().filter(|(files, _)| !is_small(files));
+    let large = large.map(|(files, omitted)| digest(root, files.clone(), omitted, false));
+    let (small, large) = join(join_all(Vec::from_iter(small)), join_all(Vec::from_iter(large))).await;
+    let mut small = BTreeMap::from_iter(kinds.into_iter().zip(small.into_iter().map(|read| read.map(Vec::into_iter))));
+    let mut large = large.into_iter();
+    let pinned = |(listed, omitted): &(Vec<File>, &[String])| match is_small(listed) {
+        true => Some(small.get_mut(*omitted)?.as_mut().ok()?.take(listed.len()).collect()),
         false => large.next()?.ok(),
     };
     batches.iter().map(pinned).collect()
@@ -100,24 +111,29 @@ pub(crate) async fn digest_here(
     root: DataRoot<'_>,
     listed: Vec<File>,
     block_bytes: u64,
+    omitted: &[String],
     may_cache: bool,
 ) -> Result<Vec<File>, InputError> {
     let (cache, may_cache) = (&root.inputs.digests, may_cache && root.inputs.caches_digests);
     let (mut pinned, mut unread) = (Vec::new(), Vec::new());
     for file in listed {
-        match cache.get(root.name, &file, block_bytes).filter(|_| may_cache) {
+        match cache.get(root.name, &file, block_bytes, omitted).filter(|_| may_cache) {
             Some(known) => pinned.push(known),
             None => unread.push(file),
         }
     }
     if may_cache && !unread.is_empty() {
-        sleep(DigestCache::settling_time(&unread)).await;
+        let listed = unread.clone();
+        let wait = root.with(move |root| DigestCache::settling_time(root, &listed)).await;
+        if !wait.is_zero() {
+            sleep(wait).await;
+        }
     }
     for job in baton_protocol::checkpoint::pack(unread, JOB_BYTES as usize, |file| file.bytes as usize) {
-        let listed = job.clone();
-        let read = root.with(move |root| baton_connectors::digest(root, &job, block_bytes)).await?;
+        let (listed, columns) = (job.clone(), omitted.to_vec());
+        let read = root.with(move |root| baton_connectors::digest(root, &job, block_bytes, &columns)).await?;
         if may_cache {
-            listed.iter().zip(&read).for_each(|(listed, pinned)| cache.insert(root.name, listed, pinned));
+            listed.iter().zip(&read).for_each(|(listed, pinned)| cache.insert(root.name, listed, omitted, pinned));
         }
         pinned.extend(read);
     }

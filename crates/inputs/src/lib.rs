@@ -34,7 +34,7 @@ use crate::pin::{Pinned, Source, View};
 pub use crate::{
     batches::pin_batches,
     inquiry::{Doubt, Verdict, inquire},
-    pin::{Asking, pin_input},
+    pin::{Asking, InputScope, pin_input},
 };
 
 /// One worker's view of the inputs.
@@ -91,7 +91,7 @@ pub(crate) enum Question {
     /// Pin it as you see it. Gets [`Answer::Pinned`].
     Pin(Source),
     /// Read these files, or recall their digests. Gets [`Answer::Digested`].
-    Digest { listed: Vec<File>, block_bytes: u64, may_cache: bool },
+    Digest { listed: Vec<File>, block_bytes: u64, omitted: Vec<String>, may_cache: bool },
     /// Can you read this? With a `scope`, a worker that cannot has an outage until it can. Gets [`Answer::Checked`].
     Check { probe: Probe, scope: Option<String> },
     /// What are the digests of your listings of these streams' batches? Gets [`Answer::Listed`].
@@ -135,8 +135,8 @@ impl DataRoot<'_> {
             Question::View(source, listing) => Answer::View(pin::view(self, &source, listing).await),
             Question::List { paths, version } => Answer::Listed(batches::listing_digests(self, paths, version).await),
             Question::Pin(source) => Answer::Pinned(pin::pin_alone(self, &source).await),
-            Question::Digest { listed, block_bytes, may_cache } => {
-                Answer::Digested(digests::digest_here(self, listed, block_bytes, may_cache).await)
+            Question::Digest { listed, block_bytes, omitted, may_cache } => {
+                Answer::Digested(digests::digest_here(self, listed, block_bytes, &omitted, may_cache).await)
             }
             Question::Check { probe, scope } => Answer::Checked(inquiry::check(self, probe, scope).await),
         }

@@ -29,6 +29,17 @@ const RETRY_GAP: Duration = Duration::from_millis(100);
 pub(crate) struct Source {
     path: String,
     batch: Option<Version>,
+    /// The columns that need not be pinned.
+    omitted: Vec<String>,
+}
+
+/// Where an input is, and which of its columns the run will never read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InputScope {
+    /// As the workflow gives it.
+    pub path: String,
+    /// The pins of its files may leave these out.
+    pub omitted: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,12 +73,23 @@ pub enum Asking {
 
 pub(crate) type Listing = Result<Option<Vec<File>>, InputError>;
 
-/// Pins an input of a submission.
-pub async fn pin_input(root: DataRoot<'_>, path: &str) -> Result<Snapshot, InputError> {
+/// Pins an input of a submission. If it is large, its bulky columns are left out unless they `may_be_read`. Gives those
+/// that were.
+pub async fn pin_input(
+    root: DataRoot<'_>,
+    path: &str,
+    may_be_read: impl Fn(&str) -> bool,
+) -> Result<(Snapshot, Vec<String>), InputError> {
     // A root that this worker may not read is refused here, whatever others may.
     let is_folder = baton_connectors::is_folder(root.name)?;
-    let source = Source { path: path.into(), batch: None };
+    let mut source = Source { path: path.into(), batch: None, omitted: Vec::new() };
     let own = list(root, &source).await;
+    if let Ok(Some(files)) = &own
+        && let Some(first) = files.first().filter(|first| first.needs_digest() && !digests::is_small(files)).cloned()
+    {
+        source.omitted = root.with(move |root| baton_connectors::bulky_columns(root, &first)).await;
+        source.omitted.retain(|column| !may_be_read(column));
+    }
     let members = match root.inputs.fleet.known() {
         _ if !is_folder && has_vote(root, &own) => Default::default(),
         known if has_vote(root, &own) && machines(&*known) > FIRST_VOTERS => known,
@@ -75,7 +97,7 @@ pub async fn pin_input(root: DataRoot<'_>, path: &str) -> Result<Snapshot, Input
         _ => root.inputs.fleet.refresh().await.map_err(|error| InputError::unsettled(path, error))?,
     };
     match pin(root, &source, own, &voters(root, &[&members])).await? {
-        Some(Pinned::Input(snapshot)) => Ok(snapshot),
+        Some(Pinned::Input(snapshot)) => Ok((snapshot, source.omitted)),
         None => Err(InputError::unsettled(
             path,
             "too few workers: two machines must see the same files there, and only one has answered that it sees any",
@@ -88,11 +110,11 @@ pub async fn pin_input(root: DataRoot<'_>, path: &str) -> Result<Snapshot, Input
 pub(crate) async fn pin_batch(
     root: DataRoot<'_>,
     worker_group: &[Member],
-    path: &str,
+    InputScope { path, omitted }: &InputScope,
     version: Version,
     asking: Asking,
 ) -> Result<Option<Vec<File>>, InputError> {
-    let source = Source { path: path.into(), batch: Some(version) };
+    let source = Source { path: path.into(), batch: Some(version), omitted: omitted.clone() };
     let is_bucket = baton_connectors::is_folder(root.name) == Ok(false);
     loop {
         let (own, fleet) = (list(root, &source).await, root.inputs.fleet.known());
@@ -168,7 +190,7 @@ async fn majority<'a>(
             }
         };
         if matches!(view, View::Files(_)) && own_view.is_none() {
-            own_view = Some(view_of(root, own.clone()).await);
+            own_view = Some(view_of(root, source, own.clone()).await);
         }
         if own_view.as_ref() == Some(&view) && view != View::Nothing {
             view = View::Same;
@@ -219,7 +241,7 @@ pub(crate) fn voters<'a>(root: DataRoot<'_>, lists: &[&'a [Member]]) -> Vec<&'a 
 pub(crate) async fn view(root: DataRoot<'_>, source: &Source, listing: Digest) -> View {
     match list(root, source).await {
         own if has_vote(root, &own) && Digest::of(&codec::encode(&own)) == listing => View::Same,
-        own => view_of(root, own).await,
+        own => view_of(root, source, own).await,
     }
 }
 
@@ -230,10 +252,10 @@ fn has_vote(root: DataRoot<'_>, listing: &Listing) -> bool {
     }
 }
 
-async fn view_of(root: DataRoot<'_>, listing: Listing) -> View {
+async fn view_of(root: DataRoot<'_>, source: &Source, listing: Listing) -> View {
     let of_files = |files: Vec<File>| View::Files(Digest(baton_connectors::identity(&files)));
     match listing {
-        Ok(Some(files)) => digests::digest(root, files, true).await.map_or(View::Unknown, of_files),
+        Ok(Some(files)) => digests::digest(root, files, &source.omitted, true).await.map_or(View::Unknown, of_files),
         Err(error) if error.is_transient() => View::Unknown,
         Err(ref error) if has_vote(root, &listing) => View::Refused(error.clone()),
         Ok(None) | Err(_) => View::Nothing,
@@ -246,7 +268,7 @@ pub(crate) async fn pin_alone(root: DataRoot<'_>, source: &Source) -> Result<Pin
 }
 
 async fn list(root: DataRoot<'_>, source: &Source) -> Listing {
-    let Source { path, batch } = source.clone();
+    let Source { path, batch, .. } = source.clone();
     root.with(move |root| match batch {
         Some(version) => baton_connectors::list_batch(root, &path, version),
         None => baton_connectors::list(root, &path).map(Some),
@@ -256,7 +278,7 @@ async fn list(root: DataRoot<'_>, source: &Source) -> Listing {
 
 async fn complete(root: DataRoot<'_>, source: &Source, listing: Listing) -> Result<Pinned, InputError> {
     let Some(listed) = listing? else { return Ok(Pinned::Batch(None)) };
-    let files = digests::digest(root, listed, source.batch.is_none()).await?;
+    let files = digests::digest(root, listed, &source.omitted, source.batch.is_none()).await?;
     if source.batch.is_some() {
         return Ok(Pinned::Batch(Some(files)));
     }

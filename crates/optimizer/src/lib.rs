@@ -32,7 +32,7 @@ mod switches;
 
 use std::sync::Arc;
 
-use baton_plan::{Graph, Plan, Replan, Sizing, Strategy, fingerprint_tables};
+use baton_plan::{Columns, Graph, Plan, Replan, Sizing, Strategy, fingerprint_tables};
 pub use replan::{Improvement, Replanning, replan};
 use rules::Rewritten;
 pub use switches::{DisabledRules, optional_rules};
@@ -50,6 +50,11 @@ pub fn replanned(graph: Arc<Graph>, sizing: Sizing, replan: Replan) -> Plan {
     plan.validate();
     fingerprint_tables(&mut plan);
     plan
+}
+
+/// For each input, the positions of the columns that some plan of the workflow may read.
+pub fn readable_columns(graph: &Graph) -> Vec<Columns> {
+    analysis::Needs::of(graph).of_inputs(graph)
 }
 
 /// About the most memory that one of the workflow's operators needs, in all its shards together.

@@ -15,6 +15,7 @@
 mod cache;
 pub mod demand;
 mod dry_run;
+mod pinning;
 mod plans;
 mod submission;
 mod tuning;

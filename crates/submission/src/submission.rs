@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_connectors::{File, InputError, Snapshot};
 use baton_host::Turn;
-use baton_inputs::{DataRoot, Inputs, pin_input};
+use baton_inputs::{DataRoot, InputScope, Inputs};
 use baton_plan::Graph;
 use baton_protocol::{
     Digest,
@@ -14,15 +14,13 @@ use baton_protocol::{
     view::{Diagnostic, Refusal, SavedVersion, Submit},
 };
 use baton_sql::{InputFacts, InputPath, Workflow};
-use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Plans, Summary, Tuning, demand,
     dry_run::{self, VettedPredicates},
+    pinning,
 };
-
-const INPUTS_AT_ONCE: usize = 8;
 
 /// Checks a workflow against the inputs under the data root, as a submission would.
 pub fn check(workflow: &str, data: &str) -> Result<Arc<Graph>, Refusal> {
@@ -47,8 +45,8 @@ pub struct Definition {
 /// An input's files: all of them, or those of a stream's first batch.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PinnedInput {
-    /// As the workflow gives it.
-    pub path: String,
+    /// Its path, and the columns that its pins may leave out.
+    pub scope: InputScope,
     /// Each with its digest.
     pub files: Vec<File>,
 }
@@ -98,7 +96,7 @@ impl Definition {
         }
         let mut inputs: Vec<Snapshot> = pins.into_iter().flatten().collect();
         let take_files = |(input, snapshot): (&InputPath, &mut Snapshot)| PinnedInput {
-            path: input.path.clone(),
+            scope: InputScope { path: input.path.clone(), omitted: Vec::new() },
             files: std::mem::take(&mut snapshot.files),
         };
         let pinned = paths.iter().zip(&mut inputs).map(take_files).collect();
@@ -167,14 +165,12 @@ impl Submission {
         let sources =
             clearance.sources(&request.data, &Vec::from_iter(paths.iter().map(|input| input.path.clone())))?;
         let root = DataRoot { inputs, name: &request.data, turn };
-        let mut pins = Vec::new();
-        for paths in paths.chunks(INPUTS_AT_ONCE) {
-            pins.extend(join_all(Vec::from_iter(paths.iter().map(|input| pin_input(root, &input.path)))).await);
-        }
+        let (pins, omitted) = pinning::pin_likely_columns(root, &paths, &request.workflow).await;
         let (workflow, data) = (request.workflow.clone(), request.data.clone());
         let define = move || Definition::new(&workflow, &data, &paths, pins);
-        let (definition, inputs) = plans.dry_runs.run(turn, define).await?;
+        let (mut definition, mut inputs) = plans.dry_runs.run(turn, define).await?;
         let summary = plans.check(turn, &definition, || may_compile(&definition)).await?;
+        pinning::pin_the_rest(root, &mut definition, &mut inputs, &omitted, &summary).await?;
 
         let Summary { rows, footprint_bytes, .. } = summary;
         let demand = demand::demand(request, &summary, tuning);

@@ -7,7 +7,7 @@ mod parquet;
 mod sandboxed;
 mod survey;
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 pub use self::sandboxed::DECODE_TASK;
 use self::{
@@ -43,6 +43,17 @@ pub(crate) trait Format: Sync {
 
     /// The rows of a piece of `file`. It is an error if the file has other columns than `wanted.schema`.
     fn decode(&self, file: Arc<OpenFile>, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>>;
+
+    /// See [`crate::bulky_columns`]. Like the next function it runs in the worker's process, so only a format that
+    /// [is bounded](Format::is_bounded) may replace it.
+    fn bulky_columns(&self, _file: &OpenFile) -> Result<Vec<String>> {
+        Ok(Vec::new())
+    }
+
+    /// All that a survey, or a reader of any columns but the `omitted`, may touch. `None` stands for the whole file.
+    fn ranges_without(&self, _file: &OpenFile, _omitted: &[String]) -> Option<Vec<Range<u64>>> {
+        None
+    }
 
     /// Whether it may run in the worker's own process. Say so only if no file, however hostile, can make it panic,
     /// overflow its stack, or take memory without a bound.

@@ -27,7 +27,7 @@ const SOURCES: &[Parse] = &[
 ];
 
 /// One data root. Every worker must get the same rows from a [`Piece`], or an error, for as long as a run lasts.
-pub(crate) trait Source: Send {
+pub(crate) trait Source: Send + Sync {
     /// The parts of the input at `path`, or of its first batch if it is a stream. There is at least one.
     fn list(&self, path: &str) -> Result<Vec<File>>;
 

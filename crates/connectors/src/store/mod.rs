@@ -8,11 +8,17 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-pub(crate) use self::open_file::{OpenFile, TAIL_BYTES};
+pub(crate) use self::{
+    open_file::{OpenFile, TAIL_BYTES},
+    s3::Pending,
+};
 use crate::{File, error::Result, file::Revision};
 
-/// How many requests to a remote store are in flight for one listing, one survey or one row group.
-pub(crate) const REQUESTS_AT_ONCE: usize = 32;
+/// How many requests to a remote store are in flight for one listing or one survey.
+pub(crate) const REQUESTS_AT_ONCE: usize = 128;
+
+/// The parts of a file that are to be pinned, or `None` for all of it.
+pub(crate) type Coverage = Option<Vec<Range<u64>>>;
 
 /// A data root that has files. Paths are relative to it, and have been checked not to lead out of it.
 pub(crate) trait Store: Send + Sync {
@@ -33,7 +39,12 @@ pub(crate) trait Store: Send + Sync {
     fn some_names_in(&self, path: &str) -> Result<Vec<String>>;
 
     /// Pins listed files to their contents. A store whose [`Stat`] does that already gives them as they are.
-    fn digest(&self, files: &[File], block_bytes: u64) -> Result<Vec<File>>;
+    fn digest(&self, files: &[(File, Coverage)], block_bytes: u64) -> Result<Vec<File>>;
+
+    /// Opens a file that [`File::needs_digest`]. Nothing checks what is read from it, so that must not become rows.
+    fn open_listed(&self, _file: &File) -> Option<OpenFile> {
+        None
+    }
 
     /// Opens a pinned file, and reads its `tail`.
     fn open(&self, file: &File, tail: Range<u64>) -> Result<(Box<dyn Handle>, Bytes)>;
@@ -44,8 +55,13 @@ pub(crate) trait Handle: Send + Sync {
     /// The range lies within the file.
     fn read(&self, range: Range<u64>) -> Result<Bytes>;
 
-    /// Several ranges at once, or `None` if that is no quicker than one after another.
-    fn read_all(&self, _ranges: &[Range<u64>]) -> Option<Result<Vec<Bytes>>> {
+    /// Whether a read waits for a network, so that it pays to [`Handle::request`] bytes ahead.
+    fn is_remote(&self) -> bool {
+        false
+    }
+
+    /// Begins a read, if the file is remote.
+    fn request(&self, _range: Range<u64>) -> Option<Pending> {
         None
     }
 

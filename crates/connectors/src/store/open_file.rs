@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::{Handle, Store};
+use super::{Handle, Pending, Store};
 use crate::{File, InputError, error::Result};
 
 /// Enough for the footer of most Parquet files.
@@ -44,15 +44,18 @@ impl OpenFile {
         self.handle.read(offset..offset + length)
     }
 
-    /// Several ranges, side by side if that is quicker.
-    pub fn read_all(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
-        ranges.iter().try_for_each(|range| self.check_range(range.start, range.end - range.start))?;
-        let at_once = if self.bytes > TAIL_BYTES { self.handle.read_all(ranges) } else { None };
-        at_once.unwrap_or_else(|| ranges.iter().map(|range| self.read(range.start, range.end - range.start)).collect())
+    /// See [`Handle::is_remote`]. A file that is all in its tail has nothing left to wait for.
+    pub fn is_remote(&self) -> bool {
+        self.handle.is_remote() && self.bytes > TAIL_BYTES
+    }
+
+    /// Begins to read a range that has been checked, if the file is remote.
+    pub fn request(&self, range: Range<u64>) -> Option<Pending> {
+        self.handle.request(range)
     }
 
     /// A range may come from a damaged file, so it is checked before memory is taken.
-    fn check_range(&self, offset: u64, length: u64) -> Result<()> {
+    pub fn check_range(&self, offset: u64, length: u64) -> Result<()> {
         if offset.checked_add(length).is_none_or(|end| end > self.bytes) {
             return Err(InputError::damaged(&self.path, "it refers to bytes beyond its end"));
         }

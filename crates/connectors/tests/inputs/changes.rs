@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::FileExt;
 
-use baton_connectors::{DigestCache, Probe, list};
+use baton_connectors::{DigestCache, Probe, bulky_columns, list, survey};
 
 use crate::*;
 
@@ -71,11 +71,54 @@ fn a_cached_digest_does_not_outlive_a_write_that_keeps_the_modification_time() {
     let (data, cache) = (Data::new(), DigestCache::default());
     let path = data.write("t.csv", "a\n1\n");
     let listed = list(data.root(), "t.csv").unwrap();
-    std::thread::sleep(DigestCache::settling_time(&listed));
-    let pinned = digest(data.root(), &listed, block_bytes(&listed)).unwrap().remove(0);
-    cache.insert(data.root(), &listed[0], &pinned);
-    let cached = || cache.get(data.root(), &list(data.root(), "t.csv").unwrap()[0], block_bytes(&listed));
+    std::thread::sleep(DigestCache::settling_time(data.root(), &listed));
+    let pinned = digest(data.root(), &listed, block_bytes(&listed), &[]).unwrap().remove(0);
+    cache.insert(data.root(), &listed[0], &[], &pinned);
+    let cached = || cache.get(data.root(), &list(data.root(), "t.csv").unwrap()[0], block_bytes(&listed), &[]);
     assert_eq!(cached(), Some(pinned));
     flip(&path, 2);
     assert_eq!(cached(), None);
+}
+
+#[test]
+fn a_column_that_was_left_out_cannot_be_read_and_a_change_in_any_other_is_an_error() {
+    let notes = arrow::array::StringArray::from_iter_values((0..30_000).map(|id| format!("{id:0100}")));
+    let plain = WriterProperties::builder().set_dictionary_enabled(false).set_max_row_group_row_count(Some(9000));
+    let columns = [("a", longs(0..30_000)), ("notes", Arc::new(notes) as ArrayRef), ("b", longs(0..30_000))];
+    let (data, contents) = (Data::new(), encode(&columns, Some(plain.build())));
+    let path = data.write("t.parquet", &contents);
+    let pin = || {
+        let listed = list(data.root(), "t.parquet")?;
+        let omitted = bulky_columns(data.root(), &listed[0]);
+        survey(data.root(), "t.parquet", digest(data.root(), &listed, block_bytes(&listed), &omitted)?)
+    };
+    let snapshot = pin().unwrap();
+    let read = |columns| {
+        let split = &split(&snapshot.files, 1 << 30)[0];
+        read(data.root(), split, &snapshot.schema(), columns)?.collect::<Result<Vec<_>, _>>()
+    };
+    assert_fails(read(&[1]), &["t.parquet", "left out"]);
+    let (wanted, mut unnoticed) = (read(&[0, 2]).unwrap(), 0);
+    let offsets = (100..contents.len() as u64).step_by(49_999);
+    for offset in offsets.clone() {
+        flip(&path, offset);
+        if pin().is_ok_and(|other| other == snapshot) {
+            assert_eq!(read(&[0, 2]).unwrap(), wanted);
+            unnoticed += 1;
+        } else {
+            assert_fails(read(&[0, 2]), &["contents differ"]);
+        }
+        flip(&path, offset);
+    }
+    assert!((offsets.clone().count() / 2..offsets.count()).contains(&unnoticed));
+}
+
+#[test]
+fn a_stamp_that_was_made_just_now_has_to_settle() {
+    let data = Data::new();
+    let began = std::time::Instant::now();
+    data.write("t.csv", "a\n1\n");
+    let wait = DigestCache::settling_time(data.root(), &list(data.root(), "t.csv").unwrap());
+    // The stamp is from a clock that lags by up to 10 ms.
+    assert!((began.elapsed() + wait).as_millis() >= 10);
 }

@@ -46,7 +46,7 @@ impl Data {
 }
 
 fn pin_batch(root: &str, path: &str, iteration: u64) -> Result<Option<Vec<File>>, InputError> {
-    list_batch(root, path, iteration)?.map(|listed| digest(root, &listed, block_bytes(&listed))).transpose()
+    list_batch(root, path, iteration)?.map(|listed| digest(root, &listed, block_bytes(&listed), &[])).transpose()
 }
 
 /// Every row, as its values joined by `|`.

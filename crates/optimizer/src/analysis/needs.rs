@@ -25,6 +25,17 @@ impl Needs {
         }
         Self { outputs, inputs }
     }
+
+    /// For each of the workflow's inputs, the columns that some operator needs.
+    pub fn of_inputs(&self, graph: &Graph) -> Vec<Columns> {
+        let mut columns = vec![Columns::new(); graph.inputs.len()];
+        for (node, needed) in graph.nodes.iter().zip(&self.outputs) {
+            if let Relation::Input(input) = node.relation {
+                columns[input].extend(needed);
+            }
+        }
+        columns
+    }
 }
 
 /// What a node must read of each input to give the `wanted` columns.

@@ -8,13 +8,13 @@
 //! the scan still decodes the columns that are left out, and damage in them fails the run under every plan. They are
 //! neither sent nor kept.
 
-use baton_plan::{Columns, Graph, Relation};
+use baton_plan::{Graph, Relation};
 
 use crate::analysis::{Needs, is_free_text};
 
 /// Keeps only the first tie breaker of each window that has prose among the others.
 pub(crate) fn prune_tie_breakers(mut graph: Graph) -> Graph {
-    let needed_before = input_columns(&graph);
+    let needed_before = Needs::of(&graph).of_inputs(&graph);
     for node in &mut graph.nodes {
         let Relation::Window(_, window) = &mut node.relation else { continue };
         let others = || window.tie_breakers.iter().skip(1).map(|&column| node.schema.field(column));
@@ -23,20 +23,9 @@ pub(crate) fn prune_tie_breakers(mut graph: Graph) -> Graph {
             window.tie_breakers.truncate(1);
         }
     }
-    let needed_after = input_columns(&graph);
+    let needed_after = Needs::of(&graph).of_inputs(&graph);
     for (input, (before, after)) in graph.inputs.iter_mut().zip(needed_before.iter().zip(&needed_after)) {
         input.checked_columns.extend(before.difference(after));
     }
     graph
-}
-
-/// For each input, the columns that some operator needs.
-fn input_columns(graph: &Graph) -> Vec<Columns> {
-    let mut columns = vec![Columns::new(); graph.inputs.len()];
-    for (node, needed) in graph.nodes.iter().zip(Needs::of(graph).outputs) {
-        if let Relation::Input(input) = node.relation {
-            columns[input].extend(needed);
-        }
-    }
-    columns
 }

@@ -6,7 +6,7 @@ use arrow::datatypes::SchemaRef;
 use baton_columns::ipc;
 use baton_connectors::Snapshot;
 use baton_operators::Program;
-use baton_plan::{Graph, Sizing, Strategy};
+use baton_plan::{Columns, Graph, Input, Sizing, Strategy};
 use baton_protocol::{
     Digest, codec,
     delivery::Destination,
@@ -65,6 +65,8 @@ pub struct Summary {
     pub footprint_bytes: u64,
     /// See [`demand::prepared_tables`].
     pub prepared_tables: Digest,
+    /// For each input, the names of the columns that no plan of the workflow reads.
+    pub unread_columns: Vec<Vec<String>>,
     /// The state tables and the sinks, without rows.
     pub columns: SavedVersion,
     /// See [`Workflow::destinations`].
@@ -171,7 +173,12 @@ impl Summary {
         let largest_input = graph.inputs.iter().max_by_key(|input| input.rows);
         // A stream's rows are decoded anew in each iteration, which is far more work than a pass over prepared ones.
         let rows = graph.inputs.iter().map(|input| input.rows.saturating_mul(if input.is_stream { 8 } else { 1 }));
+        let unread = |(input, readable): (&Input, Columns)| {
+            let fields = input.schema.fields().iter().enumerate();
+            fields.filter(|(position, _)| !readable.contains(position)).map(|(_, field)| field.name().clone()).collect()
+        };
         Self {
+            unread_columns: graph.inputs.iter().zip(baton_optimizer::readable_columns(graph)).map(unread).collect(),
             name: graph.name.clone(),
             iterations: graph.iterations,
             rows: rows.fold(0, u64::saturating_add),

@@ -2,7 +2,6 @@
 
 use std::{
     io::{self, Read},
-    ops::Range,
     sync::{Arc, OnceLock},
 };
 
@@ -12,14 +11,15 @@ use parquet::{
     file::reader::{ChunkReader, Length},
 };
 
-use super::screen::{Header, Screen};
+use super::{
+    fetch::{Fetch, Fetched, Stream},
+    screen::{Header, Screen},
+};
 use crate::{InputError, error::Result, store::OpenFile};
 use parking_lot::Mutex;
 
-/// Column chunks that are larger together are read a page at a time.
-const PREFETCH_BYTES: u64 = 16 << 20;
 /// Enough for nearly every page header.
-const HEADER_BYTES: u64 = 4096;
+pub(super) const HEADER_BYTES: u64 = 4096;
 
 /// A file, with the column chunks that will be needed already in memory.
 #[derive(Clone)]
@@ -27,7 +27,8 @@ pub(super) struct Chunks(Arc<Shared>);
 
 struct Shared {
     file: Arc<OpenFile>,
-    fetched: Vec<(u64, Bytes)>,
+    fetched: Fetched,
+    streams: Mutex<Vec<Stream>>,
     /// The library turns errors into text, which would lose whether they are transient.
     failure: OnceLock<InputError>,
     /// `None` where any page may be decoded.
@@ -35,18 +36,11 @@ struct Shared {
 }
 
 impl Chunks {
-    pub fn fetch(file: Arc<OpenFile>, mut ranges: Vec<Range<u64>>, screen: Option<Screen>) -> Result<Self> {
-        ranges.sort_unstable_by_key(|range| range.start);
-        ranges.dedup_by(|next, last| {
-            let is_near = next.start <= last.end.saturating_add(file.gap_bytes());
-            last.end = if is_near { last.end.max(next.end) } else { last.end };
-            is_near
-        });
-        if ranges.iter().fold(0_u64, |sum, range| sum.saturating_add(range.end - range.start)) > PREFETCH_BYTES {
-            ranges.clear();
-        }
-        let fetched = ranges.iter().map(|range| range.start).zip(file.read_all(&ranges)?).collect();
-        Ok(Self(Arc::new(Shared { file, fetched, failure: OnceLock::new(), screen: screen.map(Mutex::new) })))
+    /// Waits for the chunks that are read whole.
+    pub fn new(file: Arc<OpenFile>, fetch: Fetch, screen: Option<Screen>) -> Result<Self> {
+        let (fetched, streams) = fetch.finish(&file)?;
+        let (streams, screen) = (Mutex::new(streams), screen.map(Mutex::new));
+        Ok(Self(Arc::new(Shared { file, fetched, streams, failure: OnceLock::new(), screen })))
     }
 
     /// Runs the library for one batch. Gives `None` if it came to a page that must be decoded in a sandbox.
@@ -68,7 +62,17 @@ impl Chunks {
     }
 
     fn read(&self, offset: u64, length: u64) -> io::Result<Bytes> {
-        self.0.file.read(offset, length).map_err(|error| io::Error::other(self.0.failure.get_or_init(|| error).clone()))
+        let (file, mut streams) = (&self.0.file, self.0.streams.lock());
+        let stream = streams.iter_mut().find(|stream| stream.range.contains(&offset));
+        let streamed = stream.and_then(|stream| stream.read(file, offset..offset.saturating_add(length)).transpose());
+        let bytes = streamed.unwrap_or_else(|| file.read(offset, length));
+        bytes.map_err(|error| io::Error::other(self.0.failure.get_or_init(|| error).clone()))
+    }
+
+    /// The next bytes of a page header.
+    fn read_header(&self, offset: u64) -> io::Result<Bytes> {
+        let end = self.0.streams.lock().iter().find(|it| it.range.contains(&offset)).map(|it| it.range.end);
+        self.read(offset, HEADER_BYTES.min(end.unwrap_or(self.len()).saturating_sub(offset)))
     }
 }
 
@@ -112,7 +116,7 @@ pub(super) struct Cursor {
 impl Read for Cursor {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.ahead.is_empty() {
-            self.ahead = self.chunks.read(self.next, HEADER_BYTES.min(self.chunks.len().saturating_sub(self.next)))?;
+            self.ahead = self.chunks.read_header(self.next)?;
             self.next += self.ahead.len() as u64;
         }
         if let (Some(offset), Some(screen)) = (self.unscreened.take(), &self.chunks.0.screen) {

@@ -23,6 +23,8 @@ pub(super) struct Footer {
     /// With the types that the Parquet library is asked for.
     pub decoded: Schema,
     pub rows: u64,
+    /// Its offset in the file.
+    pub start: u64,
 }
 
 impl Footer {
@@ -42,7 +44,8 @@ impl Footer {
             let most = MAX_FOOTER_BYTES >> 20;
             return Err(unfit(&format!("its footer is over {most} MiB; write it with fewer row groups")));
         }
-        let encoded = file.read((file.bytes - 8).wrapping_sub(length), length)?;
+        let start = (file.bytes - 8).wrapping_sub(length);
+        let encoded = file.read(start, length)?;
         check_schema(&encoded)
             .map_err(|cause| if cause == Unfit::Garbled { damaged(&cause) } else { unfit(&cause) })?;
         let options = ParquetMetaDataOptions::new()
@@ -71,7 +74,8 @@ impl Footer {
                 sum.checked_add(group.num_rows().try_into().ok().filter(|_| fits)?)
             });
             let rows = rows.filter(|&rows| Ok(rows) == whole.num_rows().try_into());
-            Ok(Self { rows: rows.ok_or_else(|| damaged(&"its counts of rows disagree"))?, schema, decoded, metadata })
+            let rows = rows.ok_or_else(|| damaged(&"its counts of rows disagree"))?;
+            Ok(Self { rows, schema, decoded, metadata, start })
         })
     }
 

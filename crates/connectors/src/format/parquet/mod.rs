@@ -2,17 +2,19 @@
 
 mod bounds;
 mod chunks;
+mod fetch;
 mod footer;
+mod omission;
 mod rows;
 mod screen;
 mod types;
 mod values;
 mod variety;
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use self::{footer::Footer, rows::Rows};
-use super::{Format, Opener, sandboxed, survey::FileSurvey, survey_each};
+use super::{Format, Opener, guarded, sandboxed, survey::FileSurvey, survey_each};
 use crate::{
     File,
     error::Result,
@@ -49,6 +51,14 @@ impl Format for Parquet {
 
     fn decode(&self, file: Arc<OpenFile>, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {
         Ok(Box::new(Rows::new(file, piece, wanted)?))
+    }
+
+    fn bulky_columns(&self, file: &OpenFile) -> Result<Vec<String>> {
+        guarded(&file.path, || Ok(omission::bulky_columns(&Footer::read(file)?, file.bytes)))
+    }
+
+    fn ranges_without(&self, file: &OpenFile, omitted: &[String]) -> Option<Vec<Range<u64>>> {
+        guarded(&file.path, || Ok(omission::ranges_without(&Footer::read(file)?, omitted))).ok()
     }
 
     /// `bounds` checks each footer and `screen` each page. A row group that fails the screen goes to a sandbox.

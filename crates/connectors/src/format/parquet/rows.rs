@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     chunks::Chunks,
+    fetch::Fetch,
     footer::Footer,
     screen::{self, Screen},
     values::convert,
@@ -36,6 +37,10 @@ use crate::{
     store::OpenFile,
 };
 
+/// Later row groups are requested from a bucket until this much is on its way or waiting. It is about what one thread
+/// decodes while a request is answered.
+const AHEAD_BYTES: u64 = 8 << 20;
+
 /// The rows of one piece.
 pub(super) struct Rows {
     file: Arc<OpenFile>,
@@ -46,6 +51,8 @@ pub(super) struct Rows {
     /// For each wanted column, its place in `decoded`.
     order: Vec<usize>,
     spans: VecDeque<Span>,
+    /// The spans that come before those, each with its reading unless it is for a sandbox.
+    next: VecDeque<(Span, Option<Reading>)>,
     current: Option<Current>,
 }
 
@@ -54,6 +61,13 @@ pub(super) struct Rows {
 pub(super) struct Span {
     group: usize,
     rows: Range<u64>,
+}
+
+/// How a span will be decoded in this process.
+struct Reading {
+    fields: Vec<FieldRef>,
+    screen: Option<Screen>,
+    fetch: Fetch,
 }
 
 enum Current {
@@ -68,8 +82,10 @@ enum Current {
 
 impl Rows {
     pub fn new(file: Arc<OpenFile>, piece: &Piece, wanted: Wanted) -> Result<Self> {
-        let rows = Self::without_spans(file, wanted)?;
-        Ok(Self { spans: spans(&rows.footer, piece), ..rows })
+        let mut rows = Self::without_spans(file, wanted)?;
+        rows.spans = spans(&rows.footer, piece);
+        guarded(&piece.file.path, || rows.fetch_ahead())?;
+        Ok(rows)
     }
 
     pub fn of_span(file: Arc<OpenFile>, mut span: Span, skip: u64, wanted: Wanted) -> Result<Self> {
@@ -88,7 +104,7 @@ impl Rows {
         decoded.sort_unstable();
         decoded.dedup();
         let order = wanted.columns.iter().map(|&column| decoded.partition_point(|&p| p < positions[column])).collect();
-        Ok(Self { file, footer, wanted, decoded, order, spans: VecDeque::new(), current: None })
+        Ok(Self { file, footer, wanted, decoded, order, spans: VecDeque::new(), next: VecDeque::new(), current: None })
     }
 
     fn advance(&mut self) -> Result<Option<RecordBatch>> {
@@ -125,17 +141,38 @@ impl Rows {
                 _ => {}
             }
             self.current = None;
-            let Some(span) = self.spans.pop_front() else { return Ok(None) };
-            self.current = Some(self.open(span)?);
+            self.fetch_ahead()?;
+            let Some((span, reading)) = self.next.pop_front() else { return Ok(None) };
+            self.fetch_ahead()?;
+            self.current = Some(match reading {
+                Some(reading) => self.open(span, reading)?,
+                None => self.in_sandbox(span),
+            });
         }
+    }
+
+    fn fetch_ahead(&mut self) -> Result<()> {
+        // Even a row group of few bytes takes a request.
+        const LEAST_BYTES: u64 = AHEAD_BYTES / 16;
+        let bytes = |(_, reading): &(Span, Option<Reading>)| match reading {
+            Some(reading) if self.file.is_remote() => reading.fetch.bytes().max(LEAST_BYTES),
+            _ => AHEAD_BYTES,
+        };
+        while self.next.iter().map(bytes).sum::<u64>() < AHEAD_BYTES
+            && let Some(span) = self.spans.pop_front()
+        {
+            let reading = self.begin(span.group)?;
+            self.next.push_back((span, reading));
+        }
+        Ok(())
     }
 
     fn in_sandbox(&self, span: Span) -> Current {
         Current::Sandboxed(Sandboxed::new(self.file.clone(), self.wanted.clone(), &span))
     }
 
-    fn open(&self, span: Span) -> Result<Current> {
-        let Span { group, rows } = span.clone();
+    /// Gives `None` for a row group that needs a sandbox.
+    fn begin(&self, group: usize) -> Result<Option<Reading>> {
         let metadata = &self.footer.metadata;
         let leaves = metadata.file_metadata().schema_descr();
         let mut fields: Vec<FieldRef> = self.footer.decoded.fields().to_vec();
@@ -157,9 +194,15 @@ impl Rows {
         }
         let screen = baton_sandbox::is_available().then(|| Screen::new(ranges.len(), dictionaries));
         if screen.is_some() && !is_plain {
-            return Ok(self.in_sandbox(span));
+            return Ok(None);
         }
-        let chunks = Chunks::fetch(self.file.clone(), ranges, screen)?;
+        Ok(Some(Reading { fields, screen, fetch: Fetch::start(&self.file, ranges)? }))
+    }
+
+    fn open(&self, span: Span, Reading { fields, screen, fetch }: Reading) -> Result<Current> {
+        let (Span { group, rows }, metadata) = (span.clone(), &self.footer.metadata);
+        let leaves = metadata.file_metadata().schema_descr();
+        let chunks = Chunks::new(self.file.clone(), fetch, screen)?;
         let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields)));
         let typed = ArrowReaderMetadata::try_new(metadata.clone(), options).map_err(|error| chunks.explain(error))?;
         let mut builder = ParquetRecordBatchReaderBuilder::new_with_metadata(chunks.clone(), typed)

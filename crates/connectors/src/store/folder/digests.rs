@@ -1,7 +1,8 @@
 //! The contents of a file in a folder, as a list of digests: one for each block, and one for the file's tail.
 //!
-//! Pinning reads the whole file to make the list. From then on a reader checks each block that it reads, and reads no
-//! others. The tail has its own digest so that a Parquet footer can be checked without a whole block.
+//! Pinning reads the file to make the list. From then on a reader checks each block that it reads, and reads no others.
+//! The tail has its own digest so that a Parquet footer can be checked without a whole block. Blocks that the run will
+//! never read may be left out, and then no contents match them.
 
 use std::{fs, ops::Range, os::unix::fs::FileExt, path::Path};
 
@@ -16,7 +17,7 @@ use crate::{
     file::{Revision, Stamp},
     parallel,
     root::inside,
-    store::TAIL_BYTES,
+    store::{Coverage, TAIL_BYTES},
 };
 
 /// A reader reads whole blocks, so small ones waste less. But the digests are part of the submission, in the catalog.
@@ -25,7 +26,11 @@ const BLOCK_BYTES: Range<u64> = 64 << 10..4 << 20;
 const MOST_BLOCKS: u64 = 1 << 19;
 /// What one thread digests at a time. It is a multiple of every block size.
 const SEGMENT_BYTES: u64 = 4 << 20;
+/// Starting a thread and its helper costs about as much as one group.
+const GROUPS_PER_THREAD: usize = 2;
 const DIGEST_BYTES: usize = 8;
+/// Stands in the list for a block that was left out.
+const OMITTED: [u8; DIGEST_BYTES] = [0; DIGEST_BYTES];
 
 /// See the module.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -46,8 +51,16 @@ impl Digests {
 
     /// Whether these are the bytes of the block that begins at `offset`.
     pub fn has_block(&self, offset: u64, block: &[u8]) -> bool {
-        let place = (offset / self.block_bytes()) as usize * DIGEST_BYTES;
-        self.list.get(place..place + DIGEST_BYTES) == Some(&digest_of(block)[..])
+        self.of_block(offset) == Some(&digest_of(block))
+    }
+
+    /// Whether the block that begins at `offset` was left out.
+    pub fn omits_block(&self, offset: u64) -> bool {
+        self.of_block(offset) == Some(&OMITTED)
+    }
+
+    fn of_block(&self, offset: u64) -> Option<&[u8; DIGEST_BYTES]> {
+        self.list.as_chunks().0.get((offset / self.block_bytes()) as usize)
     }
 
     pub fn has_tail(&self, tail: &[u8]) -> bool {
@@ -55,8 +68,9 @@ impl Digests {
     }
 }
 
+/// It is never [`OMITTED`].
 fn digest_of(bytes: &[u8]) -> [u8; DIGEST_BYTES] {
-    xxh3_64(bytes).to_le_bytes()
+    xxh3_64(bytes).max(1).to_le_bytes()
 }
 
 /// The size of the blocks for an input with these files.
@@ -65,60 +79,82 @@ pub fn block_bytes(files: &[File]) -> u64 {
     (bytes / MOST_BLOCKS).next_power_of_two().clamp(BLOCK_BYTES.start, BLOCK_BYTES.end)
 }
 
+/// A part of a file that one thread digests.
+#[derive(Clone)]
+struct Segment {
+    file: File,
+    start: u64,
+    /// For each of its blocks, whether that is to be pinned.
+    is_covered: Vec<bool>,
+}
+
 /// See [`crate::digest`].
-pub(super) fn digest(root: &Path, files: &[File], block_bytes: u64) -> Result<Vec<File>> {
+pub(super) fn digest(root: &Path, files: &[(File, Coverage)], block_bytes: u64) -> Result<Vec<File>> {
     let block_bytes = block_bytes.clamp(BLOCK_BYTES.start, BLOCK_BYTES.end).next_power_of_two();
-    let segments_of = |file: &File| file.bytes.div_ceil(SEGMENT_BYTES).max(1);
-    let segments = files.iter().flat_map(|file| (0..segments_of(file)).map(move |at| (file, at * SEGMENT_BYTES)));
-    let of_group = |group: &Vec<(&File, u64)>| {
-        let own = Vec::from_iter(group.iter().map(|&(file, start)| (file.clone(), start)));
-        mount::call(root, &group[0].0.path, 0, move |root, _| {
-            let of_segment = |(file, start): (File, u64)| {
-                let (path, bytes) = (file.path.clone(), file.bytes.min(SEGMENT_BYTES));
-                mount::call(root, &path, bytes, move |root, _| digest_segment(root, &file, start, block_bytes))
+    let segments = Vec::from_iter(files.iter().map(|(file, coverage)| segments(file, coverage, block_bytes)));
+    let counts = Vec::from_iter(segments.iter().map(Vec::len));
+    let of_group = |group: &Vec<Segment>| {
+        let own = group.clone();
+        mount::call(root, &group[0].file.path, 0, move |root, _| {
+            let of_segment = |segment: Segment| {
+                let (path, bytes) = (segment.file.path.clone(), segment.file.bytes.min(SEGMENT_BYTES));
+                mount::call(root, &path, bytes, move |root, _| digest_segment(root, &segment, block_bytes))
             };
             own.into_iter().map(of_segment).collect::<Result<Vec<_>>>()
         })
     };
-    let lists = parallel::map(&in_groups(segments), 1, of_group).into_iter().collect::<Result<Vec<_>>>()?;
+    let groups = in_groups(segments.into_iter().flatten(), block_bytes);
+    let lists = parallel::map(&groups, GROUPS_PER_THREAD, of_group).into_iter().collect::<Result<Vec<_>>>()?;
     let mut lists = lists.into_iter().flatten();
-    let pinned = |file: &File| {
-        let list = lists.by_ref().take(segments_of(file) as usize).collect::<Vec<_>>().concat().into();
+    let pinned = |((file, _), count): (&(File, Coverage), usize)| {
+        let list = lists.by_ref().take(count).collect::<Vec<_>>().concat().into();
         File { revision: Revision::Contents(Digests { block_bytes, list }), ..file.clone() }
     };
-    Ok(files.iter().map(pinned).collect())
+    Ok(files.iter().zip(counts).map(pinned).collect())
 }
 
-/// Puts the segments of small files together, so that each group is worth waking a thread for.
-fn in_groups<'a>(segments: impl Iterator<Item = (&'a File, u64)>) -> Vec<Vec<(&'a File, u64)>> {
+/// There is at least one. The first block is always covered, as a [`crate::Probe`] may look at it.
+fn segments(file: &File, coverage: &Coverage, block_bytes: u64) -> Vec<Segment> {
+    let blocks = file.bytes.div_ceil(block_bytes) as usize;
+    let mut is_covered = vec![coverage.is_none(); blocks];
+    for range in coverage.iter().flatten().chain([&(0..1)]) {
+        let end = (range.end.div_ceil(block_bytes) as usize).min(blocks);
+        is_covered[((range.start / block_bytes) as usize).min(end)..end].fill(true);
+    }
+    let mut parts = is_covered.chunks((SEGMENT_BYTES / block_bytes) as usize);
+    let segment = |start| Segment { file: file.clone(), start, is_covered: parts.next().unwrap_or_default().into() };
+    (0..file.bytes.max(1)).step_by(SEGMENT_BYTES as usize).map(segment).collect()
+}
+
+/// Puts segments with few bytes together, so that each group is worth waking a thread for.
+fn in_groups(segments: impl Iterator<Item = Segment>, block_bytes: u64) -> Vec<Vec<Segment>> {
     let (mut groups, mut bytes) = (Vec::<Vec<_>>::new(), 0);
-    for (file, start) in segments {
-        match groups.last_mut() {
-            Some(group) if bytes < SEGMENT_BYTES && group.len() < FILES_PER_CALL => group.push((file, start)),
-            _ => {
-                groups.push(vec![(file, start)]);
-                bytes = 0;
-            }
+    for segment in segments {
+        if bytes >= SEGMENT_BYTES || groups.last().is_none_or(|group| group.len() == FILES_PER_CALL) {
+            groups.push(Vec::new());
+            bytes = 0;
         }
-        bytes += SEGMENT_BYTES.min(file.bytes - start);
+        bytes += segment.file.bytes.min(block_bytes * segment.is_covered.iter().filter(|&&it| it).count() as u64);
+        groups.last_mut().expect("there is one now").push(segment);
     }
     groups
 }
 
 /// The digests of the blocks in one segment, followed by the tail's if that is the file's last segment.
-fn digest_segment(root: &Path, file: &File, start: u64, block_bytes: u64) -> Result<Vec<u8>> {
+fn digest_segment(root: &Path, Segment { file, start, is_covered }: &Segment, block_bytes: u64) -> Result<Vec<u8>> {
     let io = |error| InputError::io(&file.path, error);
     let handle = confine::with(root.join(inside(&file.path)?), fs::File::open).map_err(io)?;
     let end = file.bytes.min(start + SEGMENT_BYTES);
-    let blocks = (start..end).step_by(block_bytes as usize).map(|offset| offset..end.min(offset + block_bytes));
-    let tail = (end == file.bytes).then(|| end.saturating_sub(TAIL_BYTES)..end);
-    let (mut buffer, mut list) = (vec![0; block_bytes.min(file.bytes) as usize], Vec::new());
-    let read = blocks.chain(tail).try_for_each(|range| {
+    let blocks = (*start..end).step_by(block_bytes as usize).map(|offset| offset..end.min(offset + block_bytes));
+    let tail = (end == file.bytes).then(|| (end.saturating_sub(TAIL_BYTES)..end, &true));
+    let mut buffer = vec![0; block_bytes.min(file.bytes) as usize];
+    let digest = |(range, &is_covered): (Range<u64>, &bool)| {
         let block = &mut buffer[..(range.end - range.start) as usize];
-        handle.read_exact_at(block, range.start).map(|()| list.extend(digest_of(block)))
-    });
+        if is_covered { handle.read_exact_at(block, range.start).map(|()| digest_of(block)) } else { Ok(OMITTED) }
+    };
+    let list = blocks.zip(is_covered).chain(tail).map(digest).collect::<Result<Vec<_>, _>>();
     if file.revision != Revision::Listed(Stamp::of(&handle.metadata().map_err(io)?)) {
         return Err(InputError::unsettled(&file.path, "it is being written"));
     }
-    read.map(|()| list).map_err(io)
+    list.map(Vec::into_flattened).map_err(io)
 }

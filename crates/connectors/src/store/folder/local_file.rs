@@ -71,6 +71,9 @@ impl LocalFile {
         let bytes = self.read_unchecked(start..range.end.next_multiple_of(size).min(self.bytes))?;
         let mut blocks = (start..).step_by(size as usize).zip(bytes.chunks(size as usize));
         match blocks.find(|(offset, block)| !self.digests.has_block(*offset, block)) {
+            Some((offset, _)) if self.digests.omits_block(offset) => {
+                Err(InputError::damaged(&self.path, "it refers to bytes of a column that was left out of the run"))
+            }
             Some((offset, _)) => Err(self.differs(offset)),
             None => Ok((start, bytes)),
         }

@@ -2,6 +2,7 @@
 
 mod digest_cache;
 mod digests;
+mod listed_file;
 mod local_file;
 mod mount;
 
@@ -17,7 +18,7 @@ use bytes::Bytes;
 pub(crate) use self::digests::Digests;
 use self::local_file::LocalFile;
 pub use self::{digest_cache::DigestCache, digests::block_bytes, mount::watch_mounts};
-use super::{Entry, Found, Handle, Stat, Store};
+use super::{Coverage, Entry, Found, Handle, OpenFile, Stat, Store};
 use crate::{
     File, InputError, confine,
     error::Result,
@@ -80,8 +81,12 @@ impl Store for Folder {
         }
     }
 
-    fn digest(&self, files: &[File], block_bytes: u64) -> Result<Vec<File>> {
+    fn digest(&self, files: &[(File, Coverage)], block_bytes: u64) -> Result<Vec<File>> {
         digests::digest(&self.0, files, block_bytes)
+    }
+
+    fn open_listed(&self, file: &File) -> Option<OpenFile> {
+        listed_file::open(&self.0, file).ok()
     }
 
     fn open(&self, file: &File, tail: Range<u64>) -> Result<(Box<dyn Handle>, Bytes)> {

@@ -121,11 +121,12 @@ pub(crate) fn read(
     offset: u64,
     bytes: usize,
 ) -> Result<Option<Vec<u8>>> {
-    let mut buffer = vec![0; bytes];
-    let done = read_cached(file, &mut buffer, offset);
+    let mut buffer = read_cached(file, bytes, offset);
+    let done = buffer.len();
     if done == bytes {
         return Ok(Some(buffer));
     }
+    buffer.resize(bytes, 0);
     let file = file.clone();
     call(root, path, bytes as u64, move |_, path| match file.read_exact_at(&mut buffer[done..], offset + done as u64) {
         Ok(()) => Ok(Some(buffer)),
@@ -136,16 +137,21 @@ pub(crate) fn read(
 
 /// Reads as much as the system can give without waiting, which needs no helper.
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
-fn read_cached(file: &fs::File, buffer: &mut [u8], offset: u64) -> usize {
+fn read_cached(file: &fs::File, bytes: usize, offset: u64) -> Vec<u8> {
     use std::os::fd::AsRawFd;
-    let into = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
-    // SAFETY: the descriptor is open, and `into` describes the buffer.
-    unsafe { libc::preadv2(file.as_raw_fd(), &into, 1, offset as libc::off_t, libc::RWF_NOWAIT) }.max(0) as usize
+    let mut buffer = Vec::<u8>::with_capacity(bytes);
+    let into = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: bytes };
+    // SAFETY: the descriptor is open, `into` describes the buffer's room, and the call has filled as much as it says.
+    unsafe {
+        let read = libc::preadv2(file.as_raw_fd(), &into, 1, offset as libc::off_t, libc::RWF_NOWAIT);
+        buffer.set_len(read.max(0) as usize);
+    }
+    buffer
 }
 
 #[cfg(not(all(target_os = "linux", target_env = "gnu")))]
-fn read_cached(_: &fs::File, _: &mut [u8], _: u64) -> usize {
-    0
+fn read_cached(_: &fs::File, _: usize, _: u64) -> Vec<u8> {
+    Vec::new()
 }
 
 fn start_helper() -> io::Result<Helper> {

@@ -1,6 +1,9 @@
 //! The HTTP client under `object_store`. Its own would bring a second `reqwest`, and a second library for TLS.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -13,6 +16,23 @@ use reqwest::{Certificate, Client, redirect::Policy};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// For each byte, and not for the whole answer, so that a slow link is no failure.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
+
+static REQUESTS: AtomicU64 = AtomicU64::new(0);
+static FETCHED_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// What this process has asked of object stores since it started.
+#[derive(Clone, Copy, Debug)]
+pub struct S3Traffic {
+    /// Every attempt counts.
+    pub requests: u64,
+    /// In the bodies of the answers that have arrived whole.
+    pub fetched_bytes: u64,
+}
+
+/// See [`S3Traffic`].
+pub fn s3_traffic() -> S3Traffic {
+    S3Traffic { requests: REQUESTS.load(Relaxed), fetched_bytes: FETCHED_BYTES.load(Relaxed) }
+}
 
 #[derive(Debug)]
 pub(super) struct Connector;
@@ -47,9 +67,11 @@ impl HttpService for Service {
         let (parts, body) = request.into_parts();
         let request = self.0.request(parts.method, parts.uri.to_string()).headers(parts.headers);
         let request = request.body(body.as_bytes().cloned().unwrap_or_default());
+        REQUESTS.fetch_add(1, Relaxed);
         let answer = request.send().await.map_err(failure)?;
         let (status, headers) = (answer.status(), answer.headers().clone());
         let body = answer.bytes().await.map_err(failure)?;
+        FETCHED_BYTES.fetch_add(body.len() as u64, Relaxed);
         let mut response = HttpResponse::new(if status.is_success() { body } else { code_of(&body) }.into());
         (*response.status_mut(), *response.headers_mut()) = (status, headers);
         Ok(response)

@@ -4,13 +4,9 @@
 
 mod http;
 mod object;
+mod pending;
 
-use std::{
-    collections::BTreeMap,
-    ops::Range,
-    sync::{Arc, LazyLock, mpsc},
-    time::Duration,
-};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -20,10 +16,11 @@ use object_store::{
     path::Path,
 };
 use parking_lot::Mutex;
-use tokio::runtime::{Builder, Runtime};
 
-use self::object::Object;
-use super::{Entry, Found, Handle, REQUESTS_AT_ONCE, Stat, Store};
+pub use self::http::{S3Traffic, s3_traffic};
+pub(crate) use self::pending::Pending;
+use self::{object::Object, pending::wait};
+use super::{Coverage, Entry, Found, Handle, REQUESTS_AT_ONCE, Stat, Store};
 use crate::{File, InputError, error::Result, file::Revision, source::join};
 
 /// A compute thread waits meanwhile. After this the epoch ends, which frees it and shows the cause in the run's status.
@@ -40,6 +37,8 @@ const MAX_BUCKETS: usize = 64;
 pub(crate) struct Prefix {
     bucket: String,
     prefix: String,
+    /// What the latest listing said of its objects.
+    listed: Mutex<BTreeMap<Path, ObjectMeta>>,
 }
 
 impl Prefix {
@@ -50,7 +49,7 @@ impl Prefix {
         let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
         let is_bucket = bucket.starts_with(char::is_alphanumeric) && bucket.bytes().all(is_plain);
         let prefix = Path::parse(prefix).ok().filter(|_| is_bucket)?;
-        Some(Self { bucket: bucket.into(), prefix: prefix.into() })
+        Some(Self { bucket: bucket.into(), prefix: prefix.into(), listed: Mutex::default() })
     }
 }
 
@@ -71,8 +70,9 @@ impl Store for Prefix {
             }
             error => request_error(path, &error),
         })?;
-        let files = listing.objects.into_iter().map(|object| (object.location, false));
+        let files = listing.objects.iter().map(|object| (object.location.clone(), false));
         let keys = Vec::from_iter(files.chain(listing.common_prefixes.into_iter().map(|prefix| (prefix, true))));
+        *self.listed.lock() = listing.objects.into_iter().map(|object| (object.location.clone(), object)).collect();
         if keys.is_empty() {
             let missing =
                 || InputError::missing(path, format!("does not exist in s3://{}/{}", self.bucket, self.prefix));
@@ -103,8 +103,11 @@ impl Store for Prefix {
         Ok(self.head(path)?.is_some())
     }
 
-    /// A listing has no versions, so each object is asked for its own.
+    /// A listing has no versions, so in a bucket that keeps them each object is asked for its own.
     fn stat(&self, _: &str, files: &[String]) -> Result<Vec<Stat>> {
+        if let Some(stats) = self.stats_from_listing(files)? {
+            return Ok(stats);
+        }
         let mut requests = Vec::new();
         for path in files {
             let (store, key, path) = (self.store()?, self.key(path)?, path.clone());
@@ -119,8 +122,8 @@ impl Store for Prefix {
         wait(futures::stream::iter(requests).buffered(REQUESTS_AT_ONCE).try_collect())
     }
 
-    fn digest(&self, files: &[File], _: u64) -> Result<Vec<File>> {
-        Ok(files.into())
+    fn digest(&self, files: &[(File, Coverage)], _: u64) -> Result<Vec<File>> {
+        Ok(files.iter().map(|(file, _)| file.clone()).collect())
     }
 
     fn open(&self, file: &File, tail: Range<u64>) -> Result<(Box<dyn Handle>, Bytes)> {
@@ -131,6 +134,17 @@ impl Store for Prefix {
 }
 
 impl Prefix {
+    /// What the listing says, if there are many files and the first shows that asking for each would add nothing.
+    fn stats_from_listing(&self, files: &[String]) -> Result<Option<Vec<Stat>>> {
+        let mut listed = std::mem::take(&mut *self.listed.lock());
+        let objects = files.iter().map(|path| listed.remove(&self.key(path).ok()?)).collect::<Option<Vec<_>>>();
+        let Some(objects) = objects.filter(|objects| objects.len() > REQUESTS_AT_ONCE) else { return Ok(None) };
+        if !self.head(&files[0])?.is_some_and(|first| first.version.is_none() && first.e_tag == objects[0].e_tag) {
+            return Ok(None);
+        }
+        Ok(files.iter().zip(objects).map(|(path, object)| stat(path, object).ok()).collect())
+    }
+
     fn head(&self, path: &str) -> Result<Option<ObjectMeta>> {
         let (store, key) = (self.store()?, self.key(path)?);
         match wait(async move { store.head(&key).await }) {
@@ -178,16 +192,4 @@ fn request_error(path: &str, error: &Error) -> InputError {
         return InputError::denied(path, cause);
     }
     InputError::Io { path: path.into(), cause: format!("the object store: {cause}"), transient: true }
-}
-
-/// Blocks this thread while a request runs on threads of their own, which a process without S3 never starts.
-fn wait<T: Send + 'static>(request: impl Future<Output = T> + Send + 'static) -> T {
-    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-        let threads = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(4).min(4);
-        let runtime = Builder::new_multi_thread().worker_threads(threads).thread_name("baton-s3").enable_all().build();
-        runtime.expect("the system has a thread to spare")
-    });
-    let (answer, answered) = mpsc::sync_channel(1);
-    RUNTIME.spawn(async move { drop(answer.send(request.await)) });
-    answered.recv().expect("a request does not panic")
 }

@@ -6,22 +6,16 @@
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
 use object_store::{Error, GetOptions, ObjectStore, aws::AmazonS3, path::Path};
 use parking_lot::Mutex;
 
-use super::{request_error, wait};
-use crate::{
-    File, InputError,
-    error::Result,
-    file::Revision,
-    store::{Handle, REQUESTS_AT_ONCE},
-};
+use super::{Pending, request_error, wait};
+use crate::{File, InputError, error::Result, file::Revision, store::Handle};
 
 /// A read that goes on from an earlier one fetches this many times as much as that did.
 const GROWTH: u64 = 8;
 const MAX_WINDOW_BYTES: u64 = 4 << 20;
-/// A large row group is read a page at a time, at one place for each column.
+/// A sandbox reads a large row group a page at a time, at one place for each column.
 const MAX_WINDOWS: usize = 16;
 
 pub(crate) struct Object {
@@ -68,9 +62,17 @@ impl Handle for Object {
         Ok(bytes.slice((range.start - start) as usize..(range.end - start) as usize))
     }
 
-    fn read_all(&self, ranges: &[Range<u64>]) -> Option<Result<Vec<Bytes>>> {
-        let requests = Vec::from_iter(ranges.iter().map(|range| self.pin.clone().get(range.clone())));
-        Some(wait(futures::stream::iter(requests).buffered(REQUESTS_AT_ONCE).try_collect()))
+    fn is_remote(&self) -> bool {
+        true
+    }
+
+    fn request(&self, range: Range<u64>) -> Option<Pending> {
+        Some(Pending::start(self.pin.clone().get(range)))
+    }
+
+    /// Requests overlap, so one more costs little time.
+    fn gap_bytes(&self) -> u64 {
+        32 << 10
     }
 }
 

@@ -1,0 +1,60 @@
+//! Pins a submission's inputs, without reading bulky columns that its workflow cannot read.
+//!
+//! Only the dry run can tell which columns those are, and it needs the inputs' schemas. So the first pin leaves out the
+//! bulky columns that the workflow's text does not mention. If one may be read all the same, by way of a `*`, that input
+//! is pinned again. Both happen before the submission is accepted.
+
+use baton_connectors::{InputError, Snapshot};
+use baton_inputs::{DataRoot, pin_input};
+use baton_protocol::view::Refusal;
+use baton_sql::InputPath;
+use futures::future::join_all;
+
+use crate::{Definition, PinnedInput, Summary};
+
+const INPUTS_AT_ONCE: usize = 8;
+
+/// Each input's pin, and the columns that this has left out.
+pub(crate) async fn pin_likely_columns(
+    root: DataRoot<'_>,
+    paths: &[InputPath],
+    workflow: &str,
+) -> (Vec<Result<Snapshot, InputError>>, Vec<Vec<String>>) {
+    let text = workflow.to_lowercase();
+    let is_mentioned = |column: &str| text.contains(&column.to_lowercase());
+    let mut pins = Vec::new();
+    for paths in paths.chunks(INPUTS_AT_ONCE) {
+        pins.extend(join_all(Vec::from_iter(paths.iter().map(|it| pin_input(root, &it.path, is_mentioned)))).await);
+    }
+    let apart = |pin| match pin {
+        Ok((snapshot, omitted)) => (Ok(snapshot), omitted),
+        Err(error) => (Err(error), Vec::new()),
+    };
+    pins.into_iter().map(apart).unzip()
+}
+
+/// Makes sure that all columns that the run may read are pinned, and notes which its streams' batches can do without.
+pub(crate) async fn pin_the_rest(
+    root: DataRoot<'_>,
+    definition: &mut Definition,
+    inputs: &mut [PinnedInput],
+    omitted: &[Vec<String>],
+    summary: &Summary,
+) -> Result<(), Refusal> {
+    for (position, (input, checked)) in inputs.iter_mut().zip(&mut definition.inputs).enumerate() {
+        let unread = &summary.unread_columns[position];
+        input.scope.omitted = unread.clone();
+        if omitted[position].iter().all(|column| unread.contains(column)) {
+            continue;
+        }
+        let pinned = pin_input(root, &input.scope.path, |_| true).await;
+        let (mut whole, _) = pinned.map_err(|error| Refusal::Unavailable(error.to_string()))?;
+        input.files = std::mem::take(&mut whole.files);
+        checked.fingerprint = whole.fingerprint;
+        // The dry run vouches only for plans that are made from the same facts.
+        if whole != *checked {
+            return Err(Refusal::Unavailable(format!("{} changed while it was being pinned", input.scope.path)));
+        }
+    }
+    Ok(())
+}
