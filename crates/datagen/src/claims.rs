@@ -9,7 +9,8 @@ use arrow::{
 
 use crate::{
     DAYS, Spec, Table,
-    draw::{Draw, exp2, log2, scale},
+    draw::{Draw, exp2, exponential, log2, scale, whole},
+    loops::{map, zip},
     tables::{crooked, ints, longs, tenure, words},
 };
 
@@ -41,25 +42,26 @@ impl<'a> Claims<'a> {
     }
 
     pub fn column(&self, name: &str) -> ArrayRef {
-        let ids = self.ids.iter().copied();
         match name {
-            "claim_id" => longs(ids),
-            "policy_id" => longs(self.policies().iter().copied()),
-            "provider_id" => longs(self.providers().iter().copied()),
-            "day" => ints(ids.map(day(self.spec.seed))),
+            "claim_id" => longs(self.ids, |id| id),
+            "policy_id" => longs(self.policies(), |policy| policy),
+            "provider_id" => longs(self.providers(), |provider| provider),
+            "day" => ints(self.ids, day(self.spec.seed)),
             "region" => {
                 let draw = self.draw(15);
-                ints(self.policies().iter().map(|&policy| draw.unit(policy)).map(|u| scale(64, u * u)))
+                ints(self.policies(), move |policy| scale(64, draw.unit(policy) * draw.unit(policy)))
             }
-            "claim_type" => words(&CLAIM_TYPES, self.units(6).map(|u| scale(8, u * u.sqrt()))),
-            "amount_cents" => longs(self.tails(7, 90_000.0, 330_000.0).map(|cents| 2000 + cents)),
-            "report_delay_days" => ints(self.tails(8, 9.0, 28.0)),
-            "line_items" => ints(self.tails(9, 3.0, 7.0).map(|more| 1 + more)),
+            "claim_type" => words(&CLAIM_TYPES, &self.units(6), |u| scale(8, u * u.sqrt())),
+            "amount_cents" => longs(&self.tails(7, 90_000.0, 330_000.0), |cents| 2000 + cents),
+            "report_delay_days" => ints(&self.tails(8, 9.0, 28.0), |days| days),
+            "line_items" => ints(&self.tails(9, 3.0, 7.0), |more| 1 + more),
             "diagnosis_code" => self.diagnosis_codes(),
-            "channel" => words(&CHANNELS, self.units(32).map(|u| scale(4, u))),
+            "channel" => words(&CHANNELS, &self.units(32), |u| scale(4, u)),
             "confirmed_fraud" => {
-                let audited: NullBuffer = self.units(33).map(|u| u < 0.05).collect();
-                Arc::new(BooleanArray::new(&BooleanBuffer::from(self.fraud()) & audited.inner(), Some(audited)))
+                let (units, fraud) = (self.units(33), self.fraud());
+                let audited = BooleanBuffer::collect_bool(units.len(), |row| units[row] < 0.05);
+                let fraud = BooleanBuffer::collect_bool(fraud.len(), |row| fraud[row]);
+                Arc::new(BooleanArray::new(&fraud & &audited, Some(NullBuffer::new(audited))))
             }
             "notes" => self.notes(),
             _ => unreachable!("claims have no column {name}"),
@@ -70,43 +72,49 @@ impl<'a> Claims<'a> {
         let count = Table::Policies.row_count(self.spec);
         self.policies.get_or_init(|| {
             // In two passes, because short loops let the processor work on several rows at once.
-            let logarithms: Vec<f64> = self.units(1).map(log2).collect();
-            logarithms.into_iter().map(|logarithm| scale(count, exp2(1.3 * logarithm))).collect()
+            map(&map(&self.units(1), log2), move |logarithm| scale(count, exp2(1.3 * logarithm)))
         })
     }
 
     /// Half of the claims go to a provider drawn by Zipf's law, half to one of three that are near the policy's holder.
     fn providers(&self) -> &[i64] {
-        let count = Table::Providers.row_count(self.spec);
-        let doublings = log2(count as f64 + 1.0);
-        let [way, which, place] = [2, 3, 14].map(|salt| self.draw(salt));
-        let provider = |(&id, &policy): (&i64, &i64)| {
-            let by_fame = (exp2(doublings * which.unit(id)) as i64 - 1).clamp(0, count as i64 - 1);
-            let near = place.below(count, policy) + which.below(3, id);
-            let near = if near < count as i64 { near } else { near - count as i64 };
-            std::hint::select_unpredictable(way.bits(id) >> 63 == 0, by_fame, near)
-        };
-        self.providers.get_or_init(|| self.ids.iter().zip(self.policies()).map(provider).collect())
+        self.providers.get_or_init(|| {
+            let count = u32::try_from(Table::Providers.row_count(self.spec)).expect("claims have a limit");
+            let (doublings, last) = (log2(f64::from(count) + 1.0), i64::from(count) - 1);
+            let [way, which, place] = [2, 3, 14].map(|salt| self.draw(salt));
+            let by_fame = map(&self.units(3), move |u| (whole(exp2(doublings * u)) - 1).max(0).min(last));
+            // It is negative for a claim that goes by fame.
+            let near = zip(self.ids, self.policies(), move |id, policy| {
+                let near = place.below(count, policy) + which.below(3, id);
+                (if near <= last { near } else { near - last - 1 }) | !(way.bits(id) as i64 >> 63)
+            });
+            zip(&by_fame, &near, |by_fame, near| if near < 0 { by_fame } else { near })
+        })
     }
 
     /// The truth, which `confirmed_fraud` shows for audited claims only.
     fn fraud(&self) -> &[bool] {
-        let (crooked, tenure) = (crooked(self.spec.seed), tenure(self.spec.seed));
-        let is_fraud = |((u, &provider), &policy): ((f64, &i64), &i64)| {
-            let chance = if crooked(provider) { 0.258 } else { 0.008 };
-            u < chance + 0.03 && (u < chance || tenure(policy) < 120)
-        };
-        self.fraud.get_or_init(|| self.units(4).zip(self.providers()).zip(self.policies()).map(is_fraud).collect())
+        self.fraud.get_or_init(|| {
+            let (crooked, tenure, units) = (crooked(self.spec.seed), tenure(self.spec.seed), self.units(4));
+            let chances = map(self.providers(), move |provider| if crooked(provider) { 0.258 } else { 0.008 });
+            let mut fraud = zip(&units, &chances, |u, chance| u < chance + 0.03);
+            for (row, (is_fraud, &policy)) in fraud.iter_mut().zip(self.policies()).enumerate() {
+                if *is_fraud {
+                    *is_fraud = units[row] < chances[row] || tenure(policy) < 120;
+                }
+            }
+            fraud
+        })
     }
 
     fn diagnosis_codes(&self) -> ArrayRef {
-        let codes = self.units(30).zip(self.units(31)).flat_map(|(letter, u)| {
-            let number = scale(1000, u * u * u);
-            let digit = |place: i64| b'0' + (number / place % 10) as u8;
+        let codes = zip(&self.units(30), &self.units(31), |letter, u| {
+            let number = scale(1000, u * u * u) as u16;
+            let digit = |place: u16| b'0' + (number / place % 10) as u8;
             [b'A' + scale(26, letter) as u8, digit(100), digit(10), digit(1)]
         });
         let offsets = OffsetBuffer::from_repeated_length(4, self.ids.len());
-        Arc::new(StringArray::new(offsets, codes.collect::<Vec<u8>>().into(), None))
+        Arc::new(StringArray::new(offsets, codes.into_flattened().into(), None))
     }
 
     fn notes(&self) -> ArrayRef {
@@ -121,15 +129,14 @@ impl<'a> Claims<'a> {
         Arc::new(notes.finish())
     }
 
-    fn tails(&self, salt: u64, honest_mean: f64, fraud_mean: f64) -> impl Iterator<Item = i64> {
-        let draw = self.draw(salt);
-        let means = self.fraud().iter().map(move |&fraud| if fraud { fraud_mean } else { honest_mean });
-        self.ids.iter().zip(means).map(move |(&id, mean)| draw.tail(mean, id))
+    fn tails(&self, salt: u64, honest_mean: f64, fraud_mean: f64) -> Vec<i64> {
+        let means = move |is_fraud| if is_fraud { fraud_mean } else { honest_mean };
+        zip(&self.units(salt), self.fraud(), move |u, is_fraud| exponential(means(is_fraud), u))
     }
 
-    fn units(&self, salt: u64) -> impl Iterator<Item = f64> {
+    fn units(&self, salt: u64) -> Vec<f64> {
         let draw = self.draw(salt);
-        self.ids.iter().map(move |&id| draw.unit(id))
+        map(self.ids, move |id| draw.unit(id))
     }
 
     fn draw(&self, salt: u64) -> Draw {
@@ -140,5 +147,5 @@ impl<'a> Claims<'a> {
 /// The day of a claim.
 pub(crate) fn day(seed: u64) -> impl Fn(i64) -> i64 {
     let draw = Draw::new(seed, 5);
-    move |claim| 1 + draw.below(DAYS, claim)
+    move |claim| 1 + draw.below(DAYS as u32, claim)
 }

@@ -16,31 +16,53 @@ impl Draw {
     }
 
     /// 64 random bits: SplitMix64, at position `id`.
+    #[inline(always)]
     pub fn bits(self, id: i64) -> u64 {
         mix((id as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15).wrapping_add(self.0))
     }
 
     /// Uniform between 0 and 1, and never either.
+    #[inline(always)]
     pub fn unit(self, id: i64) -> f64 {
         ((self.bits(id) >> 11) as i64 | 1) as f64 / (1_u64 << 53) as f64
     }
 
     /// Uniform in `0..count`.
-    pub fn below(self, count: u64, id: i64) -> i64 {
-        ((u128::from(self.bits(id)) * u128::from(count)) >> 64) as i64
+    #[inline(always)]
+    pub fn below(self, count: u32, id: i64) -> i64 {
+        // The high word of a product, from the two halves that vector instructions can multiply.
+        let (bits, count) = (self.bits(id), u64::from(count));
+        (((bits >> 32) * count + (((bits & 0xFFFF_FFFF) * count) >> 32)) >> 32) as i64
     }
 
     /// Exponentially distributed, rounded down.
+    #[inline(always)]
     pub fn tail(self, mean: f64, id: i64) -> i64 {
-        (-mean * LN_2 * log2(self.unit(id))) as i64
+        exponential(mean, self.unit(id))
     }
 }
 
-/// The place of `fraction` in `0..count`.
-pub(crate) fn scale(count: u64, fraction: f64) -> i64 {
-    ((count as f64 * fraction) as i64).min(count as i64 - 1)
+/// See [`Draw::tail`], for a number that [`Draw::unit`] has given.
+#[inline(always)]
+pub(crate) fn exponential(mean: f64, unit: f64) -> i64 {
+    whole(-mean * LN_2 * log2(unit))
 }
 
+/// The place of `fraction` in `0..count`.
+#[inline(always)]
+pub(crate) fn scale(count: u64, fraction: f64) -> i64 {
+    whole(count as f64 * fraction).min(count as i64 - 1)
+}
+
+/// `x as i64` for a number between 0 and 10^18. The cast itself would keep a loop from using vector instructions.
+#[inline(always)]
+pub(crate) fn whole(x: f64) -> i64 {
+    let x = if x > 0.0 { x } else { 0.0 };
+    // SAFETY: the number is within the range of an `i64`, and is not NaN.
+    unsafe { (if x < 1e18 { x } else { 1e18 }).to_int_unchecked() }
+}
+
+#[inline(always)]
 fn mix(mut x: u64) -> u64 {
     x = (x ^ (x >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
     x = (x ^ (x >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);
@@ -48,6 +70,7 @@ fn mix(mut x: u64) -> u64 {
 }
 
 /// The logarithm of a positive, normal number, to about eight places.
+#[inline(always)]
 pub(crate) fn log2(x: f64) -> f64 {
     // With x = m * 2^e and m near 1, the series of ln m = 2 atanh((m - 1) / (m + 1)) needs few terms.
     let exponent = (x.to_bits() as i64 - (SQRT_2 / 2.0).to_bits() as i64) >> 52;
@@ -59,8 +82,9 @@ pub(crate) fn log2(x: f64) -> f64 {
 }
 
 /// Two to a power between -1000 and 1000, to about eight digits.
+#[inline(always)]
 pub(crate) fn exp2(x: f64) -> f64 {
-    let whole = (x + 1024.5) as i64 - 1024;
+    let whole = whole(x + 1024.5) - 1024;
     let y = (x - whole as f64) * LN_2;
     let z = y * y;
     let low = (1.0 + y) + z * (1.0 / 2.0 + y * (1.0 / 6.0));

@@ -6,6 +6,7 @@
 mod claims;
 mod draw;
 mod files;
+mod loops;
 mod streams;
 mod tables;
 

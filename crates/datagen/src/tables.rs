@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use arrow::{
     array::{
-        ArrayRef, BooleanArray, DictionaryArray, Int32Array, Int64Array, RecordBatch, RecordBatchOptions, StringArray,
+        ArrayRef, BooleanArray, DictionaryArray, Int8Array, Int32Array, Int64Array, RecordBatch, RecordBatchOptions,
+        StringArray,
     },
     datatypes::{DataType, Field, Schema},
 };
 
-use crate::{Spec, claims::Claims, draw::Draw};
+use crate::{Spec, claims::Claims, draw::Draw, loops::map};
 
 /// One of the claims tables.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,13 +116,12 @@ pub(crate) fn tenure(seed: u64) -> impl Fn(i64) -> i64 {
 
 fn policy_column(seed: u64, ids: &[i64], name: &str) -> ArrayRef {
     let [age, prior, premium] = [10, 12, 13].map(|salt| Draw::new(seed, salt));
-    let ids = ids.iter().copied();
     match name {
-        "policy_id" => longs(ids),
-        "holder_age" => ints(ids.map(|id| 18 + age.below(67, id))),
-        "tenure_days" => ints(ids.map(tenure(seed))),
-        "prior_claims" => ints(ids.map(|id| prior.tail(1.5, id))),
-        "premium_cents" => longs(ids.map(|id| 40_000 + premium.tail(70_000.0, id))),
+        "policy_id" => longs(ids, |id| id),
+        "holder_age" => ints(ids, |id| 18 + age.below(67, id)),
+        "tenure_days" => ints(ids, tenure(seed)),
+        "prior_claims" => ints(ids, |id| prior.tail(1.5, id)),
+        "premium_cents" => longs(ids, |id| 40_000 + premium.tail(70_000.0, id)),
         _ => unreachable!("policies have no column {name}"),
     }
 }
@@ -130,27 +130,26 @@ fn provider_column(seed: u64, ids: &[i64], name: &str) -> ArrayRef {
     const SPECIALTIES: [&str; 6] = ["general", "chiropractic", "body shop", "dental", "imaging", "restoration"];
     let [specialty, years, sanction] = [21, 22, 23].map(|salt| Draw::new(seed, salt));
     let crooked = crooked(seed);
-    let ids = ids.iter().copied();
     match name {
-        "provider_id" => longs(ids),
-        "specialty" => words(&SPECIALTIES, ids.map(|id| specialty.below(6, id))),
-        "years_licensed" => ints(ids.map(|id| years.below(if crooked(id) { 8 } else { 35 }, id))),
+        "provider_id" => longs(ids, |id| id),
+        "specialty" => words(&SPECIALTIES, ids, |id| specialty.below(6, id)),
+        "years_licensed" => ints(ids, |id| years.below(if crooked(id) { 8 } else { 35 }, id)),
         "sanctioned" => Arc::new(BooleanArray::from_iter(
-            ids.map(|id| Some(sanction.unit(id) < if crooked(id) { 0.3 } else { 0.004 })),
+            ids.iter().map(|&id| Some(sanction.unit(id) < if crooked(id) { 0.3 } else { 0.004 })),
         )),
         _ => unreachable!("providers have no column {name}"),
     }
 }
 
-pub(crate) fn longs(values: impl Iterator<Item = i64>) -> ArrayRef {
-    Arc::new(Int64Array::from(values.collect::<Vec<_>>()))
+pub(crate) fn longs<A: Copy>(from: &[A], value: impl Fn(A) -> i64) -> ArrayRef {
+    Arc::new(Int64Array::from(map(from, value)))
 }
 
-pub(crate) fn ints(values: impl Iterator<Item = i64>) -> ArrayRef {
-    Arc::new(Int32Array::from(values.map(|value| value as i32).collect::<Vec<_>>()))
+pub(crate) fn ints<A: Copy>(from: &[A], value: impl Fn(A) -> i64) -> ArrayRef {
+    Arc::new(Int32Array::from(map(from, move |it| value(it) as i32)))
 }
 
-pub(crate) fn words(choices: &[&str], picks: impl Iterator<Item = i64>) -> ArrayRef {
-    let keys = Int32Array::from(picks.map(|pick| pick as i32).collect::<Vec<_>>());
+pub(crate) fn words<A: Copy>(choices: &[&str], from: &[A], pick: impl Fn(A) -> i64) -> ArrayRef {
+    let keys = Int8Array::from(map(from, move |it| pick(it) as i8));
     Arc::new(DictionaryArray::new(keys, Arc::new(StringArray::from_iter_values(choices))))
 }

@@ -13,7 +13,7 @@ pub struct Args {
     /// The folder for claims/, policies/ and providers/
     dir: PathBuf,
     /// How many claims
-    #[arg(long, value_name = "N", default_value_t = 1_000_000)]
+    #[arg(long, value_name = "N", default_value_t = 1_000_000, value_parser = clap::value_parser!(u64).range(..=1_000_000_000_000))]
     claims: u64,
     /// The same seed gives the same rows
     #[arg(long, default_value_t = 1)]
