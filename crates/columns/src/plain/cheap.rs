@@ -17,6 +17,9 @@ const MOST_PATTERN_STATES: usize = 256;
 /// A search may be cut into about so many parts, between which it can be cancelled. Each compiles the pattern again.
 const MOST_SEARCH_PARTS: usize = 8;
 
+/// A replacement of at most this size makes a text at most a few times as long.
+const MOST_REPLACEMENT_BYTES: usize = 8;
+
 /// The operators that compile one side and run it over the other. All others make one pass over their operands.
 pub(super) const PATTERN_OPERATORS: [Operator; 8] = {
     use Operator::*;
@@ -53,6 +56,10 @@ impl Call<'_> {
                 (from, to) => is_simple(from) && is_simple(to),
             },
             Function::Scalar(_) if arguments.len() > MOST_ARGUMENTS || repeated_bytes() > most_bytes(rows) => false,
+            Function::Scalar(function) if function.name() == "replace" => {
+                let constants = self.constant_text(arguments, 1).zip(self.constant_text(arguments, 2));
+                constants.is_some_and(|(from, to)| to.len() <= MOST_REPLACEMENT_BYTES.max(4 * from.len()))
+            }
             Function::Scalar(function) => {
                 let is_in = |names: &str| names.split(' ').any(|name| name == function.name());
                 let is_number = |column: &Column| column.data_type().is_integer() || column.data_type().is_floating();
@@ -73,6 +80,10 @@ impl Call<'_> {
     fn search_steps(&self, arguments: &[Column]) -> Option<usize> {
         let is_search = match self.function {
             Function::Binary(operator) => PATTERN_OPERATORS.contains(operator),
+            Function::Scalar(function) if function.name() == "regexp_replace" => {
+                self.constant_text(arguments, 1).is_some_and(|pattern| never_looks_ahead(&pattern))
+                    && self.constant_text(arguments, 2).is_some_and(|to| to.len() <= MOST_REPLACEMENT_BYTES)
+            }
             Function::Scalar(function) => SEARCHING.split(' ').any(|name| name == function.name()),
             _ => false,
         };
@@ -82,6 +93,19 @@ impl Call<'_> {
         let is_constant = is_search && arguments.iter().zip(self.is_literal).skip(1).all(is_short);
         search_steps(arguments.first()?, arguments.get(1).filter(|_| is_constant)?)
     }
+
+    /// The argument at `position`, if it is a short constant text.
+    fn constant_text(&self, arguments: &[Column], position: usize) -> Option<String> {
+        let argument = arguments.get(position).filter(|_| self.is_literal[position])?.slice(0, 1);
+        let value = (argument.written_bytes() <= MOST_PATTERN_STATES).then(|| argument.scalar(0).ok())??;
+        Some(value.try_as_str()??.into())
+    }
+}
+
+/// Whether a search for the pattern ends with its match, so that finding all matches takes one pass. That holds for single
+/// characters and classes, of which the last may repeat, as in `[0-9]+`. With `a.*b|a`, every match costs a pass.
+fn never_looks_ahead(pattern: &str) -> bool {
+    !pattern.strip_suffix(['+', '*']).unwrap_or(pattern).contains(['|', '(', '{', '+', '*', '?'])
 }
 
 /// Whether a constant pattern is sure to be matched with all these texts in a moment.
@@ -114,4 +138,10 @@ fn only_a_pattern_with_few_states_is_small() {
     for large in [r"\w{100}", "((a{9}){9}){9}", "(?x)a{1 0 0 0}", "a{99999999999999999999}"] {
         assert_eq!(pattern_states(large), None, "{large}");
     }
+}
+
+#[test]
+fn only_a_pattern_that_cannot_fall_back_to_a_shorter_match_takes_one_pass() {
+    assert!(["[0-9]+", r"\s+", "[^a-z]", "case [0-9a-f]*"].into_iter().all(never_looks_ahead));
+    assert!(![".*[^A-Z]|[A-Z]", "a(.*b)?", "a+b+", "a{2,}"].into_iter().any(never_looks_ahead));
 }

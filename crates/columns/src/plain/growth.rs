@@ -1,7 +1,7 @@
 //! Limits the size of a function's arguments, and defines which values are too large to make.
 //!
 //! A row whose own value would be too large is an error. If only all rows together are, there is no room for them, and
-//! the caller tries fewer. A worker's safety does not rest on the list of functions here, which all run in a sandbox.
+//! the caller tries fewer. A worker's safety does not rest on the list of functions here, which run in a sandbox unless `cheap.rs` finds their growth small.
 //! The list lets their commonest misuse be an exact error of one row, where the sandbox could only pause the run.
 
 use arrow::{
