@@ -16,7 +16,8 @@
 //!    `rewrite/unions.rs` is a short example. A rule that needs sizes is a `fn(Facts, Sizing) -> Facts`, and uses
 //!    `rebuild_sized`. It is asked again at each replan, with counted sizes for the nodes inside the loop.
 //! 2. Keep the rule on errors (`rewrite/errors/mod.rs`): you may evaluate an expression for more rows, but may never
-//!    skip an evaluation whose error would have reached a result. `Expr::can_fail` says when that is a concern.
+//!    skip an evaluation whose error would have reached a result. `Expr::can_fail` says when that is a concern. Use only
+//!    columns that are needed (`analysis/needs.rs`): see [`readable_columns`].
 //! 3. Add a line to `RULES` in `rules.rs`, with a comment that says why it has that place. That gives it a switch
 //!    (`BATON_DISABLED_RULES=its-name`), and the random tests then run with and without it.
 //! 4. Add a small workflow that it changes to `tests/plans/rules.rs`. Write its snapshot with
@@ -52,7 +53,8 @@ pub fn replanned(graph: Arc<Graph>, sizing: Sizing, replan: Replan) -> Plan {
     plan
 }
 
-/// For each input, the positions of the columns that some plan of the workflow may read.
+/// For each input, the positions of the columns that some plan of the workflow may read. No rule may make a plan read
+/// another, as that may not have been pinned.
 pub fn readable_columns(graph: &Graph) -> Vec<Columns> {
     analysis::Needs::of(graph).of_inputs(graph)
 }

@@ -267,3 +267,15 @@ fn a_score_is_sieved_only_if_it_matters_nowhere_below_a_threshold() {
     assert_eq!(exceptions("SELECT score FROM judged WHERE NOT is_flagged"), None);
     assert_eq!(exceptions("SELECT is_flagged, avg(score) AS mean FROM judged GROUP BY is_flagged"), None);
 }
+
+#[test]
+fn a_total_that_no_one_reads_is_not_checked_for_overflow() {
+    let graph = compile(
+        "name: test\ninputs: {claims: claims/}\nloop: {iterations: 50}\nsteps:\n  \
+         totals: SELECT policy_id, max(day + $iteration) AS total, sum(length(notes)) AS idle FROM claims GROUP BY 1\n  \
+         out: SELECT claim_id, total FROM claims JOIN totals USING (policy_id) \
+         ORDER BY amount_cents DESC, claim_id LIMIT 5\nsinks:\n  out: {from: out}\n",
+        10_000_000,
+    );
+    assert!(!plan(graph, sizing(4)).to_string().contains("notes"));
+}

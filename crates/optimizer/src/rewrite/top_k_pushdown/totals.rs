@@ -19,6 +19,8 @@ const SAFE_SUM: f64 = 9e18;
 pub(super) struct Totals {
     /// Keys of the join, each with the key of the aggregate that it is. There is at least one.
     keys: Vec<(usize, usize)>,
+    /// The positions of the calls whose overflow could reach a result. To look at another would read columns for nothing.
+    needed_calls: Vec<usize>,
 }
 
 impl Totals {
@@ -39,7 +41,10 @@ impl Totals {
                 Relation::Aggregate(_, aggregation) => {
                     keys.retain(|(_, at)| aggregation.keys.get(*at).is_some_and(Expr::groups_exactly));
                     let is_guarded = |call: &AggregateCall| !may_overflow(call) || call.data_type == Int64;
-                    return (!keys.is_empty() && aggregation.calls.iter().all(is_guarded)).then_some(Self { keys });
+                    let needed = facts.needs.outputs[node].iter();
+                    let needed_calls = needed.filter_map(|column| column.checked_sub(aggregation.keys.len())).collect();
+                    let is_safe = !keys.is_empty() && aggregation.calls.iter().all(is_guarded);
+                    return is_safe.then_some(Self { keys, needed_calls });
                 }
                 _ => break,
             };
@@ -76,9 +81,10 @@ impl Builder<'_> {
     /// The other side of a join, or none of it while `short` is empty. If some group's sum could overflow, it is
     /// computed all the same, so that the run fails where the sequential program does.
     pub(super) fn only_if_any(&mut self, short: NodeId, relation: &Relation, step: &Step) -> NodeId {
+        let needed_calls = &step.totals.as_ref().expect("it has totals").needed_calls;
         self.with_fewer_rows(relation.inputs()[1 - step.side], &mut |builder, rows, aggregation| {
             let mut reasons = vec![short];
-            for call in aggregation.calls.iter().filter(|call| may_overflow(call)) {
+            for call in needed_calls.iter().map(|&call| &aggregation.calls[call]).filter(|call| may_overflow(call)) {
                 reasons.extend(call.arguments.iter().map(|value| builder.could_overflow(rows, value)));
             }
             let yes = |reason| Relation::Project(reason, vec![Expr::literal(true.into())]);
