@@ -19,6 +19,7 @@
 //! | `column` | one column, and the ways to store it |
 //! | `batch` | columns of equal length |
 //! | `row_hash` | hashes of keys |
+//! | `row_packing` | several columns of integers in one |
 //! | `wire` | batches as bytes, for the network and for disks |
 //! | `plain` | every function, by Arrow's and DataFusion's kernels |
 //! | `fast` | our own kernels for the common cases |
@@ -37,6 +38,7 @@ mod hash;
 pub mod ipc;
 mod plain;
 mod row_hash;
+mod row_packing;
 mod rules;
 mod sieve;
 pub mod simd;
@@ -52,6 +54,7 @@ pub use evaluator::Evaluator;
 pub use hash::{canonical_bits, hash_int, hash_text, shard_of};
 pub use plain::{FUNCTION_TASK, use_sandboxes};
 pub use row_hash::hash_rows;
+pub use row_packing::RowPacking;
 pub use rules::{Iteration, RuleCache};
 pub use sieve::{Sieve, Sifted, Sifter};
 pub use wire::DecodeError;

@@ -114,7 +114,7 @@ impl Random {
         }
     }
 
-    fn selection(&mut self, source_rows: usize, rows: usize) -> (Selection, Int32Array) {
+    pub fn selection(&mut self, source_rows: usize, rows: usize) -> (Selection, Int32Array) {
         let nulls = (self.below(3) == 0).then(|| NullBuffer::from_iter((0..rows).map(|_| self.below(4) > 0)));
         let is_null = |row| nulls.as_ref().is_some_and(|nulls| nulls.is_null(row));
         let positions: Vec<i32> =

@@ -11,7 +11,7 @@ use super::{
     build::{floats, ints, show, show_array, texts},
     random::{COLUMNS, Random},
 };
-use crate::{Batch, Column, Selection, hash_int, hash_rows, hash_text, shard_of, simd::at_each_level};
+use crate::{Batch, Column, RowPacking, Selection, hash_int, hash_rows, hash_text, shard_of, simd::at_each_level};
 
 fn for_each_type(check: impl Fn(&mut Random, &DataType)) {
     use DataType::*;
@@ -133,4 +133,20 @@ fn damaged_bytes_are_refused() {
             }
         }
     }
+}
+
+#[test]
+fn rows_survive_being_packed_and_taken() {
+    at_each_level(|| {
+        for mut random in super::seeds(200).map(Random::new) {
+            let pieces = [random.batch(), random.batch()];
+            let (whole, (packing, packed)) = (Batch::concat(&pieces), RowPacking::pack(&pieces));
+            let (selection, _) = random.selection(whole.rows(), 100);
+            let (got, want) = (packing.unpack(&packed.take(&selection)), whole.take(&selection));
+            got.columns()
+                .iter()
+                .zip(want.columns())
+                .for_each(|(got, want)| assert_same(got, &want.to_arrow().unwrap()));
+        }
+    });
 }

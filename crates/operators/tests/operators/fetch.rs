@@ -84,7 +84,8 @@ fn catch_up(lane: &mut Lane, holders: &[Holder], outputs: &mut Vec<Output>) {
     };
     while lane.resume(outputs).unwrap() {
         if let Some(question) = lane.question() {
-            question.answers.set(question.requests.iter().map(answer).collect()).unwrap();
+            let answers = question.requests.iter().map(answer).collect();
+            question.answer(answers);
         }
     }
 }

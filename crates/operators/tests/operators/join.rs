@@ -118,6 +118,17 @@ fn many_of_the_keys_in_a_wide_range() {
 }
 
 #[test]
+fn many_rows_with_keys_that_repeat_and_are_far_apart() {
+    for_seeds(24, |random| {
+        let (first, step) = (*[-7, i64::MIN + 1].choose(random).unwrap(), 1 << *[0, 9, 27, 55].choose(random).unwrap());
+        let right = Table::of_ints((0..40).map(|at| [first + at * 3 * step, at % 5]));
+        let mut left = Table::of_ints((0..9000).map(|at| [first + random.random_range(0..100) * step, at % 5]));
+        left.rows.iter_mut().step_by(50).for_each(|row| row[0] = null(&DataType::Int64));
+        check(random, &left, &right);
+    });
+}
+
+#[test]
 fn few_of_the_keys_have_a_match() {
     for_seeds(60, |random| {
         let mut right = Table::of_ints((0..20).map(|at| [at / 2 * 1_000_003_000, at % 3, at % 5]));

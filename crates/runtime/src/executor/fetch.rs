@@ -67,6 +67,8 @@ pub(super) struct Asking {
     stage: StageId,
     question: Question,
     requests: Vec<(Rank, Bytes)>,
+    /// How many keys each has.
+    sizes: Vec<usize>,
 }
 
 /// The same with its responses, which have yet to be decoded.
@@ -109,27 +111,28 @@ impl Fetches {
 
 impl Asking {
     /// This belongs on a compute thread.
-    pub fn encode(executor: &Executor, stage: StageId, question: Question) -> Self {
-        let began = Instant::now();
-        let requests: Vec<_> = question.requests.iter().map(|(to, keys)| (*to, keys.encode_packed())).collect();
+    pub fn encode(executor: &Executor, stage: StageId, mut question: Question) -> Self {
+        let (began, keys) = (Instant::now(), std::mem::take(&mut question.requests));
+        let sizes = keys.iter().map(|(_, keys)| keys.rows()).collect();
+        let requests: Vec<_> = keys.into_iter().map(|(to, keys)| (to, keys.encode_packed())).collect();
         let leaving = requests.iter().filter(|(to, _)| *to != executor.topology.rank).map(|(_, keys)| keys.len());
         executor.count_fetch((stage, question.fetch), leaving.sum(), began, false);
-        Self { stage, question, requests }
+        Self { stage, question, requests, sizes }
     }
 }
 
 impl Answered {
     /// Gives the answers to the lane. This belongs on a compute thread.
     pub fn decode(self, executor: &Executor) -> Result<(), Fault> {
-        let (Self(Asking { stage, question, .. }, responses), began) = (self, Instant::now());
-        let decode = |((counts, rows), (_, keys)): ((Bytes, Bytes), &(Rank, Batch))| {
+        let (Self(Asking { stage, question, sizes, .. }, responses), began) = (self, Instant::now());
+        let decode = |((counts, rows), keys): ((Bytes, Bytes), usize)| {
             let [counts, rows] = [counts, rows].map(|bytes| Batch::decode(bytes).map_err(Fault::garbled));
-            let answer = Some(Answer { counts: counts?, rows: rows? }).filter(|answer| answer.fits(keys.rows()));
+            let answer = Some(Answer { counts: counts?, rows: rows? }).filter(|answer| answer.fits(keys));
             answer.ok_or_else(|| Fault::garbled("a response does not fit its request"))
         };
-        let answers = responses.into_iter().zip(&question.requests).map(decode).collect::<Result<_, _>>()?;
-        question.answers.set(answers).expect("a question is answered once");
+        let answers = responses.into_iter().zip(sizes).map(decode).collect::<Result<_, _>>()?;
         executor.count_fetch((stage, question.fetch), 0, began, false);
+        question.answer(answers);
         Ok(())
     }
 }

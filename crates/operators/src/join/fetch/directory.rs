@@ -3,7 +3,7 @@
 //! If the table is partitioned by hash, that is the owner of the key's shard. If it has stayed where it was read, it is
 //! every worker with a range of keys that covers the key. Ranges may overlap, which costs time but loses no match.
 
-use baton_columns::{Batch, Column, Ints, Selection, hash_rows, shard_of};
+use baton_columns::{Batch, Column, Int, Ints, Selection, hash_rows, shard_of, simd, with_ints};
 use baton_plan::Partitioning;
 
 use super::{FetchSpec, distinct::ints_of};
@@ -59,16 +59,17 @@ impl Directory {
                 }
             }
             Partitioning::Range => {
-                let keys = ints_of(keys.column(0)).to_buffer::<i64>();
                 for worker in holders {
                     let mut own = Vec::new();
                     for (least, greatest, shift) in with_shifts(&self.summaries[worker].ranges) {
-                        let first = keys.partition_point(|&key| key < least);
-                        let end = first + keys[first..].partition_point(|&key| key <= greatest);
-                        asked.extend(first as Id..end as Id);
-                        own.extend(keys[first..end].iter().map(|key| key.wrapping_sub(shift)));
+                        with_ints!(ints_of(keys.column(0)), |keys| {
+                            let first = keys.partition_point(|key| key.wide() < least);
+                            let end = first + keys[first..].partition_point(|key| key.wide() <= greatest);
+                            asked.extend(first as Id..end as Id);
+                            simd::extend(&mut own, &keys[first..end], move |key| key.wide().wrapping_sub(shift));
+                        });
                     }
-                    requests.push((worker, int_keys(Ints::new(own))));
+                    requests.push((worker, int_keys(Ints::new(own).narrowed())));
                 }
             }
         }

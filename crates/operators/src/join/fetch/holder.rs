@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use baton_columns::{Batch, Column, Int, Ints, Iteration, Selection, simd, with_ints};
+use baton_columns::{Batch, Column, Int, Ints, Iteration, RowPacking, Selection, simd, with_ints};
 use baton_plan::Partitioning;
 
 use super::{FetchSpec, Origin, Summary, directory::with_shifts, distinct::ints_of};
@@ -34,7 +34,9 @@ impl Answer {
 /// Answers the requests of all workers' lanes.
 pub struct Holder {
     spec: Arc<FetchSpec>,
+    /// Its rows are packed.
     index: Index,
+    packing: RowPacking,
     summary: Summary,
 }
 
@@ -63,10 +65,11 @@ impl Holder {
             }
         }
         let (keys, rows): (Vec<_>, Vec<_>) = pieces.into_iter().unzip();
-        let index = Index::build(&Batch::concat(&rows), Batch::concat(&keys).columns(), spec.join.kernels)?;
+        let (packing, rows) = RowPacking::pack(&rows);
+        let index = Index::build(&rows, Batch::concat(&keys).columns(), spec.join.kernels)?;
         let keys = if index.rows.rows() == 0 { 0 } else { index.keys.count() as u64 };
         let bytes = if spec.asks_for_existence { 0 } else { index.rows.bytes() + 4 * index.rows.rows() };
-        Ok(Self { summary: Summary { keys, bytes: bytes as u64, ranges }, spec, index })
+        Ok(Self { summary: Summary { keys, bytes: bytes as u64, ranges }, spec, index, packing })
     }
 
     /// What every worker needs for its [`super::Directory`].
@@ -90,7 +93,7 @@ impl Holder {
             counts
         };
         let counts = Batch::new(vec![Column::from_ints(DataType::Int32, counts, None)], keys.rows());
-        Ok(Answer { counts, rows: rows.take(&Selection::new(ids)) })
+        Ok(Answer { counts, rows: self.packing.unpack(&rows.take(&Selection::new(ids))) })
     }
 }
 

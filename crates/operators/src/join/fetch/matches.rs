@@ -1,8 +1,11 @@
-//! The answers to a window's question, put together so that a row finds its matches by the number of its key.
+//! The answers to a window's question, put together so that each of its rows finds its matches.
 
-use baton_columns::{Batch, Column, Int, Selection, simd, with_ints};
+use baton_columns::{Batch, Int, RowPacking, Selection, simd, with_ints};
 
-use super::{Answer, FetchSpec, Origin, distinct::ints_of};
+use super::{
+    Answer, FetchSpec,
+    distinct::{KeyIds, ints_of},
+};
 use crate::{
     Result,
     join::Matcher,
@@ -11,61 +14,61 @@ use crate::{
     order::Buckets,
 };
 
-pub(super) struct Matches {
-    /// With all columns of the table.
-    rows: Batch,
-    places: Places,
-}
-
-/// Both are by the number of a key.
-enum Places {
-    /// Its one row, or [`MISSING`].
-    Unique(Vec<Id>),
-    /// Where its rows start; and then where the last end.
-    Repeated(Vec<u32>),
+pub(super) enum Matches {
+    /// No key has more than one row, and a key's id has become the number of that. The rows have only the columns of
+    /// the answers.
+    Unique(RowPacking, Batch),
+    /// The rows, key by key and with all columns of the table; and where those of each key start.
+    Grouped(Batch, Vec<u32>),
 }
 
 impl Matches {
     /// `asked` has the position in `keys` of each key that the answers are to.
-    pub fn new(spec: &FetchSpec, keys: &Batch, asked: Vec<Id>, answers: &[Answer]) -> Self {
-        let key_of_row = key_of_each_row(asked, answers);
+    pub fn new(spec: &FetchSpec, keys: &Batch, ids: &mut KeyIds, asked: Vec<Id>, answers: Vec<Answer>) -> Self {
+        let key_of_row = key_of_each_row(asked, &answers);
         if key_of_row.is_empty() {
-            return Self { rows: Batch::empty(&spec.schema), places: Places::Unique(Vec::new()) };
+            return Self::Grouped(Batch::empty(&spec.schema), vec![0; keys.rows() + 1]);
         }
+        let pieces = Vec::from_iter(answers.into_iter().map(|answer| answer.rows));
         let (mut row_of_key, mut has_repeats) = (vec![MISSING; keys.rows()], false);
         for (&key, row) in key_of_row.iter().zip(0..) {
             has_repeats |= std::mem::replace(&mut row_of_key[key as usize], row) != MISSING;
         }
-        let by_key = has_repeats.then(|| Buckets::new(&key_of_row, keys.rows()));
-
-        let answered = Batch::concat(&Vec::from_iter(answers.iter().map(|answer| answer.rows.clone())));
-        let (mut answered_columns, keys) = (answered.columns().iter(), keys.take(&Selection::new(key_of_row)));
-        let column = |(origin, field): (&Origin, &arrow::datatypes::FieldRef)| match origin {
-            Origin::Nowhere => Column::null(field.data_type(), answered.rows()),
-            Origin::Key(part) => keys.column(*part).clone(),
-            Origin::Answer => answered_columns.next().expect("both ends go by one plan").clone(),
-        };
-        let rows = Batch::new(spec.origins.iter().zip(spec.schema.fields()).map(column).collect(), answered.rows());
-        match by_key {
-            None => Self { rows, places: Places::Unique(row_of_key) },
-            Some(Buckets { rows: order, starts }) => {
-                Self { rows: rows.take(&Selection::new(order)).materialise(), places: Places::Repeated(starts) }
-            }
+        if !has_repeats {
+            ids.translate(&row_of_key);
+            drop((row_of_key, key_of_row));
+            let (packing, rows) = RowPacking::pack(&pieces);
+            return Self::Unique(packing, rows);
         }
+        let Buckets { rows: order, starts } = Buckets::new(&key_of_row, keys.rows());
+        let rows = spec.table_rows(&Batch::concat(&pieces), &keys.take(&Selection::new(key_of_row)));
+        Self::Grouped(rows.take(&Selection::new(order)).materialise(), starts)
     }
 
-    /// Joins rows whose keys have these numbers.
-    pub fn join(&self, matcher: &mut Matcher, left: Batch, key_ids: &[Id], next: &mut Downstream) -> Result<()> {
-        match &self.places {
-            Places::Unique(rows) => {
-                let ids = simd::map(key_ids, |key| rows.get(key as usize).copied().unwrap_or(MISSING));
+    /// Joins the `left` rows, which have this `key`, and these `ids` for it.
+    pub fn join(
+        &self,
+        (spec, matcher): (&FetchSpec, &mut Matcher),
+        (left, key, mut ids): (Batch, &Batch, Vec<Id>),
+        next: &mut Downstream,
+    ) -> Result<()> {
+        match self {
+            Self::Unique(packing, rows) => {
+                // A row without a match takes any other, which is never looked at.
+                let last = rows.rows() as Id - 1;
+                let taken = rows.take(&Selection::new(simd::map(&ids, move |id| id.min(last))));
+                let beside = spec.table_rows(&packing.unpack(&taken), key);
+                if !ids.contains(&MISSING) {
+                    return matcher.push_beside(left, &beside, next);
+                }
+                ids.iter_mut().zip(0..).filter(|(id, _)| **id != MISSING).for_each(|(id, row)| *id = row);
                 let rows_of = |id: Id| if id == MISSING { 0..0 } else { id..id + 1 };
-                matcher.push_found(left, &self.rows, ids, true, rows_of, next)
+                matcher.push_found(left, &beside, ids, true, rows_of, next)
             }
-            Places::Repeated(starts) => {
+            Self::Grouped(rows, starts) => {
                 let rows_of = |id: Id| if id == MISSING { 0..0 } else { starts[id as usize]..starts[id as usize + 1] };
-                let ids = simd::map(key_ids, |key| if rows_of(key).is_empty() { MISSING } else { key });
-                matcher.push_found(left, &self.rows, ids, false, rows_of, next)
+                ids.iter_mut().filter(|id| rows_of(**id).is_empty()).for_each(|id| *id = MISSING);
+                matcher.push_found(left, rows, ids, false, rows_of, next)
             }
         }
     }

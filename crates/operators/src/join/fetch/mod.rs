@@ -22,18 +22,19 @@ mod matches;
 
 use std::{
     collections::{BTreeSet, VecDeque},
-    sync::{Arc, OnceLock},
+    sync::Arc,
 };
 
 use arrow::datatypes::SchemaRef;
 use baton_columns::{Batch, Column, Kernels, is_stored_as_ints};
 use baton_plan::{JoinKind, Partitioning, Pipe, has_floats};
+use parking_lot::Mutex;
 
 pub use self::{
     directory::{Directory, Summary},
     holder::{Answer, Holder},
 };
-use self::{distinct::Distinct, matches::Matches};
+use self::{distinct::KeyIds, matches::Matches};
 use super::{JoinSpec, Matcher};
 use crate::{
     Result,
@@ -53,8 +54,14 @@ pub struct Question {
     pub fetch: usize,
     /// Each worker that is asked, in ascending order, with what to give its [`Holder::answer`].
     pub requests: Vec<(usize, Batch)>,
-    /// Must be set, in the order of the requests, before the lane is used again.
-    pub answers: Arc<OnceLock<Vec<Answer>>>,
+    answers: Arc<Mutex<Option<Vec<Answer>>>>,
+}
+
+impl Question {
+    /// Gives the lane the answers, in the order of the requests. It cannot be used again before.
+    pub fn answer(self, answers: Vec<Answer>) {
+        *self.answers.lock() = Some(answers);
+    }
 }
 
 pub(crate) struct FetchSpec {
@@ -114,6 +121,17 @@ impl FetchSpec {
         }
     }
 
+    /// All columns of the table, from the columns of an answer and the key of each row.
+    fn table_rows(&self, answered: &Batch, key: &Batch) -> Batch {
+        let mut answered_columns = answered.columns().iter();
+        let column = |(at, origin): (usize, &Origin)| match origin {
+            Origin::Nowhere => Column::null(self.schema.field(at).data_type(), key.rows()),
+            Origin::Key(part) => key.column(*part).clone(),
+            Origin::Answer => answered_columns.next().expect("both ends go by one plan").clone(),
+        };
+        Batch::new(self.origins.iter().enumerate().map(column).collect(), key.rows())
+    }
+
     /// The rows as they wait: without the columns that no one reads, and with narrow integers.
     fn to_keep(&self, rows: &Batch) -> Batch {
         let keep = |(at, column): (usize, &Column)| match &self.left_read {
@@ -148,17 +166,15 @@ struct Waiting {
 
 /// Rows whose keys have been asked for.
 struct Window {
-    batches: VecDeque<Batch>,
+    batches: VecDeque<Waiting>,
     bytes: usize,
-    /// The number of each row's key. The first `emitted` are of batches that have gone.
-    key_ids: Vec<Id>,
-    emitted: usize,
+    ids: KeyIds,
     progress: Progress,
 }
 
 enum Progress {
-    /// With the distinct keys, and the numbers of those in the requests, one request after another.
-    Asked(Batch, Vec<Id>, Arc<OnceLock<Vec<Answer>>>),
+    /// With the distinct keys, and the positions of those in the requests, one request after another.
+    Asked(Batch, Vec<Id>, Arc<Mutex<Option<Vec<Answer>>>>),
     Answered(Matches),
 }
 
@@ -174,23 +190,23 @@ impl Fetch {
     }
 
     fn ask(&mut self, next: &mut Downstream) -> Result<Window> {
-        let (mut batches, mut keys, mut rows, mut bytes) = (VecDeque::new(), Vec::new(), 0, 0);
+        let (mut batches, mut rows, mut bytes) = (VecDeque::new(), 0, 0);
         while (rows == 0 || !self.is_full(rows, bytes))
             && let Some(waiting) = self.waiting.pop_front()
         {
             (rows, bytes) = (rows + waiting.rows.rows(), bytes + waiting.bytes);
-            batches.push_back(waiting.rows);
-            keys.push(waiting.key);
+            batches.push_back(waiting);
         }
         (self.waiting_rows, self.waiting_bytes) = (self.waiting_rows - rows, self.waiting_bytes - bytes);
-        let Distinct { keys, ids } = match self.spec.has_sorted_key {
-            true => Distinct::sorted(&keys),
-            false => Distinct::hashed(&Batch::concat(&keys), self.spec.join.kernels)?,
+        let pieces = batches.iter().map(|waiting| &waiting.key);
+        let (keys, ids) = match self.spec.has_sorted_key {
+            true => KeyIds::sorted(&Vec::from_iter(pieces.map(|key| key.column(0)))),
+            false => KeyIds::hashed(&Batch::concat(&Vec::from_iter(pieces.cloned())), self.spec.join.kernels)?,
         };
         let (requests, asked) = self.directory.address(&self.spec, &keys);
-        let answers = Arc::<OnceLock<_>>::default();
+        let answers = Arc::<Mutex<_>>::default();
         next.ask(Question { fetch: self.number, requests, answers: answers.clone() });
-        Ok(Window { batches, bytes, key_ids: ids, emitted: 0, progress: Progress::Asked(keys, asked, answers) })
+        Ok(Window { batches, bytes, ids, progress: Progress::Asked(keys, asked, answers) })
     }
 
     /// Joins the window's next batch, and gives the window back unless that was its last.
@@ -198,15 +214,13 @@ impl Fetch {
         let matches = match window.progress {
             Progress::Answered(matches) => matches,
             Progress::Asked(keys, asked, answers) => {
-                let answers = answers.get().expect("a lane's question is answered before it goes on");
+                let answers = answers.lock().take().expect("a lane's question is answered before it goes on");
                 next.reserve(2 * answers.iter().map(|answer| answer.rows.bytes()).sum::<usize>())?;
-                Matches::new(&self.spec, &keys, asked, answers)
+                Matches::new(&self.spec, &keys, &mut window.ids, asked, answers)
             }
         };
-        let left = window.batches.pop_front().expect("a window has rows");
-        let key_ids = &window.key_ids[window.emitted..][..left.rows()];
-        window.emitted += left.rows();
-        matches.join(&mut self.matcher, left, key_ids, next)?;
+        let Waiting { rows, key, .. } = window.batches.pop_front().expect("a window has rows");
+        matches.join((&self.spec, &mut self.matcher), (rows, &key, window.ids.take(&key)), next)?;
         Ok((!window.batches.is_empty()).then_some(Window { progress: Progress::Answered(matches), ..window }))
     }
 }
