@@ -28,7 +28,7 @@ def test_no_other_code_reads_the_environment():
         ("BATON_CLUSTR", "a:1", "did you mean BATON_CLUSTER?"),
         ("BATON_GO_FASTER", "1", "baton config"),
         ("BATON_REPLAN", "nevr", "never, auto, eagerly"),
-        ("BATON_STRATEGY", "fast", "`cheapest`, `shuffle` or a seed"),
+        ("BATON_STRATEGY", "fast", "`cheapest`, `fetch`, `shuffle` or a seed"),
         ("BATON_SIMD", "avx", "baseline, avx2, avx512"),
         ("BATON_LARGE_RUNS", "0", "from 1"),
         ("BATON_CREDIT_BYTES", "lots", "give a size"),

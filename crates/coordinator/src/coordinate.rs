@@ -147,6 +147,10 @@ pub(crate) async fn coordinate(
                 claimed.tracks_errors = true;
                 claimed.replans.forget();
             }
+            Some(RetryableFailure::FetchTooLarge) => {
+                claimed.must_not_fetch = true;
+                claimed.replans.forget();
+            }
             Some(RetryableFailure::NoRoom(ref cause)) => claimed.replans.give_up(epoch, record.saved_version(), cause),
             Some(RetryableFailure::Missing(file)) => claimed.missing = Some(file),
             Some(RetryableFailure::Local(ref cause)) if steps > 1 => {

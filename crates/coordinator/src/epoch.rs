@@ -118,6 +118,9 @@ impl Coordinating<'_> {
         sizing.all_rule_columns = record.all_rule_columns;
         sizing.all_tie_breakers = record.all_tie_breakers;
         sizing.tracks_errors = self.loop_end.tracks_errors;
+        if record.must_not_fetch {
+            sizing.disabled_rules = service.tuning.disabled_rules.and_fetching().into();
+        }
         let start = Start {
             run: record.run.clone(),
             crash_scope: self.crash_scope.clone(),

@@ -65,6 +65,7 @@ impl Blocklist {
             | RetryableFailure::PrunedColumn
             | RetryableFailure::UnbrokenTie
             | RetryableFailure::UntrackedError
+            | RetryableFailure::FetchTooLarge
             | RetryableFailure::Regroup => {}
         }
         for member in blamed {

@@ -93,8 +93,11 @@ pub(crate) const FETCH_BY_KEY: &str = "fetch-by-key";
 
 /// Whether the layout may make the choice that has this name.
 pub(crate) fn is_enabled(name: &str, graph: &Graph, sizing: Sizing) -> bool {
-    let position = RULES.iter().position(|rule| rule.name == name).expect("there is such a rule");
-    !DisabledRules(sizing.disabled_rules).drawn_for(graph).contains(position)
+    !DisabledRules(sizing.disabled_rules).drawn_for(graph).contains(position_of(name))
+}
+
+pub(crate) fn position_of(name: &str) -> usize {
+    RULES.iter().position(|rule| rule.name == name).expect("there is such a rule")
 }
 
 fn active(graph: &Graph, sizing: Sizing) -> Vec<&'static Apply> {

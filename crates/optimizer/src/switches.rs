@@ -6,7 +6,7 @@ use baton_plan::Graph;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::rules::{RULES, When};
+use crate::rules::{FETCH_BY_KEY, RULES, When, position_of};
 
 /// The rules that the optimizer leaves out. It is written as their names with commas between them, or as `none`, `all`
 /// or `random`. With `random`, each workflow leaves out its own half of the rules, and the same half in every run.
@@ -14,7 +14,7 @@ use crate::rules::{RULES, When};
 #[serde(try_from = "String", into = "String")]
 pub struct DisabledRules(pub(crate) u64);
 
-/// Any other value has a bit for each position in [`RULES`].
+/// The other bits are for the positions in [`RULES`].
 const RANDOM: DisabledRules = DisabledRules(1 << 63);
 const _: () = assert!(RULES.len() < 63);
 
@@ -34,14 +34,19 @@ impl DisabledRules {
         self.0 & 1 << position != 0
     }
 
+    /// These, and also the rule that lets a join fetch by key.
+    pub fn and_fetching(self) -> Self {
+        Self(self.0 | 1 << position_of(FETCH_BY_KEY))
+    }
+
     /// Makes the draw, if it is `random`. All workers come to the same one.
     pub(crate) fn drawn_for(self, graph: &Graph) -> Self {
-        if self != RANDOM {
+        if self.0 & RANDOM.0 == 0 {
             return self;
         }
         let mut hasher = Xxh3::new();
         (0..graph.nodes.len()).for_each(|node| (graph.width(node), &graph.nodes[node].origin).hash(&mut hasher));
-        Self(hasher.digest() & !RANDOM.0)
+        Self((self.0 | hasher.digest()) & !RANDOM.0)
     }
 }
 

@@ -71,6 +71,8 @@ pub enum Strategy {
     Cheapest,
     /// Hashes wherever it can, as if no table were small.
     Shuffle,
+    /// Fetches by key wherever it can.
+    Fetch,
     /// By chance, from this seed.
     Random(u64),
 }
@@ -82,9 +84,11 @@ impl FromStr for Strategy {
         match text {
             "cheapest" => Ok(Self::Cheapest),
             "shuffle" => Ok(Self::Shuffle),
-            seed => {
-                seed.parse().map(Self::Random).map_err(|_| format!("`{text}` is not `cheapest`, `shuffle` or a seed"))
-            }
+            "fetch" => Ok(Self::Fetch),
+            seed => seed
+                .parse()
+                .map(Self::Random)
+                .map_err(|_| format!("`{text}` is not `cheapest`, `fetch`, `shuffle` or a seed")),
         }
     }
 }

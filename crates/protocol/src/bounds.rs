@@ -126,6 +126,7 @@ mod tests {
             replay_error: Some(full()),
             all_rule_columns: false,
             all_tie_breakers: false,
+            must_not_fetch: false,
             tracks_errors: false,
             replans,
             deleted_at_ms: Some(MOST),

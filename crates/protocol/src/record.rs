@@ -88,6 +88,9 @@ pub struct RunRecord {
     /// A tie in a window has needed a column that the plan left out.
     #[serde(default)]
     pub all_tie_breakers: bool,
+    /// A plan that fetches by key has run out of memory before the loop.
+    #[serde(default)]
+    pub must_not_fetch: bool,
     /// An expression has failed for some row, so the run needs a plan that finds out whether that matters.
     pub tracks_errors: bool,
     /// How it has been planned again, from counted rows.
@@ -167,6 +170,7 @@ impl RunRecord {
             replay_error: None,
             all_rule_columns: false,
             all_tie_breakers: false,
+            must_not_fetch: false,
             tracks_errors: false,
             replans: Replans::default(),
             deleted_at_ms: None,

@@ -139,7 +139,7 @@ fn damaged_bytes_are_refused() {
 fn rows_survive_being_packed_and_taken() {
     at_each_level(|| {
         for mut random in super::seeds(200).map(Random::new) {
-            let pieces = [random.batch(), random.batch()];
+            let pieces = [random.batch(), random.joined_batch().0, random.batch()];
             let (whole, (packing, packed)) = (Batch::concat(&pieces), RowPacking::pack(&pieces));
             let (selection, _) = random.selection(whole.rows(), 100);
             let (got, want) = (packing.unpack(&packed.take(&selection)), whole.take(&selection));

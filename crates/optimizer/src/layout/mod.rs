@@ -77,6 +77,9 @@ pub(crate) fn lay_out(facts: &Facts, sizing: Sizing, picks: &[usize]) -> Vec<Cho
             let is_hashed = |choice: &Choice| matches!(choice.spread, Spread::Sharded(_));
             cheapest(choices, |choice| (!is_hashed(choice), choice.cost))
         }),
+        Strategy::Fetch => search.complete(Vec::new(), |_, choices| {
+            cheapest(choices, |choice| (choice.method.fetches.is_none(), choice.cost))
+        }),
         Strategy::Random(seed) => search.complete(Vec::new(), |node, choices| {
             (xxh3_64_with_seed(&(node as u64).to_le_bytes(), seed) % choices.len() as u64) as usize
         }),

@@ -257,12 +257,16 @@ impl Executor {
     }
 
     fn report(self: &Arc<Self>, version: Version, mut fault: Fault) {
+        let is_fetching = || version == BEFORE_LOOP && self.plan.stages.iter().any(|stage| !stage.fetches().is_empty());
         match &fault {
             Fault::RetryableFailure(RetryableFailure::NoRoom(cause)) if self.memory.is_disk_full() => {
                 fault = Fault::RetryableFailure(RetryableFailure::CannotSpill(cause.clone()));
             }
             Fault::RetryableFailure(RetryableFailure::DamagedSpill) => self.memory.cache.clear(),
             Fault::RetryableFailure(RetryableFailure::DamagedCache) => self.memory.cache.files.forget_tables(),
+            Fault::RetryableFailure(RetryableFailure::NoRoom(_)) if is_fetching() => {
+                fault = Fault::RetryableFailure(RetryableFailure::FetchTooLarge);
+            }
             Fault::RetryableFailure(RetryableFailure::Unreadable(_)) => {
                 self.executors.inputs.note_outage(&self.start.definition.data)
             }

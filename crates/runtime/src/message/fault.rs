@@ -54,6 +54,9 @@ pub enum RetryableFailure {
     UnbrokenTie,
     /// An operator has failed in a plan that does not track errors.
     UntrackedError,
+    /// A plan that fetches by key has run out of memory before the loop. A shuffle may not, as it needs only a shard of
+    /// the table at a time.
+    FetchTooLarge,
     /// Rows that the reporter had spilled could not be read back.
     DamagedSpill,
     /// A prepared table that the reporter had on its disk could not be read back.
