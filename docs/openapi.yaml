@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Baton
-  version: "2"
+  version: "3"
   description: |
     Every worker serves all of this, so a client may ask any of them. Only after the status 503 is it worth asking
     again, there or elsewhere, and every request is safe to repeat. Each answer has the header `Baton-Api`, with this
@@ -120,15 +120,30 @@ paths:
   /v1/runs/{id}/page:
     get:
       operationId: page
-      summary: "The same, perhaps with the sinks' rows, as Arrow."
+      summary: "The same, perhaps with the sinks' batches. A small sink's rows are in the page, and a large one's are listed."
       description: "The body is `Page` of crates/protocol/src/view.rs, in postcard's encoding. It is for Baton's own clients."
       parameters:
         - $ref: "#/components/parameters/id"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/wait_ms"
-        - {name: sinks, in: query, schema: {type: boolean}, description: Whether to give the sinks' rows.}
+        - {name: sinks, in: query, schema: {type: boolean}, description: Whether to give the sinks' batches.}
       responses:
         "200": {description: Done., content: {application/x-postcard: {}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/runs/{id}/rows:
+    get:
+      operationId: rows
+      summary: "The rows of one batch of a large sink, which a page has listed. The worker that wrote them has them on its disk, and any other relays them."
+      description: "The body is a batch in the form of crates/columns/src/wire. It is for Baton's own clients."
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - {name: uid, in: query, required: true, schema: {type: string}, description: The run's uid.}
+        - {name: sink, in: query, required: true, schema: {type: integer}, description: "The sink's position, from 0."}
+        - {name: offset, in: query, required: true, schema: {type: integer}, description: The rows before the batch in its version.}
+        - {name: rows, in: query, required: true, schema: {type: integer}, description: The rows in the batch.}
+        - {name: file, in: query, required: true, schema: {type: string}, description: "Its file, which also names the version."}
+      responses:
+        "200": {description: Done., content: {application/octet-stream: {}}}
         default: {$ref: "#/components/responses/Refused"}
   /v1/runs/{id}/role:
     get:
@@ -448,11 +463,12 @@ components:
         busy_s: {type: number, description: "Compute threads' time, added up."}
     Effort:
       type: object
-      required: [worker, busy_s, network_bytes]
+      required: [worker, busy_s, network_bytes, sorted_rows]
       properties:
         worker: {type: string}
         busy_s: {type: number}
         network_bytes: {type: integer}
+        sorted_rows: {type: integer}
     Stage:
       type: object
       required: [when, title, input, rows, bytes, scanned, busy_s, reading_s, done_after_s, slowest, progress, operators]

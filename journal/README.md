@@ -13,6 +13,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 ## Saving and recovery
 
 - [what-a-checkpoint-is](what-a-checkpoint-is.md): One checkpoint at a time, in files named by their digests, committed by one swap.
+- [large-sinks](large-sinks.md): A sample sort in which a small sink is its own sample; workers save their ranges, and clients fetch from all of them.
 - [who-coordinates-a-run](who-coordinates-a-run.md): The cluster has no leader: any worker may claim a run, and its fence decides.
 - [lost-shards](lost-shards.md): A lost shard is scanned again. A spare copy was quicker, and not worth its memory.
 - [peer-connections](peer-connections.md): No heartbeats between pairs: one is owed only while something is outstanding.

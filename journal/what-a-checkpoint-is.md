@@ -23,6 +23,7 @@ not set the pace. And disks come back old, empty or damaged, so a record of wher
   catalog does *not* know of it: a deleted run leaves a tombstone.
 - **Few carried rows ride with `Checkpoint`; many are written by their worker.** Sending all to the coordinator makes it the
   bottleneck for a large table, and having every worker write costs three fsyncs a worker and iteration for a tiny one.
-  Every sixteenth version is a snapshot, which bounds what recovery reads.
+  At least every sixteenth version is a snapshot, which bounds what recovery reads. [Large sinks](large-sinks.md) have
+  since been given to the workers too.
 - **What is lost is computed again**, and not waited for. The record has a digest of every row so far, and the replay must
   match it. The digest is of the rows and not of the files, whose bytes depend on how rows were cut into batches.

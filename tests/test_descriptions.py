@@ -84,6 +84,7 @@ def test_every_answer_is_as_described(secured, claims):
         ask(name, id="a")
     assert ask("state", id="a", from_=1, wait_ms=10)["versions"]
     ask("page", id="a", from_=1, wait_ms=10, sinks="true")
+    ask("rows", id="a", uid=secured.status("a")["uid"], sink=0, offset=1, rows=2, file="2-1-100-0")
     sink = next(sink for sink in ask("tables", id="a")["sinks"] if sink["name"] == "review_queue")
     row = ask("released", id="a", sink=sink["name"], version=100, offset=1, limit=1)["table"]["rows"][0]
     assert ask("why", id="a", sink=sink["name"], key=row[sink["key"]], from_=100)["appearances"]

@@ -101,6 +101,7 @@ def test_no_route_shows_an_outsider_anything_of_the_run(fleet):
     for template, operations in yaml.safe_load((ROOT / "docs/openapi.yaml").read_text())["paths"].items():
         path = re.sub(r"\{\w+\}", "cancel", template.replace("{id}", run.id).replace("{sink}", sink))
         path += "?key=1" if path.endswith("/why") else ""
+        path += f"?uid={fleet.status(run.id)['uid']}&sink=0&offset=0&rows=1&file=2-1-2-0" * path.endswith("/rows")
         for method in map(str.upper, operations):
             for token, worker in [(fleet.outsider, 0), (namesake, 1)]:
                 answer = fleet.request(method, path, token, worker=worker)

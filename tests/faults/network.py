@@ -32,10 +32,12 @@ class Namespaces:
     Clients live beside the bridge, and reach every host whatever is cut.
     """
 
+    CLIENTS = "10.9.0.254"
+
     def __init__(self):
         self._holders = {}
         self._hold(None, ["unshare", "--map-root-user", "--mount", "--net"])
-        self.shell("ip link set lo up; ip link add name hub type bridge; ip addr add 10.9.0.254/24 dev hub")
+        self.shell(f"ip link set lo up; ip link add name hub type bridge; ip addr add {self.CLIENTS}/24 dev hub")
         self.shell("ip link set hub up")
 
     @staticmethod

@@ -1,6 +1,7 @@
 """The commands that a client sends to a cluster."""
 
 import json
+import subprocess
 
 from .command import BATON, baton, wait_for
 
@@ -16,6 +17,11 @@ class Client:
 
     def command(self, *arguments, check=True):
         return baton(*arguments, "--cluster", self.addresses, check=check, env=self.env, binary=self.binary)
+
+    def stream(self, *arguments):
+        """Starts a command whose output is binary, or is to be read slowly."""
+        command = [self.binary, *arguments, "--cluster", self.addresses]
+        return subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, env=self.env)
 
     def run(self, workflow, data, out, check=True):
         return self.command("run", workflow, "--data", data, "--out", out, "--workers", self.width, check=check)

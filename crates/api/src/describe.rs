@@ -23,7 +23,7 @@ const POLLED: [&str; 8] = [
 ];
 
 /// The parameters that hold no claim data, unlike the `key` of `why`.
-const SHOWN: [&str; 7] = ["force", "from", "limit", "offset", "orders", "sinks", "version"];
+const SHOWN: [&str; 10] = ["file", "force", "from", "limit", "offset", "orders", "rows", "sink", "sinks", "version"];
 
 /// The event of a request, as far as its head tells, and with nobody's name yet.
 pub(crate) fn event(head: &Parts, from: SocketAddr) -> Event {

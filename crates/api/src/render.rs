@@ -40,9 +40,16 @@ pub(crate) enum View {
     State(Box<Page>),
     Released(review::Excerpt),
     Why(Box<review::Search>),
+    /// A step towards that.
+    Matches(review::Filter),
 }
 
 pub(crate) async fn render(view: View) -> Result<Response, Refusal> {
+    Ok(([(header::CONTENT_TYPE, "application/json")], compute(view).await?).into_response())
+}
+
+/// The JSON of a view; but [`View::Matches`] is only for this program, and is in its binary form.
+pub(crate) async fn compute(view: View) -> Result<Vec<u8>, Refusal> {
     let turn = SANDBOXES.acquire().await;
     let call = move || {
         let (request, _turn) = (codec::encode(&view), turn);
@@ -58,19 +65,19 @@ pub(crate) async fn render(view: View) -> Result<Response, Refusal> {
         }
     };
     match json.pop() {
-        Some(ANSWERED) => Ok(([(header::CONTENT_TYPE, "application/json")], json).into_response()),
+        Some(ANSWERED) => Ok(json),
         _ => Err(serde_json::from_slice(&json).expect("this same program has written it")),
     }
 }
 
 fn serve(request: Vec<u8>) -> Vec<u8> {
-    let json = match codec::decode(&Bytes::from(request)).expect("this same program has encoded it") {
-        View::State(page) => page_json(&page),
+    let answer = match codec::decode(&Bytes::from(request)).expect("this same program has encoded it") {
+        View::State(page) => page_json(&page).map(String::into_bytes),
         View::Released(excerpt) => excerpt.show().map(|shown| to_json(&shown)),
         View::Why(search) => search.run().map(|why| to_json(&why)),
+        View::Matches(filter) => filter.run().map(|matches| codec::encode(&matches).into()),
     };
-    let (json, outcome) = json.map_or_else(|refusal| (to_json(&refusal), REFUSED), |json| (json, ANSWERED));
-    let mut reply = json.into_bytes();
+    let (mut reply, outcome) = answer.map_or_else(|refusal| (to_json(&refusal), REFUSED), |answer| (answer, ANSWERED));
     reply.push(outcome);
     reply
 }
@@ -81,6 +88,6 @@ fn page_json(page: &Page) -> Result<String, Refusal> {
     Ok(format!(r#"{{"status":{},"versions":[{}]}}"#, json!(page.status), versions.join(",")))
 }
 
-fn to_json(value: &impl Serialize) -> String {
-    serde_json::to_string(value).expect("an answer has a JSON form")
+fn to_json(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("an answer has a JSON form")
 }

@@ -16,7 +16,9 @@ use axum::{
 };
 use baton_frontend::{Terms, Worker};
 use baton_protocol::{
-    Version, codec,
+    Version,
+    checkpoint::{Place, SinkBatch},
+    codec,
     explanation::Explanation,
     view::{Control, Page, Read, Refusal, Revoke, Role, RunStatus, Submit, WorkerAddress, WorkerStatus},
 };
@@ -59,6 +61,7 @@ fn guarded(guard: Option<Arc<Guard>>, metrics: Arc<Metrics>) -> Router {
         .route("/v1/runs/{id}/explain", get(explain))
         .route("/v1/runs/{id}/role", get(role).layer(without_catalog.clone()))
         .route("/v1/runs/{id}/page", get(page))
+        .route("/v1/runs/{id}/rows", get(rows))
         .route("/v1/runs/{id}/{control}", post(control))
         .route("/v1/addresses", get(addresses))
         .route("/v1/workers", get(workers))
@@ -218,6 +221,28 @@ async fn page(
 ) -> Answer<Response> {
     let page = query?.0.read(&worker, &id).await?;
     Ok(([(header::CONTENT_TYPE, "application/x-postcard")], codec::encode(&page)).into_response())
+}
+
+/// A batch that a page has listed, with the run and the sink that it is of.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RowsQuery {
+    uid: String,
+    sink: usize,
+    offset: u64,
+    rows: u64,
+    file: String,
+}
+
+async fn rows(
+    Extension(worker): Extension<Worker>,
+    Path(id): Path<String>,
+    query: Result<Query<RowsQuery>, QueryRejection>,
+) -> Answer<Response> {
+    let RowsQuery { uid, sink, offset, rows, file } = query?.0;
+    let file = file.parse().map_err(|_| Refusal::Invalid("`file` must be the name that a page has given".into()))?;
+    let rows = worker.sink_rows(&id, &uid, sink, &SinkBatch { offset, rows, place: Place::Stored(file, 0) }).await?;
+    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], rows).into_response())
 }
 
 async fn state(

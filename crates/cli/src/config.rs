@@ -112,6 +112,11 @@ pub struct Config {
     #[arg(long, env = "BATON_SPLIT_BYTES", value_name = "SIZE", help_heading = EXPERIMENTS)]
     #[arg(default_value_t = Tuning::default().min_split_bytes, value_parser = parse_size)]
     split_bytes: u64,
+    /// A version of a sink is sorted and saved by one worker for each so many bytes of it. A huge value leaves all of
+    /// it to the run's coordinator
+    #[arg(long, env = "BATON_SINK_BYTES_PER_WORKER", value_name = "SIZE", help_heading = EXPERIMENTS)]
+    #[arg(default_value_t = Tuning::default().sink_bytes_per_worker, value_parser = parse_size)]
+    sink_bytes_per_worker: u64,
     /// For how many milliseconds, at least, workers are timed before shards are moved off a straggler
     #[arg(long, env = "BATON_PACE_MS", value_name = "N", help_heading = EXPERIMENTS)]
     #[arg(default_value_t = Tuning::default().pace_time.as_millis() as u64)]
@@ -200,6 +205,7 @@ impl Config {
             grid_from_workers: self.grid_from_workers.unwrap_or(defaults.grid_from_workers),
             quiet_bytes: self.quiet_bytes,
             credit_bytes: self.credit_bytes as usize,
+            sink_bytes_per_worker: self.sink_bytes_per_worker.max(1),
             pace_time: Duration::from_millis(self.pace_ms),
             wave_bytes: self.wave_bytes,
             min_split_bytes: self.split_bytes,

@@ -17,6 +17,7 @@ use crate::{
     Access, Error, Identity,
     hedge::Hedged,
     nodes::Nodes,
+    sink_rows::Holders,
     transport::{Request, Transport, not_a_worker},
 };
 
@@ -27,12 +28,15 @@ const GIVE_UP_WHEN_DOWN: Duration = Duration::from_secs(3);
 const STATUS_HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// The same for a page. A node may hold a follower's request for a second, and a large page takes a while to make.
 const PAGE_HEDGE_DELAY: Duration = Duration::from_millis(1500);
+/// The same for a batch of a sink, which its holder only has to read from its disk.
+const ROWS_HEDGE_DELAY: Duration = Duration::from_millis(700);
 
 /// A cluster. Every call is safe to repeat, and is repeated until a node carries it out or time is up.
 #[derive(Clone)]
 pub struct Client {
     transport: Transport,
     nodes: Arc<Mutex<Nodes>>,
+    pub(crate) holders: Arc<Mutex<Holders>>,
     give_up_after: Duration,
 }
 
@@ -43,6 +47,7 @@ impl Client {
         Ok(Self {
             transport: Transport::new(nodes.access(identity)?),
             nodes: Arc::new(Mutex::new(nodes)),
+            holders: Arc::default(),
             give_up_after,
         })
     }
@@ -50,7 +55,7 @@ impl Client {
     /// A client of workers that are known not to be secured, whatever the environment says of another cluster.
     pub fn plain(addresses: &str, give_up_after: Duration) -> Result<Self, Error> {
         let nodes = Arc::new(Mutex::new(Nodes::parse(addresses)?));
-        Ok(Self { transport: Transport::new(Access::default()), nodes, give_up_after })
+        Ok(Self { transport: Transport::new(Access::default()), nodes, holders: Arc::default(), give_up_after })
     }
 
     /// Returns once the submission is durable.
@@ -86,6 +91,8 @@ impl Client {
     pub async fn why(&self, id: &str, sink: &str, key: &[String], from: Version) -> Result<Why, Error> {
         let mut request = Request::new(Method::GET, &["v1", "runs", id, "sinks", sink, "why"]);
         request.query = key.iter().map(|term| ("key", term.clone())).chain([("from", from.to_string())]).collect();
+        // It has to look at every row of at least one version.
+        request.limit = Duration::from_secs(900);
         self.call(request).await
     }
 
@@ -159,6 +166,30 @@ impl Client {
             match self.settle(address, body, |body| postcard::from_bytes(body).ok()) {
                 Err(error) if error.is_outage() => outage = Some(most_informative(outage, error)),
                 outcome => return outcome,
+            }
+        }
+        Err(self.outage(outage, &addresses, failures).await)
+    }
+
+    /// One attempt to fetch a batch of a sink, from its `holder` if it has one. Also gives the node that answered.
+    pub(crate) async fn attempt_rows(
+        &self,
+        (id, request): (&str, &Request),
+        holder: Option<&str>,
+        failures: u32,
+    ) -> Result<(String, Vec<u8>), Error> {
+        let others = self.back_off(failures).await.into_iter().filter(|address| Some(address.as_str()) != holder);
+        let addresses = Vec::from_iter(holder.map(str::to_owned).into_iter().chain(others));
+        let mut hedged =
+            Hedged::new(&self.transport, &addresses, (id, request), ROWS_HEDGE_DELAY, time_limit(failures));
+        let mut outage = None;
+        while let Some((address, body)) = hedged.next().await {
+            match body {
+                Err(error) if error.is_outage() => {
+                    self.nodes.lock().avoid(address);
+                    outage = Some(most_informative(outage, error));
+                }
+                outcome => return outcome.map(|body| (address.to_owned(), body)),
             }
         }
         Err(self.outage(outage, &addresses, failures).await)

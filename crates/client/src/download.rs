@@ -2,22 +2,28 @@
 
 use std::time::Duration;
 
-use baton_protocol::view::{Page, RunStatus};
+use baton_protocol::{
+    checkpoint::SinkBatch,
+    view::{Page, RunStatus},
+};
+use futures::StreamExt;
 use tokio::{
+    runtime::Handle,
     sync::mpsc,
     task::{JoinHandle, spawn_blocking},
     time::{Instant, timeout_at},
 };
+use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Client, Error, Event, Output, Until, read_ahead::page_bytes};
+use crate::{Client, Error, Event, Output, SinkRows, Until, output::Fetched};
 
 /// The most pages that wait for the disk.
 const QUEUED_PAGES: usize = 16;
 
-/// Each file costs an fsync, so a table gets one no more often than this, unless the pages have this many bytes.
+/// Each file costs an fsync, so a table gets one no more often than this, unless the pages stand for this many bytes.
 /// The last rows of a run never wait.
 const FILE_EVERY: Duration = Duration::from_millis(100);
-const FILE_BYTES: usize = 32 << 20;
+const FILE_BYTES: u64 = 64 << 20;
 
 /// All of a run's output has arrived, and the last of it is being written.
 pub struct Download {
@@ -37,8 +43,8 @@ impl Client {
     ) -> Result<Download, Error> {
         let mut versions = self.versions(id, output.next_version(), true, until);
         let (pages, queue) = mpsc::channel(QUEUED_PAGES);
-        let writer = tokio::spawn(write(output, queue));
-        let mut status = None;
+        let mut writer = tokio::spawn(write(self.clone(), until, output, queue));
+        let (mut status, mut needs_workers) = (None, false);
         let fetched = loop {
             let event = tokio::select! {
                 biased;
@@ -49,11 +55,16 @@ impl Client {
             watch(&event);
             if let Event::Page(page) = event {
                 status = Some(page.status.clone());
+                needs_workers |= batches(&page).any(|batch| batch.file().is_some());
                 // If the writer has failed, the next turn notices.
                 let _ = pages.send(*page).await;
             }
         };
         drop(pages);
+        if needs_workers {
+            // The writer fetches the rows of large sinks itself, and the caller may be about to stop the workers.
+            writer = tokio::spawn(std::future::ready(join(writer).await));
+        }
         match (fetched, status) {
             (Ok(()), Some(status)) => Ok(Download { status, writer }),
             (fetched, _) => {
@@ -75,19 +86,55 @@ async fn join<T>(task: JoinHandle<T>) -> T {
     task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }
 
-async fn write(mut output: Output, mut queue: mpsc::Receiver<Page>) -> Result<u64, Error> {
+async fn write(
+    client: Client,
+    until: Until,
+    mut output: Output,
+    mut queue: mpsc::Receiver<Page>,
+) -> Result<u64, Error> {
     let mut rows = 0;
     let mut due = Instant::now();
     while let Some(pages) = gather(&mut queue, due).await {
         if pages.iter().any(|page| !page.versions.is_empty()) {
             due = Instant::now() + FILE_EVERY;
         }
+        let (client, runtime) = (client.clone(), Handle::current());
+        let write = move || {
+            let fetch = |sink, batches: &[(&Page, &SinkBatch)]| {
+                fetched(&runtime, client.sink_rows(sink, batches.iter().copied(), until))
+            };
+            output.write(&pages, &fetch).map(|rows| (output, rows))
+        };
         let written;
-        (output, written) = join(spawn_blocking(move || output.write(&pages).map(|rows| (output, rows)))).await?;
+        (output, written) = join(spawn_blocking(write)).await?;
         rows += written;
     }
     join(spawn_blocking(|| output.finish())).await?;
     Ok(rows)
+}
+
+/// The rows, for a thread that may block. They end early if the runtime is shut down.
+fn fetched(runtime: &Handle, mut rows: SinkRows) -> Fetched {
+    let (sender, mut receiver) = mpsc::channel(1);
+    let forward = AbortOnDropHandle::new(runtime.spawn(async move {
+        while let Some(next) = rows.next().await
+            && sender.send(next).await.is_ok()
+        {}
+    }));
+    Box::new(std::iter::from_fn(move || {
+        let _ends_with_the_iterator = &forward;
+        receiver.blocking_recv()
+    }))
+}
+
+fn batches(page: &Page) -> impl Iterator<Item = &SinkBatch> {
+    page.versions.iter().flat_map(|saved| saved.sinks.iter().flatten())
+}
+
+/// The size of a page's rows, wherever they are.
+fn page_bytes(page: &Page) -> u64 {
+    let state = page.versions.iter().flat_map(|saved| &saved.state).map(|table| table.arrow.len() as u64);
+    state.chain(batches(page).map(SinkBatch::stored_bytes)).sum()
 }
 
 /// The pages for the next files: those that come until `due`, unless they are enough sooner, or the last.

@@ -1,8 +1,8 @@
 //! A client of the HTTP API that moves to another node when one fails.
 //!
 //! From the bottom: `nodes` knows whom to ask, `transport` makes one attempt and notices silence, `hedge` asks further
-//! nodes while one is slow, `client` retries, `versions` reads a run's saved versions in order, and `download` writes
-//! them to an `output` folder.
+//! nodes while one is slow, `client` retries, `versions` reads a run's saved versions in order, `sink_rows` fetches
+//! the rows of large sinks from many workers at once, and `download` writes all that to an `output` folder.
 
 mod access;
 mod client;
@@ -11,7 +11,7 @@ mod error;
 mod hedge;
 mod nodes;
 mod output;
-mod read_ahead;
+mod sink_rows;
 mod transport;
 mod versions;
 mod watch;
@@ -21,5 +21,6 @@ pub use client::Client;
 pub use download::Download;
 pub use error::Error;
 pub use output::Output;
+pub use sink_rows::SinkRows;
 pub use transport::Transport;
 pub use versions::{Event, Until, Versions};

@@ -8,7 +8,7 @@ use baton_protocol::{
 };
 use tokio::task::JoinSet;
 
-use crate::{Client, Error, read_ahead::ReadAhead};
+use crate::{Client, Error};
 
 /// How long a node holds a follower's request while there is nothing new. A change of phase shows no later than this.
 const WAIT_MS: u64 = 1000;
@@ -43,30 +43,19 @@ pub struct Versions {
     /// Which run of this id is being read.
     uid: Option<String>,
     failures: u32,
-    ahead: ReadAhead,
     _learner: JoinSet<()>,
 }
 
 impl Client {
-    /// Reads the versions of a run from `first` on; with `sinks`, their released rows too.
+    /// Reads the versions of a run from `first` on; with `sinks`, their released batches too. The rows of
+    /// those come from [`Client::sink_rows`].
     pub fn versions(&self, id: &str, first: Version, sinks: bool, until: Until) -> Versions {
         let mut learner = JoinSet::new();
         if until == Until::End {
             learner.spawn(self.clone().learn_addresses());
         }
         let (client, id) = (self.clone(), id.to_owned());
-        Versions {
-            client,
-            id,
-            sinks,
-            until,
-            next: first,
-            last: None,
-            uid: None,
-            failures: 0,
-            ahead: ReadAhead::default(),
-            _learner: learner,
-        }
+        Versions { client, id, sinks, until, next: first, last: None, uid: None, failures: 0, _learner: learner }
     }
 
     /// The state of the newest saved version, if there is one.
@@ -96,7 +85,6 @@ impl Versions {
             return Ok(None);
         }
         let page = match self.until {
-            _ if let Some(page) = self.ahead.take(self.next).await => page,
             Until::Saved => self.client.persist(|failures| self.attempt(failures)).await?,
             Until::End => match self.attempt(self.failures).await {
                 Err(error) if error.is_outage() => {
@@ -117,9 +105,6 @@ impl Versions {
             self.last = Some(page.status.saved_version);
         }
         self.failures = 0;
-        if self.sinks {
-            self.ahead.follow(&self.client, &self.id, &page, self.last.unwrap_or(page.status.saved_version));
-        }
         Ok(Some(Event::Page(Box::new(page))))
     }
 

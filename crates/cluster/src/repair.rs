@@ -28,6 +28,13 @@ const INQUIRY_GAP_PER_MEMBER: Duration = Duration::from_millis(50);
 const SCRUB_BYTES: usize = 4 << 20;
 const SCRUB_FILES: usize = 32;
 
+/// A run's newest head that this worker has read.
+struct KnownHead {
+    name: FileName,
+    head: Head,
+    files: BTreeSet<FileName>,
+}
+
 pub(crate) async fn run(cluster: Arc<Cluster>) {
     let mut heads = BTreeMap::new();
     let (mut scrubbed, mut scrubbed_records, mut inquired_at) = (0, 0, Instant::now());
@@ -81,8 +88,8 @@ async fn scrub(cluster: &Cluster, inventory: &[(RunKey, Vec<FileName>)], positio
     }
 }
 
-/// Whoever keeps carried rows is seldom a witness of their run, and in a large cluster seldom reads every record. Yet
-/// these files are soon garbage, so it asks how far their runs have come.
+/// Whoever keeps the workers' files is seldom a witness of their run, and in a large cluster seldom reads every record.
+/// Yet many of these files are soon garbage, so it asks how far their runs have come.
 async fn inquire(cluster: &Cluster, inventory: &[(RunKey, Vec<FileName>)]) {
     for (run, _) in inventory.iter().filter(|(_, files)| files.iter().any(|file| file.group > 0)) {
         if cluster.registry.witness.recall(&run.id).await.is_none_or(|record| record.wants_coordinator()) {
@@ -131,7 +138,7 @@ async fn remove_garbage(
     cluster: &Cluster,
     run: &RunKey,
     files: Vec<FileName>,
-    heads: &mut BTreeMap<RunKey, (FileName, BTreeSet<FileName>)>,
+    heads: &mut BTreeMap<RunKey, KnownHead>,
 ) -> Vec<FileName> {
     let Some(record) = cluster.registry.witness.recall(&run.id).await.filter(|record| record.run >= *run) else {
         if !is_long_gone(cluster, run).await.unwrap_or(false) {
@@ -143,16 +150,17 @@ async fn remove_garbage(
     // Witnesses come and go with the files.
     cluster.registry.witness.keep_twice(record.clone()).await;
     let is_deleted = record.is_deleted() || record.run != *run;
-    let mut named = &BTreeSet::new();
+    let mut known = None;
     if let Some(saved) = record.saved.filter(|_| !is_deleted) {
-        if heads.get(run).is_none_or(|(head, _)| *head != saved.head) {
+        if heads.get(run).is_none_or(|known| known.name != saved.head) {
             let Ok(head) = cluster.store.load::<Head>(run, &[saved.head]).await else { return files };
-            heads.insert(run.clone(), (saved.head, head.files()));
+            heads.insert(run.clone(), KnownHead { name: saved.head, files: head.files(), head });
         }
-        named = &heads[run].1;
+        known = heads.get(run);
     }
+    let is_named = |file: &_| known.is_some_and(|known| known.files.contains(file) || known.head.has_sink_file(file));
     let (kept, garbage): (Vec<_>, Vec<_>) =
-        files.into_iter().partition(|file| !is_deleted && (named.contains(file) || may_be_needed(&record, file)));
+        files.into_iter().partition(|file| !is_deleted && (is_named(file) || may_be_needed(&record, file)));
     // A record of an earlier term may be one that the recovery has passed over. A read gives the next round a newer
     // one.
     if !garbage.is_empty() && cluster.registry.term() != Some(record.term) {

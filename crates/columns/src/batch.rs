@@ -61,6 +61,11 @@ impl Batch {
         self.columns.iter().map(Column::bytes).sum()
     }
 
+    /// The same, but a text or a list counts for each row that has it, as it does once the rows have been sent or saved.
+    pub fn written_bytes(&self) -> usize {
+        self.columns.iter().map(|column| column.bytes().max(column.written_bytes())).sum()
+    }
+
     /// Whether its rows repeat values that are too large to write out, or to read, for all of them at once.
     pub fn is_too_wide(&self) -> bool {
         self.rows > 1

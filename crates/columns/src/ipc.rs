@@ -1,6 +1,4 @@
-//! State tables and sinks' rows as Arrow IPC streams, the form in which they are given to clients.
-
-use std::error::Error;
+//! Saved rows in Arrow. State tables are kept as Arrow IPC streams, and the rows of sinks in their wire form.
 
 use arrow::{
     array::RecordBatch,
@@ -23,21 +21,22 @@ pub fn encode(schema: &SchemaRef, batches: &[RecordBatch]) -> Result<Bytes, Arro
     Ok(writer.into_inner()?.into())
 }
 
-/// All the rows of a state table or a sink, as clients get it.
+/// All the rows of a stream.
 pub fn decode(bytes: &[u8]) -> Result<RecordBatch, ArrowError> {
     let reader = StreamReader::try_new(bytes, None)?;
     let schema = reader.schema();
     concat_batches(&schema, &reader.collect::<Result<Vec<_>, _>>()?)
 }
 
-/// The stream of a sink's rows, given its stream without rows and its batches as they were saved.
-pub fn from_saved(columns: &[u8], batches: Vec<Bytes>) -> Result<Bytes, Box<dyn Error + Send + Sync>> {
-    let schema = StreamReader::try_new(columns, None)?.schema();
-    let mut rows = Vec::new();
-    for batch in batches {
-        rows.push(Batch::decode(batch)?.to_arrow(&schema)?);
-    }
-    Ok(encode(&schema, &rows)?)
+/// The columns of a stream.
+pub fn schema_of(bytes: &[u8]) -> Result<SchemaRef, ArrowError> {
+    Ok(StreamReader::try_new(bytes, None)?.schema())
+}
+
+/// A saved batch of a sink that has these columns.
+pub fn from_wire(schema: &SchemaRef, rows: Bytes) -> Result<RecordBatch, ArrowError> {
+    let batch = Batch::decode(rows).map_err(|error| ArrowError::ExternalError(error.into()))?;
+    batch.to_arrow(schema).map_err(|error| ArrowError::ExternalError(error.into()))
 }
 
 /// A digest of the rows themselves. Their encoded bytes also depend on how they were cut into batches, and on what
@@ -51,11 +50,11 @@ impl RowDigest {
         Ok(Self(RowConverter::new(fields.collect())?, Xxh3::new()))
     }
 
-    /// Gives about how many bytes the rows have.
-    pub fn add(&mut self, batch: &RecordBatch) -> Result<usize, ArrowError> {
+    /// Adds the next rows.
+    pub fn add(&mut self, batch: &RecordBatch) -> Result<(), ArrowError> {
         let rows = self.0.convert_columns(batch.columns())?.try_into_binary()?;
         self.1.update(rows.value_data());
-        Ok(rows.value_data().len())
+        Ok(())
     }
 
     /// The digest of all the rows that were added.

@@ -91,14 +91,14 @@ impl Lease {
         }
     }
 
-    /// Returns once the run's record is on two witnesses. Meanwhile `obstacle` says why it is not. No write waits for
+    /// Returns once the run's record is on two witnesses. Meanwhile `note` is told why it is not. No write waits for
     /// this, so the lease is still renewed.
-    pub async fn confirm(&self, obstacle: &Mutex<Option<String>>) {
+    pub async fn confirm(&self, note: impl Fn(Option<String>)) {
         while let Err(cause) = self.service.registry.confirm(&self.record()).await {
-            *obstacle.lock() = Some(cause.to_string());
+            note(Some(cause.to_string()));
             sleep(RETRY).await;
         }
-        *obstacle.lock() = None;
+        note(None);
     }
 
     /// A coordinator that alone has lost the catalog would otherwise keep its reservation and its worker group's memory

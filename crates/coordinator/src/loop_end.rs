@@ -44,8 +44,8 @@ pub(crate) struct LoopEnd {
     outgrown_at: Mutex<Option<(Version, Rank)>>,
     /// For each version, the first read that has failed and has not been looked into, and who reported it.
     doubts: Shared<BTreeMap<Version, (Rank, Doubt)>>,
-    /// Why nothing can be saved, if that is so.
-    pub(crate) obstacle: Mutex<Option<String>>,
+    /// Why nothing can be saved, if that is so: for each worker that cannot store its files, and for the saver.
+    obstacles: Mutex<BTreeMap<Option<Rank>, String>>,
     pub(crate) shortage: Mutex<Option<Shortage>>,
     /// The batch of a stream that the next version waits for.
     awaited: Mutex<Option<String>>,
@@ -53,7 +53,7 @@ pub(crate) struct LoopEnd {
 
 impl LoopEnd {
     pub(crate) fn new(workers: usize, tracks_errors: bool) -> Self {
-        let (split_pool, has_begun, is_replaying, retryable_failure, obstacle, awaited) = Default::default();
+        let (split_pool, has_begun, is_replaying, retryable_failure, obstacles, awaited) = Default::default();
         Self {
             ledger: Shared::new(Ledger::new(workers, 1, 0)),
             split_pool,
@@ -65,7 +65,7 @@ impl LoopEnd {
             has_begun,
             is_replaying,
             retryable_failure,
-            obstacle,
+            obstacles,
             shortage: Mutex::default(),
             awaited,
         }
@@ -158,6 +158,15 @@ impl LoopEnd {
         }
     }
 
+    /// Notes why a worker cannot store its files, or that it can again. `None` stands for the saver.
+    pub(crate) fn note_obstacle(&self, writer: Option<Rank>, obstacle: Option<String>) {
+        let mut obstacles = self.obstacles.lock();
+        match obstacle {
+            Some(obstacle) => obstacles.insert(writer, obstacle),
+            None => obstacles.remove(&writer),
+        };
+    }
+
     /// Tells the user what the run is waiting for.
     pub(crate) fn report(&self, record: &mut RunRecord) {
         let (left_out, one_machine) = match self.shortage.lock().clone() {
@@ -165,7 +174,7 @@ impl LoopEnd {
             Some(Shortage::OneMachine(reason)) => (None, Some(reason)),
             None => (None, None),
         };
-        match self.obstacle.lock().clone().or(one_machine) {
+        match self.obstacles.lock().values().next().cloned().or(one_machine) {
             Some(obstacle) => record.report(Phase::Paused, Some(obstacle)),
             None => {
                 let mut reason = self.awaited.lock().clone().or(record.retry_status.reason());
@@ -216,6 +225,10 @@ impl Feedback for LoopEnd {
 
     fn take_split(&self, stage: StageId, wave: usize, rank: Rank) -> Option<Piece> {
         self.split_pool.take(stage, wave, rank)
+    }
+
+    fn obstacle(&self, reporter: Rank, obstacle: Option<String>) {
+        self.note_obstacle(Some(reporter), obstacle);
     }
 
     fn fault(&self, reporter: Rank, version: Version, fault: Fault) {

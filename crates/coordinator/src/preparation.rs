@@ -94,8 +94,8 @@ impl Preparation<'_> {
             _ if wanted.is_empty() => return,
             Source::Inputs { inputs, .. } if !self.share_out_splits(id, inputs, &wanted) => return,
             Source::Checkpoint(_) => {
-                for (number, &file) in head.carried.iter().enumerate() {
-                    self.own[number % self.holdings.len()].stages.entry(id).or_default().push(Piece::Saved(file));
+                for (file, rank) in head.carried_readers(&self.start.worker_group) {
+                    self.own[rank].stages.entry(id).or_default().push(Piece::Saved(file));
                 }
             }
             _ => {}

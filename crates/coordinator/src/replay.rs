@@ -48,7 +48,7 @@ impl Replay {
 pub(crate) async fn checkpoint_of(store: &Store, record: &RunRecord) -> Result<Head, Missing> {
     let Some(saved) = record.saved else { return Ok(Head::default()) };
     let head: Head = store.load(&record.run, &[saved.head]).await?;
-    if let Some(file) = record.missing.filter(|file| head.files().contains(file)) {
+    if let Some(file) = record.missing.filter(|file| head.files().contains(file) || head.has_sink_file(file)) {
         store.get(&record.run, file).await?;
     }
     Ok(head)

@@ -8,7 +8,7 @@ use std::time::Duration;
 use baton_cluster::run_errors;
 use baton_protocol::{
     Digest, Version,
-    checkpoint::{CarriedBatch, CarriedRows, FileName, Head, Segment, VersionOutput, is_snapshot, pack},
+    checkpoint::{CarriedBatch, CarriedRows, FileName, Head, Segment, VersionOutput, pack},
     codec,
     ledger::{Cut, Ending, Ledger},
     record::{RunRecord, Saved},
@@ -96,7 +96,7 @@ impl<'a> Saver<'a> {
         let before = self.lease.record().saved_version();
         // Rows may be delivered as soon as they are saved, so from then on the run must never be accepted anew.
         if before == 0 && saved.is_some() {
-            self.lease.confirm(&self.loop_end.obstacle).await;
+            self.lease.confirm(|obstacle| self.loop_end.note_obstacle(None, obstacle)).await;
         }
         let Lease { service, run, epoch, .. } = self.lease;
         let error_file = match ending {
@@ -131,11 +131,11 @@ impl<'a> Saver<'a> {
             self.history = self.history.then(digest);
             self.output_bytes += output.stored_bytes();
             outputs.push(output);
-            if is_snapshot(complete.version) {
+            if complete.checkpoints.snapshots == complete.checkpoints.workers {
                 self.head.carried.clear();
                 inline.clear();
             }
-            for rows in complete.carried {
+            for rows in complete.checkpoints.carried {
                 match rows {
                     CarriedRows::Inline(batch) => inline.push(batch),
                     CarriedRows::Stored(file) => self.head.carried.push(file),
@@ -172,7 +172,8 @@ impl<'a> Saver<'a> {
             let first = self.head.segments.last().map_or(1, |segment| segment.last + 1);
             let files =
                 contents.chunks(2 * self.file_bytes).map(|chunk| self.add_file(contents.slice_ref(chunk))).collect();
-            self.head.segments.push(Segment { first, last: first + versions.len() as Version - 1, files });
+            let last = first + versions.len() as Version - 1;
+            self.head.segments.push(Segment { first, last, fence: self.lease.fence, files });
             self.tail = if contents.len() < self.file_bytes / SMALL_SEGMENT_DIVISOR { versions } else { Vec::new() };
         }
         assert_eq!(self.head.segments.last().map(|segment| segment.last), Some(self.head.version), "no gap is saved");
@@ -196,7 +197,7 @@ impl<'a> Saver<'a> {
             let failed: Vec<_> = stream::iter(puts).buffer_unordered(FILES_AT_ONCE).collect().await;
             let (errors, unwritten): (Vec<_>, _) = failed.into_iter().flatten().unzip();
             self.unwritten = unwritten;
-            *self.loop_end.obstacle.lock() = errors.first().map(ToString::to_string);
+            self.loop_end.note_obstacle(None, errors.first().map(ToString::to_string));
             if errors.is_empty() {
                 return;
             }

@@ -1,9 +1,9 @@
 //! Encodes a sink's rows in a sandbox, so that a value on which the encoder panics, or which makes gigabytes of text,
 //! holds up the delivery of its own run and no other.
 
-use std::{io::Cursor, time::Duration};
+use std::time::Duration;
 
-use arrow::ipc::reader::StreamReader;
+use baton_frontend::{decode_sink_rows, schema_of};
 use baton_protocol::codec;
 use baton_sandbox::{Event, Job, Limits, Stop, Task, ask};
 use bytes::Bytes;
@@ -21,11 +21,13 @@ const PROCESSOR_TIME: Duration = Duration::from_secs(30);
 pub struct Encoded(Job);
 
 impl Encoded {
-    /// For the rows of an Arrow IPC stream. `kind` is a place in [`KINDS`].
-    pub async fn start(kind: usize, stream: Bytes, origin: Origin) -> Result<Self> {
-        let memory_bytes = MEMORY_BYTES + 8 * stream.len();
+    /// For a saved batch of a sink with these `columns`. `kind` is a place in [`KINDS`].
+    pub async fn start(kind: usize, columns: Bytes, rows: Bytes, origin: Origin) -> Result<Self> {
+        let memory_bytes = MEMORY_BYTES + 8 * rows.len();
         let limits = Limits { memory_bytes, processor_time: Some(PROCESSOR_TIME), may_yield: false };
-        blocking(move || Job::start(ENCODE_TASK, limits, &codec::encode(&(kind, stream, origin)))).await.map(Self)
+        blocking(move || Job::start(ENCODE_TASK, limits, &codec::encode(&(kind, columns, rows, origin))))
+            .await
+            .map(Self)
     }
 
     /// The next piece, and the rest.
@@ -47,9 +49,9 @@ async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T, Stop> + Se
 
 /// Gives each piece as a question. The reply is empty, or says what is wrong.
 fn serve(request: Vec<u8>) -> Vec<u8> {
-    let (kind, stream, origin): (usize, Bytes, Origin) =
+    let (kind, columns, rows, origin): (usize, Bytes, Bytes, Origin) =
         codec::decode(&Bytes::from(request)).expect("this same program has encoded it");
-    let batches = StreamReader::try_new(Cursor::new(stream), None);
-    let outcome = batches.and_then(|batches| (KINDS[kind].encode)(batches, &origin, |piece| drop(ask(piece))));
+    let batch = schema_of(&columns).and_then(|schema| decode_sink_rows(&schema, rows));
+    let outcome = batch.and_then(|batch| (KINDS[kind].encode)(&batch, &origin, |piece| drop(ask(piece))));
     outcome.err().map(|error| RetryableFailure::from(error).to_string().into()).unwrap_or_default()
 }

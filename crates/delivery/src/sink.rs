@@ -1,15 +1,14 @@
 //! What a kind of database must do to receive a run's rows, and the list of those kinds.
 
-use std::{collections::BTreeMap, io::Cursor};
+use std::collections::BTreeMap;
 
 use arrow::{
+    array::RecordBatch,
     datatypes::{Schema, SchemaRef},
     error::ArrowError,
-    ipc::reader::StreamReader,
 };
 use async_trait::async_trait;
-use baton_protocol::{Version, delivery::Delivery};
-use bytes::Bytes;
+use baton_protocol::{Version, delivery::Delivery, view::Refusal};
 use serde::{Deserialize, Serialize};
 
 use crate::{postgres, sandboxed::Encoded};
@@ -29,7 +28,7 @@ pub struct Kind {
     pub encode: Encode,
 }
 
-type Encode = fn(Batches, &Origin, emit: fn(&[u8])) -> Result<(), ArrowError>;
+type Encode = fn(&RecordBatch, &Origin, emit: fn(&[u8])) -> Result<(), ArrowError>;
 
 /// One database.
 #[async_trait]
@@ -78,10 +77,9 @@ pub struct Origin {
     pub id: String,
     pub uid: String,
     pub version: Version,
+    /// How many rows the sink has before them, in that version.
+    pub offset: u64,
 }
-
-/// The rows that one version gives one sink.
-pub type Batches = StreamReader<Cursor<Bytes>>;
 
 /// Why something was not done. The words go into the log and the catalog, so they quote no rows.
 #[derive(Debug, thiserror::Error)]
@@ -100,6 +98,16 @@ impl From<ArrowError> for RetryableFailure {
     /// The error's message may quote the value.
     fn from(_: ArrowError) -> Self {
         Self::Other("a value has no form in the database".into())
+    }
+}
+
+impl From<Refusal> for RetryableFailure {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            // Its words are meant for a reader of the rows, and may quote them.
+            Refusal::Invalid(_) => Self::Other("the saved rows cannot be read".into()),
+            refusal => Self::Other(refusal.to_string()),
+        }
     }
 }
 

@@ -22,7 +22,7 @@ use crate::{
     transaction,
 };
 
-/// So many runs are written at once. Each holds one page in memory, and gives up its turn after it.
+/// So many runs are written at once. Each holds one page and one batch in memory, and gives up its turn after it.
 const WRITERS: usize = 4;
 /// Between rounds, while some run is going or behind.
 const BUSY_PAUSE: Duration = Duration::from_millis(200);
@@ -163,11 +163,9 @@ impl SinkWriter {
             Ok(page) if page.status.uid == run.uid => page,
             // The run is deleted, and its id may be another's by now.
             Ok(_) | Err(Refusal::NotFound(_)) => return Ok((session, false)),
-            // Its words are meant for a reader of the rows, and may quote them.
-            Err(Refusal::Invalid(_)) => return Err(RetryableFailure::Other("the saved rows cannot be read".into())),
-            Err(refusal) => return Err(RetryableFailure::Other(refusal.to_string())),
+            Err(refusal) => return Err(refusal.into()),
         };
-        transaction::write(self.connection.kind, &*session, run, delivered, &page).await?;
+        transaction::write(&self.worker, self.connection.kind, &*session, run, delivered, &page).await?;
         Ok((session, page.versions.last().is_some_and(|last| last.version < page.status.saved_version)))
     }
 

@@ -1,59 +1,51 @@
 //! Writes saved versions to a sink: in order, and each in one transaction with the progress that counts it.
+//!
+//! A version's rows are fetched and appended one batch at a time, so a sink writer never holds all of a large one.
 
-use std::io::Cursor;
-
-use arrow::ipc::reader::StreamReader;
-use baton_protocol::{
-    Version,
-    delivery::Delivery,
-    view::{Page, SavedVersion},
-};
-use bytes::Bytes;
+use baton_frontend::{Worker, schema_of};
+use baton_protocol::{Version, delivery::Delivery, view::Page};
 
 use crate::{
     sandboxed::Encoded,
-    sink::{Batches, Origin, Result, RetryableFailure, Run, Session},
+    sink::{Origin, Result, RetryableFailure, Run, Session},
 };
 
 /// Writes a page that begins right after the version `delivered`, to a sink of the given `kind`. Versions without rows
 /// share the transaction of the next that has some.
-pub async fn write(kind: usize, session: &dyn Session, run: &Run, mut delivered: Version, page: &Page) -> Result<()> {
+pub async fn write(
+    worker: &Worker,
+    kind: usize,
+    session: &dyn Session,
+    run: &Run,
+    mut delivered: Version,
+    page: &Page,
+) -> Result<()> {
+    let position = |sink: &Delivery| page.columns.sinks.iter().position(|table| table.name == sink.sink);
+    let positions = Vec::from_iter(run.sinks.iter().map(|sink| position(sink).expect("a page has each sink")));
+    let table = |(sink, &position): (_, &usize)| Ok((sink, schema_of(&page.columns.sinks[position].arrow)?));
+    let tables = run.sinks.iter().zip(&positions).map(table).collect::<Result<Vec<_>>>()?;
     if delivered == 0 {
-        let tables = run.sinks.iter().map(|sink| Ok((sink, read(&page.columns, sink)?.schema())));
-        let tables = tables.collect::<Result<Vec<_>>>()?;
         session.prepare(run, &tables).await?;
     }
     for (saved, expected) in page.versions.iter().zip(delivered + 1..) {
         assert_eq!(saved.version, expected, "a page holds consecutive versions from the one asked for");
-        let filled = Vec::from_iter(run.sinks.iter().filter(|sink| has_rows(saved, sink)));
-        if filled.is_empty() && page.versions.last().is_some_and(|last| last.version > saved.version) {
+        let is_empty = positions.iter().all(|&position| saved.sinks[position].is_empty());
+        if is_empty && page.versions.last().is_some_and(|last| last.version > saved.version) {
             continue;
         }
         if !session.begin(run, delivered, saved.version).await? {
             return Err(RetryableFailure::Fenced);
         }
-        for sink in filled {
-            let schema = read(saved, sink)?.schema();
-            let origin = Origin { id: run.id.clone(), uid: run.uid.clone(), version: saved.version };
-            session.append(sink, &schema, Encoded::start(kind, stream(saved, sink), origin).await?).await?;
+        for ((sink, schema), &position) in tables.iter().zip(&positions) {
+            for batch in &saved.sinks[position] {
+                let rows = worker.sink_rows(&run.id, &run.uid, position, batch).await?;
+                let (id, uid, columns) = (run.id.clone(), run.uid.clone(), page.columns.sinks[position].arrow.clone());
+                let origin = Origin { id, uid, version: saved.version, offset: batch.offset };
+                session.append(sink, schema, Encoded::start(kind, columns, rows, origin).await?).await?;
+            }
         }
         session.commit().await?;
         delivered = saved.version;
     }
     Ok(())
-}
-
-/// Whatever cannot be read counts as rows, and encoding then says what is wrong with it.
-fn has_rows(saved: &SavedVersion, sink: &Delivery) -> bool {
-    const SURELY_ROWS_BYTES: usize = 1 << 20;
-    let is_empty = |mut batches: Batches| batches.all(|batch| batch.is_ok_and(|batch| batch.num_rows() == 0));
-    stream(saved, sink).len() > SURELY_ROWS_BYTES || !read(saved, sink).is_ok_and(is_empty)
-}
-
-fn stream(saved: &SavedVersion, sink: &Delivery) -> Bytes {
-    saved.sinks.iter().find(|table| table.name == sink.sink).expect("a version has each sink").arrow.clone()
-}
-
-fn read(saved: &SavedVersion, sink: &Delivery) -> Result<Batches> {
-    Ok(StreamReader::try_new(Cursor::new(stream(saved, sink)), None)?)
 }

@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | `submit` | accepting a run |
 //! | `runs` | a run's status; pausing, resuming, cancelling and deleting it |
-//! | `pages` | reading saved versions |
+//! | `pages`, `sink_rows` | reading saved versions, and the rows of large sinks |
 //! | `outline`, `explain` | a run's tables; its plan, with what each part has done |
 //! | `deliveries` | how far sinks have been delivered to a database |
 //! | `workers`, `metrics` | the fleet, and this worker's own figures |
@@ -20,6 +20,7 @@ mod outline;
 mod pages;
 mod revocations;
 mod runs;
+mod sink_rows;
 mod submit;
 mod workers;
 
@@ -36,7 +37,9 @@ use baton_submission::{Plans, Submissions};
 
 use crate::pages::Misses;
 
-pub use baton_columns::ipc::decode as decode_table;
+pub use baton_columns::ipc::{
+    decode as decode_table, encode as encode_table, from_wire as decode_sink_rows, schema_of,
+};
 
 pub use crate::{metrics::WorkerMetrics, runs::Terms};
 

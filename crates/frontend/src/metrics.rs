@@ -30,6 +30,8 @@ pub struct WorkerMetrics {
     pub spilled_bytes: u64,
     /// Its cache of columns and prepared tables.
     pub cache: CacheMetrics,
+    /// The rows of sinks in the ranges that it has sorted.
+    pub sorted_sink_rows: u64,
     /// The versions that it has saved, as a coordinator.
     pub saved_versions: u64,
     /// The epochs that it has begun, but for each run's first: after a failure, a pause or a change of worker group.
@@ -53,6 +55,7 @@ impl Worker {
             held_bytes: parts.executors.memory.held_bytes(),
             spilled_bytes: parts.executors.memory.spilled_bytes.load(Relaxed),
             cache: parts.executors.memory.cache_metrics(),
+            sorted_sink_rows: parts.executors.sorted_sink_rows.load(Relaxed),
             saved_versions: event_log.saved_versions.load(Relaxed),
             later_epochs: event_log.later_epochs.load(Relaxed),
             s3: s3_traffic(),

@@ -2,21 +2,22 @@
 //! of the run's record: so whichever worker is asked, a client sees only what is saved, and never less than before. It
 //! ends at the run's [high watermark](baton_protocol::watermark).
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use baton_cluster::{Reply, Request, run_errors};
-use baton_columns::ipc;
 use baton_coordinator::consider;
-use baton_host::Turn;
 use baton_protocol::{
     Version,
-    checkpoint::{FileName, Head, RunKey, VersionOutput},
+    checkpoint::{FileName, Head, RunKey, SinkBatch, VersionOutput},
+    origin::{Origin, Tag},
     record::RunRecord,
-    view::{NamedTable, Page, Read, Refusal, SavedVersion},
+    view::{EmptyTables, NamedTable, Page, Read, Refusal, SavedVersion},
 };
-use baton_store::{Missing, Store};
-use baton_submission::Submission;
-use futures::future::{join, try_join_all};
+use baton_store::{LocalStores, Missing, Store};
+use futures::future::join;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -24,8 +25,6 @@ use crate::{Worker, unavailable};
 
 /// A page takes no further segment once it is this large.
 const PAGE_BYTES: usize = 8 << 20;
-/// Fewer rows than this are put into Arrow on the spot.
-const QUICK_BYTES: usize = 64 << 10;
 /// A client that wants to wait for longer asks again, which shows that it is still there.
 const MAX_WAIT: Duration = Duration::from_secs(30);
 /// How often the catalog is read for a client that waits, if the coordinator cannot say when something has changed.
@@ -95,31 +94,33 @@ impl Worker {
             match outputs {
                 Ok(outputs) => {
                     let columns = submission.columns.clone();
-                    let expand = |(version, output)| self.expand(record, &submission, version, output, read.sinks);
-                    let versions =
-                        try_join_all((from..=visible.version).zip(outputs).map(expand).collect::<Vec<_>>()).await?;
+                    let name = |(version, output)| name_tables(&columns, version, output, read.sinks);
+                    let versions = Vec::from_iter((from..=visible.version).zip(outputs).map(name));
                     let mut status =
                         run_errors::status_with_data(&parts.store, &parts.registry.with_refusal(&entry, record))
                             .await
                             .up_to(visible);
                     baton_scheduler::add_places(&parts.fleet, std::slice::from_mut(&mut status)).await;
-                    return Ok(Page { status, columns, versions });
+                    return Ok(Page { status, columns, holders: self.holders(&versions), versions });
                 }
-                Err(Missing { file, .. }) => {
-                    // A newer checkpoint may have replaced the file, or a new member may have it.
-                    let _ = parts.fleet.refresh().await;
-                    if self.misses.is_repeated(file) {
-                        self.report_missing(&record.run, file).await?;
-                    } else if search_began.elapsed() < SEARCH_TIME {
-                        continue;
-                    }
-                    let name = &parts.fleet.me.name;
-                    return Err(Refusal::Unavailable(format!(
-                        "{name} reaches no copy of these versions; if no other worker does, they are computed again"
-                    )));
-                }
+                Err(Missing { file, .. }) => self.note_miss(&record.run, file, search_began).await?,
             }
         }
+    }
+
+    /// A search has not found a file. Gives an error, unless the reader is to start again from the run's record.
+    pub(crate) async fn note_miss(&self, run: &RunKey, file: FileName, search_began: Instant) -> Result<(), Refusal> {
+        // A newer checkpoint may have replaced the file, or a new member may have it.
+        let _ = self.parts.fleet.refresh().await;
+        if self.misses.is_repeated(file) {
+            self.report_missing(run, file).await?;
+        } else if search_began.elapsed() < SEARCH_TIME {
+            return Ok(());
+        }
+        let name = &self.parts.fleet.me.name;
+        Err(Refusal::Unavailable(format!(
+            "{name} reaches no copy of these versions; if no other worker does, they are computed again"
+        )))
     }
 
     /// Has the run's coordinator look for the file, and compute the saved versions again if it finds none either.
@@ -134,23 +135,18 @@ impl Worker {
         Ok(())
     }
 
-    /// A version as clients get it.
-    async fn expand(
-        &self,
-        record: &RunRecord,
-        submission: &Arc<Submission>,
-        version: Version,
-        mut output: VersionOutput,
-        with_sinks: bool,
-    ) -> Result<SavedVersion, Refusal> {
-        output.sinks.retain(|_| with_sinks);
-        let (is_quick, submission) = (!with_sinks || output.sink_bytes < QUICK_BYTES, submission.clone());
-        let expand = move || {
-            baton_sandbox::catch_panic(|| name_tables(&submission.columns, version, output))
-                .unwrap_or_else(|cause| Err(Refusal::Invalid(format!("the saved rows cannot be read: {cause}"))))
-        };
-        let turn = Turn::brief(&record.facts.owner, &record.run.id);
-        if is_quick { expand() } else { self.parts.fleet.host.compute(turn, expand).await }
+    /// The workers that wrote the files of these versions' sinks, as far as they seem to be up.
+    fn holders(&self, versions: &[SavedVersion]) -> BTreeMap<usize, String> {
+        let batches = versions.iter().flat_map(|saved| saved.sinks.iter().flatten());
+        let groups = BTreeSet::from_iter(batches.filter_map(SinkBatch::file).map(|file| file.group));
+        if groups.is_empty() {
+            return BTreeMap::new();
+        }
+        let (fleet, members) = (&self.parts.fleet, self.parts.fleet.known());
+        let up = members.iter().filter(|member| !fleet.is_suspect(member));
+        let addresses = BTreeMap::from_iter(up.map(|member| (Tag::of_worker(&member.name), &member.address)));
+        let holder = |group| Some((group, addresses.get(&Origin::of(group)?.writer)?.to_string()));
+        groups.into_iter().filter_map(holder).collect()
     }
 
     /// Returns when the record may have changed.
@@ -194,16 +190,8 @@ async fn versions_from(store: &Store, record: &RunRecord, from: Version) -> Resu
     Ok(outputs)
 }
 
-fn name_tables(columns: &SavedVersion, version: Version, output: VersionOutput) -> Result<SavedVersion, Refusal> {
-    let named = |table: &NamedTable, arrow| NamedTable { name: table.name.clone(), arrow };
-    let state = columns.state.iter().zip(output.state).map(|(table, arrow)| named(table, arrow)).collect();
-    let sink = |(sink, batches): (&NamedTable, _)| match ipc::from_saved(&sink.arrow, batches) {
-        Ok(arrow) => Ok(named(sink, arrow)),
-        Err(error) => Err(Refusal::Invalid(format!("the saved rows of `{}` cannot be read: {error}", sink.name))),
-    };
-    Ok(SavedVersion {
-        version,
-        state,
-        sinks: columns.sinks.iter().zip(output.sinks).map(sink).collect::<Result<_, _>>()?,
-    })
+fn name_tables(columns: &EmptyTables, version: Version, output: VersionOutput, with_sinks: bool) -> SavedVersion {
+    let named = |(table, arrow): (&NamedTable, _)| NamedTable { name: table.name.clone(), arrow };
+    let state = columns.state.iter().zip(output.state).map(named).collect();
+    SavedVersion { version, state, sinks: if with_sinks { output.sinks } else { Vec::new() } }
 }

@@ -22,6 +22,7 @@ mod relay_top_k;
 mod rowwise;
 mod send;
 mod sieved;
+mod sink_order;
 mod top;
 mod unnest;
 mod waiting;
@@ -33,5 +34,6 @@ pub use part::Part;
 pub use program::Program;
 pub use relay_top_k::RelayTopK;
 pub use send::Destinations;
+pub use sink_order::SinkOrder;
 
 type Result<T, E = baton_plan::EvalError> = std::result::Result<T, E>;

@@ -341,7 +341,7 @@ pub enum Role {
     SavedCarried(usize),
     /// Taken by the worker: the rows of `update`, if there is one. Sharded by the key.
     Update(usize),
-    /// Taken by Loop End, to be saved. At the coordinator, in the sink's order.
+    /// Taken by the workers, which sort the rows by ranges and save them. Scattered, or at the coordinator.
     Sink(usize),
 }
 

@@ -2,25 +2,41 @@
 //!
 //! ```text
 //! record (in the catalog) ──► Head ──► segments: the state and the sinks' rows of every saved version
+//!                                 │        └──► the batches of large sinks, which the workers have written
 //!                                 └──► carried: a snapshot of the carried tables, and the changes since
 //! ```
 //!
 //! A file never changes, and its name holds its digest. So a worker with an old, empty or damaged disk can fail to
 //! supply a file, but cannot supply a wrong one.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    str::FromStr,
+};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Epoch, Version};
+use crate::{
+    Digest, Epoch, Fence, Rank, Version,
+    copies::Member,
+    origin::{Kind, Origin, Tag},
+};
 
-/// Carried tables are saved whole this often, so that the changes before can be removed.
-const SNAPSHOT_EVERY: Version = 16;
+/// Carried tables are saved whole at least this often, so that the changes before can be removed.
+const LONGEST_SNAPSHOT_PERIOD: u64 = 16;
+/// They are saved whole sooner if that adds no more than this part to what is written.
+const SNAPSHOT_COST_DIVISOR: u64 = 4;
 
-/// Whether the checkpoint of `version` holds all the rows of the carried tables, and not only those that changed.
-pub fn is_snapshot(version: Version) -> bool {
-    version % SNAPSHOT_EVERY == 1
+/// Whether a worker saves all of its carried rows in `version`, and not only the `changed` ones.
+///
+/// A restore reads the last snapshot and all changes since, so tables that change much get snapshots often. A snapshot
+/// replaces earlier files only if every worker takes it in the same version. Workers decide alone, but their periods are
+/// powers of two, so they all meet at the longest of them.
+pub fn is_snapshot(version: Version, rows: u64, changed: u64) -> bool {
+    let period = (SNAPSHOT_COST_DIVISOR * rows.saturating_sub(changed)).div_ceil(changed.max(1));
+    (version - 1).is_multiple_of(period.min(LONGEST_SNAPSHOT_PERIOD).next_power_of_two())
 }
 
 /// Groups items, in order, into lists that each fit a file. An item that is larger than a file has a list of its own.
@@ -61,7 +77,7 @@ pub fn is_valid_id(id: &str) -> bool {
 /// The name of one of a run's files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FileName {
-    /// Files with the same number are kept on the same machines. Loop End's have 0, and each worker has its own.
+    /// Files with the same number are kept on the same machines. Loop End's have 0. See [`Origin`] for the others.
     pub group: usize,
     /// The epoch that wrote it.
     pub epoch: Epoch,
@@ -91,6 +107,8 @@ pub struct Segment {
     pub first: Version,
     /// The last version in it.
     pub last: Version,
+    /// That of the epoch which saved it. Unlike an epoch's number, it is not used again if the catalog loses writes.
+    pub fence: Fence,
     /// Its bytes, cut into files of bounded size.
     pub files: Vec<FileName>,
 }
@@ -100,11 +118,28 @@ pub struct Segment {
 pub struct VersionOutput {
     /// The state that it used. Each table is an Arrow IPC stream.
     pub state: Vec<Bytes>,
-    /// Each sink's batches, in their wire form. That is a fraction of the size of Arrow, and each byte is written
-    /// thrice.
-    pub sinks: Vec<Vec<Bytes>>,
-    /// About the size of those rows in Arrow.
-    pub sink_bytes: usize,
+    /// Each sink's batches, in order.
+    pub sinks: Vec<Vec<SinkBatch>>,
+}
+
+/// Consecutive rows of one version of a sink. How the rows are cut into batches is no part of the output.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SinkBatch {
+    /// How many rows the sink has before them, in that version.
+    pub offset: u64,
+    /// How many they are.
+    pub rows: u64,
+    /// Where they are.
+    pub place: Place,
+}
+
+/// Where the rows of a [`SinkBatch`] are. They are in their wire form, which is a fraction of the size of Arrow.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Place {
+    /// Right here, as the sink is small.
+    Inline(Bytes),
+    /// In a file of so many bytes, which the worker that sorted them has made durable.
+    Stored(FileName, u64),
 }
 
 /// Rows of a carried table, as an iteration left them.
@@ -127,6 +162,31 @@ pub enum CarriedRows {
     Stored(FileName),
 }
 
+/// What the `Checkpoint` markers of some workers bring.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoints {
+    /// How many workers they stand for.
+    pub workers: usize,
+    /// How many of those have saved all their carried rows, and not only the changed ones.
+    pub snapshots: usize,
+    /// Those rows, or the files that have them.
+    pub carried: Vec<CarriedRows>,
+}
+
+impl Checkpoints {
+    /// Adds those of other workers.
+    pub fn merge(&mut self, other: Self) {
+        self.workers += other.workers;
+        self.snapshots += other.snapshots;
+        self.carried.extend(other.carried);
+    }
+
+    /// How much of Loop End's memory they take.
+    pub fn bytes(&self) -> usize {
+        self.carried.iter().map(CarriedRows::bytes).sum()
+    }
+}
+
 impl CarriedRows {
     /// How much of Loop End's memory it takes.
     pub fn bytes(&self) -> usize {
@@ -137,22 +197,85 @@ impl CarriedRows {
     }
 }
 
-impl VersionOutput {
-    /// How many bytes one copy of it takes on disk, but for a few of framing.
+impl SinkBatch {
+    /// The size of its rows.
     pub fn stored_bytes(&self) -> u64 {
-        self.state.iter().chain(self.sinks.iter().flatten()).map(|bytes| bytes.len() as u64).sum()
+        match &self.place {
+            Place::Inline(rows) => rows.len() as u64,
+            Place::Stored(_, bytes) => *bytes,
+        }
     }
 
-    /// About how many bytes a client gets.
+    /// Its file, if it has one.
+    pub fn file(&self) -> Option<FileName> {
+        if let Place::Stored(file, _) = self.place { Some(file) } else { None }
+    }
+
+    /// How much it takes in a segment, in a page or in memory.
     pub fn bytes(&self) -> usize {
-        self.state.iter().map(Bytes::len).sum::<usize>() + self.sink_bytes
+        size_of::<Self>() + if let Place::Inline(rows) = &self.place { rows.len() } else { 0 }
+    }
+}
+
+impl VersionOutput {
+    /// How many bytes one copy of it takes on disk, with its sinks' files, but for a few of framing.
+    pub fn stored_bytes(&self) -> u64 {
+        let state = self.state.iter().map(|table| table.len() as u64);
+        state.chain(self.sinks.iter().flatten().map(SinkBatch::stored_bytes)).sum()
+    }
+
+    /// How much it takes in a segment, in a page or in memory.
+    pub fn bytes(&self) -> usize {
+        self.state.iter().map(Bytes::len).chain(self.sinks.iter().flatten().map(SinkBatch::bytes)).sum()
     }
 }
 
 impl Head {
-    /// The files that it names.
+    /// The files that it names. Its segments name further ones.
     pub fn files(&self) -> BTreeSet<FileName> {
         self.segments.iter().flat_map(|segment| &segment.files).chain(&self.carried).copied().collect()
+    }
+
+    /// Each file of carried rows, with the worker that is to restore it. That is its writer if possible, which has a
+    /// copy on its disk, and still owns the shards of most of its rows.
+    pub fn carried_readers(&self, workers: &[Member]) -> Vec<(FileName, Rank)> {
+        let writers = BTreeMap::from_iter(workers.iter().map(|member| Tag::of_worker(&member.name)).zip(0..));
+        let mut anyone = (0..workers.len()).cycle();
+        let writer = |file: &FileName| writers.get(&Origin::of(file.group)?.writer).copied();
+        let reader = |file: &FileName| Some((*file, writer(file).or_else(|| anyone.next())?));
+        self.carried.iter().filter_map(reader).collect()
+    }
+
+    /// The segment that has `version`.
+    pub fn segment_of(&self, version: Version) -> Option<&Segment> {
+        let segment = self.segments.get(self.segments.partition_point(|segment| segment.last < version))?;
+        (segment.first <= version).then_some(segment)
+    }
+
+    /// Whether `file` holds rows of a sink, and one of the segments names it.
+    ///
+    /// There may be a million such files, and every worker that has one needs to know this. No list is needed: an epoch
+    /// sorts each version once, so a file is named if the epoch that wrote it also wrote the segment of its version.
+    pub fn has_sink_file(&self, file: &FileName) -> bool {
+        let origin_and_segment = Origin::of(file.group).zip(self.segment_of(file.version));
+        origin_and_segment
+            .is_some_and(|(origin, segment)| origin.kind == Kind::Sink && origin.fence == Tag::of_fence(segment.fence))
+    }
+}
+
+impl fmt::Display for FileName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}-{}-{}", self.group, self.epoch, self.version, self.digest)
+    }
+}
+
+impl FromStr for FileName {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let mut parts = text.splitn(4, '-');
+        let mut next = || parts.next().unwrap_or_default();
+        Ok(Self { group: next().parse()?, epoch: next().parse()?, version: next().parse()?, digest: next().parse()? })
     }
 }
 
@@ -169,6 +292,25 @@ mod tests {
 
     use super::*;
     use crate::codec;
+
+    #[test]
+    fn snapshots_are_as_frequent_as_they_are_cheap() {
+        let snapshots = |changed| Vec::from_iter((1..=20).filter(|&version| is_snapshot(version, 1000, changed)));
+        assert_eq!((snapshots(0), snapshots(200), snapshots(500)), (vec![1, 17], vec![1, 17], vec![1, 5, 9, 13, 17]));
+        assert_eq!((snapshots(900).len(), snapshots(1000).len()), (20, 20));
+    }
+
+    #[test]
+    fn a_sink_file_is_kept_only_if_its_epoch_saved_its_version() {
+        // Both epochs have the number 1, as after the catalog has gone back in time.
+        let file = |group, version| FileName { group, epoch: 1, version, digest: Digest(7) };
+        let segment = |fence, first, last| Segment { first, last, fence, files: vec![file(0, last)] };
+        let head = Head { version: 9, segments: vec![segment(1, 1, 4), segment(3, 5, 9)], ..Head::default() };
+        let has = |kind, fence, version| head.has_sink_file(&file(Origin::new(kind, "w1", fence).group(), version));
+        assert!(has(Kind::Sink, 1, 4) && has(Kind::Sink, 3, 5));
+        assert!(!has(Kind::Sink, 1, 5) && !has(Kind::Sink, 2, 5) && !has(Kind::Sink, 3, 10) && !has(Kind::Sink, 1, 0));
+        assert!(!has(Kind::Carried, 1, 4));
+    }
 
     proptest! {
         #[test]

@@ -4,7 +4,12 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, backoff::Failures, checkpoint::RunKey};
+use crate::{
+    Digest,
+    backoff::Failures,
+    checkpoint::RunKey,
+    origin::{Origin, Tag},
+};
 
 /// A file is durable once this many machines have fsynced it.
 pub const DURABLE_COPIES: usize = 2;
@@ -38,13 +43,16 @@ pub struct Member {
     pub gone: bool,
 }
 
-/// All members, in the order in which they are asked to keep a group of a run's files; those that drain come last.
-/// Everyone works out the same order, and it hardly changes when members come and go, so no one records where files
-/// are.
+/// All members, in the order in which they are asked to keep a group of a run's files. The one that writes the group
+/// comes first, since its copy need not cross the network, and those that drain come last. Everyone works out the same
+/// order, and it hardly changes when members come and go, so no one records where files are.
 pub fn replicas<'a>(members: &'a [Member], run: &RunKey, group: usize) -> Vec<&'a Member> {
     let seed = Digest::of(run.id.as_bytes()).then(Digest(group as u128));
+    let is_writer = |member: &Member| Origin::of(group).is_some_and(|it| it.writer == Tag::of_worker(&member.name));
     let mut order: Vec<&Member> = members.iter().collect();
-    order.sort_by_cached_key(|member| (member.draining, seed.then(Digest::of(member.name.as_bytes()))));
+    order.sort_by_cached_key(|member| {
+        (member.draining, !is_writer(member), seed.then(Digest::of(member.name.as_bytes())))
+    });
     order
 }
 

@@ -67,6 +67,8 @@ pub struct Effort {
     pub busy_s: f64,
     /// The rows that it sent to other workers.
     pub network_bytes: u64,
+    /// The rows of sinks that it sorted.
+    pub sorted_rows: u64,
 }
 
 /// When a stage runs.

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Version, checkpoint::CarriedRows, failure::Failure};
+use crate::{Version, checkpoint::Checkpoints, failure::Failure};
 
 /// The loop waits once this many versions are open or unsaved, unless `in_flight` asks for more.
 const MAX_UNSAVED_VERSIONS: u64 = 256;
@@ -13,6 +13,13 @@ const MAX_UNSAVED_BYTES: usize = 128 << 20;
 /// On a worker group with relays it also waits while this many more than `in_flight` are open on some worker. Relayed
 /// rows take no credit, so this is what bounds them.
 pub const SPARE_UNFINISHED_VERSIONS: u64 = 2;
+/// Without relays it is this many. That bounds the rows of sinks that wait to be sorted and stored.
+const SPARE_VERSIONS_WITHOUT_RELAYS: u64 = 8;
+
+/// The most versions that are open and not complete.
+pub fn most_unfinished(in_flight: u64, has_relays: bool) -> u64 {
+    in_flight + if has_relays { SPARE_UNFINISHED_VERSIONS } else { SPARE_VERSIONS_WITHOUT_RELAYS }
+}
 
 /// How a run ends.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,7 +38,7 @@ pub struct Complete<O> {
     /// What it put out.
     pub output: O,
     /// What the workers' `Checkpoint` markers brought.
-    pub carried: Vec<CarriedRows>,
+    pub checkpoints: Checkpoints,
 }
 
 /// What one checkpoint saves.
@@ -47,8 +54,7 @@ pub struct Cut<S, O> {
 
 #[derive(Debug)]
 struct Underway<O> {
-    checkpoints: usize,
-    carried: Vec<CarriedRows>,
+    checkpoints: Checkpoints,
     output: Option<O>,
 }
 
@@ -111,7 +117,7 @@ impl<S: Clone, O> Ledger<S, O> {
         let version = self.opened + 1;
         let has_room = version - self.saved <= MAX_UNSAVED_VERSIONS.max(self.in_flight)
             && self.unsaved_bytes.values().sum::<usize>() < MAX_UNSAVED_BYTES
-            && (!self.has_relays || version - self.complete_through() <= self.in_flight + SPARE_UNFINISHED_VERSIONS);
+            && version - self.complete_through() <= most_unfinished(self.in_flight, self.has_relays);
         let state = self.states.get(&version)?;
         (has_room && !self.is_winding_down && self.last.is_none() && self.failure.is_none())
             .then(|| (version, state.clone()))
@@ -128,7 +134,7 @@ impl<S: Clone, O> Ledger<S, O> {
         assert_eq!(version, self.opened + 1, "versions open in order");
         self.opened = version;
         self.last = last.then_some(version);
-        self.underway.insert(version, Underway { checkpoints: 0, carried: Vec::new(), output: None });
+        self.underway.insert(version, Underway { checkpoints: Checkpoints::default(), output: None });
     }
 
     /// Loop End has the version's output.
@@ -137,12 +143,11 @@ impl<S: Clone, O> Ledger<S, O> {
         *self.unsaved_bytes.entry(version).or_default() += bytes;
     }
 
-    /// The `Checkpoint` markers of so many workers have arrived.
-    pub fn checkpoint(&mut self, version: Version, workers: usize, carried: Vec<CarriedRows>) {
+    /// The `Checkpoint` markers of some workers have arrived.
+    pub fn checkpoint(&mut self, version: Version, checkpoints: Checkpoints) {
         let Some(underway) = self.underway.get_mut(&version) else { return };
-        *self.unsaved_bytes.entry(version).or_default() += carried.iter().map(CarriedRows::bytes).sum::<usize>();
-        underway.checkpoints += workers;
-        underway.carried.extend(carried);
+        *self.unsaved_bytes.entry(version).or_default() += checkpoints.bytes();
+        underway.checkpoints.merge(checkpoints);
     }
 
     /// An iteration has failed. Those before it go on, and may fail too: the earliest decides, whichever is first.
@@ -166,7 +171,7 @@ impl<S: Clone, O> Ledger<S, O> {
         }
         let later = self.underway.split_off(&(through + 1));
         let complete =
-            |(version, Underway { output, carried, .. })| Some(Complete { version, output: output?, carried });
+            |(version, Underway { output, checkpoints })| Some(Complete { version, output: output?, checkpoints });
         let versions = std::mem::replace(&mut self.underway, later).into_iter().filter_map(complete).collect();
         self.states = self.states.split_off(&(through + 1));
         self.cut = through;
@@ -190,7 +195,7 @@ impl<S: Clone, O> Ledger<S, O> {
     pub fn complete_through(&self) -> Version {
         let is_complete = |(version, underway): &(&Version, &Underway<O>)| {
             let has_failed = self.failure.as_ref().is_some_and(|(failed, _)| failed <= *version);
-            underway.checkpoints == self.workers && underway.output.is_some() && !has_failed
+            underway.checkpoints.workers == self.workers && underway.output.is_some() && !has_failed
         };
         self.cut + self.underway.iter().take_while(is_complete).count() as u64
     }
@@ -207,6 +212,10 @@ impl<S: Clone, O> Ledger<S, O> {
 mod tests {
     use super::*;
 
+    fn of_workers(workers: usize) -> Checkpoints {
+        Checkpoints { workers, ..Checkpoints::default() }
+    }
+
     #[test]
     fn with_relays_the_loop_waits_for_a_worker_that_is_far_behind() {
         let mut ledger = Ledger::<_, ()>::new(2, 1, 0).with_relays(true);
@@ -216,7 +225,7 @@ mod tests {
             ledger.set_output(version, (), 0);
         }
         assert_eq!(ledger.opened, 1 + SPARE_UNFINISHED_VERSIONS);
-        ledger.checkpoint(1, 2, vec![]);
+        ledger.checkpoint(1, of_workers(2));
         assert!(ledger.openable().is_some());
     }
 
@@ -234,8 +243,8 @@ mod tests {
     fn complete(ledger: &mut Ledger<Version, ()>, version: Version) {
         ledger.set_state(version + 3, version + 3);
         ledger.set_output(version, (), 0);
-        ledger.checkpoint(version, 1, vec![]);
-        ledger.checkpoint(version, 1, vec![]);
+        ledger.checkpoint(version, of_workers(1));
+        ledger.checkpoint(version, of_workers(1));
     }
 
     fn numbers(cut: &Cut<Version, ()>) -> Vec<Version> {

@@ -1,12 +1,14 @@
 //! What clients send and see. These are the bodies of the HTTP API.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Digest, Epoch, Version,
     bounds::MAX_PATH_BYTES,
-    checkpoint::{ID_RULE, is_valid_id},
+    checkpoint::{ID_RULE, SinkBatch, is_valid_id},
     delivery::Delivery,
     text::Name,
 };
@@ -14,9 +16,9 @@ use crate::{
 /// Every answer has this header, with [`API_VERSION`].
 pub const API_HEADER: &str = "baton-api";
 
-/// Goes up with any change to a [`Page`], whose encoding has no room for either side to be newer, and when a path
-/// or a field is renamed.
-pub const API_VERSION: &str = "2";
+/// Goes up with any change to a [`Page`] or to the wire form of rows, whose encodings have no room for either side to
+/// be newer, and when a path or a field is renamed.
+pub const API_VERSION: &str = "3";
 
 /// A request to run a workflow.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -238,10 +240,22 @@ pub struct Read {
 pub struct Page {
     /// The run, as of a moment when all of `versions` were saved.
     pub status: RunStatus,
-    /// Every state table and sink, without rows, as version 0.
-    pub columns: SavedVersion,
+    /// Its tables.
+    pub columns: EmptyTables,
     /// Consecutive versions, from the one asked for. There may be more, or none yet.
     pub versions: Vec<SavedVersion>,
+    /// For the groups of the files that those name: the address of a worker that probably has them. Any other worker
+    /// can relay them.
+    pub holders: BTreeMap<usize, String>,
+}
+
+/// A run's tables, without rows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EmptyTables {
+    /// The state tables.
+    pub state: Vec<NamedTable>,
+    /// The sinks.
+    pub sinks: Vec<NamedTable>,
 }
 
 /// One saved version.
@@ -251,11 +265,11 @@ pub struct SavedVersion {
     pub version: Version,
     /// The state that its iteration used.
     pub state: Vec<NamedTable>,
-    /// The rows that its iteration released, in order.
-    pub sinks: Vec<NamedTable>,
+    /// For each of [`EmptyTables::sinks`], the rows that its iteration released, in order.
+    pub sinks: Vec<Vec<SinkBatch>>,
 }
 
-/// A state table or a sink's rows.
+/// A table in Arrow.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NamedTable {
     /// Its name in the workflow.

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, atomic::AtomicU64},
 };
 
 use baton_cluster::Fleet;
@@ -34,6 +34,8 @@ pub struct Executors {
     pub memory: Arc<Memory>,
     /// Whether the worker reports every marker, operator and checkpoint.
     pub traces: bool,
+    /// The rows of sinks in the ranges that this worker has sorted.
+    pub sorted_sink_rows: AtomicU64,
     pub(crate) host: Host,
     pub(crate) fleet: Arc<Fleet>,
     pub(crate) store: Store,
@@ -56,9 +58,22 @@ impl Executors {
         memory: Memory,
         traces: bool,
     ) -> Arc<Self> {
-        let (host, memory, (meters, isolation, running, orphans)) =
+        let (host, memory, (meters, isolation, running, orphans, sorted_sink_rows)) =
             (fleet.host.clone(), Arc::new(memory), Default::default());
-        Arc::new(Self { memory, traces, host, fleet, store, inputs, plans, meters, isolation, running, orphans })
+        Arc::new(Self {
+            memory,
+            traces,
+            sorted_sink_rows,
+            host,
+            fleet,
+            store,
+            inputs,
+            plans,
+            meters,
+            isolation,
+            running,
+            orphans,
+        })
     }
 
     /// Starts the tasks that give memory back, and write the cache to disk, while there are no executors.

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use baton_frontend::Worker;
 use baton_protocol::view::Refusal;
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -15,6 +15,8 @@ use crate::{
 
 /// How long a client waits for one node.
 const TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a node has a request for a batch of rows to itself, as with the real client.
+const HEDGE_DELAY: Duration = Duration::from_millis(700);
 /// How long runs wait for the catalog's recovery before an operator looks into it.
 const OPERATOR_DELAY: Duration = Duration::from_secs(20);
 
@@ -41,6 +43,23 @@ pub async fn insist<T: Send + 'static, F: Future<Output = Result<T, Refusal>> + 
             None => {}
         }
         sleep(chance.millis(1..=300)).await;
+    }
+}
+
+/// The same, but one more node is asked whenever those asked so far are slow. A reader makes hundreds of requests for the
+/// batches of a large sink, and cannot wait out a frozen node for each.
+pub async fn insist_hedged<T: Send + 'static, F: Future<Output = Result<T, Refusal>> + Send + 'static>(
+    cluster: &Cluster,
+    request: impl Fn(Worker) -> F,
+) -> Result<T, Refusal> {
+    let (chance, mut attempts) = (&cluster.world.chance, FuturesUnordered::new());
+    loop {
+        attempts.push(ask(cluster, chance.pick(&cluster.nodes()), &request));
+        match timeout(HEDGE_DELAY, attempts.next()).await.map(Option::flatten) {
+            Ok(Some(Err(Refusal::Unavailable(_))) | None) => sleep(chance.millis(1..=300)).await,
+            Ok(Some(answer)) => return answer,
+            Err(_) => {}
+        }
     }
 }
 

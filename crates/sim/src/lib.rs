@@ -20,6 +20,7 @@ mod flapping;
 mod log;
 mod long_after;
 mod office;
+mod output;
 mod run;
 mod scenario;
 mod stories;

@@ -5,20 +5,26 @@ use std::{sync::Arc, time::Duration};
 use baton_frontend::{Terms, Worker};
 use baton_protocol::{
     Version,
+    checkpoint::{Place, SinkBatch},
     view::{Control, Page, Phase, Read, Refusal, RunStatus, SavedVersion, Submit},
 };
+use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     checks::{Verdict, durable, in_order, one_version, orders, pauses, queue, require, same_output},
-    clients::{ask, insist},
+    clients::{ask, insist, insist_hedged},
     cluster::Cluster,
+    output::{WholeVersion, whole_sink},
     workflows::Workflow,
     world::{NodeId, Owner},
 };
 
+/// The batches of so many versions are fetched side by side.
+const VERSIONS_AT_ONCE: usize = 8;
 const RULE: &str = "an accepted run stays, once, until it is deleted";
 pub const NEWEST: Read = Read { from: None, sinks: false, wait_ms: 0 };
 /// How long a client waits for its first attempt at an order. It is short, so that frozen nodes are left with copies.
@@ -122,7 +128,8 @@ impl Run {
     pub async fn read_at(&self, node: NodeId, read: Read) -> Option<Page> {
         let seen = &self.seen();
         let page = ask(&self.cluster, node, |worker| self.with_id(|id| async move { worker.read(&id, read).await }));
-        Some(self.accept(Ok(page.await?.ok()?), |page| self.check_page(read, page, seen)).await)
+        let page = self.accept(Ok(page.await?.ok()?), |page| self.check_page(read, page, seen)).await;
+        self.fetch_versions(read, &page, Some(node)).await.map(|_| page)
     }
 
     /// Asks one node to cancel the run, whatever comes of it.
@@ -148,12 +155,12 @@ impl Run {
     }
 
     /// Reads every version from the first, as `baton results --follow` does.
-    pub async fn follow(&self) -> Vec<SavedVersion> {
+    pub async fn follow(&self) -> Vec<WholeVersion> {
         let mut versions = Vec::new();
         loop {
             let from = Some(versions.len() as u64 + 1);
-            let page = self.read(Read { from, sinks: true, wait_ms: 5000 }).await;
-            versions.extend(page.versions);
+            let (page, fetched) = self.read(Read { from, sinks: true, wait_ms: 5000 }).await;
+            versions.extend(fetched);
             if page.status.phase.has_ended() && versions.len() as u64 >= page.status.saved_version {
                 return versions;
             }
@@ -166,7 +173,7 @@ impl Run {
         let chance = &self.cluster.world.chance;
         loop {
             let status = match chance.one_in(2) {
-                true => self.read(NEWEST).await.status,
+                true => self.read(NEWEST).await.0.status,
                 false => self.status().await,
             };
             if status.phase.has_ended() {
@@ -219,11 +226,55 @@ impl Run {
         self.accept(answer, |status| self.check_status(status, seen)).await
     }
 
-    async fn read(&self, read: Read) -> Page {
+    async fn read(&self, read: Read) -> (Page, Vec<WholeVersion>) {
         let seen = &self.seen();
         let answer =
             insist(&self.cluster, |worker| self.with_id(|id| async move { worker.read(&id, read).await })).await;
-        self.accept(answer, |page| self.check_page(read, page, seen)).await
+        let page = self.accept(answer, |page| self.check_page(read, page, seen)).await;
+        let versions = self.fetch_versions(read, &page, None).await.expect("it insists");
+        (page, versions)
+    }
+
+    /// Fetches and checks the rows of a page: from this node alone if one is given, and else from any until they come.
+    async fn fetch_versions(&self, read: Read, page: &Page, node: Option<NodeId>) -> Option<Vec<WholeVersion>> {
+        let fetch_sink = async |(sink, batches): (usize, &Vec<SinkBatch>)| {
+            let fetch = |batch| self.fetch_batch(&page.status.uid, sink, batch, node);
+            let rows = join_all(batches.iter().map(fetch).collect::<Vec<_>>()).await;
+            let fetched = batches.iter().zip(rows.into_iter().collect::<Option<Vec<_>>>()?).collect();
+            Some(whole_sink(&page.columns.sinks[sink], fetched))
+        };
+        let mut versions = Vec::new();
+        for some in page.versions.chunks(VERSIONS_AT_ONCE) {
+            let fetch = async |saved: &SavedVersion| {
+                join_all(Vec::from_iter(saved.sinks.iter().enumerate().map(fetch_sink))).await
+            };
+            for (saved, sinks) in some.iter().zip(join_all(Vec::from_iter(some.iter().map(fetch))).await) {
+                let sinks = sinks.into_iter().collect::<Option<Result<_, _>>>()?;
+                self.cluster.world.report(sinks.and_then(|sinks| {
+                    let whole = WholeVersion { version: saved.version, state: saved.state.clone(), sinks };
+                    one_version::check(self.workflow, &whole)?;
+                    same_output::check_version(self.workflow, &whole, read.sinks)?;
+                    versions.push(whole);
+                    Ok(())
+                }));
+            }
+        }
+        Some(versions)
+    }
+
+    async fn fetch_batch(&self, uid: &str, sink: usize, batch: &SinkBatch, node: Option<NodeId>) -> Option<Bytes> {
+        if let Place::Inline(rows) = &batch.place {
+            return Some(rows.clone());
+        }
+        self.cluster.world.count("batches of sinks that were fetched from their files");
+        let request = |worker: Worker| {
+            let (uid, batch) = (uid.to_owned(), batch.clone());
+            self.with_id(|id| async move { worker.sink_rows(&id, &uid, sink, &batch).await })
+        };
+        match node {
+            Some(node) => ask(&self.cluster, node, request).await?.ok(),
+            None => Some(self.accept(insist_hedged(&self.cluster, request).await, |_| Ok(())).await),
+        }
     }
 
     pub async fn control(&self, control: Control) {
@@ -231,7 +282,7 @@ impl Run {
         self.told.lock().has_asked_to_cancel |= control == Control::Cancel;
         let seen = &self.seen();
         match self.order(|worker, id, terms| async move { worker.control(&id, control, terms).await }).await {
-            Err(Refusal::Invalid(_)) if self.read(NEWEST).await.status.phase.has_ended() => {}
+            Err(Refusal::Invalid(_)) if self.read(NEWEST).await.0.status.phase.has_ended() => {}
             answer => {
                 let status = self.accept(answer, |status| self.check_status(status, seen)).await;
                 self.told.lock().seen.order = Some((control, status));
@@ -305,11 +356,6 @@ impl Run {
 
     fn check_page(&self, read: Read, page: &Page, seen: &Seen) -> Verdict {
         self.check_status(&page.status, seen)?;
-        in_order::check_page(read, page, if self.gone.is_cancelled() { 0 } else { seen.version })?;
-        for version in &page.versions {
-            one_version::check(self.workflow, version)?;
-            same_output::check_version(self.workflow, version, read.sinks)?;
-        }
-        Ok(())
+        in_order::check_page(read, page, if self.gone.is_cancelled() { 0 } else { seen.version })
     }
 }

@@ -30,7 +30,14 @@ pub fn tuning(chance: &Chance) -> Tuning {
         ..usual
     };
     // Half of all seeds cut their shuffles into waves.
-    Tuning { wave_bytes: (tuning.min_window_bytes == 64).then_some(1), ..tuning }
+    let wave_bytes = (tuning.min_window_bytes == 64).then_some(1);
+    // It follows from another size, since one more draw would give every seed other faults.
+    let sink_bytes_per_worker = match tuning.file_bytes {
+        ..=1500 => 200,
+        bytes if bytes < usual.file_bytes => 1500,
+        _ => usual.sink_bytes_per_worker,
+    };
+    Tuning { wave_bytes, sink_bytes_per_worker, ..tuning }
 }
 
 pub fn with_many_shards(chance: &Chance, tuning: Tuning) -> Tuning {

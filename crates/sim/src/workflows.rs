@@ -3,7 +3,9 @@
 
 use std::sync::OnceLock;
 
-use baton_protocol::view::{Phase, SavedVersion};
+use baton_protocol::view::Phase;
+
+use crate::output::WholeVersion;
 
 pub struct Workflow {
     pub name: &'static str,
@@ -16,7 +18,7 @@ pub struct Workflow {
 }
 
 pub struct Answer {
-    pub versions: Vec<SavedVersion>,
+    pub versions: Vec<WholeVersion>,
     pub reason: Option<String>,
 }
 

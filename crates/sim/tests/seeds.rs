@@ -13,6 +13,7 @@ fn three_hundred_seeds_keep_every_promise() {
         ("epochs: from a checkpoint", 100),
         ("epochs: from the start again", 100),
         ("commits", 1000),
+        ("batches of sinks that were fetched from their files", 10_000),
         ("places in the queue that a client saw", 20),
         ("late copies of a submission that were refused", 10),
         ("tombstones that were let go", 5),

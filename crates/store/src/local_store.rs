@@ -22,7 +22,7 @@ use tokio::sync::Semaphore;
 use crate::turns::Turns;
 
 /// The number changes with the format of the files, so that a worker never reads another format's.
-const FOLDER: &str = "checkpoints-3";
+const FOLDER: &str = "checkpoints-4";
 /// A disk that is this far behind refuses more, and the writer turns to another machine.
 const MAX_WRITING_BYTES: usize = 256 << 20;
 
@@ -222,16 +222,13 @@ impl LocalStore {
 }
 
 /// Where a file is on a worker's disk.
-pub fn path_of(run: &RunKey, FileName { group, epoch, version, digest }: &FileName) -> String {
-    format!("{FOLDER}/{}@{}/{group}-{epoch}-{version}-{digest}", run.id, run.generation)
+pub fn path_of(run: &RunKey, name: &FileName) -> String {
+    format!("{FOLDER}/{}@{}/{name}", run.id, run.generation)
 }
 
 /// The reverse of [`path_of`].
 pub fn parse_path(path: &str) -> Option<(RunKey, FileName)> {
     let [FOLDER, run, name] = path.split('/').collect::<Vec<_>>()[..] else { return None };
     let (id, generation) = run.split_once('@')?;
-    let [group, epoch, version, digest] = name.split('-').collect::<Vec<_>>()[..] else { return None };
-    let (group, epoch) = (group.parse().ok()?, epoch.parse().ok()?);
-    let name = FileName { group, epoch, version: version.parse().ok()?, digest: digest.parse().ok()? };
-    Some((RunKey { id: id.into(), generation: generation.parse().ok()? }, name))
+    Some((RunKey { id: id.into(), generation: generation.parse().ok()? }, name.parse().ok()?))
 }

@@ -11,7 +11,7 @@ use baton_protocol::{
     access::{Clearance, Sources},
     admission::Demand,
     codec,
-    view::{Diagnostic, Refusal, SavedVersion, Submit},
+    view::{Diagnostic, EmptyTables, Refusal, Submit},
 };
 use baton_sql::{InputFacts, InputPath, Workflow};
 use serde::{Deserialize, Serialize};
@@ -65,7 +65,7 @@ pub struct Submission {
     /// See [`baton_optimizer::footprint_bytes`].
     pub footprint_bytes: u64,
     /// The state tables and the sinks, without rows.
-    pub columns: SavedVersion,
+    pub columns: EmptyTables,
     /// Makes the digest of each submission its own.
     nonce: u64,
 }

@@ -50,6 +50,9 @@ pub struct Tuning {
     /// Loop End saves up to this much of a version's carried rows, from all workers together, which spares each of them
     /// an fsync. Beyond it they write their own files, so that no large table passes through one worker.
     pub inline_carried_bytes: usize,
+    /// A version of a sink up to this size is sorted by the coordinator, and saved with the state. A larger one is cut
+    /// into ranges, with a worker for each so many bytes, and those write their own files.
+    pub sink_bytes_per_worker: u64,
     /// A checkpoint's files are cut to about this size, so that none holds up a socket or a disk for long.
     pub file_bytes: usize,
     /// However small a worker's budget, its operators may hold this much before a run is paused.
@@ -81,6 +84,7 @@ impl Default for Tuning {
             wave_bytes: None,
             min_split_bytes: 6 << 20,
             inline_carried_bytes: 2 << 20,
+            sink_bytes_per_worker: 4 << 20,
             file_bytes: 8 << 20,
             least_operator_bytes: 512 << 20,
             caches_digests: true,

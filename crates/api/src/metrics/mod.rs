@@ -61,6 +61,11 @@ async fn own(State(metrics): State<Arc<Metrics>>, Extension(worker): Extension<W
     page.gauge("baton_table_budget_bytes", "The part of the memory budget that is for tables.", it.table_bytes);
     page.gauge("baton_table_held_bytes", "The memory that tables take.", it.held_bytes);
     page.counter("baton_spilled_bytes_total", "Bytes spilled to disk.", it.spilled_bytes as f64);
+    page.counter(
+        "baton_sorted_sink_rows_total",
+        "Rows of sinks that this worker has sorted.",
+        it.sorted_sink_rows as f64,
+    );
     page.counter("baton_saved_versions_total", "Versions saved as a run's coordinator.", it.saved_versions as f64);
     page.counter("baton_restarts_total", "Epochs begun, other than a run's first.", it.later_epochs as f64);
     add_cache(&page, &it);

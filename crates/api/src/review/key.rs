@@ -2,10 +2,9 @@
 
 use arrow::{
     array::{ArrayRef, BooleanArray, RecordBatch, Scalar, StringArray},
-    compute::{CastOptions, and, cast_with_options, concat_batches, filter_record_batch, kernels::cmp::not_distinct},
+    compute::{CastOptions, and, cast_with_options, filter_record_batch, kernels::cmp::not_distinct},
     datatypes::Schema,
     error::ArrowError,
-    ipc::reader::StreamReader,
 };
 
 /// Columns of a sink, and the values that they must have.
@@ -45,19 +44,12 @@ impl Key {
         self.0.iter().map(|term| (term.column.clone(), term.text.clone())).collect()
     }
 
-    /// The rows of an Arrow IPC stream that have the key.
-    pub fn find(&self, arrow: &[u8]) -> Result<RecordBatch, ArrowError> {
-        let reader = StreamReader::try_new(arrow, None)?;
-        let schema = reader.schema();
-        let mut found = Vec::new();
-        for batch in reader {
-            let batch = batch?;
-            let mut matches = BooleanArray::from(vec![true; batch.num_rows()]);
-            for term in &self.0 {
-                matches = and(&matches, &not_distinct(batch.column(term.position), &term.value)?)?;
-            }
-            found.push(filter_record_batch(&batch, &matches)?);
+    /// The rows that have the key.
+    pub fn find(&self, batch: &RecordBatch) -> Result<RecordBatch, ArrowError> {
+        let mut matches = BooleanArray::from(vec![true; batch.num_rows()]);
+        for term in &self.0 {
+            matches = and(&matches, &not_distinct(batch.column(term.position), &term.value)?)?;
         }
-        concat_batches(&schema, &found)
+        filter_record_batch(batch, &matches)
     }
 }

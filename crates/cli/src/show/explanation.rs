@@ -100,6 +100,11 @@ fn describe_part(title: &str, part: &Part, lines: &mut Vec<String>) {
             time(fastest.busy_s)
         ));
     }
+    let sorted = Vec::from_iter(part.workers.iter().map(|worker| worker.sorted_rows).filter(|&rows| rows > 0));
+    if let Some(&most) = sorted.iter().max() {
+        let (sorters, most, all) = (count(sorted.len() as u64, "worker"), rows(most), rows(sorted.iter().sum()));
+        lines.push(format!("  The sinks were sorted by {sorters}; the busiest of them had {most} of the {all} rows."));
+    }
 }
 
 fn row(rows: &str, bytes: &str, network: &str, busy: &str, text: &str) -> String {

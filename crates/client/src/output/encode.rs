@@ -1,51 +1,73 @@
-//! From Arrow streams to one Parquet file.
+//! From saved rows to one Parquet file.
+//!
+//! Many workers made these rows, so one thread could not keep up: each row group is decoded and encoded by a job of its
+//! own. Only a few are in memory at a time, however large the file is.
 
-use std::{fs::File, sync::Arc};
+use std::{
+    collections::VecDeque,
+    fs::File,
+    sync::{Arc, mpsc},
+};
 
 use arrow::{
     array::{ArrayRef, Int64Array, RecordBatch},
-    buffer::Buffer,
     datatypes::{DataType, Field, Schema, SchemaRef},
     error::ArrowError,
-    ipc::reader::{StreamDecoder, StreamReader},
 };
+use baton_columns::ipc;
 use baton_protocol::Version;
 use baton_types::{PLAN_SCHEMA_KEY, convert_for_file, in_file};
 use bytes::Bytes;
 use parquet::{
     arrow::{
         ArrowWriter,
-        arrow_writer::{ArrowLeafColumn, compute_leaves},
+        arrow_writer::{ArrowColumnChunk, ArrowColumnWriter, compute_leaves},
         encode_arrow_schema,
     },
     basic::Compression,
-    errors::ParquetError,
+    errors::{ParquetError, Result},
     file::{
         metadata::KeyValue,
         properties::{EnabledStatistics, WriterProperties},
     },
 };
-use rayon::prelude::*;
 
 const VERSION: &str = "_version";
-const GROUP_ROWS: usize = 128 * 1024;
+/// A row group takes no further piece once it has so many rows, or so many bytes in their wire form.
+const GROUP_ROWS: u64 = 128 << 10;
+const GROUP_BYTES: usize = 8 << 20;
+/// A small file has smaller row groups, so that all threads can work on it. But fewer rows than this are encoded in
+/// less time than it takes to wake another.
+const LEAST_GROUP_ROWS: u64 = 8 << 10;
 
-/// Fewer rows are encoded in less time than it takes to wake other threads.
-const PARALLEL_ROWS: u64 = 10_000;
-
-/// The rows of one file, with `_version` in front.
-pub struct Rows {
-    /// With the types of the file.
-    schema: SchemaRef,
-    /// With the types of the plan.
-    planned: Schema,
-    batches: Vec<RecordBatch>,
+/// Consecutive rows of one version.
+pub struct Piece {
+    pub version: Version,
+    /// How many they are.
+    pub count: u64,
+    pub rows: Rows,
 }
 
-impl Rows {
-    /// No rows yet, with the columns of this Arrow stream.
+/// Rows as they came from the cluster.
+pub enum Rows {
+    Arrow(RecordBatch),
+    Wire(Bytes),
+}
+
+/// Writes the files of one table. Their rows have `_version` in front.
+pub struct Encoder {
+    /// The table's own columns.
+    columns: SchemaRef,
+    /// All columns, with the types of the plan.
+    planned: Schema,
+    /// The same, with the types of the file.
+    schema: SchemaRef,
+}
+
+impl Encoder {
+    /// For the columns of this Arrow stream.
     pub fn new(columns: &[u8]) -> Result<Self, ArrowError> {
-        let columns = StreamReader::try_new(columns, None)?.schema();
+        let columns = ipc::schema_of(columns)?;
         let mut fields = vec![Field::new(VERSION, DataType::Int64, true)];
         fields.extend(columns.fields().iter().map(|field| Field::new(field.name(), field.data_type().clone(), true)));
         let written = |field: &Field| match in_file(field.data_type()) {
@@ -53,88 +75,87 @@ impl Rows {
             Err(refusal) => Err(ArrowError::SchemaError(format!("the column `{}` has {refusal}", field.name()))),
         };
         let schema = Arc::new(Schema::new(fields.iter().map(written).collect::<Result<Vec<_>, _>>()?));
-        Ok(Self { schema, planned: Schema::new(fields), batches: Vec::new() })
+        Ok(Self { columns, planned: Schema::new(fields), schema })
     }
 
-    /// Adds the rows of an Arrow stream.
-    pub fn push(&mut self, version: Version, stream: &Bytes) -> Result<(), ArrowError> {
-        let mut rest = Buffer::from(stream.clone());
-        let mut decoder = StreamDecoder::new();
-        while let Some(batch) = decoder.decode(&mut rest)? {
-            let versions: ArrayRef = Arc::new(Int64Array::from_value(version as i64, batch.num_rows()));
-            let columns = [&versions].into_iter().chain(batch.columns()).zip(self.schema.fields());
-            let columns = columns.map(|(column, field)| {
-                convert_for_file(column, field.data_type()).map_err(|error| {
-                    ArrowError::CastError(format!("Parquet cannot hold a value of `{}`: {error}", field.name()))
-                })
-            });
-            let columns = columns.collect::<Result<_, _>>()?;
-            self.batches.push(RecordBatch::try_new(self.schema.clone(), columns)?);
-        }
-        decoder.finish()
-    }
-
-    pub fn count(&self) -> u64 {
-        self.batches.iter().map(|batch| batch.num_rows() as u64).sum()
-    }
-
-    /// Many workers made these rows, so one thread could not keep up: each column of each row group is a job.
-    pub fn write_parquet(self, file: &File) -> Result<(), ParquetError> {
+    /// Writes a whole file. The pieces have `count` rows in all.
+    pub fn write(&self, file: &File, count: u64, pieces: impl Iterator<Item = Piece>) -> Result<()> {
         let writer = ArrowWriter::try_new(file, self.schema.clone(), Some(properties()))?;
         let (mut writer, factory) = writer.into_serialized_writer()?;
         if self.planned != *self.schema {
             writer.append_key_value_metadata(KeyValue::new(PLAN_SCHEMA_KEY.into(), encode_arrow_schema(&self.planned)));
         }
-        let groups = self.row_groups();
-        let fewest_jobs_each = if self.count() < PARALLEL_ROWS { usize::MAX } else { 1 };
-        let mut jobs = Vec::new();
-        for (index, batches) in groups.iter().enumerate() {
-            jobs.extend(factory.create_column_writers(index)?.into_iter().zip(self.leaves(batches)?));
-        }
-        let chunks = jobs.into_par_iter().with_min_len(fewest_jobs_each).map(|(mut column, pieces)| {
-            pieces.iter().try_for_each(|piece| column.write(piece))?;
-            column.close()
-        });
-        let mut chunks = chunks.collect::<Result<Vec<_>, _>>()?.into_iter();
-        let columns = writer.schema_descr().num_columns();
-        for _ in &groups {
+        let mut append = |chunks: Vec<ArrowColumnChunk>| {
             let mut group = writer.next_row_group()?;
-            chunks.by_ref().take(columns).try_for_each(|chunk| chunk.append_to_row_group(&mut group))?;
-            group.close()?;
+            chunks.into_iter().try_for_each(|chunk| chunk.append_to_row_group(&mut group))?;
+            group.close().map(drop)
+        };
+        if count <= LEAST_GROUP_ROWS {
+            for (index, group) in row_groups(pieces, count).enumerate() {
+                append(self.encode(group, factory.create_column_writers(index)?)?)?;
+            }
+            return writer.close().map(drop);
         }
+        let threads = rayon::current_num_threads();
+        rayon::in_place_scope(|scope| {
+            let mut jobs = VecDeque::new();
+            let mut finish = |job: mpsc::Receiver<_>| append(job.recv().map_err(|_| general("a job has crashed"))??);
+            for (index, group) in
+                row_groups(pieces, (count / threads as u64).clamp(LEAST_GROUP_ROWS, GROUP_ROWS)).enumerate()
+            {
+                let (columns, (done, job)) = (factory.create_column_writers(index)?, mpsc::channel());
+                scope.spawn(move |_| drop(done.send(self.encode(group, columns))));
+                jobs.push_back(job);
+                if jobs.len() > threads + 1 {
+                    jobs.pop_front().into_iter().try_for_each(&mut finish)?;
+                }
+            }
+            jobs.into_iter().try_for_each(finish)
+        })?;
         writer.close().map(drop)
     }
 
-    fn row_groups(&self) -> Vec<Vec<RecordBatch>> {
-        let (mut groups, mut room) = (Vec::<Vec<_>>::new(), 0);
-        for batch in &self.batches {
-            let mut done = 0;
-            while done < batch.num_rows() {
-                if room == 0 {
-                    groups.push(Vec::new());
-                    room = GROUP_ROWS;
-                }
-                let rows = room.min(batch.num_rows() - done);
-                groups.last_mut().expect("there is room only in a group").push(batch.slice(done, rows));
-                (done, room) = (done + rows, room - rows);
+    /// One row group. There is a writer for each of Parquet's columns, of which a nested one makes several.
+    fn encode(&self, pieces: Vec<Piece>, mut writers: Vec<ArrowColumnWriter>) -> Result<Vec<ArrowColumnChunk>> {
+        for Piece { version, count, rows } in pieces {
+            let batch = match rows {
+                Rows::Arrow(batch) => batch,
+                Rows::Wire(rows) => ipc::from_wire(&self.columns, rows)?,
+            };
+            if batch.num_rows() as u64 != count {
+                return Err(general("a batch has other rows than its page has listed"));
+            }
+            let versions: ArrayRef = Arc::new(Int64Array::from_value(version as i64, batch.num_rows()));
+            let mut writers = writers.iter_mut();
+            for (column, field) in [&versions].into_iter().chain(batch.columns()).zip(self.schema.fields()) {
+                let column = convert_for_file(column, field.data_type())
+                    .map_err(|error| general(format!("Parquet cannot hold a value of `{}`: {error}", field.name())))?;
+                let leaves = compute_leaves(field, &column)?;
+                leaves.iter().zip(&mut writers).try_for_each(|(leaf, writer)| writer.write(leaf))?;
             }
         }
-        groups
+        writers.into_iter().map(ArrowColumnWriter::close).collect()
     }
+}
 
-    /// For each of Parquet's columns, of which a nested one makes several, its piece of each batch.
-    fn leaves(&self, batches: &[RecordBatch]) -> Result<Vec<Vec<ArrowLeafColumn>>, ParquetError> {
-        let mut leaves: Vec<Vec<_>> = Vec::new();
-        for batch in batches {
-            let mut pieces = Vec::new();
-            for (field, column) in self.schema.fields().iter().zip(batch.columns()) {
-                pieces.extend(compute_leaves(field, column)?);
-            }
-            leaves.resize_with(pieces.len(), Vec::new);
-            leaves.iter_mut().zip(pieces).for_each(|(leaf, piece)| leaf.push(piece));
+fn row_groups(pieces: impl Iterator<Item = Piece>, group_rows: u64) -> impl Iterator<Item = Vec<Piece>> {
+    let mut pieces = pieces.filter(|piece| piece.count > 0).fuse();
+    std::iter::from_fn(move || {
+        let (mut group, mut rows, mut bytes) = (Vec::new(), 0, 0);
+        while rows < group_rows
+            && bytes < GROUP_BYTES
+            && let Some(piece) = pieces.next()
+        {
+            rows += piece.count;
+            bytes += if let Rows::Wire(wire) = &piece.rows { wire.len() } else { 0 };
+            group.push(piece);
         }
-        Ok(leaves)
-    }
+        Some(group).filter(|group| !group.is_empty())
+    })
+}
+
+fn general(message: impl Into<String>) -> ParquetError {
+    ParquetError::General(message.into())
 }
 
 /// Someone is waiting for these files, so they get the encodings that cost least. Statistics on `_version` let a

@@ -25,8 +25,10 @@ use std::{
 
 use baton_protocol::{
     Version,
-    view::{NamedTable, Page, SavedVersion},
+    checkpoint::SinkBatch,
+    view::{EmptyTables, NamedTable, Page},
 };
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use table::{Progress, Table};
 
@@ -37,13 +39,19 @@ const OWNER: &str = ".baton/run.json";
 const PROGRESS: &str = ".baton/progress.json";
 const TEMPORARY: &str = ".baton/tmp";
 
+/// Gets the rows of some batches of the sink at this position. Each batch comes with the page that has listed it.
+pub(crate) type Fetch<'a> = &'a (dyn Fn(usize, &[(&Page, &SinkBatch)]) -> Fetched + Sync);
+
+/// The wire form of each of those, in order.
+pub(crate) type Fetched = Box<dyn Iterator<Item = Result<Bytes, Error>>>;
+
 /// A folder of one run's output, locked against other writers.
 pub struct Output {
     root: PathBuf,
     owner: Option<Owner>,
     tables: Vec<Table>,
     /// Every table without its rows, once a page has come.
-    columns: Option<SavedVersion>,
+    columns: Option<EmptyTables>,
     /// Whether the folder was made for this.
     is_new: bool,
     _lock: File,
@@ -93,16 +101,14 @@ impl Output {
     }
 
     /// Adds consecutive pages, as at most one file for each table. Tells how many rows of sinks were new.
-    pub(crate) fn write(&mut self, pages: &[Page]) -> Result<u64, Error> {
+    pub(crate) fn write(&mut self, pages: &[Page], fetch: Fetch) -> Result<u64, Error> {
         let Some(first) = pages.first() else { return Ok(0) };
         self.claim(first)?;
-        let versions: Vec<&SavedVersion> = pages.iter().flat_map(|page| &page.versions).collect();
-        if versions.is_empty() {
+        if pages.iter().all(|page| page.versions.is_empty()) {
             return Ok(0);
         }
-        let (columns, versions) = (&first.columns, &versions);
         let rows = side_by_side(&mut self.tables, |table| {
-            let rows = table.append(columns, versions)?;
+            let rows = table.append(pages, fetch)?;
             Ok(if table.is_sink() { rows } else { 0 })
         })?;
         self.note_progress();
@@ -131,7 +137,8 @@ impl Output {
                 remove(&self.root.join(PROGRESS))?;
                 let text = serde_json::to_vec(&owner).expect("an owner is plain data");
                 let temporary = self.root.join(TEMPORARY).join("run");
-                publish(&temporary, &self.root.join(OWNER), |mut file| file.write_all(&text))?;
+                let path = self.root.join(OWNER);
+                publish(&temporary, &path, |mut file| file.write_all(&text).map_err(failed(&path)))?;
                 self.owner = Some(owner);
                 self.open_tables()?;
             }
@@ -187,14 +194,10 @@ fn side_by_side(tables: &mut [Table], work: impl Fn(&mut Table) -> Result<u64, E
 }
 
 /// Makes a file appear whole or not at all, also across a power cut.
-fn publish(temporary: &Path, path: &Path, fill: impl FnOnce(&File) -> io::Result<()>) -> Result<(), Error> {
-    let write = || {
-        let file = File::create(temporary)?;
-        fill(&file)?;
-        file.sync_data()?;
-        fs::rename(temporary, path)
-    };
-    write().map_err(failed(path))
+fn publish(temporary: &Path, path: &Path, fill: impl FnOnce(&File) -> Result<(), Error>) -> Result<(), Error> {
+    let file = File::create(temporary).map_err(failed(path))?;
+    fill(&file).inspect_err(|_| drop(fs::remove_file(temporary)))?;
+    file.sync_data().and_then(|()| fs::rename(temporary, path)).map_err(failed(path))
 }
 
 fn lock(root: &Path) -> Result<File, Error> {

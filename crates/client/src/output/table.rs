@@ -1,14 +1,21 @@
 //! One table's files.
 
 use std::{
-    fs, io,
+    fs,
     path::{Path, PathBuf},
 };
 
-use baton_protocol::{Version, view::SavedVersion};
+use baton_protocol::{
+    Version,
+    view::{EmptyTables, Page},
+};
 use serde::{Deserialize, Serialize};
 
-use super::{encode::Rows, failed, publish};
+use super::{
+    Fetch,
+    encode::{Encoder, Piece, Rows},
+    failed, publish,
+};
 use crate::Error;
 
 /// How far a table has got.
@@ -65,18 +72,35 @@ impl Table {
         self.name.starts_with("sinks/")
     }
 
-    /// Writes those of `versions` that are new as one file, unless they have no rows. Tells how many they have.
-    pub fn append(&mut self, columns: &SavedVersion, versions: &[&SavedVersion]) -> Result<u64, Error> {
-        let mut rows = Rows::new(self.arrow_in(columns)).map_err(|error| self.unreadable(error))?;
-        let mut seen = self.progress.seen;
-        for saved in versions.iter().filter(|saved| saved.version > self.progress.seen) {
-            seen += 1;
-            assert_eq!(saved.version, seen, "versions come without a gap");
-            rows.push(seen, self.arrow_in(saved)).map_err(|error| self.unreadable(error))?;
-        }
-        let count = rows.count();
+    /// Writes the pages' new versions as one file, unless they have no rows. Tells how many they have.
+    pub fn append(&mut self, pages: &[Page], fetch: Fetch) -> Result<u64, Error> {
+        let (position, encoder) = self.find_in(&pages[0].columns)?;
+        let versions = pages.iter().flat_map(|page| page.versions.iter().map(move |saved| (page, saved)));
+        let new = Vec::from_iter(versions.filter(|(_, saved)| saved.version > self.progress.seen));
+        let (first, seen) = (self.progress.in_files + 1, self.progress.seen + new.len() as Version);
+        assert!(new.iter().map(|(_, saved)| saved.version).eq(self.progress.seen + 1..=seen), "versions have no gap");
+
+        let (count, pieces): (u64, Box<dyn Iterator<Item = Result<Piece, Error>>>) = if self.is_sink() {
+            let listed = Vec::from_iter(new.iter().flat_map(|&(page, saved)| {
+                saved.sinks[position].iter().map(move |batch| (saved.version, (page, batch)))
+            }));
+            let count = listed.iter().map(|(_, (_, batch))| batch.rows).sum();
+            let mut fetched = fetch(position, &Vec::from_iter(listed.iter().map(|(_, batch)| *batch)));
+            let pieces = listed.into_iter().map(move |(version, (_, batch))| {
+                let wire = fetched.next().ok_or_else(|| Error::Output("the download was interrupted".into()))??;
+                Ok(Piece { version, count: batch.rows, rows: Rows::Wire(wire) })
+            });
+            (count, Box::new(pieces))
+        } else {
+            let mut pieces = Vec::new();
+            for (_, saved) in &new {
+                let rows = baton_columns::ipc::decode(&saved.state[position].arrow).map_err(self.unreadable())?;
+                pieces.push(Piece { version: saved.version, count: rows.num_rows() as u64, rows: Rows::Arrow(rows) });
+            }
+            (pieces.iter().map(|piece| piece.count).sum(), Box::new(pieces.into_iter().map(Ok)))
+        };
         if count > 0 {
-            self.write_file(self.progress.in_files + 1, seen, rows)?;
+            self.write_file(&file_name(first, seen), &encoder, count, pieces)?;
             self.progress.in_files = seen;
         }
         self.progress.seen = seen;
@@ -85,27 +109,41 @@ impl Table {
 
     /// Writes an empty file if there is no other, so that readers find the table's columns. It sorts before any
     /// that come later, and stays: a reader may have listed it.
-    pub fn ensure_file(&mut self, columns: &SavedVersion) -> Result<(), Error> {
+    pub fn ensure_file(&mut self, columns: &EmptyTables) -> Result<(), Error> {
         if self.progress.in_files > 0 || self.folder.join(file_name(0, 0)).exists() {
             return Ok(());
         }
-        self.write_file(0, 0, Rows::new(self.arrow_in(columns)).map_err(|error| self.unreadable(error))?)
+        self.write_file(&file_name(0, 0), &self.find_in(columns)?.1, 0, std::iter::empty())
     }
 
-    fn write_file(&self, first: Version, last: Version, rows: Rows) -> Result<(), Error> {
-        let path = self.folder.join(file_name(first, last));
-        publish(&self.temporary, &path, |file| rows.write_parquet(file).map_err(io::Error::other))
+    fn write_file(
+        &self,
+        name: &str,
+        encoder: &Encoder,
+        count: u64,
+        pieces: impl Iterator<Item = Result<Piece, Error>>,
+    ) -> Result<(), Error> {
+        let path = self.folder.join(name);
+        publish(&self.temporary, &path, |file| {
+            let mut failure = None;
+            let pieces = pieces.map_while(|piece| piece.map_err(|error| failure = Some(error)).ok());
+            let written = encoder.write(file, count, pieces);
+            let written = written.map_err(|error| Error::Output(format!("cannot write {}: {error}", path.display())));
+            failure.map_or(written, Err)
+        })
     }
 
-    fn arrow_in<'a>(&self, saved: &'a SavedVersion) -> &'a bytes::Bytes {
-        let tables = if self.is_sink() { &saved.sinks } else { &saved.state };
+    /// The table's position among the run's sinks or state tables, and an encoder for its columns.
+    fn find_in(&self, columns: &EmptyTables) -> Result<(usize, Encoder), Error> {
+        let tables = if self.is_sink() { &columns.sinks } else { &columns.state };
         let name = self.name.split_once('/').map(|(_, name)| name);
-        let table = tables.iter().find(|table| Some(table.name.as_str()) == name);
-        &table.expect("every version has every table of its run").arrow
+        let position = tables.iter().position(|table| Some(table.name.as_str()) == name);
+        let position = position.expect("every page has every table of its run");
+        Ok((position, Encoder::new(&tables[position].arrow).map_err(self.unreadable())?))
     }
 
-    fn unreadable(&self, error: arrow::error::ArrowError) -> Error {
-        Error::Output(format!("the cluster sent rows of {} that cannot be read: {error}", self.name))
+    fn unreadable(&self) -> impl Fn(arrow::error::ArrowError) -> Error {
+        |error| Error::Output(format!("the cluster sent rows of {} that cannot be read: {error}", self.name))
     }
 }
 

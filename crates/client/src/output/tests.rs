@@ -5,7 +5,11 @@ use arrow::{
     datatypes::Int64Type,
     ipc::writer::StreamWriter,
 };
-use baton_protocol::view::{Phase, RunStatus};
+use baton_columns::{Batch, ipc};
+use baton_protocol::{
+    checkpoint::Place,
+    view::{Phase, RunStatus, SavedVersion},
+};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
 use super::*;
@@ -18,10 +22,25 @@ fn table(name: &str, rows: usize) -> NamedTable {
     NamedTable { name: name.into(), arrow: writer.into_inner().unwrap().into() }
 }
 
+/// A sink's rows, in batches of at most 50,000.
+fn batches(rows: usize) -> Vec<SinkBatch> {
+    let batch = |offset: usize| {
+        let batch = Batch::from_arrow(&ipc::decode(&table("q", 50_000.min(rows - offset)).arrow).unwrap());
+        SinkBatch { offset: offset as u64, rows: batch.rows() as u64, place: Place::Inline(batch.encode()) }
+    };
+    (0..rows).step_by(50_000).map(batch).collect()
+}
+
+fn inline(_: usize, batches: &[(&Page, &SinkBatch)]) -> Fetched {
+    let rows =
+        |(_, batch): &(_, &SinkBatch)| if let Place::Inline(rows) = &batch.place { Some(rows.clone()) } else { None };
+    Box::new(Vec::from_iter(batches.iter().filter_map(rows)).into_iter().map(Ok))
+}
+
 /// The state has a row in every version, and the sink in every third.
 fn saved(version: Version) -> SavedVersion {
-    let rows_in_every = |nth| usize::from(version > 0 && version.is_multiple_of(nth));
-    SavedVersion { version, state: vec![table("s", rows_in_every(1))], sinks: vec![table("q", rows_in_every(3))] }
+    let rows_in_every = |nth| usize::from(version.is_multiple_of(nth));
+    SavedVersion { version, state: vec![table("s", rows_in_every(1))], sinks: vec![batches(rows_in_every(3))] }
 }
 
 fn page(uid: &str, versions: RangeInclusive<Version>) -> Page {
@@ -43,14 +62,15 @@ fn page(uid: &str, versions: RangeInclusive<Version>) -> Page {
         deliveries: vec![],
         unconfirmed: false,
     };
-    Page { status, columns: saved(0), versions: versions.map(saved).collect() }
+    let columns = EmptyTables { state: vec![table("s", 0)], sinks: vec![table("q", 0)] };
+    Page { status, columns, holders: BTreeMap::new(), versions: versions.map(saved).collect() }
 }
 
 /// Does what `baton results` does when the run has saved `last`, and tells where it began.
 fn fetch(root: &Path, last: Version) -> Version {
     let mut output = Output::open(root, "run").unwrap();
     let first = output.next_version();
-    output.write(&[page("a", first..=last)]).unwrap();
+    output.write(&[page("a", first..=last)], &inline).unwrap();
     output.finish().unwrap();
     first
 }
@@ -96,7 +116,7 @@ fn refuses_another_runs_folder_until_it_is_cleared() {
     let root = tempfile::tempdir().unwrap();
     fetch(root.path(), 3);
     assert!(Output::open(root.path(), "other").is_err());
-    assert!(Output::open(root.path(), "run").unwrap().write(&[page("b", 4..=4)]).is_err());
+    assert!(Output::open(root.path(), "run").unwrap().write(&[page("b", 4..=4)], &inline).is_err());
     Output::clear(root.path()).unwrap();
     assert_eq!(Output::open(root.path(), "other").unwrap().next_version(), 1);
 }
@@ -116,7 +136,18 @@ fn refuses_strange_files_and_a_lost_one() {
 fn large_versions_keep_their_order_across_row_groups() {
     let root = tempfile::tempdir().unwrap();
     let mut page = page("a", 1..=3);
-    page.versions.iter_mut().for_each(|saved| saved.sinks = vec![table("q", 100_000)]);
-    assert_eq!(Output::open(root.path(), "run").unwrap().write(&[page]).unwrap(), 300_000);
+    page.versions.iter_mut().for_each(|saved| saved.sinks = vec![batches(100_000)]);
+    assert_eq!(Output::open(root.path(), "run").unwrap().write(&[page], &inline).unwrap(), 300_000);
     assert_eq!(versions_in(&root.path().join("sinks/q")), [1, 2, 3].map(|version| vec![version; 100_000]).concat());
+}
+
+#[test]
+fn a_version_whose_batches_stop_coming_leaves_no_file() {
+    let root = tempfile::tempdir().unwrap();
+    let mut page = page("a", 1..=1);
+    page.versions[0].sinks = vec![batches(200_000)];
+    let cut_short = |sink, batches: &[(&Page, &SinkBatch)]| inline(sink, &batches[..3]);
+    assert!(Output::open(root.path(), "run").unwrap().write(&[page], &cut_short).is_err());
+    assert!(files(&root.path().join("sinks/q")).is_empty());
+    assert_eq!(Output::open(root.path(), "run").unwrap().next_version(), 1);
 }

@@ -5,37 +5,33 @@
 use std::fmt::Write;
 
 use arrow::{
-    array::{Array, AsArray},
+    array::{Array, AsArray, RecordBatch},
     datatypes::DataType,
     error::ArrowError,
     util::display::ArrayFormatter,
 };
 use baton_types::{Style, formatter};
 
-use crate::sink::{Batches, Origin};
+use crate::sink::Origin;
 
 const ROWS_PER_PIECE: usize = 8192;
 
 /// Emits whole lines, each of which begins with the columns that Baton adds.
-pub fn encode(batches: Batches, origin: &Origin, emit: fn(&[u8])) -> Result<(), ArrowError> {
+pub fn encode(batch: &RecordBatch, origin: &Origin, emit: fn(&[u8])) -> Result<(), ArrowError> {
     let prefix = format!("{}\t{}\t{}\t", origin.id, origin.uid, origin.version);
-    let (mut lines, mut value, mut rows) = (String::new(), String::new(), 0_u64);
-    for batch in batches {
-        let batch = batch?;
-        let columns: Vec<_> = batch.columns().iter().map(|column| Values::new(column)).collect::<Result<_, _>>()?;
-        for row in 0..batch.num_rows() {
-            rows += 1;
-            write!(lines, "{prefix}{rows}").expect("a string takes any text");
-            for column in &columns {
-                lines.push('\t');
-                value.clear();
-                if column.write(row, &mut value)? { escape(&value, &mut lines) } else { lines.push_str("\\N") }
-            }
-            lines.push('\n');
-            if (row + 1) % ROWS_PER_PIECE == 0 || row + 1 == batch.num_rows() {
-                emit(lines.as_bytes());
-                lines.clear();
-            }
+    let (mut lines, mut value) = (String::new(), String::new());
+    let columns: Vec<_> = batch.columns().iter().map(|column| Values::new(column)).collect::<Result<_, _>>()?;
+    for row in 0..batch.num_rows() {
+        write!(lines, "{prefix}{}", origin.offset + row as u64 + 1).expect("a string takes any text");
+        for column in &columns {
+            lines.push('\t');
+            value.clear();
+            if column.write(row, &mut value)? { escape(&value, &mut lines) } else { lines.push_str("\\N") }
+        }
+        lines.push('\n');
+        if (row + 1) % ROWS_PER_PIECE == 0 || row + 1 == batch.num_rows() {
+            emit(lines.as_bytes());
+            lines.clear();
         }
     }
     Ok(())

@@ -26,12 +26,12 @@ impl Cutter<'_> {
                 table.schema.clone(),
             );
             let flow = self.kept_start(table.start, &start);
-            self.deliver_sorted(&flow, &[], first, &start);
+            self.deliver_sorted(&flow, first, &start);
 
             let role = Role::NextState(state);
             let later = self.draft.add_table(role, Scope::EachVersion, Placement::Coordinator, table.schema.clone());
             let flow = self.at_coordinator(table.next, &next);
-            self.deliver_sorted(&flow, &[], later, &next);
+            self.deliver_sorted(&flow, later, &next);
         }
         for (carried, table) in graph.carried.iter().enumerate() {
             self.add_carried_start(carried, table);
@@ -39,15 +39,13 @@ impl Cutter<'_> {
             self.add_carried_update(carried, table);
         }
         for (index, sink) in graph.sinks.iter().enumerate() {
-            let owner = owner("sink", &sink.name, false);
-            let table = self.draft.add_table(
-                Role::Sink(index),
-                Scope::EachVersion,
-                Placement::Coordinator,
-                sink.schema.clone(),
-            );
-            let flow = self.at_coordinator(sink.from, &owner);
-            self.deliver_sorted(&flow, &sink.order_by, table, &owner);
+            let flow = self.flow(sink.from, Home::Coordinator);
+            let placement = match self.draft.stage(flow.tap).placement {
+                Placement::Coordinator => Placement::Coordinator,
+                _ => Placement::Scattered,
+            };
+            let table = self.draft.add_table(Role::Sink(index), Scope::EachVersion, placement, sink.schema.clone());
+            self.draft.deliver(&flow, &Move::Stay, table, &owner("sink", &sink.name, false));
         }
         if let Some(until) = graph.until {
             let table = self.draft.add_table(
@@ -91,8 +89,8 @@ impl Cutter<'_> {
         Flow { tap: self.draft.read(table, Scope::Once, Placement::Coordinator), columns }
     }
 
-    /// Orders rows at the coordinator by the `first` columns and then by the others, and puts them in `table`.
-    fn deliver_sorted(&mut self, flow: &Flow, first: &[usize], table: usize, owner: &Owner) {
+    /// Orders rows at the coordinator by all their columns, and puts them in `table`.
+    fn deliver_sorted(&mut self, flow: &Flow, table: usize, owner: &Owner) {
         let all: Columns = (0..flow.columns.len()).collect();
         let flow = self.draft.narrow(flow, &all, owner);
         let schema = &self.draft.tables[table].schema;
@@ -100,7 +98,7 @@ impl Cutter<'_> {
             let value = Expr::column(*column, schema.field(*column).data_type().clone());
             SortKey { value, descending: false, nulls_first: false }
         };
-        let order_by = first.iter().chain(all.iter().filter(|column| !first.contains(column))).map(key).collect();
+        let order_by = all.iter().map(key).collect();
         let sorted = self.pass(&flow, Operator::Top(Top { order_by, skip: 0, limit: None }), owner);
         self.draft.deliver(&sorted, &Move::Stay, table, owner);
     }

@@ -6,9 +6,10 @@ use baton_columns::{Batch, Column};
 use baton_operators::{Part, carried};
 use baton_plan::{CarriedTable, Role, TableId};
 use baton_protocol::{
-    BEFORE_LOOP, Digest, Version,
-    checkpoint::{CarriedBatch, CarriedRows, FileName, is_snapshot, pack},
+    BEFORE_LOOP, Version,
+    checkpoint::{CarriedBatch, CarriedRows, Checkpoints, FileName, is_snapshot, pack},
     codec,
+    origin::Kind,
 };
 use datafusion_common::ScalarValue;
 use futures::future::{join_all, try_join_all};
@@ -24,13 +25,25 @@ const ROUND_DIVISOR: u64 = 64;
 /// About what a row of an update takes beside its values: its place in the table, and its key in two hash tables.
 const UPDATE_ROW_BYTES: usize = 48;
 
-/// Sets the carried tables of the next version. Gives, for each, the rows that belong in this version's checkpoint.
-pub(super) async fn run(opened: &Opened) -> Result<Vec<Parts>, Fault> {
-    let tables = if opened.last { 0 } else { opened.executor.plan.graph.carried.len() };
-    try_join_all((0..tables).map(|table| hand_on(opened, table))).await
+/// What this version's checkpoint needs of this worker's carried rows, for each table.
+pub(super) struct Unsaved {
+    tables: Vec<Parts>,
+    /// Whether that is all rows, and not only those that changed.
+    is_snapshot: bool,
 }
 
-async fn hand_on(opened: &Opened, table: usize) -> Result<Parts, Fault> {
+/// Sets the carried tables of the next version.
+pub(super) async fn run(opened: &Opened) -> Result<Unsaved, Fault> {
+    let tables = if opened.last { 0 } else { opened.executor.plan.graph.carried.len() };
+    let handed_on = try_join_all((0..tables).map(|table| hand_on(opened, table))).await?;
+    let (whole, changes): (Vec<_>, Vec<_>) = handed_on.into_iter().unzip();
+    let rows = |tables: &[Parts]| tables.iter().flatten().map(|part| part.rows() as u64).sum();
+    let is_snapshot = opened.version != BEFORE_LOOP && is_snapshot(opened.version, rows(&whole), rows(&changes));
+    Ok(Unsaved { tables: if is_snapshot { whole } else { changes }, is_snapshot })
+}
+
+/// Gives the table of the next version, and the rows in which it differs.
+async fn hand_on(opened: &Opened, table: usize) -> Result<(Parts, Parts), Fault> {
     let (executor, version) = (&opened.executor, opened.version);
     let get = |role| executor.tables.get_role(role, version);
     let (mut changes, first) = (Parts::new(), executor.start.first);
@@ -55,7 +68,7 @@ async fn hand_on(opened: &Opened, table: usize) -> Result<Parts, Fault> {
         get(Role::Carried(table)).await
     };
     executor.tables.set(id, first.max(version + 1), next.clone());
-    Ok(if is_snapshot(version) { next } else { changes })
+    Ok((next, changes))
 }
 
 async fn for_each_shard(
@@ -76,8 +89,13 @@ async fn for_each_shard(
     try_join_all(parts.into_iter().enumerate().map(shard).collect::<Vec<_>>()).await
 }
 
-/// This worker's share of the version's checkpoint. It is encoded and stored in rounds, as memory allows.
-pub(super) async fn save(opened: &Opened, tables: Vec<Parts>) -> Result<Vec<CarriedRows>, Fault> {
+/// This worker's share of the version's checkpoint.
+pub(super) async fn save(opened: &Opened, Unsaved { tables, is_snapshot }: Unsaved) -> Result<Checkpoints, Fault> {
+    Ok(Checkpoints { workers: 1, snapshots: is_snapshot.into(), carried: save_rows(opened, tables).await? })
+}
+
+/// The rows are encoded and stored in rounds, as memory allows.
+async fn save_rows(opened: &Opened, tables: Vec<Parts>) -> Result<Vec<CarriedRows>, Fault> {
     let (executor, version) = (&opened.executor, opened.version);
     if tables.iter().flatten().all(|part| part.rows() == 0) {
         return Ok(Vec::new());
@@ -103,7 +121,7 @@ pub(super) async fn save(opened: &Opened, tables: Vec<Parts>) -> Result<Vec<Carr
         (batches, bytes, unsaved) = executor.compute(version, None, encode).await?;
         let is_last = bytes < round_bytes;
         if is_last && saved.is_empty() && bytes <= tuning.inline_carried_bytes / executor.start.worker_group.len() {
-            return Ok(inline(batches));
+            return Ok(batches.into_iter().map(CarriedRows::Inline).collect());
         }
         saved.extend(store(opened, batches).await);
         if is_last {
@@ -131,24 +149,12 @@ fn encoded(
     }))
 }
 
-fn inline(batches: Vec<CarriedBatch>) -> Vec<CarriedRows> {
-    batches.into_iter().map(CarriedRows::Inline).collect()
-}
-
 async fn store(opened: &Opened, batches: Vec<CarriedBatch>) -> Vec<CarriedRows> {
-    let (executor, version) = (&opened.executor, opened.version);
-    let store = async |batches: Vec<CarriedBatch>| {
-        let contents = codec::encode(&batches);
-        let (group, epoch) = (executor.topology.rank + 1, executor.start.epoch);
-        let name = FileName { group, epoch, version, digest: Digest::of(&contents) };
-        match executor.executors.store.put(&executor.start.run, name, contents).await {
-            Ok(()) => vec![CarriedRows::Stored(name)],
-            // Loop End keeps trying, and tells the user why the run waits.
-            Err(_) => inline(batches),
-        }
-    };
+    let Opened { executor, version, .. } = opened;
+    let store =
+        async |batches| CarriedRows::Stored(executor.store(Kind::Carried, *version, codec::encode(&batches)).await);
     let files = pack(batches, executor.start.tuning.file_bytes, |batch| batch.rows.len());
-    join_all(files.into_iter().map(store).collect::<Vec<_>>()).await.concat()
+    join_all(files.into_iter().map(store).collect::<Vec<_>>()).await
 }
 
 /// One table's rows in a file of the checkpoint, each with the version that wrote it.

@@ -1,4 +1,6 @@
-//! The end of a version's way on the coordinator: the tables that Loop End takes, and those that it gives.
+//! The end of a version's way: the tables that Loop End takes, and those that it gives.
+
+use std::sync::Arc;
 
 use arrow::{array::RecordBatch, datatypes::SchemaRef};
 use baton_columns::ipc;
@@ -6,10 +8,11 @@ use baton_host::Shared;
 use baton_plan::{EvalError, Graph, Role, StageId};
 use baton_protocol::{BEFORE_LOOP, Digest, Rank, Version, checkpoint::VersionOutput, ledger::Ledger};
 use bytes::Bytes;
-use futures::future::{join_all, try_join};
+use futures::future::{join_all, try_join, try_join_all};
 
 use super::{
     allowance::contain,
+    sink,
     version::{Opened, decode_state},
 };
 use crate::{
@@ -29,23 +32,24 @@ pub trait Feedback: Send + Sync {
     fn take_input_digest(&self, version: Version) -> Digest;
     /// One more split of this wave for a worker's stage to read before the loop, if any is left for it.
     fn take_split(&self, stage: StageId, wave: usize, rank: Rank) -> Option<Piece>;
+    /// A worker cannot make its files durable, for this reason; or it can again.
+    fn obstacle(&self, reporter: Rank, obstacle: Option<String>);
     /// A worker cannot finish a version.
     fn fault(&self, reporter: Rank, version: Version, fault: Fault);
 }
 
-pub(super) async fn run(opened: &Opened) -> Result<(), Fault> {
-    let (executor, version) = (&opened.executor, opened.version);
-    let Some(loop_end) = &executor.loop_end else { return Ok(()) };
-    let in_flight = executor.plan.graph.in_flight;
-    if version != BEFORE_LOOP {
-        let (_, (output, digest)) = try_join(make_next_state(opened, &**loop_end), collect_output(opened)).await?;
-        let (bytes, digest) = (output.bytes(), digest.then(loop_end.take_input_digest(version)));
-        loop_end.ledger().update(|ledger| ledger.set_output(version, (output, digest), bytes));
-    } else if executor.start.first == 1 {
-        let state = collect_state(opened, Role::StartState).await?;
-        loop_end.ledger().update(|ledger| (1..=in_flight).for_each(|version| ledger.set_state(version, state.clone())));
+pub(super) async fn run(opened: &Arc<Opened>) -> Result<(), Fault> {
+    let executor = &opened.executor;
+    match (&executor.loop_end, opened.version) {
+        (Some(loop_end), BEFORE_LOOP) if executor.start.first == 1 => {
+            let (state, versions) = (collect_state(opened, Role::StartState).await?, executor.plan.graph.in_flight);
+            loop_end.ledger().update(|ledger| (1..=versions).for_each(|first| ledger.set_state(first, state.clone())));
+            Ok(())
+        }
+        (_, BEFORE_LOOP) => Ok(()),
+        (Some(loop_end), _) => try_join(make_next_state(opened, &**loop_end), begin_output(opened)).await.map(drop),
+        (None, _) => begin_output(opened).await,
     }
-    Ok(())
 }
 
 /// Gives `next` the newest state, and puts its result on the back edge.
@@ -93,35 +97,42 @@ fn too_large(graph: &Graph, table: &str) -> Fault {
     )))
 }
 
-/// What clients will get of this version, and the digest of its rows.
-async fn collect_output(opened: &Opened) -> Result<(VersionOutput, Digest), Fault> {
+/// Waits for this worker's rows of the sinks. They are sorted by a task of their own, which may have to wait for other
+/// workers, and meanwhile holds none of the version's other tables.
+async fn begin_output(opened: &Arc<Opened>) -> Result<(), Fault> {
     let (executor, version) = (&opened.executor, opened.version);
-    let graph = executor.plan.graph.clone();
-    let sinks = (0..graph.sinks.len()).map(|sink| executor.tables.get_role(Role::Sink(sink), version));
-    let sinks = join_all(sinks.collect::<Vec<_>>()).await;
-    let _claim = executor.claim(sinks.iter().map(encoding_bytes).sum())?;
-    let (state, encoded_state) = (opened.state.clone(), opened.encoded_state.clone());
-    let encode = move || {
-        let mut output = VersionOutput { state: encoded_state, sinks: Vec::new(), sink_bytes: 0 };
-        let mut digest = Digest::default();
-        for table in &state {
+    let sinks = (0..executor.plan.graph.sinks.len()).map(|position| sink::Sort::begin(executor, version, position));
+    let sinks: Vec<_> = join_all(sinks.collect::<Vec<_>>()).await.into_iter().flatten().collect();
+    match executor.loop_end.clone() {
+        Some(loop_end) => executor.spawn_for(version, collect_output(opened.clone(), loop_end, sinks)),
+        None => sinks.into_iter().for_each(|(sort, rows)| executor.spawn_for(version, sort.offer(rows))),
+    }
+    Ok(())
+}
+
+/// Gives Loop End what clients will get of this version, and the digest of its rows.
+async fn collect_output(
+    opened: Arc<Opened>,
+    loop_end: Arc<dyn Feedback>,
+    sinks: Vec<(sink::Sort, sink::Buffers)>,
+) -> Result<(), Fault> {
+    let (executor, version, state) = (&opened.executor, opened.version, opened.state.clone());
+    let digest_state = move || {
+        state.iter().try_fold(Digest::default(), |digest, table| {
             let mut rows = ipc::RowDigest::new(&table.schema())?;
             rows.add(table)?;
-            digest = digest.then(Digest(rows.finish()));
-        }
-        for (sink, parts) in graph.sinks.iter().zip(sinks) {
-            let (mut rows, mut encoded) = (ipc::RowDigest::new(&sink.schema)?, Vec::new());
-            for spill_buffer in parts.iter().flat_map(|part| &part.spill_buffers) {
-                let batch = spill_buffer.load()?;
-                output.sink_bytes += rows.add(&batch.to_arrow(&sink.schema)?)?;
-                encoded.push(batch.encode());
-            }
-            digest = digest.then(Digest(rows.finish()));
-            output.sinks.push(encoded);
-        }
-        Ok((output, digest))
+            Ok::<_, Fault>(digest.then(Digest(rows.finish())))
+        })
     };
-    executor.compute(version, None, encode).await
+    let state_bytes = opened.encoded_state.iter().map(Bytes::len).sum();
+    let sinks = try_join_all(sinks.into_iter().map(|(sort, rows)| sort.lead(rows)).collect::<Vec<_>>());
+    let (digest, sinks) = try_join(executor.compute_unless_quick(version, state_bytes, digest_state), sinks).await?;
+    let digest = sinks.iter().fold(digest, |digest, sorted| digest.then(Digest(sorted.hash_sum)));
+    let sinks = sinks.into_iter().map(|sorted| sorted.batches).collect();
+    let output = VersionOutput { state: opened.encoded_state.clone(), sinks };
+    let (bytes, digest) = (output.bytes(), digest.then(loop_end.take_input_digest(version)));
+    loop_end.ledger().update(|ledger| ledger.set_output(version, (output, digest), bytes));
+    Ok(())
 }
 
 /// Rows are wider in Arrow than at rest, and are there once more when encoded, and again in a checkpoint's file.

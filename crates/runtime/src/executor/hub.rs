@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use baton_host::Shared;
 use baton_plan::Count;
-use baton_protocol::{BEFORE_LOOP, Rank, Version, checkpoint::CarriedRows};
+use baton_protocol::{BEFORE_LOOP, Rank, Version, checkpoint::Checkpoints};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
@@ -26,15 +26,8 @@ pub(super) struct Hub {
     heartbeats: Shared<u64>,
     /// Whether an `Open` has come, which shows that the whole worker group has joined.
     has_begun: Mutex<bool>,
-    checkpoints: Mutex<BTreeMap<Version, Checkpoints>>,
-}
-
-/// Of one version, until all of the row's have come.
-#[derive(Default)]
-struct Checkpoints {
-    arrived: usize,
-    passed_on: usize,
-    carried: Vec<CarriedRows>,
+    /// For each version until all of the row's have come: how many have been passed on, and those that have not.
+    checkpoints: Mutex<BTreeMap<Version, (usize, Checkpoints)>>,
 }
 
 impl Hub {
@@ -51,7 +44,7 @@ impl Executor {
     }
 
     /// Those whom this worker calls in the coordinator's place.
-    fn called(&self) -> Vec<Rank> {
+    pub(super) fn called(&self) -> Vec<Rank> {
         self.row().into_iter().filter(|&other| other != self.topology.rank && other != self.start.coordinator).collect()
     }
 
@@ -134,26 +127,28 @@ impl Executor {
     }
 
     /// `Checkpoint` has passed through all of this worker's stages.
-    pub(super) fn send_checkpoint(self: &Arc<Self>, version: Version, carried: Vec<CarriedRows>) {
-        let to = self.topology.grid.map_or(self.start.coordinator, |grid| grid.hub(self.topology.rank));
-        self.send(to, Body::Checkpoint { version, workers: 1, carried });
+    pub(super) fn send_checkpoint(self: &Arc<Self>, version: Version, checkpoint: Checkpoints) {
+        self.send(self.hub_of(self.topology.rank), Body::Checkpoint(version, checkpoint));
     }
 
-    pub(super) fn merge_checkpoint(self: &Arc<Self>, version: Version, carried: Vec<CarriedRows>) -> Result<(), Fault> {
+    /// Who stands between a worker and the coordinator. Without a grid that is the coordinator itself.
+    pub(super) fn hub_of(&self, rank: Rank) -> Rank {
+        self.topology.grid.map_or(self.start.coordinator, |grid| grid.hub(rank))
+    }
+
+    pub(super) fn merge_checkpoint(self: &Arc<Self>, version: Version, checkpoint: Checkpoints) -> Result<(), Fault> {
         let row = self.row().len();
         if row == 0 {
             return Err(Fault::garbled("a checkpoint went astray"));
         }
         let mut checkpoints = self.hub.checkpoints.lock();
-        let merged = checkpoints.entry(version).or_default();
-        merged.arrived += 1;
-        merged.carried.extend(carried);
-        if merged.arrived == row || merged.carried.iter().map(CarriedRows::bytes).sum::<usize>() >= MAX_MERGED_BYTES {
-            let workers = merged.arrived - std::mem::replace(&mut merged.passed_on, merged.arrived);
-            let carried = std::mem::take(&mut merged.carried);
-            self.send(self.start.coordinator, Body::Checkpoint { version, workers, carried });
+        let (passed_on, merged) = checkpoints.entry(version).or_default();
+        merged.merge(checkpoint);
+        if *passed_on + merged.workers == row || merged.bytes() >= MAX_MERGED_BYTES {
+            *passed_on += merged.workers;
+            self.send(self.start.coordinator, Body::Checkpoint(version, std::mem::take(merged)));
         }
-        if merged.passed_on == row {
+        if *passed_on == row {
             checkpoints.remove(&version);
         }
         Ok(())

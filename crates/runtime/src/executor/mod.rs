@@ -12,6 +12,7 @@
 //! - Before the loop: `splits` hands an input's splits to lanes, and `scan` reads each through the cache. A row may stay
 //!   and `fetch` its matches. `waves` keeps what a shuffle has brought, and `restore` reads tables back from disk.
 //! - From one version to the next: `carried`; and on the coordinator, `feedback` and `until`.
+//! - Into the checkpoint: `sink` sorts the sinks' rows, and `files` makes large ones and carried rows durable.
 //! - In a grid: `relay` and `hub`.
 //! - Beside the loop: `succession` watches the coordinator, `allowance` keeps the run within its means, `effort` and
 //!   `handover` let shards and splits leave a slow worker, and `statistics` counts rows for a better plan.
@@ -23,6 +24,7 @@ mod carried;
 mod effort;
 mod feedback;
 mod fetch;
+mod files;
 mod fill;
 mod handover;
 mod hub;
@@ -32,6 +34,7 @@ mod outlet;
 mod relay;
 mod restore;
 mod scan;
+mod sink;
 mod splits;
 mod stage;
 mod statistics;
@@ -61,7 +64,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::{
     ahead::ReadAhead, allowance::Allowance, effort::BusyTime, fetch::Fetches, hub::Hub, inlet::Inlets, outlet::Outlet,
-    relay::Relayed, statistics::Statistics, tables::Tables, topology::Topology,
+    relay::Relayed, sink::Sinks, statistics::Statistics, tables::Tables, topology::Topology,
 };
 use crate::{
     Executors,
@@ -77,6 +80,9 @@ pub use self::{
 
 /// A small run's jobs count as brief for so long.
 const BRIEF_TIME: Duration = Duration::from_secs(10);
+
+/// See [`Executor::compute_unless_quick`].
+const QUICK_BYTES: usize = 32 << 10;
 
 /// One worker's part in one epoch.
 pub struct Executor {
@@ -102,6 +108,7 @@ pub struct Executor {
     inlets: Inlets,
     tables: Tables,
     fetches: Fetches,
+    sinks: Sinks,
     /// For each stage, the newest version that it has finished here.
     finished: Vec<Shared<Version>>,
     /// Whether the work before the loop is done.
@@ -156,6 +163,7 @@ impl Executor {
             inlets: Inlets::new(&topology, start.first),
             meter: executors.meters.start(&start, rank, &plan),
             tables: Tables::new(&topology),
+            sinks: Sinks::new(&topology, &start, host.runtime.threads()),
             finished: plan.stages.iter().map(|_| Shared::new(start.first - 1)).collect(),
             is_prepared: Shared::default(),
             pinned: Mutex::new(if may_use_cache { memory.cache.pin(&plan, &start) } else { Pinned::default() }),
@@ -235,17 +243,24 @@ impl Executor {
             (Body::Fetch(message), _) => self.fetches.receive(from, message),
             (Body::Closing(edge, closing), _) => self.relay(edge, closing),
             (Body::Merged(edge, merged), _) => self.deliver_merged(edge, from, merged),
-            (Body::Checkpoint { version, workers, carried }, Some(loop_end)) => {
-                loop_end.ledger().update(|ledger| ledger.checkpoint(version, workers, carried));
+            (Body::Checkpoint(version, checkpoints), Some(loop_end)) => {
+                loop_end.ledger().update(|ledger| ledger.checkpoint(version, checkpoints));
                 Ok(())
             }
-            (Body::Checkpoint { version, carried, .. }, None) => self.merge_checkpoint(version, carried),
+            (Body::Checkpoint(version, checkpoint), None) => self.merge_checkpoint(version, checkpoint),
+            (Body::Sink(version, sink, step), _) => sink::receive(self, from, version, sink, step),
+            (Body::Obstacle(obstacle), Some(loop_end)) => {
+                loop_end.obstacle(from, obstacle);
+                Ok(())
+            }
             (Body::Fault(version, fault), Some(loop_end)) => {
                 loop_end.fault(from, version, fault);
                 Ok(())
             }
             (Body::Stop, _) => return self.stop_row(),
-            (Body::Fault(..), None) => Err(Fault::garbled("a message for the coordinator went astray")),
+            (Body::Fault(..) | Body::Obstacle(_), None) => {
+                Err(Fault::garbled("a message for the coordinator went astray"))
+            }
         };
         outcome.unwrap_or_else(|fault| self.report(BEFORE_LOOP, fault));
     }
@@ -302,6 +317,25 @@ impl Executor {
                 () = task => {}
             }
         });
+    }
+
+    /// The same, for a task that a version cannot be finished without.
+    fn spawn_for(self: &Arc<Self>, version: Version, task: impl Future<Output = Result<(), Fault>> + Send + 'static) {
+        let executor = self.clone();
+        self.spawn(async move { task.await.unwrap_or_else(|fault| executor.report(version, fault)) });
+    }
+
+    /// Does `work` on so many bytes. If they are few, that is quicker on the spot than by way of a compute thread.
+    async fn compute_unless_quick<T: Send + 'static>(
+        &self,
+        version: Version,
+        bytes: usize,
+        work: impl FnOnce() -> Result<T, Fault> + Send + 'static,
+    ) -> Result<T, Fault> {
+        if bytes < QUICK_BYTES {
+            return self.meter.time(version, None, || allowance::contain(work));
+        }
+        self.compute(version, None, work).await
     }
 
     /// Runs `work` on a compute thread. The oldest version goes first, as Loop End is waiting for it; and within a

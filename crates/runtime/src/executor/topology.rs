@@ -177,7 +177,7 @@ impl Topology {
     }
 
     /// Over loopback, a byte costs less than packing it would.
-    fn encode(&self, batch: &Batch) -> bytes::Bytes {
+    pub fn encode(&self, batch: &Batch) -> bytes::Bytes {
         if self.plan.sizing.is_loopback { batch.encode() } else { batch.encode_packed() }
     }
 

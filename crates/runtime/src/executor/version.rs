@@ -59,11 +59,7 @@ pub(super) fn open(
     let (run, epoch, state) = (&executor.start.run.id, executor.start.epoch, opened.digest);
     trace!(executor, event = "opened", run, epoch, version, %state);
     opened.targets().try_for_each(|target| executor.inlets.expect(target, version, opened.digest))?;
-    executor.spawn(async move {
-        if let Err(fault) = opened.run().await {
-            opened.executor.report(version, fault);
-        }
-    });
+    executor.spawn_for(version, async move { opened.run().await });
     Ok(())
 }
 
@@ -116,9 +112,9 @@ impl Opened {
             self.work.waves.keys().for_each(|&target| self.drop_waves(target, None));
             executor.is_prepared.update(|is_prepared| *is_prepared = true);
         } else {
-            let carried = carried::save(self, carried).await?;
+            let checkpoint = carried::save(self, carried).await?;
             executor.busy_time.end_version();
-            executor.send_checkpoint(version, carried);
+            executor.send_checkpoint(version, checkpoint);
         }
         Ok(())
     }

@@ -6,14 +6,14 @@ use baton_connectors::Split;
 use baton_plan::{EdgeId, StageId, TableId, Target};
 use baton_protocol::{
     Digest, Fence, Rank, Version,
-    checkpoint::{CarriedRows, FileName},
+    checkpoint::{Checkpoints, FileName},
     frame::Frame,
     relay::{Closing, Merged},
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Fault, Fetching};
+use super::{Fault, Fetching, SinkStep};
 use crate::SplitKey;
 
 /// A message of the epoch with this fence. Those of one stream from one worker to another arrive in order, or the
@@ -59,17 +59,14 @@ pub enum Body {
     Closing(EdgeId, Closing<Bytes>),
     /// From a relay: so have those of its whole row.
     Merged(EdgeId, Merged<Bytes>),
-    /// To Loop End, or to the hub on the way: `Checkpoint` has passed through all the stages of so many workers.
-    Checkpoint {
-        /// The version that it ends.
-        version: Version,
-        /// How many workers this stands for.
-        workers: usize,
-        /// Their carried rows, or the files that have those.
-        carried: Vec<CarriedRows>,
-    },
+    /// To Loop End, or to the hub on the way: `Checkpoint` has passed through all the stages of some workers.
+    Checkpoint(Version, Checkpoints),
     /// To Loop End, in place of that.
     Fault(Version, Fault),
+    /// A step in sorting one version of the sink at this position of the workflow.
+    Sink(Version, usize, SinkStep),
+    /// To Loop End: why the sender cannot make its files durable, or that it can again.
+    Obstacle(Option<String>),
     /// From the coordinator: the epoch is over.
     Stop,
 }

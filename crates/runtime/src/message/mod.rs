@@ -4,10 +4,12 @@ mod call;
 mod epoch;
 mod fault;
 mod fetch;
+mod sink;
 
 pub use self::{
     call::{Effort, Forecast, Holding, Holdings, Joined, Movable, Reply, Request, Start},
     epoch::{Body, Message, Open, Piece, Supply, Waves, Work},
     fault::{Fault, RetryableFailure},
     fetch::{FetchId, Fetching},
+    sink::{Offer, Offers, Shipment, SinkStep, Sorted, Splitters},
 };

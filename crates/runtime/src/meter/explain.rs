@@ -44,8 +44,8 @@ impl Figures<'_> {
 
     fn part(&self, scope: Scope, totals: fn(&WorkerReading) -> Totals) -> Part {
         let effort = |worker: &WorkerReading| {
-            let Totals { busy_s, network_bytes, .. } = totals(worker);
-            Effort { worker: worker.name.clone(), busy_s, network_bytes }
+            let Totals { busy_s, network_bytes, sinks, .. } = totals(worker);
+            Effort { worker: worker.name.clone(), busy_s, network_bytes, sorted_rows: sinks.rows }
         };
         let mut workers: Vec<_> = self.reading.workers.values().map(effort).collect();
         workers.sort_by(|a, b| b.busy_s.total_cmp(&a.busy_s));
@@ -56,7 +56,13 @@ impl Figures<'_> {
         let all_s: f64 = workers.iter().map(|worker| worker.busy_s).sum();
         let rest = |name: &str, busy_s: f64| Step { name: name.into(), busy_s: busy_s.max(0.0), ..Step::default() };
         steps.push(rest("(setting up lanes: compiling rules, indexing tables)", in_stages_s - in_steps_s));
-        steps.push(rest("(filling tables, and Loop End)", all_s - in_stages_s));
+        let mut sorting = rest("(sorting and encoding the sinks)", 0.0);
+        for sinks in self.reading.workers.values().map(|worker| totals(worker).sinks) {
+            sorting.rows += sinks.rows;
+            sorting.busy_s += sinks.busy_s;
+        }
+        steps.push(rest("(filling tables, and Loop End)", all_s - in_stages_s - sorting.busy_s));
+        steps.extend((scope == Scope::EachVersion).then_some(sorting));
         steps.sort_by(|a, b| b.busy_s.total_cmp(&a.busy_s));
         let elapsed_s = self.reading.workers.values().map(|worker| totals(worker).elapsed_s).fold(0.0, f64::max);
         Part { elapsed_s, steps, workers }
@@ -152,7 +158,7 @@ impl Figures<'_> {
                 _ => None,
             },
             is_feedback: matches!(role, Role::StartState(_) | Role::NextState(_)),
-            crosses_network: edge.route != Route::Local,
+            crosses_network: edge.route != Route::Local || matches!(role, Role::Sink(_)),
             rows: figures.rows,
             bytes: figures.bytes,
             network_bytes: figures.network_bytes,

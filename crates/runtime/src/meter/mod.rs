@@ -197,6 +197,25 @@ impl Meter {
         stage.operators[operator].add(OperatorReading { network_bytes, busy_s, ..OperatorReading::default() });
     }
 
+    /// Rows of a sink have gone to another worker. They count for the edge that brought them to the sink's table.
+    pub fn add_sink_bytes(&self, edge: EdgeId, network_bytes: usize) {
+        let mut counts = self.counts.lock();
+        counts.worker.in_loop.network_bytes += network_bytes as u64;
+        counts.reading.edges[edge].network_bytes += network_bytes as u64;
+    }
+
+    pub fn add_sorted_rows(&self, rows: usize) {
+        self.counts.lock().worker.in_loop.sinks.rows += rows as u64;
+    }
+
+    /// Does a job for a sink, and counts its time as that. It is in the totals already, as that of any job.
+    pub fn time_sink_work<T>(&self, job: impl FnOnce() -> T) -> T {
+        let began = Instant::now();
+        let result = job();
+        self.counts.lock().worker.in_loop.sinks.busy_s += began.elapsed().as_secs_f64();
+        result
+    }
+
     /// A version's `Checkpoint` has passed through this worker.
     pub fn add_version(&self, version: Version) {
         let mut counts = self.counts.lock();

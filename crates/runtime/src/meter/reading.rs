@@ -93,6 +93,15 @@ pub(super) struct Totals {
     pub busy_s: f64,
     pub elapsed_s: f64,
     pub network_bytes: u64,
+    pub sinks: SinkWork,
+}
+
+/// The part of a worker's totals that went into sorting sinks.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct SinkWork {
+    /// The rows in its own ranges.
+    pub rows: u64,
+    pub busy_s: f64,
 }
 
 impl Reading {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use baton_protocol::{
     Digest, Version,
-    checkpoint::{FileName, Head, RunKey},
+    checkpoint::{FileName, Head, RunKey, SinkBatch, VersionOutput},
     codec::decode,
 };
 use baton_store::path_of;
@@ -25,14 +25,22 @@ pub enum Destroyed {
     DoesNotCount,
 }
 
-/// The head and the files that it names, as far as any disk still has the head.
+/// The head, the files that it names and those that its segments name, as far as any disk still has those lists.
 pub fn files_of(drives: &[Drive], run: &RunKey, head: FileName) -> Result<BTreeSet<FileName>, Violation> {
     let path = path_of(run, &head);
     let Some(contents) = any_copy(drives, run, &head) else { return Ok([head].into()) };
     let decoded: Head = decode(contents).map_err(|error| Violation::new(RULE, format!("{path}: {error}")))?;
     let covered = decoded.segments.iter().flat_map(|segment| segment.first..=segment.last);
     require!(RULE, covered.eq(1..=head.version), "{path} does not hold each version once: {:?}", decoded.segments);
-    Ok(decoded.files().into_iter().chain([head]).collect())
+    let mut files = decoded.files();
+    for segment in &decoded.segments {
+        let parts = segment.files.iter().map(|file| any_copy(drives, run, file).cloned());
+        let Some(parts) = parts.collect::<Option<Vec<_>>>() else { continue };
+        let outputs: Vec<VersionOutput> =
+            decode(&parts.concat()).map_err(|error| Violation::new(RULE, format!("{segment:?}: {error}")))?;
+        files.extend(outputs.iter().flat_map(|output| output.sinks.iter().flatten()).filter_map(SinkBatch::file));
+    }
+    Ok(files.into_iter().chain([head]).collect())
 }
 
 /// Whether `file` holds carried rows, and no disk has it.

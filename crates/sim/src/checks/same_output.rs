@@ -3,15 +3,15 @@
 use arrow::util::pretty::pretty_format_batches;
 use baton_protocol::{
     failure::{Failure, MESSAGE_OUT_OF_REACH},
-    view::{NamedTable, Phase, RunStatus, SavedVersion},
+    view::{NamedTable, Phase, RunStatus},
 };
 
 use super::{Verdict, require, rows};
-use crate::workflows::Workflow;
+use crate::{output::WholeVersion, workflows::Workflow};
 
 pub const RULE: &str = "promise 2, the same output";
 
-pub fn check_version(workflow: &Workflow, got: &SavedVersion, with_sinks: bool) -> Verdict {
+pub fn check_version(workflow: &Workflow, got: &WholeVersion, with_sinks: bool) -> Verdict {
     let (name, version) = (workflow.name, got.version);
     require!(RULE, (1..=workflow.ending.1).contains(&version), "{name} has no version {version}");
     let Some(answer) = workflow.answer.get() else { return Ok(()) };

@@ -10,7 +10,7 @@ use baton_plan::{Columns, Graph, Input, Sizing, Strategy};
 use baton_protocol::{
     Digest, codec,
     delivery::Destination,
-    view::{Diagnostic, NamedTable, SavedVersion},
+    view::{Diagnostic, EmptyTables, NamedTable},
 };
 use baton_sandbox::{Task, report_progress};
 use baton_sql::{InputPath, Location, Workflow};
@@ -68,7 +68,7 @@ pub struct Summary {
     /// For each input, the names of the columns that no plan of the workflow reads.
     pub unread_columns: Vec<Vec<String>>,
     /// The state tables and the sinks, without rows.
-    pub columns: SavedVersion,
+    pub columns: EmptyTables,
     /// See [`Workflow::destinations`].
     pub destinations: Vec<(Destination, usize, usize)>,
 }
@@ -184,8 +184,7 @@ impl Summary {
             rows: rows.fold(0, u64::saturating_add),
             largest_input: Digest(largest_input.map_or(0, |input| input.fingerprint)),
             footprint_bytes,
-            columns: SavedVersion {
-                version: 0,
+            columns: EmptyTables {
                 state: graph.state.iter().map(|table| empty(&table.name, &table.schema)).collect(),
                 sinks: graph.sinks.iter().map(|sink| empty(&sink.name, &sink.schema)).collect(),
             },
