@@ -65,7 +65,8 @@ fn hash_array(array: &ArrayRef) -> Vec<u64> {
         DataType::UInt64 => simd::map(array.as_primitive::<UInt64Type>().values(), |value| hash_int(value as i64)),
         DataType::Float32 => simd::map(array.as_primitive::<Float32Type>().values(), |value| hash_float(value.into())),
         DataType::Decimal128(..) => {
-            simd::map(array.as_primitive::<Decimal128Type>().values(), |value| hash_inline(value as u128))
+            let hash = |units: i128| units.try_into().map_or_else(|_| hash_inline(units as u128), hash_int);
+            simd::map(array.as_primitive::<Decimal128Type>().values(), hash)
         }
         DataType::List(_) => {
             let lists = array.as_list::<i32>();

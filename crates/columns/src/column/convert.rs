@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use arrow::{
     array::{
-        Array, ArrayData, ArrayRef, AsArray, BooleanArray, Float64Array, Int64Array, StringArray, StringViewArray,
-        make_array,
+        Array, ArrayData, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, Int64Array, StringArray,
+        StringViewArray, make_array,
     },
     buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer, ScalarBuffer},
     compute::cast,
-    datatypes::{DataType, Float32Type, Float64Type, UInt8Type, UInt16Type, UInt32Type},
+    datatypes::{DataType, Decimal128Type, Float32Type, Float64Type, UInt8Type, UInt16Type, UInt32Type},
 };
 use baton_expr::{EvalError, has_floats};
 use datafusion_common::ScalarValue;
@@ -107,6 +107,10 @@ pub(crate) fn to_stored_arrow(column: &Column) -> ArrayRef {
         Values::Int(ints) if column.data_type() == &DataType::Int64 => {
             Arc::new(Int64Array::new(ints.to_buffer(), nulls))
         }
+        Values::Int(ints) if column.data_type().is_decimal() => {
+            let units = with_ints!(ints, |slots| simd::map(slots, |slot| i128::from(slot.wide())));
+            Arc::new(Decimal128Array::new(units.into(), nulls).with_data_type(column.data_type().clone()))
+        }
         Values::Int(ints) => {
             let width = match column.data_type().primitive_width() {
                 Some(1) => Width::I8,
@@ -202,6 +206,11 @@ fn ints(array: &ArrayRef) -> Option<Ints> {
         UInt16 => Some(Ints::new(simd::map(array.as_primitive::<UInt16Type>().values(), i32::from))),
         UInt32 => Some(Ints::new(simd::map(array.as_primitive::<UInt32Type>().values(), i64::from))),
         UInt64 => Some(signed::<i64>(array)).filter(|ints| ints.min() >= 0),
+        Decimal128(..) => {
+            let units = array.as_primitive::<Decimal128Type>().values();
+            let lost_bits = units.iter().fold(0, |lost, &units| lost | ((units >> 64) as i64 ^ (units as i64 >> 63)));
+            (lost_bits == 0).then(|| Ints::new(simd::map(units, |units| units as i64)))
+        }
         _ => None,
     }
 }

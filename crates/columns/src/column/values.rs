@@ -13,7 +13,8 @@ use super::{Dictionary, Ints};
 /// hold anything.
 #[derive(Clone, Debug)]
 pub enum Values {
-    /// Every type of which [`super::is_stored_as_ints`] is true; and `UInt64`, if all its values are below 2^63.
+    /// Every type of which [`super::is_stored_as_ints`] is true. Also `UInt64`, and the units of a `Decimal128`,
+    /// where all of them fit in an `i64`.
     Int(Ints),
     /// `Float64`. A NaN may have any bits: see [`crate::canonical_bits`].
     Float(ScalarBuffer<f64>),

@@ -31,7 +31,7 @@ pub(crate) fn choose(branches: &[(Column, BooleanBuffer)], data_type: &DataType)
     // As `FILTER` is written: the slots under the NULLs may as well be the other branch's.
     if let [(value, chosen), (null, _)] = branches
         && null.as_constant().is_some_and(ScalarValue::is_null)
-        && (data_type.is_integer() || data_type == &DataType::Float64)
+        && (data_type.is_integer() || data_type.is_decimal() || data_type == &DataType::Float64)
         && !matches!(value.values(), Values::Arrow(_))
     {
         let valid = NullBuffer::union(value.nulls(), Some(&NullBuffer::new(chosen.clone())));
@@ -48,12 +48,18 @@ pub(crate) fn choose(branches: &[(Column, BooleanBuffer)], data_type: &DataType)
             Some(Column::from_floats(floats, nulls(branches)))
         }
         _ if data_type.is_integer() => {
-            let values = branches.iter().map(|(value, _)| IntOperand::new(value)).collect::<Option<Vec<_>>>()?;
+            Some(Column::from_ints(data_type.clone(), ints(&int_operands(branches)?, branches)?, nulls(branches)))
+        }
+        DataType::Decimal128(..) if let Some(values) = int_operands(branches) => {
             Some(Column::from_ints(data_type.clone(), ints(&values, branches)?, nulls(branches)))
         }
         DataType::Utf8 => labels(branches).or_else(|| texts(branches)),
         _ => labels(branches),
     }
+}
+
+fn int_operands(branches: &[(Column, BooleanBuffer)]) -> Option<Vec<IntOperand<'_>>> {
+    branches.iter().map(|(value, _)| IntOperand::new(value)).collect()
 }
 
 /// Constants of any type: the rows choose a branch's number, which selects its value.

@@ -131,7 +131,7 @@ impl<'a> Axis<'a> {
     }
 
     fn of_values(column: &'a Column) -> Option<Self> {
-        if column.data_type() == &DataType::Float64 {
+        if column.data_type() == &DataType::Float64 || column.data_type().is_decimal() {
             return None;
         }
         let (first, last) = match column.values() {

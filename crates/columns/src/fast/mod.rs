@@ -7,6 +7,7 @@ mod arithmetic;
 mod choose;
 mod combinations;
 mod compare;
+mod decimals;
 mod distinct;
 mod divide;
 mod floats;
@@ -78,13 +79,17 @@ fn by_rows(call: &Call, arguments: &[Column]) -> Option<Column> {
             .or_else(|| compare::like(false, x, pattern)),
         (Function::Binary(StringConcat), [x, y]) => text::concat(x, y).filter(|_| data_type == &DataType::Utf8),
         (Function::Binary(operator), [x, y]) if is_float => floats::binary(*operator, x, y),
+        (Function::Binary(operator), [x, y]) if data_type.is_decimal() => decimals::binary(*operator, x, y, data_type),
         (Function::Binary(operator @ (Divide | Modulo)), [x, y]) => divide::apply(*operator, x, y, data_type),
         (Function::Binary(operator), [x, y]) => arithmetic::binary(*operator, x, y, data_type),
         (Function::Negate, [x]) if is_float => floats::negate(x),
         (Function::Negate, [x]) => arithmetic::negate(x),
         (Function::Cast | Function::TryCast, [x]) if x.data_type() == data_type => Some(x.clone()),
         (Function::Cast | Function::TryCast, [x]) if data_type == &DataType::Utf8 => text::from_ints(x),
-        (Function::Cast | Function::TryCast, [x]) if is_float => floats::from_ints(x),
+        (Function::Cast | Function::TryCast, [x]) if is_float => {
+            floats::from_ints(x).or_else(|| decimals::to_floats(x))
+        }
+        (Function::Cast | Function::TryCast, [x]) if data_type.is_decimal() => decimals::cast(x, data_type),
         (Function::Cast | Function::TryCast, [x]) => arithmetic::cast(x, data_type),
         (Function::Scalar(function), [list, rest @ ..]) if let Some(hits) = list.as_unread_hits() => {
             score::of_hits(function.name(), hits, rest, list.rows())

@@ -28,11 +28,17 @@ pub(super) enum Operand<T: ArrowNativeType> {
 }
 
 impl<'a> IntOperand<'a> {
-    /// Also for a date or a timestamp.
+    /// Also for a date, a timestamp, or the units of a decimal.
     pub fn new(column: &'a Column) -> Option<Self> {
-        match column.as_constant().and_then(constant_int) {
+        let (data_type, constant) = (column.data_type(), column.as_constant());
+        if let Some(&ScalarValue::Decimal128(Some(units), ..)) = constant {
+            return units.try_into().ok().map(Self::constant);
+        }
+        match constant.and_then(constant_int) {
             Some(value) => Some(Self::constant(value)),
-            None if column.data_type().is_integer() || column.data_type().is_temporal() => column.ints().map(Self::of),
+            None if data_type.is_integer() || data_type.is_temporal() || data_type.is_decimal() => {
+                column.ints().map(Self::of)
+            }
             None => None,
         }
     }

@@ -3,7 +3,10 @@
 use std::{panic::catch_unwind, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayRef, BinaryArray, Decimal128Array, ListArray, StringArray, StringViewArray},
+    array::{
+        Array, ArrayRef, BinaryArray, Decimal128Array, ListArray, StringArray, StringViewArray,
+        types::{Decimal128Type, validate_decimal_precision_and_scale},
+    },
     buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer},
     datatypes::{DataType, Field},
     ipc::reader::StreamReader,
@@ -68,6 +71,7 @@ impl<'a> Reader<'a> {
             form::CONSTANT if depth == 0 => return Ok(self.column(1, 1)?.repeat(0, rows)),
             form::LIST if depth < MAX_DEPTH => self.lists(rows, depth)?,
             form::DECIMAL => self.decimals(rows)?,
+            form::SMALL_DECIMAL => return self.small_decimals(rows),
             form::IPC => self.ipc(rows)?,
             simple => {
                 let data_type = SIMPLE_TYPES.get(simple as usize).ok_or(DecodeError("a column has no known type"))?;
@@ -220,6 +224,13 @@ impl<'a> Reader<'a> {
         let values = low.iter().zip(&high).map(|(&low, &high)| i128::from(high) << 64 | i128::from(low as u64));
         let decimals = Decimal128Array::new(values.collect(), nulls).with_precision_and_scale(precision, scale);
         Ok(Arc::new(decimals.map_err(|_| DecodeError("a decimal has no valid type"))?))
+    }
+
+    fn small_decimals(&mut self, rows: usize) -> Result<Column> {
+        let (precision, scale, nulls) = (self.byte()?, self.byte()? as i8, self.nulls(rows)?);
+        validate_decimal_precision_and_scale::<Decimal128Type>(precision, scale)
+            .map_err(|_| DecodeError("a decimal has no valid type"))?;
+        Ok(Column::from_ints(DataType::Decimal128(precision, scale), self.ints(rows)?, nulls))
     }
 
     fn ipc(&mut self, rows: usize) -> Result<ArrayRef> {

@@ -89,6 +89,10 @@ impl Writer {
                 self.ints(&Ints::new(simd::map(values, |value| value as i64)));
                 self.ints(&Ints::new(simd::map(values, |value| (value >> 64) as i64)));
             }
+            (_, Values::Int(units), &DataType::Decimal128(precision, scale)) => {
+                self.head(&[form::SMALL_DECIMAL, precision, scale as u8], column);
+                self.ints(units);
+            }
             (None, ..) | (_, Values::Arrow(_), _) => self.ipc(to_stored_arrow(column)),
             (Some(simple), values, _) => {
                 self.head(&[simple as u8], column);

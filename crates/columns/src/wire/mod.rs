@@ -36,6 +36,8 @@ mod form {
     pub const DECIMAL: u8 = 0x82;
     /// Followed by an Arrow IPC stream.
     pub const IPC: u8 = 0x83;
+    /// As [`DECIMAL`], where the low halves say all.
+    pub const SMALL_DECIMAL: u8 = 0x84;
 }
 
 /// In place of the integers' width: the length of their steps follows, and then those, a byte each.

@@ -91,6 +91,9 @@ impl Variance {
         if !sums[0].round().is_finite() {
             return Some(f64::NAN);
         }
+        if let Some(result) = self.of_whole_numbers(count, sums).filter(|_| outliers.0[1].bits() == 0) {
+            return Some(result);
+        }
         let sum = Dyadic(outliers.0[0].clone(), LEAST_EXPONENT).plus_sum(sums[0]);
         let squares = Dyadic(outliers.0[1].clone(), 2 * LEAST_EXPONENT).plus_sum(sums[1]).plus_sum(sums[2]);
         let Dyadic(spread, exponent) = Dyadic(squares.0 * count, squares.1).plus(Dyadic(-sum.0.pow(2), 2 * sum.1));
@@ -106,6 +109,30 @@ impl Variance {
         } else {
             nearest(&quotient, exponent - shift, &quotient * divisor != dividend)
         })
+    }
+
+    /// The same result without big integers, if the group is small and its sums are whole numbers.
+    fn of_whole_numbers(&self, count: i64, sums: [&FloatSum; 3]) -> Option<f64> {
+        let whole = |sum: &FloatSum| {
+            let (mut rest, value) = (sum.clone(), sum.round());
+            (value.abs() < 1e15 && value.fract() == 0.0).then_some(())?;
+            rest.remove(value);
+            (rest.round() == 0.0).then_some(value as i128)
+        };
+        let divisor = u128::from(u16::try_from(count.checked_mul(count - i64::from(self.is_sample))?).ok()?);
+        let spread = (whole(sums[1])? + whole(sums[2])?) * i128::from(count) - whole(sums[0])?.pow(2);
+        let spread = u128::try_from(spread).ok()?;
+        if spread == 0 {
+            return Some(0.0);
+        }
+        // The quotient then has at least 111 bits, and its root 55. A last bit that is set stands for any fraction.
+        let shift = spread.leading_zeros() & !1;
+        let (quotient, is_exact) = ((spread << shift) / divisor, (spread << shift).is_multiple_of(divisor));
+        let (result, is_exact, shift) = match self.is_root {
+            true => (quotient.isqrt(), is_exact && quotient.isqrt().pow(2) == quotient, shift / 2),
+            false => (quotient, is_exact, shift),
+        };
+        Some(libm::scalbn((result | u128::from(!is_exact)) as f64, -(shift as i32)))
     }
 }
 

@@ -1,15 +1,17 @@
 //! `sum` and `avg`. They have an accumulator for each kind of number, because they are the ones that must be fastest.
 
+mod decimals;
 mod floats;
 mod ints;
 mod result;
 mod wide;
 mod window;
 
+use arrow::datatypes::DataType;
 use baton_columns::{Column, Kernels, is_stored_as_ints};
 
 pub(super) use self::floats::FloatSums;
-use self::{ints::IntSums, wide::WideSums};
+use self::{decimals::DecimalSums, ints::IntSums, wide::WideSums};
 use crate::{Accumulator, Aggregate, Decomposition, Failure, Frames, Result, Signature, Typing};
 
 pub(super) const SUM: Sum = Sum { is_mean: false };
@@ -35,6 +37,7 @@ impl Aggregate for Sum {
     fn accumulator(&self, signature: &Signature, kernels: Kernels) -> Box<dyn Accumulator> {
         match &signature.arguments[0] {
             ints if kernels == Kernels::Fast && is_stored_as_ints(ints) => Box::new(IntSums::new(self.is_mean)),
+            DataType::Decimal128(..) if kernels == Kernels::Fast => Box::new(DecimalSums::new(self.is_mean)),
             floats if floats.is_floating() => Box::new(FloatSums::new(self.is_mean, kernels)),
             _ => Box::new(WideSums::new(self.is_mean)),
         }

@@ -18,7 +18,7 @@ use crate::{
 
 pub(super) struct WideSums {
     is_mean: bool,
-    sums: Vec<WideSum>,
+    pub sums: Vec<WideSum>,
 }
 
 impl WideSums {
