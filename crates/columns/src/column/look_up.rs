@@ -3,7 +3,8 @@
 use super::{Column, Form, Recipe, Selection};
 
 /// A column that was taken from a small one, and perhaps taken again since, as a join and then a filter do.
-pub(crate) struct LookUp<'a> {
+pub struct LookUp<'a> {
+    /// What it was first taken from.
     pub table: &'a Column,
     /// The first applies to the table, and each other to the result of the one before.
     selections: Vec<&'a Selection>,
@@ -20,6 +21,17 @@ impl Column {
         let mut earlier = from.as_look_up(most_rows)?;
         earlier.selections.push(selection);
         Some(earlier)
+    }
+
+    /// How it comes from a stored column of any size, if the first step from there was more than a filter.
+    pub fn as_joined(&self) -> Option<LookUp<'_>> {
+        let (mut table, mut selections) = (self, Vec::new());
+        while let Form::Deferred(Recipe::Taken(from, selection), _) = &table.0.form {
+            table = from;
+            selections.push(selection);
+        }
+        selections.reverse();
+        (!selections.first()?.is_filter()).then_some(LookUp { table, selections })
     }
 }
 

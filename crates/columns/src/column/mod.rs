@@ -36,7 +36,7 @@ use datafusion_common::ScalarValue;
 pub use dictionary::Dictionary;
 pub(crate) use hits::Hits;
 pub use ints::{Int, IntSlice, Ints};
-pub(crate) use look_up::LookUp;
+pub use look_up::LookUp;
 use parking_lot::Mutex;
 pub use selection::Selection;
 pub(crate) use serial::Serial;

@@ -8,6 +8,7 @@ mod bytes;
 mod codes;
 mod column;
 mod ints;
+mod looked_up;
 mod pairs;
 mod runs;
 mod seconds;
@@ -29,7 +30,7 @@ pub(crate) use self::{
     shared::SharedDictionary,
     words::{Words, number_words},
 };
-use self::{pairs::PairIds, seconds::Seconds};
+use self::{looked_up::LookedUpIds, pairs::PairIds, seconds::Seconds};
 use crate::Result;
 
 /// Ids count from zero, in the order in which keys are first seen.
@@ -67,6 +68,8 @@ pub(crate) struct KeyTable {
     first: Option<ColumnIds>,
     /// `others[i]` numbers the key's first `i + 2` columns.
     others: Vec<(Seconds, PairIds)>,
+    /// Only the fast kernels have it.
+    looked_up: Option<LookedUpIds>,
 }
 
 impl KeyTable {
@@ -74,7 +77,8 @@ impl KeyTable {
     pub fn new<'a>(types: impl IntoIterator<Item = &'a DataType>, kernels: Kernels) -> Self {
         let mut types = types.into_iter();
         let first = types.next().map(|data_type| ColumnIds::new(data_type, kernels));
-        Self { first, others: types.map(|data_type| (Seconds::new(data_type, kernels), PairIds::default())).collect() }
+        let others = types.map(|data_type| (Seconds::new(data_type, kernels), PairIds::default())).collect();
+        Self { first, others, looked_up: (kernels == Kernels::Fast).then(LookedUpIds::default) }
     }
 
     /// A table of these keys, and the id of each row.
@@ -112,15 +116,13 @@ impl KeyTable {
     /// The id of each row's key. New keys are added.
     pub fn insert(&mut self, key: &[Column], rows: usize) -> Result<Vec<Id>> {
         let Some(first) = self.first.as_mut().filter(|_| rows > 0) else { return Ok(vec![0; rows]) };
-        let mut ids = first.insert(&key[0])?;
-        for ((seconds, pairs), column) in self.others.iter_mut().zip(&key[1..]) {
-            if seconds.is_outgrown_by(column) {
-                let (mut firsts, known) = std::mem::take(pairs).into_halves();
-                pairs.insert(&mut firsts, &seconds.renumber(known)?, seconds.count());
-            }
-            pairs.insert(&mut ids, &seconds.insert(column)?, seconds.count());
-        }
-        Ok(ids)
+        let insert = |start: &[Column]| extend(first.insert(&start[0])?, &mut self.others, &start[1..]);
+        let known = self.looked_up.as_mut().map_or(Ok(None), |looked_up| looked_up.insert(key, insert))?;
+        let (width, ids) = match known {
+            Some(known) => known,
+            None => (1, first.insert(&key[0])?),
+        };
+        extend(ids, &mut self.others[width - 1..], &key[width..])
     }
 
     /// Must be called between the last insertion and [`Self::find`].
@@ -153,6 +155,18 @@ impl KeyTable {
         }
         Ok(keys)
     }
+}
+
+/// From the ids of a key's first columns, those with the next `columns` too. `tables` starts with the first of those.
+fn extend(mut ids: Vec<Id>, tables: &mut [(Seconds, PairIds)], columns: &[Column]) -> Result<Vec<Id>> {
+    for ((seconds, pairs), column) in tables.iter_mut().zip(columns) {
+        if seconds.is_outgrown_by(column) {
+            let (mut firsts, known) = std::mem::take(pairs).into_halves();
+            pairs.insert(&mut firsts, &seconds.renumber(known)?, seconds.count());
+        }
+        pairs.insert(&mut ids, &seconds.insert(column)?, seconds.count());
+    }
+    Ok(ids)
 }
 
 /// The selection, without NULLs, of which all columns of `key` are takes that nobody has read yet.
