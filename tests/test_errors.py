@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import oracle
-from generator import Hazardous, Pipelines, Queries, Queues, Skips, random_case
+from generator import Hazardous, Pipelines, Queries, Queues, Skips, random_case, random_joins
 from harness import Case, Cluster, load_case, load_cases
 
 SHAPES = [Queries, Skips, Pipelines, Queues, Skips]
@@ -52,6 +52,12 @@ def test_random_workflow_with_failing_rows(seed, check_every_way):
     case = Case.parse(f"hazardous/{seed}", random_case(seed, SHAPES[seed % len(SHAPES)], Hazardous))
     print(case.workflow)
     check_every_way(case, files=1 + seed % 5)
+
+
+def test_random_joins_in_whatever_order_they_run(seed, check_every_way):
+    case = Case.parse(f"joins/{seed}", random_joins(seed))
+    print(case.workflow)
+    check_every_way(case, files=1 + seed % 3)
 
 
 # Each rule's bound drifts, and nearly all rows are far below the cutoff, so the sieve spares them from being scored.

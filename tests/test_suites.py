@@ -71,9 +71,6 @@ def surprises(answers, data, cluster, folder):
 def test_tpc(suite, name, cluster, cache, request, tmp_path):
     tpc = Tpc(suite, request.config.getoption("--tpc-scale") or SCALES[suite], cache)
     query = tpc.query(name)
-    if REASONS.get(name, "").startswith("too slow"):
-        baton("check", write_workflow([query], tmp_path / "slow.yaml"), "--data", tpc.data)
-        pytest.skip(REASONS[name])
     found = list(surprises([(query, tpc.answer(query))], tpc.data, cluster, tmp_path))
     assert not found, "\n".join(found)
 

@@ -1,6 +1,7 @@
 """Random workflows, each a function of its seed. `python tests/generator SEED` prints one as a case file."""
 
 from .hazards import Hazardous
+from .joins import random_joins
 from .pipelines import Pipelines
 from .queries import Queries
 from .queues import Queues
@@ -8,4 +9,4 @@ from .scorings import random_scoring
 from .skips import Skips
 from .workflows import random_case
 
-__all__ = ["Hazardous", "Pipelines", "Queries", "Queues", "Skips", "random_case", "random_scoring"]
+__all__ = ["Hazardous", "Pipelines", "Queries", "Queues", "Skips", "random_case", "random_joins", "random_scoring"]

@@ -1,7 +1,5 @@
 # The queries of the outside suites that Baton does not answer, under the reason. A reason is a regular expression that
-# the message must match: `refused` is by `baton check`, and `fails` is in mid-run. A query that is `too slow` is only checked.
-"refused: .*LIMIT or OFFSET without ORDER BY": [tpcds_28, tpcds_32, tpcds_38, tpcds_97]
-"too slow: its join keys are repeated in every branch of an OR, which runs as a cross join": [tpcds_13]
+# the message must match: `refused` is by `baton check`, and `fails` is in mid-run.
 # Two selected columns have the same name.
 "refused: .*Projections require unique expression names":
   - random_aggregates_slt_good_0_33934

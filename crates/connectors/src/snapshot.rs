@@ -31,6 +31,9 @@ pub struct Snapshot {
     pub variety: Vec<Option<u64>>,
     /// The columns of integers that its files seem to be sorted by.
     pub sorted_columns: Vec<usize>,
+    /// For each column of integers, decimals, dates or times, about its least and its greatest value as they are stored.
+    /// It may be empty.
+    pub ranges: Vec<Option<(i64, i64)>>,
     /// Tells these files from any others, by their paths and contents.
     pub fingerprint: u128,
     #[serde(with = "as_flatbuffer")]
@@ -95,7 +98,7 @@ pub fn digest(root: &str, files: &[File], block_bytes: u64, omitted: &[String]) 
 /// Finds the columns and rows of an input whose `files` have their digests. Every Parquet footer is read, and all of a
 /// CSV file.
 pub fn survey(root: &str, path: &str, mut files: Vec<File>) -> Result<Snapshot, InputError> {
-    let Survey { schema, rows, variety, sorted_columns } = source::open(root)?.survey(path, &mut files)?;
+    let Survey { schema, rows, variety, ranges, sorted_columns } = source::open(root)?.survey(path, &mut files)?;
     // A column that no file gives a type is text, which any later value of a CSV stream fits.
     let typed = |field: &Arc<Field>| match field.data_type() {
         DataType::Null => Arc::new(Field::new(field.name(), DataType::Utf8, true)),
@@ -104,7 +107,7 @@ pub fn survey(root: &str, path: &str, mut files: Vec<File>) -> Result<Snapshot, 
     let schema = Arc::new(Schema::new(schema.fields().iter().map(typed).collect::<Vec<_>>()));
     let mut hasher = Xxh3::new();
     (root, path.contains(ITERATION).then_some(path), &files).hash(&mut hasher);
-    Ok(Snapshot { files, rows, variety, sorted_columns, fingerprint: hasher.digest128(), schema })
+    Ok(Snapshot { files, rows, variety, ranges, sorted_columns, fingerprint: hasher.digest128(), schema })
 }
 
 /// A schema in Arrow's own encoding, which holds any type.

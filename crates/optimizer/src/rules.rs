@@ -56,6 +56,8 @@ pub(crate) const RULES: &[Rule] = {
         ),
         // Before any rule copies a column's name into a node of its own.
         rule("name-columns", Enabled, Graph(names::pass_names_back)),
+        // It leaves the value of each condition as it is. Once errors are tracked, it could no longer see into them.
+        rule("factor-disjunctions", Enabled, Graph(disjunctions::factor_disjunctions)),
         // It defines when a run fails, so it must see each expression where the workflow has it: nothing has moved yet.
         rule("track-errors", TrackingErrors, Graph(errors::track_errors)),
         // Before push-down, as a filter can pass the join that this makes, and could not pass the window.
@@ -66,8 +68,18 @@ pub(crate) const RULES: &[Rule] = {
         rule("flatten-unions", Enabled, Graph(unions::flatten_unions)),
         // Before push-down, which would move each gate by itself and hide that several readers have the same one.
         rule("close-gates-early", Enabled, Graph(gates::close_gates_early)),
+        // Before push-down, which can then take filters to both sides of these joins.
+        rule("simplify-outer-joins", Enabled, Graph(outer_joins::simplify_outer_joins)),
         // Before hoisting, so that an expression is computed ahead of the loop only for the rows that are left.
         rule("push-down", Enabled, Graph(pushdown::push_down)),
+        // After push-down, which has brought each reader's filters to the shared node.
+        rule("filter-shared-steps", Enabled, Graph(shared_filters::filter_shared_steps)),
+        // After push-down, which has brought the filters below the joins, where this looks for them.
+        rule("infer-filters", Enabled, Graph(inferred_filters::infer_filters)),
+        // After the rules that filter its tables, whose sizes it goes by.
+        rule("order-joins", Enabled, Graph(join_order::order_joins)),
+        // After ordering, as it gives nodes a second reader, and so would fix the order that was written.
+        rule("reduce-by-semi-joins", Enabled, Graph(semi_join_reduction::reduce_by_semi_joins)),
         // After everything that moves nodes out of the loop, as it adds columns to the last node before the loop.
         rule("hoist-fixed-parts", Enabled, Graph(hoist::hoist_fixed_parts)),
         // After hoisting, which leaves the fixed searches of a text just above the last join before the loop.

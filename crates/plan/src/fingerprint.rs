@@ -68,6 +68,7 @@ impl Printer<'_> {
                         rows: _,
                         variety: _,
                         sorted_columns: _,
+                        ranges: _,
                         checked_columns: _,
                     } = &graph.inputs[*input];
                     hash((fingerprint, is_stream))

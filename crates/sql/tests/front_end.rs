@@ -13,7 +13,14 @@ fn compile(sections: &str) -> Result<Graph, Vec<Diagnostic>> {
     let schema = Arc::new(Schema::new(columns.map(|(name, data_type)| Field::new(name, data_type, true)).to_vec()));
     let workflow = Workflow::parse(&format!("{sections}\n{settings}\ninputs: {{claims: claims/}}\n"))?;
     workflow.compile(&vec![
-        InputFacts { schema, rows: 1000, variety: vec![], sorted_columns: vec![], fingerprint: 0 };
+        InputFacts {
+            schema,
+            rows: 1000,
+            variety: vec![],
+            ranges: vec![],
+            sorted_columns: vec![],
+            fingerprint: 0
+        };
         workflow.inputs().len()
     ])
 }

@@ -142,6 +142,7 @@ pub(crate) fn facts(input: &Snapshot) -> InputFacts {
         rows: input.rows,
         variety: input.variety.clone(),
         sorted_columns: input.sorted_columns.clone(),
+        ranges: input.ranges.clone(),
         fingerprint: input.fingerprint,
     }
 }

@@ -78,7 +78,13 @@ pub(super) fn survey_each(
             }
         }
     }
-    Ok(Survey { schema: common.unwrap_or_else(Schema::empty), rows, variety: Vec::new(), sorted_columns: Vec::new() })
+    Ok(Survey {
+        schema: common.unwrap_or_else(Schema::empty),
+        rows,
+        variety: Vec::new(),
+        ranges: Vec::new(),
+        sorted_columns: Vec::new(),
+    })
 }
 
 fn merge(path: &str, known: &Schema, found: &Schema) -> Result<Schema> {

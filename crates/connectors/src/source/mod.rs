@@ -53,6 +53,8 @@ pub(crate) struct Survey {
     pub variety: Vec<Option<u64>>,
     /// See [`crate::Snapshot::sorted_columns`].
     pub sorted_columns: Vec<usize>,
+    /// See [`crate::Snapshot::ranges`].
+    pub ranges: Vec<Option<(i64, i64)>>,
 }
 
 /// What to read of an input.

@@ -65,7 +65,7 @@ impl Domains {
         let at_most = variety.flatten().map(|values| values as f64);
         let guess = match (at_most, largest_smaller(Kind::Fixed).or(largest_smaller(Kind::State))) {
             _ if *field.data_type() == DataType::Boolean => 2.0,
-            (Some(values), _) if values < rows => values,
+            (Some(values), _) if values <= rows => values,
             (_, Some(size)) => size,
             (Some(_), None) => rows,
             _ if tables.iter().any(|(size, _)| *size > rows) => rows,

@@ -8,13 +8,14 @@ use datafusion_expr::Operator;
 use super::{
     counted::Known,
     domains::{Domains, MOST_STATE_ROWS},
+    selectivity::{KeyValues, Statistics},
 };
 use crate::rewrite::Scoped;
 
 /// The share of rows that pass a condition of which nothing is known.
-const SELECTIVITY: f64 = 0.3;
+pub(crate) const SELECTIVITY: f64 = 0.3;
 /// The same inside the loop and ahead of any grouping, where a condition is there to pick out the few.
-const FLAGGED: f64 = 0.05;
+pub(crate) const FLAGGED: f64 = 0.05;
 /// The same for rows that have been through such a condition already. To take each for as strict would leave none.
 const FLAGGED_AGAIN: f64 = 0.5;
 /// The least share of a join's larger side that finds a match.
@@ -34,7 +35,9 @@ pub(crate) struct Estimate {
     /// How many rows it has; at least one.
     pub rows: f64,
     /// How many values each column has.
-    distinct: Vec<f64>,
+    pub(super) distinct: Vec<f64>,
+    /// For each column that is a copy of a stored one, what the files show of that.
+    pub(super) statistics: Vec<Option<Statistics>>,
     /// The share of the rows that have the most common value of a column, where a sample has shown it.
     pub(super) commonest: Vec<Option<f64>>,
     /// Of how many like it this is one: the batches of a stream, for rows that come from one.
@@ -46,6 +49,17 @@ pub(crate) struct Estimate {
 }
 
 impl Estimate {
+    /// The columns of several nodes, each followed by one for a mark, for estimates about their combinations.
+    pub fn side_by_side<'a>(parts: impl Iterator<Item = &'a Self>) -> Self {
+        let mut all = Self::default();
+        for part in parts {
+            all.distinct.extend(part.distinct.iter().chain([&2.0]));
+            all.statistics.extend(part.statistics.iter().chain([&None]));
+            all.rows = all.rows.max(part.rows);
+        }
+        all
+    }
+
     /// How many different values `keys` have together.
     pub fn groups<'a>(&self, keys: impl IntoIterator<Item = &'a Expr>) -> f64 {
         keys.into_iter().map(|key| self.values(key)).product::<f64>().min(self.rows)
@@ -97,6 +111,14 @@ pub(super) enum Outlook {
     Worst,
 }
 
+/// The estimates for a graph that is still being rewritten, given which of its nodes vary. Gives the graph back.
+pub(crate) fn estimate_unscoped(graph: Graph, varies: &[bool]) -> (Graph, Vec<Estimate>) {
+    let scopes = varies.iter().map(|varies| if *varies { Scope::EachVersion } else { Scope::Once }).collect();
+    let scoped = Scoped { graph, scopes };
+    let estimates = estimates(&scoped, &vec![None; varies.len()], Outlook::Likely, &Known::default());
+    (scoped.graph, estimates)
+}
+
 /// Estimates each node from those that it reads.
 pub(super) fn estimates(scoped: &Scoped, limits: &[Option<Limit>], outlook: Outlook, known: &Known) -> Vec<Estimate> {
     let graph = &scoped.graph;
@@ -112,6 +134,14 @@ pub(super) fn estimates(scoped: &Scoped, limits: &[Option<Limit>], outlook: Outl
         if counted.is_some() {
             make_key_unique(graph, id, rows, &mut distinct);
         }
+        let mut statistics = statistics(graph, id, &all);
+        if let (Relation::Filter(input, condition), Scope::Once, Outlook::Likely) =
+            (&graph.nodes[id].relation, scoped.scopes[id], outlook)
+        {
+            for (column, (values, narrowed)) in all[*input].narrowed_by(condition) {
+                (distinct[column], statistics[column]) = (values.min(rows), Some(narrowed));
+            }
+        }
         let is_grouped = match &graph.nodes[id].relation {
             Relation::Input(_) => false,
             Relation::Aggregate(..) | Relation::Window(..) => true,
@@ -123,9 +153,26 @@ pub(super) fn estimates(scoped: &Scoped, limits: &[Option<Limit>], outlook: Outl
             relation => relation.inputs().into_iter().map(|input| all[input].batches).fold(1.0, f64::max),
         };
         let is_flagged = has_condition(scoped, id) || is_input_flagged(graph, id, &all);
-        all[id] = Estimate { rows, distinct, commonest: Vec::new(), batches, is_grouped, is_flagged };
+        all[id] = Estimate { rows, distinct, statistics, commonest: Vec::new(), batches, is_grouped, is_flagged };
     }
     all
+}
+
+fn statistics(graph: &Graph, node: NodeId, all: &[Estimate]) -> Vec<Option<Statistics>> {
+    let picked =
+        |input: &Estimate, exprs: &[Expr]| Vec::from_iter(exprs.iter().map(|expr| input.statistics[expr.as_column()?]));
+    let mut statistics = match &graph.nodes[node].relation {
+        Relation::Input(input) => (0..graph.width(node)).map(|at| Statistics::of(&graph.inputs[*input], at)).collect(),
+        Relation::Project(input, exprs) => picked(&all[*input], exprs),
+        Relation::Aggregate(input, aggregation) => picked(&all[*input], &aggregation.keys),
+        Relation::Join(left, right, join) if join.kind.gives_right_columns() => {
+            [&all[*left].statistics[..], &all[*right].statistics].concat()
+        }
+        // The first branch of a union stands for all.
+        relation => relation.inputs().first().map_or_else(Vec::new, |input| all[*input].statistics.clone()),
+    };
+    statistics.resize(graph.width(node), None);
+    statistics
 }
 
 /// An aggregate with more groups than were guessed has more values in its keys.
@@ -202,6 +249,12 @@ fn rows(scoped: &Scoped, node: NodeId, all: &[Estimate], limit: Option<Limit>, o
         Relation::Filter(input, condition) if let Some(share) = condition.known_share() => all[*input].rows * share,
         // A gate lets all rows pass, or none.
         Relation::Filter(input, condition) if columns_of([condition]).is_empty() => all[*input].rows,
+        Relation::Filter(input, condition)
+            if let (Scope::Once, Outlook::Likely) = (scoped.scopes[node], outlook)
+                && let Some(share) = all[*input].share(condition) =>
+        {
+            all[*input].rows * share
+        }
         Relation::Filter(input, _) => all[*input].rows * selectivity(all[*input].is_grouped),
         Relation::Join(left, right, join) => {
             let (left, right) = (&all[*left], &all[*right]);
@@ -226,7 +279,8 @@ fn carried_rows(graph: &Graph, carried: usize, all: &[Estimate]) -> f64 {
 fn join_rows(left: &Estimate, right: &Estimate, join: &Join, selectivity: f64) -> f64 {
     let left_values = left.groups(join.keys.iter().map(|key| &key.0));
     let right_values = right.groups(join.keys.iter().map(|key| &key.1));
-    let mut pairs = left.rows * right.rows / left_values.max(right_values);
+    let keys = join.keys.iter().map(|key| KeyValues::of((left, &key.0), (right, &key.1)));
+    let mut pairs = left.rows * right.rows / KeyValues::together(keys, [left.rows, right.rows]);
     if !join.keys.is_empty() {
         // Nearly always the key is unique on one side. A short list may grow, or name just the busiest keys.
         let larger = left.rows.max(right.rows);

@@ -3,10 +3,12 @@
 mod counted;
 mod domains;
 mod estimate;
+mod fallibility;
 mod footprint;
 mod keys;
 mod needs;
 mod partial_top_k;
+mod selectivity;
 mod variety;
 
 use std::collections::BTreeSet;
@@ -14,8 +16,10 @@ use std::collections::BTreeSet;
 pub(crate) use baton_plan::NodeName as Name;
 use baton_plan::{Graph, Limit, NodeId};
 pub(crate) use counted::Samples;
-pub(crate) use estimate::{Estimate, is_free_text};
+pub(crate) use estimate::{Estimate, FLAGGED, SELECTIVITY, estimate_unscoped, is_free_text};
+pub(crate) use fallibility::Fallibility;
 pub(crate) use needs::Needs;
+pub(crate) use selectivity::KeyValues;
 
 use crate::rewrite::Scoped;
 

@@ -22,19 +22,19 @@ const MESSAGE: f64 = 100_000.0;
 /// Cutting, encoding and decoding a piece of a hashed batch that shares its packet with others.
 const RELAYED_PIECE: f64 = 3_000.0;
 /// Picking, encoding and decoding a row that is sent.
-const SENT_ROW: f64 = 15.0;
+pub(crate) const SENT_ROW: f64 = 15.0;
 /// Opening and closing a stage.
 pub(super) const STAGE: f64 = 50_000.0;
 /// One addition or comparison, for one row.
-pub(super) const STEP: f64 = 0.3;
+pub(crate) const STEP: f64 = 0.3;
 /// One key of a row that finds its one match, or its group, among few.
 const PROBE: f64 = 2.0;
 /// A table of more entries than this is out of the fast caches.
 const CACHED_ENTRIES: f64 = 16_000.0;
 /// A row that comes out of a join with several matches to a key. All its columns are copied.
-pub(super) const PAIR: f64 = 12.0;
+pub(crate) const PAIR: f64 = 12.0;
 /// A row that is put in a join's index, or that starts a group.
-pub(super) const INSERT: f64 = 20.0;
+pub(crate) const INSERT: f64 = 20.0;
 /// An aggregation whose partial half lets the rows pass, against one without that half.
 pub(super) const PASSING: f64 = 1.2;
 /// A wrong guess about so few rows cannot cost much.
@@ -230,7 +230,7 @@ fn share(spread: &Spread, takers: f64) -> f64 {
 }
 
 /// Finding a row's match, or its group, by so many `keys` among so many `entries`.
-pub(super) fn probe(keys: usize, entries: f64) -> f64 {
+pub(crate) fn probe(keys: usize, entries: f64) -> f64 {
     let misses_cache = libm::log2(entries / CACHED_ENTRIES).clamp(0.0, 4.0);
     PROBE * keys.max(1) as f64 * (1.0 + misses_cache)
 }

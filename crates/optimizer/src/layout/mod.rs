@@ -5,7 +5,7 @@
 //! turn, and kept if the whole run becomes cheaper.
 
 mod choices;
-mod cost;
+pub(crate) mod cost;
 mod fetch;
 mod join;
 mod spread;

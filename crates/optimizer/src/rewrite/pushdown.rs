@@ -73,6 +73,16 @@ impl Pusher {
     /// The rows of `node` of which `condition` is true, if that can be tested earlier than just above it.
     fn sink_filter(&self, graph: &mut Graph, filter: &Node, node: NodeId, condition: &Expr) -> Option<NodeId> {
         let is_fixed = !condition.depends_on_version();
+        if let Relation::Union(branches) = &graph.nodes[node].relation
+            && (is_fixed && !self.varies[node] && !condition.can_fail() && self.may_pass(graph, filter, node))
+        {
+            let mut filtered = branches.clone();
+            for branch in &mut filtered {
+                *branch =
+                    self.sink_filter(graph, filter, *branch, condition).expect("it is fixed, and so are its rows");
+            }
+            return Some(graph.add(Node { relation: Relation::Union(filtered), ..graph.nodes[node].clone() }));
+        }
         let Some(Descent { side, input, exprs }) = self.filter_descent(graph, filter, node, condition) else {
             return (is_fixed && !self.varies[node]).then(|| add_filter(graph, filter, node, condition.clone()));
         };

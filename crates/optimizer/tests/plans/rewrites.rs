@@ -30,6 +30,40 @@ fn a_fixed_join_moves_below_one_with_the_state() {
 }
 
 #[test]
+fn fixed_tables_are_joined_before_the_loop_in_whatever_order_they_were_written() {
+    for tables in ["bar b, claims c, policies p", "policies p, bar b, claims c", "claims c, bar b, policies p"] {
+        let condition = "c.region = b.region AND c.day > b.cutoff AND c.policy_id = p.policy_id";
+        let plan = with_steps(&[&format!("out: SELECT c.claim_id, p.holder_age FROM {tables} WHERE {condition}")]);
+        assert!(runs_once(&plan, "on policy_id"), "{tables}");
+    }
+}
+
+#[test]
+fn a_join_whose_key_may_be_an_error_keeps_its_place() {
+    let plan = |key: &str| {
+        let query = format!(
+            "out: SELECT c.claim_id FROM claims c JOIN claims o ON o.claim_id = c.claim_id AND o.day = {key} \
+             JOIN policies p ON p.policy_id = c.policy_id WHERE holder_age = 20 AND tenure_days = 5"
+        );
+        let text = with_steps(&[&query]).to_string();
+        text.find("on policy_id").unwrap() < text.rfind("on claim_id").unwrap()
+    };
+    assert!(plan("c.day"));
+    assert!(!plan("c.day / c.line_items"));
+}
+
+#[test]
+fn many_tables_get_the_same_plan_each_time_and_no_cross_join() {
+    for count in [30, 70] {
+        let tables = (0..count).map(|n| format!(", policies p{n}")).collect::<String>();
+        let keys = (0..count).map(|n| format!(" AND p{n}.policy_id = c.policy_id AND p{n}.holder_age <> {n}"));
+        let query = format!("out: SELECT c.day FROM claims c{tables} WHERE true{}", keys.collect::<String>());
+        let [first, second] = [0, 1].map(|_| with_steps(&[&query]).to_string());
+        assert!(first == second && !first.contains("cross join"), "{first}");
+    }
+}
+
+#[test]
 fn a_fixed_filter_passes_another_step_even_if_that_can_fail() {
     let filtered = "out: SELECT * FROM judged WHERE day = 7";
     let compared = "judged: SELECT day, amount_cents > cutoff AS x FROM claims CROSS JOIN bar";

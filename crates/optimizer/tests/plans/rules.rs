@@ -17,6 +17,11 @@ const OPTIONAL: &[(&str, &str)] = &[
     ("prune-rule-columns", "out: SELECT sum(rule_score(rules)) AS x FROM claims"),
     ("prune-tie-breakers", "out: SELECT row_number() OVER (PARTITION BY policy_id ORDER BY day) AS x FROM claims"),
     ("name-columns", "out: SELECT day + $iteration AS due, count(*) AS claims FROM claims GROUP BY 1"),
+    (
+        "factor-disjunctions",
+        "out: SELECT claim_id FROM claims c JOIN policies p ON (c.policy_id = p.policy_id AND holder_age < 25 AND day < 9) \
+         OR (c.policy_id = p.policy_id AND holder_age > 80 AND day > 99)",
+    ),
     ("join-partition-totals", "out: SELECT sum(day + $iteration) OVER (PARTITION BY region) AS x FROM claims"),
     ("lift-constant-keys", "out: SELECT DISTINCT region, 400 AS cutoff FROM claims"),
     (
@@ -28,7 +33,30 @@ const OPTIONAL: &[(&str, &str)] = &[
         "close-gates-early",
         "out: SELECT * FROM (SELECT region, sum(day * $iteration) AS x FROM claims GROUP BY region) WHERE $last AND x > 0",
     ),
+    (
+        "simplify-outer-joins",
+        "out: SELECT claim_id FROM claims LEFT JOIN policies USING (policy_id) WHERE holder_age < 25",
+    ),
     ("push-down", "out: SELECT holder_age, cutoff FROM claims JOIN bar USING (region) JOIN policies USING (policy_id)"),
+    (
+        "filter-shared-steps",
+        "daily: SELECT region, day, sum(amount_cents) AS cents FROM claims GROUP BY 1, 2\n\
+         out: SELECT a.cents, b.cents AS later FROM daily a JOIN daily b USING (region) WHERE a.day = 1 AND b.day = 2",
+    ),
+    (
+        "infer-filters",
+        "out: SELECT claim_id FROM claims c JOIN policies p ON c.policy_id = p.policy_id WHERE p.policy_id < 99",
+    ),
+    (
+        "order-joins",
+        "out: SELECT c.claim_id FROM claims c JOIN claims o ON o.policy_id = c.policy_id \
+         JOIN policies p ON p.policy_id = c.policy_id WHERE holder_age = 20",
+    ),
+    (
+        "reduce-by-semi-joins",
+        "out: SELECT policy_id FROM policies p WHERE holder_age = 20 \
+         AND premium_cents < (SELECT sum(amount_cents) FROM claims c WHERE c.policy_id = p.policy_id)",
+    ),
     ("hoist-fixed-parts", "out: SELECT cutoff + amount_cents / 7 AS x FROM claims JOIN bar USING (region)"),
     (
         "search-text-early",

@@ -125,6 +125,21 @@ impl Rel {
         self.free.iter().any(|id| outer.column(*id).is_some())
     }
 
+    /// Whether its form shows that it cannot have several rows.
+    pub fn has_at_most_one_row(&self) -> bool {
+        match &self.op {
+            Op::Extend(input, _) | Op::Filter(input, _) | Op::Window(input, ..) => input.has_at_most_one_row(),
+            Op::Aggregate(input, keys, _) => keys.is_empty() || input.has_at_most_one_row(),
+            Op::Top(input, top) => top.limit.is_some_and(|limit| limit <= 1) || input.has_at_most_one_row(),
+            Op::Values(rows, _) => rows.len() <= 1,
+            Op::Single(..) => true,
+            Op::Join { kind: JoinKind::Full, .. } | Op::Node(..) | Op::Unnest(..) | Op::Union(..) => false,
+            Op::Join { left, right, kind, .. } => {
+                left.has_at_most_one_row() && (!kind.gives_right_columns() || right.has_at_most_one_row())
+            }
+        }
+    }
+
     pub fn extend(self, computed: Vec<(Column, Expr)>) -> Self {
         if computed.is_empty() { self } else { Self::new(Op::Extend(self, computed)) }
     }

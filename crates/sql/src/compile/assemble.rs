@@ -54,6 +54,7 @@ impl Compiler<'_> {
             rows: facts.rows,
             variety: facts.variety.clone(),
             sorted_columns: facts.sorted_columns.clone(),
+            ranges: facts.ranges.clone(),
             checked_columns: Vec::new(),
             fingerprint: facts.fingerprint,
         })

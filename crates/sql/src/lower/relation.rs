@@ -136,18 +136,20 @@ impl Lowering<'_> {
 
     fn limit(&mut self, limit: &df::Limit) -> Result<Lowered> {
         let input = self.relation(&limit.input)?;
-        if input.order.is_empty() {
+        // Of at most one row, every order keeps the same.
+        if input.order.is_empty() && !input.rel.has_at_most_one_row() {
             return Err(SqlError::unordered_limit().near("limit"));
         }
+        let order = total_order(input.order.clone(), &input.scope.columns);
         let mut site = self.site(&input);
         let mut rows = |clause: &Option<Box<df::Expr>>| clause.as_ref().map(|rows| site.expr(rows)).transpose();
         let (skip, fetch) = (rows(&limit.skip)?, rows(&limit.fetch)?);
         let rel = match (row_count(skip.as_ref())?, row_count(fetch.as_ref())?) {
             (Some(skip), Some(limit)) => {
-                Rel::new(Op::Top(site.rel, Top { order_by: input.order.clone(), skip: skip.unwrap_or(0), limit }))
+                Rel::new(Op::Top(site.rel, Top { order_by: order, skip: skip.unwrap_or(0), limit }))
             }
             _ => {
-                let (numbered, number) = site.rel.numbered(vec![], input.order.clone());
+                let (numbered, number) = site.rel.numbered(vec![], order);
                 let skip = coalesce(skip.unwrap_or(integer(0)), integer(0));
                 let kind = ExprKind::Binary(Operator::Minus, Box::new(number.expr()), Box::new(skip));
                 let place = Expr { kind, data_type: DataType::Int64 };

@@ -99,10 +99,6 @@ impl Visitor for Surveyor {
             let hint = "the workflow's loop does the recursion: keep what has been found so far in a carried table";
             self.sql_errors.push(SqlError::new("WITH RECURSIVE is not supported", hint).at(with.with_token.0.span));
         }
-        if query.order_by.is_none() && (query.limit_clause.is_some() || query.fetch.is_some()) {
-            let span = query.limit_clause.as_ref().map_or(Span::empty(), Spanned::span);
-            self.sql_errors.push(SqlError::unordered_limit().near("fetch").at(span));
-        }
         ControlFlow::Continue(())
     }
 

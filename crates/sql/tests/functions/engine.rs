@@ -62,7 +62,14 @@ impl Query {
         let steps = format!("steps:\n  s: |\n    SELECT {expression} AS v FROM t\n");
         let workflow = Workflow::parse(&format!("inputs: {{t: t/}}\nloop: {{iterations: 1}}\n{steps}")).unwrap();
         workflow
-            .compile(&[InputFacts { schema, rows: 1, variety: vec![], sorted_columns: vec![], fingerprint: 0 }])
+            .compile(&[InputFacts {
+                schema,
+                rows: 1,
+                variety: vec![],
+                ranges: vec![],
+                sorted_columns: vec![],
+                fingerprint: 0,
+            }])
             .ok()
             .map(Self)
     }

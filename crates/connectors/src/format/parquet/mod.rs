@@ -45,8 +45,7 @@ impl Format for Parquet {
             let layout = Layout::RowGroups { count: Some(footer.full_row_groups()) };
             Ok(FileSurvey { schema: footer.schema.into(), rows: footer.rows, layout })
         })?;
-        let (variety, sorted_columns) = variety::guess(opener, files, &survey.schema);
-        Ok(Survey { variety, sorted_columns, ..survey })
+        Ok(variety::with_guesses(survey, opener, files))
     }
 
     fn decode(&self, file: Arc<OpenFile>, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {

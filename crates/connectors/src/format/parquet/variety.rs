@@ -1,22 +1,21 @@
-//! Guesses from a footer how many different values each column has, and which are sorted. Only the choice of plan depends on it.
+//! Guesses from a footer how many different values each column has, what their range is, and which columns are
+//! sorted. Only the choice of plan depends on it.
 
-use arrow::datatypes::Schema;
 use parquet::file::{
     metadata::{ColumnChunkMetaData, ParquetStatisticsPolicy},
     statistics::Statistics,
 };
 
 use super::footer::Footer;
-use crate::{File, format::Opener};
+use crate::{File, format::Opener, source::Survey};
 
 /// About what an entry of a compressed dictionary takes.
 const ENTRY_BYTES: i64 = 4;
 /// A writer gives up on a dictionary when it grows large, so a large one says nothing.
 const MOST_DICTIONARY_BYTES: i64 = 128 << 10;
 
-/// For each column, about the most values that it has, if that shows; and the columns that seem to be sorted. The first
-/// and the last file are enough to span a column that the files are sorted by.
-pub(super) fn guess(opener: &Opener, files: &[File], schema: &Schema) -> (Vec<Option<u64>>, Vec<usize>) {
+/// Adds those guesses to a survey. The first and the last file are enough to span a column that the files are sorted by.
+pub(super) fn with_guesses(survey: Survey, opener: &Opener, files: &[File]) -> Survey {
     let ends = files.iter().take(1).chain(files.iter().skip(1).next_back());
     let read = |file| Footer::read_keeping(&*opener.open(file)?, ParquetStatisticsPolicy::KeepAll);
     let footers: Vec<Footer> = ends.filter_map(|file| read(file).ok()).collect();
@@ -28,8 +27,13 @@ pub(super) fn guess(opener: &Opener, files: &[File], schema: &Schema) -> (Vec<Op
     let variety = |chunks: &Vec<&ColumnChunkMetaData>| {
         span(chunks).or_else(|| chunks.iter().try_fold(None, |most, chunk| Some(most.max(Some(entries(chunk)?))))?)
     };
-    let columns: Vec<_> = schema.fields().iter().map(|field| chunks_of(field.name())).collect();
-    (columns.iter().map(variety).collect(), (0..columns.len()).filter(|&at| is_sorted(&columns[at])).collect())
+    let columns: Vec<_> = survey.schema.fields().iter().map(|field| chunks_of(field.name())).collect();
+    Survey {
+        variety: columns.iter().map(variety).collect(),
+        ranges: columns.iter().map(|chunks| whole_range(chunks)).collect(),
+        sorted_columns: (0..columns.len()).filter(|&at| is_sorted(&columns[at])).collect(),
+        ..survey
+    }
 }
 
 /// The least and the greatest integer of a chunk.
@@ -48,9 +52,13 @@ fn is_sorted(chunks: &[&ColumnChunkMetaData]) -> bool {
     ranges.len() > 1 && ranges.is_sorted_by(|before, after| before.1 <= after.0 && before.0 < after.1)
 }
 
+fn whole_range(chunks: &[&ColumnChunkMetaData]) -> Option<(i64, i64)> {
+    chunks.iter().filter_map(range).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
+}
+
 /// How many integers lie between the least and the greatest.
 fn span(chunks: &[&ColumnChunkMetaData]) -> Option<u64> {
-    let (least, greatest) = chunks.iter().filter_map(range).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))?;
+    let (least, greatest) = whole_range(chunks)?;
     Some(greatest.abs_diff(least).saturating_add(1))
 }
 

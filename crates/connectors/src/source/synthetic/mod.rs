@@ -64,6 +64,7 @@ impl Source for Synthetic {
             rows: contents.rows(&self.0),
             variety: Vec::new(),
             sorted_columns: vec![0],
+            ranges: Vec::new(),
         })
     }
 
