@@ -104,10 +104,6 @@ impl Estimate {
             ExprKind::InList(value, list) => self.among(value, list.len() as f64, narrowed),
             ExprKind::Binary(operator, a, b) if is_constant(b) => self.compared(a, *operator, b, narrowed),
             ExprKind::Binary(operator, a, b) if is_constant(a) => self.compared(b, operator.swap()?, a, narrowed),
-            ExprKind::Binary(Operator::NotEq, a, b) => {
-                self.statistics(a).and(self.statistics(b))?;
-                Some((1.0 - 1.0 / KeyValues::of((self, a), (self, b)).shared).max(0.5))
-            }
             _ => None,
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use baton_plan::{Aggregation, Expr, Limit, NodeId, Relation, Traffic, columns_of};
+use baton_plan::{Aggregation, Expr, Limit, NodeId, Relation, Scope, Traffic, columns_of};
 
 use super::{
     Choice, Method,
@@ -186,15 +186,7 @@ impl Chooser<'_> {
             if how != Move::Stay {
                 let partials = self.partial_groups(input, aggregation);
                 let to = match &how {
-                    Move::Hash(keys) => {
-                        let position = |key| aggregation.keys.iter().position(|other| other == key);
-                        let columns =
-                            keys.iter().filter_map(position).map(|at| self.facts.graph().column(self.node, at));
-                        Spread::hashed(
-                            keys,
-                            cost::hottest(&self.facts.estimates[self.node], &columns.collect::<Vec<_>>()),
-                        )
-                    }
+                    Move::Hash(keys) => Spread::hashed(keys, self.hottest_among_groups(aggregation, keys)),
                     _ => Spread::Coordinator,
                 };
                 let to = self.corrected(self.node, to.projected(&aggregation.keys));
@@ -212,6 +204,18 @@ impl Chooser<'_> {
             }
         }
         choices
+    }
+
+    /// The share of an aggregate's groups that may have the most common value of `keys`, which are some of its own.
+    fn hottest_among_groups(&self, aggregation: &Aggregation, keys: &[Expr]) -> f64 {
+        let (groups, mut hashed) = (&self.facts.estimates[self.node], self.facts.graph().columns(self.node));
+        hashed.truncate(aggregation.keys.len());
+        let mut is_other = aggregation.keys.iter().map(|key| !keys.contains(key));
+        let others: Vec<Expr> = hashed.extract_if(.., |_| is_other.next() == Some(true)).collect();
+        // However hot a value is, it has at most one group for each value of the other keys. Inside the loop those
+        // numbers are too uncertain to rely on.
+        let bound = (groups.groups(&others) / groups.rows).max(1.0 / groups.groups(&hashed));
+        cost::hottest(groups, &hashed).min(if self.facts.scoped.scopes[self.node] == Scope::Once { bound } else { 1.0 })
     }
 
     /// What the lanes send of an aggregate that each first computes over its own rows.
