@@ -69,7 +69,7 @@ pub(crate) struct KeyTable {
     /// `others[i]` numbers the key's first `i + 2` columns.
     others: Vec<(Seconds, PairIds)>,
     /// Only the fast kernels have it.
-    looked_up: Option<LookedUpIds>,
+    looked_up: Option<Box<LookedUpIds>>,
 }
 
 impl KeyTable {
@@ -78,7 +78,7 @@ impl KeyTable {
         let mut types = types.into_iter();
         let first = types.next().map(|data_type| ColumnIds::new(data_type, kernels));
         let others = types.map(|data_type| (Seconds::new(data_type, kernels), PairIds::default())).collect();
-        Self { first, others, looked_up: (kernels == Kernels::Fast).then(LookedUpIds::default) }
+        Self { first, others, looked_up: (kernels == Kernels::Fast).then(Box::default) }
     }
 
     /// A table of these keys, and the id of each row.
