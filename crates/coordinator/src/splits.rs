@@ -21,6 +21,8 @@ const SPLITS: u64 = 128;
 const SPLITS_EACH: u64 = 16;
 /// Whoever reads a split of a table that is fetched from also answers for its keys, and some ranges of keys are hot.
 const FETCHED_SPLITS: u64 = 4096;
+/// A split whose rows fetch their matches costs two messages to every worker, so it has at least this much for each.
+const FETCHING_BYTES_EACH: u64 = 128 << 10;
 pub(crate) const MAX_SPLIT_BYTES: u64 = 64 << 20;
 /// A wave is about three of the largest splits for each thread.
 const WAVE_BYTES: u64 = 3 * MAX_SPLIT_BYTES;
@@ -146,7 +148,13 @@ impl Scan<'_> {
         let mut fetched = self.plan.stages.iter().flat_map(Stage::fetches);
         let splits =
             if fetched.any(|(_, table)| self.wanted.contains(&Target::Table(table))) { FETCHED_SPLITS } else { SPLITS };
-        let splits_each = splits.max(input_bytes.div_ceil(MAX_SPLIT_BYTES)).div_ceil(workers).max(SPLITS_EACH);
+        let mut splits_each = splits.div_ceil(workers).max(SPLITS_EACH);
+        if !self.plan.stages[self.stage].fetches().is_empty() {
+            splits_each = splits_each
+                .min(input_bytes / workers / (workers * FETCHING_BYTES_EACH))
+                .max(self.plan.sizing.threads as u64);
+        }
+        let splits_each = splits_each.max(input_bytes.div_ceil(MAX_SPLIT_BYTES * workers));
         let usual = input_bytes.div_ceil(splits_each * workers).max(least);
         // Whoever reads a split that goes to every worker sends it as many times. So all workers get a piece of such an
         // input, unless its splits are kept: twenty senders would each have gigabytes for a worker group of hundreds.
