@@ -28,7 +28,7 @@ mod unnest;
 mod waiting;
 mod window;
 
-pub use join::fetch::{Answer, Directory, Holder, Question, Summary};
+pub use join::fetch::{Answer, Directory, Holder, MatchCache, Question, Summary};
 pub use lane::{Lane, OperatorStats, Output, Supervisor};
 pub use part::Part;
 pub use program::Program;

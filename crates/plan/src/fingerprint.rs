@@ -33,12 +33,7 @@ struct Print {
 
 /// Gives each prepared table its fingerprint.
 pub fn fingerprint_tables(plan: &mut Plan) {
-    let mut printer = Printer { plan, sent: vec![None; plan.edges.len()] };
-    for (id, Stage { scope, placement, source, pipes }) in plan.stages.iter().enumerate() {
-        if *scope == Scope::Once {
-            printer.pipes(pipes, &printer.source(id, source).select(placement));
-        }
-    }
+    let printer = Printer::of(plan);
     let prepared = (0..plan.tables.len()).filter(|table| plan.tables[*table].scope == Scope::Once);
     let prints: Vec<_> = prepared.map(|table| (table, printer.arrived(Target::Table(table)))).collect();
     for (table, print) in prints {
@@ -47,13 +42,47 @@ pub fn fingerprint_tables(plan: &mut Plan) {
     }
 }
 
+/// Names what a join can fetch from a table. It does not depend on which other columns the table has.
+#[derive(Clone, Debug)]
+pub struct FetchFingerprint {
+    /// Of the table's rows, and of the key by which they are found.
+    pub rows: u128,
+    /// Of each of the table's columns.
+    pub columns: Vec<u128>,
+}
+
+/// For each of a stage's [`Stage::fetches`].
+pub fn fingerprint_fetches(plan: &Plan, stage: StageId) -> Vec<FetchFingerprint> {
+    let mut printer = None;
+    let fingerprint = |pipe: &Pipe| {
+        let Operator::Fetch(table, Join { keys, nulls_match, .. }, _) = &pipe.operator else { return None };
+        let print = printer.get_or_insert_with(|| Printer::of(plan)).arrived(Target::Table(*table));
+        let keys = each(keys, |(left, right)| hash((&left.data_type, print.expr(right))));
+        let types = plan.tables[*table].schema.fields().iter().map(|field| field.data_type());
+        let columns = print.columns.iter().zip(types).map(hash).collect();
+        Some(FetchFingerprint { rows: hash(("fetched", print.rows, keys, nulls_match)), columns })
+    };
+    plan.stages[stage].operators().into_iter().filter_map(fingerprint).collect()
+}
+
 struct Printer<'a> {
     plan: &'a Plan,
     /// What goes down each edge of the stages so far.
     sent: Vec<Option<Print>>,
 }
 
-impl Printer<'_> {
+impl<'a> Printer<'a> {
+    /// It has been through all stages before the loop.
+    fn of(plan: &'a Plan) -> Self {
+        let mut printer = Printer { plan, sent: vec![None; plan.edges.len()] };
+        for (id, Stage { scope, placement, source, pipes }) in plan.stages.iter().enumerate() {
+            if *scope == Scope::Once {
+                printer.pipes(pipes, &printer.source(id, source).select(placement));
+            }
+        }
+        printer
+    }
+
     fn source(&self, stage: StageId, source: &Source) -> Print {
         let graph = &self.plan.graph;
         match source {

@@ -18,7 +18,7 @@ mod validate;
 
 pub use baton_expr::*;
 pub use baton_functions::AggregateFunction;
-pub use fingerprint::fingerprint_tables;
+pub use fingerprint::{FetchFingerprint, fingerprint_fetches, fingerprint_tables};
 pub use graph::*;
 pub use graph_tools::{fields_of, schema_of};
 pub use replan::*;

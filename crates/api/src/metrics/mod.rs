@@ -100,6 +100,8 @@ fn add_cache(page: &Page, WorkerMetrics { cache, .. }: &WorkerMetrics) {
     page.counter("baton_cache_damaged_files_total", "Files of the cache that were unreadable or damaged.", damaged);
     let help = "Rows of shuffles that had arrived in an earlier epoch, and were not sent again.";
     page.counter("baton_cache_resumed_rows_total", help, cache.resumed_rows as f64);
+    let help = "Rows whose matches a join has found in the cache, and has not fetched from other workers.";
+    page.counter("baton_cache_reused_matches_total", help, cache.reused_matches as f64);
 }
 
 async fn cluster(Extension(worker): Extension<Worker>) -> Page {

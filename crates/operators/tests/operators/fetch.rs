@@ -1,9 +1,12 @@
 //! Runs a join as a fetch from several holders. `join.rs` compares that with its model, for every join that it tries.
 
-use std::sync::Arc;
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+};
 
 use baton_columns::{Batch, Kernels, Selection, hash_rows, shard_of};
-use baton_operators::{Answer, Directory, Holder, Lane, Output, Program};
+use baton_operators::{Answer, Directory, Holder, Lane, MatchCache, Output, Program};
 use baton_plan::{Join, JoinKind, Operator, Partitioning, Placement, Role, Scope};
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 
@@ -38,17 +41,36 @@ pub fn rows(random: &mut StdRng, kernels: Kernels, left: &Table, right: &Table, 
     let holders: Vec<_> = parts.into_iter().map(|part| program.holder(0, 0, part, &iteration).unwrap()).collect();
     let summaries = holders.iter().map(|holder| holder.summary().clone()).collect();
     let directory = Directory::new(summaries, owners, *[1, 2000, usize::MAX].choose(random).unwrap());
-    let (mut lane, mut outputs) =
-        (program.fetching_lane(0, iteration, Vec::new(), vec![directory.into()], &[]), Vec::new());
-    for batch in left.batches(random) {
-        lane.push(batch, &mut outputs).unwrap();
-        catch_up(&mut lane, &holders, &mut outputs);
+    let cache = random.random::<bool>().then(|| Box::<Remembered>::default() as Box<dyn MatchCache>);
+    // With a cache, the second lane finds the matches of the first.
+    let (lanes, directory) = (1 + usize::from(cache.is_some()), Arc::new(directory.with_cache(cache)));
+    let (batches, mut outputs) = (left.batches(random), Vec::new());
+    for _ in 0..lanes {
+        outputs.clear();
+        let mut lane = program.fetching_lane(0, iteration.clone(), Vec::new(), vec![directory.clone()], &[]);
+        for batch in &batches {
+            lane.push(batch.clone(), &mut outputs).unwrap();
+            catch_up(&mut lane, &holders, &mut outputs);
+        }
+        while !lane.drain(&mut outputs).unwrap() {
+            catch_up(&mut lane, &holders, &mut outputs);
+        }
+        lane.finish(&mut outputs).unwrap();
     }
-    while !lane.drain(&mut outputs).unwrap() {
-        catch_up(&mut lane, &holders, &mut outputs);
-    }
-    lane.finish(&mut outputs).unwrap();
     outputs.iter().flat_map(|output| rows_of(&output.batch)).collect()
+}
+
+#[derive(Default)]
+struct Remembered(Mutex<BTreeMap<u128, Batch>>);
+
+impl MatchCache for Remembered {
+    fn get(&self, keys: u128, _: &[usize]) -> Option<Batch> {
+        self.0.lock().unwrap().get(&keys).cloned()
+    }
+
+    fn keep(&self, keys: u128, _: &[usize], matches: Batch) -> Batch {
+        self.0.lock().unwrap().entry(keys).or_insert(matches.compact()).clone()
+    }
 }
 
 /// Each worker's batches. Ranges are made of sorted rows half of the time, and else overlap.

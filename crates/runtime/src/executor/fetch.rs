@@ -17,8 +17,8 @@ use std::{
 
 use baton_columns::Batch;
 use baton_host::Shared;
-use baton_operators::{Answer, Directory, Holder, Question, Summary};
-use baton_plan::StageId;
+use baton_operators::{Answer, Directory, Holder, MatchCache, Question, Summary};
+use baton_plan::{StageId, fingerprint_fetches};
 use baton_protocol::{BEFORE_LOOP, Rank};
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
@@ -26,7 +26,10 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
 use super::{Executor, version::Opened};
-use crate::message::{Body, Fault, FetchId, Fetching};
+use crate::{
+    memory::FetchedMatches,
+    message::{Body, Fault, FetchId, Fetching},
+};
 
 /// While one lane waits for its answers, others use the thread.
 pub(super) const LANES_PER_THREAD: usize = 3;
@@ -142,13 +145,17 @@ impl Executor {
     pub(super) async fn directories(&self, stage: StageId, lanes: usize) -> Vec<Arc<Directory>> {
         let count = self.plan.stages[stage].fetches().len();
         let mut directories = Vec::new();
-        for fetch in (0..count).map(|number| (stage, number)) {
+        for (number, fingerprint) in fingerprint_fetches(&self.plan, stage).into_iter().enumerate() {
+            let fetch = (stage, number);
             let complete = |all: &mut BTreeMap<FetchId, BTreeMap<Rank, Summary>>| {
                 (all.get(&fetch)?.len() == self.start.worker_group.len()).then(|| all.remove(&fetch))?
             };
             let summaries = self.fetches.summaries.wait(complete).await.into_values().collect();
             let window_bytes = (self.memory.table_bytes() / MEMORY_PART) as usize / (lanes * count);
-            directories.push(Arc::new(Directory::new(summaries, self.start.owners.clone(), window_bytes)));
+            let cache = FetchedMatches { memory: self.memory.clone(), fingerprint, may_keep: !self.start.is_tight };
+            let cache = self.memory.cache.columns.is_on().then(|| Box::new(cache) as Box<dyn MatchCache>);
+            directories
+                .push(Arc::new(Directory::new(summaries, self.start.owners.clone(), window_bytes).with_cache(cache)));
         }
         directories
     }

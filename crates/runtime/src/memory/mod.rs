@@ -25,7 +25,7 @@ use tokio::sync::Notify;
 pub use self::cache::{CacheBudgets, CacheMetrics, SplitKey, is_resumable, is_split_wise};
 use self::{cache::Cache, pressure::Pressure, spill_buffer::Counted};
 pub(crate) use self::{
-    cache::{Extent, Key, Pinned, is_kept, is_lane_wise, shuffle_fingerprint, write_when_idle},
+    cache::{Extent, FetchedMatches, Key, Pinned, is_kept, is_lane_wise, shuffle_fingerprint, write_when_idle},
     rest::rest_when_idle,
     spill_buffer::{Parts, SpillBuffer, Stored},
 };

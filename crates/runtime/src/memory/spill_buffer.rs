@@ -119,6 +119,10 @@ impl Stored {
         stored
     }
 
+    pub fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
     fn let_go(&self) {
         let _freed_outside_the_lock = self.resident.lock().take();
     }

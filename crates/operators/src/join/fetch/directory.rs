@@ -6,7 +6,7 @@
 use baton_columns::{Batch, Column, Int, Ints, Selection, hash_rows, shard_of, simd, with_ints};
 use baton_plan::Partitioning;
 
-use super::{FetchSpec, distinct::ints_of};
+use super::{FetchSpec, MatchCache, distinct::ints_of};
 use crate::{keys::Id, order::Buckets};
 
 /// What one worker holds of a table.
@@ -30,6 +30,7 @@ pub struct Directory {
     /// The mean size of a key's matches.
     pub(super) bytes_per_key: usize,
     pub(super) window_bytes: usize,
+    pub(super) cache: Option<Box<dyn MatchCache>>,
 }
 
 impl Directory {
@@ -38,7 +39,12 @@ impl Directory {
     pub fn new(summaries: Vec<Summary>, owners: Vec<usize>, window_bytes: usize) -> Self {
         let total = |of: fn(&Summary) -> u64| summaries.iter().map(of).fold(0, u64::saturating_add);
         let bytes_per_key = total(|summary| summary.bytes).div_ceil(total(|summary| summary.keys).max(1)) as usize;
-        Self { summaries, owners, bytes_per_key, window_bytes }
+        Self { summaries, owners, bytes_per_key, window_bytes, cache: None }
+    }
+
+    /// Lanes look there before they ask anyone, and keep there what they are told.
+    pub fn with_cache(self, cache: Option<Box<dyn MatchCache>>) -> Self {
+        Self { cache, ..self }
     }
 
     /// The requests for some distinct keys; and the position of each key that is in them, one request after another.

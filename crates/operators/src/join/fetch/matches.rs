@@ -1,14 +1,15 @@
 //! The answers to a window's question, put together so that each of its rows finds its matches.
 
-use baton_columns::{Batch, Int, RowPacking, Selection, simd, with_ints};
+use baton_columns::{Batch, Column, Int, RowPacking, Selection, simd, with_ints};
 
 use super::{
     Answer, FetchSpec,
     distinct::{KeyIds, ints_of},
+    reuse::Cached,
 };
 use crate::{
     Result,
-    join::Matcher,
+    join::{Matcher, has_match},
     keys::{Id, MISSING},
     lane::Downstream,
     order::Buckets,
@@ -50,6 +51,7 @@ impl Matches {
         &self,
         (spec, matcher): (&FetchSpec, &mut Matcher),
         (left, key, mut ids): (Batch, &Batch, Vec<Id>),
+        cached: Option<Cached>,
         next: &mut Downstream,
     ) -> Result<()> {
         match self {
@@ -57,13 +59,15 @@ impl Matches {
                 // A row without a match takes any other, which is never looked at.
                 let last = rows.rows() as Id - 1;
                 let taken = rows.take(&Selection::new(simd::map(&ids, move |id| id.min(last))));
-                let beside = spec.table_rows(&packing.unpack(&taken), key);
-                if !ids.contains(&MISSING) {
-                    return matcher.push_beside(left, &beside, next);
-                }
-                ids.iter_mut().zip(0..).filter(|(id, _)| **id != MISSING).for_each(|(id, row)| *id = row);
-                let rows_of = |id: Id| if id == MISSING { 0..0 } else { id..id + 1 };
-                matcher.push_found(left, &beside, ids, true, rows_of, next)
+                let has_match = match ids.contains(&MISSING) {
+                    true => Column::from_bools(has_match(&ids), None),
+                    false => Column::constant(true.into(), ids.len()),
+                };
+                let found = match cached {
+                    Some(cached) => cached.keep(&packing.unpack(&taken), has_match),
+                    None => (packing.unpack(&taken), has_match),
+                };
+                join_row_by_row((spec, matcher), (left, key), found, next)
             }
             Self::Grouped(rows, starts) => {
                 let rows_of = |id: Id| if id == MISSING { 0..0 } else { starts[id as usize]..starts[id as usize + 1] };
@@ -72,6 +76,23 @@ impl Matches {
             }
         }
     }
+}
+
+/// Joins each of the `left` rows to the `answered` row beside it, if it has a match.
+pub(super) fn join_row_by_row(
+    (spec, matcher): (&FetchSpec, &mut Matcher),
+    (left, key): (Batch, &Batch),
+    (answered, has_match): (Batch, Column),
+    next: &mut Downstream,
+) -> Result<()> {
+    let beside = spec.table_rows(&answered, key);
+    if has_match.as_constant() == Some(&true.into()) {
+        return matcher.push_beside(left, &beside, next);
+    }
+    let ids =
+        has_match.true_rows().iter().zip(0..).map(|(has_match, row)| if has_match { row } else { MISSING }).collect();
+    let rows_of = |id: Id| if id == MISSING { 0..0 } else { id..id + 1 };
+    matcher.push_found(left, &beside, ids, true, rows_of, next)
 }
 
 fn key_of_each_row(asked: Vec<Id>, answers: &[Answer]) -> Vec<Id> {

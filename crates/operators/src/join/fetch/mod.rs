@@ -14,11 +14,13 @@
 //! | `directory` | which worker to ask for a key |
 //! | `holder` | one worker's rows of the table, and its answers |
 //! | `matches` | the answers, put together by key |
+//! | `reuse` | the matches that an earlier fetch has got for the same keys |
 
 mod directory;
 mod distinct;
 mod holder;
 mod matches;
+mod reuse;
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -33,8 +35,9 @@ use parking_lot::Mutex;
 pub use self::{
     directory::{Directory, Summary},
     holder::{Answer, Holder},
+    reuse::MatchCache,
 };
-use self::{distinct::KeyIds, matches::Matches};
+use self::{distinct::KeyIds, matches::Matches, reuse::Cached};
 use super::{JoinSpec, Matcher};
 use crate::{
     Result,
@@ -160,6 +163,8 @@ pub(crate) struct Fetch {
 struct Waiting {
     rows: Batch,
     key: Batch,
+    /// Of the keys, if their matches are to be kept.
+    digest: Option<u128>,
     /// With the matches that they are likely to get.
     bytes: usize,
 }
@@ -219,8 +224,10 @@ impl Fetch {
                 Matches::new(&self.spec, &keys, &mut window.ids, asked, answers)
             }
         };
-        let Waiting { rows, key, .. } = window.batches.pop_front().expect("a window has rows");
-        matches.join((&self.spec, &mut self.matcher), (rows, &key, window.ids.take(&key)), next)?;
+        let Waiting { rows, key, digest, .. } = window.batches.pop_front().expect("a window has rows");
+        let cached =
+            self.directory.cache.as_deref().zip(digest).map(|(cache, keys)| Cached::new(cache, &self.spec, keys));
+        matches.join((&self.spec, &mut self.matcher), (rows, &key, window.ids.take(&key)), cached, next)?;
         Ok((!window.batches.is_empty()).then_some(Window { progress: Progress::Answered(matches), ..window }))
     }
 }
@@ -229,9 +236,14 @@ impl Operation for Fetch {
     fn push(&mut self, rows: Batch, next: &mut Downstream) -> Result<()> {
         let rows = self.spec.to_keep(&rows);
         let key = Batch::new(self.spec.join.left_key.evaluate(&rows, next.iteration)?, rows.rows()).materialise();
+        let cache = self.directory.cache.as_deref();
+        let digest = cache.and_then(|_| reuse::digest(&self.spec, &key));
+        if let Some(found) = cache.zip(digest).and_then(|(cache, keys)| Cached::new(cache, &self.spec, keys).get()) {
+            return matches::join_row_by_row((&self.spec, &mut self.matcher), (rows, &key), found, next);
+        }
         let bytes = rows.bytes() + key.bytes() + rows.rows() * (WORKING_BYTES + self.directory.bytes_per_key);
         (self.waiting_rows, self.waiting_bytes) = (self.waiting_rows + rows.rows(), self.waiting_bytes + bytes);
-        self.waiting.push_back(Waiting { rows, key, bytes });
+        self.waiting.push_back(Waiting { rows, key, digest, bytes });
         Ok(())
     }
 

@@ -12,7 +12,7 @@ use baton_columns::{Batch, Column};
 use baton_protocol::explanation::Scanned;
 use parking_lot::Mutex;
 
-use super::Key;
+use super::Extent;
 use crate::memory::{Keeping, Memory, SpillBuffer, spill_buffer::Counted};
 
 /// The budget of the cached columns, and their figures.
@@ -45,7 +45,9 @@ impl Memory {
     pub(crate) fn cache_column(&self, column: &Column) -> Option<(Column, Arc<SpillBuffer>)> {
         let Columns { budget_bytes, held_bytes, .. } = &self.cache.columns;
         let is_within_budget = || held_bytes.load(Relaxed) < *budget_bytes;
-        while !is_within_budget() && self.cache.evict_older(Key::is_column) {}
+        while !is_within_budget()
+            && self.cache.evict_older(|key| matches!(key.extent, Extent::Column(..) | Extent::Matches(..)))
+        {}
         if !(is_within_budget() && self.make_spare_room(0)) {
             return None;
         }

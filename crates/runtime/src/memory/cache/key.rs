@@ -13,7 +13,7 @@ use crate::message::Start;
 /// Names one entry of the cache.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Key {
-    /// Of a prepared table, an input or a shuffle.
+    /// Of a prepared table, an input, a fetch or a shuffle.
     pub fingerprint: u128,
     pub extent: Extent,
 }
@@ -31,6 +31,8 @@ pub(crate) enum Extent {
     Shard(usize, usize),
     /// One column of a split of an input.
     Column(SplitKey, Digest),
+    /// What a join has fetched for the batch of keys with the first digest. The second is of the columns.
+    Matches(Digest, Digest),
     /// What one wave of splits has brought to one shard. `waves` says which splits each wave has.
     Wave { waves: Digest, shard: usize, wave: usize },
 }
@@ -92,8 +94,9 @@ impl Key {
     }
 
     /// Whether it can be of use to a later process. A share belongs to one build of its table, and a wave to one run.
+    /// Matches would make too many files.
     pub fn is_lasting(&self) -> bool {
-        !matches!(self.extent, Extent::Share(_) | Extent::Wave { .. })
+        !matches!(self.extent, Extent::Share(_) | Extent::Wave { .. } | Extent::Matches(..))
     }
 }
 

@@ -5,12 +5,14 @@
 //!
 //! - This file has the entries in memory, and decides which are dropped first. `key` names them.
 //! - `pinned` finds those that fit an epoch's plan, and `columns` admits and counts the columns of inputs.
+//!   `matches` has those that joins have fetched.
 //! - `files` has the copies on disk, `format` their bytes, and `writer` the task that writes and removes them.
 
 mod columns;
 mod files;
 mod format;
 mod key;
+mod matches;
 mod pinned;
 mod writer;
 
@@ -31,6 +33,7 @@ pub use self::key::{SplitKey, is_resumable, is_split_wise};
 use self::{columns::Columns, files::Files};
 pub(crate) use self::{
     key::{Extent, Key, is_kept, is_lane_wise, shuffle_fingerprint},
+    matches::FetchedMatches,
     pinned::Pinned,
     writer::write_when_idle,
 };
@@ -65,6 +68,8 @@ pub struct CacheMetrics {
     pub restored_bytes: u64,
     /// The rows of shuffles that had arrived in an earlier epoch, and were not sent again.
     pub resumed_rows: u64,
+    /// The rows whose matches a join has found here, and has not fetched.
+    pub reused_matches: u64,
     /// The files that could not be read, or did not hold what their names say.
     pub damaged_files: u64,
 }
@@ -77,6 +82,7 @@ pub(crate) struct Cache {
     pub columns: Columns,
     pub files: Files,
     pub resumed_rows: AtomicU64,
+    reused_matches: AtomicU64,
 }
 
 #[derive(Default)]
@@ -104,7 +110,9 @@ impl Entry {
     fn is_in_use(&self, key: &Key) -> bool {
         let first = self.parts.first().and_then(|part| part.spill_buffers.first());
         let has_shared_rows = match key.extent {
-            Extent::Column(..) => first.and_then(|first| first.batch()).is_some_and(|it| it.column(0).is_shared()),
+            Extent::Column(..) | Extent::Matches(..) => {
+                first.and_then(|first| first.batch()).is_some_and(|it| it.column(0).is_shared())
+            }
             Extent::Wave { .. } => first.is_some_and(|first| Arc::strong_count(first) > 1),
             _ => false,
         };
@@ -118,6 +126,7 @@ impl Cache {
             budget_bytes: table_bytes,
             entries: Mutex::default(),
             resumed_rows: 0.into(),
+            reused_matches: 0.into(),
             columns: Columns::new(budgets.column_bytes.unwrap_or(table_bytes)),
             files: Files::new(host, budgets.disk_bytes.unwrap_or(memory_bytes.saturating_mul(4)), memory_bytes),
         }
@@ -196,8 +205,8 @@ impl Cache {
     pub fn metrics(&self) -> CacheMetrics {
         let unwritten_entries = self.entries.lock().unwritten.len() as u64;
         let (scanned, column_bytes) = self.columns.figures();
-        let resumed_rows = self.resumed_rows.load(Relaxed);
-        CacheMetrics { scanned, column_bytes, unwritten_entries, resumed_rows, ..self.files.metrics() }
+        let (resumed_rows, reused_matches) = (self.resumed_rows.load(Relaxed), self.reused_matches.load(Relaxed));
+        CacheMetrics { scanned, column_bytes, unwritten_entries, resumed_rows, reused_matches, ..self.files.metrics() }
     }
 }
 
@@ -206,8 +215,9 @@ impl Entries {
         // Of one epoch's entries, waves serve only if it fails, and its tables are the dearest to make again.
         let worth = |key: &Key| match key.extent {
             Extent::Wave { .. } => 0,
-            Extent::Column(..) => 1,
-            _ => 2,
+            Extent::Matches(..) => 1,
+            Extent::Column(..) => 2,
+            _ => 3,
         };
         let idle = self.by_key.iter().filter(|(key, entry)| may_go(key, entry) && !entry.is_in_use(key));
         let key = *idle.min_by_key(|(key, entry)| (entry.last_use, worth(key)))?.0;

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use baton_plan::{Placement, Plan, Scope, Source, TableId, Target};
+use baton_plan::{Placement, Plan, Scope, Source, TableId, Target, fingerprint_fetches};
 
 use super::{
     Cache, Entries, Extent, Key, is_kept, is_resumable, is_split_wise, key::column_digest, of_fingerprint,
@@ -33,6 +33,7 @@ impl Cache {
         let targets = BTreeSet::from_iter(plan.edges.iter().map(|edge| edge.to));
         targets.into_iter().filter(|&target| is_resumable(plan, target)).for_each(|target| pinning.waves(target));
         pinning.columns();
+        pinning.matches();
         pinning.pinned
     }
 }
@@ -94,6 +95,13 @@ impl Pinning<'_> {
                     self.touch(key, self.entries.clock + 1);
                 }
             }
+        }
+    }
+
+    /// They must not make way for the very tables that are built from them.
+    fn matches(&mut self) {
+        for fetch in (0..self.plan.stages.len()).flat_map(|stage| fingerprint_fetches(self.plan, stage)) {
+            self.keys(fetch.rows, false).into_iter().for_each(|key| self.touch(key, self.entries.clock + 1));
         }
     }
 
