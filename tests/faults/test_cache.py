@@ -52,6 +52,14 @@ steps:
 sinks:
   totals: {from: totals, order_by: [kind]}
 """
+FETCHING = """
+inputs: {{sales: sales/, shops: shops.parquet}}
+loop: {{iterations: 2}}
+steps:
+  totals: SELECT count(*) AS n, sum(({value}) % (70 + $iteration)) AS total FROM sales s {join} {table} h ON {on}
+sinks:
+  totals: {{from: totals}}
+"""
 # Before the loop, the first shuffles its rows into a stage, and the second into a table.
 SHUFFLES = {
     "stage": "SELECT * FROM (SELECT id % 30011 AS k, count(*) AS n, sum(cents) AS cents FROM sales GROUP BY 1)",
@@ -136,6 +144,23 @@ def test_another_workflow_and_a_restarted_fleet_read_no_column_twice(data, tmp_p
         assert runs.run(STAYING) == (0, 0, 0)
         assert fleet.metric("baton_cache_restored_bytes_total") > 0
         assert runs.run(OTHER.replace("id % 3", "(id + cents) % 3")) == (0, 4 * SALES, 0)
+
+
+def test_fetched_columns_serve_another_workflow_that_asks_the_same_table_for_the_same_keys(data, tmp_path):
+    shops = "(SELECT shop, region, shop * 3 AS size FROM shops WHERE shop % 9 > 0)"
+    with Fleet(tmp_path, 3, members=1, BATON_STRATEGY="fetch", **SMALL_SPLITS) as fleet:
+        runs = Runs(fleet, data)
+
+        def reused(value, join="LEFT JOIN", table=shops, on="h.shop = s.shop"):
+            before = fleet.metric("baton_cache_reused_matches_total")
+            runs.run(FETCHING.format(value=value, join=join, table=table, on=on))
+            return fleet.metric("baton_cache_reused_matches_total") - before
+
+        assert reused("region * size") == 0
+        assert reused("size + cents") == reused("region + id", join="JOIN") == SALES
+        assert reused("size + cents", table=shops.replace("* 3", "* 4")) == 0
+        assert reused("region + cents", table=shops.replace("% 9", "% 8")) == 0
+        assert reused("region + cents", on="h.size = s.shop") == 0
 
 
 def test_a_changed_file_is_not_answered_from_the_cache(data, tmp_path):
