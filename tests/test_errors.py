@@ -60,9 +60,9 @@ def test_random_joins_in_whatever_order_they_run(seed, check_every_way):
     check_every_way(case, files=1 + seed % 3)
 
 
-# Each rule's bound drifts, and nearly all rows are far below the cutoff, so the sieve spares them from being scored.
-SIEVED = """
-name: sieved
+# Each rule's bound drifts, and nearly all rows are far below the cutoff, so they are settled and skipped.
+DRIFTING = """
+name: drifting
 inputs: {{events: events/}}
 loop: {{iterations: 30, in_flight: 2}}
 state:
@@ -90,7 +90,7 @@ data:
 )
 def test_a_rule_fails_for_a_row_far_below_the_cutoff(predicate, guard, saved, cluster, other_ways, tmp_path):
     """The row whose `b` is 0 has an `a` of 700, so the rules of version 22 are the first that need its division."""
-    workflow, data = Case.parse("sieved", SIEVED.format(predicate=predicate, guard=guard)).write(tmp_path)
+    workflow, data = Case.parse("drifting", DRIFTING.format(predicate=predicate, guard=guard)).write(tmp_path)
     assert_saved_every_way(saved, 30, workflow, data, [cluster, *other_ways.values()])
 
 

@@ -26,10 +26,11 @@
 //! | `eval` | the interpreter, which chooses between the two |
 //! | `rules` | rule sets, and the [`Iteration`] that holds them |
 //! | `evaluator` | the interpreter as other crates use it |
-//! | `sieve` | skips the rows whose score cannot reach a threshold |
+//! | `bounds` | interval arithmetic: what an expression can be in any of a range of states |
 
 mod allocator;
 mod batch;
+mod bounds;
 mod column;
 mod eval;
 mod evaluator;
@@ -40,7 +41,6 @@ mod plain;
 mod row_hash;
 mod row_packing;
 mod rules;
-mod sieve;
 pub mod simd;
 #[cfg(test)]
 mod tests;
@@ -48,6 +48,7 @@ mod wire;
 
 pub use allocator::Allocator;
 pub use batch::Batch;
+pub use bounds::{Bounds, BoundsContext, BoundsEvaluator, Mask, RuleBounds};
 pub use column::{Column, Dictionary, Int, IntSlice, Ints, LookUp, Selection, Values, is_stored_as_ints};
 pub use eval::Kernels;
 pub use evaluator::Evaluator;
@@ -55,8 +56,7 @@ pub use hash::{canonical_bits, hash_int, hash_text, shard_of};
 pub use plain::{FUNCTION_TASK, use_sandboxes};
 pub use row_hash::hash_rows;
 pub use row_packing::RowPacking;
-pub use rules::{Iteration, RuleCache};
-pub use sieve::{Sieve, Sifted, Sifter};
+pub use rules::{Iteration, LARGEST_EXACT_INT, RuleCache, RuleShape};
 pub use wire::DecodeError;
 
 /// The rows of a batch that is large enough to hide the cost of starting each kernel, and still fits the cache.

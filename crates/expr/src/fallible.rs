@@ -39,6 +39,11 @@ impl Expr {
         !self.catches_errors() && (!is_total(self) || self.children().into_iter().any(Expr::can_fail))
     }
 
+    /// Whether its outermost step has a result for any values that its arguments can have.
+    pub fn is_total(&self) -> bool {
+        is_total(self)
+    }
+
     /// Whether it turns the errors below it into values. No part that can fail may be taken out of it.
     pub fn catches_errors(&self) -> bool {
         matches!(self.kind, ExprKind::Try(_) | ExprKind::ErrorOf(..))

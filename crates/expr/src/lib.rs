@@ -8,7 +8,6 @@ mod error;
 mod expr;
 mod fallible;
 mod range_bucket;
-mod sieving;
 mod size;
 mod tools;
 
@@ -16,6 +15,5 @@ pub use constant::Constant;
 pub use error::*;
 pub use expr::*;
 pub use range_bucket::{RangeBuckets, has_range_buckets};
-pub use sieving::*;
 pub use size::{TooLarge, check_type};
 pub use tools::*;

@@ -8,7 +8,7 @@ use std::{
 use baton_columns::{BATCH_ROWS, Batch, Column, Iteration};
 use baton_plan::EdgeId;
 
-use crate::{Destinations, Question, Result, coalesce::Coalescer};
+use crate::{Destinations, Question, Remainder, Result, coalesce::Coalescer};
 
 /// How often a lane calls its [`Supervisor`].
 const SUPERVISION_GAP: Duration = Duration::from_micros(250);
@@ -36,6 +36,17 @@ pub struct OperatorStats {
     pub rows_out: u64,
     /// Its own time. A column is copied by the first operator that reads it, and that one pays.
     pub nanoseconds: u64,
+    /// Where settled rows were skipped: those of the source that had to be run because of this operator.
+    pub rows_in_doubt: u64,
+}
+
+impl OperatorStats {
+    pub(crate) fn add(&mut self, other: &Self) {
+        self.rows_in += other.rows_in;
+        self.rows_out += other.rows_out;
+        self.nanoseconds += other.nanoseconds;
+        self.rows_in_doubt += other.rows_in_doubt;
+    }
 }
 
 /// One operator of one lane, with whatever it has accumulated.
@@ -47,6 +58,11 @@ pub(crate) trait Operation: Send {
 
     /// Takes between one and [`BATCH_ROWS`] rows.
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()>;
+
+    /// Takes as many partial groups of rows that it will not be given. Only an aggregate has any.
+    fn merge(&mut self, _partials: Batch, _next: &mut Downstream) -> Result<()> {
+        unreachable!("only an aggregate has settled groups")
+    }
 
     /// About how much memory it will have needed by the time that it finishes, if that has no bound.
     fn held_bytes(&self) -> usize {
@@ -137,6 +153,12 @@ impl Lane {
     pub fn push(&mut self, batch: Batch, outputs: &mut Vec<Output>) -> Result<()> {
         let lasting = self.relies_on_source.then(|| batch.clone());
         self.drive(outputs, lasting.as_ref().map_or(&[], Batch::columns), |source| source.emit(batch))
+    }
+
+    /// Takes what the settled rows contribute. Of the lanes that share the rows of `remainder`, exactly one must.
+    pub fn add_settled(&mut self, remainder: &Remainder, outputs: &mut Vec<Output>) -> Result<()> {
+        self.stats.iter_mut().zip(&remainder.stats).for_each(|(stats, settled)| stats.add(settled));
+        self.drive(outputs, &[], |source| source.merge_settled(remainder))
     }
 
     /// Does a little of the work on rows that wait in a fetch, and gives whether there was any to do. A lane with
@@ -310,6 +332,18 @@ impl Downstream<'_, '_> {
         // They will be there twice while they are encoded.
         self.ledger.sent_bytes += 2 * output.batch.bytes();
         self.ledger.outputs.push(output);
+    }
+
+    fn merge_settled(&mut self, remainder: &Remainder) -> Result<()> {
+        (0..self.readers.nodes.len()).try_for_each(|reader| {
+            let groups = remainder.groups.get(&self.readers.nodes[reader].position);
+            self.run(reader, |operation, next| match groups {
+                Some(groups) => (0..groups.rows()).step_by(BATCH_ROWS).try_for_each(|first| {
+                    operation.merge(groups.slice(first, BATCH_ROWS.min(groups.rows() - first)), next)
+                }),
+                None => next.merge_settled(remainder),
+            })
+        })
     }
 
     /// Hands a question to the worker.

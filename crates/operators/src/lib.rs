@@ -21,8 +21,8 @@ mod program;
 mod relay_top_k;
 mod rowwise;
 mod send;
-mod sieved;
 mod sink_order;
+mod skipping;
 mod top;
 mod unnest;
 mod waiting;
@@ -35,5 +35,6 @@ pub use program::Program;
 pub use relay_top_k::RelayTopK;
 pub use send::Destinations;
 pub use sink_order::SinkOrder;
+pub use skipping::{Decision, Pass, PassLane, Remainder, Skipper};
 
 type Result<T, E = baton_plan::EvalError> = std::result::Result<T, E>;

@@ -3,10 +3,10 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use baton_columns::{Batch, Evaluator, Iteration, Kernels};
-use baton_plan::{EdgeId, Operator, Pipe, Plan, Sieving, StageId, TableId};
+use baton_plan::{EdgeId, Operator, Pipe, Plan, StageId, TableId};
 
 use crate::{
-    Directory, Holder, Lane, Part, Result,
+    Directory, Holder, Lane, Part, Result, Skipper,
     aggregate::{self, AggregateSpec, Phase},
     cluster,
     coalesce::{Coalescer, Read, read_by},
@@ -18,7 +18,7 @@ use crate::{
     partial_top_k::{PartialTopK, PartialTopKSpec},
     rowwise::{Filter, Pass, Project, Single},
     send::{Sender, SenderSpec},
-    sieved::{Sieved, SievedSpec},
+    skipping::SkipSpec,
     top::{Top, TopSpec},
     unnest::Unnest,
     window::{Window, WindowSpec},
@@ -40,6 +40,7 @@ struct CompiledStage {
     fetches: Vec<(Arc<FetchSpec>, Arc<str>)>,
     /// For each of its first pipes, what that reads of the source.
     read: Vec<Read>,
+    skipping: Option<Arc<SkipSpec>>,
 }
 
 struct CompiledPipe {
@@ -76,14 +77,7 @@ impl Program {
     /// Compiles every stage. The answers are the same with any kernels.
     pub fn with_kernels(plan: Arc<Plan>, kernels: Kernels) -> Arc<Self> {
         let stages = plan.stages.iter().enumerate().map(|(id, stage)| {
-            let mut compiler = Compiler {
-                plan: &plan,
-                sievings: plan.sievings(id),
-                kernels,
-                operators: 0,
-                lookups: 0,
-                fetches: Vec::new(),
-            };
+            let mut compiler = Compiler { plan: &plan, kernels, operators: 0, lookups: 0, fetches: Vec::new() };
             let readers = compiler.readers(&stage.pipes, true);
             CompiledStage {
                 readers,
@@ -91,6 +85,8 @@ impl Program {
                 lookups: compiler.lookups,
                 fetches: compiler.fetches,
                 read: stage.pipes.chunks(1).map(read_by).collect(),
+                skipping: (stage.skips_settled_rows && kernels == Kernels::Fast)
+                    .then(|| Arc::new(SkipSpec::new(&plan, id))),
             }
         });
         let cluster_keys = (0..plan.tables.len()).map(|table| cluster::key_of(&plan, table)).collect();
@@ -108,6 +104,11 @@ impl Program {
         let clustered =
             self.arranges(table).then(|| cluster::cluster(&batches, &self.cluster_keys[table], self.kernels));
         clustered.and_then(Result::ok).unwrap_or(batches)
+    }
+
+    /// What settles rows of a stage whose source has these `batches`, if anything can. Its copies take at most so much.
+    pub fn skipper(&self, stage: StageId, batches: &[Batch], most_bytes: usize) -> Option<Skipper> {
+        Skipper::new(self.stages[stage].skipping.clone()?, batches, most_bytes)
     }
 
     /// A lane of `stage` for one version. `lookups` are in the order of [`baton_plan::Stage::lookups`].
@@ -183,7 +184,6 @@ fn start(readers: &CompiledReaders, tables: &Tables, is_last: bool, unwanted: &[
 /// Walks one stage, and counts its operators and its joins.
 struct Compiler<'a> {
     plan: &'a Plan,
-    sievings: Vec<Option<Sieving>>,
     kernels: Kernels,
     operators: usize,
     lookups: usize,
@@ -216,10 +216,6 @@ impl Compiler<'_> {
             let spec = Arc::new(AggregateSpec::new(aggregation, phase, kernels));
             Box::new(move |_| aggregate::start(spec.clone()))
         };
-        if let Some(sieving) = self.sievings[self.operators - 1].take().filter(|_| kernels == Kernels::Fast) {
-            let spec = Arc::new(SievedSpec::new(&pipe.operator, &sieving));
-            return Box::new(move |tables| Box::new(Sieved::new(spec.clone(), &tables.lookups)));
-        }
         match &pipe.operator {
             Operator::Project(values) => starter(Evaluator::with_kernels(values, kernels), Project),
             Operator::Filter(condition) => {

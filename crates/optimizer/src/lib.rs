@@ -45,9 +45,11 @@ pub fn plan(graph: Arc<Graph>, sizing: Sizing) -> Plan {
 
 /// The same, for a run that may have been through a [`replan`].
 pub fn replanned(graph: Arc<Graph>, sizing: Sizing, replan: Replan) -> Plan {
-    let facts = Rewritten::new(&graph, sizing).shaped_by(&replan.shaping).counted(&replan.counts);
+    let rewritten = Rewritten::new(&graph, sizing);
+    let facts = rewritten.shaped_by(&replan.shaping).counted(&replan.counts);
     let layout = layout::lay_out(&facts, sizing, &replan.picks);
     let mut plan = Plan { replan, ..cut::cut(graph, sizing, &facts, &layout) };
+    rewritten.finish(&mut plan);
     plan.validate();
     fingerprint_tables(&mut plan);
     plan

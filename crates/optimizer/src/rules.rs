@@ -1,6 +1,6 @@
 //! Every rewrite rule, in the order in which they run. The comment on each says why it has that place.
 
-use baton_plan::{Counts, Graph, Sizing};
+use baton_plan::{Counts, Graph, Plan, Sizing};
 
 use crate::{analysis::Facts, rewrite::*, switches::DisabledRules};
 
@@ -31,6 +31,8 @@ enum Apply {
     Sized(fn(Facts, Sizing) -> Facts),
     /// It leaves the graph alone, and gives the layout one more choice.
     Layout,
+    /// It changes the stages that the graph has been cut into.
+    Stages(fn(&mut Plan)),
 }
 
 const fn rule(name: &'static str, when: When, apply: Apply) -> Rule {
@@ -94,9 +96,11 @@ pub(crate) const RULES: &[Rule] = {
         rule("merge-new-nodes", Enabled, Graph(merge::merge_equal_nodes)),
         // Before range buckets, as it looks for whole windows, and leaves them far fewer rows.
         rule("push-down-top-k", Enabled, Sized(top_k_pushdown::push_down_top_k)),
-        // Last, because no other rule understands the many nodes that it makes of one window.
+        // Last for the graph, because no other rule understands the many nodes that it makes of one window.
         rule("cut-into-range-buckets", Enabled, Sized(range_buckets::cut_into_range_buckets)),
         rule(FETCH_BY_KEY, Enabled, Layout),
+        // It needs to know which operators share a stage.
+        rule("skip-settled-rows", Enabled, Stages(Plan::skip_settled_rows)),
     ]
 };
 
@@ -135,7 +139,7 @@ impl Rewritten {
         let rules = active(graph, sizing);
         let graph = rules.iter().fold(drop_unread(graph.clone()), |graph, rule| match rule {
             Apply::Graph(apply) => apply(graph),
-            Apply::Sized(_) | Apply::Layout => graph,
+            Apply::Sized(_) | Apply::Layout | Apply::Stages(_) => graph,
         });
         Self { facts: Facts::of(scopes::assign_scopes(graph)), sizing, rules }
     }
@@ -143,8 +147,17 @@ impl Rewritten {
     /// Applies the rules that go by sizes. A node that is not among the `counts` has its size guessed.
     pub fn shaped_by(&self, counts: &Counts) -> Facts {
         self.rules.iter().fold(self.facts.clone(), |facts, rule| match rule {
-            Apply::Graph(_) | Apply::Layout => facts,
+            Apply::Graph(_) | Apply::Layout | Apply::Stages(_) => facts,
             Apply::Sized(apply) => apply(facts.counted(counts), self.sizing),
         })
+    }
+
+    /// Applies the rules for stages.
+    pub fn finish(&self, plan: &mut Plan) {
+        for rule in &self.rules {
+            if let Apply::Stages(apply) = rule {
+                apply(plan);
+            }
+        }
     }
 }

@@ -75,7 +75,7 @@ impl<'a> Printer<'a> {
     /// It has been through all stages before the loop.
     fn of(plan: &'a Plan) -> Self {
         let mut printer = Printer { plan, sent: vec![None; plan.edges.len()] };
-        for (id, Stage { scope, placement, source, pipes }) in plan.stages.iter().enumerate() {
+        for (id, Stage { scope, placement, source, pipes, .. }) in plan.stages.iter().enumerate() {
             if *scope == Scope::Once {
                 printer.pipes(pipes, &printer.source(id, source).select(placement));
             }

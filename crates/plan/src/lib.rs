@@ -11,8 +11,8 @@ mod lineage;
 mod newest_rules;
 mod replan;
 mod row_counter;
-mod sieving;
 mod size;
+mod skipping;
 mod stage;
 mod validate;
 
@@ -23,4 +23,5 @@ pub use graph::*;
 pub use graph_tools::{fields_of, schema_of};
 pub use replan::*;
 pub use row_counter::{Count, RowCounter, Site, Subject};
+pub use skipping::Settling;
 pub use stage::*;

@@ -48,7 +48,7 @@ fn needs_newest_rules(expr: &Expr) -> bool {
     expr.any(&|part| matches!(&part.kind, ExprKind::Rules(call) if call.is_newest))
 }
 
-fn exprs(operator: &Operator) -> Vec<&Expr> {
+pub(crate) fn exprs(operator: &Operator) -> Vec<&Expr> {
     use Operator::*;
     match operator {
         Project(exprs) => exprs.iter().collect(),

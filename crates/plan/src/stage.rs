@@ -147,6 +147,8 @@ pub struct Stage {
     pub source: Source,
     /// Each of these gets every row of the source.
     pub pipes: Vec<Pipe>,
+    /// Whether an iteration may leave out the rows that are settled. See [`crate::Settling`].
+    pub skips_settled_rows: bool,
 }
 
 /// Where a stage's rows come from.

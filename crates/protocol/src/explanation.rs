@@ -92,7 +92,7 @@ pub struct Stage {
     pub title: String,
     /// The input that it reads, as its [`Step`] is named.
     pub input: Option<String>,
-    /// The rows of its source.
+    /// The rows of its source, without the settled ones that it skipped. Its operators count those too.
     pub rows: u64,
     /// Their size in memory, if the source is an input.
     pub bytes: u64,
@@ -103,6 +103,10 @@ pub struct Stage {
     pub busy_s: f64,
     /// The part of that which went into getting its source's rows.
     pub reading_s: f64,
+    /// The part that went into finding the rows that it can skip.
+    pub settling_s: f64,
+    /// Which rows it can skip, or why it can skip none, in words.
+    pub skipping: Vec<String>,
     /// How long after a version's `Open` it ended, in the mean, on the worker where that took longest.
     pub done_after_s: f64,
     /// The worker that it has kept busiest, and for how long. There is none if it has not run.
@@ -180,6 +184,8 @@ pub struct Operator {
     pub rows_in: u64,
     /// The rows that it gave.
     pub rows_out: u64,
+    /// In the iterations that skipped rows: how many of the source's rows were run because of this operator.
+    pub rows_in_doubt: u64,
     /// In the loop: how many the planner expected it to give in one iteration, if that was a guess or a count.
     pub expected_rows: Option<u64>,
     /// Its own time.

@@ -68,7 +68,7 @@ fn explain_file(workflow: WorkflowArgs, workers: usize, threads: usize, format: 
         strategy: Strategy::default(),
         disabled_rules: crate::config::get().disabled_rules.into(),
     };
-    let plan = baton_optimizer::plan(graph, sizing).to_string();
+    let plan = format!("{:#}", baton_optimizer::plan(graph, sizing));
     format.answer(json!({ "plan": plan }), plan.trim_end());
     Ok(())
 }

@@ -61,18 +61,32 @@ fn describe_stage(explanation: &Explanation, stage: &Stage, lines: &mut Vec<Stri
         let blocked = edge.filter(|edge| edge.blocked_s > 0.0).map(|edge| time(edge.blocked_s));
         let blocked =
             blocked.map(|blocked| format!("  (backpressure: lanes waited {blocked} for credit)")).unwrap_or_default();
-        let line = format!("  {}{blocked}", operator.line);
+        let doubt =
+            (operator.rows_in_doubt > 0).then(|| format!("  (kept {} rows in doubt)", rows(operator.rows_in_doubt)));
+        let line = format!("  {}{blocked}{}", operator.line, doubt.unwrap_or_default());
         lines.push(row(&rows(operator.rows_out), &sent, &network, &time(operator.busy_s), &line));
     }
+    describe_skipping(stage, lines);
     let done = match &stage.progress {
         Some(progress) if progress.oldest <= progress.newest && stage.when == When::Once => "not done yet".to_owned(),
         _ => format!("done {} after its version opened", time(stage.done_after_s)),
     };
     let operators_s: f64 = stage.operators.iter().map(|operator| operator.busy_s).sum();
-    let setting_up = time((stage.busy_s - stage.reading_s - operators_s).max(0.0));
+    let setting_up = time((stage.busy_s - stage.reading_s - stage.settling_s - operators_s).max(0.0));
     let summary =
         format!("  = in all, with {setting_up} of setting up; slowest {slowest}, with {}; {done}", time(*slowest_s));
     lines.push(row("", "", "", &time(stage.busy_s), &summary));
+}
+
+fn describe_skipping(stage: &Stage, lines: &mut Vec<String>) {
+    lines.extend(stage.skipping.iter().map(|line| row("", "", "", "", &format!("  {line}"))));
+    let skipped = stage.operators.first().map_or(0, |first| first.rows_in.saturating_sub(stage.rows));
+    if stage.settling_s > 0.0 {
+        lines.push(row(&rows(skipped), "", "", &time(stage.settling_s), "  = settled rows, which were skipped"));
+    } else if stage.skipping.len() > 1 {
+        let why = "  None was skipped: the rows are few or on disk, or too many of them change as the state moves.";
+        lines.push(row("", "", "", "", why));
+    }
 }
 
 fn describe_part(title: &str, part: &Part, lines: &mut Vec<String>) {

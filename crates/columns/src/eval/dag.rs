@@ -18,11 +18,11 @@ pub(crate) type NodeId = usize;
 
 #[derive(Debug)]
 pub(crate) struct Dag {
-    pub(super) nodes: Vec<Node>,
+    pub(crate) nodes: Vec<Node>,
 }
 
 #[derive(Debug)]
-pub(super) struct Node {
+pub(crate) struct Node {
     pub form: Form,
     /// Whether it has several readers, so that its value is worth keeping.
     pub is_shared: bool,
@@ -30,11 +30,13 @@ pub(super) struct Node {
     is_constant: bool,
     /// If it is the whole of a rule's condition on one column of text: that column's node, and the condition.
     pub question: Option<(NodeId, Question)>,
-    pub effort: Option<Effort>,
+    pub(super) effort: Option<Effort>,
+    /// Whether its own step has a result for any arguments.
+    pub is_total: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Form {
+pub(crate) struct Form {
     pub step: Step,
     pub arguments: Vec<NodeId>,
     /// Which of them read no column.
@@ -43,7 +45,7 @@ pub(super) struct Form {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(super) enum Step {
+pub(crate) enum Step {
     Column(usize),
     Literal(ScalarValue),
     Iteration,
@@ -161,7 +163,14 @@ impl DagBuilder {
         let is_constant = !matches!(form.step, Step::Column(_) | Step::Rules(_)) && !form.is_literal.contains(&false);
         self.known.insert(form.clone(), self.nodes.len());
         let effort = Effort::of(&form, self.nodes.len(), &self.nodes);
-        self.nodes.push(Node { form, is_shared: false, is_constant, question: None, effort });
+        self.nodes.push(Node {
+            form,
+            is_shared: false,
+            is_constant,
+            question: None,
+            effort,
+            is_total: expression.is_total(),
+        });
         self.readers.push(0);
         self.nodes.len() - 1
     }

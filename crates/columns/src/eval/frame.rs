@@ -48,6 +48,15 @@ enum Stop {
     Declined,
 }
 
+impl Stop {
+    fn into_error(self) -> EvalError {
+        match self {
+            Self::Failed(error) => error,
+            Self::Declined => unreachable!("a guard takes over from the speculation that it began"),
+        }
+    }
+}
+
 impl From<EvalError> for Stop {
     fn from(error: EvalError) -> Self {
         Self::Failed(error)
@@ -72,10 +81,17 @@ impl<'a> Frame<'a> {
 
     /// The value of `id` for every row.
     pub fn value(&mut self, id: NodeId) -> Result<Column, EvalError> {
-        self.node(id).map_err(|stop| match stop {
-            Stop::Failed(error) => error,
-            Stop::Declined => unreachable!("a guard takes over from the speculation that it began"),
-        })
+        self.node(id).map_err(Stop::into_error)
+    }
+
+    /// The value or the error of `id` for every row.
+    pub fn outcome(&mut self, id: NodeId) -> Result<Attempt, EvalError> {
+        self.attempt(id).map_err(Stop::into_error)
+    }
+
+    /// Whether all that the thread has computed since the frame began is within an evaluation's budget.
+    pub fn has_room(&self) -> bool {
+        self.budget.check().is_ok()
     }
 
     fn node(&mut self, id: NodeId) -> Result<Column, Stop> {

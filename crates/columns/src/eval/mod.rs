@@ -11,7 +11,7 @@ mod terms;
 use std::sync::OnceLock;
 
 pub(crate) use context::{Context, RuleSite, Rules};
-pub(crate) use dag::{Dag, DagBuilder, NodeId};
+pub(crate) use dag::{Dag, DagBuilder, Form, NodeId, Step};
 pub(crate) use frame::Frame;
 
 /// Which code computes the results. They are the same.

@@ -113,7 +113,7 @@ fn is_text(column: &Column) -> bool {
 }
 
 /// `least` or `greatest`, which skip NULLs.
-fn extreme(is_least: bool, left: &Column, right: &Column, data_type: &DataType) -> Option<Column> {
+pub(crate) fn extreme(is_least: bool, left: &Column, right: &Column, data_type: &DataType) -> Option<Column> {
     let or_else = |x: &Column, y: &Column| match x.nulls() {
         None => Some(x.clone()),
         Some(valid) => choose(&[(x.clone(), valid.inner().clone()), (y.clone(), valid.inner().not())], data_type),

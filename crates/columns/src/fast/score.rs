@@ -28,7 +28,7 @@ pub(crate) fn floats(hits: &[BooleanBuffer], weights: &[f64], rows: usize) -> Co
 }
 
 /// The functions of `rules_hit` that need no lists. `rest` are their other arguments.
-pub(super) fn of_hits(function: &str, hits: &Hits, rest: &[Column], rows: usize) -> Option<Column> {
+pub(crate) fn of_hits(function: &str, hits: &Hits, rest: &[Column], rows: usize) -> Option<Column> {
     match (function, rest) {
         ("array_length", []) => {
             let masks = hits.masks();

@@ -1,15 +1,12 @@
 //! Reads a version's rule set, and remembers the predicates that it has parsed.
 
-use std::{
-    any::Any,
-    sync::{Arc, atomic::AtomicUsize},
-};
+use std::sync::{Arc, atomic::AtomicUsize};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, RecordBatch},
     datatypes::{DataType, Float64Type, Int64Type},
 };
-use baton_expr::{EvalError, Expr, PredicateParser, ScopeColumn, Sieving};
+use baton_expr::{EvalError, Expr, PredicateParser, ScopeColumn};
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 
@@ -32,9 +29,7 @@ pub struct RuleCache {
     state_names: Vec<String>,
     /// One for each scope in the workflow.
     scopes: Mutex<HashMap<Columns, Arc<Mutex<Parsed>>>>,
-    /// What each sieve has found out so far, in a type of the sieve's own.
-    findings: Mutex<HashMap<Arc<Sieving>, Arc<dyn Any + Send + Sync>>>,
-    /// The bytes in which predicates and sieves may still remember their rows.
+    /// The bytes in which predicates may still remember their rows.
     room: Arc<AtomicUsize>,
 }
 
@@ -53,21 +48,12 @@ struct Parsed {
 impl RuleCache {
     /// An empty cache, for state tables of these names.
     pub fn new(parser: Arc<dyn PredicateParser>, state_names: Vec<String>) -> Self {
-        Self { parser, state_names, scopes: Mutex::default(), findings: Mutex::default(), room: Arc::default() }
+        Self { parser, state_names, scopes: Mutex::default(), room: Arc::default() }
     }
 
-    /// Lets sieves, and the predicates that stand still, remember their rows, in at most so many bytes.
+    /// Lets the predicates that stand still remember their rows, in at most so many bytes.
     pub fn with_room(self, bytes: usize) -> Self {
         Self { room: Arc::new(bytes.into()), ..self }
-    }
-
-    pub(crate) fn room(&self) -> &Arc<AtomicUsize> {
-        &self.room
-    }
-
-    pub(crate) fn memory_of<T: Any + Default + Send + Sync>(&self, sieving: &Arc<Sieving>) -> Arc<T> {
-        let findings = self.findings.lock().entry(sieving.clone()).or_insert_with(|| Arc::new(T::default())).clone();
-        findings.downcast().expect("all sieves keep one type")
     }
 
     pub(super) fn bind(

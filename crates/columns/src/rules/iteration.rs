@@ -6,7 +6,7 @@ use arrow::array::RecordBatch;
 use baton_expr::{EvalError, RuleCall, ScopeColumn};
 use parking_lot::Mutex;
 
-use super::{RuleCache, RuleSet};
+use super::{RuleCache, RuleSet, RuleShape};
 use crate::eval::{Context, RuleSite, Rules};
 
 /// One version's number and state. Version 0, with no state, stands for the work before the loop.
@@ -57,8 +57,10 @@ impl Iteration {
         _ = self.bound(call.state, &call.scope);
     }
 
-    pub(crate) fn cache(&self) -> &RuleCache {
-        &self.cache
+    /// The shape of the rule set that a call applies, and its numbers: the weights, and then those in each predicate.
+    /// `None` if the rules are bad, or have a weight that a float cannot stand for.
+    pub fn rule_numbers(&self, call: &RuleCall) -> Option<(RuleShape, Vec<f64>)> {
+        self.bound(call.state, &call.scope).ok()?.numbers()
     }
 
     /// The rules that a call applies. It has an argument for each column that they name.

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use arrow::{buffer::BooleanBuffer, datatypes::DataType};
-use baton_expr::{EvalError, Expr, RuleFunction};
+use baton_expr::{EvalError, RuleFunction};
 
-use super::{Bounded, predicate::Predicate};
+use super::{LARGEST_EXACT_INT, RuleShape, predicate::Predicate};
 use crate::{
     Batch, Column, Ints, Kernels,
     column::{Hits, Serial},
@@ -50,31 +50,19 @@ impl RuleSet {
         Self { name: name.into(), ids, weights, parsed, predicates, still, dag: builder.finish(), columns }
     }
 
-    /// The same rules, with other predicates and weights.
-    pub fn with(&self, predicates: Vec<Expr>, weights: Weights) -> Self {
-        let parsed = predicates.into_iter().map(|predicate| Predicate::new(predicate, Arc::default()).into()).collect();
-        Self::new(&self.name, self.ids.clone(), weights, parsed, vec![None; self.ids.len()])
-    }
-
-    pub fn weights(&self) -> &Weights {
-        &self.weights
-    }
-
-    /// The id, the predicate and the weight of each rule.
-    pub fn each(&self) -> impl Iterator<Item = (i64, &Bounded, f64)> {
-        (0..self.ids.len()).map(|at| (self.ids[at], self.parsed[at].bounded(), self.weight(at)))
-    }
-
-    /// The predicate and the weight of one.
-    pub fn get(&self, id: i64) -> Option<(&Bounded, f64)> {
-        self.ids.binary_search(&id).ok().map(|at| (self.parsed[at].bounded(), self.weight(at)))
-    }
-
-    fn weight(&self, at: usize) -> f64 {
-        match &self.weights {
-            Weights::Int(weights) => weights[at] as f64,
-            Weights::Float(weights) => weights[at],
-        }
+    /// See [`super::Iteration::rule_numbers`].
+    pub fn numbers(&self) -> Option<(RuleShape, Vec<f64>)> {
+        let exact = |weight: &i64| (weight.unsigned_abs() <= LARGEST_EXACT_INT as u64).then_some(*weight as f64);
+        let mut numbers = match &self.weights {
+            Weights::Int(weights) => weights.iter().map(exact).collect::<Option<_>>()?,
+            Weights::Float(weights) => weights.clone(),
+        };
+        numbers.extend(self.parsed.iter().flat_map(|predicate| &predicate.template().1));
+        let templates = self.parsed.iter().map(|predicate| predicate.template().0.clone()).collect();
+        Some((
+            RuleShape { ids: self.ids.clone(), templates, is_float: matches!(self.weights, Weights::Float(_)) },
+            numbers,
+        ))
     }
 
     /// The rows of which each rule is true.

@@ -1,5 +1,6 @@
 //! Tests of the crate through its public interface. They are inside it only to reach every level of SIMD.
 
+mod bounds;
 mod build;
 mod kernels;
 mod layers;

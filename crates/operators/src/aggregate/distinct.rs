@@ -51,7 +51,10 @@ impl Operation for Distinct {
     }
 
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
-        let mut batch = self.spec.evaluate(&batch, next.iteration)?;
+        self.merge(self.spec.evaluate(&batch, next.iteration)?, next)
+    }
+
+    fn merge(&mut self, mut batch: Batch, next: &mut Downstream) -> Result<()> {
         if self.passing_rows > 0 {
             self.passing_rows = self.passing_rows.saturating_sub(batch.rows());
             return next.emit(batch);

@@ -3,6 +3,7 @@
 mod call;
 mod distinct;
 mod grouping;
+mod partial_groups;
 mod radix_partitions;
 mod spec;
 mod trial;
@@ -20,6 +21,7 @@ use self::{
 };
 pub(crate) use self::{
     call::any_nulls,
+    partial_groups::PartialGroups,
     spec::{AggregateSpec, Phase},
 };
 use crate::{
@@ -196,6 +198,17 @@ impl Operation for Aggregate {
 
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
         self.add(self.spec.evaluate(&batch, next.iteration)?, next)
+    }
+
+    fn merge(&mut self, partials: Batch, _: &mut Downstream) -> Result<()> {
+        self.rows += partials.rows();
+        if let Some(partitions) = &mut self.partitions {
+            return partitions.add(&partials);
+        }
+        let (keys, states) = partials.columns().split_at(self.spec.aggregation.keys.len());
+        let grouping = find_groups(&mut self.groups, keys, partials.rows(), self.spec.kernels)?;
+        self.long_bytes += long_bytes(partials.columns(), partials.rows());
+        Call::merge_all(&mut self.calls, &grouping, self.groups.len(), states)
     }
 
     fn held_bytes(&self) -> usize {

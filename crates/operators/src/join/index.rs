@@ -42,7 +42,7 @@ pub(crate) enum Ids {
 }
 
 /// What a batch of keys has matched.
-pub(super) enum Found {
+pub(crate) enum Found {
     /// Each has exactly one match: its position in this batch.
     One(Selection, Batch),
     /// The id of each, or [`MISSING`].
@@ -76,7 +76,7 @@ impl Index {
     }
 
     /// Looks up the key of each of `rows` rows. `own_key` computes that of the index's rows.
-    pub(super) fn find(
+    pub fn find(
         &self,
         key: &[Column],
         rows: usize,

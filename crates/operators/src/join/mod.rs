@@ -20,8 +20,8 @@ use arrow::{
 use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels, Selection, simd};
 use baton_plan::{Expr, ExprKind, JoinKind, Pipe, has_floats};
 
-pub(crate) use self::index::Index;
-use self::{index::Found, pairs::Pairs};
+pub(crate) use self::index::{Found, Index};
+use self::pairs::Pairs;
 use crate::{
     Part, Result,
     keys::{Id, MISSING},

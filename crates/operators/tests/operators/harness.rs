@@ -72,6 +72,7 @@ impl Chain {
                 disabled_rules: 0,
             },
             stages: vec![Stage {
+                skips_settled_rows: false,
                 scope: Scope::EachVersion,
                 placement: Placement::Coordinator,
                 source: Source::Edges,

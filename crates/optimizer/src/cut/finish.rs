@@ -120,7 +120,13 @@ impl Copier<'_> {
             Source::Table(table) => Source::Table(renumbered(self.tables, *table)),
             other => other.clone(),
         };
-        Stage { scope: stage.scope, placement: stage.placement, source, pipes: self.readers(stage.source_tap) }
+        Stage {
+            scope: stage.scope,
+            placement: stage.placement,
+            source,
+            pipes: self.readers(stage.source_tap),
+            skips_settled_rows: false,
+        }
     }
 
     fn readers(&mut self, tap: TapId) -> Vec<Pipe> {

@@ -281,25 +281,19 @@ fn a_prepared_table_is_sharded_by_all_columns_of_a_fine_key() {
 }
 
 #[test]
-fn a_score_is_sieved_only_if_it_matters_nowhere_below_a_threshold() {
-    let exceptions = |out: &str| {
+fn a_stage_skips_rows_unless_one_of_its_branches_needs_them_all() {
+    let notes = |out: &str| {
         let plan = usual_plan(&format!(
             "name: test\ninputs: {{claims: claims/}}\nloop: {{iterations: 50}}\nstate:\n  \
-             bar: {{start: 'SELECT 0 AS region, 5 AS cutoff'}}\n  \
-             rules: {{start: \"SELECT 1 AS rule_id, 'day > 3' AS predicate, 9 AS weight\"}}\nsteps:\n  \
-             scored: SELECT *, rule_score(rules) + line_items AS score FROM claims\n  \
-             judged: SELECT s.*, score > cutoff AS is_flagged FROM scored s JOIN bar USING (region)\n  \
+             bar: {{start: 'SELECT 0 AS region, 5 AS cutoff'}}\nsteps:\n  \
+             judged: SELECT c.*, line_items * cutoff AS score FROM claims c LEFT JOIN bar USING (region)\n  \
              out: {out}\nsinks:\n  out: {{from: out}}\n"
         ));
-        let sieving = (0..plan.stages.len()).flat_map(|stage| plan.sievings(stage)).flatten().next()?;
-        Some(Vec::from_iter(sieving.exceptions.iter().map(|exception| exception.needs_score)))
+        Vec::from_iter((0..plan.stages.len()).flat_map(|stage| plan.describe_skipping(stage))).join("\n")
     };
-    assert_eq!(exceptions("SELECT score FROM judged WHERE is_flagged"), Some(vec![]));
-    assert_eq!(exceptions("SELECT sum(CASE WHEN is_flagged THEN score END) AS total FROM judged"), Some(vec![]));
-    assert_eq!(exceptions("SELECT day FROM judged WHERE is_flagged <> confirmed_fraud"), Some(vec![false]));
-    assert_eq!(exceptions("SELECT score FROM judged WHERE is_flagged <> confirmed_fraud"), Some(vec![true]));
-    assert_eq!(exceptions("SELECT score FROM judged WHERE NOT is_flagged"), None);
-    assert_eq!(exceptions("SELECT is_flagged, avg(score) AS mean FROM judged GROUP BY is_flagged"), None);
+    assert!(notes("SELECT score FROM judged WHERE score > 90").contains("dropped by \"keep rows where"));
+    assert!(notes("SELECT count(*) FILTER (WHERE score > 90) AS n FROM judged").contains("what it adds to \"count("));
+    assert!(notes("SELECT score FROM judged").starts_with("It skips no row, because all of them reach"));
 }
 
 #[test]

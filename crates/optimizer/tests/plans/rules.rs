@@ -6,6 +6,9 @@ use expect_test::expect_file;
 
 use super::{compile, sizing};
 
+/// Its snapshot shows the long form of the plan, which says what is skipped.
+const SKIPPING: &str = "out: SELECT claim_id FROM claims JOIN bar USING (region) WHERE amount_cents > cutoff";
+
 /// For each rule that has a switch, steps whose plan it changes.
 const OPTIONAL: &[(&str, &str)] = &[
     (
@@ -83,6 +86,7 @@ const OPTIONAL: &[(&str, &str)] = &[
         "out: SELECT max(a.notes || (b.day * $iteration)) AS x \
          FROM claims a JOIN claims b ON b.claim_id = a.claim_id - 1 AND b.policy_id = a.policy_id",
     ),
+    ("skip-settled-rows", SKIPPING),
 ];
 
 /// Likewise for the rules that have none. Their snapshots have only the plan with the rule.
@@ -105,7 +109,8 @@ fn explain(query: &str, sizing: Sizing) -> String {
         "name: test\ninputs: {{claims: claims/, policies: policies/}}\nloop: {{iterations: 50}}\n\
          state: {{{state}}}\nsteps:\n  {steps}\nsinks: {{out: {{from: out}}}}\n"
     );
-    plan(compile(&workflow, 10_000_000), sizing).to_string()
+    let plan = plan(compile(&workflow, 10_000_000), sizing);
+    if query == SKIPPING { format!("{plan:#}") } else { plan.to_string() }
 }
 
 fn without(rules: &str) -> Sizing {

@@ -2,6 +2,7 @@
 
 mod expr;
 mod operator;
+mod skipping;
 
 use std::fmt::{self, Display, Formatter};
 
@@ -12,6 +13,7 @@ use crate::{
     graph_tools::{fields_of, schema_of},
 };
 
+/// The alternate form also says which rows each stage skips.
 impl Display for Plan {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let in_loop = |stage: StageId| self.stages[stage].scope == Scope::EachVersion;
@@ -31,6 +33,9 @@ impl Display for Plan {
             for (id, _) in stages {
                 writeln!(f, "\n  {}", self.describe_stage(id))?;
                 self.describe_operators(id).iter().try_for_each(|line| writeln!(f, "    {line}"))?;
+                if f.alternate() {
+                    self.describe_skipping(id).iter().try_for_each(|line| writeln!(f, "    {line}"))?;
+                }
             }
         }
         Ok(())

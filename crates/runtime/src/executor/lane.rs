@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use baton_columns::{BATCH_ROWS, Batch};
-use baton_operators::{Destinations, Directory, Lane, OperatorStats, Output};
+use baton_operators::{Destinations, Directory, Lane, OperatorStats, Output, Remainder};
 use baton_plan::{EdgeId, Placement, Route, StageId, TableId, Target};
 use baton_protocol::{BEFORE_LOOP, checkpoint::FileName};
 use parking_lot::Mutex;
@@ -69,6 +69,8 @@ pub(super) struct Slot {
     /// of each apart.
     pub wave: usize,
     pub split: Option<SplitKey>,
+    /// What is run in place of the source: one for each lane of a sharded stage, and else one for all. There may be none.
+    pub remainders: Vec<Option<Arc<Remainder>>>,
 }
 
 /// A lane and the rows that it has yet to take.
@@ -172,7 +174,7 @@ impl Slot {
         self.edges.iter().filter_map(own_part).collect()
     }
 
-    fn lane(&self, part: usize) -> Result<Lane, Fault> {
+    fn lane(&self, part: usize, outputs: &mut Vec<Output>) -> Result<Lane, Fault> {
         let lookups = self.lookups.iter().map(|parts| &parts[part % parts.len()]);
         let supervisor = self.opened.executor.supervisor(lookups.clone().map(|part| part.loading_bytes()).sum())?;
         let lookups = lookups.map(|part| part.load()).collect::<Result<_, _>>()?;
@@ -186,6 +188,9 @@ impl Slot {
         }
         for &edge in &self.edges {
             self.destinations(edge).into_iter().for_each(|destinations| lane.direct(edge, destinations));
+        }
+        if let Some(Some(remainder)) = self.remainders.get(part) {
+            lane.add_settled(remainder, outputs)?;
         }
         Ok(lane)
     }
@@ -264,10 +269,10 @@ impl Intake {
 impl Running {
     fn step(mut self) -> Result<(Step, Vec<Parcel>), Fault> {
         let (slot, part) = (self.slot.clone(), self.part);
-        let mut lane = self.lane.take().map_or_else(|| slot.lane(part), Ok)?;
         let (executor, has_fetches) = (&slot.opened.executor, !slot.directories.is_empty());
         self.answered.take().map_or(Ok(()), |answered| answered.decode(executor))?;
         let mut outputs = Vec::new();
+        let mut lane = self.lane.take().map_or_else(|| slot.lane(part, &mut outputs), Ok)?;
         let mut rows = 0;
         let mut tally = Tally::new(&slot.opened.executor.plan.stages[slot.stage].source);
         let step = loop {

@@ -35,6 +35,7 @@ mod relay;
 mod restore;
 mod scan;
 mod sink;
+mod skipping;
 mod splits;
 mod stage;
 mod statistics;
@@ -109,6 +110,7 @@ pub struct Executor {
     tables: Tables,
     fetches: Fetches,
     sinks: Sinks,
+    skippers: skipping::Skippers,
     /// For each stage, the newest version that it has finished here.
     finished: Vec<Shared<Version>>,
     /// Whether the work before the loop is done.
@@ -164,6 +166,7 @@ impl Executor {
             meter: executors.meters.start(&start, rank, &plan),
             tables: Tables::new(&topology),
             sinks: Sinks::new(&topology, &start, host.runtime.threads()),
+            skippers: skipping::Skippers::new(&plan),
             finished: plan.stages.iter().map(|_| Shared::new(start.first - 1)).collect(),
             is_prepared: Shared::default(),
             pinned: Mutex::new(if may_use_cache { memory.cache.pin(&plan, &start) } else { Pinned::default() }),

@@ -24,7 +24,7 @@ use super::{
     allowance::contain,
     fetch,
     lane::{self, Feed, Intake, Slot},
-    splits,
+    skipping, splits,
     version::Opened,
 };
 use crate::{
@@ -39,6 +39,8 @@ const MAX_SLOTS: u64 = 8;
 const MORSEL_ROWS: usize = 64 << 10;
 /// Fewer rows are not worth a lane of their own.
 const MIN_LANE_ROWS: usize = 16 << 10;
+/// Many of the rows in doubt go on to aggregates and rankings, whose output grows with the number of lanes.
+const MIN_DOUBT_LANE_ROWS: usize = 128 << 10;
 
 pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> {
     let (executor, version) = (&opened.executor, opened.version);
@@ -61,7 +63,7 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
     let edges = opened.live_edges(id);
     let directories = executor.directories(id, lanes_at_once(executor, id)).await;
     let threads = Arc::new(Semaphore::new(executor.host.runtime.threads()));
-    let slot = Arc::new(Slot {
+    let slot = Slot {
         opened: opened.clone(),
         stage: id,
         lookups,
@@ -71,7 +73,9 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
         has_lasting_source,
         wave: 0,
         split: None,
-    });
+        remainders: Vec::new(),
+    };
+    let slot = Arc::new(Slot { remainders: skipping::remainders(&slot).await, ..slot });
     if version == BEFORE_LOOP && matches!(stage.source, Source::Inputs { .. }) {
         splits::run(&slot, lanes_at_once(executor, id)).await?;
     } else {
@@ -145,14 +149,21 @@ async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
         (Source::Table(table), placement) => {
             let parts = executor.tables.get(*table, opened.version).await;
             let rows: usize = parts.iter().map(|part| part.rows()).sum();
-            match placement {
-                Placement::Sharded => {
-                    parts.chunks(1).map(|part| Intake::Feed(Box::new(morsels(part).flat_map(load)))).collect()
+            let in_doubt = |part: usize| slot.remainders.get(part).cloned().flatten();
+            let one_lane = |(part, rows): (usize, &[Arc<Stored>])| match in_doubt(part) {
+                Some(remainder) => Intake::Feed(Box::new(remainder.batches().map(Ok))),
+                None => Intake::Feed(Box::new(morsels(rows).flat_map(load))),
+            };
+            match (placement, in_doubt(0)) {
+                (Placement::Sharded, _) => parts.chunks(1).enumerate().map(one_lane).collect(),
+                (Placement::Scattered, Some(remainder)) => {
+                    let lanes = (remainder.rows() / MIN_DOUBT_LANE_ROWS).clamp(1, threads);
+                    shared_by(lanes, remainder.batches(), |batch| Some(Ok(batch)))
                 }
-                Placement::Scattered => shared_by((rows / MIN_LANE_ROWS).clamp(1, threads), morsels(&parts), load),
-                Placement::Replicated | Placement::Coordinator => {
-                    vec![Intake::Feed(Box::new(morsels(&parts).flat_map(load)))]
+                (Placement::Scattered, None) => {
+                    shared_by((rows / MIN_LANE_ROWS).clamp(1, threads), morsels(&parts), load)
                 }
+                (Placement::Replicated | Placement::Coordinator, _) => vec![one_lane((0, &parts))],
             }
         }
         (Source::Values(schema, rows), _) => {

@@ -78,7 +78,7 @@ impl Figures<'_> {
                 reader.rows += figures.rows;
                 reader.bytes += figures.bytes;
             }
-            reader.busy_s += figures.reading_s;
+            reader.busy_s += figures.reading_s + figures.settling_s;
             for (pipe, operator) in stage.operators().into_iter().zip(&figures.operators) {
                 let step = steps.entry(pipe.origin.to_string()).or_default();
                 step.rows = step.rows.max(operator.rows_in).max(operator.rows_out);
@@ -107,6 +107,7 @@ impl Figures<'_> {
                 step: pipe.origin.to_string(),
                 rows_in: figures.rows_in,
                 rows_out: figures.rows_out,
+                rows_in_doubt: figures.rows_in_doubt,
                 expected_rows: row_counter.map(|row_counter| row_counter.expected_rows),
                 busy_s: figures.busy_s + edge.map_or(0.0, |edge| self.reading.edges[edge].encoding_s),
                 edge,
@@ -133,6 +134,8 @@ impl Figures<'_> {
             scanned: figures.scanned,
             busy_s: figures.busy_s,
             reading_s: figures.reading_s,
+            settling_s: figures.settling_s,
+            skipping: self.plan.describe_skipping(id),
             done_after_s: figures.done_after_s,
             slowest: has_run.then(|| (self.name(figures.slowest), figures.slowest.busy_s)),
             progress,

@@ -183,6 +183,7 @@ impl Meter {
                 rows_in: stats.rows_in,
                 rows_out: stats.rows_out,
                 network_bytes: 0,
+                rows_in_doubt: stats.rows_in_doubt,
                 busy_s,
             });
         }
@@ -214,6 +215,11 @@ impl Meter {
         let result = job();
         self.counts.lock().worker.in_loop.sinks.busy_s += began.elapsed().as_secs_f64();
         result
+    }
+
+    /// A lane has done its part of a pass that settles rows.
+    pub fn add_settling(&self, stage: StageId, nanoseconds: u64) {
+        self.counts.lock().reading.stages[stage].settling_s += Duration::from_nanos(nanoseconds).as_secs_f64();
     }
 
     /// A version's `Checkpoint` has passed through this worker.

@@ -34,6 +34,7 @@ pub(super) struct StageReading {
     pub scanned: Scanned,
     pub busy_s: f64,
     pub reading_s: f64,
+    pub settling_s: f64,
     /// How many versions a worker has finished it in.
     pub slots: u64,
     /// The mean over those; of several workers, the most.
@@ -66,6 +67,7 @@ pub(super) struct OperatorReading {
     pub rows_out: u64,
     /// Of a fetch: its requests and its answers.
     pub network_bytes: u64,
+    pub rows_in_doubt: u64,
     pub busy_s: f64,
 }
 
@@ -170,6 +172,7 @@ impl StageReading {
         self.scanned.add(&other.scanned);
         self.busy_s += other.busy_s;
         self.reading_s += other.reading_s;
+        self.settling_s += other.settling_s;
         self.done_after_s = self.done_after_s.max(other.done_after_s);
         self.standing.merge(other.standing);
         self.operators.iter_mut().zip(other.operators).for_each(|(operator, other)| operator.add(other));
@@ -224,6 +227,7 @@ impl OperatorReading {
         self.rows_in += other.rows_in;
         self.rows_out += other.rows_out;
         self.network_bytes += other.network_bytes;
+        self.rows_in_doubt += other.rows_in_doubt;
         self.busy_s += other.busy_s;
     }
 }

@@ -160,7 +160,7 @@ fn try_later_plan(graph: &Arc<Graph>) {
         disabled_rules: 0,
     };
     let plan = Arc::new(baton_optimizer::plan(graph.clone(), sizing));
-    _ = write!(String::new(), "{plan}");
+    _ = write!(String::new(), "{plan:#}");
     Program::new(plan);
 }
 

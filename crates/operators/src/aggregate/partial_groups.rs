@@ -1,0 +1,50 @@
+//! The partial groups of an aggregate outside any lane, as those of settled rows are.
+
+use std::sync::Arc;
+
+use baton_columns::{Batch, Kernels};
+use baton_plan::Aggregation;
+
+use super::{call::Call, grouping::find_groups, radix_partitions::Groups};
+use crate::{Result, keys::KeyTable};
+
+pub(crate) struct PartialGroups {
+    aggregation: Arc<Aggregation>,
+    groups: KeyTable,
+    calls: Vec<Call>,
+}
+
+impl PartialGroups {
+    /// No call of the aggregation may be `DISTINCT`.
+    pub fn new(aggregation: &Arc<Aggregation>) -> Self {
+        let groups = KeyTable::new(aggregation.keys.iter().map(|key| &key.data_type), Kernels::Fast);
+        let calls = aggregation.calls.iter().map(|call| Call::new(call, groups.len(), Kernels::Fast)).collect();
+        Self { aggregation: aggregation.clone(), groups, calls }
+    }
+
+    pub fn len(&self) -> usize {
+        self.groups.len()
+    }
+
+    /// Takes rows, given their keys and then the arguments of each call.
+    pub fn update(&mut self, values: &Batch) -> Result<()> {
+        let (keys, mut arguments) = values.columns().split_at(self.aggregation.keys.len());
+        let grouping = find_groups(&mut self.groups, keys, values.rows(), Kernels::Fast)?;
+        self.calls.iter_mut().zip(&self.aggregation.calls).try_for_each(|(call, planned)| {
+            let own = arguments.split_off(..planned.arguments.len()).expect("each call has its arguments");
+            call.update(&grouping, self.groups.len(), own)
+        })
+    }
+
+    /// Takes what [`Self::into_partials`] has given.
+    pub fn merge(&mut self, partials: &Batch) -> Result<()> {
+        let (keys, states) = partials.columns().split_at(self.aggregation.keys.len());
+        let grouping = find_groups(&mut self.groups, keys, partials.rows(), Kernels::Fast)?;
+        Call::merge_all(&mut self.calls, &grouping, self.groups.len(), states)
+    }
+
+    /// The keys of each group, and then its states.
+    pub fn into_partials(self) -> Result<Batch> {
+        Groups { count: self.groups.len(), keys: self.groups.into_keys()?, calls: self.calls }.into_partials()
+    }
+}

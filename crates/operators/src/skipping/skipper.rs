@@ -1,0 +1,195 @@
+//! Keeps the nested remainders of one stage from version to version, and decides when to make another.
+
+use std::sync::Arc;
+
+use baton_columns::{Batch, Iteration, Selection};
+
+use super::{
+    Pass, PassLane, Remainder, SkipSpec,
+    cost::{self, PASS_COST},
+    pass::Outcome,
+    proof::{Premises, Proof},
+    state::{StateBox, Tracker},
+};
+use crate::Part;
+
+/// With fewer rows, starting the kernels costs more than running them.
+const LEAST_ROWS: usize = 4096;
+const MOST_LEVELS: usize = 3;
+/// Copies may take this part of what the table takes.
+const TABLE_PART: usize = 7;
+/// A sample has at most so many rows, from at most so many batches.
+const SAMPLE_ROWS: usize = 2048;
+const SAMPLE_PIECES: usize = 16;
+/// When no box would pay, the question is put again after so many versions, and then after twice as many each time.
+const FIRST_WAIT: u64 = 4;
+/// The state is read for so many versions before that, to see how it moves.
+const WATCHED_VERSIONS: u64 = 3;
+/// After a box that the state has left too soon, the next has so many times more room.
+const CAUTION_FACTOR: f64 = 1.5;
+
+/// The skipping of one stage on one worker, or in one shard.
+pub struct Skipper {
+    spec: Arc<SkipSpec>,
+    tracker: Tracker,
+    table: Arc<Remainder>,
+    row_bytes: f64,
+    /// For all copies.
+    room_bytes: usize,
+    /// Each was made from the one before, so it serves only if all their boxes hold the state.
+    levels: Vec<Level>,
+    /// For each depth, when to try a level there.
+    attempts: [Attempts; MOST_LEVELS],
+    crowded: Vec<usize>,
+    newest: u64,
+}
+
+struct Level {
+    state: Arc<StateBox>,
+    remainder: Arc<Remainder>,
+    made_in: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Attempts {
+    not_before: u64,
+    wait: u64,
+    caution: f64,
+}
+
+/// What to do next for a version.
+pub enum Decision {
+    /// Run the lanes over these rows, or else over the whole table.
+    Run(Option<Arc<Remainder>>),
+    /// Make this pass, and give its lanes to [`Skipper::finish`].
+    Settle(Arc<Pass>),
+}
+
+impl Attempts {
+    fn back_off(&mut self, version: u64, wait: u64) {
+        (self.not_before, self.wait) = (version + wait, 2 * self.wait);
+    }
+}
+
+impl Skipper {
+    /// For a table of these rows, which stay in memory. `None` if they are too few.
+    pub(crate) fn new(spec: Arc<SkipSpec>, batches: &[Batch], most_bytes: usize) -> Option<Self> {
+        let table = Some(Remainder::whole(batches, spec.operators)).filter(|table| table.rows >= LEAST_ROWS)?;
+        let bytes: usize = batches.iter().map(Batch::bytes).sum();
+        // The versions up to `in_flight` all have the first state, which says nothing of how it moves.
+        let attempts = Attempts { not_before: spec.in_flight + 1, wait: FIRST_WAIT, caution: 1.0 };
+        Some(Self {
+            tracker: Tracker::new(spec.clone(), table.rows),
+            row_bytes: bytes as f64 / table.rows as f64,
+            room_bytes: most_bytes.min(bytes / TABLE_PART),
+            table: Arc::new(table),
+            levels: Vec::new(),
+            attempts: [attempts; MOST_LEVELS],
+            crowded: Vec::new(),
+            newest: 0,
+            spec,
+        })
+    }
+
+    /// Whether this version is to run over the whole table, and need not even be shown to [`Self::begin`].
+    pub fn is_resting(&self, version: u64) -> bool {
+        self.levels.is_empty()
+            && (version < self.spec.in_flight || version + WATCHED_VERSIONS < self.attempts[0].not_before)
+    }
+
+    /// Looks at a version's state. Versions may come out of order.
+    pub fn begin(&mut self, iteration: &Arc<Iteration>, lookups: &[Arc<Part>]) -> Decision {
+        let point = self.tracker.read(iteration, lookups);
+        let holding = self.levels.iter().take_while(|level| level.state.contains(&point)).count();
+        if point.version <= self.newest {
+            return Decision::Run(self.levels[..holding].last().map(|level| level.remainder.clone()));
+        }
+        self.newest = point.version;
+        self.tracker.note(point);
+        if holding < self.levels.len() {
+            self.judge(holding);
+            self.levels.truncate(holding);
+        }
+        self.decide(iteration, lookups)
+    }
+
+    /// Takes the lanes of the pass that it last asked for, once none has work left; or none, if one has failed.
+    pub fn finish(&mut self, pass: &Pass, lanes: Option<Vec<PassLane>>) -> Decision {
+        let (depth, Premises { state, iteration, lookups, .. }) = (self.levels.len(), &pass.premises);
+        match lanes.and_then(|lanes| pass.finish(lanes).ok()) {
+            Some(Outcome::Done(remainder)) => {
+                self.levels.push(Level { state: state.clone(), remainder: Arc::new(remainder), made_in: self.newest });
+                self.attempts[depth + 1..]
+                    .iter_mut()
+                    .for_each(|inner| (inner.not_before, inner.wait) = (0, FIRST_WAIT));
+            }
+            Some(Outcome::Crowded(aggregates)) => self.crowded.extend(aggregates),
+            None => self.attempts[depth].not_before = u64::MAX,
+        }
+        self.decide(iteration, lookups)
+    }
+
+    /// The state has left the box at this depth. If that came too soon to repay the pass, the next attempt is warier.
+    fn judge(&mut self, depth: usize) {
+        let (level, input) = (&self.levels[depth], self.input(depth));
+        let saved = (self.newest - level.made_in) as f64 * (1.0 - level.remainder.rows as f64 / input.rows as f64);
+        let attempts = &mut self.attempts[depth];
+        if saved > PASS_COST {
+            *attempts =
+                Attempts { not_before: 0, wait: FIRST_WAIT, caution: (attempts.caution / CAUTION_FACTOR).max(1.0) };
+        } else {
+            attempts.back_off(self.newest, attempts.wait - FIRST_WAIT);
+            attempts.caution *= CAUTION_FACTOR;
+        }
+    }
+
+    fn input(&self, depth: usize) -> &Arc<Remainder> {
+        self.levels[..depth].last().map_or(&self.table, |level| &level.remainder)
+    }
+
+    fn decide(&mut self, iteration: &Arc<Iteration>, lookups: &[Arc<Part>]) -> Decision {
+        let (depth, version) = (self.levels.len(), self.newest);
+        let is_due = self.attempts.get(depth).is_some_and(|attempts| version >= attempts.not_before);
+        if is_due && self.input(depth).rows >= LEAST_ROWS && self.tracker.has_steps(version) && !iteration.is_last() {
+            if let Some(pass) = self.best_pass(iteration, lookups) {
+                return Decision::Settle(pass);
+            }
+            self.attempts[depth].back_off(version, self.attempts[depth].wait);
+        }
+        Decision::Run(self.levels.last().map(|level| level.remainder.clone()))
+    }
+
+    /// Tries boxes of several sizes on a sample of the rows that are still in doubt.
+    fn best_pass(&self, iteration: &Arc<Iteration>, lookups: &[Arc<Part>]) -> Option<Arc<Pass>> {
+        let (depth, outer) = (self.levels.len(), self.levels.last().map(|level| &*level.state));
+        let premises = |horizon| Premises {
+            spec: self.spec.clone(),
+            state: Arc::new(self.tracker.surround(iteration, horizon, self.attempts[depth].caution, outer)),
+            iteration: iteration.clone(),
+            lookups: lookups.to_vec(),
+            crowded: self.crowded.clone(),
+        };
+        let (input, mut sample) = (self.input(depth), None);
+        let doubt_for = |horizon| {
+            let sample = sample.get_or_insert_with(|| sample_of(input));
+            Proof::new(&premises(horizon), sample).doubt.count(sample.rows()) as f64 / sample.rows() as f64
+        };
+        let candidates = cost::candidates(self.tracker.longest_life(self.newest), doubt_for);
+        let room = self.room_bytes - self.levels.iter().map(|level| level.remainder.bytes).sum::<usize>();
+        let share = room as f64 / (self.row_bytes * input.rows as f64);
+        let (best, is_copied) = cost::choose(&candidates, share, depth + 1 < MOST_LEVELS)?;
+        Some(Pass::new(premises(best.horizon), input.clone(), if is_copied { room } else { 0 }))
+    }
+}
+
+/// Rows at even steps, from batches at even steps.
+fn sample_of(rows: &Remainder) -> Batch {
+    let pieces = Vec::from_iter(rows.pieces.iter().step_by(rows.pieces.len().div_ceil(SAMPLE_PIECES)));
+    let from_each = SAMPLE_ROWS.min(rows.rows / 8) / pieces.len();
+    let take = |batch: Batch| {
+        // An odd step does not fall in step with data that repeats every two, four or ten rows.
+        let positions = (0..batch.rows() as u32).step_by((batch.rows() / from_each) | 1).take(from_each);
+        batch.take(&Selection::new(positions.collect()))
+    };
+    Batch::concat(&Vec::from_iter(pieces.iter().map(|piece| take(piece.rows()))))
+}

@@ -1,0 +1,65 @@
+"""Skipping settled rows changes no answer and no failure. `--seeds SEED` replays one random workflow."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+import oracle
+from generator import random_scoring
+from harness import Case, Cluster
+
+ROOT = Path(__file__).parent.parent
+
+
+def pytest_generate_tests(metafunc):
+    if "seed" in metafunc.fixturenames:
+        first, _, end = metafunc.config.getoption("seeds").partition(":")
+        metafunc.parametrize("seed", range(int(first), int(end or int(first) + 1), 3))
+
+
+@pytest.fixture(scope="module")
+def skipping(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("skipping"), 2) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def not_skipping(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("not-skipping"), 2, BATON_DISABLED_RULES="skip-settled-rows") as cluster:
+        yield cluster
+
+
+def outcome(cluster, workflow, data, out):
+    """How the run ends, and the share of its prepared rows that it ran. Its output goes to `out`."""
+    run = out.parent.name
+    # One worker, so that it has rows enough for boxes within boxes.
+    cluster.command("run", workflow, "--data", data, "--out", out, "--id", run, "--workers", 1, check=False)
+    status = cluster.status(run)
+    stages = json.loads(cluster.command("explain", run, "--json").stdout)["stages"]
+    scans = [stage for stage in stages if stage["skipping"]]
+    share = sum(stage["rows"] for stage in scans) / max(1, sum(stage["operators"][0]["rows_in"] for stage in scans))
+    return (status["phase"], status["saved_version"]), share
+
+
+def compare(skipping, not_skipping, workflow, data, folder):
+    want, _ = outcome(not_skipping, workflow, data, folder / "want")
+    got, share = outcome(skipping, workflow, data, folder / "got")
+    assert got == want and want[0] in ("finished", "failed")
+    oracle.compare(folder / "want", folder / "got", exact=True, partial=want[0] == "failed")
+    print(f"{got}; it ran {share:.2f} of the rows")
+    return share
+
+
+def test_a_hazardous_scoring_ends_as_it_does_without_skipping(seed, skipping, not_skipping, tmp_path):
+    case = Case.parse(f"scoring/{seed}", random_scoring(seed, rows=100_000, hazards=True))
+    print(case.workflow)
+    compare(skipping, not_skipping, *case.write(tmp_path, files=1 + seed % 5), tmp_path)
+
+
+@pytest.mark.parametrize(
+    "workflow",
+    ["examples/calibrate", "bench/workflows/variants/case_when", "bench/workflows/variants/logistic_weights"],
+)
+def test_most_claims_are_skipped_however_the_score_is_worded(workflow, skipping, not_skipping, claims, tmp_path):
+    assert compare(skipping, not_skipping, ROOT / f"{workflow}.yaml", claims, tmp_path) < 0.3
