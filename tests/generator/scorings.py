@@ -97,6 +97,9 @@ READERS = [
     "SELECT c % 40 AS slot, count(*) AS n FROM judged WHERE NOT is_flagged OR $last GROUP BY 1",
     "SELECT count(*) AS n FROM judged j WHERE NOT EXISTS (SELECT 1 FROM thresholds u WHERE j.score > u.cutoff)",
     "SELECT max(n) AS most FROM (SELECT count(*) FILTER (WHERE is_flagged) AS n FROM judged GROUP BY id / 2) pairs",
+    "SELECT id, score FROM judged ORDER BY score DESC NULLS LAST, id LIMIT 20",
+    "SELECT id, score FROM judged WHERE NOT is_flagged AND b > 500 ORDER BY score DESC NULLS FIRST, id LIMIT 150",
+    "SELECT id FROM judged QUALIFY row_number() OVER (PARTITION BY tag, is_flagged ORDER BY score NULLS LAST, id) <= 3",
 ]
 UNSETTLING_READERS = [
     "SELECT id, score FROM judged WHERE id % 400 = $iteration",

@@ -115,11 +115,12 @@ fn compact(batch: &Batch, dictionaries: &[SharedDictionary]) -> Batch {
     Batch::new(batch.columns().iter().enumerate().map(compact).collect(), batch.rows())
 }
 
-/// The rows, materialised but for texts that are in `lasting` columns; if there are such, and enough for a batch. Most
-/// texts are never read, as a later filter drops their rows.
-fn with_texts_in_place(batch: &Batch, lasting: &[Column]) -> Option<Batch> {
+/// The rows, materialised but for texts that are in `lasting` columns and for unread lists of rules; if there are such,
+/// and enough for a batch. Most of those are never read, as a later filter drops their rows.
+fn with_costly_columns_unread(batch: &Batch, lasting: &[Column]) -> Option<Batch> {
     let texts: Vec<Column> = lasting.iter().filter(|column| is_row_by_row_text(column)).cloned().collect();
-    let in_place: Vec<_> = batch.columns().iter().map(|column| column.as_take_of(&texts)).collect();
+    let unread = |column: &Column| column.as_take_of(&texts).or_else(|| column.detached_hits());
+    let in_place: Vec<_> = batch.columns().iter().map(unread).collect();
     if batch.rows() < PIECE_ROWS || in_place.iter().all(Option::is_none) {
         return None;
     }
@@ -202,7 +203,7 @@ impl Sender {
 impl Operation for Sender {
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
         if self.spec.is_waiting_room
-            && let Some(batch) = with_texts_in_place(&batch, next.lasting())
+            && let Some(batch) = with_costly_columns_unread(&batch, next.lasting())
         {
             self.spec.send(&mut self.unsplit, None, next);
             next.send(Output { edge: self.spec.edge, shard: None, batch });

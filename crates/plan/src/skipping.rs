@@ -4,7 +4,7 @@
 //! drops it or adds the same values to the same group of an aggregate. All other rows are **in doubt**. Which rows
 //! those are is found out while the run goes on. The plan only says which operators take part.
 
-use crate::{Expr, ExprKind, JoinKind, Operator, Pipe, Plan, Role, RuleCall, Scope, Source, Stage, StageId};
+use crate::{Expr, ExprKind, JoinKind, Limit, Operator, Pipe, Plan, Role, RuleCall, Scope, Source, Stage, StageId};
 
 /// What an operator does for the rows that reach it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,6 +13,8 @@ pub enum Settling {
     Passes,
     /// It is an aggregate, and settles those whose keys and arguments do not vary.
     Totals,
+    /// It is a partial top-k, and settles those that are sure to be behind enough others.
+    Ranks,
     /// It, or an operator that gets all of its rows, must see each of them in every iteration.
     Never,
 }
@@ -25,6 +27,9 @@ impl Pipe {
             Operator::Aggregate(aggregation) | Operator::PartialAggregate(aggregation) => {
                 let can_merge = aggregation.calls.iter().all(|call| !call.distinct);
                 return if can_merge { Settling::Totals } else { Settling::Never };
+            }
+            Operator::PartialTopK { order_by, limit: Limit::Rows(_), .. } if !order_by.is_empty() => {
+                return Settling::Ranks;
             }
             Operator::Filter(_) => true,
             Operator::Join(_, join) => match join.kind {
@@ -48,7 +53,7 @@ impl Stage {
             match pipe.settling() {
                 Settling::Never => continue,
                 Settling::Passes => open.extend(&pipe.readers),
-                Settling::Totals => {}
+                Settling::Totals | Settling::Ranks => {}
             }
             crate::newest_rules::exprs(&pipe.operator).iter().for_each(|expr| expr.visit(&mut |part| parts.push(part)));
         }

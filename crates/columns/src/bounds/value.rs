@@ -55,6 +55,12 @@ impl Bounds {
         &self.low
     }
 
+    /// The low end and the high end of each row, and the rows for which they say nothing.
+    pub fn ends(&self) -> (Column, Column, Mask) {
+        let Self { low, high, unknown, .. } = self.finite();
+        (low, high, unknown)
+    }
+
     /// The rows whose value may not be the same in all states.
     pub fn varying_rows(&self) -> Mask {
         if self.varies.is_empty() || self.unknown.is_full() || !Self::is_ordered(self.data_type()) {

@@ -14,10 +14,24 @@ use arrow::{
 use super::{Column, Ints, Selection, Stored, Values, gather, width::most_bytes};
 use crate::simd;
 
+/// The bits of so many rules take no more than a list of three.
+const MOST_KEPT_RULES: usize = 256;
+
 /// For each rule, its id and the rows of which it is true.
 pub(crate) struct Hits(Vec<(i64, BooleanBuffer)>);
 
 impl Column {
+    /// If it is a `rules_hit` that nobody has read, or a filter of one: the same rows, still unread, and free of the
+    /// batch that they came from. They take a bit for each rule, so there must not be many rules.
+    pub fn detached_hits(&self) -> Option<Column> {
+        let Some((from, selection)) = self.as_unread_take() else {
+            return self.as_unread_hits().filter(|hits| hits.0.len() <= MOST_KEPT_RULES).map(|_| self.clone());
+        };
+        let from = from.detached_hits().filter(|_| selection.is_filter())?;
+        let taken = |(id, rows): &(i64, BooleanBuffer)| (*id, gather::selected_bits(rows, selection));
+        Some(Self::from_hits(Hits::new(from.as_unread_hits()?.0.iter().map(taken).collect())?, self.rows()))
+    }
+
     /// If it is a `rules_hit` that nobody has read: for each hit, its row and its rule's id. They come rule by rule.
     pub fn unnest_hits(&self) -> Option<(Selection, Column)> {
         let Hits(rules) = self.as_unread_hits()?;

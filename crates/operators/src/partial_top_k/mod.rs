@@ -14,6 +14,7 @@ use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels};
 use baton_plan::{Expr, Limit, SortKey};
 
 use self::thresholds::Thresholds;
+pub(crate) use self::thresholds::standings;
 use crate::{
     Result,
     keys::{Id, KeyTable},

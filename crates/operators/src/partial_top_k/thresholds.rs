@@ -89,15 +89,19 @@ impl Thresholds {
 
     /// Each row's, by the order's column at this position.
     fn standings(&self, position: usize, column: &Column) -> Option<Vec<i64>> {
-        let direction = self.directions.get(position)?;
-        let (ordinals, flip) = (fixed_ordinals(column, direction.splits_zeros)?, -i64::from(direction.descending));
-        let mut standings = with_ints!(ordinals, |slots| simd::map(slots, move |slot| slot.wide() ^ flip));
-        if let Some(nulls) = column.nulls() {
-            let null = if direction.nulls_first { i64::MIN } else { i64::MAX };
-            (!nulls.inner()).set_indices().for_each(|row| standings[row] = null);
-        }
-        Some(standings)
+        standings(column, *self.directions.get(position)?)
     }
+}
+
+/// Each row's standing by a column, if its type has any.
+pub(crate) fn standings(column: &Column, direction: Direction) -> Option<Vec<i64>> {
+    let (ordinals, flip) = (fixed_ordinals(column, direction.splits_zeros)?, -i64::from(direction.descending));
+    let mut standings = with_ints!(ordinals, |slots| simd::map(slots, move |slot| slot.wide() ^ flip));
+    if let Some(nulls) = column.nulls() {
+        let null = if direction.nulls_first { i64::MIN } else { i64::MAX };
+        (!nulls.inner()).set_indices().for_each(|row| standings[row] = null);
+    }
+    Some(standings)
 }
 
 /// `test` of each row's standing and its group's threshold.

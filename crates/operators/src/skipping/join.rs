@@ -30,12 +30,12 @@ struct Match {
 impl<'a> Proof<'a> {
     pub fn join(&mut self, step: &'a Step, lookup: &Lookup, left: &[Bounds], reach: &Reach) {
         let key = self.evaluate(step, &lookup.left_key, left, reach);
-        key.iter().for_each(|part| self.put_in_doubt(step, &reach.maybe.and(&part.varying_rows())));
+        key.iter().for_each(|part| self.give_up(step, &reach.maybe.and(&part.varying_rows())));
         let key = Vec::from_iter(key.iter().map(|part| part.values().clone()));
         let Some((matches, too_many)) = self.matches(lookup, &key) else {
-            return self.put_in_doubt(step, &reach.maybe);
+            return self.give_up(step, &reach.maybe);
         };
-        self.put_in_doubt(step, &reach.maybe.and(&too_many));
+        self.give_up(step, &reach.maybe.and(&too_many));
 
         let gives_pairs = matches!(lookup.kind, JoinKind::Inner | JoinKind::Left);
         let mut matched = Reach { maybe: Mask::None, surely: Mask::None };

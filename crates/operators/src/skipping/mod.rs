@@ -15,7 +15,7 @@
 //! | `state` | what a stage reads of one version's state, as numbers; and a box around those |
 //! | `table` | the same for one table that the stage joins |
 //! | `history` | how those numbers have moved, and so how much room each needs |
-//! | `proof`, `join` | which rows of one batch a box settles |
+//! | `proof`, `join`, `ranking` | which rows of one batch a box settles |
 //! | `pass` | applies that to all rows, and keeps the remainder |
 //! | `cost` | which box is worth a pass, if any |
 //! | `skipper` | keeps the nested remainders of one stage from version to version |
@@ -25,6 +25,7 @@ mod history;
 mod join;
 mod pass;
 mod proof;
+mod ranking;
 mod skipper;
 mod spec;
 mod state;

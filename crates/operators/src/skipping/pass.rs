@@ -12,7 +12,7 @@ use std::{
 use arrow::buffer::BooleanBuffer;
 use baton_columns::{BATCH_ROWS, Batch, Mask};
 
-use super::proof::{Premises, Proof};
+use super::proof::{Premises, Proof, Rankings};
 use crate::{OperatorStats, Result, aggregate::PartialGroups};
 
 /// An aggregate's settled groups are merged in every version, so it may have at most one for so many rows.
@@ -60,6 +60,7 @@ pub struct PassLane {
     /// Copies that wait for more, as a few rows are not worth a batch of their own.
     waiting: Vec<Batch>,
     groups: BTreeMap<usize, PartialGroups>,
+    rankings: Rankings,
     nanoseconds: u64,
 }
 
@@ -115,7 +116,14 @@ impl Pass {
     /// One of any number of lanes, which share the rows between them.
     pub fn lane(self: &Arc<Self>) -> PassLane {
         let found = Remainder::whole(&[], self.premises.spec.operators);
-        PassLane { pass: self.clone(), found, waiting: Vec::new(), groups: BTreeMap::new(), nanoseconds: 0 }
+        PassLane {
+            pass: self.clone(),
+            found,
+            waiting: Vec::new(),
+            groups: BTreeMap::new(),
+            rankings: Rankings::new(1.0),
+            nanoseconds: 0,
+        }
     }
 
     fn crowded(&self, groups: &BTreeMap<usize, PartialGroups>) -> Vec<usize> {
@@ -174,7 +182,7 @@ impl PassLane {
 
     fn take(&mut self, pass: &Pass, piece: &Piece) -> Result<()> {
         let batch = piece.rows();
-        let proof = Proof::new(&pass.premises, &batch);
+        let proof = Proof::new(&pass.premises, &mut self.rankings, &batch);
         let (rows, settled) = (batch.rows(), proof.doubt.complement());
         for given in &proof.contributions {
             let values = match given.rows.and(&settled) {
@@ -187,6 +195,7 @@ impl PassLane {
                 .or_insert_with(|| PartialGroups::new(given.aggregation))
                 .update(&values)?;
         }
+        let doubt = proof.doubt.clone();
         if !pass.crowded(&self.groups).is_empty() {
             pass.is_abandoned.store(true, Relaxed);
         }
@@ -194,7 +203,7 @@ impl PassLane {
         proof.entering.iter().for_each(|(position, mask)| stats[*position].rows_in += count(mask));
         proof.leaving.iter().for_each(|(position, mask)| stats[*position].rows_out += count(mask));
         stats.iter_mut().zip(&proof.doubted).for_each(|(stats, &rows)| stats.rows_in_doubt += rows as u64);
-        self.keep(pass, piece, &batch, &proof.doubt);
+        self.keep(pass, piece, &batch, &doubt);
         Ok(())
     }
 

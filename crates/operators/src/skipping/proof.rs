@@ -2,13 +2,14 @@
 //!
 //! No row is moved on the way: a filter or a join only narrows the [`Reach`]. So one mask says which rows are in doubt.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use baton_columns::{Batch, Bounds, BoundsContext, BoundsEvaluator, Iteration, Mask};
 use baton_plan::Aggregation;
 
 use super::{
     SkipSpec,
+    ranking::Ranking,
     spec::{Action, Step},
     state::StateBox,
 };
@@ -44,10 +45,26 @@ pub(super) struct Contribution<'a> {
     pub rows: Mask,
 }
 
+/// What the proofs of one lane's batches pass on to the next, by the position of each partial top-k.
+pub(super) struct Rankings {
+    /// The share of the rows that the lane stands for. A sample has only so much of each limit.
+    share: f64,
+    of: BTreeMap<usize, Ranking>,
+}
+
+impl Rankings {
+    pub fn new(share: f64) -> Self {
+        Self { share, of: BTreeMap::new() }
+    }
+}
+
 pub(super) struct Proof<'a> {
     pub premises: &'a Premises,
+    rankings: &'a mut Rankings,
     pub rows: usize,
     pub doubt: Mask,
+    /// Those of them whose bounds may be wrong: they may fail, or it is not known what they are joined with.
+    unreliable: Mask,
     pub contributions: Vec<Contribution<'a>>,
     /// The rows that go into an operator, and those that come out of one, by its position.
     pub entering: Vec<(usize, Mask)>,
@@ -68,11 +85,13 @@ impl Reach {
 }
 
 impl<'a> Proof<'a> {
-    pub fn new(premises: &'a Premises, batch: &Batch) -> Self {
+    pub fn new(premises: &'a Premises, rankings: &'a mut Rankings, batch: &Batch) -> Self {
         let mut proof = Self {
             premises,
+            rankings,
             rows: batch.rows(),
             doubt: Mask::uniform(batch.is_too_wide()),
+            unreliable: Mask::None,
             contributions: Vec::new(),
             entering: Vec::new(),
             leaving: Vec::new(),
@@ -88,7 +107,13 @@ impl<'a> Proof<'a> {
         self.premises.state.context(&self.premises.iteration)
     }
 
-    pub fn put_in_doubt(&mut self, step: &Step, rows: &Mask) {
+    /// These rows are in doubt, and nothing may be concluded from their bounds about other rows.
+    pub fn give_up(&mut self, step: &Step, rows: &Mask) {
+        self.unreliable = self.unreliable.or(rows);
+        self.put_in_doubt(step, rows);
+    }
+
+    fn put_in_doubt(&mut self, step: &Step, rows: &Mask) {
         let new = rows.without(&self.doubt);
         self.doubted[step.position] += new.count(self.rows);
         self.doubt = self.doubt.or(&new);
@@ -97,7 +122,7 @@ impl<'a> Proof<'a> {
     /// A row that gets here, and for which an expression may fail, is in doubt.
     pub fn evaluate(&mut self, step: &Step, exprs: &BoundsEvaluator, columns: &[Bounds], reach: &Reach) -> Vec<Bounds> {
         let (values, fails) = exprs.evaluate(columns, self.rows, self.context());
-        self.put_in_doubt(step, &reach.maybe.and(&fails));
+        self.give_up(step, &reach.maybe.and(&fails));
         values
     }
 
@@ -130,6 +155,17 @@ impl<'a> Proof<'a> {
                 let values = Batch::new(values.iter().map(|value| value.values().clone()).collect(), self.rows);
                 let (position, rows) = (step.position, reach.surely.clone());
                 self.contributions.push(Contribution { position, aggregation, values, rows });
+            }
+            Action::Rank(exprs, keys, direction, limit) => {
+                let values = self.evaluate(step, exprs, columns, reach);
+                let (key, first) = (&values[..*keys], &values[*keys]);
+                let astray = key.iter().fold(Mask::None, |all, part| all.or(&part.varying_rows()));
+                let key = Vec::from_iter(key.iter().map(|part| part.values().clone()));
+                let limit = (*limit as f64 * self.rankings.share).ceil() as usize;
+                let ranking = self.rankings.of.entry(step.position).or_insert_with(|| Ranking::new(&key, limit));
+                let certain = reach.surely.without(&astray).without(&self.unreliable);
+                let contenders = ranking.contenders(&key, first, *direction, &certain).unwrap_or(Mask::All);
+                self.put_in_doubt(step, &open.and(&contenders.or(&astray)));
             }
             Action::PassOn => self.emit(step, columns, reach),
             Action::Total(..) | Action::Doubt => self.put_in_doubt(step, &open),

@@ -8,7 +8,7 @@ use super::{
     Pass, PassLane, Remainder, SkipSpec,
     cost::{self, PASS_COST},
     pass::Outcome,
-    proof::{Premises, Proof},
+    proof::{Premises, Proof, Rankings},
     state::{StateBox, Tracker},
 };
 use crate::Part;
@@ -76,8 +76,7 @@ impl Skipper {
     pub(crate) fn new(spec: Arc<SkipSpec>, batches: &[Batch], most_bytes: usize) -> Option<Self> {
         let table = Some(Remainder::whole(batches, spec.operators)).filter(|table| table.rows >= LEAST_ROWS)?;
         let bytes: usize = batches.iter().map(Batch::bytes).sum();
-        // The versions up to `in_flight` all have the first state, which says nothing of how it moves.
-        let attempts = Attempts { not_before: spec.in_flight + 1, wait: FIRST_WAIT, caution: 1.0 };
+        let attempts = Attempts { not_before: 0, wait: FIRST_WAIT, caution: 1.0 };
         Some(Self {
             tracker: Tracker::new(spec.clone(), table.rows),
             row_bytes: bytes as f64 / table.rows as f64,
@@ -93,8 +92,7 @@ impl Skipper {
 
     /// Whether this version is to run over the whole table, and need not even be shown to [`Self::begin`].
     pub fn is_resting(&self, version: u64) -> bool {
-        self.levels.is_empty()
-            && (version < self.spec.in_flight || version + WATCHED_VERSIONS < self.attempts[0].not_before)
+        self.levels.is_empty() && version + WATCHED_VERSIONS < self.attempts[0].not_before
     }
 
     /// Looks at a version's state. Versions may come out of order.
@@ -154,7 +152,11 @@ impl Skipper {
             if let Some(pass) = self.best_pass(iteration, lookups) {
                 return Decision::Settle(pass);
             }
-            self.attempts[depth].back_off(version, self.attempts[depth].wait);
+            match self.spec.in_flight {
+                // The first state says nothing of how later ones move.
+                last_alike if version <= last_alike => self.attempts[depth].not_before = last_alike + 1,
+                _ => self.attempts[depth].back_off(version, self.attempts[depth].wait),
+            }
         }
         Decision::Run(self.levels.last().map(|level| level.remainder.clone()))
     }
@@ -172,7 +174,9 @@ impl Skipper {
         let (input, mut sample) = (self.input(depth), None);
         let doubt_for = |horizon| {
             let sample = sample.get_or_insert_with(|| sample_of(input));
-            Proof::new(&premises(horizon), sample).doubt.count(sample.rows()) as f64 / sample.rows() as f64
+            let mut rankings = Rankings::new(sample.rows() as f64 / input.rows as f64);
+            Proof::new(&premises(horizon), &mut rankings, sample).doubt.count(sample.rows()) as f64
+                / sample.rows() as f64
         };
         let candidates = cost::candidates(self.tracker.longest_life(self.newest), doubt_for);
         let room = self.room_bytes - self.levels.iter().map(|level| level.remainder.bytes).sum::<usize>();

@@ -5,9 +5,11 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, SchemaRef};
 use baton_columns::{BoundsEvaluator, Evaluator, Kernels};
 use baton_plan::{
-    Aggregation, Columns, Expr, ExprKind, JoinKind, Operator, Pipe, Plan, RuleCall, Scope, Settling, StageId,
+    Aggregation, Columns, Expr, ExprKind, JoinKind, Limit, Operator, Pipe, Plan, RuleCall, Scope, Settling, StageId,
     columns_of,
 };
+
+use crate::order::Direction;
 
 /// All that the skipping of one stage needs of the plan.
 pub(crate) struct SkipSpec {
@@ -38,6 +40,9 @@ pub(super) enum Action {
     Join(Arc<Lookup>),
     /// Gives the keys, and then the arguments of each call.
     Total(BoundsEvaluator, Arc<Aggregation>),
+    /// Gives the keys of a partial top-k, and then the values of its order. With the number of keys, the direction of
+    /// the first value, and the limit.
+    Rank(BoundsEvaluator, usize, Direction, usize),
     PassOn,
     /// Every row that may get here is in doubt.
     Doubt,
@@ -99,7 +104,7 @@ impl Compiler<'_> {
         self.count(pipe);
         let (readers, mut read) = match settling {
             Settling::Passes => self.steps(&pipe.readers, pipe.schema.fields().len()),
-            Settling::Totals | Settling::Never => {
+            Settling::Totals | Settling::Ranks | Settling::Never => {
                 self.count_all(&pipe.readers);
                 Default::default()
             }
@@ -145,6 +150,12 @@ impl Compiler<'_> {
                 });
                 self.tables.extend((!lookup.is_prepared).then(|| lookup.clone()));
                 Action::Join(lookup)
+            }
+            Operator::PartialTopK { keys, order_by, limit: Limit::Rows(limit) } => {
+                let later = order_by[1..].iter().map(|key| &key.value).filter(|value| value.can_fail());
+                let values = Vec::from_iter(keys.iter().chain([&order_by[0].value]).chain(later).cloned());
+                read = columns_of(&values);
+                Action::Rank(BoundsEvaluator::new(&values), keys.len(), Direction::of(&order_by[0]), *limit)
             }
             Operator::UnlessLast => Action::PassOn,
             _ => unreachable!("no other operator settles rows"),

@@ -122,21 +122,27 @@ impl Tracker {
                 let lasted = track.shape.as_ref().map(|_| point.version - track.since);
                 *track = Track { shape, history: History::default(), since: point.version, lasted };
             }
+            if point.version <= self.spec.in_flight {
+                track.history = History::default();
+            }
             if let Some(numbers) = numbers {
                 track.history.push(point.version, numbers, FEW_NUMBERS.max(self.source_rows / ROWS_PER_NUMBER));
             }
         }
     }
 
-    /// Whether the newest version, which is `version`, and those before it show how the state moves.
+    /// Whether the newest version, which is `version`, and those before it show how the state moves. The versions
+    /// up to `in_flight` all have the first state, so among them it is known not to move at all.
     pub fn has_steps(&self, version: u64) -> bool {
-        self.parts.iter().all(|track| !track.is_steady(version) || track.history.has_steps())
+        version <= self.spec.in_flight
+            || self.parts.iter().all(|track| !track.is_steady(version) || track.history.has_steps())
     }
 
     /// For how many versions a box is likely to last, if the numbers stay in it.
     pub fn longest_life(&self, version: u64) -> u64 {
         let steady = self.parts.iter().filter(|track| track.is_steady(version));
-        steady.filter_map(|track| track.life(version)).fold(self.spec.iterations + 1 - version, u64::min)
+        let last = if version <= self.spec.in_flight { self.spec.in_flight } else { self.spec.iterations };
+        steady.filter_map(|track| track.life(version)).fold(last + 1 - version, u64::min)
     }
 
     /// A box around the newest version that is meant to last for `horizon` versions, and is within `outer`.

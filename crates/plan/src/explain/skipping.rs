@@ -30,6 +30,7 @@ impl Plan {
             let operator = self.name_operator(pipe, input);
             match (pipe.settling(), self.describe_need(&pipe.readers, &pipe.schema)) {
                 (Settling::Totals, _) => lines.push(format!("- what it adds to {operator};")),
+                (Settling::Ranks, _) => lines.push(format!("- that it is dropped by {operator};")),
                 (_, Some(need)) => lines.push(format!("- that it is dropped by {operator}, before it reaches {need};")),
                 (_, None) => self.describe_settled(&pipe.readers, &pipe.schema, lines),
             }

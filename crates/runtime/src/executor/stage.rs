@@ -8,7 +8,7 @@ use arrow::{
     datatypes::SchemaRef,
 };
 use baton_columns::Batch;
-use baton_plan::{EvalError, Placement, Role, Source, StageId, Target};
+use baton_plan::{EvalError, Operator, Placement, Role, Source, StageId, Target};
 use baton_protocol::BEFORE_LOOP;
 use datafusion_common::ScalarValue;
 use futures::{
@@ -39,8 +39,9 @@ const MAX_SLOTS: u64 = 8;
 const MORSEL_ROWS: usize = 64 << 10;
 /// Fewer rows are not worth a lane of their own.
 const MIN_LANE_ROWS: usize = 16 << 10;
-/// Many of the rows in doubt go on to aggregates and rankings, whose output grows with the number of lanes.
-const MIN_DOUBT_LANE_ROWS: usize = 128 << 10;
+/// The same where each lane gives rows of its own however few it gets, as a partial top-k does, and as the aggregates
+/// that rows in doubt go on to do.
+const MIN_REDUCING_LANE_ROWS: usize = 128 << 10;
 
 pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> {
     let (executor, version) = (&opened.executor, opened.version);
@@ -157,11 +158,13 @@ async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
             match (placement, in_doubt(0)) {
                 (Placement::Sharded, _) => parts.chunks(1).enumerate().map(one_lane).collect(),
                 (Placement::Scattered, Some(remainder)) => {
-                    let lanes = (remainder.rows() / MIN_DOUBT_LANE_ROWS).clamp(1, threads);
+                    let lanes = (remainder.rows() / MIN_REDUCING_LANE_ROWS).clamp(1, threads);
                     shared_by(lanes, remainder.batches(), |batch| Some(Ok(batch)))
                 }
                 (Placement::Scattered, None) => {
-                    shared_by((rows / MIN_LANE_ROWS).clamp(1, threads), morsels(&parts), load)
+                    let ranks = stage.operators().iter().any(|it| matches!(it.operator, Operator::PartialTopK { .. }));
+                    let lane_rows = if ranks { MIN_REDUCING_LANE_ROWS } else { MIN_LANE_ROWS };
+                    shared_by((rows / lane_rows).clamp(1, threads), morsels(&parts), load)
                 }
                 (Placement::Replicated | Placement::Coordinator, _) => vec![one_lane((0, &parts))],
             }
