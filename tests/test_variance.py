@@ -22,9 +22,11 @@ FRAME_ROWS = 4
 
 def values_of_a_group(rng):
     scale, mean = rng.choice(SCALES), rng.choice([0, 1, 1])
+    limit = rng.choice([3, 1000, 10**7, 10**9])
     kinds = [
         lambda: scale * (mean + rng.uniform(-1, 1)),
         lambda: scale * (mean + rng.randrange(4) * 2**-52),
+        lambda: float(rng.randint(-limit, limit)),
         lambda: rng.choice(SCALES) * rng.uniform(-1, 1),
         lambda: rng.choice([1.5, -0.0, 0.0, 7.0, 0.1, math.inf, -math.inf, math.nan]),
     ]

@@ -172,3 +172,43 @@ fn every_scalar_function_depends_on_the_row_alone() {
         }
     }
 }
+
+/// Some of the values have more digits than their type, and some do not fit in 64 bits.
+#[test]
+fn decimals_agree_on_both_paths() {
+    use DataType::*;
+    let (at, scales) = (iteration(vec![], vec![]), [2, 0, 4, 2]);
+    let types = [Decimal128(7, 2), Decimal128(18, 0), Decimal128(30, 4), Decimal128(7, 2), Int64];
+    for seed in super::seeds(600) {
+        let mut random = Random::new(seed);
+        let rows = random.rows();
+        let batch = Batch::new(types.iter().map(|data_type| random.column(data_type, rows).0).collect(), rows);
+        let column = |position: usize| Expr::column(position, types[position].clone());
+        let (x, y, digits) = (random.below(4), random.below(4), random.pick(&[9, 19, 38]));
+        let arithmetic = |operator, scale| {
+            typed(ExprKind::Binary(operator, column(x).into(), column(y).into()), &Decimal128(digits, scale))
+        };
+        let to = random.pick(&[Decimal128(12, 2), Decimal128(20, 6), Decimal128(38, 22), Float64]);
+        let constant = Expr::literal(random.value(&types[x], 2));
+        for expression in [
+            arithmetic(random.pick(&[Operator::Plus, Operator::Minus]), scales[x].max(scales[y])),
+            arithmetic(Operator::Multiply, scales[x] + scales[y]),
+            typed(ExprKind::Cast(column(random.below(5)).into()), &to),
+            typed(ExprKind::TryCast(column(random.below(5)).into()), &to),
+            binary(column(0), random.pick(&[Operator::Lt, Operator::Eq]), column(3)),
+            case(vec![(binary(column(x), Operator::Gt, constant.clone()), column(x))], constant),
+        ] {
+            check(&expression, &batch, &at, seed);
+        }
+    }
+}
+
+#[test]
+fn a_decimal_hashes_alike_beside_one_that_needs_128_bits() {
+    let hash_of_first = |units: Vec<i128>| {
+        let (rows, array): (_, arrow::array::ArrayRef) =
+            (units.len(), Arc::new(arrow::array::Decimal128Array::from(units)));
+        crate::hash_rows(&[crate::Column::from_arrow(&array)], rows)[0]
+    };
+    assert_eq!(hash_of_first(vec![-7]), hash_of_first(vec![-7, 1 << 90]));
+}

@@ -128,3 +128,27 @@ fn integers_agree_with_a_map_however_the_spread_changes() {
         }
     }
 }
+
+#[test]
+fn keys_from_a_joined_table_get_the_ids_that_their_values_would() {
+    for seed in seeds(100) {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let draw = |random: &mut StdRng, rows: usize, width: usize| {
+            let source = Source { least: 0, span: 40, has_nulls: true };
+            columns(&Vec::from_iter((0..rows).map(|_| (0..width).map(|_| source.value(random)).collect())), width)
+        };
+        let tables = [30, 2000].map(|rows| draw(random, rows, 2));
+        let [mut fast, mut plain] =
+            [Kernels::Fast, Kernels::Plain].map(|it| KeyTable::new(&vec![DataType::Int64; 3], it));
+        for round in 0..9 {
+            let (table, rows) = (&tables[round / 3 % 2], random.random_range(1..400));
+            let positions = (0..rows).map(|_| random.random_range(0..table[0].rows() as u32)).collect();
+            let found = Selection::with_nulls(positions, Some((0..rows).map(|_| random.random_bool(0.9)).collect()));
+            let joined = table.iter().map(|column| column.take(&found)).chain(draw(random, rows, 1));
+            let kept =
+                baton_columns::Batch::new(joined.collect(), rows).filter(&(0..rows).map(|row| row % 7 > 0).collect());
+            let insert = |table: &mut KeyTable| table.insert(kept.columns(), kept.rows()).unwrap();
+            assert_eq!(insert(&mut fast), insert(&mut plain), "seed {seed}");
+        }
+    }
+}

@@ -4,7 +4,7 @@
 //! the outer query may ask about a few. And the subquery of an `EXISTS` is always the side that is indexed, however large.
 //! Both get a semi join with the rows that will ask. The rows that this drops could have matched nothing.
 
-use baton_plan::{Expr, Graph, Join, JoinKind, Node, NodeId, Relation, inline};
+use baton_plan::{Expr, Graph, Join, JoinKind, Node, NodeId, Relation, columns_of, try_inline};
 
 use super::{descent::descend, rebuild, scopes::varying_nodes};
 use crate::analysis::{Estimate, Fallibility, KeyValues, estimate_unscoped};
@@ -165,10 +165,11 @@ impl Finder<'_> {
     /// The input that each of the rows has its keys from.
     fn below(&self, rows: &Keyed) -> Option<(usize, Keyed)> {
         if let Relation::Aggregate(input, aggregation) = &self.graph.nodes[rows.node].relation {
-            let is_exact = |key: &Expr| key.as_column().is_some() && key.groups_exactly();
-            let is_key = |key: &Expr| key.as_column().and_then(|at| aggregation.keys.get(at)).is_some_and(is_exact);
-            let keys = || rows.keys.iter().map(|key| inline(key, &aggregation.keys)).collect();
-            return rows.keys.iter().all(is_key).then(|| (0, Keyed { node: *input, keys: keys() }));
+            let is_key = |column: usize| aggregation.keys.get(column).is_some_and(Expr::groups_exactly);
+            // Without keys it has a row even if its input has none.
+            (!aggregation.keys.is_empty() && columns_of(&rows.keys).into_iter().all(is_key)).then_some(())?;
+            let keys = rows.keys.iter().map(|key| try_inline(key, &aggregation.keys)).collect::<Option<_>>()?;
+            return Some((0, Keyed { node: *input, keys }));
         }
         let descent = descend(self.graph, rows.node, &rows.keys, |_| false)?;
         Some((descent.side, Keyed { node: descent.input, keys: descent.exprs }))

@@ -87,6 +87,7 @@ const OPTIONAL: &[(&str, &str)] = &[
          FROM claims a JOIN claims b ON b.claim_id = a.claim_id - 1 AND b.policy_id = a.policy_id",
     ),
     ("skip-settled-rows", SKIPPING),
+    ("skip-row-groups", "out: SELECT policy_id FROM policies WHERE tenure_days < 30"),
 ];
 
 /// Likewise for the rules that have none. Their snapshots have only the plan with the rule.

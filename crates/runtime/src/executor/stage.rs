@@ -8,6 +8,7 @@ use arrow::{
     datatypes::SchemaRef,
 };
 use baton_columns::Batch;
+use baton_connectors::RangeFilter;
 use baton_plan::{EvalError, Operator, Placement, Role, Source, StageId, Target};
 use baton_protocol::BEFORE_LOOP;
 use datafusion_common::ScalarValue;
@@ -175,7 +176,10 @@ async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
         (Source::Inputs { columns, .. }, _) => {
             let (reader, id, read_columns) = (opened.clone(), slot.stage, columns.clone());
             let read = move |piece| {
-                reader.begun.take(id, &piece).unwrap_or_else(|| read_split(&reader.executor, piece, &read_columns))
+                reader
+                    .begun
+                    .take(id, &piece)
+                    .unwrap_or_else(|| read_split(&reader.executor, piece, &read_columns, None))
             };
             shared_by(pieces.len().clamp(1, threads), Vec::from(pieces).into_iter(), read)
         }
@@ -222,12 +226,12 @@ fn load((spill_buffer, rows): (Arc<SpillBuffer>, Range<usize>)) -> Option<Result
     )
 }
 
-pub(super) fn read_split(executor: &Executor, piece: Piece, columns: &[usize]) -> Feed {
+pub(super) fn read_split(executor: &Executor, piece: Piece, columns: &[usize], ranges: Option<RangeFilter>) -> Feed {
     let Piece::Split(input, split) = piece else { return Box::new(std::iter::empty()) };
     let input = &executor.plan.graph.inputs[input];
     let name = input.name.clone();
     let root = executor.host.runtime.locate(&executor.start.definition.data);
-    match baton_connectors::read(&root, &split, &input.schema, columns) {
+    match baton_connectors::read_where(&root, &split, &input.schema, columns, ranges) {
         Ok(reader) => Box::new(reader.map(move |rows| match rows {
             Ok(rows) => Ok(Batch::from_arrow(&rows)),
             Err(error) => Err(Fault::of_read(&name, &split, error)),

@@ -7,6 +7,7 @@ mod footer;
 mod omission;
 mod rows;
 mod screen;
+mod skip;
 mod types;
 mod values;
 mod variety;

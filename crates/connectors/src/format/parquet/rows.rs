@@ -14,7 +14,7 @@ use parquet::{
         },
     },
     basic::Encoding,
-    file::metadata::ColumnChunkMetaData,
+    file::metadata::{ColumnChunkMetaData, ParquetStatisticsPolicy},
 };
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,7 @@ use super::{
     fetch::Fetch,
     footer::Footer,
     screen::{self, Screen},
+    skip,
     values::convert,
 };
 use crate::{
@@ -84,6 +85,7 @@ impl Rows {
     pub fn new(file: Arc<OpenFile>, piece: &Piece, wanted: Wanted) -> Result<Self> {
         let mut rows = Self::without_spans(file, wanted)?;
         rows.spans = spans(&rows.footer, piece);
+        rows.spans.retain(|span| skip::is_wanted(&rows.footer, span.group, &rows.wanted));
         guarded(&piece.file.path, || rows.fetch_ahead())?;
         Ok(rows)
     }
@@ -94,7 +96,9 @@ impl Rows {
     }
 
     fn without_spans(file: Arc<OpenFile>, wanted: Wanted) -> Result<Self> {
-        let footer = Footer::read(&file)?;
+        // Statistics that cannot be read are no reason to refuse the file.
+        let with_statistics = |_| Footer::read_keeping(&file, ParquetStatisticsPolicy::KeepAll).ok();
+        let footer = wanted.ranges.as_ref().and_then(with_statistics).map_or_else(|| Footer::read(&file), Ok)?;
         let positions =
             columns::positions(&file.path, &columns::names(&wanted.schema), &columns::names(&footer.schema))?;
         for (field, &position) in wanted.schema.fields().iter().zip(&positions) {
