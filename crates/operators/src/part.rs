@@ -7,13 +7,18 @@ use baton_columns::{Batch, Kernels};
 use baton_plan::{Expr, ExprKind};
 use parking_lot::Mutex;
 
-use crate::{Result, join::Index};
+use crate::{
+    Result,
+    join::{Index, PackedRows},
+};
 
 /// The rows of one table on one worker, or of one shard of it. They never change.
 pub struct Part {
     schema: SchemaRef,
     batches: Vec<Batch>,
     indexes: Mutex<Vec<(IndexName, SharedIndex)>>,
+    /// For each column, the rows packed by it, once a join has asked for that.
+    packed: Vec<OnceLock<Option<Arc<PackedRows>>>>,
 }
 
 /// What tells one index of a part from another. The planner makes no join key that depends on the version.
@@ -29,7 +34,8 @@ impl Part {
     /// A part of these rows. Nothing is copied.
     pub fn new(schema: SchemaRef, mut batches: Vec<Batch>) -> Self {
         batches.retain(|batch| batch.rows() > 0);
-        Self { schema, batches, indexes: Mutex::default() }
+        let packed = vec![OnceLock::new(); schema.fields().len()];
+        Self { schema, batches, indexes: Mutex::default(), packed }
     }
 
     /// Its columns.
@@ -72,6 +78,11 @@ impl Part {
         let index = indexes[position].1.clone();
         drop(indexes);
         index.get_or_init(|| build(&self.whole_by(key)).map(Arc::new)).clone()
+    }
+
+    /// The rows by their column `key`, if they can be packed. The first caller does that, and any others wait for it.
+    pub(crate) fn packed(&self, key: usize) -> Option<Arc<PackedRows>> {
+        self.packed[key].get_or_init(|| PackedRows::of(&self.batches, key).map(Arc::new)).clone()
     }
 
     /// All rows in one batch. Files are often sorted by a key, and their batches then only have to be put back in

@@ -111,6 +111,16 @@ impl Ints {
         Self { storage: Storage { width: Width::of::<T>(), buffer: slots.into_inner() }, min, max }
     }
 
+    /// `value` of each item, which must be within `min..=max`, in the narrowest width that holds those.
+    #[inline(always)]
+    pub fn of_each<A: Copy>(items: &[A], min: i64, max: i64, value: impl Fn(A) -> i64) -> Self {
+        with_width!(Width::holding(min, max), |T| Self::bounded(
+            simd::map(items, move |it| T::wrap(value(it))),
+            min,
+            max
+        ))
+    }
+
     /// One value, `len` times.
     pub fn repeat(value: i64, len: usize) -> Self {
         with_width!(Width::holding(value, value), |T| Self::bounded(vec![T::wrap(value); len], value, value))

@@ -8,6 +8,7 @@ mod bloom_filter;
 mod consecutive;
 pub(crate) mod fetch;
 mod index;
+mod packed;
 mod pairs;
 mod ranks;
 
@@ -20,8 +21,11 @@ use arrow::{
 use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels, Selection, simd};
 use baton_plan::{Expr, ExprKind, JoinKind, Pipe, has_floats};
 
-pub(crate) use self::index::{Found, Index};
 use self::pairs::Pairs;
+pub(crate) use self::{
+    index::{Found, Index},
+    packed::PackedRows,
+};
 use crate::{
     Part, Result,
     keys::{Id, MISSING},
@@ -126,6 +130,16 @@ impl Join {
         let build = |rows: &Batch| Index::build(rows, &right_key.evaluate_under_lock(rows, iteration)?, *kernels);
         let index = self.right.index(name, build)?;
         Ok(self.index.insert(index).clone())
+    }
+
+    /// The right's rows as words, if they suit that. In the loop, a later operator often reads few of the matches, and
+    /// gains from their being gathered late.
+    fn packed_rows(&self, iteration: &Iteration) -> Option<Arc<PackedRows>> {
+        let JoinSpec { kind, right_exprs, condition, kernels, .. } = &*self.spec;
+        let is_look_up = matches!(kind, JoinKind::Inner | JoinKind::Left) && condition.is_none();
+        let [key] = &right_exprs[..] else { return None };
+        let key = key.as_column().filter(|_| is_look_up && *kernels == Kernels::Fast && iteration.version() == 0)?;
+        self.right.packed(key)
     }
 }
 
@@ -273,6 +287,13 @@ impl Operation for Join {
     }
 
     fn push(&mut self, left: Batch, next: &mut Downstream) -> Result<()> {
+        if let Some(packed) = self.packed_rows(next.iteration) {
+            let (matched, right) = packed.find(&self.spec.left_key.evaluate(&left, next.iteration)?[0]);
+            return match self.spec.kind {
+                JoinKind::Left => next.emit(beside(&left, &right)),
+                _ => next.emit(self.spec.pairs(&left, &right).filter(&matched)),
+            };
+        }
         let index = self.index(next.iteration)?;
         if self.suits_bands(&left, &index.rows) {
             return self.push_bands(left, &index.rows, next);

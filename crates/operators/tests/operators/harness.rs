@@ -29,12 +29,13 @@ pub struct Chain {
     pub types: Vec<DataType>,
     pub route: Route,
     pub lookups: Vec<Arc<Part>>,
+    pub version: u64,
     pub is_last: bool,
 }
 
 impl Chain {
     pub fn new(operators: Vec<Operator>) -> Self {
-        Self { operators, types: Vec::new(), route: Route::Local, lookups: Vec::new(), is_last: false }
+        Self { operators, types: Vec::new(), route: Route::Local, lookups: Vec::new(), version: 1, is_last: false }
     }
 
     /// One stage, whose edge ends in another.
@@ -96,7 +97,7 @@ impl Chain {
 
     pub fn iteration(&self) -> Arc<Iteration> {
         let iteration = Iteration::new(
-            1,
+            self.version,
             self.is_last,
             Vec::new(),
             RuleCache::new(self.plan().graph.predicates.clone(), self.plan().graph.state_names()).into(),

@@ -1,6 +1,11 @@
-use arrow::datatypes::DataType;
-use baton_columns::BATCH_ROWS;
-use baton_columns::Kernels;
+use std::sync::Arc;
+
+use arrow::{
+    array::{ArrayRef, BooleanArray, Int32Array, Int64Array},
+    datatypes::DataType,
+};
+use baton_columns::{BATCH_ROWS, Batch, Column, Kernels};
+use baton_operators::Part;
 use baton_plan::{Expr, ExprKind, Join, JoinKind, Operator};
 use datafusion_expr::Operator as Binary;
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
@@ -9,7 +14,7 @@ use crate::{
     fetch,
     harness::{Chain, KERNELS},
     model::{self, assert_same_rows},
-    table::{Row, Table, any_types, for_seeds, null},
+    table::{Row, Table, any_types, for_seeds, null, schema},
 };
 
 const KINDS: [JoinKind; 7] = {
@@ -168,5 +173,42 @@ fn a_large_cross_join_comes_in_bounded_batches() {
         let batches = chain(random, &left, &right, join).batches(Kernels::Fast, left.batches(random)).unwrap();
         assert!(batches.iter().all(|batch| batch.rows() <= BATCH_ROWS));
         assert_eq!(batches.iter().map(|batch| batch.rows()).sum::<usize>(), 450_000);
+    });
+}
+
+/// The plain kernels never pack a table, so they are the model here.
+#[test]
+fn a_large_table_of_numbers_before_the_loop() {
+    const ROWS: i64 = 140_000;
+    for_seeds(24, |random| {
+        let first = *[0, -70_000, i64::MIN + 9, i64::MAX - 2 * ROWS - 9].choose(random).unwrap();
+        let (least, span) =
+            *[(0, 1), (-5, 300), (i64::MIN, 1 << 45), (i64::MAX - 9, 9), (0, i64::MAX)].choose(random).unwrap();
+        let (step, repeats) = (random.random_range(1..3), random.random_bool(0.2));
+        let keys = (0..ROWS).rev().map(|at| first + step * if repeats && at == 7 { 8 } else { at });
+        let columns: [ArrayRef; 4] = [
+            Arc::new(Int64Array::from_iter_values(keys)),
+            Arc::new(Int64Array::from_iter_values((0..ROWS).map(|_| least + random.random_range(0..span)))),
+            Arc::new(Int32Array::from_iter(
+                (0..ROWS).map(|at| (at % 5 > 0 || at > 9999).then_some(at as i32 % 99 - 9)),
+            )),
+            Arc::new(BooleanArray::from_iter((0..ROWS).map(|at| (at % 7 > 0).then_some(at % 3 == 0)))),
+        ];
+        let right = Batch::new(columns.iter().map(Column::from_arrow).collect(), ROWS as usize);
+        let types = Vec::from_iter(columns.iter().map(|column| column.data_type().clone()));
+        let batches = (0..14).map(|at| right.slice(at * 10_000, 10_000).compact()).collect();
+        let mut left = Table::of_ints(
+            (-9..20).chain((0..500).map(|_| random.random_range(0..2 * ROWS + 9))).map(|at| [first + at]),
+        );
+        left.rows.extend([null(&DataType::Int64), i64::MIN.into(), i64::MAX.into()].map(|key| vec![key]));
+        let (kind, nulls_match) = (*KINDS[..2].choose(random).unwrap(), random.random());
+        let keys = vec![(left.column(0), left.column(0))];
+        let chain = Chain {
+            lookups: vec![Arc::new(Part::new(schema(&types), batches))],
+            types: [&left.types[..], &types].concat(),
+            version: 0,
+            ..Chain::new(vec![Operator::Join(0, Join { kind, keys, nulls_match, condition: None, is_subquery: false })])
+        };
+        assert!(chain.agreed_rows(random, &left).unwrap().len() > 100);
     });
 }
