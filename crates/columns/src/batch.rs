@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::{
     array::{RecordBatch, RecordBatchOptions},
     buffer::BooleanBuffer,
-    datatypes::SchemaRef,
+    datatypes::{DataType, SchemaRef},
 };
 use baton_expr::EvalError;
 
@@ -37,6 +37,17 @@ impl Batch {
     /// See [`Column::from_arrow`].
     pub fn from_arrow(batch: &RecordBatch) -> Self {
         Self::new(batch.columns().iter().map(Column::from_arrow).collect(), batch.num_rows())
+    }
+
+    /// The same rows, whose columns of integers are taken to be of these types. The values must fit them.
+    pub fn with_types(&self, types: &[DataType]) -> Self {
+        let typed = |(column, data_type): (&Column, &DataType)| match column.data_type() {
+            own if own != data_type && own.is_signed_integer() => {
+                Column::new(data_type.clone(), column.values().clone(), column.nulls().cloned())
+            }
+            _ => column.clone(),
+        };
+        Self { columns: self.columns.iter().zip(types).map(typed).collect(), rows: self.rows }
     }
 
     /// The rows, in exactly the types of `schema`.

@@ -40,7 +40,8 @@ pub struct Reader {
 }
 
 /// Reads the `columns` of `schema`, in that order, from a split. Every file must have exactly the columns of `schema`.
-/// Text may come as `Utf8`, `Utf8View` or a dictionary, and differently in each batch.
+/// Text may come as `Utf8`, `Utf8View` or a dictionary, and an `Int32`, `Int64` or `Date32` as any signed integers that
+/// hold its values. That may differ from batch to batch.
 ///
 /// This does not wait. From a bucket it begins to fetch, so make the next split's reader while this one is at work.
 pub fn read(root: &str, split: &Split, schema: &SchemaRef, columns: &[usize]) -> Result<Reader, InputError> {

@@ -1,4 +1,7 @@
-use ::parquet::basic::Compression;
+use ::parquet::{
+    basic::{Compression, Encoding},
+    file::properties::WriterVersion,
+};
 use arrow::{
     array::{
         Decimal128Array, DictionaryArray, Int32Array, LargeListArray, LargeStringArray, NullArray, StringArray,
@@ -59,6 +62,46 @@ fn every_row_is_read_once_however_a_file_is_cut() {
                 assert_eq!(batches.map(|batch| batch.unwrap().num_rows()).sum::<usize>(), 5000);
             }
         }
+    }
+}
+
+#[test]
+fn integers_come_narrow_and_as_they_were_written() {
+    let data = Data::new();
+    let scrambled = |id: i64| id.wrapping_mul(0x2545_F491_4F6C_DD1D) ^ id << 40;
+    let with_nulls = |id: i64| (id % 3 > 0 || id / 1000 % 3 == 0) && id / 1000 % 4 != 3;
+    let rows = || 0..35_000_i64;
+    let edges = [0, 127, -128, 128, -129, 32_767, -32_768, 32_768, i32::MIN.into(), 1 << 31, i64::MIN, i64::MAX];
+    let columns: Vec<(&str, ArrayRef)> = vec![
+        ("small", longs(rows().map(|id| scrambled(id) >> 57))),
+        ("runs", longs(rows().map(|id| id / 700 - 20))),
+        ("growing", longs(rows().map(|id| scrambled(id) >> (63 - id / 550)))),
+        ("edges", longs(rows().map(|id| edges[id as usize / 3000]))),
+        (
+            "sparse",
+            Arc::new(Int32Array::from_iter(rows().map(|id| with_nulls(id).then_some((scrambled(id) >> 52) as i32)))),
+        ),
+        ("none", Arc::new(Int32Array::new_null(35_000))),
+    ];
+    let wanted = render(&RecordBatch::try_from_iter(columns.clone()).unwrap());
+    for variant in 0..12 {
+        let mut properties = WriterProperties::builder()
+            .set_writer_version([WriterVersion::PARQUET_1_0, WriterVersion::PARQUET_2_0][variant % 2])
+            .set_compression([Compression::SNAPPY, Compression::LZ4_RAW][variant / 2 % 2])
+            .set_dictionary_enabled(variant < 8)
+            .set_dictionary_page_size_limit(if variant < 4 { 1 << 20 } else { 3000 })
+            .set_data_page_row_count_limit(1000 + 999 * variant)
+            .set_write_batch_size(333);
+        if variant != 7 {
+            properties = properties.set_encoding(Encoding::PLAIN);
+        }
+        data.write("t.parquet", encode(&columns, Some(properties.build())));
+        for target_bytes in [70_000, 1 << 30] {
+            assert!(data.rows("t.parquet", target_bytes).unwrap() == wanted, "variant {variant}");
+        }
+        let snapshot = data.pin("t.parquet").unwrap();
+        let reader = read(data.root(), &split(&snapshot.files, 1 << 30)[0], &snapshot.schema(), &[0, 1, 2, 3, 4]);
+        assert!(reader.unwrap().all(|batch| batch.unwrap().column(0).data_type() == &DataType::Int8), "{variant}");
     }
 }
 

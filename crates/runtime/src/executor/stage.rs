@@ -230,10 +230,11 @@ pub(super) fn read_split(executor: &Executor, piece: Piece, columns: &[usize], r
     let Piece::Split(input, split) = piece else { return Box::new(std::iter::empty()) };
     let input = &executor.plan.graph.inputs[input];
     let name = input.name.clone();
+    let types = Vec::from_iter(columns.iter().map(|&column| input.schema.field(column).data_type().clone()));
     let root = executor.host.runtime.locate(&executor.start.definition.data);
     match baton_connectors::read_where(&root, &split, &input.schema, columns, ranges) {
         Ok(reader) => Box::new(reader.map(move |rows| match rows {
-            Ok(rows) => Ok(Batch::from_arrow(&rows)),
+            Ok(rows) => Ok(Batch::from_arrow(&rows).with_types(&types)),
             Err(error) => Err(Fault::of_read(&name, &split, error)),
         })),
         Err(error) => Box::new(std::iter::once(Err(Fault::of_read(&name, &split, error)))),

@@ -47,7 +47,12 @@ impl Chunks {
     pub fn screened<T>(&self, decode: impl FnOnce() -> T) -> Option<T> {
         let Some(screen) = &self.0.screen else { return Some(decode()) };
         screen.lock().begin_batch();
-        Some(decode()).filter(|_| self.0.failure.get().is_some() || !screen.lock().has_refused)
+        Some(decode()).filter(|_| self.has_failed() || !screen.lock().has_refused)
+    }
+
+    /// Whether a read has failed.
+    pub fn has_failed(&self) -> bool {
+        self.0.failure.get().is_some()
     }
 
     /// The error behind one that the library reported.

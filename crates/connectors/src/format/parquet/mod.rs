@@ -4,6 +4,8 @@ mod bounds;
 mod chunks;
 mod fetch;
 mod footer;
+mod group;
+mod integers;
 mod omission;
 mod rows;
 mod screen;

@@ -1,28 +1,13 @@
 //! Decodes a piece of a Parquet file.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc};
+use std::{collections::VecDeque, sync::Arc};
 
-use arrow::{
-    array::RecordBatch,
-    datatypes::{DataType, FieldRef, Schema},
-};
-use parquet::{
-    arrow::{
-        ProjectionMask,
-        arrow_reader::{
-            ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
-        },
-    },
-    basic::Encoding,
-    file::metadata::{ColumnChunkMetaData, ParquetStatisticsPolicy},
-};
-use serde::{Deserialize, Serialize};
+use arrow::array::RecordBatch;
+use parquet::file::metadata::ParquetStatisticsPolicy;
 
 use super::{
-    chunks::Chunks,
-    fetch::Fetch,
     footer::Footer,
-    screen::{self, Screen},
+    group::{Decoded, Group, Reading, Span},
     skip,
     values::convert,
 };
@@ -57,27 +42,8 @@ pub(super) struct Rows {
     current: Option<Current>,
 }
 
-/// Some rows of a row group.
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Span {
-    group: usize,
-    rows: Range<u64>,
-}
-
-/// How a span will be decoded in this process.
-struct Reading {
-    fields: Vec<FieldRef>,
-    screen: Option<Screen>,
-    fetch: Fetch,
-}
-
 enum Current {
-    /// The span is what is left to decode.
-    Here {
-        batches: ParquetRecordBatchReader,
-        chunks: Chunks,
-        span: Span,
-    },
+    Here(Box<Group>),
     Sandboxed(Sandboxed),
 }
 
@@ -114,28 +80,27 @@ impl Rows {
     fn advance(&mut self) -> Result<Option<RecordBatch>> {
         loop {
             match &mut self.current {
-                Some(Current::Here { batches, chunks, span }) if !span.rows.is_empty() => {
-                    let Some(batch) = chunks.screened(|| batches.next()) else {
-                        let rest = span.clone();
-                        self.current = Some(self.in_sandbox(rest));
-                        continue;
+                Some(Current::Here(group)) if !group.span.rows.is_empty() => {
+                    let rest = group.span.clone();
+                    let (rows, decoded) = match group.decode()? {
+                        Decoded::Rows(rows, decoded) => (rows, decoded),
+                        Decoded::Unusual => {
+                            let reading = Reading::begin(&self.file, &self.footer, rest.group, &self.decoded, false)?;
+                            self.current = Some(self.open(rest, reading)?);
+                            continue;
+                        }
+                        Decoded::Refused => {
+                            self.current = Some(self.open(rest, None)?);
+                            continue;
+                        }
                     };
-                    let batch = batch.transpose().map_err(|error| chunks.explain(error))?;
-                    let rows_left = span.rows.end - span.rows.start;
-                    let batch = batch.filter(|batch| (1..=rows_left).contains(&(batch.num_rows() as u64)));
-                    let batch =
-                        batch.ok_or_else(|| chunks.explain("a row group has other rows than the footer says"))?;
-                    span.rows.start += batch.num_rows() as u64;
-                    let arrays = self.order.iter().zip(self.wanted.columns.iter()).map(|(&place, &column)| {
-                        convert(batch.column(place), self.wanted.schema.field(column).data_type())
+                    let Wanted { schema, columns, .. } = &self.wanted;
+                    let arrays = self.order.iter().zip(columns.iter()).map(|(&place, &column)| match &decoded[place] {
+                        (array, true) => Ok(array.clone()),
+                        (array, false) => convert(array, schema.field(column).data_type()),
                     });
-                    let arrays = arrays.collect::<Result<_, _>>().map_err(|error| chunks.explain(error))?;
-                    return Ok(Some(columns::batch(
-                        &self.wanted.schema,
-                        &self.wanted.columns,
-                        arrays,
-                        batch.num_rows(),
-                    )));
+                    let arrays = arrays.collect::<Result<_, _>>().map_err(|error| group.explain(error))?;
+                    return Ok(Some(columns::batch(schema, columns, arrays, rows)));
                 }
                 Some(Current::Sandboxed(rows)) => {
                     if let Some(batch) = rows.next_batch()? {
@@ -148,10 +113,7 @@ impl Rows {
             self.fetch_ahead()?;
             let Some((span, reading)) = self.next.pop_front() else { return Ok(None) };
             self.fetch_ahead()?;
-            self.current = Some(match reading {
-                Some(reading) => self.open(span, reading)?,
-                None => self.in_sandbox(span),
-            });
+            self.current = Some(self.open(span, reading)?);
         }
     }
 
@@ -165,59 +127,17 @@ impl Rows {
         while self.next.iter().map(bytes).sum::<u64>() < AHEAD_BYTES
             && let Some(span) = self.spans.pop_front()
         {
-            let reading = self.begin(span.group)?;
+            let reading = Reading::begin(&self.file, &self.footer, span.group, &self.decoded, true)?;
             self.next.push_back((span, reading));
         }
         Ok(())
     }
 
-    fn in_sandbox(&self, span: Span) -> Current {
-        Current::Sandboxed(Sandboxed::new(self.file.clone(), self.wanted.clone(), &span))
-    }
-
-    /// Gives `None` for a row group that needs a sandbox.
-    fn begin(&self, group: usize) -> Result<Option<Reading>> {
-        let metadata = &self.footer.metadata;
-        let leaves = metadata.file_metadata().schema_descr();
-        let mut fields: Vec<FieldRef> = self.footer.decoded.fields().to_vec();
-        let (mut ranges, mut dictionaries) = (Vec::new(), Vec::new());
-        let mut is_plain = self.decoded.len() <= screen::MOST_COLUMNS;
-        for (leaf, chunk) in metadata.row_group(group).columns().iter().enumerate() {
-            let position = leaves.get_column_root_idx(leaf);
-            if self.decoded.binary_search(&position).is_err() {
-                continue;
-            }
-            let (start, length) = chunk.byte_range();
-            ranges.push(start..start.saturating_add(length));
-            is_plain &= screen::is_plain(chunk, fields[position].data_type());
-            if fields[position].data_type() == &DataType::Utf8 {
-                let data_type = text_type(chunk);
-                dictionaries.extend(ranges.last().filter(|_| data_type != DataType::Utf8View).cloned());
-                fields[position] = Arc::new(fields[position].as_ref().clone().with_data_type(data_type));
-            }
-        }
-        let screen = baton_sandbox::is_available().then(|| Screen::new(ranges.len(), dictionaries));
-        if screen.is_some() && !is_plain {
-            return Ok(None);
-        }
-        Ok(Some(Reading { fields, screen, fetch: Fetch::start(&self.file, ranges)? }))
-    }
-
-    fn open(&self, span: Span, Reading { fields, screen, fetch }: Reading) -> Result<Current> {
-        let (Span { group, rows }, metadata) = (span.clone(), &self.footer.metadata);
-        let leaves = metadata.file_metadata().schema_descr();
-        let chunks = Chunks::new(self.file.clone(), fetch, screen)?;
-        let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields)));
-        let typed = ArrowReaderMetadata::try_new(metadata.clone(), options).map_err(|error| chunks.explain(error))?;
-        let mut builder = ParquetRecordBatchReaderBuilder::new_with_metadata(chunks.clone(), typed)
-            .with_projection(ProjectionMask::roots(leaves, self.decoded.iter().copied()))
-            .with_row_groups(vec![group])
-            .with_batch_size(self.wanted.batch_rows);
-        let rows_left = rows.end - rows.start;
-        if rows_left < metadata.row_group(group).num_rows() as u64 {
-            builder = builder.with_offset(rows.start as usize).with_limit(rows_left as usize);
-        }
-        Ok(Current::Here { batches: builder.build().map_err(|error| chunks.explain(error))?, chunks, span })
+    fn open(&self, span: Span, reading: Option<Reading>) -> Result<Current> {
+        Ok(match reading {
+            Some(it) => Current::Here(it.open(&self.file, &self.footer, span, self.wanted.batch_rows)?.into()),
+            None => Current::Sandboxed(Sandboxed::new(self.file.clone(), self.wanted.clone(), &span)),
+        })
     }
 }
 
@@ -246,19 +166,4 @@ fn spans(footer: &Footer, piece: &Piece) -> VecDeque<Span> {
         first += rows;
     }
     spans
-}
-
-/// Text with few values stays a dictionary. Other text is viewed where it lies in its page. Neither is copied.
-fn text_type(chunk: &ColumnChunkMetaData) -> DataType {
-    let is_dictionary = |encoding| matches!(encoding, Encoding::RLE_DICTIONARY | Encoding::PLAIN_DICTIONARY);
-    let is_all_dictionary = match chunk.page_encoding_stats_mask() {
-        Some(pages) => pages.encodings().all(is_dictionary),
-        None => chunk.encodings().any(is_dictionary),
-    };
-    // A key takes up to two bytes, so with more than twice that for each row, values seldom repeat.
-    if is_all_dictionary && chunk.uncompressed_size() / 4 < chunk.num_values() {
-        DataType::Dictionary(Box::new(DataType::Int32), Box::new(DataType::Utf8))
-    } else {
-        DataType::Utf8View
-    }
 }

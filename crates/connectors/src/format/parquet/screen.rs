@@ -21,7 +21,7 @@ pub(super) const MOST_COLUMNS: usize = 512;
 /// A batch of text keeps all its pages.
 const MOST_BATCH_BYTES: u64 = 128 << 20;
 /// Each column keeps its current page. This limits their number times the largest page.
-const MOST_OPEN_BYTES: u64 = 1 << 30;
+pub(super) const MOST_OPEN_BYTES: u64 = 1 << 30;
 /// A dictionary's entry takes at most so much beside its bytes in the page.
 const ENTRY_BYTES: u64 = 32;
 /// Even an empty page takes time, and nothing can interrupt a batch. So every page counts for at least this.

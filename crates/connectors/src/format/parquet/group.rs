@@ -1,0 +1,172 @@
+//! Decodes some rows of one row group in this process: integers by our own decoder, and all else by the library.
+
+use std::{ops::Range, sync::Arc};
+
+use arrow::{
+    array::ArrayRef,
+    datatypes::{DataType, FieldRef, Schema},
+};
+use parquet::{
+    arrow::{
+        ProjectionMask,
+        arrow_reader::{
+            ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
+        },
+    },
+    basic::Encoding,
+    file::metadata::ColumnChunkMetaData,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    chunks::Chunks,
+    fetch::Fetch,
+    footer::Footer,
+    integers::Integers,
+    screen::{self, Screen},
+};
+use crate::{InputError, error::Result, store::OpenFile};
+
+/// Some rows of a row group.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Span {
+    pub group: usize,
+    pub rows: Range<u64>,
+}
+
+/// How a row group will be decoded. Its bytes have been requested.
+pub(super) struct Reading {
+    fields: Vec<FieldRef>,
+    /// For each decoded column, its position in the file, and its leaf if it is for [`Integers`].
+    columns: Vec<(usize, Option<usize>)>,
+    screen: Option<Screen>,
+    pub fetch: Fetch,
+}
+
+/// A span that is being decoded.
+pub(super) struct Group {
+    /// What is left of it.
+    pub span: Span,
+    ends_group: bool,
+    chunks: Chunks,
+    library: ParquetRecordBatchReader,
+    /// For each decoded column. The library has those that are `None`.
+    integers: Vec<Option<Integers>>,
+}
+
+pub(super) enum Decoded {
+    /// So many rows, in an array for each decoded column, with whether that is final. The others may need converting.
+    Rows(usize, Vec<(ArrayRef, bool)>),
+    /// The rest must be decoded by the library alone.
+    Unusual,
+    /// The rest must be decoded in a sandbox.
+    Refused,
+}
+
+impl Reading {
+    /// Of the columns at these ascending `positions`. Gives `None` for a row group that needs a sandbox.
+    pub fn begin(
+        file: &OpenFile,
+        footer: &Footer,
+        group: usize,
+        positions: &[usize],
+        may_narrow: bool,
+    ) -> Result<Option<Self>> {
+        let leaves = footer.metadata.file_metadata().schema_descr();
+        let mut fields: Vec<FieldRef> = footer.decoded.fields().to_vec();
+        let mut columns = Vec::from_iter(positions.iter().map(|&position| (position, None)));
+        let (mut ranges, mut dictionaries) = (Vec::new(), Vec::new());
+        let mut is_plain = positions.len() <= screen::MOST_COLUMNS;
+        for (leaf, chunk) in footer.metadata.row_group(group).columns().iter().enumerate() {
+            let position = leaves.get_column_root_idx(leaf);
+            let Ok(place) = positions.binary_search(&position) else { continue };
+            let ((start, length), decoded) = (chunk.byte_range(), footer.decoded.field(position).data_type());
+            ranges.push(start..start.saturating_add(length));
+            is_plain &= screen::is_plain(chunk, decoded);
+            if decoded == &DataType::Utf8 {
+                let data_type = text_type(chunk);
+                dictionaries.extend(ranges.last().filter(|_| data_type != DataType::Utf8View).cloned());
+                fields[position] = Arc::new(fields[position].as_ref().clone().with_data_type(data_type));
+            } else if may_narrow && decoded == footer.schema.field(position).data_type() {
+                columns[place].1 = Integers::suits(chunk, decoded).then_some(leaf);
+            }
+        }
+        let screen = baton_sandbox::is_available().then(|| Screen::new(ranges.len(), dictionaries));
+        if screen.is_some() && !is_plain {
+            return Ok(None);
+        }
+        Ok(Some(Self { fields, columns, screen, fetch: Fetch::start(file, ranges)? }))
+    }
+
+    /// Waits for the first bytes.
+    pub fn open(self, file: &Arc<OpenFile>, footer: &Footer, span: Span, batch_rows: usize) -> Result<Group> {
+        let (metadata, chunks) = (&footer.metadata, Chunks::new(file.clone(), self.fetch, self.screen)?);
+        let group = metadata.row_group(span.group);
+        let most_page_bytes = screen::MOST_OPEN_BYTES as usize / self.columns.len().max(1);
+        let open = |leaf| Integers::new(&chunks, group.column(leaf), span.rows.start as usize, most_page_bytes);
+        let integers = Vec::from_iter(self.columns.iter().map(|(_, leaf)| leaf.and_then(open)));
+        let others = self.columns.iter().zip(&integers).filter(|(_, own)| own.is_none()).map(|(column, _)| column.0);
+
+        let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(self.fields)));
+        let typed = ArrowReaderMetadata::try_new(metadata.clone(), options).map_err(|error| chunks.explain(error))?;
+        let mut builder = ParquetRecordBatchReaderBuilder::new_with_metadata(chunks.clone(), typed)
+            .with_projection(ProjectionMask::roots(metadata.file_metadata().schema_descr(), others))
+            .with_row_groups(vec![span.group])
+            .with_batch_size(batch_rows);
+        let (rows, ends_group) = (span.rows.end - span.rows.start, span.rows.end == group.num_rows() as u64);
+        if rows < group.num_rows() as u64 {
+            builder = builder.with_offset(span.rows.start as usize).with_limit(rows as usize);
+        }
+        let library = builder.build().map_err(|error| chunks.explain(error))?;
+        Ok(Group { span, ends_group, chunks, library, integers })
+    }
+}
+
+impl Group {
+    /// The span must have rows left.
+    pub fn decode(&mut self) -> Result<Decoded> {
+        let chunks = self.chunks.clone();
+        let decoded = chunks.screened(|| self.next_rows()).unwrap_or(Ok(Decoded::Refused))?;
+        match decoded {
+            Decoded::Rows(rows, _) => self.span.rows.start += rows as u64,
+            _ if chunks.has_failed() => return Err(self.explain("a read has failed")),
+            Decoded::Unusual | Decoded::Refused => {}
+        }
+        Ok(decoded)
+    }
+
+    fn next_rows(&mut self) -> Result<Decoded> {
+        let batch = self.library.next().transpose().map_err(|error| self.explain(error))?;
+        let rows_left = self.span.rows.end - self.span.rows.start;
+        let batch = batch.filter(|batch| (1..=rows_left).contains(&(batch.num_rows() as u64)));
+        let batch = batch.ok_or_else(|| self.explain("a row group has other rows than the footer says"))?;
+        let (rows, mut others) = (batch.num_rows(), batch.columns().iter());
+        let is_last = self.ends_group && rows as u64 == rows_left;
+        let column = |own: &mut Option<Integers>| match own {
+            Some(own) => own.read(rows).filter(|_| !is_last || own.is_between_pages()).map(|array| (array, true)),
+            None => Some((others.next().expect("the library has the other columns").clone(), false)),
+        };
+        let columns: Option<_> = self.integers.iter_mut().map(column).collect();
+        Ok(columns.map_or(Decoded::Unusual, |columns| Decoded::Rows(rows, columns)))
+    }
+
+    /// See [`Chunks::explain`].
+    pub fn explain(&self, error: impl std::fmt::Display) -> InputError {
+        self.chunks.explain(error)
+    }
+}
+
+/// Text with few values stays a dictionary. Other text is viewed where it lies in its page. Neither is copied.
+fn text_type(chunk: &ColumnChunkMetaData) -> DataType {
+    let is_dictionary = |encoding| matches!(encoding, Encoding::RLE_DICTIONARY | Encoding::PLAIN_DICTIONARY);
+    let is_all_dictionary = match chunk.page_encoding_stats_mask() {
+        Some(pages) => pages.encodings().all(is_dictionary),
+        None => chunk.encodings().any(is_dictionary),
+    };
+    // A key takes up to two bytes, so with more than twice that for each row, values seldom repeat.
+    if is_all_dictionary && chunk.uncompressed_size() / 4 < chunk.num_values() {
+        DataType::Dictionary(Box::new(DataType::Int32), Box::new(DataType::Utf8))
+    } else {
+        DataType::Utf8View
+    }
+}

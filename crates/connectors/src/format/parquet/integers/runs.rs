@@ -1,0 +1,105 @@
+//! Parquet's hybrid of run-length encoding and bit packing, in which it keeps dictionary indices and marks NULLs.
+
+use std::ops::Range;
+
+/// A page's buffer has so many bytes after its contents, so that a word can be loaded at any byte of those.
+pub(super) const PADDING: usize = 40;
+/// Bit-packed values come in groups of eight. So many groups are unpacked at a time.
+const GROUPS: usize = 64;
+
+/// Reads the values in one part of a page.
+pub(super) struct Runs {
+    /// What has not been read yet.
+    bytes: Range<usize>,
+    width: usize,
+    /// The value of a repeated run, and how often it is still to be given.
+    repeated: (u32, usize),
+    /// The values of a bit-packed run that have not been unpacked yet.
+    packed: usize,
+    unpacked: Box<[[u32; 8]; GROUPS]>,
+    unread: Range<usize>,
+}
+
+pub(super) enum Run<'a> {
+    Repeated(u32, usize),
+    Values(&'a [u32]),
+}
+
+impl Run<'_> {
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Repeated(_, count) => *count,
+            Self::Values(values) => values.len(),
+        }
+    }
+}
+
+impl Runs {
+    /// Values of `width` bits. Gives `None` if there can be no such.
+    pub fn new(bytes: Range<usize>, width: usize) -> Option<Self> {
+        let unpacked = Box::new([[0; 8]; GROUPS]);
+        (width <= 32).then_some(Self { bytes, width, repeated: (0, 0), packed: 0, unpacked, unread: 0..0 })
+    }
+
+    /// The next values: at least one, and at most `most`. Gives `None` if there are no more.
+    pub fn next(&mut self, page: &[u8], most: usize) -> Option<Run<'_>> {
+        while self.unread.is_empty() && self.repeated.1 == 0 {
+            if self.packed > 0 { self.unpack(page) } else { self.begin_run(page) }?;
+        }
+        if self.unread.is_empty() {
+            let count = most.min(self.repeated.1);
+            self.repeated.1 -= count;
+            return Some(Run::Repeated(self.repeated.0, count));
+        }
+        let given = self.unread.start..self.unread.end.min(self.unread.start + most);
+        self.unread.start = given.end;
+        Some(Run::Values(&self.unpacked.as_flattened()[given]))
+    }
+
+    fn begin_run(&mut self, page: &[u8]) -> Option<()> {
+        let mut header = 0_usize;
+        for shift in (0..).step_by(7) {
+            let byte = page[self.bytes.next().filter(|_| shift < 35)?];
+            header |= usize::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                break;
+            }
+        }
+        if header & 1 == 1 {
+            self.packed = 8 * (header >> 1);
+        } else {
+            let value = |value, byte| Some(value | u32::from(page[self.bytes.next()?]) << (8 * byte));
+            self.repeated = ((0..self.width.div_ceil(8)).try_fold(0, value)?, header >> 1);
+        }
+        (header > 1).then_some(())
+    }
+
+    /// Some writers cut the last group short.
+    fn unpack(&mut self, page: &[u8]) -> Option<()> {
+        let present = (8 * self.bytes.len()).checked_div(self.width).unwrap_or(usize::MAX);
+        let count = self.packed.min(8 * GROUPS).min(present);
+        let (from, groups) = (&page[self.bytes.start..], &mut self.unpacked[..count.div_ceil(8)]);
+        macro_rules! by_width {
+            ($($width:literal)*) => {
+                match self.width {
+                    $($width => unpack::<$width>(from, groups),)*
+                    _ => unreachable!("the width has been checked"),
+                }
+            };
+        }
+        by_width!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31 32);
+        self.bytes.start = self.bytes.end.min(self.bytes.start + groups.len() * self.width);
+        (self.packed, self.unread) = (self.packed - count, 0..count);
+        (count > 0).then_some(())
+    }
+}
+
+fn unpack<const WIDTH: usize>(from: &[u8], groups: &mut [[u32; 8]]) {
+    for (number, group) in groups.iter_mut().enumerate() {
+        let bytes = &from[number * WIDTH..][..WIDTH + 8];
+        for (position, value) in group.iter_mut().enumerate() {
+            let word = u64::from_le_bytes(*bytes[position * WIDTH / 8..].first_chunk().expect("there is padding"));
+            *value = (word >> (position * WIDTH % 8) & ((1 << WIDTH) - 1)) as u32;
+        }
+    }
+}
