@@ -10,10 +10,15 @@ pub fn is_folder(root: &str) -> Result<bool, InputError> {
     Ok(source::open(root)?.store().is_some_and(|store| !store.is_remote()))
 }
 
+/// Whether a data root is in an object store, where every read waits for a network.
+pub fn is_bucket(root: &str) -> bool {
+    root.contains("://")
+}
+
 /// How long to wait before looking again for a stream's batch. In a bucket each look is paid for, and holds up a
 /// thread.
 pub fn poll_gap(root: &str) -> Duration {
-    Duration::from_millis(if root.contains("://") { 250 } else { 20 })
+    Duration::from_millis(if is_bucket(root) { 250 } else { 20 })
 }
 
 /// Whether a look at the data root meets no transient error. See [`InputError::is_transient`].

@@ -106,7 +106,7 @@ pub(crate) fn announce_batches(executor: &Arc<Executor>, submission: &Submission
     let scopes = Vec::from_iter(streams.iter().map(|&input| submission.inputs[input].scope.clone()));
     // A request to a bucket would hold a thread that an open version may want. In a grid the coordinator has few links.
     let is_worthwhile =
-        graph.in_flight <= MOST_IN_FLIGHT_TO_READ_AHEAD && !root.contains("://") && !executor.has_grid();
+        graph.in_flight <= MOST_IN_FLIGHT_TO_READ_AHEAD && !baton_connectors::is_bucket(&root) && !executor.has_grid();
     if !is_worthwhile || version > graph.iterations || streams.is_empty() {
         return;
     }

@@ -58,8 +58,9 @@ pub(super) struct Slot {
     pub lookups: Vec<Parts>,
     /// One for each of the stage's fetches.
     pub directories: Vec<Arc<Directory>>,
-    /// A stage with fetches has more lanes than threads. Each keeps one of these permits until it has to wait for
-    /// answers. If they took turns step by step instead, they would all come to wait at the same moment.
+    /// A stage with fetches, or one that reads from a bucket, has more lanes than threads. Each keeps one of these permits
+    /// until it has to wait for answers or for a new split.
+    /// If they took turns step by step instead, they would all come to wait at the same moment.
     pub threads: Arc<Semaphore>,
     /// Rows for other edges are not wanted.
     pub edges: Vec<EdgeId>,
@@ -103,7 +104,9 @@ pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut intake: Intake) -> Re
     }
     let mut running = Running { slot: slot.clone(), part, lane: None, feed, is_last_feed, answered: None };
     // A lane that waits for an inlet's rows must not keep others from taking theirs.
-    let takes_turns = !slot.directories.is_empty() && !matches!(intake, Intake::Inlet(_) | Intake::Waves(..));
+    let awaits_bucket = super::stage::awaits_bucket(executor, slot.stage);
+    let takes_turns =
+        (awaits_bucket || !slot.directories.is_empty()) && !matches!(intake, Intake::Inlet(_) | Intake::Waves(..));
     let (mut turn, mut own_parts) = (None, slot.own_parts(part));
     loop {
         if takes_turns && turn.is_none() {
@@ -124,6 +127,7 @@ pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut intake: Intake) -> Re
         running = match step {
             Step::Paused(running) => running,
             Step::Hungry(running) => {
+                turn.take_if(|_| awaits_bucket);
                 let (feed, is_last_feed) = intake.next(slot).await?;
                 Running { feed, is_last_feed, ..running }
             }

@@ -99,6 +99,7 @@ pub(super) async fn open(slot: &Slot, piece: Piece) -> Feed {
     }
     let scan = Scan { executor: executor.clone(), stage, input, columns, source: None, has_skipped: Arc::default() };
     let filter = resolved_filter(slot);
+    let has_files = scan.columns.iter().any(|column| matches!(column.origin, Origin::Disk(_)));
     let rows = move || {
         let mut scan = Some(scan.begin(split, filter));
         std::iter::from_fn(move || match scan.as_mut()?.next_batch() {
@@ -107,8 +108,8 @@ pub(super) async fn open(slot: &Slot, piece: Piece) -> Feed {
             Err(fault) => scan.take().map(|_| Err(fault)),
         })
     };
-    // The files are decoded on the lane's compute thread.
-    Box::new(std::iter::once_with(rows).flatten())
+    // Files are decoded on the lane's compute thread. Without any, a bucket is asked now, ahead of the lane's turn.
+    if has_files { Box::new(std::iter::once_with(rows).flatten()) } else { Box::new(rows()) }
 }
 
 /// The stage's filter, if it has one, with the ranges of the keys in the tables that the stage joins.

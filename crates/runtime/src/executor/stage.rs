@@ -9,7 +9,7 @@ use arrow::{
 };
 use baton_columns::Batch;
 use baton_connectors::RangeFilter;
-use baton_plan::{EvalError, Operator, Placement, Role, Source, StageId, Target};
+use baton_plan::{EvalError, Operator, Placement, Role, Scope, Source, StageId, Target};
 use baton_protocol::BEFORE_LOOP;
 use datafusion_common::ScalarValue;
 use futures::{
@@ -117,9 +117,17 @@ async fn bind_rules(opened: &Arc<Opened>, id: StageId) {
     host.compute(start.turn(0), bind).await;
 }
 
-fn lanes_at_once(Executor { host, memory, plan, start, .. }: &Executor, id: StageId) -> usize {
+/// Whether the stage has a spare lane for each thread, whose split is on its way from a bucket while another is decoded.
+pub(super) fn awaits_bucket(Executor { plan, start, .. }: &Executor, id: StageId) -> bool {
+    let is_reader = matches!(plan.stages[id].source, Source::Inputs { .. }) && plan.stages[id].scope == Scope::Once;
+    is_reader && !start.is_tight && baton_connectors::is_bucket(&start.definition.data)
+}
+
+fn lanes_at_once(executor: &Executor, id: StageId) -> usize {
+    let Executor { host, memory, plan, start, .. } = executor;
     let is_reader = matches!(plan.stages[id].source, Source::Inputs { .. });
     let per_thread = if start.is_tight || plan.stages[id].fetches().is_empty() { 1 } else { fetch::LANES_PER_THREAD };
+    let per_thread = per_thread + usize::from(awaits_bucket(executor, id));
     (host.runtime.threads() * per_thread).min(if is_reader { memory.readers() } else { usize::MAX })
 }
 
