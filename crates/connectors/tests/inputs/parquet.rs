@@ -66,11 +66,12 @@ fn every_row_is_read_once_however_a_file_is_cut() {
 }
 
 #[test]
-fn integers_come_narrow_and_as_they_were_written() {
+fn integers_and_texts_come_as_they_were_written_and_the_integers_narrow() {
     let data = Data::new();
     let scrambled = |id: i64| id.wrapping_mul(0x2545_F491_4F6C_DD1D) ^ id << 40;
     let with_nulls = |id: i64| (id % 3 > 0 || id / 1000 % 3 == 0) && id / 1000 % 4 != 3;
     let rows = || 0..35_000_i64;
+    let text = |id: i64| format!("{}{}", "x".repeat(id as usize % 41), ["", "é", &id.to_string()][id as usize % 7 % 3]);
     let edges = [0, 127, -128, 128, -129, 32_767, -32_768, 32_768, i32::MIN.into(), 1 << 31, i64::MIN, i64::MAX];
     let columns: Vec<(&str, ArrayRef)> = vec![
         ("small", longs(rows().map(|id| scrambled(id) >> 57))),
@@ -81,6 +82,7 @@ fn integers_come_narrow_and_as_they_were_written() {
             "sparse",
             Arc::new(Int32Array::from_iter(rows().map(|id| with_nulls(id).then_some((scrambled(id) >> 52) as i32)))),
         ),
+        ("text", Arc::new(StringArray::from_iter(rows().map(|id| with_nulls(id).then(|| text(id)))))),
         ("none", Arc::new(Int32Array::new_null(35_000))),
     ];
     let wanted = render(&RecordBatch::try_from_iter(columns.clone()).unwrap());
@@ -100,8 +102,22 @@ fn integers_come_narrow_and_as_they_were_written() {
             assert!(data.rows("t.parquet", target_bytes).unwrap() == wanted, "variant {variant}");
         }
         let snapshot = data.pin("t.parquet").unwrap();
-        let reader = read(data.root(), &split(&snapshot.files, 1 << 30)[0], &snapshot.schema(), &[0, 1, 2, 3, 4]);
+        let reader = read(data.root(), &split(&snapshot.files, 1 << 30)[0], &snapshot.schema(), &[0, 1, 2, 3, 4, 5]);
         assert!(reader.unwrap().all(|batch| batch.unwrap().column(0).data_type() == &DataType::Int8), "{variant}");
+    }
+}
+
+#[test]
+fn a_byte_that_is_not_utf8_is_an_error_wherever_it_is_in_a_text() {
+    let (data, text) = (Data::new(), "0123456789abcdefghijklmnopqrstuvwxyzABCDE");
+    let plain = || WriterProperties::builder().set_dictionary_enabled(false).build();
+    for text in [&text[..9], &text[..16], text] {
+        let whole = encode(&[("text", Arc::new(StringArray::from(vec![text])))], Some(plain()));
+        let start = whole.windows(text.len()).position(|window| window == text.as_bytes()).unwrap();
+        for position in start..start + text.len() {
+            data.write("t.parquet", [&whole[..position], &[0xC3], &whole[position + 1..]].concat());
+            assert_fails(data.rows("t.parquet", 1 << 20), &["damaged"]);
+        }
     }
 }
 

@@ -33,6 +33,7 @@ struct Shared {
     failure: OnceLock<InputError>,
     /// `None` where any page may be decoded.
     screen: Option<Mutex<Screen>>,
+    latest_page_bytes: Mutex<Option<u64>>,
 }
 
 impl Chunks {
@@ -40,7 +41,8 @@ impl Chunks {
     pub fn new(file: Arc<OpenFile>, fetch: Fetch, screen: Option<Screen>) -> Result<Self> {
         let (fetched, streams) = fetch.finish(&file)?;
         let (streams, screen) = (Mutex::new(streams), screen.map(Mutex::new));
-        Ok(Self(Arc::new(Shared { file, fetched, streams, failure: OnceLock::new(), screen })))
+        let (failure, latest_page_bytes) = Default::default();
+        Ok(Self(Arc::new(Shared { file, fetched, streams, failure, screen, latest_page_bytes })))
     }
 
     /// Runs the library for one batch. Gives `None` if it came to a page that must be decoded in a sandbox.
@@ -48,6 +50,11 @@ impl Chunks {
         let Some(screen) = &self.0.screen else { return Some(decode()) };
         screen.lock().begin_batch();
         Some(decode()).filter(|_| self.has_failed() || !screen.lock().has_refused)
+    }
+
+    /// What the latest page takes uncompressed by its header, if that was understood.
+    pub fn latest_page_bytes(&self) -> Option<u64> {
+        *self.0.latest_page_bytes.lock()
     }
 
     /// Whether a read has failed.
@@ -124,9 +131,10 @@ impl Read for Cursor {
             self.ahead = self.chunks.read_header(self.next)?;
             self.next += self.ahead.len() as u64;
         }
-        if let (Some(offset), Some(screen)) = (self.unscreened.take(), &self.chunks.0.screen) {
+        if let Some(offset) = self.unscreened.take() {
             let header = Header::read(&mut self.clone());
-            if !screen.lock().admits(offset, header) {
+            *self.chunks.0.latest_page_bytes.lock() = header.as_ref().map(|header| header.uncompressed_bytes);
+            if self.chunks.0.screen.as_ref().is_some_and(|screen| !screen.lock().admits(offset, header)) {
                 return Err(io::Error::other("this page is for a sandbox"));
             }
         }

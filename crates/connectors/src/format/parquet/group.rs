@@ -1,4 +1,4 @@
-//! Decodes some rows of one row group in this process: integers by our own decoder, and all else by the library.
+//! Decodes some rows of one row group in this process: most integers and texts by our own decoder, and all else by the library.
 
 use std::{ops::Range, sync::Arc};
 
@@ -21,8 +21,8 @@ use serde::{Deserialize, Serialize};
 use super::{
     chunks::Chunks,
     fetch::Fetch,
+    flat::{self, FlatColumn},
     footer::Footer,
-    integers::Integers,
     screen::{self, Screen},
 };
 use crate::{InputError, error::Result, store::OpenFile};
@@ -37,7 +37,7 @@ pub(super) struct Span {
 /// How a row group will be decoded. Its bytes have been requested.
 pub(super) struct Reading {
     fields: Vec<FieldRef>,
-    /// For each decoded column, its position in the file, and its leaf if it is for [`Integers`].
+    /// For each decoded column, its position in the file, and its leaf if it is for a [`FlatColumn`].
     columns: Vec<(usize, Option<usize>)>,
     screen: Option<Screen>,
     pub fetch: Fetch,
@@ -51,7 +51,7 @@ pub(super) struct Group {
     chunks: Chunks,
     library: ParquetRecordBatchReader,
     /// For each decoded column. The library has those that are `None`.
-    integers: Vec<Option<Integers>>,
+    flat: Vec<Option<Box<dyn FlatColumn>>>,
 }
 
 pub(super) enum Decoded {
@@ -70,7 +70,7 @@ impl Reading {
         footer: &Footer,
         group: usize,
         positions: &[usize],
-        may_narrow: bool,
+        may_be_flat: bool,
     ) -> Result<Option<Self>> {
         let leaves = footer.metadata.file_metadata().schema_descr();
         let mut fields: Vec<FieldRef> = footer.decoded.fields().to_vec();
@@ -87,8 +87,9 @@ impl Reading {
                 let data_type = text_type(chunk);
                 dictionaries.extend(ranges.last().filter(|_| data_type != DataType::Utf8View).cloned());
                 fields[position] = Arc::new(fields[position].as_ref().clone().with_data_type(data_type));
-            } else if may_narrow && decoded == footer.schema.field(position).data_type() {
-                columns[place].1 = Integers::suits(chunk, decoded).then_some(leaf);
+            }
+            if may_be_flat && decoded == footer.schema.field(position).data_type() {
+                columns[place].1 = flat::suits(chunk, fields[position].data_type()).then_some(leaf);
             }
         }
         let screen = baton_sandbox::is_available().then(|| Screen::new(ranges.len(), dictionaries));
@@ -102,10 +103,9 @@ impl Reading {
     pub fn open(self, file: &Arc<OpenFile>, footer: &Footer, span: Span, batch_rows: usize) -> Result<Group> {
         let (metadata, chunks) = (&footer.metadata, Chunks::new(file.clone(), self.fetch, self.screen)?);
         let group = metadata.row_group(span.group);
-        let most_page_bytes = screen::MOST_OPEN_BYTES as usize / self.columns.len().max(1);
-        let open = |leaf| Integers::new(&chunks, group.column(leaf), span.rows.start as usize, most_page_bytes);
-        let integers = Vec::from_iter(self.columns.iter().map(|(_, leaf)| leaf.and_then(open)));
-        let others = self.columns.iter().zip(&integers).filter(|(_, own)| own.is_none()).map(|(column, _)| column.0);
+        let open = |leaf| flat::open(&chunks, group.column(leaf), span.rows.start as usize);
+        let flat = Vec::from_iter(self.columns.iter().map(|(_, leaf)| leaf.and_then(open)));
+        let others = self.columns.iter().zip(&flat).filter(|(_, own)| own.is_none()).map(|(column, _)| column.0);
 
         let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(self.fields)));
         let typed = ArrowReaderMetadata::try_new(metadata.clone(), options).map_err(|error| chunks.explain(error))?;
@@ -118,7 +118,7 @@ impl Reading {
             builder = builder.with_offset(span.rows.start as usize).with_limit(rows as usize);
         }
         let library = builder.build().map_err(|error| chunks.explain(error))?;
-        Ok(Group { span, ends_group, chunks, library, integers })
+        Ok(Group { span, ends_group, chunks, library, flat })
     }
 }
 
@@ -142,11 +142,11 @@ impl Group {
         let batch = batch.ok_or_else(|| self.explain("a row group has other rows than the footer says"))?;
         let (rows, mut others) = (batch.num_rows(), batch.columns().iter());
         let is_last = self.ends_group && rows as u64 == rows_left;
-        let column = |own: &mut Option<Integers>| match own {
+        let column = |own: &mut Option<Box<dyn FlatColumn>>| match own {
             Some(own) => own.read(rows).filter(|_| !is_last || own.is_between_pages()).map(|array| (array, true)),
             None => Some((others.next().expect("the library has the other columns").clone(), false)),
         };
-        let columns: Option<_> = self.integers.iter_mut().map(column).collect();
+        let columns: Option<_> = self.flat.iter_mut().map(column).collect();
         Ok(columns.map_or(Decoded::Unusual, |columns| Decoded::Rows(rows, columns)))
     }
 

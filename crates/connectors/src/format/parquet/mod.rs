@@ -3,9 +3,9 @@
 mod bounds;
 mod chunks;
 mod fetch;
+mod flat;
 mod footer;
 mod group;
-mod integers;
 mod omission;
 mod rows;
 mod screen;

@@ -21,7 +21,7 @@ pub(super) const MOST_COLUMNS: usize = 512;
 /// A batch of text keeps all its pages.
 const MOST_BATCH_BYTES: u64 = 128 << 20;
 /// Each column keeps its current page. This limits their number times the largest page.
-pub(super) const MOST_OPEN_BYTES: u64 = 1 << 30;
+const MOST_OPEN_BYTES: u64 = 1 << 30;
 /// A dictionary's entry takes at most so much beside its bytes in the page.
 const ENTRY_BYTES: u64 = 32;
 /// Even an empty page takes time, and nothing can interrupt a batch. So every page counts for at least this.
@@ -88,6 +88,7 @@ pub(super) struct Header {
     kind: u64,
     /// Compressed or not, whichever is more.
     bytes: u64,
+    pub uncompressed_bytes: u64,
     values: u64,
     encoding: u64,
 }
@@ -130,7 +131,8 @@ impl Header {
             3 => (81, 84),
             _ => return None,
         };
-        Some(Self { kind, bytes: number(2)?.max(number(3)?), values: number(values)?, encoding: number(encoding)? })
+        let (uncompressed_bytes, bytes) = (number(2)?, number(2)?.max(number(3)?));
+        Some(Self { kind, bytes, uncompressed_bytes, values: number(values)?, encoding: number(encoding)? })
     }
 }
 
@@ -177,7 +179,7 @@ fn byte(input: &mut impl Read) -> Option<u8> {
 #[test]
 fn a_batch_of_endless_empty_pages_goes_to_a_sandbox() {
     let mut screen = Screen::new(1, Vec::new());
-    let empty = || Some(Header { kind: 0, bytes: 0, values: 0, encoding: 0 });
+    let empty = || Some(Header { kind: 0, bytes: 0, uncompressed_bytes: 0, values: 0, encoding: 0 });
     assert!(screen.admits(0, empty()));
     assert!(!(1..1_000_000).all(|offset| screen.admits(offset, empty())));
 }

@@ -2,15 +2,15 @@
 
 use std::ops::Range;
 
-/// A page's buffer has so many bytes after its contents, so that a word can be loaded at any byte of those.
-pub(super) const PADDING: usize = 40;
+use bytes::{Buf, Bytes};
+
 /// Bit-packed values come in groups of eight. So many groups are unpacked at a time.
 const GROUPS: usize = 64;
 
 /// Reads the values in one part of a page.
 pub(super) struct Runs {
     /// What has not been read yet.
-    bytes: Range<usize>,
+    bytes: Bytes,
     width: usize,
     /// The value of a repeated run, and how often it is still to be given.
     repeated: (u32, usize),
@@ -20,6 +20,7 @@ pub(super) struct Runs {
     unread: Range<usize>,
 }
 
+#[derive(Clone, Copy)]
 pub(super) enum Run<'a> {
     Repeated(u32, usize),
     Values(&'a [u32]),
@@ -36,15 +37,15 @@ impl Run<'_> {
 
 impl Runs {
     /// Values of `width` bits. Gives `None` if there can be no such.
-    pub fn new(bytes: Range<usize>, width: usize) -> Option<Self> {
+    pub fn new(bytes: Bytes, width: usize) -> Option<Self> {
         let unpacked = Box::new([[0; 8]; GROUPS]);
         (width <= 32).then_some(Self { bytes, width, repeated: (0, 0), packed: 0, unpacked, unread: 0..0 })
     }
 
     /// The next values: at least one, and at most `most`. Gives `None` if there are no more.
-    pub fn next(&mut self, page: &[u8], most: usize) -> Option<Run<'_>> {
+    pub fn next(&mut self, most: usize) -> Option<Run<'_>> {
         while self.unread.is_empty() && self.repeated.1 == 0 {
-            if self.packed > 0 { self.unpack(page) } else { self.begin_run(page) }?;
+            if self.packed > 0 { self.unpack() } else { self.begin_run() }?;
         }
         if self.unread.is_empty() {
             let count = most.min(self.repeated.1);
@@ -56,10 +57,10 @@ impl Runs {
         Some(Run::Values(&self.unpacked.as_flattened()[given]))
     }
 
-    fn begin_run(&mut self, page: &[u8]) -> Option<()> {
+    fn begin_run(&mut self) -> Option<()> {
         let mut header = 0_usize;
         for shift in (0..).step_by(7) {
-            let byte = page[self.bytes.next().filter(|_| shift < 35)?];
+            let byte = self.bytes.try_get_u8().ok().filter(|_| shift < 35)?;
             header |= usize::from(byte & 0x7f) << shift;
             if byte < 0x80 {
                 break;
@@ -68,17 +69,21 @@ impl Runs {
         if header & 1 == 1 {
             self.packed = 8 * (header >> 1);
         } else {
-            let value = |value, byte| Some(value | u32::from(page[self.bytes.next()?]) << (8 * byte));
+            let value = |value, byte| Some(value | u32::from(self.bytes.try_get_u8().ok()?) << (8 * byte));
             self.repeated = ((0..self.width.div_ceil(8)).try_fold(0, value)?, header >> 1);
         }
         (header > 1).then_some(())
     }
 
     /// Some writers cut the last group short.
-    fn unpack(&mut self, page: &[u8]) -> Option<()> {
+    fn unpack(&mut self) -> Option<()> {
         let present = (8 * self.bytes.len()).checked_div(self.width).unwrap_or(usize::MAX);
         let count = self.packed.min(8 * GROUPS).min(present);
-        let (from, groups) = (&page[self.bytes.start..], &mut self.unpacked[..count.div_ceil(8)]);
+        let groups = &mut self.unpacked[..count.div_ceil(8)];
+        // A word is loaded at each value, so the page's last values need zeros after them.
+        let length = groups.len() * self.width;
+        let padded = (self.bytes.len() < length + 8).then(|| [&self.bytes[..], &[0; 40]].concat());
+        let from = padded.as_deref().unwrap_or(&self.bytes);
         macro_rules! by_width {
             ($($width:literal)*) => {
                 match self.width {
@@ -88,7 +93,7 @@ impl Runs {
             };
         }
         by_width!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31 32);
-        self.bytes.start = self.bytes.end.min(self.bytes.start + groups.len() * self.width);
+        self.bytes.advance(length.min(self.bytes.len()));
         (self.packed, self.unread) = (self.packed - count, 0..count);
         (count > 0).then_some(())
     }
