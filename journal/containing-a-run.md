@@ -69,6 +69,9 @@ without kernels at `opt-level = 1`. `OTHER` was commit `7a5e944`.
 A call in a sandbox adds about half a microsecond for each row of these texts. Passing them through shared memory would
 save some of that, and has not been tried.
 
+Since then `replace` with short constants stays in the worker, and so does `regexp_replace` with a pattern that is found in one
+pass, such as `[0-9]+` (`columns/src/plain/cheap.rs`). That covers both calls in this table.
+
 In those runs the old binary always went first, and the place in the turn proved to matter, for a reason that was not
 found. Reading plain Parquet took 1.44 times as long with the new binary second (9 runs of each), and 1.52 times with the
 *old* one second. For `calibrate` on 3 million claims (`--claims 3000000 --only calibrate`) the figures were 1.05 and 1.06

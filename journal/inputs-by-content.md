@@ -202,6 +202,9 @@ The screening of Parquet footers and page headers was a suspect too, but none of
 
 ## What is left
 
+Since this was written, bulky columns that a workflow cannot read are left out of its pins, and files on a local disk need no
+wait. [a-cold-start](a-cold-start.md#pinning-only-what-can-be-read) says how.
+
 - The hang in the tests is made by a preloaded library. No real NFS server has been stopped, and the simulator has no hangs.
 - Two machines with the same bad copy are believed if they are the first to answer.
 - The cache is in memory, so a restarted worker reads its part again.

@@ -46,3 +46,35 @@ credentials expire, and at submission as a mistake. Only "gone" and "another ETa
 
 S3's error bodies can quote the signed request, with its session token, and `object_store` puts bodies into its errors.
 So our HTTP layer passes on only the error's code. The tests' proxy quotes every header, and the logs are searched for them.
+
+## Fetching ahead
+
+At first a thread asked for a row group's columns, waited, decoded them, and only then asked for the next. A worker with one
+thread was idle for every request. Large row groups were read through windows that grew as they went, which fetched some bytes
+twice and ran on into columns that no one wanted.
+
+The decoders still block, but their bytes are now requested before they are needed, at three levels.
+
+- **Within a file** (`format/parquet/fetch.rs`), the footer says exactly which ranges are needed. Small chunks are joined with
+  their neighbours, and later row groups are requested until 8 MiB are on their way. A large chunk is fetched in parts, two
+  ahead of its decoder, and never beyond its end.
+- **Within a split** (`reader.rs`), the next files are opened on threads of their own, which wait for the footers.
+- **Between splits**, a stage has a spare lane for each thread. That lane's split is being fetched while it waits for its turn.
+
+Pinning asked for each object's version and then for its footer, 32 at a time. It now has 128 requests in flight, and where the
+first of many objects has no version, it takes the ETags from the listing.
+
+These are single runs of `bench/connectors s3 --claims 1m --latency-ms 100`, on a host with a load of 50 to 90. moto and the
+proxy are Python programs that limit the times, so **the counts say more than the times, and the overlap itself is not shown
+here**.
+
+| layout | MB in the store | 700f9a2: requests | MB read | seconds | now: requests | MB read | seconds |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| row groups of 64K rows | 57 | 56 | 52 | 4.8 | 72 | 51 | 6.6 |
+| one row group | 50 | 35 | 55 | 6.6 | 41 | 45 | 4.1 |
+| 40 files | 59 | 166 | 60 | 4.3 | 206 | 54 | 3.2 |
+| 1,000 files | 68 | 4,006 | 98 | 60.2 | 3,007 | 98 | 36.5 |
+
+The last 16 KiB of a file are fetched once at submission and once by each split of it. That shows only where files are tiny, as
+in the last line. One worker still reads all footers at submission. Files that need a sandbox, such as those with gzip or nested
+columns, are not fetched ahead, and neither are a stream's batches before their version opens.
