@@ -21,7 +21,8 @@ pub type Supervisor = Box<dyn FnMut(usize) -> Result<()> + Send>;
 pub struct Output {
     /// The edge.
     pub edge: EdgeId,
-    /// If the edge's route is by hash, their shard or its [`Destinations`]; for an answer, the worker that asked.
+    /// If the edge's route is by hash, their shard or its [`Destinations`]; for an answer, the worker that asked. Such
+    /// rows have none if they are a [bundle](crate::bundle).
     pub shard: Option<usize>,
     /// The rows, at least one. They are materialised, but see [`Lane::rely_on_source`].
     pub batch: Batch,
@@ -114,6 +115,7 @@ pub struct Lane {
     /// By all its operators.
     held_bytes: usize,
     destinations: Vec<(EdgeId, Destinations)>,
+    bundle_bytes: Vec<(EdgeId, usize)>,
     relies_on_source: bool,
     question: Option<Question>,
 }
@@ -128,6 +130,7 @@ impl Lane {
             supervisor: None,
             held_bytes: 0,
             destinations: Vec::new(),
+            bundle_bytes: Vec::new(),
             relies_on_source: false,
             question: None,
         }
@@ -136,6 +139,11 @@ impl Lane {
     /// Has the rows of a hashed edge split by these destinations, and not shard by shard.
     pub fn direct(&mut self, edge: EdgeId, destinations: Destinations) {
         self.destinations.push((edge, destinations));
+    }
+
+    /// Lets the last rows of an edge leave as one [bundle](crate::bundle), if they have at most so many bytes.
+    pub fn allow_bundle(&mut self, edge: EdgeId, bytes: usize) {
+        self.bundle_bytes.push((edge, bytes));
     }
 
     /// Says that the source's batches stay in memory until the version ends. Rows that wait in one of the version's
@@ -199,6 +207,7 @@ impl Lane {
         let mut ledger = Ledger {
             stats: &mut self.stats,
             destinations: &self.destinations,
+            bundle_bytes: &self.bundle_bytes,
             lasting,
             outputs,
             question: &mut self.question,
@@ -229,6 +238,7 @@ fn bind(readers: &Readers, iteration: &Iteration) -> Result<()> {
 struct Ledger<'a> {
     stats: &'a mut [OperatorStats],
     destinations: &'a [(EdgeId, Destinations)],
+    bundle_bytes: &'a [(EdgeId, usize)],
     lasting: &'a [Column],
     outputs: &'a mut Vec<Output>,
     question: &'a mut Option<Question>,
@@ -325,6 +335,11 @@ impl Downstream<'_, '_> {
     }
 
     /// Hands rows to the worker.
+    /// See [`Lane::allow_bundle`].
+    pub fn bundle_bytes(&self, edge: EdgeId) -> Option<usize> {
+        self.ledger.bundle_bytes.iter().find(|(other, _)| *other == edge).map(|(_, bytes)| *bytes)
+    }
+
     pub fn send(&mut self, output: Output) {
         if let Some(position) = self.position {
             self.ledger.stats[position].rows_out += output.batch.rows() as u64;

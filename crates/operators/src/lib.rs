@@ -8,6 +8,7 @@
 //! crate knows nothing of threads, sockets or disks.
 
 mod aggregate;
+pub mod bundle;
 pub mod carried;
 mod cluster;
 mod coalesce;

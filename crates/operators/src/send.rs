@@ -7,7 +7,7 @@ use baton_columns::{BATCH_ROWS, Batch, Column, Int, Selection, Values, hash_rows
 use baton_plan::{EdgeId, Plan, Role, Route, Scope, Target};
 
 use crate::{
-    Output, Result,
+    Output, Result, bundle,
     keys::SharedDictionary,
     lane::{Downstream, Operation},
     order::Buckets,
@@ -159,7 +159,9 @@ impl Sender {
         Self { spec, unsplit: Waiting::default(), by_shard: vec![Waiting::default()] }
     }
 
-    fn split(&mut self, next: &mut Downstream) {
+    /// The rows leave as a bundle if they have at most `bundle_bytes`.
+    fn split(&mut self, bundle_bytes: Option<usize>, next: &mut Downstream) {
+        let is_bundle = bundle_bytes.is_some_and(|most| self.unsplit.bytes <= most);
         let Some(key) = &self.spec.key else { return };
         let Some(batch) = self.unsplit.take() else { return };
         let shards = self.spec.shards;
@@ -179,6 +181,9 @@ impl Sender {
                 (targets, Batch::new(columns.to_vec(), batch.rows()))
             }
         };
+        if is_bundle {
+            return next.send(Output { edge: self.spec.edge, shard: None, batch: bundle::make(targets, &batch) });
+        }
         // After a failure there may be more workers than the plan was made for.
         let count = targets.iter().max().map_or(0, |&last| last as usize + 1).max(self.by_shard.len());
         self.by_shard.resize_with(count, Waiting::default);
@@ -216,13 +221,13 @@ impl Operation for Sender {
         self.unsplit.add(batch);
         let pieces = next.destinations(self.spec.edge).map_or(self.spec.shards, |destinations| destinations.count);
         if self.unsplit.rows >= PIECE_ROWS * pieces || self.unsplit.bytes >= self.spec.most_waiting_bytes / 2 {
-            self.split(next);
+            self.split(None, next);
         }
         Ok(())
     }
 
     fn finish(&mut self, next: &mut Downstream) -> Result<()> {
-        self.split(next);
+        self.split(next.bundle_bytes(self.spec.edge), next);
         self.send_shards(next);
         self.spec.send(&mut self.unsplit, None, next);
         Ok(())

@@ -26,6 +26,11 @@ impl Grid {
         Self { workers, coordinator, width, rows: workers / width }
     }
 
+    /// How many columns it has. The column of a rank is the remainder of its division by this.
+    pub fn width(&self) -> usize {
+        self.width
+    }
+
     /// Who passes on what `from` has for `to`. That may be either of them.
     pub fn relay(&self, from: Rank, to: Rank) -> Rank {
         self.row(from) * self.width + to % self.width

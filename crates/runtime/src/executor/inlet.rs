@@ -23,7 +23,7 @@ use baton_protocol::{
 };
 use bytes::Bytes;
 
-use super::{Executor, topology::Topology};
+use super::{Executor, relay, topology::Topology};
 use crate::{
     memory::SpillBuffer,
     message::{Body, Fault},
@@ -38,13 +38,15 @@ pub(super) enum Rows {
     /// Already at rest, on their way into a table of the same worker.
     Buffered(Arc<SpillBuffer>),
     Encoded(Bytes),
+    /// Encoded, on their way to a relay: see [`super::bundles`].
+    Bundle(Bytes),
 }
 
 impl Rows {
     pub fn encode(self) -> Bytes {
         match self {
             Self::Batch(batch) => batch.encode(),
-            Self::Encoded(bytes) => bytes,
+            Self::Encoded(bytes) | Self::Bundle(bytes) => bytes,
             Self::Buffered(_) => unreachable!("buffered rows stay on their worker"),
         }
     }
@@ -53,7 +55,7 @@ impl Rows {
         match self {
             Self::Batch(batch) => Ok(batch),
             Self::Buffered(spill_buffer) => spill_buffer.load(),
-            Self::Encoded(bytes) => Batch::decode(bytes).map_err(Fault::garbled),
+            Self::Encoded(bytes) | Self::Bundle(bytes) => Batch::decode(bytes).map_err(Fault::garbled),
         }
     }
 }
@@ -155,12 +157,13 @@ impl Inlet {
     fn new(topology: &Topology, target: Target, first: Version) -> Self {
         let edges = (0..topology.plan.edges.len()).filter(|&edge| topology.plan.edges[edge].to == target);
         let channels_of = |edge| topology.senders(edge).into_iter().map(move |from| (edge, from));
+        let relays: usize = edges.clone().map(|edge| relay::bundling_relays(topology, edge)).sum();
         let channels: Vec<_> = edges.flat_map(channels_of).collect();
         let queues = if matches!(target, Target::Stage(_)) { topology.parts(target) } else { 1 };
         let smallest_window = channels.iter().map(|&(edge, from)| topology.window_bytes(edge, from)).min().unwrap_or(0);
         let aligner = if topology.grid.is_some() { Aligner::with_relays } else { Aligner::new };
         let state = State {
-            aligner: aligner(channels.len(), first),
+            aligner: aligner(channels.len() + relays, first),
             receivers: channels.iter().map(|&(edge, from)| Receiver::new(topology.window_bytes(edge, from))).collect(),
             slots: BTreeMap::new(),
             ended_waves: vec![0; channels.len()],

@@ -192,6 +192,9 @@ impl Slot {
         }
         for &edge in &self.edges {
             self.destinations(edge).into_iter().for_each(|destinations| lane.direct(edge, destinations));
+            if executor.topology.has_bundles(edge) {
+                lane.allow_bundle(edge, executor.topology.bundle_bytes(edge));
+            }
         }
         if let Some(Some(remainder)) = self.remainders.get(part) {
             lane.add_settled(remainder, outputs)?;
@@ -308,7 +311,8 @@ impl Running {
             }
         };
         let mut parcels = Vec::new();
-        for output in outputs.into_iter().filter(|output| slot.is_wanted(output, part)) {
+        let outputs = outputs.into_iter().filter(|output| slot.is_wanted(output, part));
+        for output in outputs.flat_map(|output| executor.topology.split_bundle(output)) {
             let (edge, rows) = (output.edge, output.batch.rows());
             tally.send(edge, rows, output.batch.bytes(), || {
                 let (topology, routed) = (&slot.opened.executor.topology, parcels.len());

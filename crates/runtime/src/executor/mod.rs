@@ -13,13 +13,14 @@
 //!   and `fetch` its matches. `waves` keeps what a shuffle has brought, and `restore` reads tables back from disk.
 //! - From one version to the next: `carried`; and on the coordinator, `feedback` and `until`.
 //! - Into the checkpoint: `sink` sorts the sinks' rows, and `files` makes large ones and carried rows durable.
-//! - In a grid: `relay` and `hub`.
+//! - In a grid: `relay`, `bundles` and `hub`.
 //! - Beside the loop: `succession` watches the coordinator, `allowance` keeps the run within its means, `effort` and
 //!   `handover` let shards and splits leave a slow worker, and `statistics` counts rows for a better plan.
 
 mod ahead;
 mod allowance;
 mod arrange;
+mod bundles;
 mod carried;
 mod effort;
 mod feedback;

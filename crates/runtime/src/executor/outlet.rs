@@ -12,6 +12,7 @@ use baton_protocol::{
     credit::Sender,
     frame::{Data, Frame},
 };
+use bytes::Bytes;
 
 use super::{
     Executor,
@@ -33,6 +34,8 @@ struct Channels {
     channels: Vec<Channel>,
     /// Which of them have had rows in this version, if the edge goes through the grid.
     used: Vec<usize>,
+    /// This version's, each with its relay.
+    bundles: Vec<(Rank, Bytes)>,
 }
 
 struct Channel {
@@ -55,7 +58,7 @@ impl Outlet {
         };
         let channels = topology.receivers(edge).into_iter().map(channel).collect();
         let version = if topology.scope(edge) == Scope::Once { BEFORE_LOOP } else { first };
-        Self(Shared::new(Channels { version, queued_bytes: 0, channels, used: Vec::new() }))
+        Self(Shared::new(Channels { version, queued_bytes: 0, channels, used: Vec::new(), bundles: Vec::new() }))
     }
 }
 
@@ -103,8 +106,11 @@ impl Executor {
         let mut data = Some(data);
         let attempt = |channels: &mut Channels| {
             (channels.version == version && channels.queued_bytes < MAX_QUEUED_BYTES).then(|| {
-                let position = channels.position(to).expect("rows are routed only down channels that exist");
                 let data = data.take().expect("an attempt succeeds once");
+                if let Rows::Bundle(bundle) = data.rows {
+                    return channels.bundles.push((to, bundle));
+                }
+                let position = channels.position(to).expect("rows are routed only down channels that exist");
                 match &self.relayed[edge] {
                     None => channels.push(position, state, Frame::Data(data)),
                     Some(relayed) => {
@@ -150,7 +156,7 @@ impl Executor {
                     }
                     used.push((to, (!is_direct).then(|| channels.take_kept_back(position))));
                 }
-                self.send_closings(edge, relayed.closings(version, state, used));
+                self.send_closings(edge, relayed.closings(version, state, used, std::mem::take(&mut channels.bundles)));
             } else {
                 (0..channels.channels.len()).for_each(|position| self.close_channel(edge, channels, position, state));
             }

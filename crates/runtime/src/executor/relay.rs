@@ -1,9 +1,12 @@
 //! This worker's place in the grid, for the edges: whom it hands its quiet channels to, and what it passes on for
 //! others.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use baton_columns::Iteration;
+use baton_columns::{Batch, Iteration};
 use baton_operators::RelayTopK;
 use baton_plan::{EdgeId, FUNNEL_FACTOR, Route, Scope};
 use baton_protocol::{
@@ -11,19 +14,22 @@ use baton_protocol::{
     frame::Data,
     grid::Grid,
     ledger::SPARE_UNFINISHED_VERSIONS,
-    relay::{Closing, Merged, Relay},
+    relay::{Closing, Complete, Merged, Relay},
 };
 use baton_submission::Tuning;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::{Executor, inlet::Rows, topology::Topology};
+use super::{Executor, allowance::contain, inlet::Rows, topology::Topology};
 use crate::message::{Body, Fault};
 
 /// A channel that is used once has its connection to pay for too, so it stays quiet with so many times as much.
 const ONCE_FACTOR: usize = 2;
-/// Less than [`Tuning::quiet_bytes`] divided by this is not worth the way to a compute thread.
+/// Less than [`Tuning::quiet_bytes`] divided by this, for one receiver, is not worth a partial top-k.
 const THINNING_DIVISOR: usize = 4;
+/// Smaller bundles are cut on the spot, which is quicker than the way to a compute thread and back. The messages of
+/// several edges to one receiver then also share a packet.
+const INLINE_BYTES: usize = 64 << 10;
 
 /// An edge that goes through the grid.
 pub(super) struct Relayed {
@@ -69,7 +75,7 @@ impl Relayed {
         relays.dedup();
         let served: Vec<_> = receivers.into_iter().filter(|&to| via(rank, to) == rank).collect();
         let senders = served.first().map_or(0, |&to| senders.iter().filter(|&&from| via(from, to) == rank).count());
-        let relay = Mutex::new(Relay::new(senders, served));
+        let relay = Mutex::new(Relay::new(senders, served, topology.has_bundles(edge)));
         let top_k = RelayTopK::of(&topology.plan, edge);
         Some(Self { grid, rank, ends_on_coordinator, is_broadcast, quiet_bytes, relays, relay, top_k })
     }
@@ -81,8 +87,9 @@ impl Relayed {
         version: Version,
         state: Digest,
         used: Vec<(Rank, Option<Vec<Data<Rows>>>)>,
+        bundles: Vec<(Rank, Bytes)>,
     ) -> BTreeMap<Rank, Closing<Bytes>> {
-        let empty = Closing { version, state, direct: Vec::new(), rows: Vec::new() };
+        let empty = Closing { version, state, direct: Vec::new(), rows: Vec::new(), bundles: Vec::new() };
         let mut closings: BTreeMap<_, _> = self.relays.iter().map(|&relay| (relay, empty.clone())).collect();
         for (to, rows) in used {
             let relay = via(&self.grid, self.ends_on_coordinator, self.rank, to);
@@ -97,8 +104,17 @@ impl Relayed {
                 }
             }
         }
+        for (relay, bundle) in bundles {
+            closings.get_mut(&relay).expect("a bundle goes to a relay").bundles.push(bundle);
+        }
         closings
     }
+}
+
+/// From how many relays this worker may get the rows of bundles. Each counts as one more channel of the edge.
+pub(super) fn bundling_relays(topology: &Topology, edge: EdgeId) -> usize {
+    let Some(grid) = topology.grid.filter(|_| topology.has_bundles(edge)) else { return 0 };
+    BTreeSet::from_iter(topology.senders(edge).into_iter().map(|from| grid.relay(from, topology.rank))).len()
 }
 
 /// How much the edge's quiet channels may bring one worker in one version.
@@ -128,36 +144,63 @@ impl Executor {
     pub(super) fn relay(self: &Arc<Self>, edge: EdgeId, closing: Closing<Bytes>) -> Result<(), Fault> {
         let relayed = self.relayed.get(edge).and_then(Option::as_ref);
         let relayed = relayed.ok_or_else(|| Fault::garbled("an edge that has no relays was relayed"))?;
-        let complete = relayed.relay.lock().accept(closing).map_err(Fault::garbled)?;
-        for (to, merged) in complete {
-            let bytes: usize = merged.rows.iter().map(|data| data.bytes).sum();
-            match relayed.top_k.clone().filter(|_| bytes > self.start.tuning.quiet_bytes / THINNING_DIVISOR) {
-                Some(top_k) => self.spawn(self.clone().send_top_k(edge, to, merged, top_k)),
-                None => self.send(to, Body::Merged(edge, merged)),
-            }
+        let version = closing.version;
+        let Some(complete) = relayed.relay.lock().accept(closing).map_err(Fault::garbled)? else { return Ok(()) };
+        let bundled_bytes: usize = complete.bundles.iter().map(Bytes::len).sum();
+        let most_bytes = complete.merged.iter().map(|(_, merged)| bytes_of(merged)).max().unwrap_or(0);
+        let is_thinned = relayed.top_k.is_some() && self.is_worth_thinning(most_bytes + bundled_bytes);
+        if bundled_bytes < INLINE_BYTES && !is_thinned {
+            let merged = contain(|| self.finish_relaying(edge, version, complete))?;
+            merged.into_iter().for_each(|(to, merged)| self.send(to, Body::Merged(edge, merged)));
+            return Ok(());
         }
+        // A later version may overtake this, which does no harm: each `Merged` is whole, and names its version.
+        let this = self.clone();
+        self.spawn(async move {
+            let executor = this.clone();
+            match this.compute(version, None, move || executor.finish_relaying(edge, version, complete)).await {
+                Ok(merged) => merged.into_iter().for_each(|(to, merged)| this.send(to, Body::Merged(edge, merged))),
+                Err(fault) => this.report(version, fault),
+            }
+        });
         Ok(())
     }
 
-    /// A later version may overtake this, which does no harm: each `Merged` is whole, and names its version.
-    async fn send_top_k(self: Arc<Self>, edge: EdgeId, to: Rank, mut merged: Merged<Bytes>, top_k: RelayTopK) {
-        let (version, rows) = (merged.version, std::mem::take(&mut merged.rows));
-        let stateless = Iteration::new(version, false, Vec::new(), self.rules.clone());
-        let thin = move || {
-            let mut by_part = BTreeMap::<_, Vec<_>>::new();
-            for data in rows {
-                by_part.entry(data.part).or_default().push(Rows::Encoded(data.rows).decode()?);
-            }
-            let mut thinned = Vec::new();
-            for (part, batches) in by_part {
-                let encoded = top_k.apply(batches, &stateless)?.into_iter().map(|batch| batch.encode());
-                thinned.extend(encoded.map(|rows| Data { part, bytes: rows.len(), rows }));
-            }
-            Ok::<_, Fault>(thinned)
-        };
-        match self.compute(version, None, thin).await {
-            Ok(rows) => self.send(to, Body::Merged(edge, Merged { rows, ..merged })),
-            Err(fault) => self.report(version, fault),
-        }
+    fn is_worth_thinning(&self, bytes: usize) -> bool {
+        bytes > self.start.tuning.quiet_bytes / THINNING_DIVISOR
     }
+
+    /// Gives each receiver its rows of the bundles, and applies the edge's partial top-k again, if it has one.
+    fn finish_relaying(
+        &self,
+        edge: EdgeId,
+        version: Version,
+        Complete { mut merged, bundles }: Complete<Bytes>,
+    ) -> Result<Vec<(Rank, Merged<Bytes>)>, Fault> {
+        let mut unbundled = self.topology.unbundle(edge, bundles)?;
+        let top_k = self.relayed[edge].as_ref().and_then(|relayed| relayed.top_k.as_ref());
+        for (to, merged) in &mut merged {
+            let own = unbundled.extract_if((*to, 0)..=(*to, usize::MAX), |_, _| true);
+            let mut by_part = BTreeMap::from_iter(own.map(|((_, part), batches)| (part, batches)));
+            let bytes = bytes_of(merged) + by_part.values().flatten().map(Batch::bytes).sum::<usize>();
+            if let Some(top_k) = top_k.filter(|_| self.is_worth_thinning(bytes)) {
+                for data in merged.rows.drain(..) {
+                    by_part.entry(data.part).or_default().push(Rows::Encoded(data.rows).decode()?);
+                }
+                let stateless = Iteration::new(version, false, Vec::new(), self.rules.clone());
+                for batches in by_part.values_mut() {
+                    *batches = top_k.apply(std::mem::take(batches), &stateless)?;
+                }
+            }
+            for (part, batches) in by_part {
+                let encoded = batches.iter().map(|batch| self.topology.encode(batch));
+                merged.rows.extend(encoded.map(|rows| Data { part, bytes: rows.len(), rows }));
+            }
+        }
+        if unbundled.is_empty() { Ok(merged) } else { Err(Fault::garbled("a bundle has gone astray")) }
+    }
+}
+
+fn bytes_of(merged: &Merged<Bytes>) -> usize {
+    merged.rows.iter().map(|data| data.bytes).sum()
 }

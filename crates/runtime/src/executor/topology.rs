@@ -35,7 +35,9 @@ pub(super) struct Topology {
     pub rank: Rank,
     pub grid: Option<Grid>,
     coordinator: Rank,
-    workers: usize,
+    pub workers: usize,
+    /// How many lanes of one stage of the loop this worker has at most.
+    lanes: usize,
     /// By shard: its owner, and which of the owner's parts it is.
     places: Vec<(Rank, usize)>,
     /// This worker's shards, by part.
@@ -74,6 +76,7 @@ impl Topology {
             quiet_bytes: Vec::new(),
             coordinator,
             workers,
+            lanes: loop_parts.max(start.worker_group[rank].threads).max(1),
             places,
             loop_destinations,
             loop_places,
@@ -137,25 +140,49 @@ impl Topology {
         self.windows[edge].max(if peer == self.rank { self.quiet_bytes[edge] } else { 0 })
     }
 
+    /// One lane's part of what a quiet channel may carry.
+    pub fn lane_quiet_bytes(&self, edge: EdgeId) -> usize {
+        self.quiet_bytes[edge] / self.lanes
+    }
+
+    /// The worker and the part that one of a hashed edge's destinations stands for.
+    pub fn place(&self, edge: EdgeId, destination: usize) -> (Rank, usize) {
+        match self.plan.edges[edge].route {
+            Route::Answer => (destination, 0),
+            _ if self.scope(edge) == Scope::Once => self.places[destination],
+            _ => self.loop_places[destination],
+        }
+    }
+
+    /// How many of those an edge of the loop has.
+    pub fn destination_count(&self, edge: EdgeId) -> usize {
+        if self.plan.edges[edge].route == Route::Answer { self.workers } else { self.loop_places.len() }
+    }
+
     /// Addresses what the lane for `part` has given, and encodes what leaves this worker.
     pub fn route(&self, Output { edge, shard, batch }: Output, part: usize, parcels: &mut Vec<Parcel>) {
+        let batch =
+            if matches!(self.plan.edges[edge].route, Route::Ask(_)) { signed(&batch, self.rank) } else { batch };
         let (mut receivers, part) = match (&self.plan.edges[edge].route, shard) {
-            (Route::Answer, Some(asker)) => (asker..asker + 1, 0),
             (_, Some(destination)) => {
-                let places = if self.scope(edge) == Scope::Once { &self.places } else { &self.loop_places };
-                let (owner, part) = places[destination];
+                let (owner, part) = self.place(edge, destination);
                 (owner..owner + 1, part)
             }
             (Route::Local, _) => (self.rank..self.rank + 1, part),
             (Route::Coordinator, _) => (self.coordinator..self.coordinator + 1, 0),
             (Route::Broadcast, _) => (0..self.workers, 0),
-            (Route::Hash(_) | Route::Ask(_) | Route::Answer, None) => unreachable!("a hashed batch has a shard"),
+            (Route::Hash(_) | Route::Ask(_) | Route::Answer, None) => {
+                let (to, rows) = (self.relay_of(edge, &batch), self.encode(&batch));
+                return parcels.push(Parcel {
+                    edge,
+                    to,
+                    data: Data { part, bytes: rows.len(), rows: Rows::Bundle(rows) },
+                });
+            }
         };
         if !receivers.clone().any(|to| self.has_channel(edge, self.rank, to)) {
             return;
         }
-        let batch =
-            if matches!(self.plan.edges[edge].route, Route::Ask(_)) { signed(&batch, self.rank) } else { batch };
         if self.is_free(edge) {
             let to = receivers.next().expect("a local edge has one receiver");
             return parcels.push(Parcel { edge, to, data: Data { part, bytes: 0, rows: Rows::Batch(batch) } });
