@@ -10,13 +10,14 @@ use tokio::{
     io::AsyncWriteExt,
     net::{TcpListener, TcpSocket, TcpStream},
     sync::{Mutex, mpsc},
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 use crate::{Network, PEER_BYTE, PortLimits, Slot, Socket, accept_all, udp::Udp};
 
 /// Every worker of a large cluster may dial at the same moment, and a dropped SYN costs a second.
 const BACKLOG: u32 = 4096;
+const HEDGE_DELAY: Duration = Duration::from_millis(200);
 /// How long a connection may stay open without saying anything.
 const FIRST_BYTE_WITHIN: Duration = Duration::from_secs(30);
 /// Only frees the sockets of machines that vanished. Failures are noticed by other means, long before.
@@ -82,7 +83,7 @@ impl Tcp {
 #[async_trait]
 impl Network for Tcp {
     async fn connect(&self, address: &str) -> io::Result<Socket> {
-        let stream = TcpStream::connect(address).await?;
+        let stream = connect_with_hedge(address).await?;
         // The kernel may pick the very port that is being dialled as the source, if nobody listens on it.
         if stream.local_addr()? == stream.peer_addr()? {
             return Err(io::ErrorKind::ConnectionRefused.into());
@@ -155,7 +156,40 @@ impl Demultiplexer {
 
 fn tune(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    shorten_timers(stream);
     SockRef::from(stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER))
+}
+
+/// Linux waits at least 200 ms before it sends a lost packet again, unless later packets show the loss. An iteration
+/// waits for the slowest of thousands of lone packets, so with any loss it would pay that each time. A kernel that lacks
+/// an option goes without: the first two came with Linux 6.15.
+#[cfg(target_os = "linux")]
+fn shorten_timers(stream: &TcpStream) {
+    const TCP_RTO_MIN_US: i32 = 45;
+    const TCP_DELACK_MAX_US: i32 = 46;
+    let socket = std::os::fd::AsRawFd::as_raw_fd(stream);
+    for (option, value) in
+        [(TCP_RTO_MIN_US, 40_000), (TCP_DELACK_MAX_US, 20_000), (libc::TCP_THIN_LINEAR_TIMEOUTS, 1i32)]
+    {
+        // SAFETY: the pointer is to a live integer of the size that is given.
+        unsafe {
+            libc::setsockopt(socket, libc::IPPROTO_TCP, option, (&raw const value).cast(), size_of::<i32>() as _)
+        };
+    }
+}
+
+/// The kernel waits a second after a lost SYN. So a second socket is dialled beside the first, and the quicker is kept.
+async fn connect_with_hedge(address: &str) -> io::Result<TcpStream> {
+    let second = async {
+        sleep(HEDGE_DELAY).await;
+        TcpStream::connect(address).await
+    };
+    tokio::select! {
+        biased;
+        stream = TcpStream::connect(address) => stream,
+        Ok(stream) = second => Ok(stream),
+    }
 }
 
 #[cfg(test)]
