@@ -28,6 +28,7 @@ mod outbox;
 mod pacer;
 mod reader;
 mod retransmit;
+pub mod rival;
 mod writer;
 
 use std::{

@@ -27,6 +27,7 @@ mod feedback;
 mod fetch;
 mod files;
 mod fill;
+mod gateway;
 mod handover;
 mod hub;
 mod inlet;
@@ -126,6 +127,7 @@ pub struct Executor {
     /// By rank. A link is dialled when it is first used. It outlives its sockets, and is never replaced once it has
     /// broken: a new one could have missed a frame.
     links: Vec<OnceLock<Link>>,
+    next_hops: OnceLock<Vec<Rank>>,
     busy_time: BusyTime,
     joined_at: Instant,
     statistics: Statistics,
@@ -176,6 +178,7 @@ impl Executor {
             links: start.worker_group.iter().map(|_| OnceLock::new()).collect(),
             rules: memory.rules_for(&start, &plan.graph),
             busy_time: BusyTime::new(host.runtime.threads()),
+            next_hops: OnceLock::new(),
             statistics: Statistics::default(),
             joined_at: Instant::now(),
             silent_checks: Mutex::new(0),
@@ -261,6 +264,7 @@ impl Executor {
                 loop_end.fault(from, version, fault);
                 Ok(())
             }
+            (Body::Forward { to, stream, message }, _) => return self.forward(to, stream, message),
             (Body::Stop, _) => return self.stop_row(),
             (Body::Fault(..) | Body::Obstacle(_), None) => {
                 Err(Fault::garbled("a message for the coordinator went astray"))
@@ -272,6 +276,9 @@ impl Executor {
     /// Sends a message to a worker of the epoch, behind all earlier ones of its [stream](Message::stream).
     pub fn send(self: &Arc<Self>, to: Rank, body: Body) {
         let message = Message { fence: self.start.fence, from: self.topology.rank, body };
+        if baton_net::rival::is_per_machine() && !matches!(message.body, Body::Stop | Body::Fault(..)) {
+            return self.forward(to, message.stream(), codec::encode(&message));
+        }
         self.link(to).send(message.stream(), &[codec::encode(&message)]);
     }
 

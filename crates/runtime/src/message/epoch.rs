@@ -32,6 +32,9 @@ impl Message {
     /// Each channel is a stream, and so is credit, and so is all the rest. So a marker waits behind the rows of its own
     /// channel, and not behind those of other channels or runs.
     pub fn stream(&self) -> u64 {
+        if let Body::Forward { stream, .. } = self.body {
+            return stream;
+        }
         self.fence.wrapping_add(match self.body {
             Body::Credit(..) => 1,
             Body::Frames(edge, _) => 2 + edge as u64,
@@ -67,6 +70,15 @@ pub enum Body {
     Sink(Version, usize, SinkStep),
     /// To Loop End: why the sender cannot make its files durable, or that it can again.
     Obstacle(Option<String>),
+    /// To a gateway: an encoded message for another worker.
+    Forward {
+        /// That worker.
+        to: Rank,
+        /// The message's stream.
+        stream: u64,
+        /// The message.
+        message: Bytes,
+    },
     /// From the coordinator: the epoch is over.
     Stop,
 }
