@@ -28,7 +28,6 @@ mod outbox;
 mod pacer;
 mod reader;
 mod retransmit;
-pub mod rival;
 mod writer;
 
 use std::{

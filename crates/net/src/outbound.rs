@@ -66,8 +66,6 @@ pub(crate) async fn carry(node: &Node, connection: &Connection) -> Cause {
         };
         was_closed = match end {
             End::Fatal(cause) => return cause,
-            End::Closed if crate::rival::is_new_epoch() => return Cause::Gone,
-            End::Stuck if crate::rival::is_new_epoch() => return Cause::Stuck,
             End::Closed => true,
             End::Stuck => false,
         };

@@ -24,6 +24,7 @@ mod digest;
 pub mod explanation;
 pub mod failure;
 pub mod frame;
+pub mod gateways;
 pub mod grid;
 pub mod halt;
 pub mod horizon;

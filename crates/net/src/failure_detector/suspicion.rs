@@ -30,7 +30,7 @@ const HELPERS: usize = 3;
 /// A helper pings once for each report, so by this one its first ping has had a few ticks to be answered.
 const REPORTS_TO_CONFIRM: u32 = 4;
 /// So many suspects are probed in a tick, the longest quiet first, so that the cost does not grow with the fleet.
-const MOST_PROBED: usize = 32;
+const MOST_PROBED: usize = 16;
 /// An answer that took no longer shows that there is no long queue on the way. That holds for [`CLEAR_TICKS`].
 const PROMPT_TICKS: u64 = 2;
 const CLEAR_TICKS: u64 = 8;
@@ -101,7 +101,10 @@ impl Suspicions {
         let (mut actions, mut probed) = (Actions::default(), 0);
         for (_, address) in due {
             if self.has_failed(address, || pick_helper(address).is_some()) {
-                self.suspects.remove(address);
+                let Suspect { quiet_ticks, unheard_ticks, .. } = self.suspects.remove(address).unwrap_or_default();
+                if !self.failed.contains(address) {
+                    tracing::info!(peer = %address, quiet = ?TICK * quiet_ticks, unheard = ?TICK * unheard_ticks, "a peer is given up");
+                }
                 self.failed.insert(address.clone());
                 actions.failed.push(address.clone());
             } else if probed < MOST_PROBED {
@@ -237,7 +240,7 @@ mod tests {
     }
 
     #[test]
-    fn a_thousand_suspects_cost_no_more_in_a_tick_than_a_few_dozen() {
+    fn a_thousand_suspects_cost_no_more_in_a_tick_than_a_few() {
         let (mut suspicions, waiting) = (Suspicions::default(), waiting_for(1000));
         for _ in 0..100 {
             assert!(suspicions.tick(&waiting, |_| Some("helper".into())).probes.len() <= MOST_PROBED * (1 + HELPERS));

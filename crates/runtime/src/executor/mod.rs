@@ -13,7 +13,7 @@
 //!   and `fetch` its matches. `waves` keeps what a shuffle has brought, and `restore` reads tables back from disk.
 //! - From one version to the next: `carried`; and on the coordinator, `feedback` and `until`.
 //! - Into the checkpoint: `sink` sorts the sinks' rows, and `files` makes large ones and carried rows durable.
-//! - In a grid: `relay`, `bundles` and `hub`.
+//! - To other workers: `links`; and in a grid, `relay`, `bundles` and `hub`.
 //! - Beside the loop: `succession` watches the coordinator, `allowance` keeps the run within its means, `effort` and
 //!   `handover` let shards and splits leave a slow worker, and `statistics` counts rows for a better plan.
 
@@ -27,11 +27,11 @@ mod feedback;
 mod fetch;
 mod files;
 mod fill;
-mod gateway;
 mod handover;
 mod hub;
 mod inlet;
 mod lane;
+mod links;
 mod outlet;
 mod relay;
 mod restore;
@@ -60,7 +60,7 @@ use baton_inputs::DataRoot;
 use baton_net::Link;
 use baton_operators::Program;
 use baton_plan::{EvalError, Plan, StageId};
-use baton_protocol::{BEFORE_LOOP, Digest, Rank, Version, codec};
+use baton_protocol::{BEFORE_LOOP, Digest, Rank, Version};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -72,7 +72,7 @@ use self::{
 use crate::{
     Executors,
     memory::{Key, Memory, Pinned, Stored},
-    message::{Body, Fault, Holdings, Message, RetryableFailure, Start},
+    message::{Body, Fault, Holdings, RetryableFailure, Start},
     meter::Meter,
 };
 
@@ -127,7 +127,6 @@ pub struct Executor {
     /// By rank. A link is dialled when it is first used. It outlives its sockets, and is never replaced once it has
     /// broken: a new one could have missed a frame.
     links: Vec<OnceLock<Link>>,
-    next_hops: OnceLock<Vec<Rank>>,
     busy_time: BusyTime,
     joined_at: Instant,
     statistics: Statistics,
@@ -178,7 +177,6 @@ impl Executor {
             links: start.worker_group.iter().map(|_| OnceLock::new()).collect(),
             rules: memory.rules_for(&start, &plan.graph),
             busy_time: BusyTime::new(host.runtime.threads()),
-            next_hops: OnceLock::new(),
             statistics: Statistics::default(),
             joined_at: Instant::now(),
             silent_checks: Mutex::new(0),
@@ -264,22 +262,13 @@ impl Executor {
                 loop_end.fault(from, version, fault);
                 Ok(())
             }
-            (Body::Forward { to, stream, message }, _) => return self.forward(to, stream, message),
+            (Body::Forward(forward), _) => self.forward(from, forward),
             (Body::Stop, _) => return self.stop_row(),
             (Body::Fault(..) | Body::Obstacle(_), None) => {
                 Err(Fault::garbled("a message for the coordinator went astray"))
             }
         };
         outcome.unwrap_or_else(|fault| self.report(BEFORE_LOOP, fault));
-    }
-
-    /// Sends a message to a worker of the epoch, behind all earlier ones of its [stream](Message::stream).
-    pub fn send(self: &Arc<Self>, to: Rank, body: Body) {
-        let message = Message { fence: self.start.fence, from: self.topology.rank, body };
-        if baton_net::rival::is_per_machine() && !matches!(message.body, Body::Stop | Body::Fault(..)) {
-            return self.forward(to, message.stream(), codec::encode(&message));
-        }
-        self.link(to).send(message.stream(), &[codec::encode(&message)]);
     }
 
     fn report(self: &Arc<Self>, version: Version, mut fault: Fault) {
@@ -299,23 +288,6 @@ impl Executor {
             _ => {}
         }
         self.send(self.start.coordinator, Body::Fault(version, fault));
-    }
-
-    fn link(self: &Arc<Self>, to: Rank) -> &Link {
-        self.links[to].get_or_init(|| {
-            let link = self.fleet.peers.link(&self.start.worker_group[to].address);
-            let (executor, watched) = (self.clone(), link.clone());
-            self.spawn(async move {
-                let error = watched.broken().await;
-                if to == executor.start.coordinator {
-                    executor.leave();
-                    executor.seek_new_coordinator();
-                } else {
-                    executor.report(BEFORE_LOOP, Fault::RetryableFailure(RetryableFailure::lost(to, &error)));
-                }
-            });
-            link
-        })
     }
 
     /// Starts a task that ends with the epoch.

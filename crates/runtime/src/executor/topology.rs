@@ -5,7 +5,7 @@ use std::sync::Arc;
 use baton_columns::{Batch, Column};
 use baton_operators::{Destinations, Output};
 use baton_plan::{EdgeId, Placement, Plan, Route, Scope, Target};
-use baton_protocol::{Rank, frame::Data, grid::Grid};
+use baton_protocol::{Rank, frame::Data, gateways::Gateways, grid::Grid};
 use baton_submission::Tuning;
 
 use super::{inlet::Rows, relay};
@@ -34,6 +34,8 @@ pub(super) struct Topology {
     pub plan: Arc<Plan>,
     pub rank: Rank,
     pub grid: Option<Grid>,
+    /// A worker group that is wide enough for a grid has these too.
+    pub gateways: Option<Gateways>,
     coordinator: Rank,
     pub workers: usize,
     /// How many lanes of one stage of the loop this worker has at most.
@@ -69,10 +71,12 @@ impl Topology {
         let number =
             |&(owner, part): &(Rank, usize)| loop_places.binary_search(&(owner, part % loop_parts(owner))).ok();
         let (loop_destinations, loop_parts) = (Destinations::new(places.iter().map(number)), loop_parts(rank));
+        let grid = start.tuning.grid(workers, coordinator);
         let topology = Self {
             plan,
             rank,
-            grid: start.tuning.grid(workers, coordinator),
+            grid,
+            gateways: grid.map(|_| Gateways::new(start.worker_group.iter().map(|it| &*it.machine), coordinator)),
             quiet_bytes: Vec::new(),
             coordinator,
             workers,

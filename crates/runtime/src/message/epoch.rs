@@ -29,18 +29,29 @@ pub struct Message {
 }
 
 impl Message {
-    /// Each channel is a stream, and so is credit, and so is all the rest. So a marker waits behind the rows of its own
+    /// Each channel is a stream, and so are credit, fetches, and all the rest. So a marker waits behind the rows of its own
     /// channel, and not behind those of other channels or runs.
-    pub fn stream(&self) -> u64 {
-        if let Body::Forward { stream, .. } = self.body {
-            return stream;
-        }
-        self.fence.wrapping_add(match self.body {
+    pub fn stream(&self, to: Rank) -> u64 {
+        let kind = match self.body {
             Body::Credit(..) => 1,
-            Body::Frames(edge, _) => 2 + edge as u64,
+            Body::Fetch(_) => 2,
+            Body::Frames(edge, _) => 3 + edge as u64,
             _ => 0,
-        })
+        };
+        // The streams of many pairs share a gateway's link. If two got one number, they would only wait for each other.
+        self.fence ^ (kind << 40 | (self.from as u64) << 20 | to as u64)
     }
+}
+
+/// A message on its way through gateways.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Forward {
+    /// Its receiver.
+    pub to: Rank,
+    /// See [`Message::stream`].
+    pub stream: u64,
+    /// The [`Message`], encoded.
+    pub message: Bytes,
 }
 
 /// What a [`Message`] says.
@@ -70,15 +81,8 @@ pub enum Body {
     Sink(Version, usize, SinkStep),
     /// To Loop End: why the sender cannot make its files durable, or that it can again.
     Obstacle(Option<String>),
-    /// To a gateway: an encoded message for another worker.
-    Forward {
-        /// That worker.
-        to: Rank,
-        /// The message's stream.
-        stream: u64,
-        /// The message.
-        message: Bytes,
-    },
+    /// To a gateway. The envelope names the first sender.
+    Forward(Forward),
     /// From the coordinator: the epoch is over.
     Stop,
 }

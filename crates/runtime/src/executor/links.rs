@@ -1,0 +1,54 @@
+//! How an executor's messages reach other workers: directly, or in a grid through [gateways](baton_protocol::gateways).
+
+use std::sync::Arc;
+
+use baton_net::Link;
+use baton_protocol::{BEFORE_LOOP, Rank, codec};
+
+use super::Executor;
+use crate::message::{Body, Fault, Forward, Message, RetryableFailure};
+
+impl Executor {
+    /// Sends a message to a worker of the epoch, behind all earlier ones of its [stream](Message::stream).
+    pub fn send(self: &Arc<Self>, to: Rank, body: Body) {
+        let from = self.topology.rank;
+        // These two must get through when a gateway has failed, or has left the epoch.
+        let gateways = self.topology.gateways.as_ref().filter(|_| !matches!(body, Body::Stop | Body::Fault(..)));
+        let hop = gateways.and_then(|gateways| gateways.next_hop(from, from, to)).unwrap_or(to);
+        let message = Message { fence: self.start.fence, from, body };
+        self.hand_on(hop, from, Forward { to, stream: message.stream(to), message: codec::encode(&message) });
+    }
+
+    /// As a gateway: passes on a message that `from` has sent.
+    pub(super) fn forward(self: &Arc<Self>, from: Rank, forward: Forward) -> Result<(), Fault> {
+        let hop = self.topology.gateways.as_ref().and_then(|it| it.next_hop(self.topology.rank, from, forward.to));
+        self.hand_on(hop.ok_or_else(|| Fault::garbled("a message for a gateway went astray"))?, from, forward);
+        Ok(())
+    }
+
+    fn hand_on(self: &Arc<Self>, hop: Rank, from: Rank, forward: Forward) {
+        let stream = forward.stream;
+        let bytes = match hop == forward.to {
+            true => forward.message,
+            false => codec::encode(&Message { fence: self.start.fence, from, body: Body::Forward(forward) }),
+        };
+        self.link(hop).send(stream, &[bytes]);
+    }
+
+    pub(super) fn link(self: &Arc<Self>, to: Rank) -> &Link {
+        self.links[to].get_or_init(|| {
+            let link = self.fleet.peers.link(&self.start.worker_group[to].address);
+            let (executor, watched) = (self.clone(), link.clone());
+            self.spawn(async move {
+                let error = watched.broken().await;
+                if to == executor.start.coordinator {
+                    executor.leave();
+                    executor.seek_new_coordinator();
+                } else {
+                    executor.report(BEFORE_LOOP, Fault::RetryableFailure(RetryableFailure::lost(to, &error)));
+                }
+            });
+            link
+        })
+    }
+}
