@@ -1,6 +1,6 @@
 //! Rows at rest, and the indexes that joins have built over them.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use baton_columns::{Batch, Kernels};
@@ -28,7 +28,7 @@ pub(crate) struct IndexName {
     pub kernels: Kernels,
 }
 
-type SharedIndex = Arc<OnceLock<Result<Arc<Index>>>>;
+type SharedIndex = Arc<Mutex<Option<Arc<Index>>>>;
 
 impl Part {
     /// A part of these rows. Nothing is copied.
@@ -67,7 +67,8 @@ impl Part {
         }
     }
 
-    /// The index of this name. The first caller builds it, and any others wait for that.
+    /// The index of this name. The first caller builds it, and any others wait for that. An error is not kept: it may
+    /// only say that the caller's epoch is over, and the part outlives that.
     pub(crate) fn index(&self, name: IndexName, build: impl FnOnce(&Batch) -> Result<Index>) -> Result<Arc<Index>> {
         let key = if let [Expr { kind: ExprKind::Column(at), .. }] = name.key[..] { Some(at) } else { None };
         let mut indexes = self.indexes.lock();
@@ -77,7 +78,10 @@ impl Part {
         });
         let index = indexes[position].1.clone();
         drop(indexes);
-        index.get_or_init(|| build(&self.whole_by(key)).map(Arc::new)).clone()
+        let build = || build(&self.whole_by(key)).map(Arc::new);
+        let mut index = index.lock();
+        let built = index.clone().map_or_else(build, Ok)?;
+        Ok(index.insert(built).clone())
     }
 
     /// The rows by their column `key`, if they can be packed. The first caller does that, and any others wait for it.
@@ -98,5 +102,20 @@ impl Part {
 impl std::fmt::Debug for Part {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "Part({} rows in {} batches)", self.rows(), self.batches.len())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_plan::EvalError;
+
+    use super::*;
+
+    #[test]
+    fn an_index_that_one_epoch_was_stopped_from_building_is_built_by_the_next() {
+        let part = Part::new(arrow::datatypes::Schema::empty().into(), Vec::new());
+        let name = || IndexName { key: Arc::new([]), kernels: Kernels::Fast };
+        assert!(part.index(name(), |_| Err(EvalError::Interrupted("its epoch is over".into()))).is_err());
+        assert!(part.index(name(), |rows| Index::build(rows, &[], Kernels::Fast)).is_ok());
     }
 }
