@@ -17,7 +17,8 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [who-coordinates-a-run](who-coordinates-a-run.md): The cluster has no leader: any worker may claim a run, and its fence decides.
 - [lost-shards](lost-shards.md): A lost shard is scanned again. A spare copy was quicker, and not worth its memory.
 - [peer-connections](peer-connections.md): No heartbeats between pairs: one is owed only while something is outstanding.
-- [slow-is-not-dead](slow-is-not-dead.md): A quiet peer is probed by datagram before it is given up, connections are resumed, and bulk is paced.
+- [slow-is-not-dead](slow-is-not-dead.md): A quiet peer is probed by datagram before it is given up, connections are resumed, and a pair of machines shares a link.
+- [small-exchanges](small-exchanges.md): A few rows for each of hundreds of workers are cut into batches in two steps, by the grid's relays.
 - [a-worker-that-cannot-read](a-worker-that-cannot-read.md): It remembers the data root, and every coordinator leaves it out until that answers.
 - [a-machine-that-keeps-failing](a-machine-that-keeps-failing.md): It is left out for twice as long each time, and a run grows only when that pays.
 - [a-run-that-crashes-workers](a-run-that-crashes-workers.md): A dying worker reports whose work it was doing, and a run that two crashes single out is paused.
