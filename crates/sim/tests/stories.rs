@@ -99,14 +99,17 @@ fn a_congested_network_ends_no_epoch_and_hides_no_death() {
 
 #[test]
 fn what_workers_have_kept_changes_no_answer() {
-    let summary = sweep(first_seed_of("kept_work")..first_seed_of("kept_work") + 40, None);
-    assert!(summary.failures.is_empty(), "{summary}");
-    for what in [
-        "read columns from disk",
-        "restored tables from disk",
-        "found a damaged file in their cache",
-        "resumed a shuffle",
-    ] {
+    let forty_seeds = |block: u64| {
+        let first = first_seed_of("kept_work") + 40 * block;
+        let summary = sweep(first..first + 40, None);
+        assert!(summary.failures.is_empty(), "{summary}");
+        summary
+    };
+    let summary = forty_seeds(0);
+    for what in ["read columns from disk", "restored tables from disk", "found a damaged file in their cache"] {
         assert!(summary.counts.contains_key(&format!("workers that have {what}")), "none has {what}:\n{summary}");
     }
+    // Few seeds come to this, and any change of timing picks others. So further seeds are checked until one has.
+    let mut summaries = [summary].into_iter().chain((1..8).map(forty_seeds));
+    assert!(summaries.any(|summary| summary.counts.contains_key("workers that have resumed a shuffle")));
 }
