@@ -1,6 +1,6 @@
 //! Rows at rest, and the indexes that joins have built over them.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::datatypes::SchemaRef;
 use baton_columns::{Batch, Kernels};
