@@ -1,6 +1,9 @@
 //! Rows at rest, and the indexes that joins have built over them.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
 
 use arrow::datatypes::SchemaRef;
 use baton_columns::{Batch, Kernels};
@@ -17,8 +20,8 @@ pub struct Part {
     schema: SchemaRef,
     batches: Vec<Batch>,
     indexes: Mutex<Vec<(IndexName, SharedIndex)>>,
-    /// For each column, the rows packed by it, once a join has asked for that.
-    packed: Vec<OnceLock<Option<Arc<PackedRows>>>>,
+    /// By the column that is their key.
+    packed: Mutex<BTreeMap<usize, SharedPackedRows>>,
 }
 
 /// What tells one index of a part from another. The planner makes no join key that depends on the version.
@@ -29,13 +32,13 @@ pub(crate) struct IndexName {
 }
 
 type SharedIndex = Arc<Mutex<Option<Arc<Index>>>>;
+type SharedPackedRows = Arc<OnceLock<Option<Arc<PackedRows>>>>;
 
 impl Part {
     /// A part of these rows. Nothing is copied.
     pub fn new(schema: SchemaRef, mut batches: Vec<Batch>) -> Self {
         batches.retain(|batch| batch.rows() > 0);
-        let packed = vec![OnceLock::new(); schema.fields().len()];
-        Self { schema, batches, indexes: Mutex::default(), packed }
+        Self { schema, batches, indexes: Mutex::default(), packed: Mutex::default() }
     }
 
     /// Its columns.
@@ -86,7 +89,13 @@ impl Part {
 
     /// The rows by their column `key`, if they can be packed. The first caller does that, and any others wait for it.
     pub(crate) fn packed(&self, key: usize) -> Option<Arc<PackedRows>> {
-        self.packed[key].get_or_init(|| PackedRows::of(&self.batches, key).map(Arc::new)).clone()
+        let packed = self.packed.lock().entry(key).or_default().clone();
+        packed.get_or_init(|| PackedRows::of(&self.batches, key).map(Arc::new)).clone()
+    }
+
+    /// Frees what only joins before the loop use, so that the loop can have the memory.
+    pub fn drop_packed_rows(&self) {
+        self.packed.lock().clear();
     }
 
     /// All rows in one batch. Files are often sorted by a key, and their batches then only have to be put back in

@@ -90,6 +90,9 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
         stream::iter(lanes).buffer_unordered(at_once).try_collect::<()>().await?;
     }
     executor.end_fetches(id);
+    if version == BEFORE_LOOP {
+        slot.lookups.iter().flatten().for_each(|part| part.drop_packed_rows());
+    }
 
     for &edge in &slot.edges {
         executor.close(edge, version, opened.digest).await;

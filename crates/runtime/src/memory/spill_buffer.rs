@@ -149,6 +149,11 @@ impl Stored {
         if self.resident.lock().is_some() { 0 } else { self.bytes() * LOOKUP_WEIGHT as usize }
     }
 
+    /// See [`Part::drop_packed_rows`].
+    pub fn drop_packed_rows(&self) {
+        self.resident.lock().iter().for_each(|part| part.drop_packed_rows());
+    }
+
     /// All of it, in memory for as long as the result is held.
     pub fn load(&self) -> Result<Arc<Part>, Fault> {
         if let Some(part) = &*self.resident.lock() {
