@@ -39,6 +39,7 @@ Each has a switch and a snapshot.
 | `filter-shared-steps` | Filters a step with several readers by the `OR` of what they ask for. |
 | `infer-filters` | Copies a filter on a join key to the other side. |
 | `order-joins` | Chooses the order, for inner, left, semi, anti and mark joins together. |
+| `distribute-joins-over-unions` | Takes a join that drops most rows into the branches of a `UNION ALL`. |
 | `reduce-by-semi-joins` | Thins out a subquery's rows by the keys that will ask for them, before they are grouped or indexed. |
 | `skip-row-groups` | Lets a scan skip row groups by its stage's filters, and by the key ranges of the tables that it joins. |
 
@@ -103,4 +104,3 @@ anyway, and the join has a Bloom filter of its own.
   column of a wide table, that is its largest cost.
 - A rollup aggregates its input once for each level.
 - Decimals are still decoded to 128 bits first, and as keys or in `min` and `max` they take the general path.
-- A join with a `UNION ALL` of tables does not let their scans skip row groups.

@@ -46,6 +46,8 @@ def test_every_way_to_skip_keeps_the_rows_that_count(data, run_every_way, tmp_pa
         joined.format("", "IS NOT DISTINCT FROM", 1),
         joined.format("LEFT", "=", 1),
         "SELECT id FROM sales s WHERE NOT EXISTS (SELECT 1 FROM days d WHERE d.day = s.day AND month = 2)",
+        "SELECT id FROM (SELECT id, day FROM sales UNION ALL SELECT -id, day + 0 FROM sales WHERE shop = 2) "
+        "JOIN days USING (day) WHERE month = 1",
         "SELECT id, day, shop FROM sales",
     ]
     for number, sql in enumerate(queries):

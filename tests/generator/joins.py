@@ -24,7 +24,7 @@ class Joins:
     def case(self):
         steps = {
             "totals": "SELECT x AS id, y AS x, count(*) AS y, min(n) AS n, max(n) AS z FROM a GROUP BY x, y",
-            "merged": "SELECT * FROM b UNION ALL SELECT * FROM c",
+            "merged": "SELECT * FROM a UNION ALL SELECT * FROM c",
             "shares": f"SELECT {self.hazard('id', 'z', 0.3)} AS id, x, y, n, z FROM b",
         }
         steps["paired"] = (

@@ -80,6 +80,8 @@ pub(crate) const RULES: &[Rule] = {
         rule("infer-filters", Enabled, Graph(inferred_filters::infer_filters)),
         // After the rules that filter its tables, whose sizes it goes by.
         rule("order-joins", Enabled, Graph(join_order::order_joins)),
+        // After ordering, which has put the joins that drop the most rows first.
+        rule("distribute-joins-over-unions", Enabled, Graph(union_joins::distribute_joins_over_unions)),
         // After ordering, as it gives nodes a second reader, and so would fix the order that was written.
         rule("reduce-by-semi-joins", Enabled, Graph(semi_join_reduction::reduce_by_semi_joins)),
         // After everything that moves nodes out of the loop, as it adds columns to the last node before the loop.

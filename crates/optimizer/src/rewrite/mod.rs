@@ -29,6 +29,7 @@ pub(crate) mod shared_filters;
 mod thresholds;
 pub(crate) mod tie_breakers;
 pub(crate) mod top_k_pushdown;
+pub(crate) mod union_joins;
 pub(crate) mod unions;
 
 use baton_plan::{Graph, Node, NodeId};

@@ -56,6 +56,11 @@ const OPTIONAL: &[(&str, &str)] = &[
          JOIN policies p ON p.policy_id = c.policy_id WHERE holder_age = 20",
     ),
     (
+        "distribute-joins-over-unions",
+        "days: SELECT day, policy_id FROM claims WHERE day < 9 UNION ALL SELECT day + 1, policy_id FROM claims\n\
+         out: SELECT day FROM days JOIN policies USING (policy_id) WHERE holder_age = 20 AND prior_claims = 9",
+    ),
+    (
         "reduce-by-semi-joins",
         "out: SELECT policy_id FROM policies p WHERE holder_age = 20 \
          AND premium_cents < (SELECT sum(amount_cents) FROM claims c WHERE c.policy_id = p.policy_id)",
