@@ -7,7 +7,7 @@
 use baton_plan::{Expr, Graph, Join, JoinKind, Node, NodeId, Relation, columns_of, try_inline};
 
 use super::{descent::descend, rebuild, scopes::varying_nodes};
-use crate::analysis::{Estimate, Fallibility, KeyValues, estimate_unscoped};
+use crate::analysis::{Estimate, Fallibility, estimate_unscoped};
 
 /// The rows to be thinned out must be so many times those that ask, which are indexed and sent for it.
 const LEAST_SIZE_RATIO: f64 = 4.0;
@@ -130,8 +130,8 @@ impl Finder<'_> {
         let (mut pending, mut best) = (vec![asking], None::<(Keyed, f64)>);
         while let Some(source) = pending.pop() {
             let (own, other) = (&self.estimates[source.node], &self.estimates[thinned.node]);
-            let keys = source.keys.iter().zip(&thinned.keys).map(|(a, b)| KeyValues::of((own, a), (other, b)));
-            let kept = own.groups(&source.keys) / KeyValues::together(keys, [own.rows, other.rows]);
+            // The thinned rows may have been through the same filter, so their keys are taken to include all of these.
+            let kept = own.groups(&source.keys) / other.groups(&thinned.keys);
             let price = kept + LEAST_SIZE_RATIO * own.rows / other.rows;
             let pays = kept <= MOST_KEPT_SHARE && LEAST_SIZE_RATIO * own.rows <= other.rows;
             pending.extend(self.equal_across_join(&source).or_else(|| Some(self.below(&source)?.1)));
@@ -152,10 +152,10 @@ impl Finder<'_> {
         }
     }
 
-    /// If `rows` are those of an inner join on just these keys: the side with fewer rows.
+    /// If `rows` are those of an inner or semi join on just these keys: the side with fewer rows.
     fn equal_across_join(&self, rows: &Keyed) -> Option<Keyed> {
         let Relation::Join(left, right, join) = &self.graph.nodes[rows.node].relation else { return None };
-        let (side, own) = self.below(rows).filter(|_| join.kind == JoinKind::Inner)?;
+        let (side, own) = self.below(rows).filter(|_| matches!(join.kind, JoinKind::Inner | JoinKind::Semi))?;
         let pairs = || join.keys.iter().map(|(left, right)| [left, right]);
         let partner = |key: &Expr| pairs().find(|pair| pair[side] == key).map(|pair| pair[1 - side].clone());
         let other = Keyed { node: [*right, *left][side], keys: own.keys.iter().map(partner).collect::<Option<_>>()? };
