@@ -103,4 +103,4 @@ anyway, and the join has a Bloom filter of its own.
 - Pinning digests all numeric columns of a file, also those that the query does not read. For a query that reads one
   column of a wide table, that is its largest cost.
 - A rollup aggregates its input once for each level.
-- Decimals are still decoded to 128 bits first, and as keys or in `min` and `max` they take the general path.
+- As keys, and in `min` and `max`, decimals still take the general path.

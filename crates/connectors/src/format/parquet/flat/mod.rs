@@ -30,7 +30,7 @@ use super::chunks::Chunks;
 
 /// One column chunk.
 pub(super) trait FlatColumn: Send {
-    /// The next `rows` rows: texts as `Utf8View`, and integers in the narrowest signed type.
+    /// The next `rows` rows: texts as `Utf8View`, and integers, or the units of decimals, in the narrowest signed type.
     fn read(&mut self, rows: usize) -> Option<ArrayRef>;
 
     /// Whether the rows so far have ended with a page, as those of a whole chunk must.
@@ -44,8 +44,8 @@ pub(super) fn suits(chunk: &ColumnChunkMetaData, data_type: &DataType) -> bool {
     let is_known = |encoding| matches!(encoding, PLAIN | PLAIN_DICTIONARY | RLE_DICTIONARY | RLE | BIT_PACKED);
     let is_handled = matches!(
         (chunk.column_type(), data_type),
-        (Type::INT32, DataType::Int32 | DataType::Date32)
-            | (Type::INT64, DataType::Int64)
+        (Type::INT32, DataType::Int32 | DataType::Date32 | DataType::Decimal128(..))
+            | (Type::INT64, DataType::Int64 | DataType::Decimal128(..))
             | (Type::BYTE_ARRAY, DataType::Utf8View)
     );
     is_handled && chunk.encodings().all(is_known)
