@@ -51,9 +51,9 @@ sinks: {out: {from: out}}
 """
 
 
-def lines(cluster, run):
+def fetches(cluster, run):
     stages = json.loads(cluster.command("explain", run, "--json").stdout)["stages"]
-    return [operator["line"] for stage in stages for operator in stage["operators"]]
+    return [operator for stage in stages for operator in stage["operators"] if "fetching" in operator["line"]]
 
 
 @pytest.mark.parametrize("settings", [{}, {"BATON_ROUTING": "grid"}], ids=["mesh", "grid"])
@@ -61,7 +61,7 @@ def test_a_chain_of_fetches_is_right_and_survives_the_death_of_a_holder(settings
     with Cluster(tmp_path / "cluster", 4, threads=1, BATON_STRATEGY="fetch", **settings) as cluster:
         run = FedRun(cluster, tmp_path / "run", case=Case.parse("chain", CHAIN))
         status = run.advance(2)
-        holders = {line.split("matches from ")[1][:5] for line in lines(cluster, run.id) if "fetching" in line}
+        holders = {it["line"].split("matches from ")[1][:5] for it in fetches(cluster, run.id) if it["fetch_bytes"]}
         assert holders == {"where", "their"}, "both ranges and shards are fetched from"
         victim = next(node for node in cluster.nodes("worker") if node["name"] != status["coordinator"])
         os.kill(victim["pid"], signal.SIGKILL)
@@ -74,6 +74,6 @@ def test_a_table_that_is_too_large_to_fetch_from_is_shuffled(tmp_path):
     with Cluster(tmp_path / "cluster", 2, "--memory", "256MiB", BATON_STRATEGY="fetch") as cluster:
         run = cluster.submit(tmp_path / "wide.yaml", data)
         assert cluster.wait_for_phase(run, "finished")["epoch"] == 2
-        assert not any("fetching" in line for line in lines(cluster, run))
+        assert not fetches(cluster, run)
         cluster.command("results", run, "--out", tmp_path / "got")
     assert oracle.read_output(tmp_path / "got")["sinks/out"]["pairs"].to_pylist() == [2_999_999]

@@ -188,6 +188,8 @@ pub struct Operator {
     pub rows_in_doubt: u64,
     /// In the loop: how many the planner expected it to give in one iteration, if that was a guess or a count.
     pub expected_rows: Option<u64>,
+    /// If it fetches by key: the size of the requests and the answers that have crossed the network.
+    pub fetch_bytes: u64,
     /// Its own time.
     pub busy_s: f64,
     /// The edge, if it sends down one.

@@ -58,6 +58,7 @@ fn describe_stage(explanation: &Explanation, stage: &Stage, lines: &mut Vec<Stri
     for operator in &stage.operators {
         let edge = operator.edge.map(|edge| &explanation.edges[edge]);
         let (sent, network) = edge.map(|edge| (bytes(edge.bytes), bytes(edge.network_bytes))).unwrap_or_default();
+        let network = if operator.fetch_bytes > 0 { bytes(operator.fetch_bytes) } else { network };
         let blocked = edge.filter(|edge| edge.blocked_s > 0.0).map(|edge| time(edge.blocked_s));
         let blocked =
             blocked.map(|blocked| format!("  (backpressure: lanes waited {blocked} for credit)")).unwrap_or_default();

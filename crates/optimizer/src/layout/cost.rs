@@ -41,8 +41,12 @@ pub(super) const PASSING: f64 = 1.2;
 pub(super) const FEW_ROWS: f64 = 100_000.0;
 /// A row that waits while its key is sorted and asked for, and then picks up its match.
 pub(super) const FETCHED_ROW: f64 = 30.0;
+/// The wait for the last answers, which nothing overlaps.
+const ROUND_TRIP: f64 = 2_000_000.0;
 /// Packing and unpacking one byte of a request or an answer.
 const PACKED_BYTE: f64 = 2.0;
+/// What is left of an answer's estimated size once it is packed. Of the four columns of a policy, it is 0.4.
+const PACKED_SHARE: f64 = 0.5;
 /// What the time of a choice is multiplied by, if a worker may not have the memory for it.
 pub(super) const OUT_OF_MEMORY: f64 = 1e6;
 /// A row that is sorted.
@@ -137,16 +141,21 @@ impl Prices {
         if to.is_one_lane() && bytes > self.most_gathered_bytes { time * OUT_OF_MEMORY } else { time }
     }
 
-    /// About how many of so many probing rows ask for their matches together: those of one split.
+    /// About how many of so many probing rows ask for their matches together: those of one split. A thread
+    /// has up to 16 splits, and the fewer the more workers there are to ask, unless they would be very large or small.
     pub fn window_rows(&self, rows: f64) -> f64 {
-        (rows / 128.0).clamp(100_000.0, 1_000_000.0).min(rows)
+        let own_rows = rows / self.workers / self.threads;
+        (2500.0 * self.workers).clamp(own_rows / 16.0, own_rows).clamp(100_000.0, 1_000_000.0).min(rows)
     }
 
-    /// Sending keys in so many `messages`, and as many back with their matches. Every worker does both.
-    pub fn fetching(&self, messages: f64, requests: Load, answers: Load) -> f64 {
-        let bytes = requests.rows * requests.row_bytes + answers.rows * answers.row_bytes;
-        let network = 2.0 * (messages * MESSAGE + bytes * self.byte) / self.workers / self.threads;
-        network + self.work(&Spread::Scattered, (requests.rows + answers.rows) * SENT_ROW + bytes * PACKED_BYTE)
+    /// Sending the keys of so many `windows` to so many `holders`, and getting their matches back.
+    pub fn fetching(&self, windows: f64, holders: f64, requests: Load, answers: Load) -> f64 {
+        let messages = (windows * holders).min(requests.rows);
+        let bytes = requests.rows * requests.row_bytes + answers.rows * answers.row_bytes * PACKED_SHARE;
+        let at_one_end = messages * MESSAGE + bytes * self.byte + (answers.rows * SENT_ROW + bytes * PACKED_BYTE) / 2.0;
+        // Each worker tells each other what it holds, and that it is done.
+        let announcements = 4.0 * self.workers * MESSAGE;
+        (at_one_end / self.workers + at_one_end / holders + announcements) / self.threads + ROUND_TRIP
     }
 
     /// Whether each worker can keep its share of these rows in memory, all at once and with an index.

@@ -15,6 +15,8 @@ use super::{
 
 /// With more matches to a key, the answers to one window could be far larger than it.
 const MOST_MATCHES: f64 = 4.0;
+/// About how many rows the smallest split of a lookup table has.
+const LEAST_SPLIT_ROWS: f64 = 200_000.0;
 
 impl Chooser<'_> {
     /// The ways to fetch from one side: from where it was read, or from its shards.
@@ -57,15 +59,18 @@ impl Chooser<'_> {
             Partitioning::Hash(_) => (1.0, key_bytes),
         };
         let windows = probing.rows / window;
+        // A small table is in few splits, and whoever has read those answers for all of it.
+        let splits = if by == Partitioning::Range { (table.rows / LEAST_SPLIT_ROWS).ceil() } else { held };
+        let holders = splits.clamp(1.0, prices.workers);
         let requests = Load { rows: windows * distinct * holders_per_key, row_bytes: sent_key_bytes };
         let asks_for_existence = !join.kind.gives_right_columns() && join.condition.is_none();
         let matches = if asks_for_existence { 0.0 } else { looked_up.rows / values.max(held) };
         let answers = Load { rows: windows * distinct * matches, row_bytes: (table.row_bytes - key_bytes).max(0.0) };
 
         let mut cost = prices.moving(table, self.spread(inputs[lookup]), &how, &there)
-            + prices.work(&there, table.rows * cost::INSERT)
+            + prices.work(&there, table.rows * cost::INSERT) * prices.workers / holders
             + prices.work(here, probing.rows * cost::FETCHED_ROW)
-            + prices.fetching(windows * prices.workers.min(distinct), requests, answers)
+            + prices.fetching(windows, holders, requests, answers)
             + cost::STAGE;
         // The keys of a broadcast table would have let a scan of sorted files skip the row groups without a match.
         if join.kind != JoinKind::Anti && keys[probe].iter().any(|key| self.is_sorted_by(inputs[probe], key)) {

@@ -107,6 +107,7 @@ impl Figures<'_> {
                 step: pipe.origin.to_string(),
                 rows_in: figures.rows_in,
                 rows_out: figures.rows_out,
+                fetch_bytes: figures.network_bytes,
                 rows_in_doubt: figures.rows_in_doubt,
                 expected_rows: row_counter.map(|row_counter| row_counter.expected_rows),
                 busy_s: figures.busy_s + edge.map_or(0.0, |edge| self.reading.edges[edge].encoding_s),
