@@ -7,7 +7,8 @@
 //!
 //! Counts are LEB128, and everything else is little-endian. Integers are written as their distance from the least, in
 //! as few whole bytes as the greatest needs; or, if they ascend in small steps as the keys of a shard do, as those
-//! steps. Where bytes cost more than time, as on a real network, they are packed into bits instead (`packing`). A type without a layout of its own travels as an Arrow IPC stream.
+//! steps. Where bytes cost more than time, as on a real network, they are packed into bits instead (`packing`).
+//! A type without a layout of its own travels as an Arrow IPC stream.
 
 mod decode;
 mod encode;
