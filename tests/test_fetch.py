@@ -31,13 +31,17 @@ sinks: {out: {from: out}}
 ---
 data:
   sales/: >
-    SELECT i AS id, CASE WHEN i % 11 > 0 THEN (i * i) % 30011 END AS shop, i % 997 AS cents, i * 31 % 5003 AS code
+    SELECT i AS id, CASE WHEN i % 11 > 0 THEN (i * i) % 900001 END AS shop, i % 997 AS cents, i * 31 % 5003 AS code
     FROM range(200000) t(i)
-  shops/: SELECT i AS shop, i % 89 AS size, 'town ' || i % 500 AS town FROM range(25000) t(i) WHERE i % 1000 < 900
+  shops/a.parquet: SELECT i AS shop, i % 89 AS size, 'town ' || i % 500 AS town FROM range(400000) t(i)
+  shops/b.parquet: SELECT i AS shop, i % 83 AS size, 'town 7' AS town FROM range(420000, 600000) t(i) WHERE i % 10 > 0
+  shops/c.parquet: SELECT i AS shop, i % 79 AS size, 'town 9' AS town FROM range(600000, 850000) t(i)
   tags/: SELECT 'town ' || i % 450 AS tag, i % 7 AS weight FROM range(1000) t(i)
   codes/: SELECT i * 7919 % 5003 AS code FROM range(900) t(i)
   days/{iteration}/: SELECT 1 + i AS batch, i * i AS extra FROM range(6) t(i)
 """
+
+FETCHING = {"BATON_STRATEGY": "fetch", "BATON_SPLIT_BYTES": "100000"}
 
 WIDE_MATCHES = """
 name: wide_matches
@@ -58,7 +62,7 @@ def fetches(cluster, run):
 
 @pytest.mark.parametrize("settings", [{}, {"BATON_ROUTING": "grid"}], ids=["mesh", "grid"])
 def test_a_chain_of_fetches_is_right_and_survives_the_death_of_a_holder(settings, tmp_path):
-    with Cluster(tmp_path / "cluster", 4, threads=1, BATON_STRATEGY="fetch", **settings) as cluster:
+    with Cluster(tmp_path / "cluster", 4, threads=1, **FETCHING, **settings) as cluster:
         run = FedRun(cluster, tmp_path / "run", case=Case.parse("chain", CHAIN))
         status = run.advance(2)
         holders = {it["line"].split("matches from ")[1][:5] for it in fetches(cluster, run.id) if it["fetch_bytes"]}
