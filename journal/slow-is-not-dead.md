@@ -52,7 +52,7 @@ catalog for 5 s is still replaced.
 Each direction of a connection is a numbered stream of bytes, which its sender keeps until they are acknowledged. A socket that
 is reset, or that is stuck for 1.5 s while pings come back at once, is replaced. The two ends tell each other how far they have
 read, and go on from there. The rival keeps the new detector, but ends the epoch in those cases (`LINKS_RIVAL=new-epoch`).
-RIVALS
+Commit d803d41 has this rival and the next one (`LINKS_RIVAL=per-machine`), and 403d9ac keeps the winners.
 
 All figures below are single runs of `bench/fleet calibrate` on 10 virtual machines of 8 cores, whose traffic goes through tunnels
 that use those cores. With 320 workers there are four to a core. Runs of the same claims and iterations gave the same digest.

@@ -18,7 +18,7 @@ still cut, encoded, decoded and fed to an operator by itself, at about 20 µs in
 2. *Have relays merge partial aggregates.* Not built. It helps only aggregates, and of the five exchanges here three carry other rows.
 3. *Partition in two steps*, as the grid already routes. A lane with few rows leaves them in one batch for each relay, with a column
    that names each row's destination. This is called a bundle. A relay joins the bundles of its row, and cuts those by receiver. A
-   worker then makes about 36 batches for an exchange, and not 320.
+   worker then makes about 36 batches for an exchange, and not 320. This was built, in 8346ffd.
 
 ## Figures
 

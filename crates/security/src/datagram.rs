@@ -52,3 +52,26 @@ fn split_part(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     let (length, rest) = bytes.split_first_chunk()?;
     rest.split_at_checked(u16::from_le_bytes(*length).into())
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::{Authority, Credentials};
+
+    #[test]
+    fn only_a_whole_datagram_from_a_machine_of_the_fleet_is_accepted() {
+        let dir = tempfile::tempdir().unwrap();
+        let machine = |fleet: &str, name: &str| {
+            let folder = Authority::open_or_found(&dir.path().join(fleet)).unwrap().certify(&[name], 1).unwrap();
+            Credentials::load(&folder, name).unwrap()
+        };
+        let (a, b, stranger) = (machine("ours", "a"), machine("ours", "b"), machine("theirs", "a"));
+        let datagram = a.datagrams().sign(b"ping").unwrap();
+        assert_eq!(b.datagrams().verify(&datagram), Some(&b"ping"[..]));
+        assert_eq!(b.datagrams().verify(&stranger.datagrams().sign(b"ping").unwrap()), None);
+        for at in 0..datagram.len() {
+            let mut damaged = datagram.clone();
+            damaged[at] ^= 1;
+            assert_eq!((b.datagrams().verify(&damaged), b.datagrams().verify(&datagram[..at])), (None, None), "{at}");
+        }
+    }
+}
