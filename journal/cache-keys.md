@@ -63,6 +63,7 @@ way is taken, and not the rows.
 | cache | lives for | key | verdict |
 | --- | --- | --- | --- |
 | prepared tables (`runtime/src/memory/prepared.rs`) | the process | fingerprint, and the shard and shard count, the split, or the worker group and the build | **fixed**, in the fingerprint and in the split |
+| numbers of groups, matches and routes of fixed keys (`operators/src/key_cache.rs`); fixed columns that were sent (`runtime/src/executor/fixed_columns.rs`) | an epoch | the operator or the edge, and a digest of the types and values of the columns; for a match, also the index itself | added later; see [fixed keys](fixed-keys.md) |
 | results of a function (`columns/src/fast/distinct.rs`) | a thread | the call, and each argument's type and values | **fixed** |
 | a run by its id (`frontend/src/submit.rs`) | the catalog | id, checked against the request's digest | **fixed** |
 | rule cache between epochs (`runtime/src/memory/rules.rs`) | a run | the run, and the digest of its workflow and inputs | **fixed** |

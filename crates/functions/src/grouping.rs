@@ -3,7 +3,11 @@
 use std::{borrow::Cow, ops::Range, sync::Arc};
 
 use arrow::buffer::BooleanBuffer;
-use baton_columns::{Int, Ints, Selection, simd, with_ints};
+use baton_columns::{
+    Int, Ints, Selection,
+    simd::{self, Side},
+    with_ints,
+};
 
 type Id = u32;
 
@@ -14,6 +18,9 @@ pub enum Grouping {
     Runs { groups: Vec<Id>, starts: Vec<u32> },
     /// The group of each row.
     Ids(Vec<Id>),
+    /// Stretches of rows that are the groups from zero on, in order: where each starts and then the number of rows, and
+    /// also the group of each row. They may be very short.
+    Segments { starts: Vec<u32>, ids: Vec<Id> },
     /// The code of each row, and for each code its group and its number of rows.
     Coded { codes: Ints, groups: Vec<Id>, tally: Arc<[u32]> },
 }
@@ -25,7 +32,7 @@ impl Grouping {
             Self::Runs { groups, starts } => {
                 runs(groups, starts).flat_map(|(group, rows)| rows.map(move |_| group as Id)).collect()
             }
-            Self::Ids(ids) => ids.into(),
+            Self::Ids(ids) | Self::Segments { ids, .. } => ids.into(),
             Self::Coded { codes, groups, .. } => {
                 with_ints!(codes, |codes| codes.iter().map(|code| groups[code.wide() as usize]).collect())
             }
@@ -40,7 +47,9 @@ impl Grouping {
                 let before = |&start: &u32| positions.partition_point(|&row| (row as u32) < start) as u32;
                 Self::Runs { groups: groups.clone(), starts: starts.iter().map(before).collect() }
             }
-            Self::Ids(ids) => Self::Ids(positions.iter().map(|&row| ids[row as usize]).collect()),
+            Self::Ids(ids) | Self::Segments { ids, .. } => {
+                Self::Ids(positions.iter().map(|&row| ids[row as usize]).collect())
+            }
             Self::Coded { codes, groups, .. } => Self::Ids(with_ints!(codes, |codes| {
                 positions.iter().map(|&row| groups[codes[row as usize].wide() as usize]).collect()
             })),
@@ -57,7 +66,9 @@ impl Grouping {
                     values.by_ref().take(rows.len()).for_each(|value| step(&mut slots[group], value));
                 }
             }
-            Self::Ids(ids) => ids.iter().zip(values).for_each(|(&id, value)| step(&mut slots[id as usize], value)),
+            Self::Ids(ids) | Self::Segments { ids, .. } => {
+                ids.iter().zip(values).for_each(|(&id, value)| step(&mut slots[id as usize], value))
+            }
             Self::Coded { codes, groups, .. } => with_ints!(codes, |codes| {
                 let groups = codes.iter().map(|code| groups[code.wide() as usize]);
                 groups.zip(values).for_each(|(group, value)| step(&mut slots[group as usize], value));
@@ -65,7 +76,8 @@ impl Grouping {
         }
     }
 
-    /// As [`Self::each`], for an operation on integers whose order does not matter, so that it can be vectorised.
+    /// As [`Self::each`], for an operation on integers whose order does not matter, so that it can be vectorised. Of a few
+    /// values that fit in 32 bits, its result must fit too.
     #[inline(always)]
     pub fn reduce(&self, slots: &mut [i64], values: &Ints, step: impl Fn(i64, i64) -> i64 + Copy) {
         with_ints!(values, |values| match self {
@@ -81,24 +93,35 @@ impl Grouping {
                     }
                 },
             ),
+            Self::Segments { starts, ids } if size_of_val(values) <= 4 * values.len() => {
+                reduce_segments(slots, &simd::map(values, |value| value.wide() as i32), starts, ids, step)
+            }
             _ => self.each(slots, values, |slot, value| *slot = step(*slot, value.wide())),
         })
     }
 
     /// Adds each row's term to its group's sum. No sum may overflow.
     pub fn add(&self, sums: &mut [i64], terms: &Ints) {
-        if let Self::Runs { groups, starts } = self
-            && !self.has_long_runs()
-        {
-            // The difference of two running totals is a run's sum, without a branch that its length decides.
-            let mut totals = Vec::with_capacity(terms.len() + 1);
-            let mut total = 0;
-            totals.push(total);
-            with_ints!(terms, |terms| totals.extend(terms.iter().map(|term| {
-                total += term.wide();
-                total
-            })));
-            return runs(groups, starts).for_each(|(group, rows)| sums[group] += totals[rows.end] - totals[rows.start]);
+        // The difference of two running totals is a run's sum, without a branch that its length decides.
+        match self {
+            Self::Runs { groups, starts } if !self.has_long_runs() => {
+                let totals = totals_at(terms, starts);
+                return groups
+                    .iter()
+                    .zip(totals.windows(2))
+                    .for_each(|(&group, ends)| sums[group as usize] += ends[1] - ends[0]);
+            }
+            Self::Segments { .. }
+                if terms.min().unsigned_abs().max(terms.max().unsigned_abs())
+                    <= i32::MAX as u64 / WINDOW_ROWS as u64 =>
+            {
+                return self.reduce(sums, terms, |sum, term| sum + term);
+            }
+            Self::Segments { starts, .. } => {
+                let totals = totals_at(terms, starts);
+                return between(sums, &totals, |sum, start, end| *sum += end - start);
+            }
+            _ => {}
         }
         match self.few_nonzero(terms) {
             Some(mask) => {
@@ -136,6 +159,9 @@ impl Grouping {
             Self::Runs { groups, starts } => {
                 runs(groups, starts).for_each(|(group, rows)| step(&mut slots[group], rows.len() as i64))
             }
+            Self::Segments { starts, .. } => {
+                between(slots, starts, |slot, start, end| step(slot, (end - start).into()))
+            }
             Self::Ids(ids) => ids.iter().for_each(|&id| step(&mut slots[id as usize], 1)),
             Self::Coded { groups, tally, .. } => {
                 let used = groups.iter().zip(tally.iter()).filter(|(_, rows)| **rows > 0);
@@ -143,6 +169,78 @@ impl Grouping {
             }
         }
     }
+}
+
+/// How many rows [`reduce_segments`] combines in 32 bits.
+const WINDOW_ROWS: usize = 8;
+
+/// Combines each value with the next of its segment, then that with the one two further on, and so forth. Those passes are
+/// in vector instructions, and leave the result of a short segment in its first row. `step` of [`WINDOW_ROWS`] values must
+/// fit in 32 bits.
+#[inline(always)]
+fn reduce_segments(
+    slots: &mut [i64],
+    values: &[i32],
+    starts: &[u32],
+    ids: &[Id],
+    step: impl Fn(i64, i64) -> i64 + Copy,
+) {
+    let pass = |values: &[i32], distance: usize| {
+        let (mut out, paired) = (Vec::with_capacity(values.len()), values.len().saturating_sub(distance));
+        let (later, later_ids) = (&values[values.len() - paired..], &ids[values.len() - paired..]);
+        let spare = &mut out.spare_capacity_mut()[..paired];
+        simd::vectorised(
+            #[inline(always)]
+            move |_| {
+                for ((out, (&value, &later)), (id, later_id)) in
+                    spare.iter_mut().zip(values.iter().zip(later)).zip(ids.iter().zip(later_ids))
+                {
+                    out.write(if id == later_id { step(value.into(), later.into()) as i32 } else { value });
+                }
+            },
+        );
+        // SAFETY: the loop wrote that many values.
+        unsafe { out.set_len(paired) };
+        out.extend_from_slice(&values[paired..]);
+        out
+    };
+    let windows = pass(&pass(&pass(values, 1), 2), 4);
+    let (windows, last) = (windows.as_slice(), windows.len().checked_sub(1).expect("a batch has a row"));
+    let firsts = simd::map(starts, move |start| windows[(start as usize).min(last)]);
+    between(slots, &firsts, |slot, first, _| *slot = step(*slot, first.into()));
+    let (begins, ends) = (Side::Slots(&starts[..starts.len() - 1]), Side::Slots(&starts[1..]));
+    for long in
+        simd::zip_bits(begins, ends, starts.len() - 1, |start, end| end - start > WINDOW_ROWS as u32).set_indices()
+    {
+        let rest = windows[starts[long] as usize..starts[long + 1] as usize].iter().step_by(WINDOW_ROWS).skip(1);
+        slots[long] = rest.fold(slots[long], |slot, &window| step(slot, window.into()));
+    }
+}
+
+/// For each of `places`, the sum of the terms before it.
+fn totals_at(terms: &Ints, places: &[u32]) -> Vec<i64> {
+    let (mut totals, mut total) = (Vec::with_capacity(terms.len() + 1), 0);
+    totals.push(total);
+    with_ints!(terms, |terms| totals.extend(terms.iter().map(move |term| {
+        total += term.wide();
+        total
+    })));
+    let (totals, last) = (totals.as_slice(), terms.len());
+    assert!(last < totals.len());
+    simd::map(places, move |place| totals[(place as usize).min(last)])
+}
+
+/// Calls `step` with each slot, the bound at its position, and the next bound.
+#[inline(always)]
+fn between<S, T: Copy>(slots: &mut [S], bounds: &[T], step: impl Fn(&mut S, T, T)) {
+    simd::vectorised(
+        #[inline(always)]
+        |_| {
+            for ((slot, &start), &end) in slots.iter_mut().zip(bounds).zip(&bounds[1..]) {
+                step(slot, start, end);
+            }
+        },
+    )
 }
 
 /// Each run's group and rows.

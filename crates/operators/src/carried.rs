@@ -69,6 +69,10 @@ fn apply(table: &CarriedTable, old: &Part, update: &Batch) -> Result<Part> {
         // Two floats can be one key, and still differ.
         let is_unchanged = replaced == 0 || (table.key.contains(&at) && !has_floats(old.data_type()));
         match is_unchanged {
+            true if added.rows() == 0 && table.key.contains(&at) => {
+                old.fix();
+                old.clone()
+            }
             true => Column::concat(&[old.clone(), new.take(&added)]),
             false => Column::concat(&[old.clone(), new.clone()]).take(&sources).materialise(),
         }

@@ -1,55 +1,19 @@
 //! Sorts a prepared shard by the key that the loop groups or joins it by.
 //!
 //! This costs about as much as one iteration would. After it, every look-up of that key is next to the one before, and
-//! a batch has a narrow range of keys. It changes only the speed: no operator relies on the order.
+//! a batch has a narrow range of keys. It changes only the speed: no operator takes the order on trust.
 
-use arrow::datatypes::DataType;
-use baton_columns::{BATCH_ROWS, Batch, Column, Kernels, Selection, Values};
-use baton_plan::{Expr, ExprKind, Operator, Pipe, Placement, Plan, Role, Scope, Source, TableId};
+use arrow::{array::Array, datatypes::DataType};
+use baton_columns::{BATCH_ROWS, Batch, Column, Ints, Kernels, Selection, Values, hash_rows, simd};
 
 use crate::{
     Result,
-    keys::SharedDictionary,
-    order::{Buckets, Direction, Order},
+    keys::{ColumnIds, PackedKeys},
+    order::{Buckets, Digits, Direction, Order},
 };
 
 /// Bounds the memory that sorting takes.
 const MOST_ROWS: usize = 4 << 20;
-
-/// The columns by which to sort each shard of `table`, or none.
-pub(crate) fn key_of(plan: &Plan, table: TableId) -> Vec<usize> {
-    let described = &plan.tables[table];
-    if (described.role, described.scope, described.placement) != (Role::Rows, Scope::Once, Placement::Sharded) {
-        return Vec::new();
-    }
-    let origins: Vec<Option<usize>> = (0..described.schema.fields().len()).map(Some).collect();
-    let in_loop = plan.stages.iter().filter(|stage| stage.scope == Scope::EachVersion);
-    let mut readers = in_loop.filter(|stage| matches!(stage.source, Source::Table(source) if source == table));
-    readers.find_map(|stage| first_key(plan, &stage.pipes, &origins)).unwrap_or_default()
-}
-
-/// The table's columns in the first key that is used shard by shard. `origins` has the one behind each input column.
-fn first_key(plan: &Plan, pipes: &[Pipe], origins: &[Option<usize>]) -> Option<Vec<usize>> {
-    let origin = |value: &Expr| if let ExprKind::Column(at) = value.kind { *origins.get(at)? } else { None };
-    let key = |values: Vec<&Expr>| {
-        Some(values.into_iter().filter_map(origin).collect::<Vec<_>>()).filter(|key| !key.is_empty())
-    };
-    pipes.iter().find_map(|pipe| match &pipe.operator {
-        Operator::Aggregate(aggregation) => key(aggregation.keys.iter().collect()),
-        Operator::Window(window) => key(window.partition_by.iter().collect()).map(|partition| {
-            let ascending = window.order_by.iter().map_while(|key| origin(&key.value).filter(|_| !key.descending));
-            partition.into_iter().chain(ascending).collect()
-        }),
-        Operator::Join(table, join) if plan.tables[*table].placement == Placement::Sharded => {
-            key(join.keys.iter().map(|(left, _)| left).collect())
-        }
-        Operator::Join(..) | Operator::Filter(_) | Operator::PartialTopK { .. } | Operator::UnlessLast => {
-            first_key(plan, &pipe.readers, origins)
-        }
-        Operator::Project(values) => first_key(plan, &pipe.readers, &values.iter().map(origin).collect::<Vec<_>>()),
-        _ => None,
-    })
-}
 
 /// The rows of `batches` in compact batches, sorted by `key` within each stretch of up to [`MOST_ROWS`].
 pub(crate) fn cluster(batches: &[Batch], key: &[usize], kernels: Kernels) -> Result<Vec<Batch>> {
@@ -57,24 +21,79 @@ pub(crate) fn cluster(batches: &[Batch], key: &[usize], kernels: Kernels) -> Res
     while !rest.is_empty() {
         let rows_before = rest.iter().scan(0, |rows, batch| Some(std::mem::replace(rows, *rows + batch.rows())));
         let count = rows_before.take_while(|&rows| rows < MOST_ROWS).count();
-        let all = Batch::concat(rest.split_off(..count).expect("these were just counted"));
-        let columns: Vec<Column> = all.columns().iter().map(with_one_dictionary).collect();
-        let mut order = Order::new(&Buckets::single(all.rows()), usize::MAX, kernels);
-        order.refine(key.iter().map(|&at| (columns[at].clone(), Direction::ASCENDING)))?;
-        for rows in order.into_rows().chunks(BATCH_ROWS) {
+        let stretch = rest.split_off(..count).expect("these were just counted");
+        let column = |at: usize| joined(&Vec::from_iter(stretch.iter().map(|batch| batch.column(at).clone())));
+        let columns: Vec<Column> = (0..stretch[0].columns().len()).map(column).collect::<Result<_>>()?;
+        let all = Batch::new(columns, stretch.iter().map(Batch::rows).sum());
+        let sorted = sorted_rows(&all.project(key), kernels)?;
+        let mut rest = &sorted[..];
+        while let Some(rows) = rest.split_off(..batch_rows(all.column(key[0]), rest)).filter(|rows| !rows.is_empty()) {
             let selection = Selection::new(rows.to_vec());
             // A key has few values in each batch now, and is best left with a dictionary of just those.
             let column = |(at, column): (usize, &Column)| match column.data_type() {
-                DataType::Utf8 if key.first() != Some(&at) => column.take(&selection).materialise(),
+                DataType::Utf8 if key.first() != Some(&at) => selected_texts(column, &selection),
                 _ => column.take(&selection).compact(),
             };
-            clustered.push(Batch::new(columns.iter().enumerate().map(column).collect(), rows.len()));
+            clustered.push(Batch::new(all.columns().iter().enumerate().map(column).collect(), rows.len()));
         }
     }
     Ok(clustered)
 }
 
-fn with_one_dictionary(column: &Column) -> Column {
-    let is_text = column.as_constant().is_none() && matches!(column.values(), Values::Text(_));
-    is_text.then(|| SharedDictionary::new(BATCH_ROWS).encode(column)).flatten().unwrap_or_else(|| column.clone())
+fn sorted_rows(key: &Batch, kernels: Kernels) -> Result<Vec<u32>> {
+    let ordinals = Batch::new(key.columns().iter().map(ordinals).collect::<Result<_>>()?, key.rows());
+    let starts = (0..key.rows()).step_by(BATCH_ROWS);
+    let slices: Vec<Batch> = starts.map(|start| ordinals.slice(start, BATCH_ROWS.min(key.rows() - start))).collect();
+    if let Some(packed) = PackedKeys::of(&slices) {
+        return Ok(packed.sorted_rows());
+    }
+    let mut order = Order::new(&Buckets::single(key.rows()), usize::MAX, kernels);
+    order.refine(ordinals.columns().iter().map(|column| (column.clone(), Direction::ASCENDING)))?;
+    Ok(order.into_rows())
+}
+
+/// A column that sorts as this one does: integers, if it has a dictionary.
+fn ordinals(column: &Column) -> Result<Column> {
+    let Values::Dictionary(codes, dictionary) = column.values() else { return Ok(column.clone()) };
+    let texts = Column::new(DataType::Utf8, Values::Text(dictionary.values().clone()), None);
+    let ranks = Digits::new(&texts, Direction::ASCENDING, Kernels::Fast)?.values;
+    let ranks = Column::from_ints(DataType::Int32, Ints::new(simd::map(&ranks, |rank| rank as i32)).narrowed(), None);
+    Ok(ranks.take(&Selection::from_ints(codes.clone(), column.nulls().cloned())).materialise())
+}
+
+/// How many of these sorted rows the next batch gets. It ends where `key` changes, unless that would leave it half
+/// empty, so that a lane can punctuate after it.
+fn batch_rows(key: &Column, rows: &[u32]) -> usize {
+    let hash = |&row: &u32| hash_rows(&[key.slice(row as usize, 1)], 1)[0];
+    let Some(next) = rows.get(BATCH_ROWS).map(hash) else { return rows.len() };
+    let end = rows[..BATCH_ROWS].partition_point(|row| hash(row) != next);
+    if end >= BATCH_ROWS / 2 { end } else { BATCH_ROWS }
+}
+
+/// The rows of all parts. Texts get one dictionary, unless there are too many, and are then never copied.
+fn joined(parts: &[Column]) -> Result<Column> {
+    let are_constants = parts.iter().all(|part| part.as_constant().is_some());
+    if parts[0].data_type() != &DataType::Utf8 || are_constants {
+        return Ok(Column::concat(parts));
+    }
+    let (mut texts, mut codes) = (ColumnIds::new(&DataType::Utf8, Kernels::Fast), Vec::new());
+    for part in parts {
+        codes.push(texts.insert_as_column(part)?);
+        if texts.len() > BATCH_ROWS {
+            return Ok(Column::concat(parts));
+        }
+    }
+    let codes = Column::concat(&codes).ints().expect("codes are integers").clone();
+    Ok(texts.values()?.take(&Selection::from_ints(codes, None)).materialise())
+}
+
+/// The selected texts. They keep the shard's dictionary, even where that has more texts than they have rows.
+fn selected_texts(column: &Column, selection: &Selection) -> Column {
+    let taken = column.take(selection);
+    match taken.values() {
+        Values::Dictionary(_, dictionary) if dictionary.values().len() <= 2 * taken.rows() => {
+            Column::new(DataType::Utf8, taken.values().clone(), taken.nulls().cloned())
+        }
+        _ => taken.materialise(),
+    }
 }

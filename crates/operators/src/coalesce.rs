@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use baton_columns::{BATCH_ROWS, Batch, Column};
+use baton_columns::{BATCH_ROWS, Batch, Column, Lineage};
 use baton_plan::{Expr, ExprKind, Operator, Pipe};
 
 use crate::waiting::Waiting;
@@ -20,19 +20,22 @@ pub(crate) type Read = Option<Arc<BTreeSet<usize>>>;
 
 pub(crate) struct Coalescer {
     read: Read,
+    /// Whether a reader knows fixed columns by their digests, which joining them with others would change.
+    passes_fixed: bool,
     /// The first small batch is not copied unless a second one comes.
     first: Option<Batch>,
     waiting: Waiting,
 }
 
 impl Coalescer {
-    pub fn new(read: Read) -> Self {
-        Self { read, first: None, waiting: Waiting::default() }
+    pub fn new(read: Read, passes_fixed: bool) -> Self {
+        Self { read, passes_fixed, first: None, waiting: Waiting::default() }
     }
 
     /// The batches to pass on now, in order.
     pub fn push(&mut self, batch: Batch) -> [Option<Batch>; 2] {
-        if batch.rows() > SMALL_ROWS || batch.is_too_wide() {
+        let is_fixed = || Lineage::among(batch.columns()).is_some_and(|(_, lineage)| lineage.is_dense());
+        if batch.rows() > SMALL_ROWS || batch.is_too_wide() || (self.passes_fixed && is_fixed()) {
             return [self.take(), Some(batch)];
         }
         let Some(first) = &self.first else {
@@ -46,6 +49,10 @@ impl Coalescer {
         self.waiting.add(batch.project(&read));
         let is_full = self.waiting.rows >= FULL_ROWS || self.waiting.bytes >= FULL_BYTES;
         [if is_full { self.take() } else { None }, None]
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.first.is_none()
     }
 
     /// All that is held. The columns that nobody reads may have become NULL.

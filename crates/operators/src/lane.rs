@@ -6,9 +6,11 @@ use std::{
 };
 
 use baton_columns::{BATCH_ROWS, Batch, Column, Iteration};
-use baton_plan::EdgeId;
+use baton_plan::{EdgeId, StageId};
 
-use crate::{Destinations, Question, Remainder, Result, coalesce::Coalescer};
+use crate::{
+    Destinations, KeyCache, Part, Question, Remainder, Result, coalesce::Coalescer, key_cache::Entries, punctuation,
+};
 
 /// How often a lane calls its [`Supervisor`].
 const SUPERVISION_GAP: Duration = Duration::from_micros(250);
@@ -70,6 +72,12 @@ pub(crate) trait Operation: Send {
         0
     }
 
+    /// Is told that no value of the source's sorted column so far will come again. Returns whether it now holds nothing
+    /// back, so that its readers can be told the same.
+    fn punctuate(&mut self, _next: &mut Downstream) -> Result<bool> {
+        Ok(false)
+    }
+
     /// Gives what it has held back. No more rows will come.
     fn finish(&mut self, _next: &mut Downstream) -> Result<()> {
         Ok(())
@@ -105,6 +113,16 @@ pub(crate) struct Readers {
     pub coalescer: Option<Coalescer>,
 }
 
+/// What the plan says of a stage's source.
+#[derive(Clone, Copy)]
+pub(crate) struct SourceSpec {
+    pub stage: StageId,
+    /// Whether it is a prepared table, and some operator has fixed keys.
+    pub is_fixed: bool,
+    /// The column that it is sorted by, if some operator is streaming.
+    pub sorted_column: Option<usize>,
+}
+
 /// One thread's part of a stage, for one version. After an error it must be dropped.
 pub struct Lane {
     readers: Readers,
@@ -117,11 +135,16 @@ pub struct Lane {
     destinations: Vec<(EdgeId, Destinations)>,
     bundle_bytes: Vec<(EdgeId, usize)>,
     relies_on_source: bool,
+    source: SourceSpec,
+    entries: Option<Entries>,
+    /// See [`punctuation::places`].
+    punctuations: Arc<Vec<usize>>,
+    source_rows: usize,
     question: Option<Question>,
 }
 
 impl Lane {
-    pub(crate) fn new(readers: Readers, operators: usize, iteration: Arc<Iteration>) -> Self {
+    pub(crate) fn new(readers: Readers, operators: usize, source: SourceSpec, iteration: Arc<Iteration>) -> Self {
         Self {
             readers,
             iteration,
@@ -132,6 +155,10 @@ impl Lane {
             destinations: Vec::new(),
             bundle_bytes: Vec::new(),
             relies_on_source: false,
+            source,
+            entries: None,
+            punctuations: Arc::default(),
+            source_rows: 0,
             question: None,
         }
     }
@@ -152,6 +179,22 @@ impl Lane {
         self.relies_on_source = true;
     }
 
+    /// Lets its operators remember fixed keys. `lane` tells it from the stage's other lanes on this worker, and should
+    /// get the same rows in every version.
+    pub fn remember_in(&mut self, cache: Arc<KeyCache>, lane: usize) {
+        let (stage, version) = (self.source.stage, self.iteration.version());
+        self.entries = Some(Entries { cache, stage, operator: None, lane, version });
+    }
+
+    /// Says that its source is exactly the rows of `part`, in their order, as it is for this lane in every version.
+    /// That lets streaming operators finish their groups early. It must follow [`Self::remember_in`].
+    pub fn read_in_order(&mut self, part: &Part) {
+        if let Some((column, entries)) = self.source.sorted_column.zip(self.entries.as_ref()) {
+            let places = || punctuation::places(part.batches(), column).unwrap_or_default();
+            self.punctuations = entries.get_or_make(entries.lane as u128, 0, places).unwrap_or_default();
+        }
+    }
+
     /// One batch can keep a join busy for hours, so whoever drives the lane needs a say in between.
     pub fn supervise(&mut self, supervisor: Supervisor) {
         self.supervisor = Some(supervisor);
@@ -160,7 +203,15 @@ impl Lane {
     /// Takes rows of the stage's source, and appends whatever is ready to be sent.
     pub fn push(&mut self, batch: Batch, outputs: &mut Vec<Output>) -> Result<()> {
         let lasting = self.relies_on_source.then(|| batch.clone());
-        self.drive(outputs, lasting.as_ref().map_or(&[], Batch::columns), |source| source.emit(batch))
+        if self.relies_on_source && self.source.is_fixed {
+            batch.columns().iter().for_each(Column::fix);
+        }
+        self.source_rows += batch.rows();
+        let punctuates = self.punctuations.binary_search(&self.source_rows).is_ok();
+        self.drive(outputs, lasting.as_ref().map_or(&[], Batch::columns), |source| {
+            source.emit(batch)?;
+            if punctuates { source.punctuate_readers() } else { Ok(()) }
+        })
     }
 
     /// Takes what the settled rows contribute. Of the lanes that share the rows of `remainder`, exactly one must.
@@ -208,6 +259,7 @@ impl Lane {
             stats: &mut self.stats,
             destinations: &self.destinations,
             bundle_bytes: &self.bundle_bytes,
+            entries: self.entries.as_ref(),
             lasting,
             outputs,
             question: &mut self.question,
@@ -239,6 +291,7 @@ struct Ledger<'a> {
     stats: &'a mut [OperatorStats],
     destinations: &'a [(EdgeId, Destinations)],
     bundle_bytes: &'a [(EdgeId, usize)],
+    entries: Option<&'a Entries>,
     lasting: &'a [Column],
     outputs: &'a mut Vec<Output>,
     question: &'a mut Option<Question>,
@@ -329,6 +382,11 @@ impl Downstream<'_, '_> {
         self.ledger.destinations.iter().find(|(directed, _)| *directed == edge).map(|(_, destinations)| destinations)
     }
 
+    /// The operator's entries in the worker's cache of fixed keys, if the lane has one.
+    pub fn entries(&self) -> Option<Entries> {
+        self.ledger.entries.map(|entries| Entries { operator: self.position, ..entries.clone() })
+    }
+
     /// Columns that stay in memory until the version ends.
     pub fn lasting(&self) -> &[Column] {
         self.ledger.lasting
@@ -374,6 +432,20 @@ impl Downstream<'_, '_> {
             }
         }
         Ok(false)
+    }
+
+    /// A punctuation must not overtake rows. If some are waiting it is dropped, as the next one says more.
+    fn punctuate_readers(&mut self) -> Result<()> {
+        if !self.readers.coalescer.as_ref().is_none_or(Coalescer::is_empty) {
+            return Ok(());
+        }
+        self.position.inspect(|&position| self.ledger.charge(position));
+        (0..self.readers.nodes.len()).try_for_each(|reader| {
+            self.run(
+                reader,
+                |operation, next| if operation.punctuate(next)? { next.punctuate_readers() } else { Ok(()) },
+            )
+        })
     }
 
     /// Gives whether they have all finished.

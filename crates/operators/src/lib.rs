@@ -4,6 +4,9 @@
 //! batches and gives [`Output`]s. A lane has one version for life, so no operator can mix two. Its joins look rows up
 //! in [`Part`]s, which keep their indexes for as long as they live.
 //!
+//! Where keys are the same in every version, operators keep what they have made of them in a [`KeyCache`]
+//! (`aggregate/numbered`, `join/fixed.rs`, `send/fixed.rs`).
+//!
 //! No result depends on the order of the rows, on how they are cut into batches, or on how a column is stored. This
 //! crate knows nothing of threads, sockets or disks.
 
@@ -12,13 +15,16 @@ pub mod bundle;
 pub mod carried;
 mod cluster;
 mod coalesce;
+mod fixed;
 mod join;
+mod key_cache;
 mod keys;
 mod lane;
 mod order;
 mod part;
 mod partial_top_k;
 mod program;
+mod punctuation;
 mod relay_top_k;
 mod rowwise;
 mod send;
@@ -30,6 +36,7 @@ mod waiting;
 mod window;
 
 pub use join::fetch::{Answer, Directory, Holder, MatchCache, Question, Summary};
+pub use key_cache::{KeyCache, Reservation};
 pub use lane::{Lane, OperatorStats, Output, Supervisor};
 pub use part::Part;
 pub use program::Program;

@@ -73,6 +73,16 @@ impl Part {
     /// The index of this name. The first caller builds it, and any others wait for that. An error is not kept: it may
     /// only say that the caller's epoch is over, and the part outlives that.
     pub(crate) fn index(&self, name: IndexName, build: impl FnOnce(&Batch) -> Result<Index>) -> Result<Arc<Index>> {
+        self.index_unless(name, || None, build)
+    }
+
+    /// The same, but it is built only if `reuse` gives none.
+    pub(crate) fn index_unless(
+        &self,
+        name: IndexName,
+        reuse: impl FnOnce() -> Option<Index>,
+        build: impl FnOnce(&Batch) -> Result<Index>,
+    ) -> Result<Arc<Index>> {
         let key = if let [Expr { kind: ExprKind::Column(at), .. }] = name.key[..] { Some(at) } else { None };
         let mut indexes = self.indexes.lock();
         let position = indexes.iter().position(|(known, _)| *known == name).unwrap_or_else(|| {
@@ -81,7 +91,7 @@ impl Part {
         });
         let index = indexes[position].1.clone();
         drop(indexes);
-        let build = || build(&self.whole_by(key)).map(Arc::new);
+        let build = || reuse().map_or_else(|| build(&self.whole_by(key)), Ok).map(Arc::new);
         let mut index = index.lock();
         let built = index.clone().map_or_else(build, Ok)?;
         Ok(index.insert(built).clone())

@@ -3,18 +3,18 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use baton_columns::{Batch, Evaluator, Iteration, Kernels};
-use baton_plan::{EdgeId, Operator, Pipe, Plan, StageId, TableId};
+use baton_plan::{EdgeId, Operator, Pipe, Plan, Scope, Source, StageId, TableId};
 
 use crate::{
-    Directory, Holder, Lane, Part, Result, Skipper,
-    aggregate::{self, AggregateSpec, Phase},
+    Directory, Holder, KeyCache, Lane, Part, Result, Skipper,
+    aggregate::{self, AggregateSpec, FixedAggregate, NumberedSpec, Phase},
     cluster,
     coalesce::{Coalescer, Read, read_by},
     join::{
         Join, JoinSpec,
         fetch::{Fetch, FetchSpec},
     },
-    lane::{Node, Operation, Readers},
+    lane::{Node, Operation, Readers, SourceSpec},
     partial_top_k::{PartialTopK, PartialTopKSpec},
     rowwise::{Filter, Pass, Project, Single},
     send::{Sender, SenderSpec},
@@ -36,6 +36,9 @@ struct CompiledStage {
     readers: CompiledReaders,
     operators: usize,
     lookups: usize,
+    source: SourceSpec,
+    /// The positions of its partial aggregates with fixed keys.
+    numbered: Vec<usize>,
     /// Each with its origin.
     fetches: Vec<(Arc<FetchSpec>, Arc<str>)>,
     /// For each of its first pipes, what that reads of the source.
@@ -57,6 +60,8 @@ struct CompiledReaders {
     pipes: Vec<CompiledPipe>,
     /// If they may be given very few rows at a time, the columns that they read.
     coalesces: Option<Read>,
+    /// Whether any of them, or of their readers, has fixed keys.
+    has_fixed_keys: bool,
 }
 
 /// Makes an operator with nothing accumulated, given the stage's tables.
@@ -79,7 +84,20 @@ impl Program {
         let stages = plan.stages.iter().enumerate().map(|(id, stage)| {
             let mut compiler = Compiler { plan: &plan, kernels, operators: 0, lookups: 0, fetches: Vec::new() };
             let readers = compiler.readers(&stage.pipes, true);
+            let operators = stage.operators();
+            let is_prepared = matches!(stage.source, Source::Table(table) if plan.tables[table].scope == Scope::Once);
+            let streams = kernels == Kernels::Fast && operators.iter().any(|pipe| pipe.reuse.is_streaming);
+            let is_numbered = |at: &usize| {
+                let Pipe { operator, reuse, .. } = operators[*at];
+                kernels == Kernels::Fast && reuse.has_fixed_keys && matches!(operator, Operator::PartialAggregate(_))
+            };
             CompiledStage {
+                source: SourceSpec {
+                    stage: id,
+                    is_fixed: is_prepared && readers.has_fixed_keys,
+                    sorted_column: plan.sorted_column(id).filter(|_| streams),
+                },
+                numbered: (0..operators.len()).filter(is_numbered).collect(),
                 readers,
                 operators: compiler.operators,
                 lookups: compiler.lookups,
@@ -89,7 +107,7 @@ impl Program {
                     .then(|| Arc::new(SkipSpec::new(&plan, id))),
             }
         });
-        let cluster_keys = (0..plan.tables.len()).map(|table| cluster::key_of(&plan, table)).collect();
+        let cluster_keys = (0..plan.tables.len()).map(|table| plan.sort_key(table)).collect();
         Arc::new(Self { stages: stages.collect(), cluster_keys, kernels })
     }
 
@@ -111,6 +129,12 @@ impl Program {
         Skipper::new(self.stages[stage].skipping.clone()?, batches, most_bytes)
     }
 
+    /// Whether the lanes of a scattered stage should get the same rows in every version, because they have numbered
+    /// those or, if `is_early`, may yet. Otherwise a lane is better given more rows whenever it is free.
+    pub fn wants_same_rows(&self, stage: StageId, cache: &KeyCache, is_early: bool) -> bool {
+        self.stages[stage].numbered.iter().any(|&operator| is_early || cache.is_used_by(stage, operator))
+    }
+
     /// A lane of `stage` for one version. `lookups` are in the order of [`baton_plan::Stage::lookups`].
     pub fn lane(&self, stage: StageId, iteration: Arc<Iteration>, lookups: Vec<Arc<Part>>) -> Lane {
         self.fetching_lane(stage, iteration, lookups, Vec::new(), &[])
@@ -130,7 +154,12 @@ impl Program {
         assert_eq!(lookups.len(), stage.lookups, "a lane needs one part for each join");
         assert_eq!(directories.len(), stage.fetches.len(), "a lane needs one directory for each fetch");
         let tables = Tables { lookups, directories };
-        Lane::new(start(&stage.readers, &tables, iteration.is_last(), unwanted), stage.operators, iteration)
+        Lane::new(
+            start(&stage.readers, &tables, iteration.is_last(), unwanted),
+            stage.operators,
+            stage.source,
+            iteration,
+        )
     }
 
     /// Indexes one worker's rows of the table of one of [`baton_plan::Stage::fetches`].
@@ -177,7 +206,7 @@ fn start(readers: &CompiledReaders, tables: &Tables, is_last: bool, unwanted: &[
     };
     Readers {
         nodes: readers.pipes.iter().filter(|pipe| pipe.is_wanted(unwanted)).map(node).collect(),
-        coalescer: readers.coalesces.clone().map(Coalescer::new),
+        coalescer: readers.coalesces.clone().map(|read| Coalescer::new(read, readers.has_fixed_keys)),
     }
 }
 
@@ -207,13 +236,20 @@ impl Compiler<'_> {
                 readers: self.readers(&pipe.readers, gives_few_at_a_time(&pipe.operator)),
             }
         };
-        CompiledReaders { pipes: pipes.iter().map(compile).collect(), coalesces }
+        let compiled: Vec<CompiledPipe> = pipes.iter().map(compile).collect();
+        let has_fixed_keys = self.kernels == Kernels::Fast
+            && pipes.iter().zip(&compiled).any(|(pipe, of)| pipe.reuse.has_fixed_keys || of.readers.has_fixed_keys);
+        CompiledReaders { pipes: compiled, coalesces, has_fixed_keys }
     }
 
     fn operator(&mut self, pipe: &Pipe) -> Starter {
-        let kernels = self.kernels;
+        let (kernels, plan) = (self.kernels, self.plan);
+        let has_fixed_keys = pipe.reuse.has_fixed_keys && kernels == Kernels::Fast;
         let aggregate = |aggregation, phase| -> Starter {
-            let spec = Arc::new(AggregateSpec::new(aggregation, phase, kernels));
+            let spec = Arc::new(AggregateSpec::new(aggregation, phase, pipe.reuse.is_streaming, kernels));
+            if has_fixed_keys {
+                return starter(NumberedSpec::new(spec, pipe, plan), FixedAggregate::new);
+            }
             Box::new(move |_| aggregate::start(spec.clone()))
         };
         match &pipe.operator {
@@ -221,8 +257,9 @@ impl Compiler<'_> {
             Operator::Filter(condition) => {
                 starter(Evaluator::with_kernels(std::slice::from_ref(condition), kernels), Filter)
             }
-            Operator::Join(_, join) => {
+            Operator::Join(table, join) => {
                 let spec = JoinSpec::new(join, &pipe.schema, kernels).read_by(&pipe.readers);
+                let spec = if has_fixed_keys { spec.with_fixed_keys(join, &plan.tables[*table]) } else { spec };
                 let (spec, lookup) = (Arc::new(spec), self.lookups);
                 self.lookups += 1;
                 Box::new(move |tables| Box::new(Join::new(spec.clone(), tables.lookups[lookup].clone())))
@@ -236,7 +273,7 @@ impl Compiler<'_> {
             Operator::Aggregate(aggregation) => aggregate(aggregation, Phase::Whole),
             Operator::PartialAggregate(aggregation) => aggregate(aggregation, Phase::Partial),
             Operator::MergeAggregate(aggregation) => aggregate(aggregation, Phase::Merge),
-            Operator::Window(window) => starter(WindowSpec::new(window, kernels), Window::new),
+            Operator::Window(window) => starter(WindowSpec::new(window, pipe.reuse.is_streaming, kernels), Window::new),
             Operator::PartialTopK { keys, order_by, limit } => {
                 starter(PartialTopKSpec::new(keys, order_by, *limit, kernels), PartialTopK::new)
             }
@@ -244,7 +281,9 @@ impl Compiler<'_> {
             Operator::Top(top) => starter(TopSpec::new(top, kernels), Top::new),
             Operator::Single => starter(pipe.schema.clone(), Single::new),
             Operator::UnlessLast => starter((), |_| Pass),
-            Operator::Send(edge) => starter(SenderSpec::new(self.plan, *edge), Sender::new),
+            Operator::Send(edge) => {
+                starter(SenderSpec::new(plan, *edge, pipe.schema.fields().len(), has_fixed_keys), Sender::new)
+            }
         }
     }
 }

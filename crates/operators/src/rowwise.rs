@@ -21,6 +21,10 @@ impl Operation for Project {
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
         self.0.each_piece(&batch, next.iteration, |piece| next.emit(piece))
     }
+
+    fn punctuate(&mut self, _: &mut Downstream) -> Result<bool> {
+        Ok(true)
+    }
 }
 
 pub(crate) struct Filter(pub Arc<Evaluator>);
@@ -34,6 +38,10 @@ impl Operation for Filter {
         let kept = self.0.evaluate(&batch, next.iteration)?[0].true_rows();
         if kept.has_true() { next.emit(batch.filter(&kept)) } else { Ok(()) }
     }
+
+    fn punctuate(&mut self, _: &mut Downstream) -> Result<bool> {
+        Ok(true)
+    }
 }
 
 /// Changes nothing. It stands for `UnlessLast`, whose readers are left out of the last version's lanes.
@@ -42,6 +50,10 @@ pub(crate) struct Pass;
 impl Operation for Pass {
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
         next.emit(batch)
+    }
+
+    fn punctuate(&mut self, _: &mut Downstream) -> Result<bool> {
+        Ok(true)
     }
 }
 

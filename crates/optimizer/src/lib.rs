@@ -1,11 +1,12 @@
 //! Turns a workflow's [`Graph`] into a [`Plan`]. Every worker of a run plans for itself, so this is deterministic.
 //!
-//! [`plan`] has four phases, each in its own folder:
+//! [`plan`] has five phases, each in its own folder:
 //!
 //! 1. `rewrite` has the rules that change the graph. `rules.rs` lists them in their order.
 //! 2. `analysis` finds which columns matter, and estimates how many rows each node has.
 //! 3. `layout` chooses where each node runs, by the time that the cost model (`layout/cost.rs`) gives the whole run.
 //! 4. `cut` fuses the nodes into stages, and makes sure that they cannot deadlock.
+//! 5. `reuse` marks the operators of those stages that need not repeat their work on keys in each version.
 //!
 //! Once a run has counted its rows and bytes, [`replan`] puts those counts through the same rules and the same cost
 //! model, and says whether another plan would be better.
@@ -27,6 +28,7 @@ mod analysis;
 mod cut;
 mod layout;
 mod replan;
+mod reuse;
 mod rewrite;
 mod rules;
 mod switches;

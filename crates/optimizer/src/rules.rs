@@ -2,7 +2,7 @@
 
 use baton_plan::{Counts, Graph, Plan, Sizing};
 
-use crate::{analysis::Facts, cut::skip_row_groups, rewrite::*, switches::DisabledRules};
+use crate::{analysis::Facts, cut::skip_row_groups, reuse::*, rewrite::*, switches::DisabledRules};
 
 /// A rewrite, and when it is made.
 pub(crate) struct Rule {
@@ -105,6 +105,9 @@ pub(crate) const RULES: &[Rule] = {
         rule("skip-settled-rows", Enabled, Stages(Plan::skip_settled_rows)),
         // Likewise, and which tables every worker has.
         rule("skip-row-groups", Enabled, Stages(skip_row_groups)),
+        // These two only mark operators, and neither looks at any other marks.
+        rule("reuse-fixed-keys", Enabled, Stages(fixed_keys::reuse_fixed_keys)),
+        rule("stream-sorted-groups", Enabled, Stages(streaming::stream_sorted_groups)),
     ]
 };
 

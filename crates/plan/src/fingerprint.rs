@@ -127,7 +127,7 @@ impl<'a> Printer<'a> {
 
     fn pipes(&mut self, pipes: &[Pipe], input: &Print) {
         // The types follow from the operator, and the names are for people.
-        for Pipe { operator, readers, schema: _, origin: _ } in pipes {
+        for Pipe { operator, readers, schema: _, origin: _, reuse: _ } in pipes {
             let output = self.operator(operator, input);
             if let Operator::Send(edge) = operator {
                 self.sent[*edge] = Some(output.clone());

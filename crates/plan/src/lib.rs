@@ -10,6 +10,7 @@ mod graph_tools;
 mod lineage;
 mod newest_rules;
 mod replan;
+mod reuse;
 mod row_counter;
 mod scan_filter;
 mod size;
@@ -23,6 +24,7 @@ pub use fingerprint::{FetchFingerprint, fingerprint_fetches, fingerprint_tables}
 pub use graph::*;
 pub use graph_tools::{fields_of, schema_of};
 pub use replan::*;
+pub use reuse::Reuse;
 pub use row_counter::{Count, RowCounter, Site, Subject};
 pub use scan_filter::{ScanFilter, ValueRange};
 pub use skipping::Settling;

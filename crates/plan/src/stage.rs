@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, fmt::Debug, str::FromStr, sync::Arc};
 use arrow::datatypes::SchemaRef;
 use datafusion_common::ScalarValue;
 
-use crate::{Aggregation, Expr, Graph, Join, Replan, RowCounter, ScanFilter, SortKey, Top, Window};
+use crate::{Aggregation, Expr, Graph, Join, Replan, Reuse, RowCounter, ScanFilter, SortKey, Top, Window};
 
 /// A position in [`Plan::stages`].
 pub type StageId = usize;
@@ -184,6 +184,8 @@ pub struct Pipe {
     pub schema: SchemaRef,
     /// The query that it came from; see [`crate::Node::origin`].
     pub origin: Arc<str>,
+    /// What it need not do again in each version.
+    pub reuse: Reuse,
     /// Each of these gets every row that it gives.
     pub readers: Vec<Pipe>,
 }

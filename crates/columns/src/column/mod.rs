@@ -6,6 +6,7 @@ mod compact;
 mod concat;
 mod convert;
 mod dictionary;
+mod fixed;
 pub(crate) mod gather;
 mod hits;
 mod ints;
@@ -34,6 +35,7 @@ pub use convert::is_stored_as_ints;
 pub(crate) use convert::{constant_int, int_scalar, to_stored_arrow};
 use datafusion_common::ScalarValue;
 pub use dictionary::Dictionary;
+pub use fixed::Lineage;
 pub(crate) use hits::Hits;
 pub use ints::{Int, IntSlice, Ints};
 pub use look_up::LookUp;
@@ -60,6 +62,7 @@ struct Inner {
     longest: OnceLock<usize>,
     answers: Mutex<Option<Box<Answers>>>,
     age: serial::Age,
+    fixedness: fixed::Fixedness,
     /// See [`Column::shareable`].
     charge: OnceLock<Box<dyn Send + Sync>>,
 }
@@ -129,8 +132,8 @@ impl Column {
 
     #[inline(always)]
     fn of_form(data_type: DataType, rows: usize, form: Form) -> Self {
-        let (tally, bytes, longest, answers, age, charge) = Default::default();
-        Self(Arc::new(Inner { data_type, rows, form, tally, bytes, longest, answers, age, charge }))
+        let (tally, bytes, longest, answers, age, fixedness, charge) = Default::default();
+        Self(Arc::new(Inner { data_type, rows, form, tally, bytes, longest, answers, age, fixedness, charge }))
     }
 
     /// Its type in the plan.
@@ -264,7 +267,11 @@ impl Column {
             (_, Some((from, selection))) => from.take(&selection.slice(offset, rows)),
             _ => {
                 let nulls = self.nulls().map(|nulls| nulls.slice(offset, rows));
-                Self::new(self.data_type().clone(), self.values().slice(offset, rows), nulls)
+                let slice = Self::new(self.data_type().clone(), self.values().slice(offset, rows), nulls);
+                if self.is_fixed() {
+                    slice.fix();
+                }
+                slice
             }
         }
     }

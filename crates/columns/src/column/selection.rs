@@ -65,6 +65,10 @@ impl Selection {
         self.0.mask.is_some()
     }
 
+    pub(super) fn mask(&self) -> Option<&BooleanBuffer> {
+        self.0.mask.as_ref()
+    }
+
     /// Its mask, if that keeps at least one row in `gap`.
     pub(super) fn dense_mask(&self, gap: usize) -> Option<&BooleanBuffer> {
         self.0.mask.as_ref().filter(|mask| self.rows() * gap >= mask.len())

@@ -5,7 +5,10 @@ use arrow::{
     buffer::{BooleanBuffer, NullBuffer},
     datatypes::DataType,
 };
-use baton_columns::{Column, Ints, Kernels, Selection};
+use baton_columns::{
+    Column, Ints, Kernels, Selection,
+    simd::{self, Side},
+};
 use baton_functions::{Accumulator, Grouping, Signature};
 use baton_plan::AggregateCall;
 
@@ -112,7 +115,8 @@ impl Call {
         })
     }
 
-    fn merge(&mut self, grouping: &Grouping, groups: usize, state: &[Column]) -> Result<()> {
+    /// Takes states of partial groups, after which there are `groups` groups.
+    pub fn merge(&mut self, grouping: &Grouping, groups: usize, state: &[Column]) -> Result<()> {
         self.resize(groups, state[0].nulls().is_some());
         match state[0].nulls() {
             None => self.merge_valid(grouping, state),
@@ -131,6 +135,26 @@ impl Call {
             grouping.add(counts, more);
         }
         self.accumulator.merge(grouping, &state[..self.accumulator.width()])
+    }
+
+    /// A call takes it that each of its groups has had a row, until it meets a NULL. Where groups are there ahead of
+    /// their rows, this says whether it must be told more by [`Self::track`] before it takes these values.
+    pub fn must_track(&self, values: &[Column]) -> bool {
+        self.has_seen.is_none() && self.accumulator.width() > 0 && values.iter().any(|value| value.nulls().is_some())
+    }
+
+    /// Says which groups have had a row so far.
+    pub fn track(&mut self, has_seen: Vec<bool>) {
+        self.has_seen = Some(has_seen);
+    }
+
+    /// The call with exactly so many groups. If rows have reached only some of them, `seen` says which.
+    pub fn with_groups(mut self, groups: usize, seen: Option<&BooleanBuffer>) -> Self {
+        if let Some(seen) = seen.filter(|_| self.has_seen.is_none() && self.accumulator.width() > 0) {
+            self.track(simd::blend(seen, Side::Constant(true), Side::Constant(false)));
+        }
+        self.resize(groups, false);
+        self
     }
 
     /// The state of each group.
@@ -162,7 +186,7 @@ impl Call {
     }
 
     fn nulls(&self) -> Option<NullBuffer> {
-        self.has_seen.as_ref().map(|has_seen| NullBuffer::new(BooleanBuffer::from(&has_seen[..])))
+        self.has_seen.as_ref().map(|has_seen| NullBuffer::new(simd::bits(has_seen, |has_seen| has_seen)))
     }
 
     fn note_seen(&mut self, grouping: &Grouping) {

@@ -5,7 +5,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use baton_columns::{Batch, Iteration, Selection};
 
-use super::{AggregateSpec, KEY_BYTES, long_bytes};
+use super::{AggregateSpec, KEY_BYTES, STREAMED_GROUPS, long_bytes};
 use crate::{
     Result,
     keys::{Codes, KeySet},
@@ -76,6 +76,13 @@ impl Operation for Distinct {
     fn held_bytes(&self) -> usize {
         let (bytes, in_tables) = self.seen.size();
         bytes + KEY_BYTES * in_tables + self.long_bytes
+    }
+
+    fn punctuate(&mut self, _: &mut Downstream) -> Result<bool> {
+        if self.spec.is_streaming && self.seen.len() >= STREAMED_GROUPS {
+            self.forget();
+        }
+        Ok(self.spec.is_streaming)
     }
 
     fn finish(&mut self, _: &mut Downstream) -> Result<()> {

@@ -3,8 +3,10 @@
 mod call;
 mod distinct;
 mod grouping;
+mod numbered;
 mod partial_groups;
 mod radix_partitions;
+mod sorted;
 mod spec;
 mod trial;
 
@@ -21,6 +23,7 @@ use self::{
 };
 pub(crate) use self::{
     call::any_nulls,
+    numbered::{FixedAggregate, NumberedSpec},
     partial_groups::PartialGroups,
     spec::{AggregateSpec, Phase},
 };
@@ -32,6 +35,9 @@ use crate::{
 
 /// A guess at one column of one key, with its slots in a hash table that is being doubled.
 const KEY_BYTES: usize = 64;
+
+/// A streaming aggregate lets punctuations go by until it has so many groups, which are worth a batch.
+const STREAMED_GROUPS: usize = BATCH_ROWS / 8;
 
 /// The operator for one lane.
 pub(crate) fn start(spec: Arc<AggregateSpec>) -> Box<dyn Operation> {
@@ -55,6 +61,8 @@ struct Aggregate {
     passing_rows: usize,
     /// About how much text, and how many lists, the groups in the table have kept.
     long_bytes: usize,
+    /// A streaming aggregate's first batch of values, which needs no table if a punctuation comes next.
+    first: Option<Batch>,
 }
 
 impl Aggregate {
@@ -71,6 +79,7 @@ impl Aggregate {
             rows: 0,
             passing_rows: 0,
             long_bytes: 0,
+            first: None,
         }
     }
 
@@ -149,6 +158,10 @@ impl Aggregate {
         Ok(())
     }
 
+    fn add_first(&mut self, next: &mut Downstream) -> Result<()> {
+        self.first.take().map_or(Ok(()), |first| self.add(first, next))
+    }
+
     /// Empties the table.
     fn take_groups(&mut self) -> Result<Groups> {
         let empty = Self::new(self.spec.clone());
@@ -197,7 +210,26 @@ impl Operation for Aggregate {
     }
 
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
-        self.add(self.spec.evaluate(&batch, next.iteration)?, next)
+        let values = self.spec.evaluate(&batch, next.iteration)?;
+        if self.spec.is_streaming && self.rows == 0 && self.first.is_none() && !values.is_too_wide() {
+            self.first = Some(values);
+            return next.reserve_for_row(self.first.as_ref().expect("it was just set"));
+        }
+        self.add_first(next)?;
+        self.add(values, next)
+    }
+
+    fn punctuate(&mut self, next: &mut Downstream) -> Result<bool> {
+        if let Some(groups) = self.first.as_ref().map(|first| sorted::group(&self.spec, first)).transpose()?.flatten() {
+            self.first = None;
+            return give(&self.spec, groups, next).map(|()| true);
+        }
+        self.add_first(next)?;
+        let has_enough = self.groups.len() >= STREAMED_GROUPS || self.partitions.is_some();
+        if self.spec.is_streaming && self.rows > 0 && has_enough {
+            self.flush(next)?;
+        }
+        Ok(self.spec.is_streaming && self.rows == 0)
     }
 
     fn merge(&mut self, partials: Batch, _: &mut Downstream) -> Result<()> {
@@ -218,6 +250,7 @@ impl Operation for Aggregate {
     }
 
     fn finish(&mut self, next: &mut Downstream) -> Result<()> {
+        self.add_first(next)?;
         let has_a_row_anyway = self.spec.aggregation.keys.is_empty() && self.spec.phase != Phase::Partial;
         if self.rows > 0 || has_a_row_anyway { self.flush(next) } else { Ok(()) }
     }

@@ -27,6 +27,8 @@ pub(crate) enum Phase {
 pub(crate) struct AggregateSpec {
     pub(super) aggregation: Aggregation,
     pub(super) phase: Phase,
+    /// See [`baton_plan::Reuse::is_streaming`].
+    pub(super) is_streaming: bool,
     /// The keys, then the arguments of each call.
     pub(super) values: Evaluator,
     pub(super) kernels: Kernels,
@@ -40,13 +42,14 @@ pub(crate) struct AggregateSpec {
 }
 
 impl AggregateSpec {
-    pub fn new(aggregation: &Aggregation, phase: Phase, kernels: Kernels) -> Self {
+    pub fn new(aggregation: &Aggregation, phase: Phase, is_streaming: bool, kernels: Kernels) -> Self {
         let arguments = aggregation.calls.iter().flat_map(|call| &call.arguments);
         let values: Vec<Expr> =
             aggregation.keys.iter().chain(arguments).filter(|_| phase != Phase::Merge).cloned().collect();
         Self {
             aggregation: aggregation.clone(),
             phase,
+            is_streaming: is_streaming && kernels == Kernels::Fast,
             values: Evaluator::with_kernels(&values, kernels),
             kernels,
             latest_groups: AtomicUsize::new(0),

@@ -1,6 +1,9 @@
 //! Finds the rows of a join's right side by their key.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 use baton_columns::{Batch, Column, Int, Ints, Kernels, Selection, is_stored_as_ints, simd, with_ints};
 
@@ -22,6 +25,9 @@ pub(crate) struct Index {
     /// For a consecutive key, the rows at [`Consecutive::places`].
     by_place: Option<Batch>,
     bloom_filter: BloomFilter,
+    /// Whether its keys were made of fixed columns, for the indexes of many versions.
+    pub is_fixed: bool,
+    narrow_rows: OnceLock<Batch>,
 }
 
 /// The part of an index that depends on the key columns alone.
@@ -33,6 +39,8 @@ pub(crate) enum Keys {
     Repeated(Ids, Vec<u32>),
     /// Unique keys, and after them a few more.
     Extended(Arc<Keys>, KeyTable),
+    /// Some of these unique keys: with the id here of each of their ids, or [`MISSING`], and how many are here.
+    Some(Arc<Keys>, Vec<Id>, usize),
 }
 
 /// The way from a key to its id.
@@ -72,7 +80,40 @@ impl Index {
     /// An index of rows that have the same keys, in the same order, as those of the index that `keys` is from.
     pub fn with_keys(rows: &Batch, keys: Arc<Keys>) -> Self {
         let by_place = if let Keys::Consecutive(consecutive) = &*keys { Some(consecutive.pad(rows)) } else { None };
-        Self { rows: rows.clone(), keys, by_place, bloom_filter: BloomFilter::default() }
+        Self {
+            rows: rows.clone(),
+            keys,
+            by_place,
+            bloom_filter: BloomFilter::default(),
+            is_fixed: false,
+            narrow_rows: OnceLock::new(),
+        }
+    }
+
+    /// The same index, with keys that were made of fixed columns.
+    pub(super) fn fixed(self) -> Self {
+        Self { is_fixed: true, ..self }
+    }
+
+    /// Its rows, with integers in the fewest bytes. Computed values are often far wider than they need be, and so would be
+    /// all that is gathered from them or computed from that.
+    pub(super) fn narrow_rows(&self) -> &Batch {
+        let narrow = |column: &Column| match column.as_constant().is_none().then(|| column.ints()).flatten() {
+            Some(ints) if !column.is_fixed() => {
+                Column::from_ints(column.data_type().clone(), ints.narrowed(), column.nulls().cloned())
+            }
+            _ => column.clone(),
+        };
+        self.narrow_rows.get_or_init(|| Batch::new(self.rows.columns().iter().map(narrow).collect(), self.rows.rows()))
+    }
+
+    /// Whether a key that is computed from these columns is found as quickly as a remembered position would be read.
+    pub(super) fn is_quick_for(&self, columns: &[Column]) -> bool {
+        /// Looking up so few codes costs little beside a batch's rows.
+        const FEW_CODES: usize = 256;
+        let [column] = columns else { return self.rows.rows() == 0 };
+        let has_few_codes = || Codes::of(columns, column.rows()).is_some_and(|codes| codes.count <= FEW_CODES);
+        self.rows.rows() == 0 || (self.by_place.is_some() && column.ints().is_some()) || has_few_codes()
     }
 
     /// Looks up the key of each of `rows` rows. `own_key` computes that of the index's rows.
@@ -158,6 +199,17 @@ impl Keys {
         !matches!(self, Self::Repeated(..))
     }
 
+    /// The keys of which these are some, or else these.
+    pub(super) fn all(keys: &Arc<Self>) -> &Arc<Self> {
+        if let Self::Some(all, ..) = &**keys { all } else { keys }
+    }
+
+    /// The ids here, given those in [`Self::all`].
+    pub(super) fn among_present(&self, ids: Vec<Id>) -> Vec<Id> {
+        let Self::Some(_, present, _) = self else { return ids };
+        simd::map(&ids, |id| present.get(id as usize).copied().unwrap_or(MISSING))
+    }
+
     fn has_table(&self) -> bool {
         matches!(self, Self::Extended(..) | Self::Unique(Ids::Table(_)) | Self::Repeated(Ids::Table(_), _))
     }
@@ -168,6 +220,7 @@ impl Keys {
             Self::Consecutive(consecutive) => consecutive.count(),
             Self::Unique(table) | Self::Repeated(table, _) => table.len(),
             Self::Extended(earlier, added) => earlier.count() + added.len(),
+            Self::Some(.., count) => *count,
         }
     }
 
@@ -176,6 +229,7 @@ impl Keys {
         match self {
             Self::Consecutive(consecutive) => Ok(consecutive.find(&key[0])),
             Self::Unique(table) | Self::Repeated(table, _) => table.find(key, rows, nulls_match),
+            Self::Some(all, ..) => Ok(self.among_present(all.find(key, rows, nulls_match)?)),
             Self::Extended(earlier, added) => {
                 let (mut ids, before) = (earlier.find(key, rows, nulls_match)?, earlier.count() as Id);
                 let missed = simd::bits(&ids, |id| id == MISSING);

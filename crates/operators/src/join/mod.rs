@@ -7,6 +7,7 @@ mod bands;
 mod bloom_filter;
 mod consecutive;
 pub(crate) mod fetch;
+mod fixed;
 mod index;
 mod packed;
 mod pairs;
@@ -19,15 +20,17 @@ use arrow::{
     datatypes::SchemaRef,
 };
 use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels, Selection, simd};
-use baton_plan::{Expr, ExprKind, JoinKind, Pipe, has_floats};
+use baton_plan::{Expr, ExprKind, JoinKind, Pipe, Role, Scope, Table, has_floats};
 
-use self::pairs::Pairs;
+use self::{fixed::FixedJoinSpec, pairs::Pairs};
 pub(crate) use self::{
+    fixed::ranks,
     index::{Found, Index},
     packed::PackedRows,
 };
 use crate::{
     Part, Result,
+    fixed::Computed,
     keys::{Id, MISSING},
     lane::{Downstream, Operation},
     part::IndexName,
@@ -44,6 +47,7 @@ pub(crate) struct JoinSpec {
     condition: Option<Evaluator>,
     /// Of an inner join, [`bands::summed_from`].
     summed_from: Option<usize>,
+    fixed: Option<FixedJoinSpec>,
     schema: SchemaRef,
     kernels: Kernels,
 }
@@ -63,6 +67,7 @@ impl JoinSpec {
                 .as_ref()
                 .map(|condition| Evaluator::with_kernels(std::slice::from_ref(condition), kernels)),
             summed_from: None,
+            fixed: None,
             schema: schema.clone(),
             kernels,
         }
@@ -72,6 +77,18 @@ impl JoinSpec {
     pub fn read_by(self, readers: &[Pipe]) -> Self {
         let origins: Vec<_> = (0..self.schema.fields().len()).map(Some).collect();
         Self { summed_from: bands::summed_from(readers, &origins).filter(|_| self.kind == JoinKind::Inner), ..self }
+    }
+
+    /// Lets it remember its matches in `right`.
+    pub fn with_fixed_keys(self, join: &baton_plan::Join, right: &Table) -> Self {
+        let left: Vec<Expr> = join.keys.iter().map(|(left, _)| left.clone()).collect();
+        let is_made_anew = (right.scope, right.role) == (Scope::EachVersion, Role::Rows);
+        let fixed = FixedJoinSpec {
+            left_key: Computed::new(&left, self.kernels),
+            right_key: self.right_exprs.iter().map(|key| key.as_column().filter(|_| is_made_anew)).collect(),
+            is_lasting: right.scope == Scope::Once,
+        };
+        Self { fixed: Some(fixed), ..self }
     }
 
     /// Rows that have the same key, side by side.
@@ -121,14 +138,15 @@ impl Join {
         Self { matcher: Matcher { spec: spec.clone(), right_matched }, spec, right, index: None }
     }
 
-    fn index(&mut self, iteration: &Iteration) -> Result<Arc<Index>> {
+    fn index(&mut self, next: &Downstream) -> Result<Arc<Index>> {
         if let Some(index) = &self.index {
             return Ok(index.clone());
         }
         let JoinSpec { right_key, right_exprs, kernels, .. } = &*self.spec;
         let name = IndexName { key: right_exprs.clone(), kernels: *kernels };
-        let build = |rows: &Batch| Index::build(rows, &right_key.evaluate_under_lock(rows, iteration)?, *kernels);
-        let index = self.right.index(name, build)?;
+        let reuse = || self.spec.fixed.as_ref()?.index(&self.right, &next.entries()?);
+        let build = |rows: &Batch| Index::build(rows, &right_key.evaluate_under_lock(rows, next.iteration)?, *kernels);
+        let index = self.right.index_unless(name, reuse, build)?;
         Ok(self.index.insert(index).clone())
     }
 
@@ -140,6 +158,16 @@ impl Join {
         let [key] = &right_exprs[..] else { return None };
         let key = key.as_column().filter(|_| is_look_up && *kernels == Kernels::Fast && iteration.version() == 0)?;
         self.right.packed(key)
+    }
+
+    fn push_found(&mut self, left: Batch, index: &Index, found: Found, next: &mut Downstream) -> Result<()> {
+        let keys = &index.keys;
+        match found {
+            Found::One(positions, right) => self.matcher.push_beside(left, &right.take(&positions), next),
+            Found::Ids(ids) => {
+                self.matcher.push_found(left, &index.rows, ids, keys.is_unique(), |id| keys.rows_of(id), next)
+            }
+        }
     }
 }
 
@@ -294,12 +322,18 @@ impl Operation for Join {
                 _ => next.emit(self.spec.pairs(&left, &right).filter(&matched)),
             };
         }
-        let index = self.index(next.iteration)?;
+        let index = self.index(next)?;
         if self.suits_bands(&left, &index.rows) {
             return self.push_bands(left, &index.rows, next);
         }
-        let key = self.spec.left_key.evaluate(&left, next.iteration)?;
         let JoinSpec { nulls_match, kernels, .. } = *self.spec;
+        if let Some(fixed) = self.spec.fixed.as_ref().filter(|_| !self.spec.keeps_right())
+            && let Some(entries) = next.entries()
+            && let Some(found) = fixed.find(&left, (&index, nulls_match), &entries, next.iteration)
+        {
+            return self.push_found(left, &index, found, next);
+        }
+        let key = self.spec.left_key.evaluate(&left, next.iteration)?;
         if let Some(condition) = self.spec.condition.as_ref().filter(|_| key.is_empty() && kernels == Kernels::Fast)
             && (2..=left.rows()).contains(&index.rows.rows())
             && !self.spec.keeps_right()
@@ -313,17 +347,17 @@ impl Operation for Join {
                 self.spec.right_key.evaluate(rows, next.iteration)
             })?,
         };
-        let ids = match found {
-            Found::One(positions, right) => return self.matcher.push_beside(left, &right.take(&positions), next),
-            Found::Ids(ids) => ids,
-        };
-        self.matcher.push_found(left, &index.rows, ids, index.keys.is_unique(), |id| index.keys.rows_of(id), next)
+        self.push_found(left, &index, found, next)
+    }
+
+    fn punctuate(&mut self, _: &mut Downstream) -> Result<bool> {
+        Ok(!self.spec.keeps_right())
     }
 
     fn finish(&mut self, next: &mut Downstream) -> Result<()> {
         // A key that cannot be computed must fail whether or not this lane had rows.
         if self.spec.right_exprs.iter().any(|expr| !matches!(expr.kind, ExprKind::Column(_))) {
-            self.index(next.iteration)?;
+            self.index(next)?;
         }
         if !self.matcher.right_matched.contains(&false) {
             return Ok(());

@@ -14,6 +14,7 @@ mod runs;
 mod seconds;
 mod set;
 mod shared;
+mod sorting;
 #[cfg(test)]
 mod tests;
 mod text;
@@ -28,6 +29,7 @@ pub(crate) use self::{
     runs::run_starts,
     set::KeySet,
     shared::SharedDictionary,
+    sorting::PackedKeys,
     words::{Words, number_words},
 };
 use self::{looked_up::LookedUpIds, pairs::PairIds, seconds::Seconds};

@@ -37,8 +37,18 @@ impl Words {
         (shift < u64::BITS).then_some(Self { fields })
     }
 
-    /// The word of each row.
+    /// How many bits a word has.
+    pub fn bits(&self) -> u32 {
+        self.fields.iter().map(|field| field.bits).sum()
+    }
+
+    /// The word of each row, as a column.
     pub fn pack(&self, key: &[Column], rows: usize) -> Column {
+        Column::from_ints(DataType::Int64, Ints::bounded(self.words(key, rows), 0, i64::MAX), None)
+    }
+
+    /// The word of each row.
+    pub fn words(&self, key: &[Column], rows: usize) -> Vec<i64> {
         let mut words = vec![0i64; rows];
         for (&Field { least, greatest, shift, bits, .. }, column) in self.fields.iter().zip(key) {
             with_ints!(ints(column), |values| simd::vectorised(
@@ -50,7 +60,7 @@ impl Words {
                 (!nulls.inner()).set_indices().for_each(|row| words[row] = words[row] & others | null);
             }
         }
-        Column::from_ints(DataType::Int64, Ints::bounded(words, 0, i64::MAX), None)
+        words
     }
 
     /// The key that each word stands for.

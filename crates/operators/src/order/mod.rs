@@ -14,7 +14,7 @@ use baton_plan::has_floats;
 pub(crate) use buckets::Buckets;
 pub(crate) use digits::{Digits, Direction};
 use packing::Packing;
-pub(crate) use presorted::Presorted;
+pub(crate) use presorted::{Presorted, changes_if_sorted};
 
 use crate::Result;
 

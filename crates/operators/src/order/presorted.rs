@@ -2,7 +2,7 @@
 //!
 //! To compare each row with its neighbour costs a hundredth of a sort, and finds the ties too.
 
-use arrow::buffer::BooleanBuffer;
+use arrow::{array::BooleanBufferBuilder, buffer::BooleanBuffer};
 use baton_columns::{
     Column, Kernels, Selection,
     simd::{self, Side},
@@ -82,6 +82,16 @@ impl Presorted {
         let Self::Moved(order) = self else { return None };
         Some(order.into_rows()).filter(|rows| !rows.is_sorted()).map(Selection::new)
     }
+}
+
+/// Which rows differ from the one before, counting the first, if the rows ascend by `key`.
+pub(crate) fn changes_if_sorted(key: &[Column], rows: usize) -> Option<BooleanBuffer> {
+    let refine = |ties: BooleanBuffer, column| ties_if_sorted(&ties, column, Direction::ASCENDING);
+    let ties = key.iter().try_fold(BooleanBuffer::new_set(rows - 1), refine)?;
+    let mut changes = BooleanBufferBuilder::new(rows);
+    changes.append(true);
+    changes.append_buffer(&!&ties);
+    Some(changes.finish())
 }
 
 /// The ties that `column` leaves, if it has every tie in the right order.

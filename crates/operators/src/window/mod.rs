@@ -31,11 +31,12 @@ pub(crate) struct WindowSpec {
     order_by: Evaluator,
     /// The arguments of each call.
     arguments: Vec<Evaluator>,
+    is_streaming: bool,
     kernels: Kernels,
 }
 
 impl WindowSpec {
-    pub fn new(window: &baton_plan::Window, kernels: Kernels) -> Self {
+    pub fn new(window: &baton_plan::Window, is_streaming: bool, kernels: Kernels) -> Self {
         let evaluator =
             |exprs: Vec<&Expr>| Evaluator::with_kernels(&Vec::from_iter(exprs.into_iter().cloned()), kernels);
         Self {
@@ -43,6 +44,7 @@ impl WindowSpec {
             partition_by: evaluator(window.partition_by.iter().collect()),
             order_by: evaluator(window.order_by.iter().map(|key| &key.value).collect()),
             arguments: window.calls.iter().map(|call| evaluator(call.function.arguments())).collect(),
+            is_streaming,
             kernels,
         }
     }
@@ -189,6 +191,11 @@ impl Operation for Window {
 
     fn held_bytes(&self) -> usize {
         self.rows.sorting_bytes()
+    }
+
+    fn punctuate(&mut self, next: &mut Downstream) -> Result<bool> {
+        let is_due = self.spec.is_streaming && self.rows.is_worth_a_piece();
+        if is_due { self.finish(next).map(|()| true) } else { Ok(false) }
     }
 
     fn finish(&mut self, next: &mut Downstream) -> Result<()> {

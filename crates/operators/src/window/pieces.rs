@@ -55,6 +55,10 @@ impl Held {
         Ok(())
     }
 
+    pub fn is_worth_a_piece(&self) -> bool {
+        self.rows >= PIECE_ROWS / 4
+    }
+
     /// What it takes to sort them, should all be one partition.
     pub fn sorting_bytes(&self) -> usize {
         2 * self.bytes + 32 * self.rows
@@ -66,7 +70,9 @@ impl Held {
         let count = partitions.len();
         drop(partitions);
         let pieces = match () {
-            () if rows <= PIECE_ROWS || kernels == Kernels::Plain => vec![batches],
+            () if rows <= PIECE_ROWS || (is_clustered && batches.len() == 1) || kernels == Kernels::Plain => {
+                vec![batches]
+            }
             () if is_clustered => cut(batches),
             () => deal(batches, count),
         };

@@ -42,7 +42,13 @@ impl Chain {
     pub fn plan(&self) -> Plan {
         let operators = self.operators.iter().cloned().chain([Operator::Send(0)]).enumerate().collect::<Vec<_>>();
         let pipes = operators.into_iter().rev().fold(Vec::new(), |readers, (at, operator)| {
-            vec![Pipe { operator, schema: schema(&self.types), origin: format!("step `{at}`").into(), readers }]
+            vec![Pipe {
+                operator,
+                schema: schema(&self.types),
+                origin: format!("step `{at}`").into(),
+                reuse: Reuse::default(),
+                readers,
+            }]
         });
         let graph = Arc::new(Graph {
             name: "test".into(),

@@ -10,5 +10,6 @@ mod lane;
 mod model;
 mod order;
 mod prepared;
+mod reuse;
 mod table;
 mod window;

@@ -161,7 +161,13 @@ impl Copier<'_> {
             }
             other => other,
         };
-        Pipe { operator, schema: tap.schema.clone(), origin: tap.origin.clone(), readers: self.readers(id) }
+        Pipe {
+            operator,
+            schema: tap.schema.clone(),
+            origin: tap.origin.clone(),
+            reuse: Default::default(),
+            readers: self.readers(id),
+        }
     }
 }
 

@@ -93,6 +93,12 @@ const OPTIONAL: &[(&str, &str)] = &[
     ),
     ("skip-settled-rows", SKIPPING),
     ("skip-row-groups", "out: SELECT policy_id FROM policies WHERE tenure_days < 30"),
+    (
+        "reuse-fixed-keys",
+        "means: SELECT provider_id, avg(day + $iteration) AS mean, count(*) AS n FROM claims GROUP BY 1\n\
+         out: SELECT sum(n) AS x FROM claims JOIN means USING (provider_id) WHERE day > mean",
+    ),
+    ("stream-sorted-groups", "out: SELECT count(*) AS x FROM claims GROUP BY policy_id, day / $iteration"),
 ];
 
 /// Likewise for the rules that have none. Their snapshots have only the plan with the rule.

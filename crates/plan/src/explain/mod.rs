@@ -116,7 +116,7 @@ impl Plan {
                 count if position + 1 == count => ("└ ", "  "),
                 _ => ("├ ", "│ "),
             };
-            let mut line = self.describe_operator(pipe, input);
+            let mut line = self.describe_operator(pipe, input) + &operator::reuse(pipe);
             if *pipe.origin != *origin {
                 line = format!("{line}  [{}]", pipe.origin);
             }

@@ -48,6 +48,17 @@ impl Plan {
     }
 }
 
+/// What an operator need not do again in each version, in brackets after a space; or nothing.
+pub(super) fn reuse(Pipe { operator, reuse, .. }: &Pipe) -> String {
+    let fixed = reuse.has_fixed_keys.then_some(match operator {
+        Operator::Join(..) => "matched once",
+        Operator::Send(_) => "fixed columns sent once",
+        _ => "numbered once",
+    });
+    let notes = list(fixed.into_iter().chain(reuse.is_streaming.then_some("streaming")));
+    if notes.is_empty() { notes } else { format!(" ({notes})") }
+}
+
 struct Words<'a> {
     plan: &'a Plan,
     input: &'a Schema,

@@ -23,9 +23,14 @@ use baton_protocol::{
 };
 use bytes::Bytes;
 
-use super::{Executor, relay, topology::Topology};
+use super::{
+    Executor,
+    fixed_columns::{FixedRows, ReceivedColumns},
+    relay,
+    topology::Topology,
+};
 use crate::{
-    memory::SpillBuffer,
+    memory::{Memory, SpillBuffer},
     message::{Body, Fault},
 };
 
@@ -40,6 +45,8 @@ pub(super) enum Rows {
     Encoded(Bytes),
     /// Encoded, on their way to a relay: see [`super::bundles`].
     Bundle(Bytes),
+    /// Encoded, and joined on arrival with the fixed columns that they name.
+    Fixed(Box<FixedRows>),
 }
 
 impl Rows {
@@ -47,7 +54,7 @@ impl Rows {
         match self {
             Self::Batch(batch) => batch.encode(),
             Self::Encoded(bytes) | Self::Bundle(bytes) => bytes,
-            Self::Buffered(_) => unreachable!("buffered rows stay on their worker"),
+            Self::Buffered(_) | Self::Fixed(_) => unreachable!("these rows stay on their worker"),
         }
     }
 
@@ -55,6 +62,7 @@ impl Rows {
         match self {
             Self::Batch(batch) => Ok(batch),
             Self::Buffered(spill_buffer) => spill_buffer.load(),
+            Self::Fixed(rows) => rows.decode(),
             Self::Encoded(bytes) | Self::Bundle(bytes) => Batch::decode(bytes).map_err(Fault::garbled),
         }
     }
@@ -74,6 +82,7 @@ pub(super) struct Taken {
 pub(super) struct Inlets {
     stages: Vec<Inlet>,
     tables: Vec<Inlet>,
+    columns: ReceivedColumns,
     /// What waits in all of them.
     held_bytes: AtomicUsize,
     most_held_bytes: AtomicUsize,
@@ -109,13 +118,14 @@ struct Queue {
 }
 
 impl Inlets {
-    pub fn new(topology: &Topology, first: Version) -> Self {
+    pub fn new(topology: &Topology, memory: Arc<Memory>, first: Version) -> Self {
         let plan = &topology.plan;
         let inlet =
             |target, scope| Inlet::new(topology, target, if scope == Scope::Once { BEFORE_LOOP } else { first });
         Self {
             stages: plan.stages.iter().enumerate().map(|(id, stage)| inlet(Target::Stage(id), stage.scope)).collect(),
             tables: plan.tables.iter().enumerate().map(|(id, table)| inlet(Target::Table(id), table.scope)).collect(),
+            columns: ReceivedColumns::new(memory),
             held_bytes: AtomicUsize::new(0),
             most_held_bytes: AtomicUsize::new(0),
         }
@@ -136,7 +146,12 @@ impl Inlets {
         self.of(target).state.wait(|inlet| inlet.aligner.retire(version).then_some(())).await;
     }
 
-    fn hold(&self, state: &mut State, slot: (Version, usize), channel: Option<usize>, data: Data<Rows>) {
+    fn hold(&self, state: &mut State, slot: (Version, usize), channel: Option<usize>, mut data: Data<Rows>) {
+        if let Rows::Encoded(frame) = &data.rows
+            && let Some(rows) = self.columns.open(frame)
+        {
+            data.rows = Rows::Fixed(Box::new(rows));
+        }
         let held_bytes = self.held_bytes.fetch_add(data.bytes, Relaxed) + data.bytes;
         self.most_held_bytes.fetch_max(held_bytes, Relaxed);
         let wave = channel.map_or(0, |channel| state.ended_waves[channel]);

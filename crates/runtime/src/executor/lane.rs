@@ -6,13 +6,13 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use baton_columns::{BATCH_ROWS, Batch};
 use baton_operators::{Destinations, Directory, Lane, OperatorStats, Output, Remainder};
-use baton_plan::{EdgeId, Placement, Route, StageId, TableId, Target};
+use baton_plan::{EdgeId, Placement, Route, Scope, Source, StageId, TableId, Target};
 use baton_protocol::{BEFORE_LOOP, checkpoint::FileName};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::{
-    carried,
+    Executor, carried,
     fetch::{Answered, Asking},
     inlet::Rows,
     scan,
@@ -190,6 +190,7 @@ impl Slot {
         if self.has_lasting_source {
             lane.rely_on_source();
         }
+        self.opened.executor.offer_key_cache(&mut lane, self, part);
         for &edge in &self.edges {
             self.destinations(edge).into_iter().for_each(|destinations| lane.direct(edge, destinations));
             if executor.topology.has_bundles(edge) {
@@ -240,6 +241,24 @@ impl Slot {
         let target = self.opened.executor.plan.edges[output.edge].to;
         self.edges.contains(&output.edge)
             && output.shard.or(self.shard(part)).is_none_or(|shard| self.opened.wants(target, shard))
+    }
+}
+
+impl Executor {
+    /// A run that is short of memory remembers no keys. Nor does a lane that gets only the rows in doubt, which are not
+    /// its source as it was sorted.
+    fn offer_key_cache(&self, lane: &mut Lane, slot: &Slot, part: usize) {
+        let (stage, version) = (&self.plan.stages[slot.stage], slot.opened.version);
+        let remainder = slot.remainders.get(if stage.placement == Placement::Sharded { part } else { 0 });
+        if stage.scope != Scope::EachVersion || self.start.is_tight || remainder.is_some_and(Option::is_some) {
+            return;
+        }
+        lane.remember_in(self.keys.clone(), part);
+        if let (Source::Table(table), Placement::Sharded) = (&stage.source, stage.placement)
+            && let Some(rows) = self.tables.peek(*table, version).get(part).and_then(|rows| rows.resident())
+        {
+            lane.read_in_order(&rows);
+        }
     }
 }
 
@@ -316,7 +335,7 @@ impl Running {
             let (edge, rows) = (output.edge, output.batch.rows());
             tally.send(edge, rows, output.batch.bytes(), || {
                 let (topology, routed) = (&slot.opened.executor.topology, parcels.len());
-                topology.route(output, part, &mut parcels);
+                topology.route(output, (slot.opened.version, part), &slot.opened.executor.sent_columns, &mut parcels);
                 let leaving = parcels[routed..].iter().filter(|parcel| parcel.to != topology.rank);
                 let network_bytes = leaving.map(|parcel| parcel.data.bytes).sum();
                 slot.opened.executor.count_sent(edge, slot.opened.version, rows, network_bytes);

@@ -8,7 +8,7 @@
 //! has a current state or a current version: the only way to an operator is through that task.
 //!
 //! - The way of a row: `stage`, `lane`, `topology`, `outlet`, `inlet`; and into `tables` by `fill` and `arrange`.
-//!   A stream's rows may begin it early, in `ahead`.
+//!   A stream's rows may begin it early, in `ahead`. `fixed_columns` sends only once what is the same in every version.
 //! - Before the loop: `splits` hands an input's splits to lanes, and `scan` reads each through the cache. A row may stay
 //!   and `fetch` its matches. `waves` keeps what a shuffle has brought, and `restore` reads tables back from disk.
 //! - From one version to the next: `carried`; and on the coordinator, `feedback` and `until`.
@@ -27,6 +27,7 @@ mod feedback;
 mod fetch;
 mod files;
 mod fill;
+mod fixed_columns;
 mod handover;
 mod hub;
 mod inlet;
@@ -58,7 +59,7 @@ use baton_cluster::Fleet;
 use baton_host::{Host, Shared, crash::attribute_future};
 use baton_inputs::DataRoot;
 use baton_net::Link;
-use baton_operators::Program;
+use baton_operators::{KeyCache, Program};
 use baton_plan::{EvalError, Plan, StageId};
 use baton_protocol::{BEFORE_LOOP, Digest, Rank, Version};
 use parking_lot::Mutex;
@@ -66,8 +67,9 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use self::{
-    ahead::ReadAhead, allowance::Allowance, effort::BusyTime, fetch::Fetches, hub::Hub, inlet::Inlets, outlet::Outlet,
-    relay::Relayed, sink::Sinks, statistics::Statistics, tables::Tables, topology::Topology,
+    ahead::ReadAhead, allowance::Allowance, effort::BusyTime, fetch::Fetches, fixed_columns::SentColumns, hub::Hub,
+    inlet::Inlets, outlet::Outlet, relay::Relayed, sink::Sinks, statistics::Statistics, tables::Tables,
+    topology::Topology,
 };
 use crate::{
     Executors,
@@ -99,6 +101,8 @@ pub struct Executor {
     pub plan: Arc<Plan>,
     program: Arc<Program>,
     rules: Arc<baton_columns::RuleCache>,
+    keys: Arc<KeyCache>,
+    sent_columns: SentColumns,
     meter: Arc<Meter>,
     topology: Topology,
     /// Set on the coordinator.
@@ -164,7 +168,9 @@ impl Executor {
             relayed: (0..plan.edges.len()).map(|edge| Relayed::new(&topology, &start.tuning, edge)).collect(),
             hub: Hub::default(),
             fetches: Fetches::default(),
-            inlets: Inlets::new(&topology, start.first),
+            inlets: Inlets::new(&topology, memory.clone(), start.first),
+            keys: memory.key_cache(),
+            sent_columns: SentColumns::new(&topology, start.worker_group.len()),
             meter: executors.meters.start(&start, rank, &plan),
             tables: Tables::new(&topology),
             sinks: Sinks::new(&topology, &start, host.runtime.threads()),

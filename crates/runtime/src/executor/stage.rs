@@ -176,7 +176,13 @@ async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
                 (Placement::Scattered, None) => {
                     let ranks = stage.operators().iter().any(|it| matches!(it.operator, Operator::PartialTopK { .. }));
                     let lane_rows = if ranks { MIN_REDUCING_LANE_ROWS } else { MIN_LANE_ROWS };
-                    shared_by((rows / lane_rows).clamp(1, threads), morsels(&parts), load)
+                    let lanes = (rows / lane_rows).clamp(1, threads);
+                    let own = |lane| Intake::Feed(Box::new(morsels(&parts).skip(lane).step_by(lanes).flat_map(load)));
+                    if wants_same_rows(slot) {
+                        (0..lanes).map(own).collect()
+                    } else {
+                        shared_by(lanes, morsels(&parts), load)
+                    }
                 }
                 (Placement::Replicated | Placement::Coordinator, _) => vec![one_lane((0, &parts))],
             }
@@ -199,6 +205,13 @@ async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
             vec![Intake::Checkpoint(*table, pieces.iter().filter_map(file).collect())]
         }
     })
+}
+
+/// See [`baton_operators::Program::wants_same_rows`]. The first versions may all start before any has numbered a row.
+fn wants_same_rows(slot: &Slot) -> bool {
+    let Executor { program, keys, finished, start, .. } = &*slot.opened.executor;
+    let is_early = finished[slot.stage].peek(|finished| *finished < start.first);
+    !start.is_tight && program.wants_same_rows(slot.stage, keys, is_early)
 }
 
 /// Lanes that each take the next item as soon as they are done with their last.

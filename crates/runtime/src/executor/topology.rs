@@ -5,10 +5,10 @@ use std::sync::Arc;
 use baton_columns::{Batch, Column};
 use baton_operators::{Destinations, Output};
 use baton_plan::{EdgeId, Placement, Plan, Route, Scope, Target};
-use baton_protocol::{Rank, frame::Data, gateways::Gateways, grid::Grid};
+use baton_protocol::{Rank, Version, frame::Data, gateways::Gateways, grid::Grid};
 use baton_submission::Tuning;
 
-use super::{inlet::Rows, relay};
+use super::{fixed_columns::SentColumns, inlet::Rows, relay};
 use crate::message::Start;
 
 /// A longer frame would keep the markers of other channels waiting.
@@ -22,6 +22,9 @@ const LOADING_FACTOR: usize = 12;
 /// In the loop of such a worker group, a channel is direct only with more than [`Tuning::quiet_bytes`]. It should not
 /// have to stop for credit at once.
 const LOOP_FACTOR: usize = 4;
+
+/// A batch with fixed columns is known by their digest, so it is not sliced unless its other columns take so many windows.
+const FIXED_WINDOWS: usize = 8;
 
 /// Rows for one channel of an edge.
 pub(super) struct Parcel {
@@ -164,7 +167,13 @@ impl Topology {
     }
 
     /// Addresses what the lane for `part` has given, and encodes what leaves this worker.
-    pub fn route(&self, Output { edge, shard, batch }: Output, part: usize, parcels: &mut Vec<Parcel>) {
+    pub fn route(
+        &self,
+        Output { edge, shard, batch }: Output,
+        (version, part): (Version, usize),
+        sent: &SentColumns,
+        parcels: &mut Vec<Parcel>,
+    ) {
         let batch =
             if matches!(self.plan.edges[edge].route, Route::Ask(_)) { signed(&batch, self.rank) } else { batch };
         let (mut receivers, part) = match (&self.plan.edges[edge].route, shard) {
@@ -193,8 +202,16 @@ impl Topology {
         }
         // Slices share their buffers, a dictionary above all, so each is charged only its part of the whole.
         let (whole_bytes, whole_rows) = (batch.bytes(), batch.rows().max(1));
-        for batch in slices(batch, MAX_FRAME_BYTES.min(self.windows[edge] / 2)) {
-            let mut encoded = None;
+        let fixed = sent.fixed_in(edge, &batch).filter(|(positions, _)| {
+            let other_bytes = batch.bytes() - batch.project(positions).bytes();
+            other_bytes <= MAX_FRAME_BYTES.min(FIXED_WINDOWS * self.windows[edge])
+        });
+        let leaves = receivers.clone().any(|to| to != self.rank);
+        let envelope = |fixed| sent.encode((edge, receivers.clone(), version), &batch, fixed, |rows| self.encode(rows));
+        let mut envelope = fixed.as_ref().filter(|_| leaves).and_then(envelope);
+        let is_whole = envelope.is_some() || (fixed.is_some() && !leaves);
+        for batch in slices(batch, if is_whole { usize::MAX } else { MAX_FRAME_BYTES.min(self.windows[edge] / 2) }) {
+            let mut encoded = envelope.take();
             for to in receivers.clone() {
                 let (bytes, rows) = if to == self.rank {
                     ((whole_bytes * batch.rows()).div_ceil(whole_rows), Rows::Batch(batch.clone()))

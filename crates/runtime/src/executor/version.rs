@@ -96,6 +96,10 @@ impl Opened {
             executor.inlets.pass_checkpoint(target, version).await;
         }
         executor.count_version(version);
+        executor.keys.end_version(version);
+        if executor.memory.is_short() {
+            executor.keys.clear();
+        }
         executor.tables.release(version, |table| version == BEFORE_LOOP && self.is_read_by_the_loop(table));
         let (run, epoch) = (&executor.start.run.id, executor.start.epoch);
         trace!(

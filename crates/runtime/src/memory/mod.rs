@@ -17,17 +17,17 @@ use std::sync::{
 
 use baton_columns::{Allocator, Batch, Column, RuleCache};
 use baton_host::{Disk, Host, Spilled};
-use baton_operators::Part;
+use baton_operators::{KeyCache, Part, Reservation};
 use baton_plan::{Placement, Plan, Scope, TableId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 pub use self::cache::{CacheBudgets, CacheMetrics, SplitKey, is_resumable, is_split_wise};
-use self::{cache::Cache, pressure::Pressure, spill_buffer::Counted};
+use self::{cache::Cache, pressure::Pressure};
 pub(crate) use self::{
     cache::{Extent, FetchedMatches, Key, Pinned, is_kept, is_lane_wise, shuffle_fingerprint, write_when_idle},
     rest::rest_when_idle,
-    spill_buffer::{Parts, SpillBuffer, Stored},
+    spill_buffer::{Counted, Parts, SpillBuffer, Stored},
 };
 
 /// What the process takes apart from its tables: its code, and the rows in motion. And what each compute thread needs.
@@ -58,6 +58,9 @@ impl Keeping {
 
     /// For rows that must stay in memory.
     pub const RESIDENT: Self = Self { up_to_percent: u64::MAX, weight: 1 };
+
+    /// For what only saves time. It leaves room for rows of every kind.
+    const CACHED: Self = Self { up_to_percent: 70, weight: 1 };
 
     pub fn of(plan: &Plan, id: TableId) -> Self {
         let table = &plan.tables[id];
@@ -177,6 +180,25 @@ impl Memory {
     fn is_within_count(&self, bytes: usize, keeping: Keeping) -> bool {
         let limit = (self.table_bytes / 100).max(1).saturating_mul(keeping.up_to_percent);
         self.held_bytes.load(Relaxed) + bytes as u64 * keeping.weight <= limit
+    }
+
+    /// Counts so many bytes among the rows at rest, until the result is dropped.
+    pub(crate) fn count(&self, bytes: usize) -> Counted {
+        Counted::new(bytes as u64, &self.held_bytes)
+    }
+
+    /// An empty cache of fixed keys, which grows only while there is room to spare.
+    pub(crate) fn key_cache(self: &Arc<Self>) -> Arc<KeyCache> {
+        let memory = self.clone();
+        KeyCache::new(move |bytes| {
+            while !memory.is_within_count(bytes, Keeping::CACHED) && memory.cache.evict_one() {}
+            memory.has_room(bytes, Keeping::CACHED).then(|| Box::new(memory.count(bytes)) as Reservation)
+        })
+    }
+
+    /// Whether even passing rows would go to disk now, so that caches should make way.
+    pub(crate) fn is_short(&self) -> bool {
+        !self.has_room(0, Keeping::PASSING)
     }
 
     /// Puts a batch to rest. This may write to disk, so it belongs on a compute thread unless there is room.

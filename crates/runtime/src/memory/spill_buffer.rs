@@ -32,7 +32,7 @@ enum Place {
 }
 
 /// Bytes that are part of a total until this is dropped.
-pub(super) struct Counted(u64, Arc<AtomicU64>);
+pub(crate) struct Counted(u64, Arc<AtomicU64>);
 
 impl Counted {
     pub fn new(bytes: u64, total: &Arc<AtomicU64>) -> Self {
@@ -152,6 +152,11 @@ impl Stored {
     /// See [`Part::drop_packed_rows`].
     pub fn drop_packed_rows(&self) {
         self.resident.lock().iter().for_each(|part| part.drop_packed_rows());
+    }
+
+    /// All of it, unless some is on disk.
+    pub fn resident(&self) -> Option<Arc<Part>> {
+        self.resident.lock().clone()
     }
 
     /// All of it, in memory for as long as the result is held.

@@ -1,11 +1,15 @@
 //! Gathers a lane's rows into batches that are worth a message, by shard if the route asks for that.
 
+mod fixed;
+mod routing;
+
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use baton_columns::{BATCH_ROWS, Batch, Column, Int, Selection, Values, hash_rows, shard_of, with_ints};
+use baton_columns::{BATCH_ROWS, Batch, Column, Selection, Values};
 use baton_plan::{EdgeId, Plan, Role, Route, Scope, Target};
 
+pub(crate) use self::routing::Routing;
 use crate::{
     Output, Result, bundle,
     keys::SharedDictionary,
@@ -21,7 +25,7 @@ const MOST_WAITING_BYTES: usize = 32 << 20;
 /// With thousands of shards more may wait, this much for each, or their batches would be tiny.
 const WAITING_BYTES_EACH: usize = 16 << 10;
 /// Rows are split only when each shard will get about this many, because every piece has a fixed cost.
-const PIECE_ROWS: usize = 512;
+pub(crate) const PIECE_ROWS: usize = 512;
 
 /// Where the rows of each shard go. Shards that go to one place travel together, and rows that no one wants are dropped
 /// before they are copied.
@@ -44,9 +48,8 @@ impl Destinations {
 
 pub(crate) struct SenderSpec {
     edge: EdgeId,
-    key: Option<Key>,
-    /// How many destinations a key can have.
-    shards: usize,
+    routing: Option<Routing>,
+    has_fixed_keys: bool,
     most_waiting_bytes: usize,
     /// A prepared table is read in every iteration, so its batches are worth making large and narrow. It has one of
     /// these for each column.
@@ -55,21 +58,11 @@ pub(crate) struct SenderSpec {
     is_waiting_room: bool,
 }
 
-/// What decides where a row goes.
-enum Key {
-    /// The hash of these columns.
-    Hashed(Vec<usize>),
-    /// The last column, which is then dropped.
-    Asker,
-}
-
 impl SenderSpec {
-    pub fn new(plan: &Plan, edge: EdgeId) -> Self {
-        let (key, shards) = match &plan.edges[edge].route {
-            Route::Hash(key) | Route::Ask(key) => (Some(Key::Hashed(key.clone())), plan.sizing.shards),
-            Route::Answer => (Some(Key::Asker), plan.sizing.workers),
-            Route::Local | Route::Broadcast | Route::Coordinator => (None, 1),
-        };
+    /// For rows of so many columns.
+    pub fn new(plan: &Plan, edge: EdgeId, width: usize, has_fixed_keys: bool) -> Self {
+        let routing = Routing::new(plan, edge, width);
+        let shards = routing.as_ref().map_or(1, |routing| routing.count);
         // A dictionary that crosses the network does so with every batch.
         let most_texts = if plan.edges[edge].route == Route::Local { BATCH_ROWS } else { BATCH_ROWS / 8 };
         let prepared = match plan.edges[edge].to {
@@ -83,7 +76,7 @@ impl SenderSpec {
         let is_waiting_room = plan.edges[edge].route == Route::Local
             && matches!(plan.edges[edge].to, Target::Table(table)
                 if (plan.tables[table].scope, plan.tables[table].role) == (Scope::EachVersion, Role::Rows));
-        Self { edge, key, most_waiting_bytes, shards, prepared, is_waiting_room }
+        Self { edge, routing, has_fixed_keys, most_waiting_bytes, prepared, is_waiting_room }
     }
 
     fn send(&self, waiting: &mut Waiting, shard: Option<usize>, next: &mut Downstream) {
@@ -162,25 +155,9 @@ impl Sender {
     /// The rows leave as a bundle if they have at most `bundle_bytes`.
     fn split(&mut self, bundle_bytes: Option<usize>, next: &mut Downstream) {
         let is_bundle = bundle_bytes.is_some_and(|most| self.unsplit.bytes <= most);
-        let Some(key) = &self.spec.key else { return };
+        let Some(routing) = &self.spec.routing else { return };
         let Some(batch) = self.unsplit.take() else { return };
-        let shards = self.spec.shards;
-        let (targets, batch): (Vec<u32>, Batch) = match key {
-            Key::Hashed(key) => {
-                let hashes = hash_rows(batch.project(key).columns(), batch.rows());
-                let shards = hashes.iter().map(|&hash| shard_of(hash, shards));
-                match next.destinations(self.spec.edge) {
-                    Some(destinations) => wanted(shards.map(|shard| destinations.of_shard[shard]).collect(), batch),
-                    None => (shards.map(|shard| shard as u32).collect(), batch),
-                }
-            }
-            Key::Asker => {
-                let (askers, columns) = batch.columns().split_last().expect("an answer names its asker");
-                let askers = askers.ints().expect("an asker is an integer");
-                let targets = with_ints!(askers, |askers| askers.iter().map(|asker| asker.wide() as u32).collect());
-                (targets, Batch::new(columns.to_vec(), batch.rows()))
-            }
-        };
+        let (targets, batch) = wanted(routing.targets(&batch, next), routing.sent(batch));
         if is_bundle {
             return next.send(Output { edge: self.spec.edge, shard: None, batch: bundle::make(targets, &batch) });
         }
@@ -207,6 +184,12 @@ impl Sender {
 
 impl Operation for Sender {
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
+        if self.spec.has_fixed_keys
+            && let Some(pieces) = fixed::split(&batch, self.spec.routing.as_ref(), next)
+        {
+            pieces.into_iter().for_each(|(shard, batch)| next.send(Output { edge: self.spec.edge, shard, batch }));
+            return Ok(());
+        }
         if self.spec.is_waiting_room
             && let Some(batch) = with_costly_columns_unread(&batch, next.lasting())
         {
@@ -214,12 +197,12 @@ impl Operation for Sender {
             next.send(Output { edge: self.spec.edge, shard: None, batch });
             return Ok(());
         }
-        if self.spec.key.is_none() {
+        let Some(routing) = &self.spec.routing else {
             self.spec.add(&mut self.unsplit, batch, None, next);
             return Ok(());
-        }
+        };
         self.unsplit.add(batch);
-        let pieces = next.destinations(self.spec.edge).map_or(self.spec.shards, |destinations| destinations.count);
+        let pieces = routing.destinations(next);
         if self.unsplit.rows >= PIECE_ROWS * pieces || self.unsplit.bytes >= self.spec.most_waiting_bytes / 2 {
             self.split(None, next);
         }

@@ -1,0 +1,155 @@
+//! Joins on fixed keys. The match of each fixed row on the left is found once, and is then only a position to gather
+//! from. A table on the right that is made anew in each version, but of the same fixed keys, is indexed once.
+
+use std::sync::{Arc, Weak};
+
+use arrow::{array::BooleanBufferBuilder, buffer::BooleanBuffer, datatypes::DataType};
+use baton_columns::{Batch, Column, Int, Ints, Iteration, Kernels, Lineage, Selection, simd, with_ints};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::index::{Found, Index, Keys};
+use crate::{
+    Part,
+    fixed::Computed,
+    key_cache::Entries,
+    keys::{Id, MISSING},
+};
+
+/// About what one column of one key takes in an index.
+const INDEX_BYTES: usize = 24;
+
+pub(super) struct FixedJoinSpec {
+    pub left_key: Computed,
+    /// The positions of the right's key, if the right is made in each version and its key is just columns.
+    pub right_key: Option<Vec<usize>>,
+    /// Whether the right's keys are sure to stay. Those of a carried table are trusted once they have.
+    pub is_lasting: bool,
+}
+
+/// The id that each row of a batch of fixed keys finds in one index.
+struct Matches {
+    /// Keeps its address, which is in the entry's name, from being used for other keys.
+    _keys: Weak<Keys>,
+    /// `None` if a key has failed.
+    ids: Option<Column>,
+    are_all_found: bool,
+}
+
+/// The index of some batches of fixed keys.
+struct FixedIndex {
+    /// `None` if a key repeats.
+    keys: Option<Arc<Keys>>,
+    /// The key of each id.
+    values: Batch,
+    /// The row of each id among all the batches, unless that is the id.
+    rows: Option<Vec<u32>>,
+}
+
+impl FixedJoinSpec {
+    /// What `left` matches in `index`, if its key is fixed and that is known or worth finding out.
+    pub fn find(
+        &self,
+        left: &Batch,
+        (index, nulls_match): (&Index, bool),
+        entries: &Entries,
+        iteration: &Iteration,
+    ) -> Option<Found> {
+        let (lineage, keys) = (self.left_key.lineage(left)?, Keys::all(&index.keys));
+        if index.is_quick_for(lineage.bases()) {
+            return None;
+        }
+        let address = Arc::as_ptr(keys) as usize as u128;
+        let name = xxh3_128(&[address.to_le_bytes(), lineage.digest().to_le_bytes()].concat());
+        let matches = entries.get::<Matches>(name).or_else(|| {
+            let first_met = || entries.get_or_make(address, 0, || (entries.version, Arc::downgrade(keys)));
+            let will_stay = self.is_lasting || index.is_fixed || first_met()?.0 != entries.version;
+            let make = || {
+                let key = self.left_key.of_bases(&lineage, iteration);
+                let ids = key.and_then(|key| keys.find(&key, lineage.base_rows(), nulls_match).ok());
+                let are_all_found = ids.as_ref().is_some_and(|ids| !ids.contains(&MISSING));
+                let column = |ids| Column::from_ints(DataType::Int32, Selection::new(ids).positions().narrowed(), None);
+                Matches { _keys: Arc::downgrade(keys), ids: ids.map(column), are_all_found }
+            };
+            (will_stay && lineage.is_dense()).then(|| entries.get_or_make(name, 4 * lineage.base_rows(), make))?
+        })?;
+        let ids = lineage.follow(matches.ids.as_ref()?);
+        let ids = ids.ints().expect("ids are integers");
+        if matches.are_all_found && keys.is_unique() && Arc::ptr_eq(keys, &index.keys) {
+            let rows = if self.is_lasting { &index.rows } else { index.narrow_rows() };
+            return Some(Found::One(Selection::from_ints(ids.clone(), None), rows.clone()));
+        }
+        Some(Found::Ids(index.keys.among_present(with_ints!(ids, |ids| simd::map(ids, |id| id.wide() as Id)))))
+    }
+
+    /// An index of `right` that shares its keys with those of other versions, if they are fixed and none repeats.
+    pub fn index(&self, right: &Part, entries: &Entries) -> Option<Index> {
+        let key = self.right_key.as_ref().filter(|_| right.rows() > 0)?;
+        let piece = |batch| {
+            let lineage = Lineage::of(Batch::project(batch, key).columns())?;
+            (lineage.is_filter() && lineage.is_dense()).then(|| (lineage.digest(), lineage, batch))
+        };
+        let mut pieces = right.batches().iter().map(piece).collect::<Option<Vec<_>>>()?;
+        // They arrive in any order.
+        pieces.sort_by_key(|(digest, lineage, _)| (lineage.bases()[0].ints().map(|ints| ints.get(0)), *digest));
+        let name = xxh3_128(&pieces.iter().flat_map(|(digest, ..)| digest.to_le_bytes()).collect::<Vec<u8>>());
+        let lineages: Vec<&Lineage> = pieces.iter().map(|(_, lineage, _)| lineage).collect();
+        let bases = || lineages.iter().flat_map(|lineage| lineage.bases());
+        let bytes = bases().map(|base| base.bytes() + INDEX_BYTES * base.rows()).sum();
+        let FixedIndex { keys, values, rows } = &*entries.get_or_make(name, bytes, || FixedIndex::new(&lineages))?;
+        let (mut keys, mut values) = (keys.clone()?, values.clone());
+
+        let mut order = rows.clone();
+        if let Some(present) = present_rows(&lineages) {
+            let row_of_base = ranks(&present);
+            let row_of_id =
+                rows.as_ref().map_or(row_of_base.clone(), |rows| simd::map(rows, |row| row_of_base[row as usize]));
+            let is_present = simd::bits(&row_of_id, |row| row != MISSING);
+            order = rows.is_some().then(|| row_of_id.into_iter().filter(|&row| row != MISSING).collect());
+            (keys, values) = (Arc::new(Keys::Some(keys, ranks(&is_present), right.rows())), values.filter(&is_present));
+        }
+        let order = order.map(Selection::new);
+        let column = |at: usize| match key.iter().position(|&column| column == at) {
+            Some(position) => values.column(position).clone(),
+            None => {
+                let all = Column::concat(&Vec::from_iter(pieces.iter().map(|(.., batch)| batch.column(at).clone())));
+                order.as_ref().map_or(all.clone(), |order| all.take(order).materialise())
+            }
+        };
+        let rows = Batch::new((0..right.schema().fields().len()).map(column).collect(), right.rows());
+        Some(Index::with_keys(&rows, keys).fixed())
+    }
+}
+
+impl FixedIndex {
+    fn new(pieces: &[&Lineage]) -> Self {
+        let batch = |piece: &&Lineage| Batch::new(piece.bases().to_vec(), piece.base_rows());
+        let key = Batch::concat(&pieces.iter().map(batch).collect::<Vec<_>>());
+        let numbers = Column::from_ints(DataType::Int32, Ints::new(Vec::from_iter(0..key.rows() as i32)), None);
+        let numbered = Batch::new([key.columns(), &[numbers]].concat(), key.rows());
+        let index = Index::build(&numbered, key.columns(), Kernels::Fast).ok().filter(|index| index.keys.is_unique());
+        let Some(Index { rows, keys, .. }) = index else {
+            return Self { keys: None, values: key.slice(0, 0), rows: None };
+        };
+        let (numbers, values) = rows.columns().split_last().expect("the numbers come last");
+        let numbers = simd::map(&numbers.ints().expect("they are integers").to_buffer::<i32>(), |row| row as u32);
+        let values = Batch::new(values.to_vec(), rows.rows());
+        Self { keys: Some(keys), values, rows: Some(numbers).filter(|numbers| !numbers.is_sorted()) }
+    }
+}
+
+/// Which of the fixed rows of all pieces are there, unless all are.
+fn present_rows(pieces: &[&Lineage]) -> Option<BooleanBuffer> {
+    pieces.iter().find(|piece| !piece.is_whole())?;
+    let mut present = BooleanBufferBuilder::new(pieces.iter().map(|piece| piece.base_rows()).sum());
+    for piece in pieces {
+        present.append_buffer(&piece.mask().unwrap_or_else(|| BooleanBuffer::new_set(piece.base_rows())));
+    }
+    Some(present.finish())
+}
+
+/// For each bit that is set, how many are set before it. [`MISSING`] for the others.
+pub(crate) fn ranks(bits: &BooleanBuffer) -> Vec<Id> {
+    let mut ranks = vec![MISSING; bits.len()];
+    bits.set_indices().zip(0..).for_each(|(at, rank)| ranks[at] = rank);
+    ranks
+}

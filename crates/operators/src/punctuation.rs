@@ -1,0 +1,33 @@
+//! Finds the places in a shard after which no earlier value of its sorted column comes again.
+//!
+//! A lane announces each such place to its operators. That is called a punctuation, and a streaming operator may then
+//! finish its groups. The places are found from the rows themselves, so nothing rests on how the shard was sorted.
+
+use baton_columns::{Batch, Kernels, Selection};
+
+use crate::{
+    Result,
+    keys::{Id, KeyTable, run_starts},
+};
+
+/// Those places that lie between two batches, each as the number of rows before it. They ascend.
+pub(crate) fn places(batches: &[Batch], column: usize) -> Result<Vec<usize>> {
+    let Some(first) = batches.first() else { return Ok(Vec::new()) };
+    let mut values = KeyTable::new([first.column(column).data_type()], Kernels::Fast);
+    // For each batch: the rows and the values before it, and the least id that it has.
+    let (mut starts, mut rows) = (Vec::new(), 0);
+    for batch in batches {
+        let key = batch.project(&[column]);
+        let key = run_starts(key.columns(), key.rows()).map_or(key.clone(), |starts| key.take(&Selection::new(starts)));
+        let known = values.len() as Id;
+        starts.push((rows, known, values.insert(key.columns(), key.rows())?.into_iter().min().unwrap_or(Id::MAX)));
+        rows += batch.rows();
+    }
+    let (mut places, mut least_later) = (vec![rows], Id::MAX);
+    for &(rows, known, least) in starts[1..].iter().rev() {
+        least_later = least_later.min(least);
+        places.extend((least_later >= known).then_some(rows));
+    }
+    places.reverse();
+    Ok(places)
+}
