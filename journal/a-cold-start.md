@@ -19,6 +19,11 @@ called `c1.yaml` here, on the files of `baton gen D --claims 40000000`:
 | zeroing buffers, and expanding dictionaries | 0.8 | 0.25 | a decoder of our own |
 | all user time | 5.0 to 6.1 | 3.4 | |
 
+Against 05b55ff, in three turns at a load of about 150, `c1.yaml` took 7.6 s of processor time (7.1 to 7.9) where that commit
+took 10.5 s (9.3 to 10.8). Such a load inflates both, and no elapsed time was measured on a quiet host.
+
+    taskset -c 0-15 bench/against OLD D c1.yaml
+
 ## The first touch of memory
 
 The first line varies so much because this machine gets its memory from its host lazily, and gives back what has been free
@@ -82,6 +87,24 @@ one miss a row. The words are written straight from the table's batches, and tak
 
 The generator's loops are now compiled for the processor's vector instructions, with the same values. `c1.yaml` on
 `synthetic:claims=20000000` went from 3.0 s of user time to 1.5 s, with AVX-512. A processor with only AVX2 was not measured.
+
+## Bytes for each claim
+
+The aim was a peak of 45 bytes a claim for calibrate on 100 million claims, where 05b55ff took 63 to 65. **It is missed.** These
+are single runs on `synthetic:claims=100000000,seed=11` with 4 workers, and all gave one digest.
+
+| how it ran | bytes a claim |
+| --- | --- |
+| `baton run`, which caches no columns: the workers' own memory | 44.3 |
+| the same, with the program's pages, which the kernel counts to each worker | 47.2 |
+| on a cluster from `baton up`, with the program's pages, and before packed rows were freed ahead of the loop | 54.8 |
+
+The prepared claims take 26.7 bytes. Each worker's copy of `policies` adds 4.8 in all, and is kept for later epochs and runs. On
+a cluster the cached columns that the prepared table does not share add about 6. Memory grows by about 8 more during the loop. Fetching
+policies by key in place of the copies had the same peak, and took over twice the user time before the loop.
+
+With a budget of 310 MiB a worker, which is under a quarter of that cluster's peak, the digest was the same and the peak was 234 MiB.
+It took 245 s of processor time in place of 43.
 
 ## What is left
 

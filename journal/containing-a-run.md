@@ -70,7 +70,8 @@ A call in a sandbox adds about half a microsecond for each row of these texts. P
 save some of that, and has not been tried.
 
 Since then `replace` with short constants stays in the worker, and so does `regexp_replace` with a pattern that is found in one
-pass, such as `[0-9]+` (`columns/src/plain/cheap.rs`). That covers both calls in this table.
+pass, such as `[0-9]+` (`columns/src/plain/cheap.rs`). That covers both calls in this table. They now take 1.16 and 0.97 times the processor time of 05b55ff
+(`bench/containment OLD --repeat 3 --only replace regexp_replace`, on a host that was again heavily loaded).
 
 In those runs the old binary always went first, and the place in the turn proved to matter, for a reason that was not
 found. Reading plain Parquet took 1.44 times as long with the new binary second (9 runs of each), and 1.52 times with the

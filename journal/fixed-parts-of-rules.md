@@ -52,6 +52,9 @@ had not yet been changed, so this is the effect of this entry alone.
 | 05b55ff | 1.68 s | 12.5 s | 10.6 s |
 | with fixed parts | 0.99 s | 6.9 s | 3.7 s |
 
+With the later changes to reading and to the loop, three turns of `bench/against` on a very busy host gave 9.9 s of processor
+time (8.4 to 11.6) against 30.9 s (22.8 to 31.0).
+
 Calibrate itself has three such tests of short texts, so its prepared rows lose three bytes and gain three bits.
 
 ## What is left
