@@ -55,7 +55,8 @@ read, and go on from there. The rival keeps the new detector, but ends the epoch
 Commit d803d41 has this rival and the next one (`LINKS_RIVAL=per-machine`), and 403d9ac keeps the winners.
 
 All figures below are single runs of `bench/fleet calibrate` on 10 virtual machines of 8 cores, whose traffic goes through tunnels
-that use those cores. With 320 workers there are four to a core. Runs of the same claims and iterations gave the same digest.
+that use those cores. With 320 workers there are four to a core. Runs of the same claims and iterations gave the same digest. The binary
+was older than those two commits in other ways: it had no cache of columns, and did not skip settled rows.
 
 | 320 workers, 1 billion claims, 6 iterations, with `BATON_DISABLED_RULES=fetch-by-key` | seconds | epochs |
 | --- | --- | --- |
@@ -85,7 +86,8 @@ of its neighbours. A message then takes up to three hops, and is copied at each.
 
 With links between workers, each machine of the first row had 21,000 sockets and replaced about 4,000 stuck ones, and one epoch
 was lost to a live worker in spite of the new detector. With gateways a machine had 2,500 sockets, and none stuck. Gateways are
-used wherever the grid is, which is from 48 workers on. Calls still go directly.
+used wherever the grid is, which is from 48 workers on. Calls still go directly. After these runs I spared the coordinator the
+role of gateway, and gave a pair of machines several links where there are few machines with many workers. Neither was timed.
 
 ## Pacing, and TCP's timers
 
@@ -104,4 +106,5 @@ timer and 6.6 s without, before gateways. With everything above:
 | 1 billion claims, 6 iterations | 11.8 s | 13.4 s | 0 |
 | 32 million claims, 100 iterations | 7.7 s | 9.7 s | 0 |
 
-When all 32 workers of one machine were frozen in the loop, the next epoch, of 288 workers, began 2.8 s later.
+When all 32 workers of one machine were frozen in the loop, the next epoch, of 288 workers, began 2.8 s later. That was
+before gateways.

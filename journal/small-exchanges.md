@@ -28,7 +28,7 @@ still cut, encoded, decoded and fed to an operator by itself, at about 20 µs in
 | bundles, and the packed wire form that came between the two runs | 68 ms | 363 s | 0.9 GB |
 | bundles and [gateways](slow-is-not-dead.md) | 64 ms | 334 s | 0.9 GB |
 
-These are single runs with the same digest, and with four workers to a core. What is left is about 10 ms of processor time for each
+These are single runs with the same digest, and with four workers to a core, on an engine that did not yet skip settled rows. What is left is about 10 ms of processor time for each
 worker and iteration, in a flat profile.
 
 ## What it rests on
