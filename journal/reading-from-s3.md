@@ -65,8 +65,7 @@ Pinning asked for each object's version and then for its footer, 32 at a time. I
 first of many objects has no version, it takes the ETags from the listing.
 
 These are single runs of `bench/connectors s3 --claims 1m --latency-ms 100`, on a host with a load of 50 to 90. moto and the
-proxy are Python programs that limit the times, so **the counts say more than the times, and the overlap itself is not shown
-here**.
+proxy are Python programs that limit the times, so the counts say more than the times.
 
 | layout | MB in the store | 700f9a2: requests | MB read | seconds | now: requests | MB read | seconds |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -75,6 +74,11 @@ here**.
 | 40 files | 59 | 166 | 60 | 4.3 | 206 | 54 | 3.2 |
 | 1,000 files | 68 | 4,006 | 98 | 60.2 | 3,007 | 98 | 36.5 |
 
+The overlap shows where waiting outweighs the servers' own work. With a delay of a whole second and 4 workers on 4 cores, the time
+from the submission's acceptance to the last row fell from 16.5 s to 3.0 s, in one run of each:
+
+    taskset -c 28-31 bench/connectors s3 --claims 1m --latency-ms 1000 --only "40 files"
+
 The last 16 KiB of a file are fetched once at submission and once by each split of it. That shows only where files are tiny, as
-in the last line. One worker still reads all footers at submission. Files that need a sandbox, such as those with gzip or nested
+in the table's last line. One worker still reads all footers at submission. Files that need a sandbox, such as those with gzip or nested
 columns, are not fetched ahead, and neither are a stream's batches before their version opens.
