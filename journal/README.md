@@ -59,7 +59,8 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [fixed-parts-of-rules](fixed-parts-of-rules.md): A rule's fixed test of a text is computed as the rows are read, and the text is not kept.
 - [fixed-keys](fixed-keys.md): Keys that are the same in every iteration are numbered, matched and sent once, and sorted groups are finished batch by batch.
 - [many-groups](many-groups.md): Keys in order need no table, and groups in no order are radix partitioned and grouped in the cache.
-- [sieve](sieve.md): Only the rows that could reach the cutoff are scored.
+- [settled-rows](settled-rows.md): An iteration runs only the rows whose contribution is in doubt.
+- [sieve](sieve.md): The special case for `rule_score` that came before it, and was removed.
 - [top-k-pushdown](top-k-pushdown.md): A queue ranks first, and joins only the rows that are near its top.
 - [hot-keys](hot-keys.md): Hot keys are not detected: each operator has a way in which they do not matter.
 - [sorting-less](sorting-less.md): Only the range buckets in which a reader can see the order are sorted, and few values are counted.

@@ -76,7 +76,7 @@ way is taken, and not the rows.
 | parsed predicates, and bound rule sets (`columns/src/rules/cache.rs`, `rules/iteration.rs`) | a run, a version | the text or the state table, and the names and types of the columns in scope | exact |
 | rows of an unchanged rule (`rules/predicate.rs`) | a run | the predicate, and its columns' serial numbers, which are never reused; a predicate cannot read `$iteration` | exact |
 | answers of a text column (`column/answers.rs`) | the column | the whole condition; its 64-bit hash only makes the comparison quick | exact |
-| sieve findings and envelopes (`sieve/`) | a run | the whole `Sieving`, and serial numbers; each version proves again that a finding holds | exact |
+| rows in doubt, and the partial groups of settled rows (`operators/src/skipping/`) | a stage in one epoch | the box: the keys and texts of each table that the stage joins, the form of each rule, and an interval for each number; each version checks that its state is in it | exact |
 | dictionary translations (`operators/src/keys/text.rs`, `column/concat.rs`) | a key table | 128-bit digest of the texts and their lengths; look-ups are forgotten when keys are added | exact |
 | composed selections (`column/selection.rs`), a column's tally and size | the object | the object itself, whose address a weak reference keeps from reuse | exact |
 | a stream's next batch (`runtime/src/executor/ahead.rs`) | an epoch | version, stage and the whole split | exact |
@@ -110,8 +110,8 @@ direct test for each defect of a fingerprint, a memo or a name.
 | `pytest tests/test_pairs.py --seeds 3000:3900`, with the fixes | All 300 pairs pass. |
 
 The random pairs found nothing that reading had not. The generator learned the two defects of names only after they were
-known, so it guards against their return, and did not discover them. Its tables have 120 rows, which is too few for the
-sieve.
+known, so it guards against their return, and did not discover them. Its tables have 120 rows, which is too few for
+any to be skipped.
 
 **Cost.** We ran `baton run examples/calibrate.yaml --data synthetic:claims=10000000,seed=1 --out DIR --workers 2` three
 times with each binary, in turns, on a host with a load of about 100. The processor time was 8.7, 7.9 and 7.4 s before the

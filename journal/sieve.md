@@ -1,5 +1,7 @@
 # Not scoring the rows that cannot be flagged
 
+The sieve was removed in 4ae1016. [Settled rows](settled-rows.md) do the same for any expression.
+
 In the main job, `calibrate`, every iteration scores all claims by a set of rules, and flags the one in a hundred whose
 score passes a cutoff. The rules and cutoffs change only a little between iterations. The sieve uses that: it proves
 that most claims cannot be flagged, and does not score them. This entry explains how.
