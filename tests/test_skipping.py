@@ -7,6 +7,7 @@ import pytest
 
 import oracle
 from generator import random_scoring
+from generator.scorings import READERS
 from harness import Case, Cluster
 
 ROOT = Path(__file__).parent.parent
@@ -55,6 +56,14 @@ def test_a_hazardous_scoring_ends_as_it_does_without_skipping(seed, skipping, no
     case = Case.parse(f"scoring/{seed}", random_scoring(seed, rows=100_000, hazards=True))
     print(case.workflow)
     compare(skipping, not_skipping, *case.write(tmp_path, files=1 + seed % 5), tmp_path)
+
+
+@pytest.mark.parametrize("number", range(len(READERS)))
+def test_each_kind_of_reader_gets_the_same_rows(number, skipping, not_skipping, tmp_path):
+    """A random workflow often has one reader that keeps all rows in doubt, and then says nothing of the others."""
+    case = Case.parse(f"reader/{number}", random_scoring(1, reader=READERS[number]))
+    print(case.workflow)
+    compare(skipping, not_skipping, *case.write(tmp_path), tmp_path)
 
 
 @pytest.mark.parametrize(

@@ -51,6 +51,7 @@ HAZARDOUS_SCORES = [
     "a / 3 + CAST(CASE WHEN id = 77 THEN 17e6 * p ELSE 0 END AS INT) % 2",
     "least(greatest(odd * f, 0), 380) * signum(g)",
 ]
+CALM_SCORE = "a / 4 + c / 8 + r * b / 300"
 BONUSES = ["", "", " + c / 20", " - b / 30", " + x / 16", " + nullif(a, 500) % 9 + 1", " + $iteration"]
 BARS = [
     "t.cutoff",
@@ -95,7 +96,7 @@ READERS = [
     "SELECT count(DISTINCT CASE WHEN is_flagged THEN c END) AS n FROM judged",
     "SELECT sum(CASE WHEN is_flagged THEN x ELSE 0e0 END) AS s, count(a) FILTER (WHERE is_flagged) AS n FROM judged",
     "SELECT c % 40 AS slot, count(*) AS n FROM judged WHERE NOT is_flagged OR $last GROUP BY 1",
-    "SELECT count(*) AS n FROM judged j WHERE NOT EXISTS (SELECT 1 FROM thresholds u WHERE j.score > u.cutoff)",
+    "SELECT sum(a) AS n FROM judged j WHERE NOT EXISTS (SELECT 1 FROM fine u WHERE u.k = j.k AND score > cutoff)",
     "SELECT max(n) AS most FROM (SELECT count(*) FILTER (WHERE is_flagged) AS n FROM judged GROUP BY id / 2) pairs",
     "SELECT id, score FROM judged ORDER BY score DESC NULLS LAST, id LIMIT 20",
     "SELECT id, score FROM judged WHERE NOT is_flagged AND b > 500 ORDER BY score DESC NULLS FIRST, id LIMIT 150",
@@ -107,8 +108,8 @@ UNSETTLING_READERS = [
 ]
 
 
-def random_scoring(seed, *, rows=40000, hazards=False):
-    """The text of a case file."""
+def random_scoring(seed, *, rows=40000, hazards=False, reader=None):
+    """The text of a case file. With a `reader`, that is the only one, and the rest is such that rows are settled."""
     draw = random.Random(seed)
     rules = ", ".join(
         f"({n}, '{test}', {bound}, {draw.choice([0, step // 5, step])}, {draw.randint(-20, 160)})"
@@ -121,6 +122,9 @@ def random_scoring(seed, *, rows=40000, hazards=False):
     score = draw.choice(HAZARDOUS_SCORES if hazards and draw.random() < 0.5 else SCORES) + draw.choice(BONUSES)
     flag = draw.choice(FLAGS).format(draw.choice(BARS))
     readers = draw.sample(READERS, draw.randint(1, 3)) + draw.choice([[]] * 10 + [[it] for it in UNSETTLING_READERS])
+    join = draw.choice(JOINS)
+    if reader:
+        score, flag, join, readers, jump, joins_at = CALM_SCORE, "s.score > t.cutoff", JOINS[1], [reader], 99, 99
     steps = "".join(f"  out_{n}: {sql}\n" for n, sql in enumerate(readers))
     sinks = "".join(f"  out_{n}: {{from: out_{n}}}\n" for n in range(len(readers)))
     return f"""name: scoring
@@ -165,7 +169,7 @@ steps:
     SELECT k, tag, is_strict, cutoff + 7 * n AS cutoff
     FROM thresholds CROSS JOIN (VALUES ('t0', 0), ('t1', 1), ('t2', -1), ('t3', 2), ('t4', 3), ('t5', 0)) v(tag, n)
   scored: SELECT e.*, {score} AS score FROM events e CROSS JOIN w
-  judged: SELECT s.*, {flag} AS is_flagged FROM scored s {draw.choice(JOINS)}
+  judged: SELECT s.*, {flag} AS is_flagged FROM scored s {join}
 {steps}sinks:
 {sinks}---
 data:

@@ -15,10 +15,10 @@ state:
       SELECT t.region, t.cutoff + greatest(-6, least(6, l.flagged * 400 / l.claims - 4)) AS cutoff
       FROM thresholds t JOIN region_load l ON l.region = t.region
   factors:
-    start: SELECT DISTINCT channel, 1.0 AS factor FROM claims
+    start: SELECT DISTINCT channel AS via, 1.0 AS factor FROM claims
     next: >
-      SELECT f.channel, f.factor * CASE WHEN c.flagged * 100 > c.claims THEN 0.998 ELSE 1.002 END AS factor
-      FROM factors f JOIN channel_load c ON c.channel = f.channel
+      SELECT f.via, f.factor * CASE WHEN c.flagged * 100 > c.claims THEN 0.998 ELSE 1.002 END AS factor
+      FROM factors f JOIN channel_load c ON c.channel = f.via
   rules:
     start: >
       SELECT rule_id, test, bound, stride, test || CAST(bound AS VARCHAR) AS predicate, weight
@@ -56,7 +56,7 @@ steps:
     JOIN providers v ON v.provider_id = c.provider_id
   scored: >
     SELECT e.*, f.factor * rule_score(rules) + least(99, amount_cents / 10000) AS score
-    FROM enriched e JOIN factors f ON f.channel = e.channel
+    FROM enriched e JOIN factors f ON f.via = e.channel
   judged: >
     SELECT s.*, t.cutoff, s.score > t.cutoff AS is_flagged
     FROM scored s JOIN thresholds t ON t.region = s.region

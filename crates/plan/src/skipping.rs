@@ -4,7 +4,9 @@
 //! drops it or adds the same values to the same group of an aggregate. All other rows are **in doubt**. Which rows
 //! those are is found out while the run goes on. The plan only says which operators take part.
 
-use crate::{Expr, ExprKind, JoinKind, Limit, Operator, Pipe, Plan, Role, RuleCall, Scope, Source, Stage, StageId};
+use crate::{
+    Expr, ExprKind, JoinKind, Limit, Operator, Pipe, Placement, Plan, Role, RuleCall, Scope, Source, Stage, StageId,
+};
 
 /// What an operator does for the rows that reach it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,6 +83,17 @@ impl Plan {
             let settles = self.stages[id].pipes.iter().all(|pipe| pipe.settling() != Settling::Never);
             self.stages[id].skips_settled_rows = self.rereads_prepared_rows(id) && settles;
         }
+    }
+
+    /// If the loop's work is a scan that skips rows, and what follows from it: about the most rows that any of its
+    /// sharded stages gets in one version. `None` if the loop also keeps rows in shards from one version to the next.
+    pub fn rows_after_skipping(&self) -> Option<u64> {
+        let mut read = self.tables_read_in_loop().map(|id| &self.tables[id]);
+        let keeps_shards = !self.graph.carried.is_empty()
+            || read.any(|table| (table.placement, table.scope) == (Placement::Sharded, Scope::Once));
+        let applies = self.stages.iter().any(|stage| stage.skips_settled_rows);
+        let counters = self.row_counters.iter().filter(|counter| counter.placement == Placement::Sharded);
+        (applies && !keeps_shards).then(|| counters.map(|counter| counter.expected_rows).max().unwrap_or(0))
     }
 
     /// Whether a stage has the same source in each of several iterations.

@@ -1,5 +1,6 @@
 //! Keeps the rows that may be among the first few of their group, and forgets the others as early as it can.
 
+mod histograms;
 mod thresholds;
 
 use std::sync::Arc;
@@ -30,6 +31,10 @@ const MOST_KEPT_ROWS: usize = 16 * BATCH_ROWS;
 const MANY_TIES: usize = 64;
 /// Each unread piece keeps a whole batch alive.
 const MOST_UNREAD_PIECES: usize = 8;
+/// That costs little if most of the batch's columns stay in memory anyway.
+const MOST_LASTING_PIECES: usize = 32;
+/// Each batch that is counted reads the counts of all groups, so it must have a few rows for each.
+const ROWS_PER_COUNTED_GROUP: usize = 8;
 
 pub(crate) struct PartialTopKSpec {
     /// The keys, then the values of the order.
@@ -75,6 +80,7 @@ pub(crate) struct PartialTopK {
     /// How many candidates the last pruning left.
     kept_rows: usize,
     thresholds: Thresholds,
+    most_unread_pieces: usize,
 }
 
 /// Candidates from one batch. Most will be dropped, so their columns are left unread for a while.
@@ -103,7 +109,7 @@ impl PartialTopK {
     pub fn new(spec: Arc<PartialTopKSpec>) -> Self {
         let groups = KeyTable::new(&spec.key_types, spec.kernels);
         let thresholds = Thresholds::new(if spec.kernels == Kernels::Fast { &spec.directions } else { &[] });
-        Self { spec, groups, pieces: Vec::new(), kept_rows: 0, thresholds }
+        Self { spec, groups, pieces: Vec::new(), kept_rows: 0, thresholds, most_unread_pieces: MOST_UNREAD_PIECES }
     }
 
     pub fn add(&mut self, rows: Batch, iteration: &Iteration) -> Result<()> {
@@ -115,7 +121,14 @@ impl PartialTopK {
         let first = order.first().filter(|_| self.kept_rows > 0 || limit == 1);
         // If only the first row of a group matters, its best standing is its threshold, and that needs no sort.
         first.filter(|_| limit == 1).inspect(|first| self.thresholds.lower_to_best(groups.as_deref(), first));
-        let mut piece = match first.and_then(|first| self.thresholds.chances(groups.as_deref(), first)) {
+        // Until the first sort, most rows would pass for want of a threshold.
+        let counts =
+            first.is_none() && self.groups.len() <= histograms::MOST_GROUPS.min(rows.rows() / ROWS_PER_COUNTED_GROUP);
+        let has_chance = match (&groups, order.first()) {
+            (Some(groups), Some(first)) if counts => self.thresholds.chances_by_count(groups, first, limit),
+            _ => first.and_then(|first| self.thresholds.chances(groups.as_deref(), first)),
+        };
+        let mut piece = match has_chance {
             Some(has_chance) => Piece::of(&rows, groups.as_deref(), &has_chance),
             None => Piece { groups: groups.unwrap_or_else(|| vec![0; rows.rows()]), rows, is_materialised: false },
         };
@@ -130,7 +143,7 @@ impl PartialTopK {
         if self.rows() >= FEW_ROWS + 2 * room {
             self.prune(iteration)?;
         }
-        if self.pieces.iter().filter(|piece| !piece.is_materialised).count() > MOST_UNREAD_PIECES {
+        if self.pieces.iter().filter(|piece| !piece.is_materialised).count() > self.most_unread_pieces {
             let (done, unread) = std::mem::take(&mut self.pieces).into_iter().partition(|piece| piece.is_materialised);
             let (rows, groups): (Vec<_>, Vec<_>) =
                 Vec::into_iter(unread).map(|piece: Piece| (piece.rows, piece.groups)).unzip();
@@ -205,6 +218,9 @@ impl Operation for PartialTopK {
     }
 
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
+        if !next.lasting().is_empty() {
+            self.most_unread_pieces = MOST_LASTING_PIECES;
+        }
         self.add(batch, next.iteration)?;
         if self.kept_rows >= MOST_KEPT_ROWS { self.finish(next) } else { Ok(()) }
     }

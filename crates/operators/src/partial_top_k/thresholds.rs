@@ -10,6 +10,7 @@ use baton_columns::{
 };
 use baton_functions::ordering::{fixed_ordinals, float_to_ordinal};
 
+use super::histograms::Histograms;
 use crate::{keys::Id, order::Direction};
 
 /// The standing that every row meets.
@@ -21,11 +22,17 @@ pub(super) struct Thresholds {
     /// The greatest standing by the first column, and for a row that has just that, by the second.
     first: Vec<i64>,
     second: Vec<i64>,
+    histograms: Option<Histograms>,
 }
 
 impl Thresholds {
     pub fn new(directions: &[Direction]) -> Self {
-        Self { directions: directions.iter().take(2).copied().collect(), first: Vec::new(), second: Vec::new() }
+        Self {
+            directions: directions.iter().take(2).copied().collect(),
+            first: Vec::new(),
+            second: Vec::new(),
+            histograms: None,
+        }
     }
 
     pub fn resize(&mut self, groups: usize) {
@@ -49,6 +56,19 @@ impl Thresholds {
                 compare(&self.standings(0, column)?, &self.first, groups, |own, threshold| own <= threshold)
             }
         })
+    }
+
+    /// As [`Self::chances`], after lowering the thresholds as far as a count of these rows and the earlier ones allows.
+    pub fn chances_by_count(&mut self, groups: &[Id], column: &Column, limit: usize) -> Option<BooleanBuffer> {
+        let standings = self.standings(0, column)?;
+        let chances = |thresholds: &[i64]| compare(&standings, thresholds, groups, |own, threshold| own <= threshold);
+        let mut histograms = self.histograms.take().unwrap_or_else(|| Histograms::spanning(&standings));
+        histograms.add(self.first.len(), chances(&self.first).set_indices().map(|row| (groups[row], standings[row])));
+        for group in 0..self.first.len() {
+            self.lower(group, histograms.threshold(group, limit).unwrap_or(NO_THRESHOLD), NO_THRESHOLD);
+        }
+        self.histograms = Some(histograms);
+        Some(chances(&self.first))
     }
 
     /// The rows that beat their threshold by the first of the order's `columns`, or else meet it by the second.

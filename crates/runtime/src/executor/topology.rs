@@ -68,7 +68,11 @@ impl Topology {
             places.push((owner, shards[owner].len()));
             shards[owner].push(shard);
         }
-        let loop_parts = |rank: Rank| shards[rank].len().min(start.parts_each);
+        // `parts_each` goes by the size of the input. Each part costs a lane, and a message from every other worker.
+        let rows = plan.rows_after_skipping().filter(|_| !start.is_tight);
+        let useful_parts = rows.map(|rows| rows.div_ceil(start.tuning.rows_per_piece * workers as u64).max(1));
+        let parts_each = useful_parts.map_or(start.parts_each, |parts| start.parts_each.min(parts as usize));
+        let loop_parts = |rank: Rank| shards[rank].len().min(parts_each);
         let loop_places: Vec<_> =
             (0..workers).flat_map(|rank| (0..loop_parts(rank)).map(move |part| (rank, part))).collect();
         let number =
