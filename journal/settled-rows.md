@@ -9,7 +9,7 @@ that for any expression, and then leaves those rows out.
 [The sieve](sieve.md) did this for one wording, which was `rule_score` plus a fixed bonus, compared with a threshold. The
 same scores written with `CASE` took twice the processor time, and a logistic score 3.5 times. Even where the sieve applied,
 the cleared rows still went through the join and the aggregate in every iteration, with a constant in place of their score.
-So an iteration cost a few tenths of a nanosecond for every claim, however few were near the cutoff.
+So an iteration cost something for every claim, however few were near the cutoff.
 
 ## The design
 
@@ -59,13 +59,34 @@ With the scan mostly gone, the 1% of flagged rows were most of `calibrate`'s loo
   1.7 of the loop's 9.8 busy seconds at 40 million claims. It now waits as one bit for each rule, and the table takes 0.2 s.
 - The partial top-k sorted its whole first batch, and later copied every column of its candidates. It now finds its first
   thresholds by counting, and leaves the columns unread. Each of its lanes sends 3,200 rows however few it gets, so it also
-  has fewer lanes.
+  has fewer lanes. Together with its sending, its share of the loop fell only from about a quarter to a fifth.
 - Each worker had a lane for each thread in every stage after a shuffle, because that went by the size of the input. In a
   loop that skips rows it now goes by the rows that those stages are expected to get.
 
 ## Figures
 
-FIGURES
+All of these are single runs on a host whose 32 cores had three to six times as many busy threads. So they are processor times,
+and two runs of one pair could differ by a third. "Old" is commit 05b55ff, and the answers were the same.
+
+The loop of `calibrate` at 40 million claims took 9.6 s of processor time, where old took 28.4 s. Each is a whole run on four workers, less
+a run with `iterations: 1`. The aim of 4 s was not met there, and the loop was not timed on a quiet host. About half of what is left
+is work on the flagged rows. The workers' peak memory was 62.7 bytes a claim, and 61.6 with `BATON_DISABLED_RULES=skip-settled-rows`.
+
+These are whole cold runs on 10 million claims, as a share of old's processor time. They include gains in reading the input, which
+are not from skipping. They were taken before the last two changes under "After the scan", and some again after them.
+
+    bench/against OLD DATA examples/calibrate.yaml bench/workflows/variants/*.yaml --turns 1
+
+| workflow | share | workflow | share | workflow | share |
+| --- | --- | --- | --- | --- | --- |
+| `calibrate` | 0.59, 0.56 | `top_scores` | 0.22 | `subqueries` | 0.45 |
+| `case_when` | 0.38, 0.32 | `centres` | 0.37 | `linear` | 0.46 |
+| `by_provider` | 0.39, 0.52 | `ratio` | 0.39 | `two_keys` | 0.46 |
+| `like_notes` | 0.33, 0.33 | `bands` | 0.42 | `two_cutoffs` | 0.51 |
+| `logistic_weights` | 0.28, 0.27 | `tree` | 0.45 | `rules_come_and_go` | 1.00 |
+| `sigmoid_of_rule_score` | 0.37 | `all_flagged` | 0.80 | `mean_score` | 1.07 |
+
+`case_when` took 1.12 and 1.14 times as long as `calibrate`.
 
 ## Tests
 
@@ -89,13 +110,14 @@ We planted nine bugs, one at a time, and ran the 50 random workflows of `test_sk
 | An end that is NaN or infinite is believed | none |
 
 A random workflow often has one reader that keeps all rows in doubt, and then it tests nothing of the others. So we added a
-test with each kind of reader by itself, which catches the anti join and `$last`. BUG3
+test with each kind of reader by itself, which catches the anti join and `$last`. The third is still not caught there. NaN
+compares as the greatest number, which makes that bug harmless for most expressions. We did not plant it under the test of bounds.
 
 ## What we got wrong
 
 - The first version used the tracking evaluator to find the rows for which a fixed part fails. That evaluator lets the right
   side of an `OR` make up for an error on the left, so it missed failures that the fast plan raises. The test of bounds found it.
-- We expected the pass to be the main cost. At 40 million claims all passes together were a fifth of the loop.
+- We expected the pass to be the main cost. At 40 million claims all passes together were a fifth to a third of the loop.
 
 ## What is left
 
