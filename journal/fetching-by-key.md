@@ -84,9 +84,9 @@ five queries fetch, and take the same time as without, within the noise of that 
 
 ## What we got wrong at first
 
-- The first version sorted a window's keys in one piece, and took each column of a match by itself. A window of a million
+- The first version (6c099c9) sorted a window's keys in one piece, and took each column of a match by itself. A window of a million
   rows does not fit the cache, so that cost several misses for each row, and we estimate 70 bytes of temporary memory. Keys
-  are now sorted bucket by bucket, and the integers of a row share one word (`columns/src/row_packing.rs`). Loading 160
+  are now sorted bucket by bucket (027101e), and the integers of a row share one word (`columns/src/row_packing.rs`). Loading 160
   million claims on 16 workers of one busy host went from 49 to 37 s of processor time.
 - The first prices left out that every worker tells every other what it holds, and that a small table is read by one
   worker. The planner then fetched from tables of 25 rows.
