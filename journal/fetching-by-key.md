@@ -90,6 +90,8 @@ five queries fetch, and take the same time as without, within the noise of that 
   million claims on 16 workers of one busy host went from 49 to 37 s of processor time.
 - The first prices left out that every worker tells every other what it holds, and that a small table is read by one
   worker. The planner then fetched from tables of 25 rows.
+- With those prices mended, 4 workers of 8 threads fetched the policies of 40 million claims. The broadcast was charged
+  for a hash table that is never built when the key is sorted.
 
 ## Not done
 

@@ -35,6 +35,8 @@ const CACHED_ENTRIES: f64 = 16_000.0;
 pub(crate) const PAIR: f64 = 12.0;
 /// A row that is put in a join's index, or that starts a group.
 pub(crate) const INSERT: f64 = 20.0;
+/// The same for a join, if the row comes from files that are sorted by its key, an integer. No hash table is built.
+pub(super) const SORTED_INSERT: f64 = 5.0;
 /// An aggregation whose partial half lets the rows pass, against one without that half.
 pub(super) const PASSING: f64 = 1.2;
 /// A wrong guess about so few rows cannot cost much.

@@ -93,7 +93,7 @@ impl Chooser<'_> {
     }
 
     /// Whether the node's rows are where they were read, from files that seem to be sorted by `key`.
-    fn is_sorted_by(&self, mut node: NodeId, key: &Expr) -> bool {
+    pub(super) fn is_sorted_by(&self, mut node: NodeId, key: &Expr) -> bool {
         let (graph, mut column) = (self.facts.graph(), key.as_column());
         while let Some(at) = column.filter(|_| *self.spread(node) == Spread::Scattered) {
             let from = match (&graph.nodes[node].relation, &graph.makers(node, at)[..]) {

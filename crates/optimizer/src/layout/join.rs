@@ -129,7 +129,10 @@ impl Chooser<'_> {
             let how = if is_prepared && moves[side] == Move::Coordinator { &Move::Broadcast } else { &moves[side] };
             let mut effort = self.prices.moving(self.load(input, side), self.spread(input), how, &after[side]);
             if side == lookup {
-                let indexing = self.prices.work(&after[side], rows(input) * cost::INSERT);
+                let is_sorted = (how, self.facts.scoped.scopes[self.node]) == (&Move::Broadcast, Scope::Once)
+                    && matches!(&side_keys(join)[side][..], [key] if self.is_sorted_by(input, key));
+                let insert = if is_sorted { cost::SORTED_INSERT } else { cost::INSERT };
+                let indexing = self.prices.work(&after[side], rows(input) * insert);
                 effort += match self.unrenamed(input) {
                     _ if *how != Move::Stay => indexing,
                     // Each version inherits the index on its key.

@@ -77,6 +77,16 @@ fn calibrate_on_a_fleet_joins_top_k_candidates_or_sends_keys_and_broadcasts_no_r
 }
 
 #[test]
+fn calibrate_on_four_workers_of_one_host_broadcasts_its_policies() {
+    for threads in [1, 4, 8, 16] {
+        let plan = plan(compile(&example("calibrate"), 40_000_000), Sizing { threads, is_loopback: true, ..sizing(4) });
+        let is_sharded =
+            |table: &baton_plan::Table| (table.scope, table.placement) == (Scope::Once, Placement::Sharded);
+        assert!(plan.stages.iter().all(|it| it.fetches().is_empty()) && !plan.tables.iter().any(is_sharded), "{plan}");
+    }
+}
+
+#[test]
 fn calibrate_on_a_fleet_leaves_claims_and_policies_where_they_are_read() {
     for workers in [32, 320, 1000] {
         let sizing = Sizing { threads: 1, quiet_bytes: (workers > 48).then_some(16 << 10), ..sizing(workers) };
