@@ -9,6 +9,8 @@ from harness import Cluster, claims_data
 # Its runs also leave their random plans for cheaper ones, if they last long enough.
 PLAIN = {"BATON_KERNELS": "plain", "BATON_REPLAN": "eagerly"}
 GRID = {"BATON_ROUTING": "grid", "BATON_QUIET_BYTES": "200"}
+# Even these small inputs have several splits, and their shuffles several waves.
+WAVES = {"BATON_SPLIT_BYTES": "1KiB", "BATON_WAVE_BYTES": "1"}
 # All but the smallest sinks are cut into ranges, which the workers sort and save.
 RANGES = {"BATON_SINK_BYTES_PER_WORKER": "2KiB"}
 
@@ -42,7 +44,7 @@ def other_ways(tmp_path_factory):
     On the last cluster each workflow goes without its own half of the optimizer's rules.
     """
     with (
-        Cluster(tmp_path_factory.mktemp("shuffling"), 4, BATON_STRATEGY="shuffle") as shuffling,
+        Cluster(tmp_path_factory.mktemp("shuffling"), 4, BATON_STRATEGY="shuffle", **WAVES) as shuffling,
         Cluster(tmp_path_factory.mktemp("grid"), 7, BATON_STRATEGY="3", **GRID, **RANGES) as grid,
         Cluster(tmp_path_factory.mktemp("spilling"), 2, "--memory", "1MiB", BATON_STRATEGY="2") as spilling,
         Cluster(tmp_path_factory.mktemp("plain"), 2, BATON_STRATEGY="1", **PLAIN, **RANGES) as plain,
