@@ -52,6 +52,14 @@ steps:
 sinks:
   totals: {from: totals, order_by: [kind]}
 """
+GROWING = """
+inputs: {{claims: claims/}}
+loop: {{iterations: 2}}
+steps:
+  totals: SELECT max({}) AS most FROM claims
+sinks:
+  totals: {{from: totals}}
+"""
 FETCHING = """
 inputs: {{sales: sales/, shops: shops.parquet}}
 loop: {{iterations: 2}}
@@ -163,6 +171,19 @@ def test_fetched_columns_serve_another_workflow_that_asks_the_same_table_for_the
         assert reused("region + cents", on="h.size = s.shop") == 0
 
 
+def test_a_run_that_outgrows_memory_spills_rather_than_drop_the_columns_that_it_will_read(tmp_path):
+    fleet = Fleet(tmp_path, 2, members=1, threads=1, BATON_CACHE_DISK="0")
+    for worker in fleet.workers:
+        worker.arguments += ["--memory", "320MiB"]
+    with fleet:
+        runs = Runs(fleet, "synthetic:claims=4000000")
+        for count in (1, 12):
+            roots = " + ".join(f"ln($iteration + sqrt(amount_cents + policy_id * {n + 1}))" for n in range(count))
+            fleet.wait_for_phase(runs.submit(GROWING.format(roots)), "finished")
+        assert fleet.metric("baton_spilled_bytes_total") > 0
+        assert runs.values() == [8_000_000, 0, 8_000_000]
+
+
 def test_a_changed_file_is_not_answered_from_the_cache(data, tmp_path):
     shutil.copytree(data, tmp_path / "data")
     with Fleet(tmp_path, 2, members=1, **SMALL_SPLITS) as fleet:
@@ -249,13 +270,18 @@ def held_up(fleet, proxy, file):
 
 
 @contextlib.contextmanager
-def loading(s3, data, folder, text, **variables):
+def loading(s3, data, folder, text, memory="1GiB", **variables):
     """A fleet that loads a run, and is held up at its last split. A worker dies in the block."""
     bucket = s3.new_bucket()
     s3.upload(data, bucket, "data")
     # The smallest file is the last to be dealt out.
     last = min(sorted((data / "sales").iterdir(), reverse=True), key=lambda file: file.stat().st_size).name
-    with Proxy(s3) as proxy, Fleet(folder, 4, members=1, **SMALL_SPLITS, **proxy.environment, **variables) as fleet:
+    with contextlib.ExitStack() as stack:
+        proxy = stack.enter_context(Proxy(s3))
+        fleet = Fleet(folder, 4, members=1, **SMALL_SPLITS, **proxy.environment, **variables)
+        for worker in fleet.workers:
+            worker.arguments += ["--memory", memory]
+        stack.enter_context(fleet)
         runs = Runs(fleet, data, f"s3://{bucket}/data")
         with held_up(fleet, proxy, last) as is_asked:
             run = runs.submit(text)
@@ -283,10 +309,10 @@ def test_a_death_while_loading_costs_the_dead_workers_splits(s3, data, tmp_path,
     assert memory <= at_death[0] / 4 + 2 * SHOPS
 
 
-@pytest.mark.parametrize("into", SHUFFLES)
-def test_a_shuffle_goes_on_where_a_death_has_stopped_it(s3, data, tmp_path, into):
+@pytest.mark.parametrize(("into", "memory"), [("stage", "1GiB"), ("table", "1GiB"), ("stage", "1MiB")])
+def test_a_shuffle_goes_on_where_a_death_has_stopped_it(s3, data, tmp_path, into, memory):
     text, variables = SHUFFLING.format(SHUFFLES[into]), {"BATON_WAVE_BYTES": "1", "BATON_STRATEGY": "shuffle"}
-    with loading(s3, data, tmp_path, text, **variables) as (runs, run):
+    with loading(s3, data, tmp_path, text, memory, **variables) as (runs, run):
         wait_for("the other splits", lambda: runs.values()[0] >= 2 * (SALES - SALES // FILES))
         kill_one(runs.fleet, run, False)
     assert runs.resumed_rows > SALES / 4

@@ -84,7 +84,7 @@ impl Scan<'_> {
                 splits.push(Assigned { input, split, key, wave: 0, rank: 0, kept_in: Vec::new(), is_cached: false });
             }
         }
-        let waves = if stays || self.start.is_tight { BTreeMap::new() } else { self.divide_into_waves(&mut splits) };
+        let waves = if stays { BTreeMap::new() } else { self.divide_into_waves(&mut splits) };
         let wanted_waves = Vec::from_iter((0..Waves::MOST).map(|wave| self.wants_wave(&waves, wave)));
         splits.retain(|split| wanted_waves[split.wave]);
         self.place(&mut splits, &tables, if stays { Slack::Small } else { Slack::Large });

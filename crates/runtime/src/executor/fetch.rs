@@ -152,7 +152,7 @@ impl Executor {
             };
             let summaries = self.fetches.summaries.wait(complete).await.into_values().collect();
             let window_bytes = (self.memory.table_bytes() / MEMORY_PART) as usize / (lanes * count);
-            let cache = FetchedMatches { memory: self.memory.clone(), fingerprint, may_keep: !self.start.is_tight };
+            let cache = FetchedMatches { memory: self.memory.clone(), fingerprint };
             let cache = self.memory.cache.columns.is_on().then(|| Box::new(cache) as Box<dyn MatchCache>);
             directories
                 .push(Arc::new(Directory::new(summaries, self.start.owners.clone(), window_bytes).with_cache(cache)));

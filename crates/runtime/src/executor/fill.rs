@@ -53,7 +53,7 @@ impl Opened {
             let wanted = topology.shards.iter().zip(arrived).filter(|(shard, _)| self.wants(target, **shard));
             let finish = async |(&shard, rows): (&usize, Vec<_>)| {
                 // Arranging copies the rows, and the waves would hold on to the originals.
-                self.work.waves.contains_key(&target).then(|| self.drop_waves(target, Some(shard)));
+                self.drop_waves(target, Some(shard));
                 self.finish_part(table, Key::shard(plan, table, shard), rows).await
             };
             return self.complete(table, try_join_all(Vec::from_iter(wanted.map(finish))).await?);

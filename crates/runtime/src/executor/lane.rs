@@ -139,6 +139,11 @@ pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut intake: Intake) -> Re
                 executor.meter.add_lane(slot.stage, &stats);
                 executor.count_lane(slot.stage, opened.version, &stats);
                 audit(slot, &stats);
+                // The waves that a shard was made from are of no more use once all of its result is kept.
+                let needs_waves = own_parts.len() < slot.edges.len() && !executor.start.is_tight;
+                if let Some(shard) = slot.shard(part).filter(|_| !needs_waves) {
+                    opened.drop_waves(Target::Stage(slot.stage), Some(shard));
+                }
                 for (table, key, rows) in own_parts.into_values() {
                     opened.add_built(table, key, rows).await?;
                 }

@@ -92,8 +92,7 @@ pub(super) async fn open(slot: &Slot, piece: Piece) -> Feed {
         } else {
             cache.files.read(key).await.map_or(Origin::Source, Origin::Disk)
         };
-        // A run that does not fit in memory needs all of it for itself.
-        let is_recorded = is_on && !executor.start.is_tight && matches!(origin, Origin::Source | Origin::Disk(_));
+        let is_recorded = is_on && matches!(origin, Origin::Source | Origin::Disk(_));
         let recorded = is_recorded.then(Vec::new);
         columns.push(Scanning { position, key, origin, rest, recorded, amount: Amount::default() });
     }

@@ -114,6 +114,7 @@ impl Opened {
         if version == BEFORE_LOOP {
             *executor.pinned.lock() = Default::default();
             self.work.waves.keys().for_each(|&target| self.drop_waves(target, None));
+            executor.memory.cache.end_preparation();
             executor.is_prepared.update(|is_prepared| *is_prepared = true);
         } else {
             let checkpoint = carried::save(self, carried).await?;

@@ -71,7 +71,9 @@ impl Opened {
     /// Drops the waves of one shard, or of all, because something else now stands for their rows.
     pub fn drop_waves(&self, target: Target, only: Option<usize>) {
         let goes = |extent| matches!(extent, Extent::Wave { shard, .. } if only.is_none_or(|only| only == shard));
-        self.executor.memory.cache.remove(shuffle_fingerprint(&self.executor.start, target), goes);
+        if self.work.waves.contains_key(&target) {
+            self.executor.memory.cache.remove(shuffle_fingerprint(&self.executor.start, target), goes);
+        }
     }
 }
 

@@ -208,7 +208,8 @@ impl Memory {
         let shared = batch.columns().iter().filter(|column| column.is_shareable()).map(Column::bytes).sum::<usize>();
         let counted = (bytes * keeping.weight as usize).saturating_sub(shared);
         let added = counted.div_ceil(keeping.weight as usize);
-        while !self.is_within_count(added, keeping) && self.cache.evict_one() {}
+        let evict = if keeping.may_spill() && !self.is_disk_full() { Cache::evict_unawaited } else { Cache::evict_one };
+        while !self.is_within_count(added, keeping) && evict(&self.cache) {}
         // With a full disk the rows stay in memory after all: that may cost time, where giving up would cost the run.
         if let Some(spilled) = (!self.has_room(added, keeping)).then(|| self.spill(&batch)).flatten() {
             return SpillBuffer::on_disk(rows, bytes, spilled);

@@ -116,10 +116,10 @@ impl Memory {
         }
     }
 
-    /// Drops tables that no run is using, and then sends rows to disk. Gives whether it has freed anything.
+    /// Drops what no run is using, then sends rows to disk, and last drops a column that is awaited. Gives whether it has freed anything.
     fn free(&self, bytes: u64) -> bool {
         let (before, mut freed_bytes) = (self.held_bytes(), 0);
-        while freed_bytes < bytes && self.cache.evict_one() {
+        while freed_bytes < bytes && self.cache.evict_unawaited() {
             freed_bytes = before.saturating_sub(self.held_bytes());
         }
         while freed_bytes < bytes
@@ -132,6 +132,6 @@ impl Memory {
             spill_buffer.move_to(spilled);
             freed_bytes += spill_buffer.bytes as u64;
         }
-        freed_bytes > 0
+        freed_bytes > 0 || self.cache.evict_one()
     }
 }

@@ -16,8 +16,6 @@ use crate::memory::{Memory, SpillBuffer, Stored, spill_buffer::Counted};
 pub(crate) struct FetchedMatches {
     pub memory: Arc<Memory>,
     pub fingerprint: FetchFingerprint,
-    /// A run that does not fit in memory needs all of it for itself.
-    pub may_keep: bool,
 }
 
 impl FetchedMatches {
@@ -47,7 +45,7 @@ impl MatchCache for FetchedMatches {
 
     fn keep(&self, keys: u128, columns: &[usize], matches: Batch) -> Batch {
         let cached = matches.columns().iter().map(|column| Some(self.memory.cache_column(column)?.0));
-        let cached = (self.may_keep && !matches.is_too_wide()).then(|| cached.collect::<Option<Vec<_>>>()).flatten();
+        let cached = (!matches.is_too_wide()).then(|| cached.collect::<Option<Vec<_>>>()).flatten();
         let Some(cached) = cached.map(|columns| Batch::new(columns, matches.rows())) else { return matches };
         let names = self.names(columns);
         let key = self.key(keys, Digest::of_parts(&names));

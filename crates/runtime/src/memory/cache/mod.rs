@@ -88,7 +88,8 @@ pub(crate) struct Cache {
 #[derive(Default)]
 struct Entries {
     by_key: BTreeMap<Key, Entry>,
-    /// It goes up by two for each epoch that the worker joins. The columns which that has yet to read are one ahead.
+    /// It goes up by two when the work before an epoch's loop begins, and when it ends. The columns which that work has
+    /// yet to read are one ahead.
     clock: u64,
     /// Those that are not on disk, and since when.
     unwritten: BTreeMap<Key, Instant>,
@@ -172,11 +173,24 @@ impl Cache {
         evicted.is_some()
     }
 
-    /// The same, among the entries that pass the test and that the newest epoch has no use for.
+    /// The same, but not a column that a scan is about to read. Rows had better be spilled than that be read from the
+    /// source again, and its room comes free as soon as it has been read.
+    pub fn evict_unawaited(&self) -> bool {
+        let mut entries = self.entries.lock();
+        let clock = entries.clock;
+        entries.evict(|_, entry| entry.last_use <= clock).is_some()
+    }
+
+    /// The same, among the entries that pass the test and that the newest work before a loop has no use for.
     pub fn evict_older(&self, may_go: impl Fn(&Key) -> bool) -> bool {
         let mut entries = self.entries.lock();
         let clock = entries.clock;
         entries.evict(|key, entry| entry.last_use < clock && may_go(key)).is_some()
+    }
+
+    /// No column is awaited any longer.
+    pub fn end_preparation(&self) {
+        self.entries.lock().clock += 2;
     }
 
     /// Drops the entries with this fingerprint that pass the test.
