@@ -41,6 +41,8 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [planning-again](planning-again.md): A run counts its rows, and ends its epoch if another plan is clearly cheaper.
 - [one-optimizer](one-optimizer.md): Rewrites are named rules with switches, and replans count bytes. Why one replan was 2.4 times slower.
 - [errors-as-values](errors-as-values.md): An error fails a run only if it reaches a result, and a second plan finds out whether it does.
+- [keeping-work](keeping-work.md): Columns and prepared tables are cached in memory and on disk, so a death costs only the dead machine's share.
+- [resuming-a-shuffle](resuming-a-shuffle.md): A shuffle before the loop is cut into waves, and a new epoch sends only what has not arrived.
 - [cache-keys](cache-keys.md): Every cache with its key; the wrong answers that came of incomplete keys, and how they are tested for.
 - [exact-sums](exact-sums.md): A float sum is exact, and rounded once.
 - [aggregate-functions](aggregate-functions.md): Each aggregate is behind one trait; the variance is exact; a struct for partial sums was twice as slow.

@@ -62,7 +62,10 @@ way is taken, and not the rows.
 
 | cache | lives for | key | verdict |
 | --- | --- | --- | --- |
-| prepared tables (`runtime/src/memory/prepared.rs`) | the process | fingerprint, and the shard and shard count, the split, or the worker group and the build | **fixed**, in the fingerprint and in the split |
+| prepared tables (`runtime/src/memory/cache/key.rs`) | the process; the disk, for one build of the program | fingerprint, and the shard and shard count, the split, or the worker group and the build | **fixed**, in the fingerprint and in the split |
+| columns of inputs (the same file) | the same | the input's fingerprint, the whole split, and the column's position, name and type | exact |
+| fetched matches (`runtime/src/memory/cache/matches.rs`) | the process | the fingerprints of the table's rows, of its key and of each column; the digest of a batch's keys | exact |
+| waves of a shuffle (`runtime/src/executor/waves.rs`) | the work before a run's loop | the run, all that its plan is made from, the shuffle, the splits of every wave, the shard and the wave | exact |
 | numbers of groups, matches and routes of fixed keys (`operators/src/key_cache.rs`); fixed columns that were sent (`runtime/src/executor/fixed_columns.rs`) | an epoch | the operator or the edge, and a digest of the types and values of the columns; for a match, also the index itself | added later; see [fixed keys](fixed-keys.md) |
 | results of a function (`columns/src/fast/distinct.rs`) | a thread | the call, and each argument's type and values | **fixed** |
 | a run by its id (`frontend/src/submit.rs`) | the catalog | id, checked against the request's digest | **fixed** |

@@ -27,6 +27,8 @@ save. And every run pays for them, also the many in which nothing dies: twice th
 their size once more over the network. On a machine of 4 GiB with 0.7 GB of prepared claims, that is the room for a
 second analyst's tables. This part is arithmetic: the spare copy was not run on a fleet.
 
+**Since then** the rescan reads from [a cache of columns](keeping-work.md), and no longer from the source.
+
 **What stayed of 2.** Copying a shard while the loop runs is just what moving it off a slow machine needs: see
 [slow-machines.md](slow-machines.md).
 

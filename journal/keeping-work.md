@@ -1,0 +1,92 @@
+# Keeping what has been read and prepared
+
+Before its loop, a run reads its inputs in pieces called splits, and turns them into prepared tables. This entry explains
+how that work now outlives a failed epoch, the run and the worker's process.
+[resuming-a-shuffle.md](resuming-a-shuffle.md) does the same for rows that cross the network.
+
+**Problem.** On 320 workers with 10 billion claims, one destroyed machine added 37 s to a run, because every survivor read
+all of its input again. A table was kept only when it was complete, so a failure while loading lost all of it. A second
+workflow over the same claims read them all again, and so did a fleet that had been restarted.
+
+## What we chose
+
+**One cache holds everything** (`runtime/src/memory/cache/`). An entry is one column of one split, one split or shard of a
+prepared table, the matches that a join has fetched for one batch of keys, or one wave of a shuffle. All entries are
+named by their contents, and the least recently used goes first. [cache-keys.md](cache-keys.md) lists the keys.
+
+**A part of a table is kept when its lane ends.** A new epoch builds only the missing parts. Calibrate also needs
+`SELECT DISTINCT region FROM claims` for its first state, which is not kept by split. So a lane now leaves out the operators
+whose results are already there, and the scan leaves out their columns.
+
+**The cache and the prepared tables share their columns.** The scan compacts a column as a prepared table would have, and
+marks it so that compacting it again returns the same column. The column carries its own charge against the memory
+budget, which is released when its last holder drops it. We considered a map from buffer addresses to reference counts,
+which needs a global lock; and counting shared columns twice, which would have evicted them to free nothing.
+
+**Fetched columns are kept row by row, under the digest of a batch's keys.** A prepared table can then share them too, and
+nothing has to be assumed about splits or the order of rows. Keeping each window's answers by distinct key would have been
+a second copy. The price is that only joins on one integer with at most one match are kept, and only in memory.
+
+**Splits go to the worker that has them.** When it joins an epoch, each worker reports the splits of which it has rows or
+columns, at about 20 bytes each. A holder keeps its splits up to an eighth above its fair share, or a half if the rows are
+shuffled afterwards. The size of a split used to depend on the input alone, which gave a wide run too few: 128 splits for 320
+workers. It now aims at 16 or more for each worker, so that one more slows a survivor by a sixteenth. To find the same
+splits with another number of workers, each key holds the size that the input was cut to, and a run adopts a size that the
+workers mostly hold.
+
+**Splits whose rows stay can be stolen and moved.** The loop works on such rows in every iteration, so a thief may go only an
+eighth above its share, and only a worker that is more than an eighth behind is stolen from. A cached split is never stolen.
+When shards move off a slow worker, its splits are now copied in proportion while the loop goes on. Before, the next epoch
+read them again while every worker waited.
+
+**The disk is written when nobody is waiting.** Files are encoded and written by a thread with the lowest priority, while the
+worker has no run, a mebibyte at a time so that no dirty pages pile up in front of a checkpoint's fsync. We did not write
+during the load: by arithmetic that is 5 GB a machine at the target size, and it helps only a machine that comes back
+within the same run. Columns are written before tables and outlast them, as a machine with 8 GiB of disk has room for only
+one of the two.
+
+**A damaged table costs one epoch.** A worker offers its files without having read them, because most are not needed: a run
+whose claims are all prepared does not need the policies. If a file then fails its checksum, the epoch ends, and that
+coordinator's later epochs use no table from any disk. Otherwise a power cut could cost an epoch for each worker. A damaged
+column costs only its own read. Files are valid for one build of the program, as the fingerprints come from derived hashes.
+
+## Measurements
+
+These are single runs on machines of 8 cores, with 8 one-thread workers of 3 GiB on each and 31 million synthetic claims a
+worker, at f577ebd. The command is `bench/fleet calibrate --claims 2500m --workers 80 --iterations 40`, with the claims and
+workers of each line. "Read" is the growth of `baton_scan_source_values_total` on the machines that are left at the end.
+
+| machines | what happens | first saved version | in all | values read | digest |
+| --- | --- | --- | --- | --- | --- |
+| 10 | nothing | 11.0 s | 16.8 s | 26,260 million | 43993799 |
+| 10 | one is destroyed while loading | 12.5 s | 19.2 s | 26,259 million | 43993799 |
+| 9 | nothing | 8.7 s | 14.2 s | 23,634 million | e46d4542 |
+| 9 | one is destroyed in the loop | 9.8 s | 21.2 s | 23,633 million | e46d4542 |
+| 8 | the coordinator's is frozen in the loop | 9.6 s | 21.6 s | 21,007 million | not compared |
+
+So the survivors read the dead machine's share once, and nothing else again. The first line was the first run on new virtual
+machines, which are slower to provide memory, so the second line's true cost is nearer to 5 s than to 2.4 s.
+FLEET2
+
+**On one host** the cache costs no processor time that we could measure, and 9 bytes a claim. Calibrate with 5 iterations over 40
+million claims in Parquet, on `baton up --workers 2 --threads 3`, took 5.1 and 4.8 s of user time both with the cache and
+with `BATON_CACHE_MEMORY=0`. System time varied from 1.8 to 6 s in both, as the host was busy. The workers' peaks added up to
+2.50 GB with the cache and 2.15 GB without. The difference is the columns that calibrate reads and does not prepare: the
+policy's id and two texts. Writing 1.6 GB of files afterwards took 3.5 s of processor time. The workers of `baton run` serve
+one run and are gone, so they cache no columns and write no files.
+
+## What we got wrong
+
+- We let a run's own prepared rows evict anything. Logistic's table is larger than a worker's memory for tables, so near
+  its end it evicted the columns that it was about to read, and read 7% of them from the source again. Its rows had to be
+  spilled anyway. Now they are spilled first.
+- We turned the cache off for runs that the planner expects not to fit in memory. Rings at the target size is such a run,
+  although it fits, and it read everything twice after a death. Now such runs use whatever memory is in fact spare.
+- A thief could steal while it was below its bound, and so end above it. The next run then took a split away from it. A test
+  that counts every value found that.
+
+## Not done
+
+A worker does not get a column from another worker's cache, not even on the same machine. So a split that changes hands
+between runs is read from the source again. Columns that are evicted before the worker has been idle may never reach the
+disk: a fleet that was restarted straight after calibrate and logistic had 56% of calibrate's values there.
