@@ -62,11 +62,15 @@ workers of each line. "Read" is the growth of `baton_scan_source_values_total` o
 | 10 | one is destroyed while loading | 12.5 s | 19.2 s | 26,259 million | 43993799 |
 | 9 | nothing | 8.7 s | 14.2 s | 23,634 million | e46d4542 |
 | 9 | one is destroyed in the loop | 9.8 s | 21.2 s | 23,633 million | e46d4542 |
-| 8 | the coordinator's is frozen in the loop | 9.6 s | 21.6 s | 21,007 million | not compared |
+| 8 | the coordinator's is frozen in the loop | 9.6 s | 21.6 s | 21,007 million | ee3fcfcf |
 
 So the survivors read the dead machine's share once, and nothing else again. The first line was the first run on new virtual
 machines, which are slower to provide memory, so the second line's true cost is nearer to 5 s than to 2.4 s.
-FLEET2
+
+A later build, with the first two mistakes below mended, ran on 8 new machines with 2 billion claims. Calibrate saved its first
+version after 10.0 s, and had the digest ee3fcfcf. Logistic (`bench/fleet logistic --iterations 3`) followed at once. It saved its
+first version after **6.3 s**, read nothing from the source or from disk, found all 2 billion matches in the cache, and
+sent 0.1 GB over the network where calibrate had sent 10.6 GB.
 
 **On one host** the cache costs no processor time that we could measure, and 9 bytes a claim. Calibrate with 5 iterations over 40
 million claims in Parquet, on `baton up --workers 2 --threads 3`, took 5.1 and 4.8 s of user time both with the cache and

@@ -29,13 +29,20 @@ impl Layout {
     }
 
     /// The owner of each shard, in a worker group that it suits. Everyone owns at least one.
+    ///
+    /// No one inherits more than an even share of the shards whose home is gone. The workers of a machine are neighbours
+    /// here and die together, so without that bound the first survivor after them would get several workers' worth.
     pub fn owners(&self, worker_group: &[String]) -> Vec<Rank> {
         let ranks = self.ranks(worker_group);
-        let owner = |shard: usize| {
-            let homes = [self.home(shard), shard % ranks.len()].into_iter().chain(self.successors(shard));
-            homes.filter_map(|home| ranks[home]).next().expect("a worker group has a worker")
+        let at_home =
+            Vec::from_iter((0..self.shards).map(|shard| ranks[self.home(shard)].or(ranks[shard % ranks.len()])));
+        let most = at_home.iter().filter(|owner| owner.is_none()).count().div_ceil(worker_group.len());
+        let mut inherited = vec![0; worker_group.len()];
+        let mut heir = |shard: usize| {
+            let heir = self.successors(shard).filter_map(|home| ranks[home]).find(|&rank| inherited[rank] < most);
+            heir.inspect(|&heir| inherited[heir] += 1).expect("every worker has a home")
         };
-        (0..self.shards).map(owner).collect()
+        at_home.into_iter().enumerate().map(|(shard, owner)| owner.unwrap_or_else(|| heir(shard))).collect()
     }
 
     /// By rank, how many shards are at home on each worker. That is its due share of any other work too.
@@ -101,6 +108,18 @@ mod tests {
         assert_eq!(owners("abcd", &[]), "abcdabcdabcd");
         assert_eq!(owners("acd", &[]), "accdadcdaacd");
         assert_eq!(owners("acdx", &[]), "axcdaxcdaxcd");
+    }
+
+    #[test]
+    fn a_lost_machines_shards_are_spread_evenly() {
+        let homes = Vec::from_iter((0..320).map(|worker| format!("{worker:03}")));
+        let survivors = [&homes[..40], &homes[48..]].concat();
+        let mut counts = vec![0; survivors.len()];
+        Layout { homes, shards: 320 * 16, ..Layout::default() }
+            .owners(&survivors)
+            .into_iter()
+            .for_each(|rank| counts[rank] += 1);
+        assert_eq!(counts.into_iter().max(), Some(17));
     }
 
     #[test]
