@@ -42,7 +42,7 @@ million rows were not sent again. Waves may cost a second when nothing fails, bu
 busy twice as long as the median, before the loop and in it. A lost shard went to one of the 16 workers after its home, or to
 the next that was alive. The eight workers of a machine are neighbours in that order, so the first survivor after them
 inherited 36 shards on top of its own 16. Now no worker inherits more than an even share (`protocol/src/layout.rs`).
-FLEET3
+The table above is from before this fix, and the run has not been timed again on real machines.
 
 At first a receiver was woken only once enough bytes had arrived. When a sender dies the flow stops, so the last whole waves
 were never noticed, and in the test with little data none was. The end of a wave now wakes it too.

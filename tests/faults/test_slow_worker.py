@@ -11,6 +11,8 @@ import oracle
 from harness import Cluster, wait_for
 from harness.data import write_data
 
+from .fleet import Fleet
+
 # Three workers of four threads get four shards each, which is the fewest that are ever moved. The rows
 # are grouped and shuffled, or the one worker that read these small files would have all the work. That is
 # work on texts, so that an iteration waits for the slow worker's threads, and not just for its next waking moment.
@@ -73,5 +75,31 @@ def test_shards_move_off_a_slow_worker(tmp_path):
             cluster.command("cancel", run)
         saved = cluster.status(run)["saved_version"]
         cluster.command("results", run, "--out", tmp_path / "got", check=False)
+    oracle.run(oracle.Workflow.parse(WORKFLOW.format(iterations=saved)), data, tmp_path / "want", threads=2)
+    oracle.compare(tmp_path / "want", tmp_path / "got")
+
+
+def test_splits_that_stay_where_they_are_read_move_too_and_are_not_read_again(tmp_path):
+    data, workflow = tmp_path / "data", tmp_path / "endless.yaml"
+    write_data(data, {"sales/": f"SELECT i AS id, i * 37 % 10007 AS cents FROM range({ROWS}) t(i)"}, files=48)
+    workflow.write_text(WORKFLOW.format(iterations=1_000_000))
+    with Fleet(tmp_path, 3, members=1, threads=4, BATON_SPLIT_BYTES="128KiB") as fleet:
+        run = fleet.submit(workflow, data)
+        status = fleet.wait_for_version(run, 1)
+        slow = next(worker for worker in fleet.workers if worker.name != status["coordinator"])
+
+        def has_moved():
+            logs = "".join(log.read_text() for log in (tmp_path / "logs").glob("worker*.log"))
+            return re.search(f"shards move away.*splits=[1-9].*from=.*{slow.name}", logs)
+
+        with slowed(slow.process.pid):
+            epoch = fleet.status(run)["epoch"]
+            wait_for("splits to move", has_moved)
+            moved = fleet.wait_for_status(run, "a new epoch", lambda status: status["epoch"] > epoch)
+            fleet.wait_for_version(run, moved["saved_version"] + 5)
+            fleet.command("cancel", run)
+        assert fleet.metric("baton_scan_source_values_total") == 2 * ROWS
+        saved = fleet.status(run)["saved_version"]
+        fleet.command("results", run, "--out", tmp_path / "got", check=False)
     oracle.run(oracle.Workflow.parse(WORKFLOW.format(iterations=saved)), data, tmp_path / "want", threads=2)
     oracle.compare(tmp_path / "want", tmp_path / "got")
