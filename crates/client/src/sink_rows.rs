@@ -17,8 +17,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Client, Error, Until, transport::Request};
 
-/// A batch has a few MiB, so this many fill a fast line, and still take little memory.
-const BATCHES_AT_ONCE: usize = 16;
+/// A batch has a few MiB, and up to four neighbours are on one worker. So these come from eight machines or more.
+const BATCHES_AT_ONCE: usize = 32;
 /// A holder that has failed is passed over for so long.
 const AVOID_FOR: Duration = Duration::from_secs(30);
 /// If so many different holders have failed in a row, the others are probably out of reach too.

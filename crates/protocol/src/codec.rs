@@ -13,7 +13,7 @@ pub struct Malformed(pub String);
 /// Writes `value`.
 pub fn encode(value: &impl Serialize) -> Bytes {
     // A checkpoint's file has megabytes, which a growing buffer would copy twice more.
-    let encode = |bytes| postcard::to_extend(value, Vec::with_capacity(bytes));
+    let encode = |bytes| postcard::to_io(value, Vec::with_capacity(bytes));
     let encoded = postcard::experimental::serialized_size(value).and_then(encode);
     encoded.expect("our types have no form that postcard lacks").into()
 }

@@ -2,9 +2,11 @@
 //!
 //! All of it decides only who does the work. The rows and their order are the same with any ranges.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use crate::Rank;
+use crate::{Rank, copies::Member};
 
 /// A sample has so many rows for each [`Sizes::owner_bytes`]. An owner's share then varies by an eighth at most, as a
 /// standard deviation, so that twice the even share is out of reach.
@@ -27,10 +29,11 @@ pub struct Sizes {
     pub range_bytes: u64,
 }
 
-/// Who sorts which of the ranges. Each owner has the same number of them, next to each other in the sink's order.
+/// Who sorts which of the ranges. They are dealt out to the owners like cards, so that a reader who fetches
+/// neighbouring ranges at once gets them from many machines.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assignment {
-    /// In the sink's order. No worker comes twice.
+    /// Those of the first ranges. No worker comes twice.
     pub owners: Vec<Rank>,
     /// How many ranges each has.
     pub ranges_each: usize,
@@ -48,19 +51,28 @@ impl Sizes {
         bytes <= self.owner_bytes
     }
 
-    /// For a sink of this size. If not all workers are needed, `turn` says which are, so that they take turns.
-    pub fn assign(&self, bytes: u64, coordinator: Rank, turn: u64) -> Assignment {
+    /// For a sink of this size. The owners are consecutive in `rota`, which comes from [`by_machines_in_turn`]. If not
+    /// all workers are needed, `turn` says which are.
+    pub fn assign(&self, bytes: u64, coordinator: Rank, rota: &[Rank], turn: u64) -> Assignment {
         if self.is_one_range(bytes) {
             return Assignment { owners: vec![coordinator], ranges_each: 1 };
         }
         let wanted = bytes.div_ceil(self.owner_bytes) as usize;
         let count = if 2 * wanted > self.workers { self.workers } else { wanted };
-        // Neighbouring ranks are often on one machine.
-        let owners = (0..count).map(|owner| (turn as usize + owner * self.workers / count) % self.workers).collect();
+        let owners = (0..count).map(|owner| rota[(turn as usize * count + owner) % self.workers]).collect();
         let share = bytes / count as u64;
         let for_threads = (share / self.owner_bytes).min(self.threads as u64);
         Assignment { owners, ranges_each: share.div_ceil(self.range_bytes).max(for_threads).max(1) as usize }
     }
+}
+
+/// All workers: the first of each machine, then the second of each, and so on.
+pub fn by_machines_in_turn(workers: &[Member]) -> Vec<Rank> {
+    let mut counts = BTreeMap::new();
+    let place = |member: &Member| *counts.entry(member.machine.clone()).and_modify(|count| *count += 1).or_insert(0);
+    let mut places = Vec::from_iter(workers.iter().map(place).zip(0..));
+    places.sort_unstable();
+    places.into_iter().map(|(_, rank)| rank).collect()
 }
 
 impl Assignment {
@@ -96,10 +108,15 @@ mod tests {
     #[test]
     fn the_number_of_ranges_follows_the_size() {
         for (mib, owners, ranges_each) in [(0, 1, 1), (4, 1, 1), (9, 3, 1), (700, 320, 1), (30_000, 320, 3)] {
-            let assignment = SIZES.assign(mib << 20, 7, 300);
+            let assignment = SIZES.assign(mib << 20, 7, &Vec::from_iter(0..320), 300);
             assert_eq!((BTreeSet::from_iter(&assignment.owners).len(), assignment.ranges_each), (owners, ranges_each));
         }
-        assert_eq!(SIZES.assign(1, 7, 300).owners, [7]);
+        assert_eq!(SIZES.assign(1, 7, &[], 300).owners, [7]);
+    }
+
+    #[test]
+    fn neighbouring_ranges_are_on_different_machines() {
+        assert_eq!(by_machines_in_turn(&crate::copies::tests::members("aaabbc")), [0, 3, 5, 1, 4, 2]);
     }
 
     #[test]

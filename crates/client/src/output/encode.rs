@@ -6,7 +6,7 @@
 use std::{
     collections::VecDeque,
     fs::File,
-    sync::{Arc, mpsc},
+    sync::{Arc, LazyLock, mpsc},
 };
 
 use arrow::{
@@ -14,23 +14,29 @@ use arrow::{
     datatypes::{DataType, Field, Schema, SchemaRef},
     error::ArrowError,
 };
-use baton_columns::ipc;
+use baton_columns::{Kernels, ipc};
 use baton_protocol::Version;
 use baton_types::{PLAN_SCHEMA_KEY, convert_for_file, in_file};
 use bytes::Bytes;
 use parquet::{
     arrow::{
-        ArrowWriter,
+        ArrowSchemaConverter, ArrowWriter,
         arrow_writer::{ArrowColumnChunk, ArrowColumnWriter, compute_leaves},
         encode_arrow_schema,
     },
     basic::Compression,
+    column::writer::ColumnCloseResult,
     errors::{ParquetError, Result},
     file::{
         metadata::KeyValue,
         properties::{EnabledStatistics, WriterProperties},
+        statistics::Statistics,
     },
+    schema::types::SchemaDescriptor,
 };
+use rayon::{ThreadPool, ThreadPoolBuilder};
+
+use super::numbers::NumberWriter;
 
 const VERSION: &str = "_version";
 /// A row group takes no further piece once it has so many rows, or so many bytes in their wire form.
@@ -39,6 +45,13 @@ const GROUP_BYTES: usize = 8 << 20;
 /// A small file has smaller row groups, so that all threads can work on it. But fewer rows than this are encoded in
 /// less time than it takes to wake another.
 const LEAST_GROUP_ROWS: u64 = 8 << 10;
+/// So many encode more than a disk takes. Each further one would only have its own memory to fault in.
+const MOST_THREADS: usize = 8;
+
+static THREADS: LazyLock<ThreadPool> = LazyLock::new(|| {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
+    ThreadPoolBuilder::new().num_threads(threads).build().expect("a client can start a few threads")
+});
 
 /// Consecutive rows of one version.
 pub struct Piece {
@@ -62,11 +75,27 @@ pub struct Encoder {
     planned: Schema,
     /// The same, with the types of the file.
     schema: SchemaRef,
+    /// Parquet's columns, of which a nested field makes several.
+    leaves: SchemaDescriptor,
+    /// With the plain kernels, the library writes every column.
+    kernels: Kernels,
+}
+
+/// Writes one field of one row group.
+enum FieldWriter {
+    Numbers(NumberWriter),
+    Library(Vec<ArrowColumnWriter>),
+}
+
+/// One of Parquet's columns in one row group, encoded.
+enum Chunk {
+    Numbers(Bytes, Box<ColumnCloseResult>),
+    Library(Box<ArrowColumnChunk>),
 }
 
 impl Encoder {
     /// For the columns of this Arrow stream.
-    pub fn new(columns: &[u8]) -> Result<Self, ArrowError> {
+    pub fn new(columns: &[u8], kernels: Kernels) -> Result<Self, ArrowError> {
         let columns = ipc::schema_of(columns)?;
         let mut fields = vec![Field::new(VERSION, DataType::Int64, true)];
         fields.extend(columns.fields().iter().map(|field| Field::new(field.name(), field.data_type().clone(), true)));
@@ -75,7 +104,8 @@ impl Encoder {
             Err(refusal) => Err(ArrowError::SchemaError(format!("the column `{}` has {refusal}", field.name()))),
         };
         let schema = Arc::new(Schema::new(fields.iter().map(written).collect::<Result<Vec<_>, _>>()?));
-        Ok(Self { columns, planned: Schema::new(fields), schema })
+        let leaves = ArrowSchemaConverter::new().convert(&schema)?;
+        Ok(Self { columns, planned: Schema::new(fields), schema, leaves, kernels })
     }
 
     /// Writes a whole file. The pieces have `count` rows in all.
@@ -85,9 +115,12 @@ impl Encoder {
         if self.planned != *self.schema {
             writer.append_key_value_metadata(KeyValue::new(PLAN_SCHEMA_KEY.into(), encode_arrow_schema(&self.planned)));
         }
-        let mut append = |chunks: Vec<ArrowColumnChunk>| {
+        let mut append = |chunks: Vec<Chunk>| {
             let mut group = writer.next_row_group()?;
-            chunks.into_iter().try_for_each(|chunk| chunk.append_to_row_group(&mut group))?;
+            chunks.into_iter().try_for_each(|chunk| match chunk {
+                Chunk::Numbers(bytes, closed) => group.append_column(&bytes, *closed),
+                Chunk::Library(chunk) => chunk.append_to_row_group(&mut group),
+            })?;
             group.close().map(drop)
         };
         if count <= LEAST_GROUP_ROWS {
@@ -96,8 +129,8 @@ impl Encoder {
             }
             return writer.close().map(drop);
         }
-        let threads = rayon::current_num_threads();
-        rayon::in_place_scope(|scope| {
+        let threads = THREADS.current_num_threads();
+        THREADS.in_place_scope(|scope| {
             let mut jobs = VecDeque::new();
             let mut finish = |job: mpsc::Receiver<_>| append(job.recv().map_err(|_| general("a job has crashed"))??);
             for (index, group) in
@@ -115,8 +148,10 @@ impl Encoder {
         writer.close().map(drop)
     }
 
-    /// One row group. There is a writer for each of Parquet's columns, of which a nested one makes several.
-    fn encode(&self, pieces: Vec<Piece>, mut writers: Vec<ArrowColumnWriter>) -> Result<Vec<ArrowColumnChunk>> {
+    /// One row group, given the library's writer for each of Parquet's columns.
+    fn encode(&self, pieces: Vec<Piece>, writers: Vec<ArrowColumnWriter>) -> Result<Vec<Chunk>> {
+        let mut writers = self.field_writers(writers);
+        let [first, last] = [pieces.first(), pieces.last()].map(|piece| piece.map(|piece| piece.version as i64));
         for Piece { version, count, rows } in pieces {
             let batch = match rows {
                 Rows::Arrow(batch) => batch,
@@ -126,15 +161,49 @@ impl Encoder {
                 return Err(general("a batch has other rows than its page has listed"));
             }
             let versions: ArrayRef = Arc::new(Int64Array::from_value(version as i64, batch.num_rows()));
-            let mut writers = writers.iter_mut();
-            for (column, field) in [&versions].into_iter().chain(batch.columns()).zip(self.schema.fields()) {
+            let columns = [&versions].into_iter().chain(batch.columns());
+            for ((column, field), writer) in columns.zip(self.schema.fields()).zip(&mut writers) {
                 let column = convert_for_file(column, field.data_type())
                     .map_err(|error| general(format!("Parquet cannot hold a value of `{}`: {error}", field.name())))?;
-                let leaves = compute_leaves(field, &column)?;
-                leaves.iter().zip(&mut writers).try_for_each(|(leaf, writer)| writer.write(leaf))?;
+                match writer {
+                    FieldWriter::Numbers(writer) => writer.write(&column)?,
+                    FieldWriter::Library(writers) => {
+                        let leaves = compute_leaves(field, &column)?;
+                        leaves.iter().zip(writers).try_for_each(|(leaf, writer)| writer.write(leaf))?;
+                    }
+                }
             }
         }
-        writers.into_iter().map(ArrowColumnWriter::close).collect()
+        let mut chunks = Vec::new();
+        for writer in writers {
+            match writer {
+                FieldWriter::Numbers(writer) => {
+                    let of_versions = chunks.is_empty().then(|| Statistics::int64(first, last, None, Some(0), false));
+                    chunks.push(writer.close(of_versions).map(|(bytes, closed)| Chunk::Numbers(bytes, closed.into()))?);
+                }
+                FieldWriter::Library(writers) => {
+                    for writer in writers {
+                        chunks.push(Chunk::Library(writer.close()?.into()));
+                    }
+                }
+            }
+        }
+        Ok(chunks)
+    }
+
+    fn field_writers(&self, of_library: Vec<ArrowColumnWriter>) -> Vec<FieldWriter> {
+        let mut writers = Vec::new();
+        for (leaf, writer) in of_library.into_iter().enumerate() {
+            let field = self.leaves.get_column_root_idx(leaf);
+            if let Some(FieldWriter::Library(others)) = writers.get_mut(field) {
+                others.push(writer);
+                continue;
+            }
+            let numbers = NumberWriter::new(self.schema.field(field).data_type(), self.leaves.column(leaf));
+            let numbers = numbers.filter(|_| self.kernels == Kernels::Fast);
+            writers.push(numbers.map_or_else(|| FieldWriter::Library(vec![writer]), FieldWriter::Numbers));
+        }
+        writers
     }
 }
 
@@ -164,7 +233,80 @@ fn properties() -> WriterProperties {
     WriterProperties::builder()
         .set_dictionary_enabled(false)
         .set_compression(Compression::SNAPPY)
+        .set_offset_index_disabled(true)
         .set_statistics_enabled(EnabledStatistics::None)
         .set_column_statistics_enabled(VERSION.into(), EnabledStatistics::Chunk)
         .build()
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::{
+        array::{Float64Array, ListArray, StringArray},
+        buffer::{NullBuffer, OffsetBuffer},
+        compute::{cast, concat_batches},
+        datatypes::TimeUnit,
+    };
+    use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    /// Integers of so many bits, with both extremes among them, in every type and shape that has a writer of its own.
+    fn random_rows(random: &mut StdRng, rows: usize, bits: u32, null_share: f64) -> RecordBatch {
+        let lengths = Vec::from_iter((0..rows).map(|_| random.random_range(0..4)));
+        let list_nulls = NullBuffer::from_iter((0..rows).map(|_| !random.random_bool(null_share)));
+        let mut ints = |count: usize, bits: u32| {
+            let int = |_| {
+                let any = [i64::MIN, i64::MAX, random.random(), random.random()][random.random_range(0..4)];
+                (!random.random_bool(null_share)).then_some(any.checked_shr(64 - bits).unwrap_or(7))
+            };
+            Arc::new(Int64Array::from_iter((0..count).map(int))) as ArrayRef
+        };
+        let items = ints(lengths.iter().sum(), bits);
+        let item = Arc::new(Field::new_list_field(DataType::Int64, true));
+        let lists: ArrayRef =
+            Arc::new(ListArray::new(item, OffsetBuffer::from_lengths(lengths), items, Some(list_nulls)));
+        let odd = [Some(f64::NAN), Some(-0.0), None, Some(f64::INFINITY), Some(1.5)];
+        let mut columns = vec![
+            cast(&lists, &DataType::new_list(DataType::Float64, true)).unwrap(),
+            lists,
+            Arc::new(StringArray::from_iter_values((0..rows).map(|row| row.to_string()))),
+            Arc::new(Float64Array::from_iter(odd.into_iter().cycle().take(rows))),
+        ];
+        let stamp = DataType::Timestamp(TimeUnit::Microsecond, None);
+        for (data_type, most) in
+            [(DataType::Int8, 8), (DataType::Int16, 16), (DataType::Int32, 32), (DataType::Int64, 64), (stamp, 64)]
+        {
+            columns.push(cast(&ints(rows, bits.min(most)), &data_type).unwrap());
+        }
+        let named = columns.into_iter().enumerate().map(|(at, column)| (at.to_string(), column, true));
+        RecordBatch::try_from_iter_with_nullable(named).unwrap()
+    }
+
+    fn written_and_read(batch: &RecordBatch, kernels: Kernels) -> RecordBatch {
+        let (file, rows) = (tempfile::tempfile().unwrap(), batch.num_rows());
+        let halves = [batch.slice(0, rows / 3), batch.slice(rows / 3, rows - rows / 3)].into_iter().zip(1..);
+        let pieces =
+            halves.map(|(half, version)| Piece { version, count: half.num_rows() as u64, rows: Rows::Arrow(half) });
+        let encoder = Encoder::new(&ipc::encode(&batch.schema(), &[]).unwrap(), kernels).unwrap();
+        encoder.write(&file, rows as u64, pieces).unwrap();
+        let reader = ParquetRecordBatchReaderBuilder::try_new(file).unwrap().build().unwrap();
+        concat_batches(&encoder.schema, &Vec::from_iter(reader.map(Result::unwrap))).unwrap()
+    }
+
+    #[test]
+    fn numbers_read_back_as_those_that_the_library_has_written() {
+        let random = &mut StdRng::seed_from_u64(1);
+        let sizes = [1, 2, 3, 97, 98, 99, 385, 386, 387, 1000];
+        let small =
+            [0, 1, 7, 8, 9, 16, 17, 31, 32, 33, 63, 64].into_iter().flat_map(|bits| sizes.map(|rows| (rows, bits)));
+        for (rows, bits) in small.chain([(60_000, 20)]) {
+            for null_share in [0.0, 0.3, 1.0] {
+                let batch = random_rows(random, rows, bits, null_share);
+                let (fast, plain) = (written_and_read(&batch, Kernels::Fast), written_and_read(&batch, Kernels::Plain));
+                assert!(fast == plain && fast.columns()[1..] == *batch.columns(), "{rows} rows of {bits} bits");
+            }
+        }
+    }
 }

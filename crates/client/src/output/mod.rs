@@ -12,6 +12,7 @@
 //! file that has appeared is never changed or removed.
 
 mod encode;
+mod numbers;
 mod table;
 #[cfg(test)]
 mod tests;

@@ -5,6 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use baton_columns::{Kernels, ipc};
 use baton_protocol::{
     Version,
     view::{EmptyTables, Page},
@@ -94,7 +95,7 @@ impl Table {
         } else {
             let mut pieces = Vec::new();
             for (_, saved) in &new {
-                let rows = baton_columns::ipc::decode(&saved.state[position].arrow).map_err(self.unreadable())?;
+                let rows = ipc::decode(&saved.state[position].arrow).map_err(self.unreadable())?;
                 pieces.push(Piece { version: saved.version, count: rows.num_rows() as u64, rows: Rows::Arrow(rows) });
             }
             (pieces.iter().map(|piece| piece.count).sum(), Box::new(pieces.into_iter().map(Ok)))
@@ -139,7 +140,7 @@ impl Table {
         let name = self.name.split_once('/').map(|(_, name)| name);
         let position = tables.iter().position(|table| Some(table.name.as_str()) == name);
         let position = position.expect("every page has every table of its run");
-        Ok((position, Encoder::new(&tables[position].arrow).map_err(self.unreadable())?))
+        Ok((position, Encoder::new(&tables[position].arrow, Kernels::configured()).map_err(self.unreadable())?))
     }
 
     fn unreadable(&self) -> impl Fn(arrow::error::ArrowError) -> Error {

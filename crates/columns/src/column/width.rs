@@ -102,8 +102,22 @@ impl Column {
             if positions.is_sorted_by(|earlier, later| earlier < later) && from.bytes() <= MOST_VALUE_BYTES / 8 {
                 return self.bytes();
             }
+            // So is a sort of lists of numbers, whose sizes follow from their offsets.
+            if let Some((offsets, item_bytes)) = from.lists_of_numbers() {
+                let length = |row: usize| offsets.get(row..).and_then(<[_]>::first_chunk).map_or(0, |[a, b]| b - a);
+                return item_bytes * positions.iter().map(|at| length(at.wide() as usize) as usize).sum::<usize>();
+            }
             positions.iter().map(|position| from.row_bytes(position.wide())).sum()
         })
+    }
+
+    /// If it is stored as lists of values of one width: their offsets, and what an item counts for.
+    fn lists_of_numbers(&self) -> Option<(&[i32], usize)> {
+        let is_stored =
+            self.as_constant().is_none() && self.as_unread_take().is_none() && self.as_unread_hits().is_none();
+        let Some(Values::Arrow(array)) = is_stored.then(|| self.values()) else { return None };
+        let lists = array.as_list_opt::<i32>()?;
+        Some((lists.value_offsets(), 4 + lists.values().data_type().primitive_width()?))
     }
 
     /// The position under a NULL may be anything.

@@ -29,13 +29,14 @@ pub struct Message {
 }
 
 impl Message {
-    /// Each channel is a stream, and so are credit, fetches, and all the rest. So a marker waits behind the rows of its own
-    /// channel, and not behind those of other channels or runs.
+    /// Each channel is a stream, and so are credit, fetches, the rows of sinks, and all the rest. So a marker waits behind
+    /// the rows of its own channel, and not behind those of other channels or runs.
     pub fn stream(&self, to: Rank) -> u64 {
         let kind = match self.body {
-            Body::Credit(..) => 1,
+            Body::Credit(..) | Body::Sink(.., SinkStep::Credit(_)) => 1,
             Body::Fetch(_) => 2,
-            Body::Frames(edge, _) => 3 + edge as u64,
+            Body::Sink(.., SinkStep::Shipment(_) | SinkStep::Offers(_)) => 3,
+            Body::Frames(edge, _) => 4 + edge as u64,
             _ => 0,
         };
         // The streams of many pairs share a gateway's link. If two got one number, they would only wait for each other.

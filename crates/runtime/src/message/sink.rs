@@ -15,8 +15,8 @@ pub enum SinkStep {
     Shipment(Shipment<Bytes>),
     /// From the owner back: it has put a shipment of so many bytes to rest.
     Credit(usize),
-    /// From an owner to the coordinator.
-    Sorted(Sorted),
+    /// From an owner to the coordinator: each of its ranges that has rows, with the range's number.
+    Sorted(Vec<(usize, Sorted)>),
 }
 
 /// What some workers have of the sink.
@@ -72,7 +72,7 @@ pub struct Shipment<R> {
     pub credit: usize,
 }
 
-/// The result of sorting some neighbouring ranges.
+/// The result of sorting one range, or some neighbouring ones.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sorted {
     /// In order, and durable unless they are inline. Only the coordinator can tell their offsets.

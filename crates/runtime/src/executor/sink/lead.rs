@@ -6,7 +6,7 @@ use baton_columns::Batch;
 use baton_plan::Placement;
 use baton_protocol::Rank;
 
-use super::{Buffers, Sort, least_bytes, size_of_rows};
+use super::{Buffers, Reports, Sort, least_bytes, size_of_rows};
 use crate::{
     memory::Keeping,
     message::{Fault, Offer, SinkStep, Sorted, Splitters},
@@ -29,12 +29,12 @@ impl Sort {
         let mut sorted = match self.compute_unless_quick(bytes, |sort| sort.decide(buffers, offers)).await? {
             Decision::Sorted(sorted) => sorted,
             Decision::Split(senders, splitters, buffers) => {
-                let owners = splitters.assignment.owners.clone();
+                let owners = splitters.assignment.owners.len();
                 self.announce(senders, &splitters);
                 if !buffers.is_empty() {
                     self.ship(buffers).await?;
                 }
-                self.await_owners(&owners).await?
+                self.await_owners(owners).await
             }
         };
         sorted.batches.iter_mut().fold(0, |offset, batch| {
@@ -87,7 +87,8 @@ impl Sort {
             batches.push(sample);
         }
         let _claim = executor.claim(batches.iter().map(|sample| 2 * sample.bytes() + 32 * sample.rows()).sum())?;
-        let assignment = sizes.assign(all_bytes, executor.start.coordinator, self.version + self.sink as u64);
+        let assignment =
+            sizes.assign(all_bytes, executor.start.coordinator, &self.sinks().rota, self.version + self.sink as u64);
         let choose =
             |order: &[u32]| assignment.splitters(&Vec::from_iter(order.iter().map(|&row| weights[row as usize])));
         let rows = self.order().splitters(&Batch::concat(&batches), choose)?.encode();
@@ -108,15 +109,12 @@ impl Sort {
             .for_each(|(to, senders)| self.send(to, SinkStep::Splitters(senders, splitters.clone())));
     }
 
-    async fn await_owners(&self, owners: &[Rank]) -> Result<Sorted, Fault> {
+    async fn await_owners(&self, owners: usize) -> Sorted {
         let key = self.key();
-        let attempt = |all: &mut BTreeMap<_, BTreeMap<_, _>>| {
-            if all.get(&key)?.len() == owners.len() { all.remove(&key) } else { None }
-        };
-        let (mut by_owner, mut sorted) = (self.sinks().sorted.wait(attempt).await, Sorted::default());
-        for owner in owners {
-            sorted.append(by_owner.remove(owner).ok_or_else(|| Fault::garbled("a range came from the wrong worker"))?);
-        }
-        Ok(sorted)
+        let attempt =
+            |all: &mut BTreeMap<_, Reports>| if all.get(&key)?.owners == owners { all.remove(&key) } else { None };
+        let mut sorted = Sorted::default();
+        self.sinks().reports.wait(attempt).await.ranges.into_values().for_each(|range| sorted.append(range));
+        sorted
     }
 }

@@ -26,7 +26,11 @@ use baton_columns::Kernels;
 use baton_host::Shared;
 use baton_operators::SinkOrder;
 use baton_plan::{Placement, Role, TableId, Target};
-use baton_protocol::{Rank, Version, ledger::most_unfinished, ranges::Sizes};
+use baton_protocol::{
+    Rank, Version,
+    ledger::most_unfinished,
+    ranges::{Sizes, by_machines_in_turn},
+};
 use tokio::sync::Semaphore;
 
 use super::{Executor, inlet::Rows, topology::Topology};
@@ -56,6 +60,8 @@ type Key = (Version, usize);
 pub(super) struct Sinks {
     orders: Vec<SinkOrder>,
     sizes: Sizes,
+    /// The order in which workers become owners.
+    rota: Vec<Rank>,
     /// A worker that has no more than this of a version hands it to the coordinator, without credit.
     few_bytes: u64,
     /// On the coordinator and on hubs.
@@ -64,12 +70,19 @@ pub(super) struct Sinks {
     splitters: Shared<BTreeMap<Key, Splitters>>,
     /// On owners. An entry is there for as long as more shipments may come.
     shipments: Shared<BTreeMap<Key, Arrived>>,
-    /// On the coordinator, by owner.
-    sorted: Shared<BTreeMap<Key, BTreeMap<Rank, Sorted>>>,
+    /// On the coordinator.
+    reports: Shared<BTreeMap<Key, Reports>>,
     /// The bytes that this worker may yet send before some owner has put them to rest.
     credit: Semaphore,
     /// A range holds one of these while it is being sorted and stored.
     sorting: Semaphore,
+}
+
+/// What owners have told the coordinator of one version.
+#[derive(Default)]
+struct Reports {
+    owners: usize,
+    ranges: BTreeMap<usize, Sorted>,
 }
 
 /// The sorting of one version of one sink, as one worker takes part in it.
@@ -91,11 +104,12 @@ impl Sinks {
         Self {
             orders: plan.graph.sinks.iter().map(|sink| SinkOrder::new(sink, Kernels::configured())).collect(),
             sizes: Sizes { workers, threads: plan.sizing.threads, owner_bytes, range_bytes },
+            rota: by_machines_in_turn(&start.worker_group),
             few_bytes: (owner_bytes / workers.min(MOST_SHARES) as u64).min(quiet_room as u64),
             offers: Shared::default(),
             splitters: Shared::default(),
             shipments: Shared::default(),
-            sorted: Shared::default(),
+            reports: Shared::default(),
             credit: Semaphore::new(ship::WINDOW_BYTES),
             // While one range waits for the disks, the next can have the thread.
             sorting: Semaphore::new(if start.is_tight { 1 } else { threads + 1 }),
@@ -123,9 +137,11 @@ pub(super) fn receive(
             sort.accept_shipment(from, Shipment { pieces, is_last, senders, is_inline, credit });
         }
         SinkStep::Credit(bytes) => executor.sinks.credit.add_permits(bytes.min(ship::WINDOW_BYTES)),
-        SinkStep::Sorted(sorted) => {
-            executor.sinks.sorted.update(|all| all.entry(sort.key()).or_default().insert(from, sorted));
-        }
+        SinkStep::Sorted(ranges) => executor.sinks.reports.update(|all| {
+            let reports = all.entry(sort.key()).or_default();
+            reports.owners += 1;
+            reports.ranges.extend(ranges);
+        }),
     }
     Ok(())
 }

@@ -32,10 +32,10 @@ impl Sort {
     }
 
     async fn own(self, senders: usize, is_inline: bool) -> Result<(), Fault> {
-        let ranges = self.collect(senders).await?.into_values().map(|rows| self.finish_range(rows, is_inline));
-        let mut sorted = Sorted::default();
-        try_join_all(ranges.collect::<Vec<_>>()).await?.into_iter().for_each(|range| sorted.append(range));
-        self.send(self.executor.start.coordinator, SinkStep::Sorted(sorted));
+        let (numbers, ranges): (Vec<_>, Vec<_>) = self.collect(senders).await?.into_iter().unzip();
+        let sorted =
+            try_join_all(Vec::from_iter(ranges.into_iter().map(|rows| self.finish_range(rows, is_inline)))).await?;
+        self.send(self.executor.start.coordinator, SinkStep::Sorted(numbers.into_iter().zip(sorted).collect()));
         Ok(())
     }
 
@@ -98,7 +98,7 @@ impl Sort {
             result.batches.push(SinkBatch {
                 offset: 0,
                 rows: batch.rows() as u64,
-                place: Place::Inline(batch.encode()),
+                place: Place::Inline(batch.encode_packed()),
             });
         }
         Ok(result)

@@ -67,7 +67,7 @@ impl Sort {
         };
         let mut by_owner = Vec::from_iter(assignment.owners.iter().map(|&owner| (owner, Vec::new())));
         for (range, rows) in ranges {
-            let (owner, pieces) = &mut by_owner[range / assignment.ranges_each];
+            let (owner, pieces) = &mut by_owner[range % assignment.owners.len()];
             if *owner == self.executor.topology.rank {
                 // A slice would keep all the other rows in memory.
                 pieces.push((range, Rows::Batch(rows.compact())));
