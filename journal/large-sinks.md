@@ -47,3 +47,50 @@ They were already written by their own workers, and only the changed rows were. 
   written, which for such a table is in every version, at no cost.
 - The files were restored by whichever worker's turn it was. Now their writer does it, if it is alive.
 - A worker that could not store its rows sent them all to the coordinator. Now it keeps trying, and the run says why it waits.
+
+## On real machines
+
+These are single runs on 10 machines of 8 cores, with synthetic claims, and the client on an eleventh. The commands were
+`baton submit`, `baton results --follow` and `baton explain`, whose last line has the busiest worker's share. `export` and
+`tied` ran for one iteration on 2.9 billion claims. `tied` is `SELECT greatest(region, 60) AS region, channel FROM claims
+WHERE claim_id % 25 = 0`, ordered by `region`, so it has only a few distinct rows.
+
+| run | workers | sink rows | the iteration, with sorting and storing | the busiest worker, over its even share |
+| --- | --- | --- | --- | --- |
+| `export` | 319 of 900 MiB | 123,012,500 | 5.6 s | 1.11 |
+| `export` | 80 of 3 GiB | 123,012,500 | 5.2 s | 1.04 |
+| `tied` | 80 of 3 GiB | 116,000,000 | 0.6 s | 1.08 |
+
+The two runs of `export` gave one digest. The first had 32 workers on each machine, and lost two epochs to silent workers
+in its first ten seconds, long before it had rows for its sink. On the 80 workers, 20 iterations of `daily` and of `offices`
+on 2.5 billion claims, and 5 of `rings` on 1 billion, each finished in one epoch. None of this was run on 10 billion claims.
+
+Two things went badly.
+
+- **The download took 42 s, at 84 MB/s,** with every processor nearly idle. That was also the rate of one request between two
+  of these machines. Each owner had neighbouring ranges, and neighbouring owners were on one machine, so the client's 16
+  requests all went to one machine at a time. Ranges are now dealt out across machines, and the client makes 32 requests. **That
+  change has not been measured on real machines.**
+- **The disks held 16 GB, where three copies are about 12.** A writer asks further machines when those it has asked are slow,
+  which is the likely cause when all write at once. Such extra copies stay until the run is deleted. This is not mended.
+
+## Processor time on one host
+
+`all_flagged` on 10 million claims has 9 million sink rows. The figures are from `perf record baton run
+bench/workflows/variants/all_flagged.yaml --workers 4`, on a host that was busy with other work, so they are rough.
+
+| how the client writes integers to Parquet | the client's encoding threads | files |
+| --- | --- | --- |
+| the library, plain and then Snappy | 3.4 s, with the kernel's time | 256 MB |
+| the library, as packed differences | 2.7 s, with the kernel's time | 149 MB |
+| `client/output/numbers.rs`: differences in whole bytes, and levels as bitmaps | 0.7 s, and 1.2 s in the kernel | 230 MB |
+
+So we keep our own encoder for numbers and for lists of numbers. The library still writes all other types, and all columns
+with `BATON_KERNELS=plain`. Most of the kernel's time was the first touch of memory by 32 threads, so there are now at most 8.
+
+Giving each version to the coordinator as one range (`BATON_SINK_BYTES_PER_WORKER=16MiB`) took 9.5 and 9.7 s of user time
+for the whole run, against 10.0 and 10.3 s with four ranges. So cutting a sink of 7 MB costs about 5%. We kept the limit at
+4 MiB, since one range leaves all the sorting to one worker.
+
+In `calibrate`, with 3,200 rows a version, the sink was about 1% of the workers' busy time before and after. The client's
+threads fell from about 0.7 to about 0.4 s.
