@@ -94,3 +94,7 @@ for the whole run, against 10.0 and 10.3 s with four ranges. So cutting a sink o
 
 In `calibrate`, with 3,200 rows a version, the sink was about 1% of the workers' busy time before and after. The client's
 threads fell from about 0.7 to about 0.4 s.
+
+Against commit 05b55ff, in turns, a whole `baton run` of `all_flagged` took 15.3 and 14.9 s of processor time, where that
+commit took 28.3 and 30.1 s, with the same digest. The host was heavily overloaded, and the new binary also had the faster
+loading and scoring of the same period, so only part of that gain is the sink's. `bench/against` repeats the comparison.
