@@ -84,9 +84,11 @@ are not from skipping. They were taken before the last two changes under "After 
 | `by_provider` | 0.39, 0.52 | `ratio` | 0.39 | `two_keys` | 0.46 |
 | `like_notes` | 0.33, 0.33 | `bands` | 0.42 | `two_cutoffs` | 0.51 |
 | `logistic_weights` | 0.28, 0.27 | `tree` | 0.45 | `rules_come_and_go` | 1.00 |
-| `sigmoid_of_rule_score` | 0.37 | `all_flagged` | 0.80 | `mean_score` | 1.07 |
+| `sigmoid_of_rule_score` | 0.37, 0.29 | `all_flagged` | 0.80, 0.68 | `mean_score` | 1.07 |
 
-`case_when` took 1.12 and 1.14 times as long as `calibrate`.
+`case_when` took 1.12 and 1.14 times as long as `calibrate`. Three examples gain next to nothing from skipping: `logistic` took 1.09 of
+old's processor time, `rulebook` 1.11 and `clearinghouse` 1.03. That binary had some crates less optimized than a release has, and we
+did not find out whether these differences are real.
 
 ## Tests
 
