@@ -61,8 +61,10 @@ fetch. The bytes are those between workers, from `baton explain`.
 These machines get their memory from their host when it is first touched. That took a fifth of the processor in the first
 run, and some of the shuffle's time too, as it needs more memory than the runs before it had touched.
 
-With 256 workers of 900 MiB on the same machines and 1 billion claims, the fetch took 10.8 s and 6.2 bytes a claim, in one epoch. We
-expect about 6.5 at 10 billion claims: each key takes 2.3 bits more there, and the broadcast of the providers 0.3 bytes more.
+With 256 workers of 900 MiB on the same machines and 1 billion claims, the fetch took 10.8 s and 6.2 bytes a claim, in one epoch.
+At full size, with 10 billion claims on 320 workers of 40 machines (commit f6c8eed), two cold runs saved their first version
+after 17.8 and 16.2 s. The second sent 6.5 bytes a claim before the loop. The fetch took about 200 ns a claim there, against
+85 to 150 ns on 64 workers, and was 60% of the loading. We have not found out why.
 
 On one busy host, `baton run` of one iteration of calibrate on 40 million synthetic claims took this processor time. The
 forced plans treat the providers in the same way as the policies. Each figure is one run.
@@ -98,5 +100,7 @@ five queries fetch, and take the same time as without, within the noise of that 
 - **Asking for less.** A few bits of each policy can show that most claims will never be flagged, and only the rest would
   need the full join. That needs bounds on the state of versions that do not exist yet, and a way to fetch in mid-loop when
   they turn out wrong.
+- **Streams.** A join of a stream's batch to a prepared table, as in `daily`, is inside the loop, and still shuffles or asks
+  by hashed keys.
 - **Ranges for a table that is not sorted.** Sharding by hash spreads a worker's keys over the whole range, which costs
   each key as many more bits as it takes to number the workers.
