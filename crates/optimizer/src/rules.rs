@@ -105,8 +105,9 @@ pub(crate) const RULES: &[Rule] = {
         rule("skip-settled-rows", Enabled, Stages(Plan::skip_settled_rows)),
         // Likewise, and which tables every worker has.
         rule("skip-row-groups", Enabled, Stages(skip_row_groups)),
-        // These two only mark operators, and neither looks at any other marks.
+        // After `skip-settled-rows`, which it turns off for a stage whose whole result is fixed.
         rule("reuse-fixed-keys", Enabled, Stages(fixed_keys::reuse_fixed_keys)),
+        // It only marks operators, and looks at no other marks.
         rule("stream-sorted-groups", Enabled, Stages(streaming::stream_sorted_groups)),
     ]
 };

@@ -36,6 +36,8 @@ pub(crate) fn reuse_fixed_keys(plan: &mut Plan) {
         };
         finder.mark(&mut pipes, &fixed, width);
         plan.stages[id].pipes = pipes;
+        // Skipping would settle all rows of such a stage too, but the groups that it gives are not fixed columns.
+        plan.stages[id].skips_settled_rows &= !plan.stages[id].operators().into_iter().all(gives_only_fixed_columns);
     }
 }
 
@@ -119,6 +121,17 @@ impl Finder<'_> {
             Route::Local => matches!(edge.to, Target::Table(table) if self.plan.tables[table].role == Role::Rows),
             Route::Coordinator => false,
         }
+    }
+}
+
+/// Whether it drops no row, and computes nothing that depends on the version.
+fn gives_only_fixed_columns(Pipe { operator, reuse, .. }: &Pipe) -> bool {
+    match operator {
+        Operator::Aggregate(of) | Operator::PartialAggregate(of) => {
+            reuse.has_fixed_keys && reuse.fixed_calls.len() == of.calls.len()
+        }
+        Operator::Send(_) => reuse.has_fixed_keys,
+        _ => false,
     }
 }
 
