@@ -10,7 +10,7 @@ mod runs;
 mod views;
 
 use arrow::{
-    array::{ArrayRef, NullBufferBuilder},
+    array::{ArrayRef, BooleanBufferBuilder},
     buffer::NullBuffer,
     datatypes::DataType,
 };
@@ -114,22 +114,22 @@ impl<V: Values> Decoder<V> {
     }
 
     fn decode(&mut self, rows: usize) -> Option<ArrayRef> {
-        let (mut out, mut valid) = (self.model.empty_like(rows), NullBufferBuilder::new(rows));
+        let (mut out, mut valid) = (self.model.empty_like(rows), BooleanBufferBuilder::new(rows));
         while out.len() < rows {
             self.next_page()?;
             let (start, most) = (out.len(), self.rows_in_page.min(rows - out.len()));
             let levels = self.levels.as_mut().map_or(Some(Run::Repeated(1, most)), |levels| levels.next(most))?;
             let mut count = match levels {
                 Run::Repeated(0, count) => {
-                    valid.append_n_nulls(count);
+                    valid.append_n(count, false);
                     0
                 }
                 Run::Repeated(1, count) => {
-                    valid.append_n_non_nulls(count);
+                    valid.append_n(count, true);
                     count
                 }
                 Run::Repeated(..) => return None,
-                Run::Values(levels) => levels.iter().inspect(|&&level| valid.append(level == 1)).sum::<u32>() as usize,
+                Run::Values(levels) => append_levels(&mut valid, levels),
             };
             match &mut self.encoded {
                 Encoded::Plain(bytes) => out.add_plain(bytes, count)?,
@@ -145,7 +145,7 @@ impl<V: Values> Decoder<V> {
             self.rows_in_page -= out.len() - start;
         }
         self.model = out.empty_like(0);
-        Some(out.into_array(valid.finish()))
+        Some(out.into_array(Some(NullBuffer::new(valid.finish())).filter(|nulls| nulls.null_count() > 0)))
     }
 
     /// Goes on to a page that has rows left, unless the current one has.
@@ -163,6 +163,16 @@ impl<V: Values> Decoder<V> {
         }
         Some(())
     }
+}
+
+/// Appends levels of one bit, a word at a time. Gives how many of them are 1.
+fn append_levels(valid: &mut BooleanBufferBuilder, levels: &[u32]) -> usize {
+    let append = |levels: &[u32]| {
+        let word = levels.iter().enumerate().fold(0_u32, |word, (bit, level)| word | level << bit);
+        valid.append_packed_range(0..levels.len(), &word.to_le_bytes());
+        word.count_ones() as usize
+    };
+    levels.chunks(32).map(append).sum()
 }
 
 /// See [`Values::add_entries`].
@@ -188,6 +198,6 @@ fn spread<T: Copy + Default>(values: &mut Vec<T>, start: usize, levels: Run) {
     let Run::Values(levels) = levels else { return };
     for (row, &level) in levels.iter().enumerate().rev() {
         left -= level as usize;
-        values[start + row] = if level == 1 { values[start + left] } else { T::default() };
+        values[start + row] = std::hint::select_unpredictable(level == 1, values[start + left], T::default());
     }
 }
