@@ -12,15 +12,21 @@ divided by DuckDB's. Both ran on 4 cores, where `baton run` starts 2 workers.
 
 The host was shared and busy, and the crates without kernels were built at optimization level 1. Most queries take
 0.05 to 0.5 s, and starting the workers takes about 0.1 s, so a single ratio can be off by a factor of two. The geometric
-mean is far steadier. The first three lines are single runs.
+mean is steadier, but it too rises with the host's load, which slows Baton's processes more than DuckDB's threads.
 
-| | right | geometric mean | worst |
-| --- | --- | --- | --- |
-| before (700f9a2) | 114; 4 refused, 3 not finished after 8 s | 1.80 | 37.3 (TPC-DS 72) |
-| with the rules on joins | 117; 4 refused | 1.55 | 9.8 (TPC-DS 39) |
-| with everything else below | 121 | 1.29 | 4.8 (TPC-DS 37) |
+| | load average, 32 cores | runs of each query | right | geometric mean | worst |
+| --- | --- | --- | --- | --- | --- |
+| before (700f9a2) | not noted | 1 | 114; 4 refused, 3 not finished after 8 s | 1.80 | 37.3 (TPC-DS 72) |
+| with the first rules on joins | not noted | 1 | 117; 4 refused | 1.55 | 9.8 (TPC-DS 39) |
+| with the operators and skipped row groups | about 45 | 1 | 121 | 1.29 | 4.8 (TPC-DS 37) |
+| with unions, and our own decoder for integers and decimals | about 150 | 1 | 121 | 1.93 | 11.3 (TPC-DS 21) |
+| the same | about 180 | 3 | 121 | 1.63 | 5.9 (TPC-DS 25) |
+| with faster NULLs in that decoder | 130 to 185 | 3 | 121 | 1.44 | 5.3 (TPC-DS 40) |
 
-The last line also has the work that others did on reading Parquet files in the same hours, which we did not separate.
+The last two lines are from `bench/tpc --repeat 3`, in six parts that ran side by side. In the last, TPC-H alone has 1.01, and
+four queries of TPC-DS are over 4: 15, 25, 40 and 54. DuckDB answers each of those in 0.03 to 0.1 s. The aim was a mean
+within 1.5 and no query over 4, so the second half is not met. The later lines include other changes to the reading of
+inputs, which we did not separate. In the first four, the cost of starting was measured once, and not in turns.
 
 ## Why not DataFusion's rules
 
@@ -58,7 +64,7 @@ that depends on the version is not tested until the rows vary anyway, so it cann
 analysis (`fallibility.rs`) finds the columns that may hold errors, and no rule moves or learns from a join on one of
 those. All other joins commute even with failed rows in them. In a condition, false, error and true form an ordered set in
 which `AND` is the least and `OR` the greatest, so factoring is exact. `tests/generator/joins.py` makes random workflows
-of up to 11 joins, which are compared with the interpreter of the rule under six kinds of plan.
+of up to 11 tables, which are compared with the interpreter of the rule under six kinds of plan.
 
 ## Wrong guesses
 
@@ -76,7 +82,7 @@ of up to 11 joins, which are compared with the interpreter of the rule under six
 - **That skipping row groups would gain nothing**, because the largest fact tables are not sorted by date. But `inventory`
   and `catalog_sales` are, and most of the worst ratios read those. TPC-DS 21 went from 0.25 s to 0.03 s.
 
-Of the 198 plans that `bench/plans` compares, seven differ: `referrals` at every size, where a semi join now comes before
+When the rules on joins were added, seven of the 198 plans that `bench/plans` compares changed: `referrals` at every size, where a semi join now comes before
 a self join, and `trusted` at the smallest. Over Parquet files `labels` also changes on 64 workers, to one exchange fewer. In
 a single run it took 0.93 of the processor time and 1.2 of the wall time.
 
@@ -96,11 +102,13 @@ anyway, and the join has a Bloom filter of its own.
 | --- | --- |
 | Decimals were 128-bit Arrow arrays, were computed by the plain kernels, and were summed in 256 bits. | A batch of decimals that fit 64 bits is stored as narrow integers, and uses the integer kernels. Sums stay in 64 bits while their bounds allow. |
 | Grouping sales by a customer's name and address hashed every text for every sale. | Key columns that a join took from one table are numbered once for each row of that table. |
+| The decoder set the marks of NULLs one call at a time. | It packs 32 at once. |
 | Each group's standard deviation was computed in big integers. | Small groups of whole numbers use 128-bit integers, and round in the same way. |
 
 ## Left
 
-- Pinning digests all numeric columns of a file, also those that the query does not read. For a query that reads one
-  column of a wide table, that is its largest cost.
+- Pinning digests all numeric columns of a file, also those that the query does not read. In the profiles of TPC-DS 25,
+  37 and 54, copying and hashing the files is the largest item. Leaving those columns out would give each workflow its own
+  fingerprint of an input, so that workflows could share less of what is cached.
 - A rollup aggregates its input once for each level.
 - As keys, and in `min` and `max`, decimals still take the general path.
