@@ -47,7 +47,6 @@ Each has a switch and a snapshot.
 | `order-joins` | Chooses the order, for inner, left, semi, anti and mark joins together. |
 | `distribute-joins-over-unions` | Takes a join that drops most rows into the branches of a `UNION ALL`. |
 | `reduce-by-semi-joins` | Thins out a subquery's rows by the keys that will ask for them, before they are grouped or indexed. |
-| `skip-row-groups` | Lets a scan skip row groups by its stage's filters, and by the key ranges of the tables that it joins. |
 
 **The search** is dynamic programming over subsets, for up to 9 tables, and its trees may be bushy. With more tables it
 first joins the pairs that give the fewest rows, until 9 parts are left. A join without a key is avoided at any cost. The
@@ -86,12 +85,18 @@ When the rules on joins were added, seven of the 198 plans that `bench/plans` co
 a self join, and `trusted` at the smallest. Over Parquet files `labels` also changes on 64 workers, to one exchange fewer. In
 a single run it took 0.93 of the processor time and 1.2 of the wall time.
 
-## What skipping costs
+## Why no row group is skipped
 
-A skipped row group is not decoded, so damage in it is not noticed. Which groups are skipped depends on the plan, and
-so for a damaged file the plan can now decide whether a run fails. We found no way to keep that promise short of decoding
-everything. [The documents](../docs/workflows.md#errors) state the exception, and the switch removes it. A run that
-finishes has the right answer either way, provided that the footer's least and greatest values are true.
+We built a rule that let a scan skip row groups by its stage's filters, and by the key ranges of the tables that it joins
+(fc0c473). It is part of every line of the table above from the third on. We then removed it, for two reasons.
+
+- A skipped row group is not decoded, so damage in it is not noticed. Which groups were skipped depended on the plan and on what
+  the workers had cached. So the same workflow over the same damaged file could fail in one run and finish in the next. Baton
+  promises that it cannot, and we found no way to keep that promise short of decoding everything.
+- A footer whose least or greatest value is wrong would have lost rows under one plan and not under another.
+
+The price is paid by queries that read a small part of a large, sorted table, such as TPC-DS 21 and 39. The main job reads all
+its claims, and gained nothing from the rule. [docs/performance.md](../docs/performance.md) has the figures without it.
 
 We built no Bloom filter for scans. It could spare only the decoding of other columns in pages that must be decompressed
 anyway, and the join has a Bloom filter of its own.

@@ -41,7 +41,7 @@ pub use error::InputError;
 pub use file::{File, identity};
 pub use format::DECODE_TASK;
 pub use probe::Probe;
-pub use reader::{RangeFilter, Reader, read, read_where};
+pub use reader::{Reader, read};
 pub use root::{answers, is_bucket, is_folder, poll_gap, resolve_root};
 pub use snapshot::{Snapshot, bulky_columns, digest, list, list_batch, list_batches, pin, survey};
 pub use split::{Split, split};

@@ -22,10 +22,6 @@ use crate::{
 const AHEAD_BYTES: u64 = 16 << 20;
 const MOST_PIECES_AHEAD: usize = 8;
 
-/// Says whether any of some rows may be wanted. It can ask for the least and the greatest stored integer of each column,
-/// by its position in the input.
-pub type RangeFilter = Arc<dyn Fn(&dyn Fn(usize) -> Option<(i64, i64)>) -> bool + Send + Sync>;
-
 type Opening = JoinHandle<Result<Box<dyn Decoder>>>;
 
 /// The batches of a split. None is empty, and nothing follows an error.
@@ -45,18 +41,7 @@ pub struct Reader {
 ///
 /// This does not wait. From a bucket it begins to fetch, so make the next split's reader while this one is at work.
 pub fn read(root: &str, split: &Split, schema: &SchemaRef, columns: &[usize]) -> Result<Reader, InputError> {
-    read_where(root, split, schema, columns, None)
-}
-
-/// As [`read`], but it may leave out the row groups that `ranges` does not want.
-pub fn read_where(
-    root: &str,
-    split: &Split,
-    schema: &SchemaRef,
-    columns: &[usize],
-    ranges: Option<RangeFilter>,
-) -> Result<Reader, InputError> {
-    let wanted = Wanted { schema: schema.clone(), columns: columns.into(), batch_rows: BATCH_ROWS, ranges };
+    let wanted = Wanted { schema: schema.clone(), columns: columns.into(), batch_rows: BATCH_ROWS };
     let (source, pieces) = (source::open(root)?.into(), split.pieces.clone().into());
     let mut reader = Reader { source, wanted, current: None, opening: VecDeque::new(), pieces };
     reader.open_ahead();

@@ -2,7 +2,7 @@
 
 use baton_plan::{Counts, Graph, Plan, Sizing};
 
-use crate::{analysis::Facts, cut::skip_row_groups, reuse::*, rewrite::*, switches::DisabledRules};
+use crate::{analysis::Facts, reuse::*, rewrite::*, switches::DisabledRules};
 
 /// A rewrite, and when it is made.
 pub(crate) struct Rule {
@@ -103,8 +103,6 @@ pub(crate) const RULES: &[Rule] = {
         rule(FETCH_BY_KEY, Enabled, Layout),
         // It needs to know which operators share a stage.
         rule("skip-settled-rows", Enabled, Stages(Plan::skip_settled_rows)),
-        // Likewise, and which tables every worker has.
-        rule("skip-row-groups", Enabled, Stages(skip_row_groups)),
         // After `skip-settled-rows`, which it turns off for a stage whose whole result is fixed.
         rule("reuse-fixed-keys", Enabled, Stages(fixed_keys::reuse_fixed_keys)),
         // It only marks operators, and looks at no other marks.

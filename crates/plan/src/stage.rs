@@ -7,12 +7,12 @@
 //! No plan can deadlock. An edge that ends in a table never stops its sender, and an edge ends in a stage only if
 //! stopping its sender cannot hold up a table that the stage waits for.
 
-use std::{collections::BTreeMap, fmt::Debug, str::FromStr, sync::Arc};
+use std::{fmt::Debug, str::FromStr, sync::Arc};
 
 use arrow::datatypes::SchemaRef;
 use datafusion_common::ScalarValue;
 
-use crate::{Aggregation, Expr, Graph, Join, Replan, Reuse, RowCounter, ScanFilter, SortKey, Top, Window};
+use crate::{Aggregation, Expr, Graph, Join, Replan, Reuse, RowCounter, SortKey, Top, Window};
 
 /// A position in [`Plan::stages`].
 pub type StageId = usize;
@@ -108,8 +108,6 @@ pub struct Plan {
     pub tables: Vec<Table>,
     /// Where the loop's rows can be counted.
     pub row_counters: Vec<RowCounter>,
-    /// For the scans that may skip row groups.
-    pub scan_filters: BTreeMap<StageId, ScanFilter>,
     /// What was known beyond the graph.
     pub replan: Replan,
 }

@@ -177,9 +177,7 @@ fn serve(request: Vec<u8>) -> Vec<u8> {
             Ok(FileSurvey { schema: schema.into(), rows, layout })
         })),
         Work::Decode { schema, columns, batch_rows, part, skip } => {
-            let rows = guarded(&path, || {
-                format.resume(open, &part, skip, Wanted { schema, columns, batch_rows, ranges: None })
-            });
+            let rows = guarded(&path, || format.resume(open, &part, skip, Wanted { schema, columns, batch_rows }));
             encode(&rows.and_then(|mut rows| {
                 while let Some(batch) = guarded(&path, || rows.next_batch())? {
                     ask(&encode(&Question::Batch(stream(batch).into())));
@@ -248,7 +246,7 @@ fn a_second_attempt_goes_on_where_the_first_ended() {
     let open = Arc::new(OpenFile::new("t.csv".into(), bytes, text, Box::new(Parent)));
     let schema = Arc::new(Schema::new(vec![Field::new("n", DataType::Int64, true)]));
     for skip in 0..=5 {
-        let wanted = Wanted { schema: schema.clone(), columns: [0].into(), batch_rows: 2, ranges: None };
+        let wanted = Wanted { schema: schema.clone(), columns: [0].into(), batch_rows: 2 };
         let (mut rows, mut found) = (format.resume(open.clone(), &piece, skip, wanted).unwrap(), Vec::<i64>::new());
         while let Some(batch) = rows.next_batch().unwrap() {
             assert!((1..=2).contains(&batch.num_rows()));

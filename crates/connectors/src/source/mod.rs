@@ -66,8 +66,6 @@ pub(crate) struct Wanted {
     pub columns: std::sync::Arc<[usize]>,
     /// The most rows in a batch.
     pub batch_rows: usize,
-    /// Lets a format skip rows.
-    pub ranges: Option<crate::RangeFilter>,
 }
 
 /// Turns one piece into batches, none of which is empty or has more than [`Wanted::batch_rows`] rows.

@@ -87,7 +87,6 @@ impl Chain {
             }],
             edges: vec![Edge { from: 0, route: self.route.clone(), to: Target::Stage(1) }],
             tables: Vec::new(),
-            scan_filters: Default::default(),
             row_counters: Vec::new(),
             replan: Default::default(),
         }

@@ -45,16 +45,7 @@ pub(super) fn finish(draft: Draft, graph: Arc<Graph>, sizing: Sizing, facts: &Fa
     };
     let sites = draft.spots.iter().filter_map(|(subject, spot)| Some((*subject, site(*spot)?)));
     let tables = tables.iter().map(|table| draft.tables[*table].clone()).collect();
-    let plan = Plan {
-        graph,
-        sizing,
-        stages,
-        edges,
-        tables,
-        row_counters: Vec::new(),
-        scan_filters: Default::default(),
-        replan: Replan::default(),
-    };
+    let plan = Plan { graph, sizing, stages, edges, tables, row_counters: Vec::new(), replan: Replan::default() };
     Plan { row_counters: row_counters(&plan, facts, sites), ..plan }
 }
 

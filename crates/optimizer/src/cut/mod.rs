@@ -13,7 +13,6 @@ mod join;
 mod results;
 mod row_counters;
 mod scan;
-mod scan_filters;
 
 use std::{collections::HashMap, sync::Arc};
 
@@ -22,7 +21,6 @@ use baton_plan::{
     fields_of, schema_of,
 };
 
-pub(crate) use self::scan_filters::skip_row_groups;
 use self::{
     draft::{Draft, Owner},
     flow::Flow,

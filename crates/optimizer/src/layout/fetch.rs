@@ -3,7 +3,7 @@
 //! It is for a table that is too large to broadcast, and whose matches are smaller than the probing rows. The result
 //! stays with the split that it was made from, so a dead worker's rows can be made again without the others'.
 
-use baton_plan::{Expr, Join, JoinKind, NodeId, Partitioning, Relation, Scope};
+use baton_plan::{Expr, Join, NodeId, Partitioning, Relation, Scope};
 
 use super::{
     Choice, Method,
@@ -72,11 +72,6 @@ impl Chooser<'_> {
             + prices.work(here, probing.rows * cost::FETCHED_ROW)
             + prices.fetching(windows, holders, requests, answers)
             + cost::STAGE;
-        // The keys of a broadcast table would have let a scan of sorted files skip the row groups without a match.
-        if join.kind != JoinKind::Anti && keys[probe].iter().any(|key| self.is_sorted_by(inputs[probe], key)) {
-            let unmatched = (probing.rows - self.facts.estimates[self.node].rows).max(0.0);
-            cost += prices.work(here, unmatched * cost::DECODED_VALUE);
-        }
         let has_many_matches = !asks_for_existence && looked_up.rows > MOST_MATCHES * held;
         if has_many_matches || !prices.can_hold(table, &there) {
             cost *= cost::OUT_OF_MEMORY;

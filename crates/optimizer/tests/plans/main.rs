@@ -27,12 +27,7 @@ fn compile(text: &str, claims: u64) -> Arc<Graph> {
             schema: Arc::new(table.schema()),
             rows,
             variety: vec![],
-            ranges: table
-                .schema()
-                .fields()
-                .iter()
-                .map(|field| (field.name() == "tenure_days").then_some((0, 9000)))
-                .collect(),
+            ranges: vec![],
             sorted_columns: vec![0],
             fingerprint: rows.into(),
         }

@@ -92,7 +92,6 @@ const OPTIONAL: &[(&str, &str)] = &[
          FROM claims a JOIN claims b ON b.claim_id = a.claim_id - 1 AND b.policy_id = a.policy_id",
     ),
     ("skip-settled-rows", SKIPPING),
-    ("skip-row-groups", "out: SELECT policy_id FROM policies WHERE tenure_days < 30"),
     (
         "reuse-fixed-keys",
         "means: SELECT provider_id, avg(day + $iteration) AS mean, count(*) AS n FROM claims GROUP BY 1\n\

@@ -57,12 +57,7 @@ impl Plan {
                 let name = &self.graph.inputs[inputs[0]].name;
                 let others =
                     if inputs.len() > 1 { format!(" and {} more inputs", inputs.len() - 1) } else { String::new() };
-                let skipping = self.scan_filters.get(&id).map_or(String::new(), |filter| {
-                    let name = |column: usize| self.graph.inputs[inputs[0]].schema.field(column).name();
-                    format!(", skipping row groups by {}", list(filter.columns().into_iter().map(name)))
-                });
-                let columns = list(self.source_schema(id).fields().iter().map(|field| field.name()));
-                format!("`{name}`{others} ({columns}){skipping}")
+                format!("`{name}`{others} ({})", list(self.source_schema(id).fields().iter().map(|field| field.name())))
             }
             Source::Table(table) => self.table_name(*table),
             Source::Edges => {

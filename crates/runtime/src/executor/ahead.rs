@@ -78,7 +78,7 @@ impl Executor {
             };
             // A split that is left half read holds on to its pages.
             for piece in pieces.into_iter().take(2 * lanes) {
-                let rest = Some(read_split(self, piece.clone(), columns, None));
+                let rest = Some(read_split(self, piece.clone(), columns));
                 let reading = Arc::new(Mutex::new(Reading { decoded: VecDeque::new(), rest }));
                 self.spawn(self.clone().decode(version, stage, reading.clone(), most_bytes));
                 begun.0.push((stage, piece, reading));

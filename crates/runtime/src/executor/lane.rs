@@ -274,7 +274,7 @@ impl Intake {
         Ok(match self {
             Self::Feed(feed) => (std::mem::replace(feed, Box::new(std::iter::empty())), true),
             Self::Splits(queue) => match queue.next().await {
-                Some(piece) => (scan::open(slot, piece).await, false),
+                Some(piece) => (scan::open(executor, slot.stage, piece, &slot.unwanted_edges()).await, false),
                 None => (Box::new(std::iter::empty()), true),
             },
             Self::Waves(_, kept, _) if !kept.is_empty() => {

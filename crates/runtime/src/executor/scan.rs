@@ -4,26 +4,16 @@
 //! A source gives the rows of a split in the same order each time, so columns of different reads line up. It need not
 //! give them in the same batches.
 
-use std::{
-    collections::VecDeque,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-};
+use std::{collections::VecDeque, sync::Arc};
 
 use arrow::datatypes::Schema;
 use baton_columns::{BATCH_ROWS, Batch, Column};
-use baton_connectors::{RangeFilter, Split};
-use baton_plan::{ScanFilter, Source, StageId};
+use baton_connectors::Split;
+use baton_plan::{EdgeId, Source, StageId};
 use baton_protocol::explanation::{Amount, Scanned};
 use bytes::Bytes;
 
-use super::{
-    Executor,
-    lane::{Feed, Slot},
-    stage::read_split,
-};
+use super::{Executor, lane::Feed, stage::read_split};
 use crate::{
     memory::{Key, SpillBuffer, SplitKey, Stored},
     message::{Fault, Piece},
@@ -42,8 +32,6 @@ struct Scan {
     columns: Vec<Scanning>,
     /// It gives the columns that are not cached.
     source: Option<std::iter::Peekable<Feed>>,
-    /// Whether the source has left out a row group. Its columns are then not kept.
-    has_skipped: Arc<AtomicBool>,
 }
 
 struct Scanning {
@@ -67,9 +55,8 @@ enum Origin {
     Source,
 }
 
-/// The rows of a split, for a lane of `slot`.
-pub(super) async fn open(slot: &Slot, piece: Piece) -> Feed {
-    let (executor, stage, unwanted) = (&slot.opened.executor, slot.stage, &slot.unwanted_edges());
+/// The rows of a split, for a lane that has left out the operators which lead only to `unwanted` edges.
+pub(super) async fn open(executor: &Arc<Executor>, stage: StageId, piece: Piece, unwanted: &[EdgeId]) -> Feed {
     let (plan, cache) = (&executor.plan, &executor.memory.cache);
     let (Source::Inputs { columns: positions, .. }, Piece::Split(input, split)) = (&plan.stages[stage].source, piece)
     else {
@@ -96,11 +83,10 @@ pub(super) async fn open(slot: &Slot, piece: Piece) -> Feed {
         let recorded = is_recorded.then(Vec::new);
         columns.push(Scanning { position, key, origin, rest, recorded, amount: Amount::default() });
     }
-    let scan = Scan { executor: executor.clone(), stage, input, columns, source: None, has_skipped: Arc::default() };
-    let filter = resolved_filter(slot);
+    let scan = Scan { executor: executor.clone(), stage, input, columns, source: None };
     let has_files = scan.columns.iter().any(|column| matches!(column.origin, Origin::Disk(_)));
     let rows = move || {
-        let mut scan = Some(scan.begin(split, filter));
+        let mut scan = Some(scan.begin(split));
         std::iter::from_fn(move || match scan.as_mut()?.next_batch() {
             Ok(Some(batch)) => Some(Ok(batch)),
             Ok(None) => scan.take().and_then(|scan| scan.end().err()).map(Err),
@@ -111,20 +97,9 @@ pub(super) async fn open(slot: &Slot, piece: Piece) -> Feed {
     if has_files { Box::new(std::iter::once_with(rows).flatten()) } else { Box::new(rows()) }
 }
 
-/// The stage's filter, if it has one, with the ranges of the keys in the tables that the stage joins.
-fn resolved_filter(slot: &Slot) -> Option<ScanFilter> {
-    let plan = &slot.opened.executor.plan;
-    let ranges_of = |table, key| {
-        let lookup = plan.stages[slot.stage].lookups().iter().position(|lookup| *lookup == table)?;
-        let batches = slot.lookups[lookup].iter().flat_map(|part| &part.spill_buffers);
-        batches.map(|rows| rows.batch()?.column(key).ints().map(|ints| (ints.min(), ints.max()))).collect()
-    };
-    Some(plan.scan_filters.get(&slot.stage)?.resolved(&ranges_of))
-}
-
 impl Scan {
     /// A file that fails its check is a miss.
-    fn begin(mut self, split: Split, filter: Option<ScanFilter>) -> Self {
+    fn begin(mut self, split: Split) -> Self {
         for column in &mut self.columns {
             let Origin::Disk(file) = &mut column.origin else { continue };
             match self.executor.memory.cache.files.decode(column.key, &std::mem::take(file)) {
@@ -136,29 +111,13 @@ impl Scan {
         let missing = Vec::from_iter(missing.map(|column| column.position));
         // Without any column, only the source can tell how many rows there are.
         if !missing.is_empty() || self.columns.iter().all(|column| matches!(column.origin, Origin::Unread)) {
-            // A cached column has all rows, and the others must line up with it.
-            let is_cached = |column: &Scanning| matches!(column.origin, Origin::Memory | Origin::Disk(_));
-            let ranges = filter.filter(|_| !self.columns.iter().any(is_cached)).map(|filter| self.skipping(filter));
-            self.source =
-                Some(read_split(&self.executor, Piece::Split(self.input, split), &missing, ranges).peekable());
+            self.source = Some(read_split(&self.executor, Piece::Split(self.input, split), &missing).peekable());
         }
         self
     }
 
-    fn skipping(&self, filter: ScanFilter) -> RangeFilter {
-        let has_skipped = self.has_skipped.clone();
-        Arc::new(move |range_of| {
-            let may_pass = filter.may_pass(range_of);
-            has_skipped.fetch_or(!may_pass, Relaxed);
-            may_pass
-        })
-    }
-
     fn next_batch(&mut self) -> Result<Option<Batch>, Fault> {
         let fresh = self.read_source()?;
-        if self.has_skipped.load(Relaxed) {
-            self.columns.iter_mut().for_each(|column| column.recorded = None);
-        }
         let cached = self.columns.iter().find_map(|column| column.rest.front()).filter(|_| self.source.is_none());
         let Some(rows) = fresh.as_ref().map(Batch::rows).or(cached.map(Column::rows)) else { return Ok(None) };
         let is_too_large = fresh.as_ref().is_some_and(|batch| batch.is_too_wide() || batch.bytes() > MOST_KEPT_BYTES);

@@ -72,7 +72,7 @@ async fn read(slot: &Arc<Slot>, queue: &Arc<SplitQueue>, lanes: usize) -> Result
         let is_kept = |edge| kept_splits(edge).is_some_and(|kept| kept.contains(&key));
         let slot = Arc::new(Slot { split: Some(key), ..slot.without(is_kept) });
         running.push(async move {
-            let feed = scan::open(&slot, Piece::Split(input, split)).await;
+            let feed = scan::open(executor, slot.stage, Piece::Split(input, split), &slot.unwanted_edges()).await;
             lane::run(&slot, part, Intake::Feed(feed)).await
         });
     }

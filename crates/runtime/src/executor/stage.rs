@@ -8,7 +8,6 @@ use arrow::{
     datatypes::SchemaRef,
 };
 use baton_columns::Batch;
-use baton_connectors::RangeFilter;
 use baton_plan::{EvalError, Operator, Placement, Role, Scope, Source, StageId, Target};
 use baton_protocol::BEFORE_LOOP;
 use datafusion_common::ScalarValue;
@@ -193,10 +192,7 @@ async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
         (Source::Inputs { columns, .. }, _) => {
             let (reader, id, read_columns) = (opened.clone(), slot.stage, columns.clone());
             let read = move |piece| {
-                reader
-                    .begun
-                    .take(id, &piece)
-                    .unwrap_or_else(|| read_split(&reader.executor, piece, &read_columns, None))
+                reader.begun.take(id, &piece).unwrap_or_else(|| read_split(&reader.executor, piece, &read_columns))
             };
             shared_by(pieces.len().clamp(1, threads), Vec::from(pieces).into_iter(), read)
         }
@@ -250,13 +246,13 @@ fn load((spill_buffer, rows): (Arc<SpillBuffer>, Range<usize>)) -> Option<Result
     )
 }
 
-pub(super) fn read_split(executor: &Executor, piece: Piece, columns: &[usize], ranges: Option<RangeFilter>) -> Feed {
+pub(super) fn read_split(executor: &Executor, piece: Piece, columns: &[usize]) -> Feed {
     let Piece::Split(input, split) = piece else { return Box::new(std::iter::empty()) };
     let input = &executor.plan.graph.inputs[input];
     let name = input.name.clone();
     let types = Vec::from_iter(columns.iter().map(|&column| input.schema.field(column).data_type().clone()));
     let root = executor.host.runtime.locate(&executor.start.definition.data);
-    match baton_connectors::read_where(&root, &split, &input.schema, columns, ranges) {
+    match baton_connectors::read(&root, &split, &input.schema, columns) {
         Ok(reader) => Box::new(reader.map(move |rows| match rows {
             Ok(rows) => Ok(Batch::from_arrow(&rows).with_types(&types)),
             Err(error) => Err(Fault::of_read(&name, &split, error)),

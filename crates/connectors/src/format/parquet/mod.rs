@@ -9,7 +9,6 @@ mod group;
 mod omission;
 mod rows;
 mod screen;
-mod skip;
 mod types;
 mod values;
 mod variety;

@@ -3,12 +3,10 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use arrow::array::RecordBatch;
-use parquet::file::metadata::ParquetStatisticsPolicy;
 
 use super::{
     footer::Footer,
     group::{Decoded, Group, Reading, Span},
-    skip,
     values::convert,
 };
 use crate::{
@@ -51,7 +49,6 @@ impl Rows {
     pub fn new(file: Arc<OpenFile>, piece: &Piece, wanted: Wanted) -> Result<Self> {
         let mut rows = Self::without_spans(file, wanted)?;
         rows.spans = spans(&rows.footer, piece);
-        rows.spans.retain(|span| skip::is_wanted(&rows.footer, span.group, &rows.wanted));
         guarded(&piece.file.path, || rows.fetch_ahead())?;
         Ok(rows)
     }
@@ -62,9 +59,7 @@ impl Rows {
     }
 
     fn without_spans(file: Arc<OpenFile>, wanted: Wanted) -> Result<Self> {
-        // Statistics that cannot be read are no reason to refuse the file.
-        let with_statistics = |_| Footer::read_keeping(&file, ParquetStatisticsPolicy::KeepAll).ok();
-        let footer = wanted.ranges.as_ref().and_then(with_statistics).map_or_else(|| Footer::read(&file), Ok)?;
+        let footer = Footer::read(&file)?;
         let positions =
             columns::positions(&file.path, &columns::names(&wanted.schema), &columns::names(&footer.schema))?;
         for (field, &position) in wanted.schema.fields().iter().zip(&positions) {
