@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// About what one column of one key takes in an index.
-const INDEX_BYTES: usize = 24;
+const INDEX_BYTES: usize = 12;
 
 pub(super) struct FixedJoinSpec {
     pub left_key: Computed,

@@ -34,7 +34,9 @@ impl Facts {
                 }
                 Relation::Join(left, right, _) => indexed(*left, 0).min(indexed(*right, 1)),
                 Relation::Aggregate(_, aggregation) => {
-                    let values = aggregation.keys.len() + aggregation.calls.len();
+                    // A call that no one reads is not computed.
+                    let values =
+                        aggregation.keys.len() + self.needs.outputs[node].range(aggregation.keys.len()..).count();
                     rows(node) * (VALUE_BYTES * values as f64 + INDEX_BYTES)
                 }
                 Relation::Window(..) => rows(node) * (COPIES * self.row_bytes(node, 0) + SORT_BYTES),

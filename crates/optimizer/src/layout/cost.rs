@@ -39,6 +39,8 @@ pub(crate) const INSERT: f64 = 20.0;
 pub(super) const SORTED_INSERT: f64 = 5.0;
 /// An aggregation whose partial half lets the rows pass, against one without that half.
 pub(super) const PASSING: f64 = 1.2;
+/// Sending and indexing fixed rows by a mask, against doing that with the rows themselves.
+pub(super) const MASKED: f64 = 0.3;
 /// A wrong guess about so few rows cannot cost much.
 pub(super) const FEW_ROWS: f64 = 100_000.0;
 /// A row that waits while its key is sorted and asked for, and then picks up its match.
@@ -71,6 +73,8 @@ pub(super) struct Prices {
     pub workers: f64,
     /// Whether joins may fetch by key.
     pub may_fetch: bool,
+    /// The memory that each has for its tables.
+    pub table_bytes: f64,
     threads: f64,
     byte: f64,
     most_gathered_bytes: f64,
@@ -106,6 +110,7 @@ impl Prices {
             sizing.quiet_room_bytes(exchanges(facts), facts.graph().in_flight + SPARE_UNFINISHED_VERSIONS) as f64;
         let may_fetch = rules::is_enabled(rules::FETCH_BY_KEY, facts.graph(), sizing);
         Self {
+            table_bytes: sizing.table_bytes as f64,
             may_fetch,
             room_bytes,
             most_gathered_bytes,

@@ -128,6 +128,7 @@ impl Chooser<'_> {
             // The coordinator reads a prepared table from a copy that every worker has.
             let how = if is_prepared && moves[side] == Move::Coordinator { &Move::Broadcast } else { &moves[side] };
             let mut effort = self.prices.moving(self.load(input, side), self.spread(input), how, &after[side]);
+            let is_fixed = side == lookup && *how == Move::Broadcast && !is_prepared && self.is_masked(input, side);
             if side == lookup {
                 let is_sorted = (how, self.facts.scoped.scopes[self.node]) == (&Move::Broadcast, Scope::Once)
                     && matches!(&side_keys(join)[side][..], [key] if self.is_sorted_by(input, key));
@@ -140,6 +141,9 @@ impl Chooser<'_> {
                     Relation::State(_) | Relation::NewestState(_) => indexing,
                     _ => indexing + cost::STAGE,
                 };
+            }
+            if is_fixed {
+                effort *= cost::MASKED;
             }
             let is_guessed = !is_prepared && !self.facts.is_counted;
             if *how == Move::Broadcast && self.facts.scoped.scopes[input] == Scope::EachVersion && is_guessed {
@@ -154,6 +158,34 @@ impl Chooser<'_> {
         }
         let spread = joined_spread(place, is_flipped, self.facts.graph().width(inputs[0]), join);
         Choice { method: Method { is_flipped, ..Method::moving(moves.into()) }, spread, cost, amortised }
+    }
+
+    /// Whether the input at position `side` is most of a prepared table, picked by conditions alone. Its columns are then
+    /// fixed, so each version sends only a mask, and the index is built once.
+    fn is_masked(&self, input: NodeId, side: usize) -> bool {
+        let (graph, mut node) = (self.facts.graph(), input);
+        let mut columns: Vec<usize> = self.facts.needs.inputs[self.node][side].iter().copied().collect();
+        while self.facts.scoped.prepared(node).is_none() {
+            node = match &graph.nodes[node].relation {
+                Relation::Filter(input, _) => *input,
+                Relation::Join(left, right, join)
+                    if join.kind == JoinKind::Inner
+                        && self.facts.estimates[*right].rows <= 1.0
+                        && columns.iter().all(|column| *column < graph.width(*left)) =>
+                {
+                    *left
+                }
+                relation => {
+                    let Some((input, picked)) = relation.as_renaming() else { return false };
+                    columns.iter_mut().for_each(|column| *column = picked[*column]);
+                    input
+                }
+            };
+        }
+        // The receivers keep the columns only if they fit in an eighth of their memory.
+        let fits =
+            8.0 * self.facts.estimates[node].rows * self.facts.row_bytes(self.node, side) < self.prices.table_bytes;
+        self.facts.is_counted && fits && 2.0 * self.facts.estimates[input].rows > self.facts.estimates[node].rows
     }
 
     /// What a node is, apart from any picking of columns.

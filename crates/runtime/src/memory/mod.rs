@@ -59,8 +59,8 @@ impl Keeping {
     /// For rows that must stay in memory.
     pub const RESIDENT: Self = Self { up_to_percent: u64::MAX, weight: 1 };
 
-    /// For what only saves time. It leaves room for rows of every kind.
-    const CACHED: Self = Self { up_to_percent: 70, weight: 1 };
+    /// For what only saves time. It leaves room for passing rows.
+    const CACHED: Self = Self { up_to_percent: 85, weight: 1 };
 
     pub fn of(plan: &Plan, id: TableId) -> Self {
         let table = &plan.tables[id];
@@ -192,13 +192,14 @@ impl Memory {
         let memory = self.clone();
         KeyCache::new(move |bytes| {
             while !memory.is_within_count(bytes, Keeping::CACHED) && memory.cache.evict_one() {}
+            memory.make_spare_room(bytes as u64);
             memory.has_room(bytes, Keeping::CACHED).then(|| Box::new(memory.count(bytes)) as Reservation)
         })
     }
 
-    /// Whether even passing rows would go to disk now, so that caches should make way.
+    /// Whether even passing rows would go to disk now, and no idle entry of the cache can make way for them.
     pub(crate) fn is_short(&self) -> bool {
-        !self.has_room(0, Keeping::PASSING)
+        !self.has_room(0, Keeping::PASSING) && !self.cache.evict_unawaited()
     }
 
     /// Puts a batch to rest. This may write to disk, so it belongs on a compute thread unless there is room.

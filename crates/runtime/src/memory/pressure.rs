@@ -116,6 +116,25 @@ impl Memory {
         }
     }
 
+    /// Likewise, for memory that only saves time: it drops what no run is using, and nothing else.
+    pub(super) fn make_spare_room(&self, wanted_bytes: u64) {
+        let pressure = &self.pressure;
+        if !pressure.is_over(wanted_bytes) {
+            return;
+        }
+        let _alone = pressure.making_room.lock();
+        let least_held = self.held_bytes().saturating_sub(wanted_bytes + pressure.step_bytes);
+        let mut has_evicted = false;
+        while self.held_bytes() > least_held && self.cache.evict_unawaited() {
+            has_evicted = true;
+        }
+        if has_evicted
+            || pressure.resident_bytes.load(Relaxed) > pressure.least_bytes.load(Relaxed) + pressure.step_bytes
+        {
+            pressure.trim();
+        }
+    }
+
     /// Drops what no run is using, then sends rows to disk, and last drops a column that is awaited. Gives whether it has freed anything.
     fn free(&self, bytes: u64) -> bool {
         let (before, mut freed_bytes) = (self.held_bytes(), 0);

@@ -24,8 +24,8 @@ use crate::{
     send::PIECE_ROWS,
 };
 
-/// About the most that numbering takes for a row, beside its key.
-const ROW_BYTES: usize = 16;
+/// About what numbering takes for a row, for each of the first two columns of its key. One column seldom needs a sort.
+const ROW_BYTES: usize = 8;
 /// A streaming aggregate numbers so many rows at a time, however few groups they have.
 const MOST_STREAMED_ROWS: usize = 32 * BATCH_ROWS;
 
@@ -95,7 +95,8 @@ impl Learning {
         rows.varying = rows.varying.iter().map(Column::compact).collect();
         let computed = |column: &&Column| !column.is_fixed();
         let columns = key.iter().flat_map(Batch::columns).chain(rows.fixed.columns()).chain(&rows.varying);
-        let bytes = ROW_BYTES * base_rows + columns.filter(computed).map(Column::bytes).sum::<usize>();
+        let bytes = ROW_BYTES * self.spec.plain.aggregation.keys.len().min(2) * base_rows
+            + columns.filter(computed).map(Column::bytes).sum::<usize>();
         let Some((key, reservation)) = key.filter(|key| !key.is_too_wide()).zip(self.entries.reserve(bytes)) else {
             self.has_given_up = true;
             return Ok(false);

@@ -157,7 +157,7 @@ impl Numbering {
     /// About how much memory it takes, with the states of so many calls.
     pub fn bytes(&self, calls: usize) -> usize {
         let keys: usize = self.keys.iter().map(Batch::bytes).sum();
-        keys + self.batches.values().map(|rows| rows.bytes()).sum::<usize>() + 16 * calls * self.groups
+        keys + self.batches.values().map(|rows| rows.bytes()).sum::<usize>() + 8 * calls * self.groups
     }
 }
 
