@@ -28,7 +28,7 @@ pub(crate) fn cluster(batches: &[Batch], key: &[usize], kernels: Kernels) -> Res
         let sorted = sorted_rows(&all.project(key), kernels)?;
         let mut rest = &sorted[..];
         while let Some(rows) = rest.split_off(..batch_rows(all.column(key[0]), rest)).filter(|rows| !rows.is_empty()) {
-            let selection = Selection::new(rows.to_vec());
+            let selection = Selection::new(simd::map(rows, |row| row as u32));
             // A key has few values in each batch now, and is best left with a dictionary of just those.
             let column = |(at, column): (usize, &Column)| match column.data_type() {
                 DataType::Utf8 if key.first() != Some(&at) => selected_texts(column, &selection),
@@ -40,7 +40,7 @@ pub(crate) fn cluster(batches: &[Batch], key: &[usize], kernels: Kernels) -> Res
     Ok(clustered)
 }
 
-fn sorted_rows(key: &Batch, kernels: Kernels) -> Result<Vec<u32>> {
+fn sorted_rows(key: &Batch, kernels: Kernels) -> Result<Vec<u64>> {
     let ordinals = Batch::new(key.columns().iter().map(ordinals).collect::<Result<_>>()?, key.rows());
     let starts = (0..key.rows()).step_by(BATCH_ROWS);
     let slices: Vec<Batch> = starts.map(|start| ordinals.slice(start, BATCH_ROWS.min(key.rows() - start))).collect();
@@ -49,7 +49,7 @@ fn sorted_rows(key: &Batch, kernels: Kernels) -> Result<Vec<u32>> {
     }
     let mut order = Order::new(&Buckets::single(key.rows()), usize::MAX, kernels);
     order.refine(ordinals.columns().iter().map(|column| (column.clone(), Direction::ASCENDING)))?;
-    Ok(order.into_rows())
+    Ok(simd::map(&order.into_rows(), u64::from))
 }
 
 /// A column that sorts as this one does: integers, if it has a dictionary.
@@ -63,8 +63,8 @@ fn ordinals(column: &Column) -> Result<Column> {
 
 /// How many of these sorted rows the next batch gets. It ends where `key` changes, unless that would leave it half
 /// empty, so that a lane can punctuate after it.
-fn batch_rows(key: &Column, rows: &[u32]) -> usize {
-    let hash = |&row: &u32| hash_rows(&[key.slice(row as usize, 1)], 1)[0];
+fn batch_rows(key: &Column, rows: &[u64]) -> usize {
+    let hash = |&row: &u64| hash_rows(&[key.slice(row as usize, 1)], 1)[0];
     let Some(next) = rows.get(BATCH_ROWS).map(hash) else { return rows.len() };
     let end = rows[..BATCH_ROWS].partition_point(|row| hash(row) != next);
     if end >= BATCH_ROWS / 2 { end } else { BATCH_ROWS }

@@ -43,10 +43,11 @@ impl Coalescer {
             return [None, None];
         };
         let read = self.positions(first);
+        let first = first.project(&read);
         if self.waiting.rows == 0 {
-            self.waiting.add(first.project(&read));
+            self.waiting.add_like(&first, &first);
         }
-        self.waiting.add(batch.project(&read));
+        self.waiting.add_like(&batch.project(&read), &first);
         let is_full = self.waiting.rows >= FULL_ROWS || self.waiting.bytes >= FULL_BYTES;
         [if is_full { self.take() } else { None }, None]
     }

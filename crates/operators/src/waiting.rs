@@ -1,6 +1,8 @@
 //! Rows that an operator holds back.
 
-use baton_columns::Batch;
+use std::sync::Arc;
+
+use baton_columns::{Batch, Column, Ints, Values};
 
 /// The batches are materialised, so that a few rows do not keep a large batch alive.
 #[derive(Default)]
@@ -16,6 +18,30 @@ impl Waiting {
         self.rows += batch.rows();
         self.bytes += batch.bytes();
         self.batches.push(batch);
+    }
+
+    /// Likewise, but a column keeps its codes if it has the dictionary of the same column of `kept`, which the caller
+    /// holds anyway. Few rows of a large dictionary would otherwise be written out as texts.
+    pub fn add_like(&mut self, batch: &Batch, kept: &Batch) {
+        let column = |(column, kept): (&Column, &Column)| {
+            if column.as_constant().is_none()
+                && column.data_type().is_string()
+                && kept.as_constant().is_none()
+                && let (Values::Dictionary(codes, own), Values::Dictionary(_, shared)) =
+                    (column.values(), kept.values())
+                && Arc::ptr_eq(own, shared)
+            {
+                self.bytes += size_of::<u32>() * codes.len();
+                let values = Values::Dictionary(Ints::new(codes.to_buffer::<i32>().to_vec()), own.clone());
+                return Column::new(column.data_type().clone(), values, column.nulls().cloned());
+            }
+            let column = column.materialise();
+            self.bytes += column.bytes();
+            column
+        };
+        let columns = batch.columns().iter().zip(kept.columns()).map(column).collect();
+        self.batches.push(Batch::new(columns, batch.rows()));
+        self.rows += batch.rows();
     }
 
     /// What it takes to put them in one batch and sort that.

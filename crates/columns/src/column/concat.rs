@@ -66,7 +66,8 @@ fn dictionaries(parts: &[(&Ints, &Arc<Dictionary>)], rows: usize) -> Option<Valu
     let first = parts[0].1;
     let is_small = |entries: usize| entries <= rows.max(256);
     let is_first = |other: &Arc<Dictionary>| Arc::ptr_eq(first, other) || first.id() == other.id();
-    if is_small(first.values().len()) && parts.iter().all(|(_, dictionary)| is_first(dictionary)) {
+    // Sharing a dictionary copies nothing, so it may be somewhat larger.
+    if is_small(first.values().len() / 2) && parts.iter().all(|(_, dictionary)| is_first(dictionary)) {
         let codes: Vec<&Ints> = parts.iter().map(|(codes, _)| *codes).collect();
         return Some(Values::Dictionary(Ints::concat(&codes), first.clone()));
     }

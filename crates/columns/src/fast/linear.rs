@@ -68,6 +68,10 @@ fn int_sum(terms: &[Term<Column>], data_type: &DataType) -> Option<Column> {
         return None;
     }
     let split = terms.iter().map(|term| term.split(constant_int, multiply)).collect::<Option<Vec<_>>>()?;
+    // The product of two columns is already the result.
+    if let ([Term { is_subtracted: false, factors: (_, Some(_)) }], [(None, product)]) = (terms, &split[..]) {
+        return Some(product.clone());
+    }
     let (mut bounds, mut constant, mut weighted) = ((0, 0), 0i64, Vec::new());
     for (term, (weight, column)) in terms.iter().zip(&split) {
         let (weight, x) = (weight.unwrap_or(1), IntOperand::new(column)?);

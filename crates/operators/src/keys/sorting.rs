@@ -11,6 +11,10 @@ use crate::order::radix;
 /// A bit for each possible key is used while that takes no more memory than sorting would.
 const MOST_BITS_PER_ROW: usize = 64;
 
+/// A bucket has at least so many rows on average, and is told by at most so many bits.
+const BUCKET_ROWS: usize = 2048;
+const MOST_LEADING_BITS: u32 = 10;
+
 /// The keys of some batches of integers. The first column is the most significant, and NULL is the greatest value.
 pub(crate) struct PackedKeys {
     /// With their columns in reverse, as [`Words`] wants them.
@@ -32,9 +36,10 @@ impl PackedKeys {
     }
 
     /// The rows of all batches, counted from the first, in the order of their keys.
-    pub fn sorted_rows(&self) -> Vec<u32> {
-        let mask = (1 << self.row_bits) - 1;
-        simd::map(&self.sorted(), move |word| (word & mask) as u32)
+    pub fn sorted_rows(&self) -> Vec<u64> {
+        let (mut sorted, mask) = (self.sorted(), (1 << self.row_bits) - 1);
+        sorted.iter_mut().for_each(|word| *word &= mask);
+        sorted
     }
 
     /// For each batch, the rank of each row's key among the distinct keys; and those, ascending.
@@ -48,14 +53,29 @@ impl PackedKeys {
         self.batches.iter().map(|batch| self.words.words(batch.columns(), batch.rows()))
     }
 
-    /// Each key with its row below it.
+    /// Each key with its row below it. They are dealt into buckets by their leading bits, and each bucket is sorted within
+    /// the cache. So there is only one large array, and the first touch of fresh memory is much of the cost.
     fn sorted(&self) -> Vec<u64> {
-        let mut all = Vec::with_capacity(self.rows);
-        for words in self.packed() {
-            let first = all.len() as u64;
-            all.extend(words.iter().zip(first..).map(|(&word, row)| (word as u64) << self.row_bits | row));
+        let leading_bits = (self.rows / BUCKET_ROWS).max(1).ilog2().min(MOST_LEADING_BITS).min(self.words.bits());
+        let (bits, row_bits) = (self.words.bits() - leading_bits, self.row_bits);
+        // Counting two places up leaves, after the words have been dealt out, each start one place down.
+        let mut starts = vec![0; (1 << leading_bits) + 2];
+        if leading_bits == 0 {
+            starts[2] = self.rows;
+        } else {
+            self.packed().for_each(|words| words.iter().for_each(|word| starts[(word >> bits) as usize + 2] += 1));
         }
-        radix::sort(&mut all, &mut Vec::new(), self.row_bits, self.words.bits());
+        (2..starts.len()).for_each(|bucket| starts[bucket] += starts[bucket - 1]);
+        let (mut all, mut row) = (vec![0; self.rows], 0);
+        for words in self.packed() {
+            for word in words {
+                let next = &mut starts[(word >> bits) as usize + 1];
+                all[*next] = (word as u64) << row_bits | row;
+                (*next, row) = (*next + 1, row + 1);
+            }
+        }
+        let mut spare = Vec::new();
+        starts.windows(2).for_each(|ends| radix::sort(&mut all[ends[0]..ends[1]], &mut spare, row_bits, bits));
         all
     }
 

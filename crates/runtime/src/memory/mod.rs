@@ -192,7 +192,7 @@ impl Memory {
         let memory = self.clone();
         KeyCache::new(move |bytes| {
             while !memory.is_within_count(bytes, Keeping::CACHED) && memory.cache.evict_one() {}
-            memory.make_spare_room(bytes as u64);
+            memory.drop_idle_for(bytes as u64);
             memory.has_room(bytes, Keeping::CACHED).then(|| Box::new(memory.count(bytes)) as Reservation)
         })
     }

@@ -117,7 +117,7 @@ impl Memory {
     }
 
     /// Likewise, for memory that only saves time: it drops what no run is using, and nothing else.
-    pub(super) fn make_spare_room(&self, wanted_bytes: u64) {
+    pub(super) fn drop_idle_for(&self, wanted_bytes: u64) {
         let pressure = &self.pressure;
         if !pressure.is_over(wanted_bytes) {
             return;

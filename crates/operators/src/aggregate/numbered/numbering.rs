@@ -111,7 +111,7 @@ fn ids(numbers: &Column) -> Vec<Id> {
 
 fn as_codes_or_ids(numbers: &Column) -> Grouping {
     /// With more codes, going by them costs a second look-up for each row and saves little.
-    const MOST_CODES: i64 = 256;
+    const MOST_CODES: i64 = 1024;
     let has_few = numbers.ints().is_some_and(|ints| ints.min() >= 0 && ints.max() < MOST_CODES);
     match has_few.then(|| Codes::of(std::slice::from_ref(numbers), numbers.rows())).flatten() {
         Some(codes) => {
