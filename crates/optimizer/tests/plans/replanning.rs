@@ -128,3 +128,20 @@ fn a_plan_with_top_k_pushdown_is_replanned_like_any_other_and_can_keep_it() {
     let next = improved(&first, &shown, 99, Replanning::Eagerly).expect("a random layout can be improved");
     assert!(pushes_down(&first) && pushes_down(&next));
 }
+
+#[test]
+fn a_broadcast_of_most_of_a_prepared_table_is_priced_as_a_mask_if_the_receivers_can_keep_it() {
+    let price = |table_bytes| {
+        let plan = plan(compile(TRUSTED, 10_000_000), Sizing { table_bytes, ..sizing(4) });
+        let Some(better) = replan(&plan, &shown(&plan, 0.01, times(19.0)), 58, Replanning::Eagerly) else { return 100 };
+        better.reason.rsplit("priced at ").next().unwrap().split('%').next().unwrap().parse::<u32>().unwrap()
+    };
+    assert!(price(1 << 30) < price(44 << 20));
+}
+
+#[test]
+fn an_aggregate_that_no_one_reads_needs_no_memory() {
+    let footprint = |text: &str| baton_optimizer::footprint_bytes(&compile(text, 10_000_000));
+    let rings = example("rings");
+    assert_eq!(footprint(&rings), footprint(&rings.replace(", max(amount_cents) AS top_cents", "")));
+}
