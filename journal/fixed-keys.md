@@ -58,10 +58,41 @@ another way is only slower.
 | Holding the first version's rows, and numbering all keys at once by a radix sort or a bitmap | Kept. With the dictionaries left alone and a leaner sort of the shards, `reach` took 9.5 s. These are single runs. |
 | A two-dimensional partition of the links in `rings` | Not built. A policy has about seven links, so its value would go to several workers, where it now goes to none. |
 
+## Results
+
+These are processor seconds, user and system, of a whole cold `baton run --workers 4` over 10 million claims on 16 cores. Each is the median
+and the range of three turns of `bench/against OLD DATA WORKFLOW`, where the old binary is 05b55ff, and the digests were equal.
+The host had 32 cores and a load of 40 to 170, which raises every figure by about a half. The new binary has other work too, above
+all a faster Parquet decoder, and its crates without kernels were built at optimization level 1. The aim was half of the old time.
+
+| workflow | old | new | ratio |
+| --- | --- | --- | --- |
+| `peer_groups` (written afterwards, and not tuned on) | 29.4 (29.3 to 33.0) | 9.4 (9.0 to 11.5) | 0.32 |
+| `reach` | 40.9 (36.0 to 59.2) | 14.5 (10.8 to 14.6) | 0.35 |
+| `labels` | 8.7 (7.2 to 10.4) | 4.8 (3.9 to 4.9) | 0.56 |
+| `bursts` | 23.7 (21.5 to 29.5) | 13.8 (13.7 to 17.5) | 0.58 |
+| `rings` | 13.5 (12.5 to 14.4) | 7.9 (7.8 to 8.9) | 0.59 |
+| `trusted` | 25.0 (21.1 to 27.1) | 18.3 (16.2 to 18.6) | 0.73 |
+| `upcoding` | 32.7 (32.5 to 39.4) | 24.2 (22.1 to 32.6) | 0.74 |
+| `zscore` | 10.8 (10.8 to 10.9) | 9.9 (9.5 to 10.2) | 0.91 |
+
+An earlier sitting, before the last few changes, gave 0.69 for `rings`, 0.55 for `bursts` and 0.81 for `upcoding`. The queries of
+`bench/groupings` have only ten iterations, so most of their time is before the loop. In single runs, `distinct_by_policy` came to 0.62,
+`joined_back` to 0.72, `distinct_pairs` to 0.76, and `fixed_key` to between 0.9 and 1.0. That one numbers its keys for a first plan,
+which is replaced after one iteration.
+
+Two things outside the operators stood in the way.
+
+- On 10 billion claims, `rings` was taken for a run that is short of memory, and such a run remembers no keys. The estimate had
+  counted an aggregate that no step reads. It no longer does, but a larger aggregate before the loop would still have that effect.
+- `trusted` took twice its old time, because a better plan was priced at 80% of the first and so was not taken. That plan
+  broadcasts most of a prepared table, which now costs a bit for each row. A replan prices that at 0.3 of a plain broadcast. The
+  factor is a guess, and it is the only thing that the cost model knows of fixed keys.
+
 ## Wrong guesses
 
-- **That hashing was most of the cost.** Integer keys already went through arrays and sorted runs. For `rings` and
-  `upcoding`, what remains is plain arithmetic and the work before the loop, and neither has reached half of its old time.
+- **That hashing was most of the cost.** Integer keys already went through arrays and sorted runs. For `rings`,
+  `bursts` and `upcoding`, what remains is plain arithmetic and the work before the loop, and none has reached half of its old time.
 - **That the new mechanism would replace the special ones.** The radix partitions, the bit sets and the ordered tables of
   [many-groups](many-groups.md) are all still there. Keys that depend on the state need them, and so do aggregates before the loop.
 
