@@ -47,3 +47,18 @@ machine was silent for longer than the 1.5 s allowed; we do not know why.
 The slowest machine was busy twice as long as the median. Moving shards still only broke even: a cold run took 45.7 s with
 moves and 45.3 s without, and warm ones 21.2 and 24.4 s against 19.6 and 20.7. The busiest worker's time fell from 17 s to 13,
 but each new epoch emptied the pipeline and sieved every batch again. The sieve's findings now outlast an epoch (73e8bc5).
+
+**Again, on 40 machines of 8 cores** (320 workers, 10 billion claims, f6c8eed). Shards moved in three of four runs of
+`calibrate`, although the slowest worker was only 1.25 times as busy as the median. Those runs spent 4 to 6 s longer in
+the loop than the one without a move. The rule had two faults.
+
+- It took all work for work that comes again in each version. But a pass that [settles rows](settled-rows.md) is made
+  once for many versions, and two stretches with a pass in each made a worker look slow. Passes are now timed apart.
+- It priced a new epoch at four iterations, and the copying at ten. Skipping had made an iteration far cheaper, and
+  neither of those. Now a new epoch is priced by what the present one has cost: the time to start its workers, and the
+  median worker's passes and other work beyond its steady pace. The copying is priced by its bytes, at an assumed 200 MB
+  a second for each giver. The gain over the iterations that are left must be twice the sum.
+
+We considered turning moves off for loops that skip rows, but a machine at half speed slows such a loop just as much.
+The new rule has not run on that fleet. `tests/faults/test_slow_worker.py` and the simulator show that a slow worker in a
+long run is still relieved, and the unit tests of `protocol/src/stragglers.rs` show the prices.

@@ -141,7 +141,9 @@ impl Coordinating<'_> {
             may_restore: !blocklist.has_damaged_cache,
             first: head.version + 1,
         };
+        let began = Instant::now();
         let (executor, holdings) = self.start_worker_group(start).await?;
+        let start_time = began.elapsed();
         let (common, own) =
             preparation::share_out(&executor, self.submission, &holdings, &head, &self.loop_end.split_pool);
         // What is computed again stops at the saved version, where it must match what clients may have seen.
@@ -157,7 +159,7 @@ impl Coordinating<'_> {
             reviewed = self.review(lost) => reviewed?,
             served = probation::serve(self.lease), if is_on_probation => served?,
             () = more_workers, if !is_on_probation => {}
-            moved = stragglers::even_out(self.lease, &self.loop_end, &executor), if lost.is_none() => moved?,
+            moved = stragglers::even_out(self.lease, &self.loop_end, &executor, start_time), if lost.is_none() => moved?,
             planned = replan::improve(self.lease, &self.loop_end, &executor), if lost.is_none() => planned?,
         }
         let is_still_led = self.lease.record().is_coordinated_under(self.lease.fence);

@@ -1,7 +1,7 @@
 //! Finds stragglers, and moves shards from them to faster workers, and splits in proportion. They are copied while
 //! the loop runs; then a new epoch begins, in which their new owners find them among their prepared tables.
 
-use std::{collections::BTreeSet, future::pending};
+use std::{collections::BTreeSet, future::pending, time::Duration};
 
 use baton_cluster::Fleet;
 use baton_protocol::{
@@ -25,8 +25,13 @@ const FIRST_STRETCH_VERSIONS: u64 = 4;
 /// Once shards have moved, what is left of the unevenness is mostly passing, and only a longer look can tell.
 const LATER_STRETCH_VERSIONS: u64 = 12;
 
-/// Returns once shards have moved.
-pub(crate) async fn even_out(lease: &Lease, loop_end: &LoopEnd, executor: &Executor) -> Result<(), Deposed> {
+/// Returns once shards have moved. `start_time` is how long it took to start the epoch's workers.
+pub(crate) async fn even_out(
+    lease: &Lease,
+    loop_end: &LoopEnd,
+    executor: &Executor,
+    start_time: Duration,
+) -> Result<(), Deposed> {
     let (service, record, start) = (&lease.service, lease.record(), &executor.start);
     let shards_each = record.layout.shards / record.layout.homes.len();
     if shards_each < LEAST_SHARDS_EACH || start.is_tight {
@@ -46,10 +51,12 @@ pub(crate) async fn even_out(lease: &Lease, loop_end: &LoopEnd, executor: &Execu
         readings.extend(efforts(&service.fleet, start).await.map(|efforts| (Instant::now(), efforts)));
         let [.., (_, oldest), (then, older), (now, newest)] = &readings[..] else { continue };
 
-        let mut worker_group: Vec<_> = (0..start.worker_group.len())
-            .map(|rank| [newest[rank].per_version_since(older[rank]), older[rank].per_version_since(oldest[rank])])
-            .map(|seconds| Pace { seconds, shards: 0, movable: Vec::new() })
-            .collect();
+        let pace = |rank: Rank| {
+            let seconds = [newest[rank].per_version_since(older[rank]), older[rank].per_version_since(oldest[rank])];
+            let one_off_seconds = newest[rank].seconds_beyond(seconds[0].max(seconds[1]));
+            Pace { seconds, one_off_seconds, bytes: newest[rank].movable_bytes, shards: 0, movable: Vec::new() }
+        };
+        let mut worker_group = Vec::from_iter((0..start.worker_group.len()).map(pace));
         for (shard, &owner) in start.owners.iter().enumerate() {
             worker_group[owner].shards += 1;
             worker_group[owner].movable.extend(record.layout.may_move(shard).then_some(shard));
@@ -58,6 +65,7 @@ pub(crate) async fn even_out(lease: &Lease, loop_end: &LoopEnd, executor: &Execu
             iterations: record.facts.iterations.saturating_sub(saved),
             iteration: (*now - *then)
                 / (newest[start.coordinator].versions - older[start.coordinator].versions).max(1) as u32,
+            start_time,
             runs: service.executors.count(),
             least_gain: start.tuning.pace_time,
             most_shards: shards_each + shards_each / 2,

@@ -1,13 +1,29 @@
 //! Measures how busy an epoch keeps this worker, so that the coordinator can tell the slow from the fast.
 //!
 //! Only a job's time on a thread counts. That grows if the machine is slow, or another process takes from it; but not
-//! with the other runs on this worker, which come and go too quickly for any shard to move in time.
+//! with the other runs on this worker, which come and go too quickly for any shard to move in time. Work that is done
+//! once is counted apart, as it says nothing of how long the next versions will take.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::message::Effort;
+use super::Executor;
+use crate::{
+    memory::{Extent, Key},
+    message::Effort,
+};
+
+/// What a job is for.
+#[derive(Clone, Copy)]
+pub(super) enum Purpose {
+    /// The work before the loop, or rows that change hands.
+    Preparing,
+    /// One version.
+    Iterating,
+    /// A pass that settles rows for many versions.
+    Settling,
+}
 
 pub(super) struct BusyTime {
     threads: u32,
@@ -17,6 +33,7 @@ pub(super) struct BusyTime {
 #[derive(Default)]
 struct State {
     busy: Duration,
+    settling: Duration,
     /// As of the end of the newest version.
     effort: Effort,
 }
@@ -26,16 +43,31 @@ impl BusyTime {
         Self { threads: threads as u32, state: Mutex::default() }
     }
 
-    pub fn add_job(&self, on_a_thread: Duration) {
-        self.state.lock().busy += on_a_thread / self.threads;
+    pub fn add_job(&self, purpose: Purpose, on_a_thread: Duration) {
+        match purpose {
+            Purpose::Preparing => {}
+            Purpose::Iterating => self.state.lock().busy += on_a_thread / self.threads,
+            Purpose::Settling => self.state.lock().settling += on_a_thread / self.threads,
+        }
     }
 
     pub fn end_version(&self) {
         let state = &mut *self.state.lock();
-        state.effort = Effort { versions: state.effort.versions + 1, busy: state.busy };
+        state.effort = Effort {
+            versions: state.effort.versions + 1,
+            busy: state.busy,
+            settling: state.settling,
+            movable_bytes: 0,
+        };
     }
+}
 
-    pub fn effort(&self) -> Effort {
-        self.state.lock().effort
+impl Executor {
+    pub(super) fn effort(&self) -> Effort {
+        let is_movable = |key: &Key| matches!(key.extent, Extent::Shard(..) | Extent::Split(_));
+        let movable = self.movable.lock();
+        let movable_bytes =
+            movable.iter().filter(|(key, _)| is_movable(key)).map(|(_, part)| part.bytes() as u64).sum();
+        Effort { movable_bytes, ..self.busy_time.state.lock().effort }
     }
 }

@@ -71,7 +71,7 @@ impl Executor {
     /// What this worker has done so far, and each of its row if it is their hub.
     pub(crate) async fn efforts_of_row(&self) -> Option<Vec<(Rank, Effort)>> {
         let mut efforts = fan_out::efforts(&self.fleet, &self.start, self.called()).await?;
-        efforts.push((self.topology.rank, self.busy_time.effort()));
+        efforts.push((self.topology.rank, self.effort()));
         Some(efforts)
     }
 

@@ -67,8 +67,18 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use self::{
-    ahead::ReadAhead, allowance::Allowance, effort::BusyTime, fetch::Fetches, fixed_columns::SentColumns, hub::Hub,
-    inlet::Inlets, outlet::Outlet, relay::Relayed, sink::Sinks, statistics::Statistics, tables::Tables,
+    ahead::ReadAhead,
+    allowance::Allowance,
+    effort::{BusyTime, Purpose},
+    fetch::Fetches,
+    fixed_columns::SentColumns,
+    hub::Hub,
+    inlet::Inlets,
+    outlet::Outlet,
+    relay::Relayed,
+    sink::Sinks,
+    statistics::Statistics,
+    tables::Tables,
     topology::Topology,
 };
 use crate::{
@@ -335,6 +345,17 @@ impl Executor {
         stage: Option<StageId>,
         work: impl FnOnce() -> Result<T, E> + Send + 'static,
     ) -> Result<T, E> {
+        let purpose = if version == BEFORE_LOOP { Purpose::Preparing } else { Purpose::Iterating };
+        self.compute_for(purpose, version, stage, work).await
+    }
+
+    async fn compute_for<T: Send + 'static, E: From<EvalError> + Send + 'static>(
+        &self,
+        purpose: Purpose,
+        version: Version,
+        stage: Option<StageId>,
+        work: impl FnOnce() -> Result<T, E> + Send + 'static,
+    ) -> Result<T, E> {
         let sandboxes = self.sandboxes.clone();
         let work = move || sandboxes.run(|| allowance::contain(work));
         let stages = self.plan.stages.len();
@@ -348,7 +369,7 @@ impl Executor {
         let mut turn = self.start.turn(rank);
         turn.is_brief &= self.joined_at.elapsed() < BRIEF_TIME;
         let (result, on_a_thread) = self.host.compute(turn, job).await;
-        self.busy_time.add_job(on_a_thread);
+        self.busy_time.add_job(purpose, on_a_thread);
         result
     }
 }

@@ -10,7 +10,7 @@ use baton_plan::{EvalError, Placement, Plan, Source};
 use futures::future::join_all;
 use tokio::sync::Mutex;
 
-use super::{Executor, lane::Slot};
+use super::{Executor, effort::Purpose, lane::Slot};
 use crate::memory::Stored;
 
 /// The copies of rows in doubt may take this part of a worker's memory, for each run.
@@ -103,5 +103,5 @@ async fn compute<T: Send + 'static>(
     slot: &Slot,
     work: impl FnOnce() -> Result<T, EvalError> + Send + 'static,
 ) -> Option<T> {
-    slot.opened.executor.compute(slot.opened.version, Some(slot.stage), work).await.ok()
+    slot.opened.executor.compute_for(Purpose::Settling, slot.opened.version, Some(slot.stage), work).await.ok()
 }

@@ -134,8 +134,12 @@ pub struct Forecast {
 pub struct Effort {
     /// How many it has finished.
     pub versions: u64,
-    /// For how long they took all of its compute threads.
+    /// For how long they took all of its compute threads, apart from the passes that settle rows.
     pub busy: Duration,
+    /// The same for those passes, each of which serves many versions.
+    pub settling: Duration,
+    /// The size of its shards and splits of the prepared tables that the loop reads.
+    pub movable_bytes: u64,
 }
 
 impl Effort {
@@ -143,6 +147,11 @@ impl Effort {
     pub fn per_version_since(self, earlier: Self) -> f64 {
         let busy: Duration = self.busy.saturating_sub(earlier.busy);
         busy.as_secs_f64() / self.versions.saturating_sub(earlier.versions).max(1) as f64
+    }
+
+    /// The seconds that it has spent beyond so many for each version.
+    pub fn seconds_beyond(self, per_version: f64) -> f64 {
+        self.settling.as_secs_f64() + (self.busy.as_secs_f64() - per_version * self.versions as f64).max(0.0)
     }
 }
 
