@@ -81,6 +81,21 @@ An earlier sitting, before the last few changes, gave 0.69 for `rings`, 0.55 for
 `joined_back` to 0.72, `distinct_pairs` to 0.76, and `fixed_key` to between 0.9 and 1.0. That one numbers its keys for a first plan,
 which is replaced after one iteration.
 
+`rings` also ran on 10 machines of 8 cores, each with 8 workers of `--threads 1 --memory 3GiB`, by
+`bench/fleet rings --claims 2500m --workers 80 --seed 2 --iterations 20`. That is 31 million claims for each worker, as at 10 billion
+on 320 workers. Each column is a single run in one epoch, and the two digests were equal. The new binary also has the packed wire form and the gateways.
+
+| | old | new |
+| --- | --- | --- |
+| seconds an iteration | 8.20 | 1.26 |
+| GiB over the network an iteration, as a mean of all 20 | 12.5 | 1.28 |
+| seconds to the first saved version | 22.7 | 20.7 |
+| seconds in all | 179.8 | 45.6 |
+
+The first version took about 9 s of that, because it numbers the keys. The mean of the bytes includes the first four versions,
+which still send the keys. With 10 billion claims there are four times as many providers, so by our arithmetic a worker has about 6.5 million of them and
+not 2.5 million. What it keeps should then just fit in 3 GiB. This entry has no run at that size.
+
 Two things outside the operators stood in the way.
 
 - On 10 billion claims, `rings` was taken for a run that is short of memory, and such a run remembers no keys. The estimate had
@@ -103,4 +118,6 @@ Two things outside the operators stood in the way.
 - A window is sorted once only if its order is that of the shard.
 - Sums are not merged on each machine before they are sent.
 - A receiver cannot drop the fixed columns that it has been sent before the epoch ends. The senders keep them within an eighth of its memory for tables.
+- On that fleet, adding values to millions of numbered groups took 19 ns a row and is the largest cost. We suspect cache misses. Ordering
+  the rows by blocks of groups was not tried.
 - An epoch numbers its keys anew, though the prepared tables outlive it.
