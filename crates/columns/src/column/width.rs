@@ -97,11 +97,12 @@ impl Column {
 
     fn nested_bytes(&self) -> usize {
         let Some((from, selection)) = self.as_unread_take() else { return self.stretch_bytes(0..self.rows()) };
+        // A filter repeats no row, and is too common for a look at each.
+        let ascends = || with_ints!(selection.positions(), |all| all.is_sorted_by(|earlier, later| earlier < later));
+        if (selection.is_filter() || ascends()) && from.bytes() <= MOST_VALUE_BYTES / 8 {
+            return self.bytes();
+        }
         with_ints!(selection.positions(), |positions| {
-            // A filter repeats no row, and is too common for a look at each.
-            if positions.is_sorted_by(|earlier, later| earlier < later) && from.bytes() <= MOST_VALUE_BYTES / 8 {
-                return self.bytes();
-            }
             // So is a sort of lists of numbers, whose sizes follow from their offsets.
             if let Some((offsets, item_bytes)) = from.lists_of_numbers() {
                 let length = |row: usize| offsets.get(row..).and_then(<[_]>::first_chunk).map_or(0, |[a, b]| b - a);

@@ -1,6 +1,7 @@
 //! Keeps the rows that may be among the first few of their group, and forgets the others as early as it can.
 
 mod histograms;
+mod piece;
 mod thresholds;
 
 use std::sync::Arc;
@@ -11,11 +12,11 @@ use arrow::{
     compute,
     datatypes::{DataType, Int64Type},
 };
-use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels};
+use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels, Selection};
 use baton_plan::{Expr, Limit, SortKey};
 
-use self::thresholds::Thresholds;
 pub(crate) use self::thresholds::standings;
+use self::{piece::Piece, thresholds::Thresholds};
 use crate::{
     Result,
     keys::{Id, KeyTable},
@@ -83,28 +84,6 @@ pub(crate) struct PartialTopK {
     most_unread_pieces: usize,
 }
 
-/// Candidates from one batch. Most will be dropped, so their columns are left unread for a while.
-struct Piece {
-    rows: Batch,
-    groups: Vec<Id>,
-    is_materialised: bool,
-}
-
-impl Piece {
-    /// Without `groups` there is only one.
-    fn of(rows: &Batch, groups: Option<&[Id]>, mask: &BooleanBuffer) -> Self {
-        let groups = match groups {
-            Some(groups) => mask.set_indices().map(|row| groups[row]).collect(),
-            None => vec![0; mask.count_set_bits()],
-        };
-        Self { rows: rows.filter(mask), groups, is_materialised: false }
-    }
-
-    fn filter(&self, mask: &BooleanBuffer) -> Self {
-        Self::of(&self.rows, Some(&self.groups), mask)
-    }
-}
-
 impl PartialTopK {
     pub fn new(spec: Arc<PartialTopKSpec>) -> Self {
         let groups = KeyTable::new(&spec.key_types, spec.kernels);
@@ -118,20 +97,24 @@ impl PartialTopK {
         let (keys, order) = values.split_at(self.spec.key_types.len());
         let groups = if keys.is_empty() { None } else { Some(self.groups.insert(keys, rows.rows())?) };
         self.thresholds.resize(self.groups.len());
-        let first = order.first().filter(|_| self.kept_rows > 0 || limit == 1);
+        let first = order.first().filter(|_| self.kept_rows > 0 || limit == 1 || self.thresholds.has_counted());
         // If only the first row of a group matters, its best standing is its threshold, and that needs no sort.
         first.filter(|_| limit == 1).inspect(|first| self.thresholds.lower_to_best(groups.as_deref(), first));
-        // Until the first sort, most rows would pass for want of a threshold.
-        let counts =
-            first.is_none() && self.groups.len() <= histograms::MOST_GROUPS.min(rows.rows() / ROWS_PER_COUNTED_GROUP);
-        let has_chance = match (&groups, order.first()) {
-            (Some(groups), Some(first)) if counts => self.thresholds.chances_by_count(groups, first, limit),
-            _ => first.and_then(|first| self.thresholds.chances(groups.as_deref(), first)),
+        let has_chance = first.and_then(|first| self.thresholds.chances(groups.as_deref(), first));
+        // Counting gives thresholds without a sort. The first sort comes only if they leave too many rows.
+        let counts = self.kept_rows == 0
+            && limit > 1
+            && groups.is_some()
+            && self.groups.len() <= histograms::MOST_GROUPS.min(rows.rows() / ROWS_PER_COUNTED_GROUP);
+        let mut piece = match &has_chance {
+            Some(has_chance) => Piece::of(&rows, groups.as_deref(), has_chance),
+            None => Piece::new(rows.clone(), groups.unwrap_or_else(|| vec![0; rows.rows()])),
         };
-        let mut piece = match has_chance {
-            Some(has_chance) => Piece::of(&rows, groups.as_deref(), &has_chance),
-            None => Piece { groups: groups.unwrap_or_else(|| vec![0; rows.rows()]), rows, is_materialised: false },
-        };
+        if let Some(first) = order.first().filter(|_| counts && !piece.groups.is_empty()) {
+            let first = has_chance.map_or_else(|| first.clone(), |mask| first.take(&Selection::from_mask(&mask)));
+            piece.standings = self.thresholds.standings(0, &first);
+            piece.standings.iter().for_each(|own| self.thresholds.lower_by_count(&piece.groups, own, limit));
+        }
         if piece.groups.len() > MANY_TIES && self.kept_rows > 0 {
             let values = self.spec.values.evaluate(&piece.rows, iteration)?;
             if let Some(has_chance) = self.thresholds.chances_of_ties(&piece.groups, &values[keys.len()..]) {
@@ -141,20 +124,35 @@ impl PartialTopK {
         self.pieces.extend((piece.rows.rows() > 0).then_some(piece));
         let room = self.kept_rows.max(limit.saturating_mul(self.groups.len()).min(MOST_KEPT_ROWS / 2));
         if self.rows() >= FEW_ROWS + 2 * room {
-            self.prune(iteration)?;
+            self.drop_overtaken();
+            if self.rows() >= FEW_ROWS + 3 * room / 2 {
+                self.prune(iteration)?;
+            }
         }
         if self.pieces.iter().filter(|piece| !piece.is_materialised).count() > self.most_unread_pieces {
+            self.drop_overtaken();
             let (done, unread) = std::mem::take(&mut self.pieces).into_iter().partition(|piece| piece.is_materialised);
-            let (rows, groups): (Vec<_>, Vec<_>) =
-                Vec::into_iter(unread).map(|piece: Piece| (piece.rows, piece.groups)).unzip();
             self.pieces = done;
-            self.pieces.push(Piece { rows: Batch::concat(&rows), groups: groups.concat(), is_materialised: true });
+            self.pieces.extend((!unread.is_empty()).then(|| Piece::concat(&unread)));
         }
         Ok(())
     }
 
+    /// Drops the counted candidates that later rows have put behind their thresholds. That reads none of their columns.
+    fn drop_overtaken(&mut self) {
+        for piece in &mut self.pieces {
+            let Some(standings) = &piece.standings else { continue };
+            let has_chance = self.thresholds.chances_of_standings(&piece.groups, standings);
+            if has_chance.has_false() {
+                *piece = piece.filter(&has_chance);
+            }
+        }
+        self.pieces.retain(|piece| !piece.groups.is_empty());
+    }
+
     /// The candidates. It starts afresh.
     pub fn take(&mut self, iteration: &Iteration) -> Result<Vec<Batch>> {
+        self.drop_overtaken();
         if self.rows() > self.kept_rows.max(self.spec.limit(iteration)).max(self.groups.len()) {
             self.prune(iteration)?;
         }

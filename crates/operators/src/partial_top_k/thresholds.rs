@@ -4,7 +4,7 @@
 
 use arrow::buffer::BooleanBuffer;
 use baton_columns::{
-    Column, Int, Values,
+    Column, Int, Ints, Values,
     simd::{self, Side},
     with_ints,
 };
@@ -52,23 +52,43 @@ impl Thresholds {
                 simd::bits(floats, move |float| float_to_ordinal(float + 0.0) ^ flip <= threshold)
             }
             (None, ..) => simd::bits(&self.standings(0, column)?, move |standing| standing <= threshold),
-            (Some(groups), ..) => {
-                compare(&self.standings(0, column)?, &self.first, groups, |own, threshold| own <= threshold)
+            (Some(groups), Values::Int(ints), None) if let Some(chances) = self.narrow_chances(groups, ints, flip) => {
+                chances
             }
+            (Some(groups), ..) => self.chances_of_standings(groups, &self.standings(0, column)?),
         })
     }
 
-    /// As [`Self::chances`], after lowering the thresholds as far as a count of these rows and the earlier ones allows.
-    pub fn chances_by_count(&mut self, groups: &[Id], column: &Column, limit: usize) -> Option<BooleanBuffer> {
-        let standings = self.standings(0, column)?;
-        let chances = |thresholds: &[i64]| compare(&standings, thresholds, groups, |own, threshold| own <= threshold);
-        let mut histograms = self.histograms.take().unwrap_or_else(|| Histograms::spanning(&standings));
-        histograms.add(self.first.len(), chances(&self.first).set_indices().map(|row| (groups[row], standings[row])));
+    /// Scores mostly fit in 32 bits, and twice as many of those are looked up and compared at a time.
+    fn narrow_chances(&self, groups: &[Id], ints: &Ints, flip: i64) -> Option<BooleanBuffer> {
+        let fits = i64::from(i32::MIN) < ints.min() && ints.max() < i64::from(i32::MAX);
+        (fits && self.first.len() <= groups.len()).then_some(())?;
+        let narrow = simd::map(&self.first, |threshold| threshold.clamp(i32::MIN.into(), i32::MAX.into()) as i32);
+        let (narrow, last) = (&narrow[..], narrow.len().checked_sub(1)? as Id);
+        // SAFETY: the position is at most `last`.
+        let thresholds = simd::map(groups, move |group| unsafe { *narrow.get_unchecked(group.min(last) as usize) });
+        let standings = with_ints!(ints, |slots| simd::map(slots, move |slot| (slot.wide() ^ flip) as i32));
+        Some(simd::zip_bits(Side::Slots(&standings), Side::Slots(&thresholds), groups.len(), |own, most| own <= most))
+    }
+
+    /// Whether a count has given any.
+    pub fn has_counted(&self) -> bool {
+        self.histograms.is_some()
+    }
+
+    /// Lowers them as far as a count of these rows and the earlier ones allows. No row may be counted twice.
+    pub fn lower_by_count(&mut self, groups: &[Id], standings: &[i64], limit: usize) {
+        let mut histograms = self.histograms.take().unwrap_or_else(|| Histograms::spanning(standings));
+        histograms.add(self.first.len(), groups.iter().copied().zip(standings.iter().copied()));
         for group in 0..self.first.len() {
             self.lower(group, histograms.threshold(group, limit).unwrap_or(NO_THRESHOLD), NO_THRESHOLD);
         }
         self.histograms = Some(histograms);
-        Some(chances(&self.first))
+    }
+
+    /// As [`Self::chances`], given each row's standing by the first column.
+    pub fn chances_of_standings(&self, groups: &[Id], standings: &[i64]) -> BooleanBuffer {
+        compare(standings, &self.first, groups, |own, threshold| own <= threshold)
     }
 
     /// The rows that beat their threshold by the first of the order's `columns`, or else meet it by the second.
@@ -108,7 +128,7 @@ impl Thresholds {
     }
 
     /// Each row's, by the order's column at this position.
-    fn standings(&self, position: usize, column: &Column) -> Option<Vec<i64>> {
+    pub fn standings(&self, position: usize, column: &Column) -> Option<Vec<i64>> {
         standings(column, *self.directions.get(position)?)
     }
 }

@@ -57,6 +57,33 @@ fn a_partial_top_k_keeps_the_first_rows_and_their_ties() {
     });
 }
 
+/// So many rows get their thresholds by counting, and are dropped before any sort, unless too many of them tie.
+#[test]
+fn a_partial_top_k_of_many_rows_keeps_the_first_of_each_group() {
+    for_seeds(16, |random| {
+        let (spread, scale) = (*[3, 500, 100_000].choose(random).unwrap(), *[1, -1, 1 << 33].choose(random).unwrap());
+        let (drift, limit) = (random.random_range(-1..=1), *[2, 40].choose(random).unwrap());
+        let row = |row: i64| [row % 13, scale * (row * 7919 % spread + drift * row / 500), row];
+        let mut table = Table::of_ints((0..40_000).map(row));
+        if random.random_bool(0.3) {
+            table.rows.iter_mut().step_by(997).for_each(|row| row[1] = ScalarValue::Int64(None));
+        }
+        let order_by = table.any_order(random, 1..3);
+        let first_rows = |rows: &[Row]| {
+            let first = |mut group: Vec<Row>| {
+                group.sort_by(|a, b| model::compare_by(&order_by, a, b));
+                group.into_iter().take(limit)
+            };
+            model::groups(rows, 1).into_iter().flat_map(first).collect::<Vec<_>>()
+        };
+        let (keys, limit) = (table.columns(0..1), baton_plan::Limit::Rows(limit));
+        let chain = Chain::new(vec![Operator::PartialTopK { keys, order_by: order_by.clone(), limit }]);
+        for kernels in KERNELS {
+            assert_same_rows(first_rows(&chain.rows(kernels, table.batches(random)).unwrap()), first_rows(&table.rows));
+        }
+    });
+}
+
 #[test]
 fn many_rows_that_tie_with_the_bar_are_told_apart_by_the_next_column() {
     let firsts = [i64::MIN, 0, 1, i64::MAX];
