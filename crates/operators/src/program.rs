@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use baton_columns::{Batch, Evaluator, Iteration, Kernels};
-use baton_plan::{EdgeId, Operator, Pipe, Plan, Scope, Source, StageId, TableId};
+use baton_plan::{EdgeId, ExprKind, Operator, Pipe, Plan, Scope, Source, StageId, TableId};
 
 use crate::{
     Directory, Holder, KeyCache, Lane, Part, Result, Skipper,
@@ -62,6 +62,8 @@ struct CompiledReaders {
     coalesces: Option<Read>,
     /// Whether any of them, or of their readers, has fixed keys.
     has_fixed_keys: bool,
+    /// Whether any of them applies rules, as an operator before them has done.
+    reuses_hits: bool,
 }
 
 /// Makes an operator with nothing accumulated, given the stage's tables.
@@ -83,7 +85,7 @@ impl Program {
     pub fn with_kernels(plan: Arc<Plan>, kernels: Kernels) -> Arc<Self> {
         let stages = plan.stages.iter().enumerate().map(|(id, stage)| {
             let mut compiler = Compiler { plan: &plan, kernels, operators: 0, lookups: 0, fetches: Vec::new() };
-            let readers = compiler.readers(&stage.pipes, true);
+            let readers = compiler.readers(&stage.pipes, true, false);
             let operators = stage.operators();
             let is_prepared = matches!(stage.source, Source::Table(table) if plan.tables[table].scope == Scope::Once);
             let streams = kernels == Kernels::Fast && operators.iter().any(|pipe| pipe.reuse.is_streaming);
@@ -206,7 +208,10 @@ fn start(readers: &CompiledReaders, tables: &Tables, is_last: bool, unwanted: &[
     };
     Readers {
         nodes: readers.pipes.iter().filter(|pipe| pipe.is_wanted(unwanted)).map(node).collect(),
-        coalescer: readers.coalesces.clone().map(|read| Coalescer::new(read, readers.has_fixed_keys)),
+        coalescer: readers
+            .coalesces
+            .clone()
+            .map(|read| Coalescer::new(read, readers.has_fixed_keys, readers.reuses_hits)),
     }
 }
 
@@ -220,7 +225,7 @@ struct Compiler<'a> {
 }
 
 impl Compiler<'_> {
-    fn readers(&mut self, pipes: &[Pipe], may_be_sparse: bool) -> CompiledReaders {
+    fn readers(&mut self, pipes: &[Pipe], may_be_sparse: bool, are_scored: bool) -> CompiledReaders {
         // These gather their rows anyway.
         let gathers = |pipe: &Pipe| matches!(pipe.operator, Operator::Send(_) | Operator::Window(_));
         let coalesces =
@@ -233,13 +238,18 @@ impl Compiler<'_> {
                 start: self.operator(pipe),
                 origin: pipe.origin.clone(),
                 skips_readers_at_last: matches!(pipe.operator, Operator::UnlessLast),
-                readers: self.readers(&pipe.readers, gives_few_at_a_time(&pipe.operator)),
+                readers: self.readers(
+                    &pipe.readers,
+                    gives_few_at_a_time(&pipe.operator),
+                    are_scored || applies_rules(pipe),
+                ),
             }
         };
         let compiled: Vec<CompiledPipe> = pipes.iter().map(compile).collect();
         let has_fixed_keys = self.kernels == Kernels::Fast
             && pipes.iter().zip(&compiled).any(|(pipe, of)| pipe.reuse.has_fixed_keys || of.readers.has_fixed_keys);
-        CompiledReaders { pipes: compiled, coalesces, has_fixed_keys }
+        let reuses_hits = are_scored && pipes.iter().any(applies_rules);
+        CompiledReaders { pipes: compiled, coalesces, has_fixed_keys, reuses_hits }
     }
 
     fn operator(&mut self, pipe: &Pipe) -> Starter {
@@ -286,6 +296,15 @@ impl Compiler<'_> {
             }
         }
     }
+}
+
+fn applies_rules(pipe: &Pipe) -> bool {
+    let values = match &pipe.operator {
+        Operator::Project(values) => values,
+        Operator::Filter(condition) => std::slice::from_ref(condition),
+        _ => &[],
+    };
+    values.iter().any(|value| value.any(&|part| matches!(part.kind, ExprKind::Rules(_))))
 }
 
 fn gives_few_at_a_time(operator: &Operator) -> bool {

@@ -56,7 +56,7 @@ fn compressed<T: Copy>(values: &[T], selection: &Selection) -> Option<Vec<T>> {
     simd::compress(values, selection.dense_mask(32 / size_of::<T>())?, selection.rows())
 }
 
-pub(super) fn selected_bits(values: &BooleanBuffer, selection: &Selection) -> BooleanBuffer {
+pub(crate) fn selected_bits(values: &BooleanBuffer, selection: &Selection) -> BooleanBuffer {
     let compressed = selection.dense_mask(64).and_then(|mask| simd::compress_bits(values, mask, selection.rows()));
     compressed.unwrap_or_else(|| bits(values, selection.positions()))
 }

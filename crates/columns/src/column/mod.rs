@@ -15,6 +15,7 @@ mod selection;
 mod serial;
 mod share;
 mod values;
+mod weak;
 pub(crate) mod width;
 
 use std::{
@@ -43,6 +44,7 @@ use parking_lot::Mutex;
 pub use selection::Selection;
 pub(crate) use serial::Serial;
 pub use values::Values;
+pub(crate) use weak::WeakColumn;
 
 /// Values of one of the plan's types. Cheap to clone.
 ///

@@ -3,6 +3,7 @@
 mod cache;
 mod iteration;
 mod predicate;
+mod scored;
 mod set;
 mod template;
 

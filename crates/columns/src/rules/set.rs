@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::{buffer::BooleanBuffer, datatypes::DataType};
 use baton_expr::{EvalError, RuleFunction};
 
-use super::{LARGEST_EXACT_INT, RuleShape, predicate::Predicate};
+use super::{LARGEST_EXACT_INT, RuleShape, predicate::Predicate, scored::Predicates};
 use crate::{
     Batch, Column, Ints, Kernels,
     column::{Hits, Serial},
@@ -19,12 +19,11 @@ pub(crate) struct RuleSet {
     name: String,
     ids: Vec<i64>,
     weights: Weights,
-    parsed: Vec<Arc<Predicate>>,
+    written: Arc<Predicates>,
     predicates: Vec<NodeId>,
     /// For each that stands still, its memory and the positions of its columns.
     still: Vec<Option<(Arc<Predicate>, Vec<usize>)>>,
     dag: Dag,
-    columns: Vec<usize>,
 }
 
 #[derive(Debug)]
@@ -47,7 +46,8 @@ impl RuleSet {
         let columns = builder.renumber_columns();
         let with_columns = |(still, &id): (Option<_>, _)| Some((still?, builder.columns(id)));
         let still = still.into_iter().zip(&predicates).map(with_columns).collect();
-        Self { name: name.into(), ids, weights, parsed, predicates, still, dag: builder.finish(), columns }
+        let written = Predicates::new(parsed, columns);
+        Self { name: name.into(), ids, weights, written, predicates, still, dag: builder.finish() }
     }
 
     /// See [`super::Iteration::rule_numbers`].
@@ -57,8 +57,8 @@ impl RuleSet {
             Weights::Int(weights) => weights.iter().map(exact).collect::<Option<_>>()?,
             Weights::Float(weights) => weights.clone(),
         };
-        numbers.extend(self.parsed.iter().flat_map(|predicate| &predicate.template().1));
-        let templates = self.parsed.iter().map(|predicate| predicate.template().0.clone()).collect();
+        numbers.extend(self.written.parsed.iter().flat_map(|predicate| &predicate.template().1));
+        let templates = self.written.parsed.iter().map(|predicate| predicate.template().0.clone()).collect();
         Some((
             RuleShape { ids: self.ids.clone(), templates, is_float: matches!(self.weights, Weights::Float(_)) },
             numbers,
@@ -104,7 +104,7 @@ impl RuleSet {
 
 impl Rules for RuleSet {
     fn columns(&self) -> &[usize] {
-        &self.columns
+        &self.written.columns
     }
 
     fn apply(
@@ -114,7 +114,16 @@ impl Rules for RuleSet {
         iteration: &dyn Context,
         kernels: Kernels,
     ) -> Result<Column, EvalError> {
-        self.combine(function, self.hits(batch, iteration, kernels)?, batch.rows(), kernels)
+        if kernels == Kernels::Fast
+            && let Some(hits) = self.written.recall(batch, iteration)
+        {
+            return self.combine(function, hits, batch.rows(), kernels);
+        }
+        let hits = self.hits(batch, iteration, kernels)?;
+        if kernels == Kernels::Fast && function == RuleFunction::Score {
+            self.written.remember(batch, iteration, &hits);
+        }
+        self.combine(function, hits, batch.rows(), kernels)
     }
 
     fn predicates(&self) -> (&Dag, &[NodeId]) {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow::{
     array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray},
+    buffer::NullBuffer,
     datatypes::DataType,
 };
 use baton_expr::{EvalError, Expr, ExprKind, RuleCall, RuleFunction, ScopeColumn};
@@ -14,7 +15,7 @@ use super::{
     kernels::check,
     random::{COLUMNS, Random},
 };
-use crate::{Batch, Evaluator, Iteration, Kernels, RuleCache};
+use crate::{Batch, Evaluator, Iteration, Kernels, RuleCache, Selection};
 
 fn table(ids: Vec<Option<i64>>, predicates: Vec<String>, weights: ArrayRef) -> Vec<RecordBatch> {
     let (ids, predicates) = (Arc::new(Int64Array::from(ids)), Arc::new(StringArray::from(predicates)));
@@ -136,5 +137,42 @@ fn a_remembered_condition_still_heeds_its_guard() {
         let state = table(vec![Some(1)], vec![predicate.to_string()], Arc::new(Int64Array::from(vec![1])));
         let found = evaluate(&score, &batch, &iteration(state, predicates.clone()), Kernels::Fast).unwrap();
         assert_eq!(show(&found).join(" "), wanted);
+    }
+}
+
+#[test]
+fn rows_that_were_just_scored_have_the_same_hits_as_any_others() {
+    let list = DataType::new_list(DataType::Int64, true);
+    for seed in super::seeds(150) {
+        let mut random = Random::new(seed);
+        let (batch, other) = (random.batch(), random.batch());
+        let mut version = || {
+            let predicates = (0..3).map(|_| random.expression(&DataType::Boolean, 1)).collect();
+            let texts = (0..3).map(|at| at.to_string()).collect();
+            iteration(
+                table(vec![Some(1), Some(2), Some(3)], texts, Arc::new(Int64Array::from(vec![1, 2, 4]))),
+                predicates,
+            )
+        };
+        let (at, other_rules) = (version(), version());
+        let score = rules(RuleFunction::Score, &COLUMNS, COLUMNS.len(), &DataType::Int64);
+        let hit = rules(RuleFunction::Hit, &COLUMNS, COLUMNS.len(), &list);
+        let every = |batch: &Batch, first: usize, gap: usize| {
+            batch.filter(&(0..batch.rows()).map(|row| row % gap == first).collect())
+        };
+        let half = batch.slice(0, batch.rows() / 2 * 2);
+        let (even, odd) = (every(&half, 0, 2), every(&half, 1, 2));
+        let mixed = (0..COLUMNS.len()).map(|column| random.pick(&[&even, &odd]).column(column).clone()).collect();
+        let padding = NullBuffer::from_iter((0..half.rows()).map(|row| row % 3 > 0));
+        let padded = half.take(&Selection::with_nulls((0..half.rows() as u32).rev().collect(), Some(padding)));
+        let reversed = half.take(&Selection::new((0..half.rows() as u32).rev().collect()));
+        let later = [every(&even, 0, 3), Batch::new(mixed, even.rows()), padded, reversed, even, other, half.clone()];
+        for (rows, rules) in
+            later.iter().filter(|rows| rows.rows() > 0).flat_map(|rows| [(rows, &at), (rows, &other_rules)])
+        {
+            _ = (half.rows() > 0).then(|| evaluate(&score, &half, &at, Kernels::Fast));
+            let run = |kernels| evaluate(&hit, rows, rules, kernels).map(|value| show(&value)).ok();
+            assert_eq!(run(Kernels::Fast), run(Kernels::Plain), "seed {seed}");
+        }
     }
 }
