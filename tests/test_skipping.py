@@ -11,6 +11,21 @@ from generator.scorings import READERS
 from harness import Case, Cluster
 
 ROOT = Path(__file__).parent.parent
+# All rows of the low keys are in doubt, so a lane's first batches are the table's own and end where a key ends. The
+# groups of the high keys have both settled rows and rows in doubt.
+STREAMING = """name: streaming
+inputs: {events: events/}
+loop: {iterations: 16, in_flight: 1}
+steps:
+  groups: SELECT k, count(*) AS n, sum(a) AS total FROM events WHERE a > 960 - $iteration GROUP BY k
+  sizes: SELECT n, count(*) AS groups, sum(total) AS total, sum(k) AS keys FROM groups GROUP BY n
+sinks: {sizes: {from: sizes}}
+---
+data:
+  events/: |
+    SELECT i // 8 AS k, CAST(CASE WHEN i < 300000 THEN 951 + i % 3 ELSE hash(i) % 1000 END AS BIGINT) AS a
+    FROM range(1500000) t(i) ORDER BY hash(i, 1)
+"""
 
 
 def pytest_generate_tests(metafunc):
@@ -64,6 +79,12 @@ def test_each_kind_of_reader_gets_the_same_rows(number, skipping, not_skipping, 
     case = Case.parse(f"reader/{number}", random_scoring(1, reader=READERS[number]))
     print(case.workflow)
     compare(skipping, not_skipping, *case.write(tmp_path), tmp_path)
+
+
+def test_a_streaming_aggregate_gets_each_group_once(skipping, not_skipping, tmp_path):
+    """A punctuation would finish the settled groups before their rows in doubt have come."""
+    share = compare(skipping, not_skipping, *Case.parse("streaming", STREAMING).write(tmp_path), tmp_path)
+    assert "(streaming)" in skipping.command("explain", tmp_path.name).stdout and share < 0.7
 
 
 @pytest.mark.parametrize(

@@ -5,9 +5,10 @@ use std::cmp::Ordering;
 use arrow::{buffer::BooleanBuffer, datatypes::DataType};
 use baton_expr::Expr;
 use datafusion_common::ScalarValue;
+use datafusion_expr::Operator;
 
 use super::{
-    build::{evaluate, iteration},
+    build::{binary, evaluate, iteration, lit},
     random::{COLUMNS, Random},
 };
 use crate::{Batch, Bounds, BoundsContext, BoundsEvaluator, Column, Iteration, Kernels, Mask};
@@ -108,4 +109,28 @@ fn bounds_hold_every_value_and_every_failure() {
         }
     }
     assert!(bounded > all / 10, "only {bounded} rows of {all} had an interval, so little was tested");
+}
+
+/// `0 * inf` and `inf - inf` are NaN, which compares as the greatest number. So ends that are not finite need not be in
+/// order, and a value between two states need not be between theirs.
+#[test]
+fn an_end_that_is_not_finite_decides_no_comparison() {
+    let at = iteration(vec![], vec![]);
+    let features = [f64::INFINITY, f64::NEG_INFINITY, f64::NAN, f64::MAX, f64::MIN, 1.0];
+    let feature = |step: usize| column_of((0..ROWS).map(|row| features[row / step % features.len()].into()));
+    let [weight, x, y] = [0, 1, 2].map(|position| Expr::column(position, DataType::Float64));
+    let product = binary(weight, Operator::Multiply, x);
+    for weights in [[-2.0, -1.0, 0.0], [-2.0, 0.0, 2.0], [0.0, 1.0, 2.0], [0.5, 1.0, 2.0]] {
+        let weights = weights.map(|weight: f64| Column::constant(weight.into(), ROWS));
+        let between = Bounds::between(weights[0].clone(), weights[2].clone(), Mask::None);
+        let columns = [between, Bounds::exact(feature(1)), Bounds::exact(feature(features.len()))];
+        let states = weights.map(|weight| Batch::new(vec![weight, feature(1), feature(features.len())], ROWS));
+        for score in [product.clone(), binary(product.clone(), Operator::Minus, y.clone())] {
+            for bar in [0.0, f64::INFINITY, f64::NEG_INFINITY] {
+                for operator in [Operator::Gt, Operator::GtEq, Operator::Lt, Operator::LtEq, Operator::Eq] {
+                    check(&binary(score.clone(), operator, lit(bar)), &columns, &states, &at, 0);
+                }
+            }
+        }
+    }
 }
