@@ -145,6 +145,11 @@ impl HitBounds<'_> {
             }
         };
         let (least, most) = weights.iter().copied().unzip();
-        Some(Bounds { fails: self.fails.clone(), ..Bounds::between(end(least, -1.0)?, end(most, 1.0)?, Mask::None) })
+        // With an exact score, the ordinary evaluator computes what follows from it, once and not for both ends.
+        let bounds = match self.uncertain.is_empty() && weights.iter().all(|(least, most)| least == most) {
+            true => Bounds::exact(end(least, -1.0)?),
+            false => Bounds::between(end(least, -1.0)?, end(most, 1.0)?, Mask::None),
+        };
+        Some(Bounds { fails: self.fails.clone(), ..bounds })
     }
 }

@@ -32,6 +32,23 @@ impl RuleShape {
     pub fn rules(&self) -> usize {
         self.ids.len()
     }
+
+    /// For each of its numbers, the position of the same number among those of an `earlier` shape. A rule is the same
+    /// if its id and its template are.
+    pub fn positions_in(&self, earlier: &Self) -> Vec<Option<usize>> {
+        let mut end = earlier.rules();
+        let starts = Vec::from_iter(earlier.templates.iter().map(|template| {
+            end += template.numbers();
+            end - template.numbers()
+        }));
+        let (mut weights, mut others) = (Vec::new(), Vec::new());
+        for (id, template) in self.ids.iter().zip(&self.templates) {
+            let rule = earlier.ids.binary_search(id).ok().filter(|&rule| earlier.templates[rule] == *template);
+            weights.push(rule);
+            others.extend((0..template.numbers()).map(|number| rule.map(|rule| starts[rule] + number)));
+        }
+        [weights, others].concat()
+    }
 }
 
 impl Template {
@@ -45,6 +62,13 @@ impl Template {
             }
         });
         (Arc::new(Self(template)), numbers)
+    }
+
+    /// How many numbers it has.
+    fn numbers(&self) -> usize {
+        let mut count = 0;
+        self.0.visit(&mut |part| count += usize::from(number(part).is_some()));
+        count
     }
 
     pub fn expression(&self) -> &Expr {

@@ -4,7 +4,7 @@
 //! each of a few horizons.
 
 /// The numbers of versions that a box can be meant for.
-const HORIZONS: [u64; 5] = [4, 8, 16, 32, 64];
+const HORIZONS: [u64; 6] = [4, 8, 16, 32, 48, 64];
 /// What a pass costs, apart from copying.
 pub(super) const PASS_COST: f64 = 2.0;
 /// What it would cost to copy all rows.

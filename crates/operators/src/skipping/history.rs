@@ -62,6 +62,25 @@ impl History {
         self.past.push_front((version, numbers));
     }
 
+    /// The history of other numbers, which are `present` now, and of which some are at these `positions` here.
+    ///
+    /// A new one is taken to have stood still. But the first `alike` are of one kind, so a new one among those is taken
+    /// to have moved as the one that has ranged furthest.
+    pub fn carried_over(&self, positions: &[Option<usize>], present: &[f64], alike: usize) -> Self {
+        let Some((_, newest)) = self.past.front() else { return Self::default() };
+        let range = |at: usize| self.past.iter().fold(0f64, |most, (_, then)| most.max((then[at] - newest[at]).abs()));
+        let model = positions[..alike].iter().flatten().map(|&at| (range(at), at)).max_by(|a, b| a.0.total_cmp(&b.0));
+        let carry = |then: &[f64]| {
+            let number = |(at, position): (usize, &Option<usize>)| match (*position, model) {
+                (Some(position), _) => then[position],
+                (None, Some((_, model))) if at < alike => present[at] + (then[model] - newest[model]),
+                (None, _) => present[at],
+            };
+            positions.iter().enumerate().map(number).collect()
+        };
+        Self { past: self.past.iter().map(|(version, then)| (*version, carry(then))).collect() }
+    }
+
     /// Whether anything can be said of how the numbers move.
     pub fn has_steps(&self) -> bool {
         self.past.len() > 1
@@ -117,5 +136,22 @@ fn interval(number: f64, room: f64) -> (f64, f64) {
         // Larger ends might not be integers that a float holds exactly.
         false if low.abs().max(high.abs()) <= LARGEST_EXACT_INT as f64 && !low.is_nan() => (low, high),
         false => (f64::NEG_INFINITY, f64::INFINITY),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_weight_gets_the_room_of_the_others_and_a_new_bound_gets_none() {
+        let mut history = History::default();
+        history.push(1, vec![10.0, 20.0, 500.0], 1000);
+        history.push(2, vec![11.0, 23.0, 500.0], 1000);
+        let present = vec![26.0, 70.0, 500.0, 7.0];
+        let mut history = history.carried_over(&[Some(1), None, Some(2), None], &present, 2);
+        history.push(3, present, 1000);
+        let intervals = history.intervals(4, 1.0, &[]);
+        assert!(intervals.contain(&[32.0, 64.0, 500.0, 7.0]) && !intervals.contain(&[26.0, 70.0, 500.0, 8.0]));
     }
 }

@@ -18,8 +18,11 @@ const LEAST_ROWS: usize = 4096;
 const MOST_LEVELS: usize = 3;
 /// Copies may take this part of what the table takes.
 const TABLE_PART: usize = 7;
-/// A sample has at most so many rows, from at most so many batches.
-const SAMPLE_ROWS: usize = 2048;
+/// A sample has one row in so many, within these bounds, from at most so many batches. Workers whose samples agree
+/// choose the same box, and then the loop waits for their passes once, and not for each in turn.
+const SAMPLE_GAP: usize = 1024;
+const FEWEST_SAMPLE_ROWS: usize = 2048;
+const MOST_SAMPLE_ROWS: usize = 16384;
 const SAMPLE_PIECES: usize = 16;
 /// When no box would pay, the question is put again after so many versions, and then after twice as many each time.
 const FIRST_WAIT: u64 = 4;
@@ -189,7 +192,8 @@ impl Skipper {
 /// Rows at even steps, from batches at even steps.
 fn sample_of(rows: &Remainder) -> Batch {
     let pieces = Vec::from_iter(rows.pieces.iter().step_by(rows.pieces.len().div_ceil(SAMPLE_PIECES)));
-    let from_each = SAMPLE_ROWS.min(rows.rows / 8) / pieces.len();
+    let wanted = (rows.rows / SAMPLE_GAP).clamp(FEWEST_SAMPLE_ROWS, MOST_SAMPLE_ROWS);
+    let from_each = wanted.min(rows.rows / 8) / pieces.len();
     let take = |batch: Batch| {
         // An odd step does not fall in step with data that repeats every two, four or ten rows.
         let positions = (0..batch.rows() as u32).step_by((batch.rows() / from_each) | 1).take(from_each);

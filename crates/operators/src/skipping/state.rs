@@ -120,7 +120,14 @@ impl Tracker {
             let (shape, numbers) = part.unzip();
             if !matches!((&shape, &track.shape), (Some(now), Some(then)) if now.is(then)) {
                 let lasted = track.shape.as_ref().map(|_| point.version - track.since);
-                *track = Track { shape, history: History::default(), since: point.version, lasted };
+                // Most rules outlive a change of their set, and go on moving as they did.
+                let history = match (&shape, &track.shape, &numbers) {
+                    (Some(Shape::Rules(now)), Some(Shape::Rules(then)), Some(numbers)) => {
+                        track.history.carried_over(&now.positions_in(then), numbers, now.rules())
+                    }
+                    _ => History::default(),
+                };
+                *track = Track { shape, history, since: point.version, lasted };
             }
             if point.version <= self.spec.in_flight {
                 track.history = History::default();
@@ -141,8 +148,10 @@ impl Tracker {
     /// For how many versions a box is likely to last, if the numbers stay in it.
     pub fn longest_life(&self, version: u64) -> u64 {
         let steady = self.parts.iter().filter(|track| track.is_steady(version));
-        let last = if version <= self.spec.in_flight { self.spec.in_flight } else { self.spec.iterations };
-        steady.filter_map(|track| track.life(version)).fold(last + 1 - version, u64::min)
+        // The versions with the first state all open at once, and any of them may be the first to get here.
+        let left =
+            if version <= self.spec.in_flight { self.spec.in_flight } else { self.spec.iterations + 1 - version };
+        steady.filter_map(|track| track.life(version)).fold(left, u64::min)
     }
 
     /// A box around the newest version that is meant to last for `horizon` versions, and is within `outer`.
