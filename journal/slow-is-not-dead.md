@@ -47,6 +47,12 @@ The timeout no longer grows with the worker group. These other timeouts could al
 Calls have no timeout of their own, so starting an epoch and saving follow the detector. A coordinator that cannot write to the
 catalog for 5 s is still replaced.
 
+**What an independent check found.** On 8 machines of 8 workers, every machine was cut from all others. Runs took 14 to 15 s to
+say that they were paused, where 10 are allowed. The bound of 16 suspects in a tick had become a queue: each had to wait for its own
+pings, so the time grew with the fleet. Now, if none of the suspects that were pinged has answered in all that time, they stand for
+the others. The same check destroyed sockets with `ss -K`, and each time an epoch ended, because only some errors led to a new
+socket. Now any error of a socket that has worked does.
+
 ## Resuming a connection, or a new epoch
 
 Each direction of a connection is a numbered stream of bytes, which its sender keeps until they are acknowledged. A socket that

@@ -55,6 +55,7 @@ impl From<io::Error> for Cause {
         match error.kind() {
             ErrorKind::ConnectionRefused
             | ErrorKind::ConnectionReset
+            | ErrorKind::ConnectionAborted
             | ErrorKind::BrokenPipe
             | ErrorKind::NotConnected
             | ErrorKind::UnexpectedEof => Cause::Gone,

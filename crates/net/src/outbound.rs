@@ -98,12 +98,14 @@ async fn carry_on_one_socket(
             connection.begin_waiting();
         }
     };
-    tokio::select! {
+    let end = tokio::select! {
         biased;
         never = pace => never,
-        outcome = connection.outbox.write_to(&mut writing) => Err(outcome.map_or_else(End::from, |()| Cause::Overflow.into())),
-        cause = listen(node, &mut reading, connection, reader) => Err(cause.into()),
-    }
+        outcome = connection.outbox.write_to(&mut writing) => outcome.map_or_else(End::from, |()| Cause::Overflow.into()),
+        cause = listen(node, &mut reading, connection, reader) => cause.into(),
+    };
+    // Whatever has gone wrong with a socket that worked, only dialling again shows whether the peer can be reached.
+    Err(if matches!(end, End::Fatal(Cause::Unreachable(_))) { End::Closed } else { end })
 }
 
 /// Gives the offset up to which the peer has read.

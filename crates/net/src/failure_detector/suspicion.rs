@@ -53,6 +53,8 @@ pub(super) struct Suspicions {
     /// Those that have failed, and have not answered since. They get no benefit of the doubt a second time.
     failed: BTreeSet<Address>,
     congested_until: u64,
+    /// When any peer last answered a ping.
+    answered_at: u64,
 }
 
 #[derive(Default)]
@@ -122,8 +124,15 @@ impl Suspicions {
             true => suspect.unheard_ticks >= limit && suspect.reports.values().any(|&it| it >= REPORTS_TO_CONFIRM),
             false => suspect.quiet_ticks >= limit,
         };
-        // One that had to wait for its turn is still pinged in at least half as many ticks.
-        let has_been_quiet = |ticks| suspect.quiet_ticks >= ticks && suspect.pings >= (ticks - PING_FROM_TICKS) / 2;
+        // One that had to wait for its turn is still pinged in at least half as many ticks. But if none of those that
+        // had their turns has answered in all that time, they stand for the rest. Otherwise the loss of half the fleet
+        // would take the longer to notice, the larger the fleet is.
+        let has_been_quiet = |ticks: u32| {
+            let pinged_ticks = ticks - PING_FROM_TICKS;
+            let has_been_asked =
+                suspect.pings >= pinged_ticks / 2 || self.now - self.answered_at >= pinged_ticks.into();
+            suspect.quiet_ticks >= ticks && has_been_asked
+        };
         has_been_quiet(CUT_OFF_TICKS)
             || (has_been_quiet(FAILED_TICKS) && (self.failed.contains(address) || is_confirmed()))
     }
@@ -157,6 +166,7 @@ impl Suspicions {
 
     /// The peer has answered the ping of that tick.
     pub fn take_ack(&mut self, from: &str, tick: u64) {
+        self.answered_at = self.now;
         self.acquit(from);
         if let Some(suspect) = self.suspects.get_mut(from).filter(|_| self.now.saturating_sub(tick) <= PROMPT_TICKS) {
             suspect.clear_until = self.now + CLEAR_TICKS;
@@ -237,6 +247,25 @@ mod tests {
         (0..ASK_HELPERS_FROM_TICKS).for_each(|_| drop(suspicions.tick(&waiting_for(1), |_| None)));
         suspicions.take_ack("0", 0);
         assert_eq!(verdict(&mut suspicions, helper_reports(None)), Some(FAILED_TICKS_IF_CONGESTED));
+    }
+
+    #[test]
+    fn a_thousand_silent_peers_are_given_up_as_soon_as_one() {
+        let (mut suspicions, waiting) = (Suspicions::default(), waiting_for(1000));
+        let failed = (0..CUT_OFF_TICKS).map(|_| suspicions.tick(&waiting, |_| Some("helper".into())).failed.len());
+        assert_eq!(failed.sum::<usize>(), 1000);
+    }
+
+    #[test]
+    fn a_thousand_slow_peers_that_answer_in_their_turns_are_not_given_up() {
+        let (mut suspicions, waiting) = (Suspicions::default(), waiting_for(1000));
+        for _ in 0..200 {
+            let actions = suspicions.tick(&waiting, |_| Some("helper".into()));
+            assert!(actions.failed.is_empty());
+            for (to, _) in actions.probes.iter().filter(|(_, probe)| matches!(probe, Probe::Ping(_))) {
+                suspicions.take_ack(to, 0);
+            }
+        }
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Connections that outlive their sockets, and the order in which messages leave.
 
-use std::time::Duration;
+use std::{io::ErrorKind, time::Duration};
 
 use baton_net::{Cause, Traffic};
 use bytes::Bytes;
@@ -88,4 +88,19 @@ async fn a_stuck_link_does_not_keep_the_pacer_from_others() {
     assert_eq!(c.echo.0.lock().len(), 0);
     sleep(Duration::from_millis(900)).await;
     assert_eq!(c.echo.0.lock().len(), 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_socket_that_has_worked_is_replaced_whatever_its_error() {
+    for kind in [ErrorKind::ConnectionAborted, ErrorKind::HostUnreachable] {
+        let (wires, a, _b) = pair();
+        wires.conditions.lock().closing_error = Some(kind);
+        assert_eq!(a.peers.call("b", Traffic::Bulk, pattern(1)).await, Ok(pattern(1)));
+        let packets = wires.conditions.lock().packets;
+        wires.conditions.lock().close_every = Some(packets + 20);
+        for _ in 0..12 {
+            assert_eq!(a.peers.call("b", Traffic::Bulk, pattern(1)).await, Ok(pattern(1)));
+        }
+        assert_eq!(wires.conditions.lock().sockets, 2);
+    }
 }

@@ -3,10 +3,12 @@
 use std::{
     collections::BTreeMap,
     io,
+    pin::Pin,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    task::{Context, Poll},
     time::{Duration, SystemTime},
 };
 
@@ -17,7 +19,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex, split},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf, duplex, split},
     sync::mpsc,
     task::JoinSet,
     time::sleep,
@@ -32,6 +34,8 @@ pub struct Conditions {
     pub sockets: usize,
     /// A socket is closed in the middle of each packet with a number that this divides.
     pub close_every: Option<usize>,
+    /// The dialling end then reads an error of this kind, and not the end of the stream.
+    pub closing_error: Option<io::ErrorKind>,
     /// The time for each packet of up to 64 KiB.
     pub packet_time: Duration,
     pub packets: usize,
@@ -135,6 +139,14 @@ impl Wires {
     }
 }
 
+struct Failing(io::ErrorKind);
+
+impl AsyncRead for Failing {
+    fn poll_read(self: Pin<&mut Self>, _: &mut Context, _: &mut ReadBuf) -> Poll<io::Result<()>> {
+        Poll::Ready(Err(self.0.into()))
+    }
+}
+
 #[async_trait]
 impl Network for Machine {
     async fn connect(&self, address: &str) -> io::Result<Socket> {
@@ -149,7 +161,9 @@ impl Network for Machine {
         tokio::spawn(self.wires.clone().carry(from_near, to_far, Some(number)));
         tokio::spawn(self.wires.clone().carry(from_far, to_near, None));
         let _ = listener.send(Box::new(far));
-        Ok(Box::new(near))
+        let Some(kind) = self.wires.conditions.lock().closing_error else { return Ok(Box::new(near)) };
+        let (reading, writing) = split(near);
+        Ok(Box::new(tokio::io::join(reading.chain(Failing(kind)), writing)))
     }
 
     async fn accept(&self) -> Socket {
