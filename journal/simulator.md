@@ -72,7 +72,8 @@ The last two took longer to understand. Each is now a test in `crates/sim/tests/
   recover it without knowing of them. So a new run must wait. But its coordinator waited while it held the lock on the run's
   record, so it stopped renewing its lease, and gave no reason. It now waits outside the lock, and the run pauses and says why.
   Only `baton forget` can end that wait. The simulated operator did not know this case, and now gives that command when the
-  machine that is away is the last one with a witness's disk.
+  machine that is away is the last one with a witness's disk. An independent check found that the seed would then have passed
+  without the fix, so the story `last_witness` now demands the pause, its reason and an unchanged epoch.
 - **5000020027.** A machine that is cut off every 3 s made the run take 184 s, against 86 s if it stayed dead, where twice is
   the limit. Only one epoch was lost, but another worker took over. Our first guess was that it had fewer threads, and we made
   the stronger worker take over. That changed nothing: it had more. The trace then showed one edge falling 80 s behind. The new

@@ -122,5 +122,6 @@ fn is_second_loss(cluster: &Cluster, node: NodeId) -> bool {
 /// can become a witness, because this one might come back to an emptied catalog and recover it without knowing of them.
 fn is_last_witness(cluster: &Cluster, node: NodeId) -> bool {
     let (machine, blank) = (cluster.machine(node), cluster.machines_with_new_disks());
-    is_second_loss(cluster, node) && cluster.machines().iter().all(|other| *other == machine || blank.contains(other))
+    let is_away = cluster.lasting_fault.lock().is_some_and(|(_, victim)| victim == machine);
+    is_away && cluster.machines().iter().all(|other| *other == machine || blank.contains(other))
 }

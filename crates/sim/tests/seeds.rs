@@ -72,7 +72,7 @@ fn new_workers_enrol_though_one_that_knows_of_them_has_since_been_isolated() {
 }
 
 #[test]
-fn a_run_that_waits_for_witnesses_pauses_and_keeps_its_coordinator() {
+fn runs_go_on_once_an_operator_has_forgotten_the_last_witness() {
     assert_eq!(simulate(304_175).violation, None);
 }
 

@@ -113,3 +113,8 @@ fn what_workers_have_kept_changes_no_answer() {
     let mut summaries = [summary].into_iter().chain((1..8).map(forty_seeds));
     assert!(summaries.any(|summary| summary.counts.contains_key("workers that have resumed a shuffle")));
 }
+
+#[test]
+fn a_run_that_waits_for_the_last_witness_pauses_and_keeps_its_coordinator() {
+    check("last_witness", 10, ("runs that were paused for lack of witnesses", 10));
+}

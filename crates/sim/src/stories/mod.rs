@@ -10,6 +10,7 @@ mod congestion;
 mod flaky_witnesses;
 mod half_cut_off;
 mod kept_work;
+mod last_witness;
 mod late_witnesses;
 mod lone_reader;
 mod lone_submission;
@@ -53,6 +54,7 @@ const STORIES: &[(&str, Story)] = &[
     ("replaced_witnesses", |cluster, seed| replaced_witnesses::story(cluster, seed).boxed()),
     ("congestion", |cluster, seed| congestion::story(cluster, seed).boxed()),
     ("kept_work", |cluster, seed| kept_work::story(cluster, seed).boxed()),
+    ("last_witness", |cluster, seed| last_witness::story(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.

@@ -1,0 +1,61 @@
+//! Two of three machines lose their disks while the third is down, so neither can become a witness. A new run must pause,
+//! say why, and keep its coordinator. It goes on when the third is back, or when an operator has declared it gone.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::join;
+use tokio::time::sleep;
+
+use super::start_machines;
+use crate::{
+    checks::pauses,
+    clients::{ask, insist},
+    cluster::{Cluster, Role, name},
+    data,
+    long_after::lose_catalog,
+    run::Run,
+    scenario::in_time,
+    workflows::WORKFLOWS,
+};
+
+const SETTLING_TIME: Duration = Duration::from_secs(20);
+/// Several times as long as a coordinator's lease.
+const WATCHED_TIME: Duration = Duration::from_secs(30);
+
+pub async fn story(cluster: Arc<Cluster>, _: u64) {
+    let (world, chance) = (&cluster.world, &cluster.world.chance);
+    start_machines(&cluster, 3).await;
+    sleep(chance.millis(3000..=5000)).await;
+    // Until the catalog has restarted, the founders are witnesses by their names alone.
+    lose_catalog(world);
+    sleep(SETTLING_TIME).await;
+    (0..3).for_each(|node| cluster.kill(node));
+    for node in [1, 2] {
+        world.drives.lock()[node].replace(Default::default());
+        cluster.start(node);
+    }
+
+    let run = Run::new(&cluster, "run".into(), &WORKFLOWS[0], data::complete(), None);
+    let watch = async {
+        let mut epochs = Vec::new();
+        for wait in [SETTLING_TIME, WATCHED_TIME] {
+            sleep(wait).await;
+            let answer = ask(&cluster, 1, async |worker| worker.status("run").await).await;
+            world.report(pauses::check_stalled(answer.as_ref(), true));
+            epochs.push(answer.and_then(Result::ok).map(|status| (status.epoch, status.saved_version)));
+        }
+        if epochs[0] == epochs[1] && epochs[0].is_some_and(|(_, saved)| saved == 0) {
+            world.count("runs that were paused for lack of witnesses");
+        } else {
+            world.violate(pauses::RULE, format!("without witnesses, its epochs and saved versions were {epochs:?}"));
+        }
+        if chance.one_in(2) {
+            cluster.start(0);
+        } else {
+            cluster.set_role(0, Role::Gone);
+            insist(&cluster, async |worker| worker.forget(&name(0)).await).await.expect("the worker is down");
+        }
+    };
+    in_time(&cluster, "the submission", join(watch, run.submit())).await;
+    in_time(&cluster, "the output", run.follow()).await;
+}
