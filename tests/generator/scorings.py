@@ -34,7 +34,8 @@ SCORES = [
     "420 - sqrt(power(a - 5 * p, 2) + (x - 600 * f) * (x - 600 * f))",
     "400 - least(abs(a - p) + abs(c - q), abs(a - 6 * p) + abs(c - 700 - r))",
     "a * q / (c + 3 * p) + greatest(r, 0)",
-    "45 * ln(1 + f * x) + round(g * a / 30, 1) - floor(c / (20 * f))",
+    # No quotient is a tie, which Baton and the oracle's DuckDB round differently: 0.95 to 1.0 and to 0.9.
+    "45 * ln(1 + f * x) + round(g * a / 31.7, 1) - floor(c / (20 * f))",
     "f * a * x / nullif(2000 + r * c, 0) / 1.5",
 ]
 # Each is about as the others for most rows. For a few it is not a number, or fails in some version.
