@@ -9,6 +9,7 @@ from harness import wait_for
 from harness.feed import FedRun
 
 from .fleet import Fleet
+from .test_sink_ranges import export, sink_files
 
 
 def crc32c(data):
@@ -49,3 +50,19 @@ def test_a_small_run_does_not_bear_silence_for_as_long_as_the_whole_fleet_would(
         frozen.pause()
         wait_for("a smaller worker group", lambda: frozen.name not in fleet.status(run.id)["workers"], timeout=25)
         run.finish()
+
+
+def test_those_who_have_not_heard_of_a_deletion_do_not_copy_the_files_back(claims, tmp_path):
+    """In a fleet of this size, most workers would not read the run's record again for hours."""
+    with Fleet(tmp_path, 10, members=1, threads=1, BATON_SINK_BYTES_PER_WORKER="256KiB") as fleet:
+        list_drained_workers(fleet, 5000)
+        for worker in fleet.workers:
+            worker.kill()
+        for worker in fleet.workers:
+            worker.start()
+        wait_for("all workers", lambda: fleet.logged("worker starts") == 20)
+        run = fleet.submit(export(tmp_path, 3), claims)
+        fleet.wait_for_phase(run, "finished")
+        assert sink_files(fleet)
+        fleet.command("delete", run)
+        wait_for("the files to go", lambda: not sink_files(fleet))

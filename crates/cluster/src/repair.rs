@@ -14,7 +14,7 @@ use baton_protocol::{
     record::RunRecord,
 };
 use baton_store::{LocalStores, Request};
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use tokio::time::{Instant, sleep};
 
 use crate::{Cluster, enrolment};
@@ -200,11 +200,16 @@ fn may_be_needed(record: &RunRecord, file: &FileName) -> bool {
     *file == record.submission_file() || [head, record.error_file].contains(&Some(*file)) || may_yet_be_committed
 }
 
+/// A replica may lack a file because it has heard that the run is deleted. In a large fleet this worker may not hear
+/// that for many minutes, and would send the file again in every round. So it asks the witnesses before it sends any.
 async fn repair(cluster: &Cluster, run: &RunKey, files: &[FileName]) {
+    let is_deleted = |record: RunRecord| record.run > *run || (record.run == *run && record.is_deleted());
+    let is_wanted =
+        cluster.registry.witness.consult(&run.id).map(|record| !record.is_some_and(is_deleted)).boxed().shared();
     for group in files.chunk_by(|a, b| a.group == b.group) {
         // Asked first: had this worker learnt of it halfway, it might have counted its own copy.
         let is_draining = cluster.fleet.is_draining();
-        if cluster.store.repair(run, group[0].group, group).await >= DURABLE_COPIES && is_draining {
+        if cluster.store.repair(run, group[0].group, group, is_wanted.clone()).await >= DURABLE_COPIES && is_draining {
             for file in group {
                 cluster.local_store.remove(run, file).await;
             }

@@ -87,8 +87,15 @@ impl Store {
     }
 
     /// Sees to it that the first machines in reach have these files of one group, which this worker has. Gives on how
-    /// many machines they all are, not counting members that drain.
-    pub async fn repair(&self, run: &RunKey, group: usize, names: &[FileName]) -> usize {
+    /// many machines they all are, not counting members that drain. `is_wanted` is awaited only if a file is lacking, and
+    /// says whether to send it.
+    pub async fn repair(
+        &self,
+        run: &RunKey,
+        group: usize,
+        names: &[FileName],
+        is_wanted: impl Future<Output = bool> + Clone,
+    ) -> usize {
         let members = self.local_stores.members();
         let (mut machines, mut complete) = (BTreeSet::new(), 0);
         for member in replicas(&members, run, group) {
@@ -96,7 +103,7 @@ impl Store {
                 break;
             }
             let is_worth_asking = !machines.contains(&member.machine) && !self.local_stores.is_suspect(member);
-            if is_worth_asking && let Some(has_all) = self.supply(member, run, names).await {
+            if is_worth_asking && let Some(has_all) = self.supply(member, run, names, is_wanted.clone()).await {
                 machines.insert(&member.machine);
                 complete += usize::from(has_all);
             }
@@ -105,9 +112,18 @@ impl Store {
     }
 
     /// Gives whether the member now has all the files, or `None` if it takes none.
-    async fn supply(&self, member: &Member, run: &RunKey, names: &[FileName]) -> Option<bool> {
+    async fn supply(
+        &self,
+        member: &Member,
+        run: &RunKey,
+        names: &[FileName],
+        is_wanted: impl Future<Output = bool>,
+    ) -> Option<bool> {
         let ask = |request| timeout(REPAIR_TIMEOUT, self.local_stores.ask(member, request));
         let Ok(Reply::Lacking(lacking)) = ask(Request::Lacks(run.clone(), names.to_vec())).await else { return None };
+        if !lacking.is_empty() && !is_wanted.await {
+            return Some(false);
+        }
         let mut has_all = true;
         for name in lacking {
             // Our own copy is damaged, or cannot be read just now.
