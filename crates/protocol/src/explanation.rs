@@ -105,6 +105,9 @@ pub struct Stage {
     pub reading_s: f64,
     /// The part that went into finding the rows that it can skip.
     pub settling_s: f64,
+    /// The rows that those passes have read.
+    #[serde(default)]
+    pub settling_rows: u64,
     /// Which rows it can skip, or why it can skip none, in words.
     pub skipping: Vec<String>,
     /// How long after a version's `Open` it ended, in the mean, on the worker where that took longest.

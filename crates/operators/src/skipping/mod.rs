@@ -18,7 +18,7 @@
 //! | `proof`, `join`, `ranking` | which rows of one batch a box settles |
 //! | `pass` | applies that to all rows, and keeps the remainder |
 //! | `cost` | which box is worth a pass, if any |
-//! | `skipper` | keeps the nested remainders of one stage from version to version |
+//! | `skipper` | keeps the nested remainders of one stage from version to version, and for later runs |
 
 mod cost;
 mod history;

@@ -1,5 +1,7 @@
 //! Keeps the nested remainders of one stage from version to version, and decides when to make another.
 
+mod reuse;
+
 use std::sync::Arc;
 
 use baton_columns::{Batch, Iteration, Selection};
@@ -45,12 +47,20 @@ pub struct Skipper {
     attempts: [Attempts; MOST_LEVELS],
     crowded: Vec<usize>,
     newest: u64,
+    /// Widest levels that the state has left. A later run is likely to pass through the same states.
+    retired: Vec<Level>,
+    keeps_retired: bool,
+    /// The rows that the table has gained since the skipper was made.
+    gained_rows: usize,
 }
 
+#[derive(Clone)]
 struct Level {
     state: Arc<StateBox>,
     remainder: Arc<Remainder>,
     made_in: u64,
+    /// Whether it is one of the retired ones, and so has cost no pass.
+    is_reused: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -69,6 +79,8 @@ pub enum Decision {
 }
 
 impl Attempts {
+    const FIRST: Self = Self { not_before: 0, wait: FIRST_WAIT, caution: 1.0 };
+
     fn back_off(&mut self, version: u64, wait: u64) {
         (self.not_before, self.wait) = (version + wait, 2 * self.wait);
     }
@@ -79,16 +91,18 @@ impl Skipper {
     pub(crate) fn new(spec: Arc<SkipSpec>, batches: &[Batch], most_bytes: usize) -> Option<Self> {
         let table = Some(Remainder::whole(batches, spec.operators)).filter(|table| table.rows >= LEAST_ROWS)?;
         let bytes: usize = batches.iter().map(Batch::bytes).sum();
-        let attempts = Attempts { not_before: 0, wait: FIRST_WAIT, caution: 1.0 };
         Some(Self {
             tracker: Tracker::new(spec.clone(), table.rows),
             row_bytes: bytes as f64 / table.rows as f64,
             room_bytes: most_bytes.min(bytes / TABLE_PART),
             table: Arc::new(table),
             levels: Vec::new(),
-            attempts: [attempts; MOST_LEVELS],
+            attempts: [Attempts::FIRST; MOST_LEVELS],
             crowded: Vec::new(),
             newest: 0,
+            retired: Vec::new(),
+            keeps_retired: false,
+            gained_rows: 0,
             spec,
         })
     }
@@ -106,11 +120,14 @@ impl Skipper {
             return Decision::Run(self.levels[..holding].last().map(|level| level.remainder.clone()));
         }
         self.newest = point.version;
-        self.tracker.note(point);
         if holding < self.levels.len() {
-            self.judge(holding);
-            self.levels.truncate(holding);
+            if !self.levels[holding].is_reused {
+                self.judge(holding);
+            }
+            self.leave_boxes(holding);
         }
+        self.reuse_box(&point);
+        self.tracker.note(point);
         self.decide(iteration, lookups)
     }
 
@@ -119,7 +136,12 @@ impl Skipper {
         let (depth, Premises { state, iteration, lookups, .. }) = (self.levels.len(), &pass.premises);
         match lanes.and_then(|lanes| pass.finish(lanes).ok()) {
             Some(Outcome::Done(remainder)) => {
-                self.levels.push(Level { state: state.clone(), remainder: Arc::new(remainder), made_in: self.newest });
+                self.levels.push(Level {
+                    state: state.clone(),
+                    remainder: Arc::new(remainder),
+                    made_in: self.newest,
+                    is_reused: false,
+                });
                 self.attempts[depth + 1..]
                     .iter_mut()
                     .for_each(|inner| (inner.not_before, inner.wait) = (0, FIRST_WAIT));

@@ -100,6 +100,11 @@ impl Tracker {
         Self { spec, source_rows, parts }
     }
 
+    /// Forgets all versions. The shapes stay, as a box knows a table's shape by its address.
+    pub fn restart(&mut self) {
+        self.parts.iter_mut().for_each(|track| *track = Track { shape: track.shape.take(), ..Track::default() });
+    }
+
     pub fn read(&self, iteration: &Iteration, lookups: &[Arc<Part>]) -> Point {
         let tables = self.spec.tables.iter().zip(&self.parts).map(|(lookup, track)| {
             let part = &lookups[lookup.position];

@@ -1,17 +1,18 @@
 //! Finds the rows that a stage must run in one version, and makes the passes that settle the others.
 //!
 //! The versions of a stage take turns at this, so that one pass serves all that are in flight. A turn needs compute
-//! threads and nothing else, so waiting for one cannot deadlock.
+//! threads and nothing else, so waiting for one cannot deadlock. What the passes have found outlasts the epoch, in
+//! the worker's cache.
 
 use std::sync::Arc;
 
-use baton_operators::{Decision, Part, Pass, PassLane, Remainder, Skipper};
+use baton_operators::{Decision, Part, Pass, PassLane, Remainder};
 use baton_plan::{EvalError, Placement, Plan, Source};
 use futures::future::join_all;
 use tokio::sync::Mutex;
 
 use super::{Executor, effort::Purpose, lane::Slot};
-use crate::memory::Stored;
+use crate::memory::{SkipperLoan, Stored};
 
 /// The copies of rows in doubt may take this part of a worker's memory, for each run.
 const MEMORY_PART: usize = 16;
@@ -19,7 +20,7 @@ const MEMORY_PART: usize = 16;
 const PASS_LANE_ROWS: usize = 128 << 10;
 
 /// One for each part of a sharded stage, and else one; `None` where nothing can be skipped.
-type OfStage = Vec<Option<Box<Skipper>>>;
+type OfStage = Vec<Option<Box<SkipperLoan>>>;
 
 /// By stage. They are made at their first use.
 pub(super) struct Skippers(Vec<Mutex<Option<OfStage>>>);
@@ -46,11 +47,12 @@ pub(super) async fn remainders(slot: &Slot) -> Vec<Option<Arc<Remainder>>> {
     let skippers = skippers.get_or_insert_with(|| {
         let sources = parts.chunks(if stage.placement == Placement::Sharded { 1 } else { parts.len().max(1) });
         let most_bytes = most_bytes(executor) / sources.len().max(1);
-        let skipper = |parts: &[Arc<Stored>]| {
-            let batches = parts.iter().flat_map(|part| &part.spill_buffers).map(|buffer| buffer.batch());
-            executor.program.skipper(slot.stage, &batches.collect::<Option<Vec<_>>>()?, most_bytes).map(Box::new)
+        let Executor { memory, program, plan, start, .. } = &**executor;
+        let borrow = |(part, source)| {
+            let make = |batches: &[_]| program.skipper(slot.stage, batches, most_bytes);
+            memory.borrow_skipper((plan, start), (slot.stage, part), source, make).map(Box::new)
         };
-        sources.map(skipper).collect()
+        sources.enumerate().map(borrow).collect()
     });
     join_all(skippers.iter_mut().enumerate().map(|(part, skipper)| remainder(slot, part, skipper))).await
 }
@@ -61,21 +63,23 @@ fn most_bytes(executor: &Executor) -> usize {
 }
 
 /// If anything goes wrong the skipper is dropped, and the lanes find out whether it concerns the run.
-async fn remainder(slot: &Slot, part: usize, place: &mut Option<Box<Skipper>>) -> Option<Arc<Remainder>> {
+async fn remainder(slot: &Slot, part: usize, place: &mut Option<Box<SkipperLoan>>) -> Option<Arc<Remainder>> {
     let lookups = slot.lookups.iter().map(|parts| parts[part % parts.len()].load());
     let lookups: Vec<Arc<Part>> = lookups.collect::<Result<_, _>>().ok()?;
-    let mut skipper = place.take_if(|skipper| !skipper.is_resting(slot.opened.version))?;
+    place.as_mut()?.count_retired();
+    let mut loan = place.take_if(|loan| !loan.skipper().is_resting(slot.opened.version))?;
     let iteration = slot.opened.iteration.clone();
-    let (mut decision, mut skipper) = compute(slot, move || Ok((skipper.begin(&iteration, &lookups), skipper))).await?;
+    let (mut decision, mut loan) =
+        compute(slot, move || Ok((loan.skipper().begin(&iteration, &lookups), loan))).await?;
     loop {
         match decision {
             Decision::Run(remainder) => {
-                *place = Some(skipper);
+                *place = Some(loan);
                 return remainder;
             }
             Decision::Settle(pass) => {
                 let lanes = make_pass(slot, &pass).await;
-                (decision, skipper) = compute(slot, move || Ok((skipper.finish(&pass, lanes), skipper))).await?;
+                (decision, loan) = compute(slot, move || Ok((loan.skipper().finish(&pass, lanes), loan))).await?;
             }
         }
     }
@@ -83,6 +87,7 @@ async fn remainder(slot: &Slot, part: usize, place: &mut Option<Box<Skipper>>) -
 
 async fn make_pass(slot: &Slot, pass: &Arc<Pass>) -> Option<Vec<PassLane>> {
     let executor = &slot.opened.executor;
+    executor.meter.add_pass(slot.stage, pass.rows());
     // Only the rows of a scattered stage may change their order.
     let lanes = match executor.plan.stages[slot.stage].placement {
         Placement::Scattered => (pass.rows() / PASS_LANE_ROWS).clamp(1, executor.host.runtime.threads()),

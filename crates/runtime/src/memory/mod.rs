@@ -25,7 +25,9 @@ use tokio::sync::Notify;
 pub use self::cache::{CacheBudgets, CacheMetrics, SplitKey, is_resumable, is_split_wise};
 use self::{cache::Cache, pressure::Pressure};
 pub(crate) use self::{
-    cache::{Extent, FetchedMatches, Key, Pinned, is_kept, is_lane_wise, shuffle_fingerprint, write_when_idle},
+    cache::{
+        Extent, FetchedMatches, Key, Pinned, SkipperLoan, is_kept, is_lane_wise, shuffle_fingerprint, write_when_idle,
+    },
     rest::rest_when_idle,
     spill_buffer::{Counted, Parts, SpillBuffer, Stored},
 };

@@ -136,6 +136,7 @@ impl Figures<'_> {
             busy_s: figures.busy_s,
             reading_s: figures.reading_s,
             settling_s: figures.settling_s,
+            settling_rows: figures.settling_rows,
             skipping: self.plan.describe_skipping(id),
             done_after_s: figures.done_after_s,
             slowest: has_run.then(|| (self.name(figures.slowest), figures.slowest.busy_s)),

@@ -222,6 +222,11 @@ impl Meter {
         self.counts.lock().reading.stages[stage].settling_s += Duration::from_nanos(nanoseconds).as_secs_f64();
     }
 
+    /// A pass over so many rows begins.
+    pub fn add_pass(&self, stage: StageId, rows: usize) {
+        self.counts.lock().reading.stages[stage].settling_rows += rows as u64;
+    }
+
     /// A version's `Checkpoint` has passed through this worker.
     pub fn add_version(&self, version: Version) {
         let mut counts = self.counts.lock();

@@ -35,6 +35,7 @@ pub(super) struct StageReading {
     pub busy_s: f64,
     pub reading_s: f64,
     pub settling_s: f64,
+    pub settling_rows: u64,
     /// How many versions a worker has finished it in.
     pub slots: u64,
     /// The mean over those; of several workers, the most.
@@ -173,6 +174,7 @@ impl StageReading {
         self.busy_s += other.busy_s;
         self.reading_s += other.reading_s;
         self.settling_s += other.settling_s;
+        self.settling_rows += other.settling_rows;
         self.done_after_s = self.done_after_s.max(other.done_after_s);
         self.standing.merge(other.standing);
         self.operators.iter_mut().zip(other.operators).for_each(|(operator, other)| operator.add(other));

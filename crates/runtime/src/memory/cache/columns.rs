@@ -67,7 +67,7 @@ impl Memory {
 
     /// Only what earlier epochs have left makes way. A scan that pushed out its own first columns for its last would pay
     /// for all of them, and the next scan would find none.
-    fn make_spare_room(&self, bytes: usize) -> bool {
+    pub(super) fn make_spare_room(&self, bytes: usize) -> bool {
         while !self.is_within_count(bytes, Keeping::PREPARED) && self.cache.evict_older(|_| true) {}
         self.has_room(bytes, Keeping::PREPARED)
     }

@@ -35,6 +35,8 @@ pub(crate) enum Extent {
     Matches(Digest, Digest),
     /// What one wave of splits has brought to one shard. `waves` says which splits each wave has.
     Wave { waves: Digest, shard: usize, wave: usize },
+    /// What a stage has worked out about the rows of one of its parts. The digest is of its operators.
+    Skipper(Digest, usize),
 }
 
 /// Names a split of an input.
@@ -94,9 +96,9 @@ impl Key {
     }
 
     /// Whether it can be of use to a later process. A share belongs to one build of its table, and a wave to one run.
-    /// Matches would make too many files.
+    /// Matches would make too many files, and a skipper has no form on disk.
     pub fn is_lasting(&self) -> bool {
-        !matches!(self.extent, Extent::Share(_) | Extent::Wave { .. } | Extent::Matches(..))
+        !matches!(self.extent, Extent::Share(_) | Extent::Wave { .. } | Extent::Matches(..) | Extent::Skipper(..))
     }
 }
 

@@ -5,7 +5,7 @@
 //!
 //! - This file has the entries in memory, and decides which are dropped first. `key` names them.
 //! - `pinned` finds those that fit an epoch's plan, and `columns` admits and counts the columns of inputs.
-//!   `matches` has those that joins have fetched.
+//!   `matches` has those that joins have fetched, and `skippers` what the loop has found out about prepared rows.
 //! - `files` has the copies on disk, `format` their bytes, and `writer` the task that writes and removes them.
 
 mod columns;
@@ -14,6 +14,7 @@ mod format;
 mod key;
 mod matches;
 mod pinned;
+mod skippers;
 mod writer;
 
 use std::{
@@ -35,6 +36,7 @@ pub(crate) use self::{
     key::{Extent, Key, is_kept, is_lane_wise, shuffle_fingerprint},
     matches::FetchedMatches,
     pinned::Pinned,
+    skippers::SkipperLoan,
     writer::write_when_idle,
 };
 use super::Parts;
@@ -100,6 +102,8 @@ struct Entries {
 
 struct Entry {
     parts: Parts,
+    /// If it is set, the parts are its source, and have entries of their own.
+    skipper: Option<Box<skippers::Kept>>,
     bytes: u64,
     /// For a share, the epoch that has built it.
     built_by: Fence,
@@ -115,6 +119,7 @@ impl Entry {
                 first.and_then(|first| first.batch()).is_some_and(|it| it.column(0).is_shared())
             }
             Extent::Wave { .. } => first.is_some_and(|first| Arc::strong_count(first) > 1),
+            Extent::Skipper(..) => return false,
             _ => false,
         };
         has_shared_rows || self.parts.iter().any(|part| Arc::strong_count(part) > 1)
@@ -149,7 +154,7 @@ impl Cache {
     pub fn keep_built_by(&self, key: Key, built_by: Fence, parts: Parts) {
         let bytes = ENTRY_BYTES + parts.iter().map(|part| part.bytes() as u64).sum::<u64>();
         let mut entries = self.entries.lock();
-        let entry = Entry { parts, bytes, built_by, last_use: entries.clock };
+        let entry = Entry { parts, skipper: None, bytes, built_by, last_use: entries.clock };
         entries.by_key.insert(key, entry);
         if self.files.wants(key, bytes) {
             entries.unwritten.entry(key).or_insert_with(Instant::now);
@@ -228,7 +233,7 @@ impl Entries {
     fn evict(&mut self, may_go: impl Fn(&Key, &Entry) -> bool) -> Option<Entry> {
         // Of one epoch's entries, waves serve only if it fails, and its tables are the dearest to make again.
         let worth = |key: &Key| match key.extent {
-            Extent::Wave { .. } => 0,
+            Extent::Wave { .. } | Extent::Skipper(..) => 0,
             Extent::Matches(..) => 1,
             Extent::Column(..) => 2,
             _ => 3,
