@@ -79,7 +79,7 @@ way is taken, and not the rows.
 | parsed predicates, and bound rule sets (`columns/src/rules/cache.rs`, `rules/iteration.rs`) | a run, a version | the text or the state table, and the names and types of the columns in scope | exact |
 | rows of an unchanged rule (`rules/predicate.rs`) | a run | the predicate, and its columns' serial numbers, which are never reused; a predicate cannot read `$iteration` | exact |
 | answers of a text column (`column/answers.rs`) | the column | the whole condition; its 64-bit hash only makes the comparison quick | exact |
-| rows in doubt, and the partial groups of settled rows (`operators/src/skipping/`) | a stage in one epoch | the box: the keys and texts of each table that the stage joins, the form of each rule, and an interval for each number; each version checks that its state is in it | exact |
+| rows in doubt, and the partial groups of settled rows (`operators/src/skipping/`) | the process | the stage's operators, compared by equality; the fingerprints of the prepared tables that it joins; the source's batches, by their addresses, which the entry keeps from reuse (`runtime/src/memory/cache/skippers.rs`); and the box: the keys and texts of each table that the stage joins, the form of each rule, and an interval for each number; each version checks that its state is in it | exact |
 | dictionary translations (`operators/src/keys/text.rs`, `column/concat.rs`) | a key table | 128-bit digest of the texts and their lengths; look-ups are forgotten when keys are added | exact |
 | composed selections (`column/selection.rs`), a column's tally and size | the object | the object itself, whose address a weak reference keeps from reuse | exact |
 | a stream's next batch (`runtime/src/executor/ahead.rs`) | an epoch | version, stage and the whole split | exact |

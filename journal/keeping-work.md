@@ -94,3 +94,56 @@ one run and are gone, so they cache no columns and write no files.
 A worker does not get a column from another worker's cache, not even on the same machine. So a split that changes hands
 between runs is read from the source again. Columns that are evicted before the worker has been idle may never reach the
 disk: a fleet that was restarted straight after calibrate and logistic had 56% of calibrate's values there.
+
+## Boxes
+
+A loop that [skips settled rows](settled-rows.md) makes a few passes over all its rows, each for a box of states. On 320
+workers with 10 billion claims those passes were 40% of the loop, and each new epoch and each run made them again.
+
+What a pass finds holds for every state in its box, whichever version or run that state belongs to. So a stage's boxes are
+now an entry of the cache (`runtime/src/memory/cache/skippers.rs`). An epoch borrows them, and they go back when the loan
+is dropped. That also covers an epoch that ends in the middle of a pass.
+
+- **A box serves only the same stage over the same rows.** The operators are compared by equality, the prepared tables that
+  they join by their fingerprints, and the source's batches by their addresses. The state needs no key, as each version
+  checks it against the box.
+- **Splits that a worker gains are added as rows in doubt.** The next narrow box settles most of them. We considered a
+  second set of boxes for the new splits, whose results every version would have had to combine. A worker begins again if it
+  has lost a split, or if more than a sixth of its rows are new.
+- **The widest boxes are kept after the state has left them,** the earliest first, because a second run starts from the same
+  state. Their copies take at most a seventh of the table, and are counted against the memory for tables. They are dropped
+  if that is short. Narrow boxes are made again, as they read only the rows that a wide one has left.
+
+These are runs of `calibrate` on 40 million synthetic claims, one after another on a cluster of 2 workers of 3 threads with
+`BATON_CACHE_DISK=0`. The host was busy, so the first runs' times mean little. The time and the rows of the passes are
+`settling_s` and `settling_rows` in `baton explain RUN --json`.
+
+| | processor time | time in passes | rows in passes, for each claim | peak bytes a claim so far |
+| --- | --- | --- | --- | --- |
+| before: first run | 12.5 s | 3.6 s | | 49.9 |
+| second and third | 8.2 and 7.2 s | 3.1 and 3.3 s | | 50.1 |
+| after: first run | 8.8 s | 2.8 s | 3.41 | 51.4 |
+| second and third | 5.2 and 4.8 s | 0.7 and 0.5 s | 0.45 | 51.9 |
+
+This has not run on a fleet. `tests/faults/test_settled_rows.py` counts the rows in passes after a death and in a second run, and
+checks that a run with another start, another comparison or another joined table makes its own passes and is right.
+
+The indexes of a prepared table that every worker has, such as the providers, already stay with the cached table. An index
+of a sharded table is built again in each epoch if the worker joins several shards into one part.
+
+## The bytes after a death
+
+On 40 machines, a run of `calibrate` that lost a machine while loading seemed to join 14.2 billion rows in place of 10, and
+its machines sent 140 GB in place of 70. We first blamed the recovery, and were wrong on both counts.
+
+The join had 10.0 billion rows. The 14.2 billion were those of two comparisons above it, which the kept splits went through
+again on their way to `SELECT DISTINCT region`. That cost about 5 thread-seconds of 3,000. At most 1.1 billion rows were
+under way when the epoch ended, and had to be fetched again.
+
+The extra bytes flowed at about 2 GB a second, before the loop and in it alike. The run before had saved a sink of 7 GB, and
+had been deleted. In a fleet of that size a worker can take most of an hour to read a run's record again. The few workers that
+had heard of the deletion removed their copies. The other holders found those copies lacking and sent them again, in every
+round of repair. Now a holder asks the run's witnesses before it sends a file, and so learns of the deletion itself. We
+reproduced this on one host (`tests/faults/test_large_fleet.py`), where ten workers were still writing 2 MB a second
+minutes after the deletion of a small sink. We infer that it was the cause on the fleet, where we did
+not trace the traffic.

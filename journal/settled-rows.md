@@ -128,4 +128,4 @@ compares as the greatest number, which makes that bug harmless for most expressi
 - A rule that is added or dropped costs one plain iteration and one pass (`variants/rules_come_and_go`).
 - A box knows nothing of how numbers move together. In `calibrate` the weights and the cutoffs fall together, which would
   allow a far longer life.
-- Boxes and copies are dropped when an epoch ends, and are not shared between runs.
+- Boxes now [outlast an epoch and a run](keeping-work.md#boxes), but not a worker's loss of a split.
