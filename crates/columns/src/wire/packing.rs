@@ -15,6 +15,8 @@ use crate::{
 
 /// Rice coding takes longer than bit packing, so it is used only if it saves a bit for so many numbers.
 const NUMBERS_PER_SAVED_BIT: u64 = 2;
+/// Room for eight more numbers, and for a word beyond those.
+const PADDING_BYTES: usize = 40;
 
 /// A sequence of integers, packed. Its least integer is kept elsewhere.
 pub(super) struct Packed<Bits> {
@@ -33,7 +35,10 @@ pub(super) fn pack<T: Int>(slots: &[T], min: i64, max: i64) -> Option<Packed<Vec
         let (befores, afters) = (Side::Slots(&slots[..slots.len() - 1]), Side::Slots(&slots[1..]));
         let steps =
             simd::zip(befores, afters, slots.len() - 1, |before: T, after| after.wide().abs_diff(before.wide()));
-        let (least, most) = steps.iter().fold((u64::MAX, 0), |(least, most), &step| (least.min(step), most.max(step)));
+        let (least, most) = simd::vectorised(
+            #[inline(always)]
+            |_| steps.iter().fold((u64::MAX, 0), |(least, most), &step| (least.min(step), most.max(step))),
+        );
         u32::try_from(most - least).ok()?;
         let mut numbers = Vec::with_capacity(slots.len());
         numbers.push(0);
@@ -69,31 +74,92 @@ fn best_width(numbers: &[u32]) -> (u8, u64) {
     (width as u8, high_bits)
 }
 
+/// Calls a function that is compiled for each width. Eight numbers take whole bytes, so all its shifts are constants.
+macro_rules! for_width {
+    ($width:expr, $function:ident $arguments:tt) => {
+        for_width!($width, $function $arguments,
+            0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31 32)
+    };
+    ($width:expr, $function:ident $arguments:tt, $($each:literal)*) => {
+        match $width {
+            $($each => $function::<$each> $arguments,)*
+            _ => unreachable!("a number has at most 32 bits"),
+        }
+    };
+}
+
 fn low_bits(numbers: &[u32], width: u8) -> Vec<u8> {
-    let (bytes, mask) = (low_bytes(numbers.len(), width), (1u64 << width) - 1);
-    let mut out = vec![0; bytes + 8];
-    let (mut word, mut filled, mut at) = (0u64, 0, 0);
-    for &number in numbers.iter().take_while(|_| width > 0) {
-        // The whole word is written each time, which costs less than a branch.
-        word |= (u64::from(number) & mask) << filled;
-        filled += usize::from(width);
-        out[at..at + 8].copy_from_slice(&word.to_le_bytes());
-        (at, word, filled) = (at + filled / 8, word >> (filled & !7), filled % 8);
+    let (bytes, (eights, rest)) = (low_bytes(numbers.len(), width), numbers.as_chunks());
+    let (mut out, mut last) = (vec![0; bytes + PADDING_BYTES], [0; 8]);
+    last[..rest.len()].copy_from_slice(rest);
+    for (eights, at) in [(eights, 0), (&[last], eights.len() * usize::from(width))] {
+        for_width!(width, write_eights(eights, &mut out[at..]));
     }
     out.truncate(bytes);
     out
 }
 
-fn unary(numbers: &[u32], width: u8, bits: u64) -> Vec<u8> {
-    let mut words = vec![0u64; bits.div_ceil(64) as usize];
-    let (mut word, mut word_at, mut next) = (0, 0, 0);
-    for &number in numbers {
-        let one = next + (u64::from(number) >> width) as usize;
-        word = std::hint::select_unpredictable(one / 64 == word_at, word, 0) | 1 << (one % 64);
-        (word_at, next) = (one / 64, one + 1);
-        words[word_at] = word;
+fn write_eights<const WIDTH: usize>(eights: &[[u32; 8]], out: &mut [u8]) {
+    for (place, eight) in eights.iter().enumerate() {
+        let mut words = [0u64; 4];
+        for (position, &number) in eight.iter().enumerate() {
+            let (low, bit) = (u64::from(number) & ((1 << WIDTH) - 1), position * WIDTH);
+            words[bit / 64] |= low << (bit % 64);
+            if bit % 64 + WIDTH > 64 {
+                words[bit / 64 + 1] |= low >> (64 - bit % 64);
+            }
+        }
+        let whole_words = out[place * WIDTH..][..WIDTH.next_multiple_of(8)].as_chunks_mut().0;
+        whole_words.iter_mut().zip(words).for_each(|(bytes, word)| *bytes = word.to_le_bytes());
     }
-    let mut out: Vec<u8> = words.iter().flat_map(|word| word.to_le_bytes()).collect();
+}
+
+fn read_eights<const WIDTH: usize>(padded: &[u8], eights: usize) -> Vec<[u32; 8]> {
+    let eight = |place: usize| {
+        let (bytes, mut numbers) = (&padded[place * WIDTH..][..WIDTH + 8], [0; 8]);
+        for (position, number) in numbers.iter_mut().enumerate() {
+            let word = u64::from_le_bytes(*bytes[position * WIDTH / 8..].first_chunk().expect("it is padded"));
+            *number = (word >> (position * WIDTH % 8) & ((1 << WIDTH) - 1)) as u32;
+        }
+        numbers
+    };
+    (0..eights).map(eight).collect()
+}
+
+/// The high bits of eight numbers nearly always fit a word, and are then written at once.
+fn unary(numbers: &[u32], width: u8, bits: u64) -> Vec<u8> {
+    let zeros = |number: u32| (u64::from(number) >> width) as usize;
+    let one_by_one = |out: &mut [u8], next: usize, numbers: &[u32]| {
+        numbers.iter().fold(next, |next, &number| {
+            let one = next + zeros(number);
+            out[one / 8] |= 1 << (one % 8);
+            one + 1
+        })
+    };
+    let (mut out, (eights, rest)) = (vec![0; bits.div_ceil(8) as usize + 8], numbers.as_chunks::<8>());
+    // The position of the next bit, and the bits before it in its byte.
+    let (mut next, mut begun) = (0, 0);
+    simd::vectorised(
+        #[inline(always)]
+        |_| {
+            for eight in eights {
+                let (mut ones, mut length) = (0u64, 0);
+                for &number in eight {
+                    length += zeros(number) + 1;
+                    ones |= 1 << ((length - 1) % 64);
+                }
+                if length <= 56 {
+                    let word = begun | ones << (next % 8);
+                    out[next / 8..][..8].copy_from_slice(&word.to_le_bytes());
+                    (begun, next) = (word >> ((next % 8 + length) & !7), next + length);
+                } else {
+                    next = one_by_one(&mut out, next, eight);
+                    begun = out[next / 8].into();
+                }
+            }
+        },
+    );
+    one_by_one(&mut out, next, rest);
     out.truncate(bits.div_ceil(8) as usize);
     out
 }
@@ -115,9 +181,14 @@ impl Packed<&[u8]> {
             let ones = simd::set_positions(&bits, count);
             let high = |zeros: i32| (zeros as u32).wrapping_shl(self.width.into());
             numbers[0] |= high(ones[0]);
-            for (number, (before, one)) in numbers[1..].iter_mut().zip(ones.iter().zip(&ones[1..])) {
-                *number |= high(one - before - 1);
-            }
+            simd::vectorised(
+                #[inline(always)]
+                |_| {
+                    for (number, (before, one)) in numbers[1..].iter_mut().zip(ones.iter().zip(&ones[1..])) {
+                        *number |= high(one - before - 1);
+                    }
+                },
+            );
         }
         let Some(least_step) = self.least_step else {
             return Ok(simd::map(&numbers, move |number| T::wrap(min.wrapping_add(number.into()))));
@@ -131,14 +202,10 @@ impl Packed<&[u8]> {
     }
 
     fn low_numbers(&self, count: usize) -> Vec<u32> {
-        let (width, mask) = (usize::from(self.width), (1u64 << self.width) - 1);
-        let padded = [self.low, &[0; 8]].concat();
-        let number = |position: usize| {
-            let bit = position * width;
-            let word = u64::from_le_bytes(*padded[bit / 8..].first_chunk().expect("it is padded"));
-            (word >> (bit % 8) & mask) as u32
-        };
-        (0..count).map(number).collect()
+        let padded = [self.low, &[0; PADDING_BYTES]].concat();
+        let mut numbers = for_width!(self.width, read_eights(&padded, count.div_ceil(8))).into_flattened();
+        numbers.truncate(count);
+        numbers
     }
 }
 
@@ -171,6 +238,21 @@ mod tests {
             simd::at_each_level(|| assert!(round_trip(&slots).is_some() || bits > 32 || first > 0));
         }
         round_trip(&[i64::MIN, i64::MAX]).unwrap();
+    }
+
+    #[test]
+    fn the_bits_are_where_the_format_says() {
+        let mut random = StdRng::seed_from_u64(1);
+        let as_bytes = |bits: Vec<bool>| BooleanBuffer::from(bits).sliced().to_vec();
+        for (width, count) in (0..=32u8).flat_map(|width| (1..40).map(move |count| (width, count))) {
+            let most = (20u64 << width >> (count % 3)).min(u32::MAX.into()) as u32;
+            let numbers = Vec::from_iter((0..count).map(|_| random.random_range(0..=most)));
+            let low = numbers.iter().flat_map(|number| (0..width).map(move |bit| number >> bit & 1 == 1));
+            assert_eq!(low_bits(&numbers, width), as_bytes(low.collect()));
+            let high = numbers.iter().flat_map(|&number| (0..=u64::from(number) >> width).rev().map(|left| left == 0));
+            let high = Vec::from_iter(high);
+            assert_eq!(unary(&numbers, width, high.len() as u64), as_bytes(high));
+        }
     }
 
     #[test]

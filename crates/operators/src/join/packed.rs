@@ -19,8 +19,9 @@ const IS_PRESENT: i64 = 1;
 
 pub(crate) struct PackedRows {
     least_key: i64,
-    /// By the key's distance from the least. One more is at the end, for all keys outside the range.
-    words: Vec<i64>,
+    /// By the key's distance from the least. One more is at the end, for all keys outside the range. They are as narrow as
+    /// the columns allow, so that more of them are in the caches.
+    words: Ints,
     /// One for each column but the key.
     fields: Vec<Option<Field>>,
 }
@@ -50,26 +51,38 @@ impl PackedRows {
         let field = |at| if at == key { Some(None) } else { Field::of(batches, at, &mut used_bits).map(Some) };
         let fields = (0..width).map(field).collect::<Option<Vec<_>>>()?;
 
-        let (mut words, mut earlier) = (vec![0; span as usize + 2], 0);
+        let words = match used_bits {
+            ..8 => Self::words::<i8>,
+            8..16 => Self::words::<i16>,
+            16..32 => Self::words::<i32>,
+            _ => Self::words::<i64>,
+        };
+        Some(Self { least_key: keys.min, words: words(batches, (key, &keys), &fields)?, fields })
+    }
+
+    /// Gives `None` if a key is repeated.
+    fn words<T: Int>(batches: &[Batch], (key, keys): (usize, &Field), fields: &[Option<Field>]) -> Option<Ints> {
+        let (mut words, mut earlier) = (vec![T::wrap(0); keys.max.abs_diff(keys.min) as usize + 2], 0);
         for batch in batches {
             let mut packed = vec![IS_PRESENT; batch.rows()];
             for (field, column) in fields.iter().zip(batch.columns()) {
                 field.iter().for_each(|field| field.pack(column, &mut packed));
             }
             with_ints!(batch.column(key).ints()?, |slots| for (slot, word) in slots.iter().zip(packed) {
-                earlier |= std::mem::replace(&mut words[(slot.wide() - keys.min) as usize], word);
+                earlier |= std::mem::replace(&mut words[(slot.wide() - keys.min) as usize], T::wrap(word)).wide();
             });
             (earlier == 0).then_some(())?;
         }
-        Some(Self { least_key: keys.min, words, fields })
+        Some(Ints::bounded(words, 0, i64::MAX))
     }
 
     /// Which rows of `key` have a match, and the matches beside them. The others get NULL.
     pub fn find(&self, key: &Column) -> (BooleanBuffer, Batch) {
-        let (words, least, outside) = (&self.words[..], self.least_key, self.words.len() as u64 - 1);
-        let word = move |key: i64| words[(key.wrapping_sub(least) as u64).min(outside) as usize];
-        let keys = key.ints().expect("both sides of a key have one type");
-        let found = with_ints!(keys, |keys| simd::map(keys, move |key| word(key.wide())));
+        let (keys, least) = (key.ints().expect("both sides of a key have one type"), self.least_key);
+        let found = with_ints!(self.words, |words| {
+            let word = move |key: i64| words[(key.wrapping_sub(least) as u64).min(words.len() as u64 - 1) as usize];
+            with_ints!(keys, |keys| simd::map(keys, move |key| word(key.wide()).wide()))
+        });
         let present = NullBuffer::new(simd::bits(&found, |word| word & IS_PRESENT != 0));
         let matched = NullBuffer::union(Some(&present), key.nulls()).unwrap_or(present);
         let column = |field: &Option<Field>| match field {

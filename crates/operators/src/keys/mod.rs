@@ -49,7 +49,7 @@ const READ_AHEAD_ROWS: usize = 16;
 const STEP_ROWS: usize = 256;
 
 #[inline(always)]
-fn read_ahead<T>(slot: &T) {
+pub(crate) fn read_ahead<T>(slot: &T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch has no effect on memory, and every x86-64 processor has the instruction.
     unsafe {

@@ -8,7 +8,7 @@ use baton_columns::{Batch, Column, Int, Ints, Kernels, Selection, with_ints};
 
 use crate::{
     Result,
-    keys::{Id, KeyTable, MISSING},
+    keys::{Id, KeyTable, MISSING, read_ahead},
     order::radix,
 };
 
@@ -73,34 +73,42 @@ impl KeyIds {
             return ids[first..first + key.rows()].to_vec();
         };
         let mut taken = vec![MISSING; key.rows()];
-        for_each_valid(key.column(0), |row, key| taken[row] = ids[advance(&mut next[deal.bucket(key)])]);
+        let (ids, next, slots) = (&ids[..], &mut next[..], &mut taken[..]);
+        for_each_valid(key.column(0), move |row, key| slots[row] = ids[advance(&mut next[deal.bucket(key)], ids)]);
         taken
     }
 
     fn dealt<T: Int>(pieces: &[&Column], deal: Deal, buckets: usize, max: i64) -> (Ints, Self) {
         let mut starts = vec![0; buckets];
-        pieces.iter().for_each(|piece| for_each_valid(piece, |_, key| starts[deal.bucket(key)] += 1));
+        for piece in pieces {
+            let counts = &mut starts[..];
+            for_each_valid(piece, move |_, key| counts[deal.bucket(key)] += 1);
+        }
         let rows = starts.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start)) as usize;
         // Each entry is first the low bits of a row's key, and then its id.
         let (mut entries, mut ends) = (vec![0; rows], starts.clone());
         for piece in pieces {
-            for_each_valid(piece, |_, key| entries[advance(&mut ends[deal.bucket(key)])] = deal.low(key));
+            let (entries, ends) = (&mut entries[..], &mut ends[..]);
+            for_each_valid(piece, move |_, key| entries[advance(&mut ends[deal.bucket(key)], entries)] = deal.low(key));
         }
-        let (mut keys, mut count) = (vec![T::wrap(0); rows], 0);
-        let (mut words, mut spare) = (Vec::new(), Vec::new());
+        let (mut keys, mut words, mut spare) = (Vec::with_capacity(rows), Vec::new(), Vec::new());
         for (bucket, (&start, &end)) in starts.iter().zip(&ends).enumerate() {
             let entries = &mut entries[start as usize..end as usize];
             words.clear();
             words.extend(entries.iter().zip(0..).map(|(&low, at): (_, u64)| u64::from(low) << 32 | at));
             radix::sort(&mut words, &mut spare, 32, deal.low_bits);
             let (first, mut previous) = (deal.min.wrapping_add((bucket as i64) << deal.low_bits), u64::MAX);
+            // Memory is touched only as far as there are distinct keys, and just before it is needed.
+            let mut count = keys.len();
+            keys.resize(count + words.len(), T::wrap(0));
+            let slots = &mut keys[..];
             for &word in &words {
                 count += usize::from(std::mem::replace(&mut previous, word >> 32) != word >> 32);
-                keys[count - 1] = T::wrap(first + (word >> 32) as i64);
+                slots[count - 1] = T::wrap(first + (word >> 32) as i64);
                 entries[word as u32 as usize] = count as Id - 1;
             }
+            keys.truncate(count);
         }
-        keys.truncate(count);
         (Ints::bounded(keys, deal.min, max), Self { ids: entries, deal: Some(deal), next: starts })
     }
 
@@ -137,9 +145,13 @@ pub(super) fn ints_of(key: &Column) -> &Ints {
     key.ints().expect("a sorted key is stored as integers")
 }
 
+/// The next position of a bucket in `entries`. There are more buckets than the processor can follow by itself, so the
+/// line after that is prefetched.
 #[inline(always)]
-fn advance(position: &mut u32) -> usize {
-    std::mem::replace(position, *position + 1) as usize
+fn advance(position: &mut u32, entries: &[u32]) -> usize {
+    let next = std::mem::replace(position, *position + 1) as usize;
+    entries.get(next + 16).into_iter().for_each(read_ahead);
+    next
 }
 
 /// Visits each row whose key is not NULL.
