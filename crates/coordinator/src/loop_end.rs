@@ -21,7 +21,7 @@ use tokio::time::sleep;
 
 use crate::{
     lease::Lease,
-    streams::{Batches, announce_batches, await_batches, share_out_batches},
+    streams::{Batches, await_batches, pin_ahead, share_out_batches},
     work_stealing::SplitPool,
     worker_group::Shortage,
 };
@@ -208,7 +208,7 @@ impl LoopEnd {
         let open = Open { version, last, state: state.to_vec(), work: Work::default() };
         executor.open_everywhere(&open, share_out_batches(executor, version, &batches));
         if !last {
-            announce_batches(executor, submission, &self.batches, version);
+            pin_ahead(executor, submission, &self.batches, version);
         }
         Ok(())
     }

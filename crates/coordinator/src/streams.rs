@@ -1,6 +1,11 @@
 //! Streams: the inputs that have a batch of files for each version.
 
-use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 
 use baton_connectors::File;
 use baton_inputs::{Asking, pin_batches};
@@ -23,8 +28,9 @@ use crate::splits::MAX_SPLIT_BYTES;
 const SLOW_LISTING: Duration = Duration::from_secs(3);
 /// How often the coordinator asks others about a batch that it does not see, in case its own mount is missing or stale.
 const ASKING_GAP: Duration = Duration::from_millis(500);
-/// With more versions in flight, the later ones are reading while the first ends.
-const MOST_IN_FLIGHT_TO_READ_AHEAD: u64 = 3;
+/// How many versions' batches are pinned ahead. With more versions than that in flight, workers do not read ahead, as
+/// the later versions are reading while the first ends.
+const MOST_VERSIONS_AHEAD: u64 = 3;
 
 /// What the coordinator knows of the batches of the versions in flight.
 #[derive(Default)]
@@ -98,35 +104,48 @@ async fn explain_if_slow<T>(pinning: impl Future<Output = T>, folder: String, re
     pinning.await
 }
 
-/// Now that `opened` is open, tells the workers what the version that waits for it will read, if that has arrived.
-pub(crate) fn announce_batches(executor: &Arc<Executor>, submission: &Submission, known: &Batches, opened: Version) {
-    let (graph, root) = (&executor.plan.graph, submission.definition.data.clone());
-    let version = opened + graph.in_flight;
+/// Now that `opened` is open, begins to pin the batches of the next few versions, side by side. So a version need not
+/// wait for its own pins, or for those of the versions before it.
+pub(crate) fn pin_ahead(executor: &Arc<Executor>, submission: &Submission, known: &Batches, opened: Version) {
+    let graph = &executor.plan.graph;
     let streams = Vec::from_iter((0..graph.inputs.len()).filter(|&input| graph.inputs[input].is_stream));
-    let scopes = Vec::from_iter(streams.iter().map(|&input| submission.inputs[input].scope.clone()));
-    // A request to a bucket would hold a thread that an open version may want. In a grid the coordinator has few links.
-    let is_worthwhile =
-        graph.in_flight <= MOST_IN_FLIGHT_TO_READ_AHEAD && !baton_connectors::is_bucket(&root) && !executor.has_grid();
-    if !is_worthwhile || version > graph.iterations || streams.is_empty() {
+    // A request to a bucket would hold a thread that an open version may want.
+    if streams.is_empty() || baton_connectors::is_bucket(&submission.definition.data) {
         return;
     }
-    let (coordinator, (pinned, pinning)) = (executor.clone(), oneshot::channel());
-    known.early.lock().insert(version, pinning);
-    executor.spawn(async move {
-        let mut batches = vec![Vec::new(); coordinator.plan.graph.inputs.len()];
-        let (root, worker_group) = (coordinator.data_root(), &coordinator.start.worker_group);
-        let found = pin_batches(root, worker_group, &scopes, version, Asking::OnceSeenHere).await;
-        for (input, batch) in streams.into_iter().zip(found) {
-            let Ok(Some(files)) = batch else { return };
-            batches[input] = files;
+    for version in opened + 1..=graph.iterations.min(opened + graph.in_flight.min(MOST_VERSIONS_AHEAD)) {
+        let (pinned, pinning) = oneshot::channel();
+        match known.early.lock().entry(version) {
+            Entry::Vacant(entry) => drop(entry.insert(pinning)),
+            Entry::Occupied(_) => continue,
         }
-        for (rank, work) in share_out_batches(&coordinator, version, &batches).into_iter().enumerate() {
-            if !work.stages.is_empty() {
-                coordinator.send(rank, Body::ReadAhead(version, work));
+        // Only a version that waits for `opened` gains by reading ahead. In a grid the coordinator has few links.
+        let reads_ahead = version == opened + graph.in_flight && !executor.has_grid();
+        let scopes = Vec::from_iter(streams.iter().map(|&input| submission.inputs[input].scope.clone()));
+        let (coordinator, streams) = (executor.clone(), streams.clone());
+        executor.spawn(async move {
+            let mut batches = vec![Vec::new(); coordinator.plan.graph.inputs.len()];
+            let (root, worker_group) = (coordinator.data_root(), &coordinator.start.worker_group);
+            let found = pin_batches(root, worker_group, &scopes, version, Asking::OnceSeenHere).await;
+            for (input, batch) in streams.into_iter().zip(found) {
+                let Ok(Some(files)) = batch else { return };
+                batches[input] = files;
             }
+            if reads_ahead {
+                announce(&coordinator, version, &batches);
+            }
+            let _ = pinned.send(batches);
+        });
+    }
+}
+
+/// Tells the workers what a version will read once it opens.
+fn announce(executor: &Arc<Executor>, version: Version, batches: &[Vec<File>]) {
+    for (rank, work) in share_out_batches(executor, version, batches).into_iter().enumerate() {
+        if !work.stages.is_empty() {
+            executor.send(rank, Body::ReadAhead(version, work));
         }
-        let _ = pinned.send(batches);
-    });
+    }
 }
 
 /// Each worker's splits of the streams' batches.
