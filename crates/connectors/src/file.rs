@@ -1,11 +1,14 @@
 //! What is known about a file of an input.
 
-use std::{fs::Metadata, os::unix::fs::MetadataExt};
+use std::{fs::Metadata, hash::Hash, ops::Range, os::unix::fs::MetadataExt};
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::store::folder::Digests;
+
+/// A smaller file is read whole in the time that it takes to make sense of its footer.
+const LEAST_BYTES_TO_OMIT: u64 = 1 << 20;
 
 /// A file as it was listed or pinned. Two pins of files with the same path and contents are equal.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -29,6 +32,23 @@ impl File {
     pub fn needs_digest(&self) -> bool {
         matches!(self.revision, Revision::Listed(_))
     }
+
+    /// Whether it is a listed file that is worth pinning only in part.
+    pub fn may_omit_columns(&self) -> bool {
+        self.needs_digest() && self.bytes >= LEAST_BYTES_TO_OMIT
+    }
+
+    /// Tells the pinned bytes in these ranges from any others. It does not depend on what else has been pinned.
+    pub(crate) fn fingerprint_of(&self, ranges: &[Range<u64>]) -> u128 {
+        let Revision::Contents(digests) = &self.revision else { return fingerprint(&self.revision) };
+        fingerprint((digests.block_bytes(), Vec::from_iter(ranges.iter().map(|range| digests.of_range(range)))))
+    }
+}
+
+pub(crate) fn fingerprint(value: impl Hash) -> u128 {
+    let mut hasher = Xxh3::new();
+    value.hash(&mut hasher);
+    hasher.digest128()
 }
 
 /// A digest of the files' paths and sizes, and of their contents as far as those have been pinned. It is the same on

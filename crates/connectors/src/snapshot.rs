@@ -1,24 +1,21 @@
 //! Pinning: fixing which files an input has, and what is in them.
 
-use std::{hash::Hash, sync::Arc};
+use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::Xxh3;
 
 use crate::{
     File, InputError, block_bytes,
     error::Result,
+    file::fingerprint,
     format, parallel,
-    source::{self, Survey},
-    store::folder::on_one_helper,
+    source::{self, Fingerprints, Survey},
+    store::{Coverage, folder::on_one_helper},
 };
 
 /// In the path of a stream, this stands for the number of a batch.
 pub(crate) const ITERATION: &str = "{iteration}";
-
-/// A smaller file is read whole in the time that it takes to make sense of its footer.
-const LEAST_BYTES_TO_OMIT: u64 = 1 << 20;
 
 /// A fixed input as it was at submission, or a stream's first batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,8 +31,11 @@ pub struct Snapshot {
     /// For each column of integers, decimals, dates or times, about its least and its greatest value as they are stored.
     /// It may be empty.
     pub ranges: Vec<Option<(i64, i64)>>,
-    /// Tells these files from any others, by their paths and contents.
+    /// Tells these files from any others by their paths and contents, but for what is in `column_fingerprints`.
     pub fingerprint: u128,
+    /// For each column, a digest of its own bytes. It is the same whichever other columns are pinned. The list is empty
+    /// if the format does not store columns apart.
+    pub column_fingerprints: Vec<u128>,
     #[serde(with = "as_flatbuffer")]
     schema: SchemaRef,
 }
@@ -71,12 +71,13 @@ pub fn list_batches(root: &str, paths: &[String], iteration: u64) -> Vec<Result<
     on_one_helper(root, root, list_all).unwrap_or_else(|error| vec![Err(error); paths.len()])
 }
 
-/// The columns of text or bytes that take a large part of a listed file, and so are worth leaving out of its pin if they
-/// will not be read. It is only a hint: a file that cannot be read has none.
-pub fn bulky_columns(root: &str, listed: &File) -> Vec<String> {
+/// The columns that can be left out of the pins of these listed files. It is only a hint: there are none if the files are
+/// small, or if the largest cannot be read.
+pub fn omissible_columns(root: &str, listed: &[File]) -> Vec<String> {
     let columns = || {
-        let file = source::open(root).ok()?.store()?.open_listed(listed)?;
-        format::of(&listed.path)?.bulky_columns(&file).ok()
+        let largest = listed.iter().max_by_key(|file| file.bytes).filter(|file| file.may_omit_columns())?;
+        let file = source::open(root).ok()?.store()?.open_listed(largest)?;
+        format::of(&largest.path)?.omissible_columns(&file).ok()
     };
     columns().unwrap_or_default()
 }
@@ -86,28 +87,43 @@ pub fn bulky_columns(root: &str, listed: &File) -> Vec<String> {
 ///
 /// Bytes that belong only to the `omitted` columns may be left out. Reading those columns is then an error.
 pub fn digest(root: &str, files: &[File], block_bytes: u64, omitted: &[String]) -> Result<Vec<File>, InputError> {
+    digest_again(root, files, block_bytes, omitted, |_| Vec::new())
+}
+
+/// The same, but the blocks that a file's `earlier` pins have are not read. Those must be of the same contents.
+pub fn digest_again(
+    root: &str,
+    files: &[File],
+    block_bytes: u64,
+    omitted: &[String],
+    earlier: impl Fn(&File) -> Vec<File> + Sync,
+) -> Result<Vec<File>, InputError> {
     let source = source::open(root)?;
     let Some(store) = source.store() else { return Ok(files.into()) };
-    let coverage = |file: &File| {
-        let format = format::of(&file.path).filter(|_| !omitted.is_empty() && file.bytes >= LEAST_BYTES_TO_OMIT)?;
+    let ranges = |file: &File| {
+        let format = format::of(&file.path).filter(|_| !omitted.is_empty() && file.may_omit_columns())?;
         format.ranges_without(&store.open_listed(file)?, omitted)
     };
-    store.digest(&parallel::map(files, 32, |file| (file.clone(), coverage(file))), block_bytes)
+    let covered = |file: &File| (file.clone(), Coverage { ranges: ranges(file), earlier: earlier(file) });
+    store.digest(&parallel::map(files, 32, covered), block_bytes)
 }
 
 /// Finds the columns and rows of an input whose `files` have their digests. Every Parquet footer is read, and all of a
 /// CSV file.
 pub fn survey(root: &str, path: &str, mut files: Vec<File>) -> Result<Snapshot, InputError> {
-    let Survey { schema, rows, variety, ranges, sorted_columns } = source::open(root)?.survey(path, &mut files)?;
+    let Survey { schema, rows, variety, ranges, sorted_columns, fingerprints } =
+        source::open(root)?.survey(path, &mut files)?;
     // A column that no file gives a type is text, which any later value of a CSV stream fits.
     let typed = |field: &Arc<Field>| match field.data_type() {
         DataType::Null => Arc::new(Field::new(field.name(), DataType::Utf8, true)),
         _ => field.clone(),
     };
     let schema = Arc::new(Schema::new(schema.fields().iter().map(typed).collect::<Vec<_>>()));
-    let mut hasher = Xxh3::new();
-    (root, path.contains(ITERATION).then_some(path), &files).hash(&mut hasher);
-    Ok(Snapshot { files, rows, variety, ranges, sorted_columns, fingerprint: hasher.digest128(), schema })
+    let whole = || Fingerprints { rows: fingerprint(&files), columns: Vec::new() };
+    let Fingerprints { rows: contents, columns: column_fingerprints } = fingerprints.unwrap_or_else(whole);
+    let outlines = Vec::from_iter(files.iter().map(|file| (&file.path, file.bytes, &file.layout)));
+    let fingerprint = fingerprint((root, path.contains(ITERATION).then_some(path), outlines, contents));
+    Ok(Snapshot { files, rows, variety, ranges, sorted_columns, fingerprint, column_fingerprints, schema })
 }
 
 /// A schema in Arrow's own encoding, which holds any type.

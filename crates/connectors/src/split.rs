@@ -28,6 +28,12 @@ impl Split {
     pub fn bytes(&self) -> u64 {
         self.pieces.iter().map(|piece| piece.end.saturating_sub(piece.start)).sum()
     }
+
+    /// Tells it from the other splits of its input. The files' contents are left to the input's fingerprints.
+    pub fn place(&self) -> impl std::hash::Hash {
+        let pieces = self.pieces.iter().map(|Piece { file, start, end, count }| (&file.path, start, end, count));
+        (self.target_bytes, Vec::from_iter(pieces))
+    }
 }
 
 /// Splits of about `target_bytes` that together hold every row once. The result depends on the arguments alone.

@@ -19,7 +19,7 @@ const JOB_BYTES: u64 = 256 << 20;
 const TIMEOUT: Duration = Duration::from_secs(10);
 const SLOWEST_BYTES_PER_S: u64 = 5 << 20;
 
-pub(crate) fn is_small(files: &[File]) -> bool {
+fn is_small(files: &[File]) -> bool {
     bytes_of(files) <= SMALL_BYTES
 }
 
@@ -131,7 +131,10 @@ pub(crate) async fn digest_here(
     }
     for job in baton_protocol::checkpoint::pack(unread, JOB_BYTES as usize, |file| file.bytes as usize) {
         let (listed, columns) = (job.clone(), omitted.to_vec());
-        let read = root.with(move |root| baton_connectors::digest(root, &job, block_bytes, &columns)).await?;
+        let (inputs, name) = (root.inputs.clone(), root.name.to_owned());
+        let earlier = move |file: &File| if may_cache { inputs.digests.earlier_pins(&name, file) } else { Vec::new() };
+        let read =
+            root.with(move |root| baton_connectors::digest_again(root, &job, block_bytes, &columns, earlier)).await?;
         if may_cache {
             listed.iter().zip(&read).for_each(|(listed, pinned)| cache.insert(root.name, listed, omitted, pinned));
         }

@@ -73,7 +73,7 @@ pub enum Asking {
 
 pub(crate) type Listing = Result<Option<Vec<File>>, InputError>;
 
-/// Pins an input of a submission. If it is large, its bulky columns are left out unless they `may_be_read`. Gives those
+/// Pins an input of a submission. If its files are large, columns are left out unless they `may_be_read`. Gives those
 /// that were.
 pub async fn pin_input(
     root: DataRoot<'_>,
@@ -85,9 +85,10 @@ pub async fn pin_input(
     let mut source = Source { path: path.into(), batch: None, omitted: Vec::new() };
     let own = list(root, &source).await;
     if let Ok(Some(files)) = &own
-        && let Some(first) = files.first().filter(|first| first.needs_digest() && !digests::is_small(files)).cloned()
+        && files.iter().any(File::may_omit_columns)
     {
-        source.omitted = root.with(move |root| baton_connectors::bulky_columns(root, &first)).await;
+        let files = files.clone();
+        source.omitted = root.with(move |root| baton_connectors::omissible_columns(root, &files)).await;
         source.omitted.retain(|column| !may_be_read(column));
     }
     let members = match root.inputs.fleet.known() {

@@ -42,6 +42,11 @@ pub fn fingerprint_tables(plan: &mut Plan) {
     }
 }
 
+/// Tells a column from all others of inputs with the same [`Input::fingerprint`].
+pub fn fingerprint_column(input: &Input, column: usize) -> u128 {
+    hash((column, input.schema.field(column), input.column_fingerprints.get(column)))
+}
+
 /// Names what a join can fetch from a table. It does not depend on which other columns the table has.
 #[derive(Clone, Debug)]
 pub struct FetchFingerprint {
@@ -94,6 +99,7 @@ impl<'a> Printer<'a> {
                         is_stream,
                         name: _,
                         schema: _,
+                        column_fingerprints: _,
                         rows: _,
                         variety: _,
                         sorted_columns: _,
@@ -102,8 +108,8 @@ impl<'a> Printer<'a> {
                     } = &graph.inputs[*input];
                     hash((fingerprint, is_stream))
                 });
-                let fields = |column: usize| each(inputs, |input| hash(graph.inputs[*input].schema.field(column)));
-                Print::new(("inputs", files), columns.iter().map(|column| (column, fields(*column))))
+                let fields = |column: usize| each(inputs, |input| fingerprint_column(&graph.inputs[*input], column));
+                Print::new(("inputs", files), columns.iter().map(|column| fields(*column)))
             }
             Source::Table(table) => self.arrived(Target::Table(*table)),
             Source::Edges => self.arrived(Target::Stage(stage)),

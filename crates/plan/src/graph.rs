@@ -62,6 +62,8 @@ pub struct Input {
     pub checked_columns: Vec<usize>,
     /// Tells these files from any others, so that what is prepared from them can be shared between runs.
     pub fingerprint: u128,
+    /// For each column, tells its contents from any others, as far as `fingerprint` does not. It may be empty.
+    pub column_fingerprints: Vec<u128>,
 }
 
 /// A small table that travels in the markers.

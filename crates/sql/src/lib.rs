@@ -73,6 +73,8 @@ pub struct InputFacts {
     pub ranges: Vec<Option<(i64, i64)>>,
     /// Tells these files from any others.
     pub fingerprint: u128,
+    /// For each column, tells its contents from any others, as far as `fingerprint` does not. It may be empty.
+    pub column_fingerprints: Vec<u128>,
 }
 
 impl Workflow {

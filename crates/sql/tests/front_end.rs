@@ -19,6 +19,7 @@ fn compile(sections: &str) -> Result<Graph, Vec<Diagnostic>> {
             variety: vec![],
             ranges: vec![],
             sorted_columns: vec![],
+            column_fingerprints: vec![],
             fingerprint: 0
         };
         workflow.inputs().len()

@@ -1,7 +1,7 @@
-//! Pins a submission's inputs, without reading bulky columns that its workflow cannot read.
+//! Pins a submission's inputs, without reading the columns that its workflow cannot read.
 //!
 //! Only the dry run can tell which columns those are, and it needs the inputs' schemas. So the first pin leaves out the
-//! bulky columns that the workflow's text does not mention. If one may be read all the same, by way of a `*`, that input
+//! columns that the workflow's text does not mention. If one may be read all the same, by way of a `*`, that input
 //! is pinned again. Both happen before the submission is accepted.
 
 use baton_connectors::{InputError, Snapshot};
@@ -47,10 +47,10 @@ pub(crate) async fn pin_the_rest(
         if omitted[position].iter().all(|column| unread.contains(column)) {
             continue;
         }
-        let pinned = pin_input(root, &input.scope.path, |_| true).await;
+        let pinned = pin_input(root, &input.scope.path, |column| !unread.iter().any(|it| it == column)).await;
         let (mut whole, _) = pinned.map_err(|error| Refusal::Unavailable(error.to_string()))?;
         input.files = std::mem::take(&mut whole.files);
-        checked.fingerprint = whole.fingerprint;
+        checked.column_fingerprints = whole.column_fingerprints.clone();
         // The dry run vouches only for plans that are made from the same facts.
         if whole != *checked {
             return Err(Refusal::Unavailable(format!("{} changed while it was being pinned", input.scope.path)));

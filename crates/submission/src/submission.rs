@@ -110,7 +110,8 @@ impl Definition {
 
     /// The name of a worker's outage if its copy of these inputs is not the pinned one.
     pub fn outage_scope(&self) -> String {
-        let inputs = Digest::of_parts(self.inputs.iter().map(|input| input.fingerprint.to_le_bytes()));
+        let fingerprints = self.inputs.iter().flat_map(|it| it.column_fingerprints.iter().chain([&it.fingerprint]));
+        let inputs = Digest::of_parts(fingerprints.map(|fingerprint| fingerprint.to_le_bytes()));
         format!("{} ({inputs})", self.data)
     }
 
@@ -144,6 +145,7 @@ pub(crate) fn facts(input: &Snapshot) -> InputFacts {
         sorted_columns: input.sorted_columns.clone(),
         ranges: input.ranges.clone(),
         fingerprint: input.fingerprint,
+        column_fingerprints: input.column_fingerprints.clone(),
     }
 }
 

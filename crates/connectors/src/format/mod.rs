@@ -44,9 +44,9 @@ pub(crate) trait Format: Sync {
     /// The rows of a piece of `file`. It is an error if the file has other columns than `wanted.schema`.
     fn decode(&self, file: Arc<OpenFile>, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>>;
 
-    /// See [`crate::bulky_columns`]. Like the next function it runs in the worker's process, so only a format that
+    /// See [`crate::omissible_columns`]. Like the next function it runs in the worker's process, so only a format that
     /// [is bounded](Format::is_bounded) may replace it.
-    fn bulky_columns(&self, _file: &OpenFile) -> Result<Vec<String>> {
+    fn omissible_columns(&self, _file: &OpenFile) -> Result<Vec<String>> {
         Ok(Vec::new())
     }
 

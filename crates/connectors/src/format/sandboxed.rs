@@ -174,7 +174,7 @@ fn serve(request: Vec<u8>) -> Vec<u8> {
             let mut files = [file];
             let Survey { schema, rows, .. } = format.survey(&Opener::Sandbox(open), &mut files)?;
             let [File { layout, .. }] = files;
-            Ok(FileSurvey { schema: schema.into(), rows, layout })
+            Ok(FileSurvey { schema: schema.into(), rows, layout, fingerprints: None })
         })),
         Work::Decode { schema, columns, batch_rows, part, skip } => {
             let rows = guarded(&path, || format.resume(open, &part, skip, Wanted { schema, columns, batch_rows }));
@@ -194,6 +194,11 @@ struct Parent;
 impl Handle for Parent {
     fn read(&self, range: Range<u64>) -> Result<Bytes> {
         Ok(ask(&encode(&Question::Read { offset: range.start, length: range.end - range.start })).into())
+    }
+
+    /// What lies between two chunks may have been left out of the file's pin.
+    fn gap_bytes(&self) -> u64 {
+        0
     }
 }
 

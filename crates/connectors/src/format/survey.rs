@@ -9,10 +9,10 @@ use super::columns::{check_type, names, positions};
 use crate::{
     File,
     error::Result,
-    file::Layout,
+    file::{Layout, fingerprint},
     parallel,
     snapshot::as_flatbuffer,
-    source::Survey,
+    source::{Fingerprints, Survey},
     store::{OpenFile, REQUESTS_AT_ONCE, Store},
 };
 
@@ -57,6 +57,8 @@ pub(super) struct FileSurvey {
     pub schema: SchemaRef,
     pub rows: u64,
     pub layout: Layout,
+    /// See [`Survey::fingerprints`].
+    pub fingerprints: Option<Fingerprints>,
 }
 
 /// Surveys each file by itself, and refuses files whose columns disagree. For `grain`, see [`Opener::map`].
@@ -67,15 +69,19 @@ pub(super) fn survey_each(
     survey: impl Fn(&File) -> Result<FileSurvey> + Sync,
 ) -> Result<Survey> {
     let mut common: Option<Schema> = None;
-    let mut rows = 0_u64;
+    let (mut rows, mut fingerprints) = (0_u64, Some(Fingerprints::default()));
     for files in files.chunks_mut(FILES_AT_ONCE) {
         let surveys = opener.map(files, grain, &survey);
         for (file, survey) in files.iter_mut().zip(surveys) {
             let survey = survey?;
             (file.layout, rows) = (survey.layout, rows.saturating_add(survey.rows));
+            let mut order = Vec::from_iter(0..survey.schema.fields().len());
             if common.as_ref() != Some(&survey.schema) {
-                common = Some(merge(&file.path, common.as_ref().unwrap_or(&survey.schema), &survey.schema)?);
+                let known = common.as_ref().unwrap_or(&survey.schema);
+                order = positions(&file.path, &names(known), &names(&survey.schema))?;
+                common = Some(merge(&file.path, known, &survey.schema, &order)?);
             }
+            fingerprints = fingerprints.zip(survey.fingerprints).map(|(all, own)| chained(&all, &own, &order));
         }
     }
     Ok(Survey {
@@ -84,11 +90,23 @@ pub(super) fn survey_each(
         variety: Vec::new(),
         ranges: Vec::new(),
         sorted_columns: Vec::new(),
+        fingerprints,
     })
 }
 
-fn merge(path: &str, known: &Schema, found: &Schema) -> Result<Schema> {
-    let merged = known.fields().iter().zip(positions(path, &names(known), &names(found))?).map(|(field, position)| {
+/// The fingerprints of the `earlier` files and one more, in which the input's columns have the positions in `order`.
+fn chained(earlier: &Fingerprints, file: &Fingerprints, order: &[usize]) -> Fingerprints {
+    let column =
+        |(column, &position): (usize, &usize)| fingerprint((earlier.columns.get(column), file.columns[position]));
+    Fingerprints {
+        rows: fingerprint((earlier.rows, file.rows)),
+        columns: order.iter().enumerate().map(column).collect(),
+    }
+}
+
+/// `order` has the position in `found` of each known column.
+fn merge(path: &str, known: &Schema, found: &Schema, order: &[usize]) -> Result<Schema> {
+    let merged = known.fields().iter().zip(order).map(|(field, &position)| {
         let stored = found.field(position).data_type();
         let data_type = if field.data_type().is_null() { stored } else { field.data_type() };
         let field = Field::new(field.name(), data_type.clone(), true);

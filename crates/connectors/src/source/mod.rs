@@ -7,6 +7,7 @@ use arrow::{
     array::RecordBatch,
     datatypes::{Schema, SchemaRef},
 };
+use serde::{Deserialize, Serialize};
 
 pub(crate) use self::files::join;
 use crate::{
@@ -55,6 +56,17 @@ pub(crate) struct Survey {
     pub sorted_columns: Vec<usize>,
     /// See [`crate::Snapshot::ranges`].
     pub ranges: Vec<Option<(i64, i64)>>,
+    /// If the columns are stored apart. Otherwise every byte counts towards the input's fingerprint.
+    pub fingerprints: Option<Fingerprints>,
+}
+
+/// Digests of the pinned contents of one file, or of several.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Fingerprints {
+    /// Of the bytes that every read depends on.
+    pub rows: u128,
+    /// For each column, of the further bytes that its values depend on.
+    pub columns: Vec<u128>,
 }
 
 /// What to read of an input.

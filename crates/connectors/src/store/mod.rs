@@ -17,8 +17,13 @@ use crate::{File, error::Result, file::Revision};
 /// How many requests to a remote store are in flight for one listing or one survey.
 pub(crate) const REQUESTS_AT_ONCE: usize = 128;
 
-/// The parts of a file that are to be pinned, or `None` for all of it.
-pub(crate) type Coverage = Option<Vec<Range<u64>>>;
+/// What is to be pinned of a file.
+pub(crate) struct Coverage {
+    /// `None` stands for all of it.
+    pub ranges: Option<Vec<Range<u64>>>,
+    /// Other pins of the same contents. What they have need not be read again.
+    pub earlier: Vec<File>,
+}
 
 /// A data root that has files. Paths are relative to it, and have been checked not to lead out of it.
 pub(crate) trait Store: Send + Sync {

@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::FileExt;
 
-use baton_connectors::{DigestCache, Probe, bulky_columns, list, survey};
+use baton_connectors::{DigestCache, Probe, digest_again, list, omissible_columns, survey};
 
 use crate::*;
 
@@ -27,7 +27,10 @@ fn a_change_anywhere_is_an_error_and_gives_another_fingerprint() {
         for offset in (100..contents.len() as u64).step_by(9973) {
             flip(&path, offset);
             assert_fails(rows(data.root(), &snapshot.files, &snapshot.schema(), 50_000), &[name, "contents differ"]);
-            assert!(data.pin(name).ok().is_none_or(|other| other.fingerprint != snapshot.fingerprint));
+            let is_same = |other: Snapshot| {
+                other.fingerprint == snapshot.fingerprint && other.column_fingerprints == snapshot.column_fingerprints
+            };
+            assert!(!data.pin(name).is_ok_and(is_same));
             flip(&path, offset);
         }
         assert_eq!(data.pin(name).unwrap(), snapshot);
@@ -89,7 +92,7 @@ fn a_column_that_was_left_out_cannot_be_read_and_a_change_in_any_other_is_an_err
     let path = data.write("t.parquet", &contents);
     let pin = || {
         let listed = list(data.root(), "t.parquet")?;
-        let omitted = bulky_columns(data.root(), &listed[0]);
+        let omitted = [omissible_columns(data.root(), &listed).remove(1)];
         survey(data.root(), "t.parquet", digest(data.root(), &listed, block_bytes(&listed), &omitted)?)
     };
     let snapshot = pin().unwrap();
@@ -111,6 +114,34 @@ fn a_column_that_was_left_out_cannot_be_read_and_a_change_in_any_other_is_an_err
         flip(&path, offset);
     }
     assert!((offsets.clone().count() / 2..offsets.count()).contains(&unnoticed));
+}
+
+#[test]
+fn a_column_has_one_fingerprint_whichever_others_are_pinned_and_another_once_it_has_changed() {
+    let (data, cache) = (Data::new(), DigestCache::default());
+    let plain = || Some(WriterProperties::builder().set_dictionary_enabled(false).build());
+    let [a, b, c] = ["a", "b", "c"].map(|name| (name, longs(0..100_000)));
+    data.write("t/1.parquet", encode(&[a.clone(), b.clone(), c.clone()], plain()));
+    let path = data.write("t/2.parquet", encode(&[c, a, b], plain()));
+    let pin = |omitted: &str, may_reuse: bool| {
+        let (listed, omitted) = (list(data.root(), "t").unwrap(), [omitted.to_owned()]);
+        let earlier = |file: &_| if may_reuse { cache.earlier_pins(data.root(), file) } else { Vec::new() };
+        let pinned = digest_again(data.root(), &listed, block_bytes(&listed), &omitted, earlier).unwrap();
+        listed.iter().zip(&pinned).for_each(|(listed, pinned)| cache.insert(data.root(), listed, &omitted, pinned));
+        survey(data.root(), "t", pinned).unwrap()
+    };
+    let whole = data.pin("t").unwrap();
+    let equal_columns = |other: &Snapshot| {
+        assert_eq!(other.fingerprint, whole.fingerprint);
+        [0, 1, 2].map(|column| other.column_fingerprints[column] == whole.column_fingerprints[column])
+    };
+    std::thread::sleep(DigestCache::settling_time(data.root(), &list(data.root(), "t").unwrap()));
+    assert_eq!(equal_columns(&pin("a", true)), [false, true, true]);
+    let without_b = pin("b", true);
+    assert_eq!(equal_columns(&without_b), [true, false, true]);
+    assert_eq!(without_b, pin("b", false));
+    flip(&path, 400_000);
+    assert_eq!(equal_columns(&pin("none", true)), [true, true, false], "`c` comes first in that file");
 }
 
 #[test]

@@ -57,6 +57,7 @@ impl Compiler<'_> {
             ranges: facts.ranges.clone(),
             checked_columns: Vec::new(),
             fingerprint: facts.fingerprint,
+            column_fingerprints: facts.column_fingerprints.clone(),
         })
     }
 

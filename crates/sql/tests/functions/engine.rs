@@ -68,6 +68,7 @@ impl Query {
                 variety: vec![],
                 ranges: vec![],
                 sorted_columns: vec![],
+                column_fingerprints: vec![],
                 fingerprint: 0,
             }])
             .ok()

@@ -2,11 +2,11 @@
 
 mod bounds;
 mod chunks;
+mod column_bytes;
 mod fetch;
 mod flat;
 mod footer;
 mod group;
-mod omission;
 mod rows;
 mod screen;
 mod types;
@@ -45,7 +45,8 @@ impl Format for Parquet {
         let survey = survey_each(opener, files, 32, |file| {
             let footer = Footer::read(&*opener.open(file)?)?;
             let layout = Layout::RowGroups { count: Some(footer.full_row_groups()) };
-            Ok(FileSurvey { schema: footer.schema.into(), rows: footer.rows, layout })
+            let fingerprints = guarded(&file.path, || Ok(column_bytes::fingerprints(&footer, file))).ok();
+            Ok(FileSurvey { schema: footer.schema.into(), rows: footer.rows, layout, fingerprints })
         })?;
         Ok(variety::with_guesses(survey, opener, files))
     }
@@ -54,12 +55,12 @@ impl Format for Parquet {
         Ok(Box::new(Rows::new(file, piece, wanted)?))
     }
 
-    fn bulky_columns(&self, file: &OpenFile) -> Result<Vec<String>> {
-        guarded(&file.path, || Ok(omission::bulky_columns(&Footer::read(file)?, file.bytes)))
+    fn omissible_columns(&self, file: &OpenFile) -> Result<Vec<String>> {
+        Ok(Footer::read(file)?.schema.fields().iter().map(|field| field.name().clone()).collect())
     }
 
     fn ranges_without(&self, file: &OpenFile, omitted: &[String]) -> Option<Vec<Range<u64>>> {
-        guarded(&file.path, || Ok(omission::ranges_without(&Footer::read(file)?, omitted))).ok()
+        guarded(&file.path, || Ok(column_bytes::ranges_without(&Footer::read(file)?, omitted))).ok()
     }
 
     /// `bounds` checks each footer and `screen` each page. A row group that fails the screen goes to a sandbox.

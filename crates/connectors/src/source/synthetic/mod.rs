@@ -65,6 +65,7 @@ impl Source for Synthetic {
             variety: Vec::new(),
             sorted_columns: vec![0],
             ranges: Vec::new(),
+            fingerprints: None,
         })
     }
 

@@ -65,6 +65,15 @@ impl DigestCache {
         (fits && entry.listed == listed.revision).then(|| File { revision: entry.pinned.clone(), ..listed.clone() })
     }
 
+    /// The file's pins with any columns left out, as far as it had the same stamp then. See [`crate::digest_again`].
+    pub fn earlier_pins(&self, root: &str, listed: &File) -> Vec<File> {
+        let entries = self.0.lock();
+        let onwards = entries.files.range((root.into(), listed.path.clone(), Vec::new())..);
+        let of_file = onwards.take_while(|(key, _)| key.0 == root && key.1 == listed.path).map(|(_, entry)| entry);
+        let current = of_file.filter(|entry| entry.listed == listed.revision);
+        current.map(|entry| File { revision: entry.pinned.clone(), ..listed.clone() }).collect()
+    }
+
     /// Keeps what [`crate::digest`] has made of a file. A cache that is full starts afresh.
     pub fn insert(&self, root: &str, listed: &File, omitted: &[String], pinned: &File) {
         let Revision::Contents(digests) = &pinned.revision else { return };

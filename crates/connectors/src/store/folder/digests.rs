@@ -63,9 +63,21 @@ impl Digests {
         self.list.as_chunks().0.get((offset / self.block_bytes()) as usize)
     }
 
+    /// The digests of the blocks that a range touches.
+    pub fn of_range(&self, range: &Range<u64>) -> &[u8] {
+        let blocks = self.list.as_chunks::<DIGEST_BYTES>().0.split_last().map_or(&[][..], |(_tail, blocks)| blocks);
+        blocks[touched(range, self.block_bytes(), blocks.len())].as_flattened()
+    }
+
     pub fn has_tail(&self, tail: &[u8]) -> bool {
         self.list.ends_with(&digest_of(tail))
     }
+}
+
+/// Of so many blocks, those that a range touches.
+fn touched(range: &Range<u64>, block_bytes: u64, blocks: usize) -> Range<usize> {
+    let end = (range.end.div_ceil(block_bytes) as usize).min(blocks);
+    ((range.start / block_bytes) as usize).min(end)..end
 }
 
 /// It is never [`OMITTED`].
@@ -84,8 +96,8 @@ pub fn block_bytes(files: &[File]) -> u64 {
 struct Segment {
     file: File,
     start: u64,
-    /// For each of its blocks, whether that is to be pinned.
-    is_covered: Vec<bool>,
+    /// For each of its blocks, its entry in the list, or `None` if it must be read.
+    known: Vec<Option<[u8; DIGEST_BYTES]>>,
 }
 
 /// See [`crate::digest`].
@@ -116,13 +128,20 @@ pub(super) fn digest(root: &Path, files: &[(File, Coverage)], block_bytes: u64) 
 /// There is at least one. The first block is always covered, as a [`crate::Probe`] may look at it.
 fn segments(file: &File, coverage: &Coverage, block_bytes: u64) -> Vec<Segment> {
     let blocks = file.bytes.div_ceil(block_bytes) as usize;
-    let mut is_covered = vec![coverage.is_none(); blocks];
-    for range in coverage.iter().flatten().chain([&(0..1)]) {
-        let end = (range.end.div_ceil(block_bytes) as usize).min(blocks);
-        is_covered[((range.start / block_bytes) as usize).min(end)..end].fill(true);
+    let mut known = vec![coverage.ranges.as_ref().map(|_| OMITTED); blocks];
+    for range in coverage.ranges.iter().flatten().chain([&(0..1)]) {
+        known[touched(range, block_bytes, blocks)].fill(None);
     }
-    let mut parts = is_covered.chunks((SEGMENT_BYTES / block_bytes) as usize);
-    let segment = |start| Segment { file: file.clone(), start, is_covered: parts.next().unwrap_or_default().into() };
+    for earlier in &coverage.earlier {
+        let Revision::Contents(digests) = &earlier.revision else { continue };
+        for (entry, digest) in known.iter_mut().zip(digests.list.as_chunks().0) {
+            if entry.is_none() && *digest != OMITTED && digests.block_bytes == block_bytes {
+                *entry = Some(*digest);
+            }
+        }
+    }
+    let mut parts = known.chunks((SEGMENT_BYTES / block_bytes) as usize);
+    let segment = |start| Segment { file: file.clone(), start, known: parts.next().unwrap_or_default().into() };
     (0..file.bytes.max(1)).step_by(SEGMENT_BYTES as usize).map(segment).collect()
 }
 
@@ -134,25 +153,25 @@ fn in_groups(segments: impl Iterator<Item = Segment>, block_bytes: u64) -> Vec<V
             groups.push(Vec::new());
             bytes = 0;
         }
-        bytes += segment.file.bytes.min(block_bytes * segment.is_covered.iter().filter(|&&it| it).count() as u64);
+        bytes += segment.file.bytes.min(block_bytes * segment.known.iter().filter(|it| it.is_none()).count() as u64);
         groups.last_mut().expect("there is one now").push(segment);
     }
     groups
 }
 
 /// The digests of the blocks in one segment, followed by the tail's if that is the file's last segment.
-fn digest_segment(root: &Path, Segment { file, start, is_covered }: &Segment, block_bytes: u64) -> Result<Vec<u8>> {
+fn digest_segment(root: &Path, Segment { file, start, known }: &Segment, block_bytes: u64) -> Result<Vec<u8>> {
     let io = |error| InputError::io(&file.path, error);
     let handle = confine::with(root.join(inside(&file.path)?), fs::File::open).map_err(io)?;
     let end = file.bytes.min(start + SEGMENT_BYTES);
     let blocks = (*start..end).step_by(block_bytes as usize).map(|offset| offset..end.min(offset + block_bytes));
-    let tail = (end == file.bytes).then(|| (end.saturating_sub(TAIL_BYTES)..end, &true));
+    let tail = (end == file.bytes).then(|| (end.saturating_sub(TAIL_BYTES)..end, &None));
     let mut buffer = vec![0; block_bytes.min(file.bytes) as usize];
-    let digest = |(range, &is_covered): (Range<u64>, &bool)| {
+    let digest = |(range, known): (Range<u64>, &Option<_>)| {
         let block = &mut buffer[..(range.end - range.start) as usize];
-        if is_covered { handle.read_exact_at(block, range.start).map(|()| digest_of(block)) } else { Ok(OMITTED) }
+        known.map_or_else(|| handle.read_exact_at(block, range.start).map(|()| digest_of(block)), Ok)
     };
-    let list = blocks.zip(is_covered).chain(tail).map(digest).collect::<Result<Vec<_>, _>>();
+    let list = blocks.zip(known).chain(tail).map(digest).collect::<Result<Vec<_>, _>>();
     if file.revision != Revision::Listed(Stamp::of(&handle.metadata().map_err(io)?)) {
         return Err(InputError::unsettled(&file.path, "it is being written"));
     }

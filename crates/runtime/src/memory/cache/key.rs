@@ -60,7 +60,7 @@ impl SplitKey {
 
     /// As its columns are named. One file can give other rows as part of another input, whose columns it is read as.
     pub fn of(plan: &Plan, input: usize, split: &Split) -> Self {
-        Self { target_bytes: split.target_bytes, digest: digest((plan.graph.inputs[input].fingerprint, split)) }
+        Self { target_bytes: split.target_bytes, digest: digest((plan.graph.inputs[input].fingerprint, split.place())) }
     }
 }
 
@@ -102,9 +102,9 @@ impl Key {
     }
 }
 
-/// Of a column's position, name and type.
+/// Of a column's position, name, type and contents.
 pub(crate) fn column_digest(plan: &Plan, input: usize, column: usize) -> Digest {
-    digest((column, plan.graph.inputs[input].schema.field(column)))
+    Digest(baton_plan::fingerprint_column(&plan.graph.inputs[input], column))
 }
 
 /// The fingerprint of the rows that a shuffle brings to `target`. It has all that the plan is made from, and the run, so
