@@ -1,4 +1,6 @@
-"""A large input's bulky columns are pinned only if the workflow can read them."""
+"""The columns of a large file are pinned only if the workflow can read them, and are cached each by its own contents."""
+
+from urllib.request import ProxyHandler, build_opener
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -46,3 +48,39 @@ def test_a_bulky_column_is_there_by_whatever_way_it_is_read(path, data, tmp_path
             cluster.run(workflow, data, tmp_path / way / "got")
             oracle.run(oracle.Workflow.parse(workflow.read_text()), data, tmp_path / way / "want")
             oracle.compare(tmp_path / way / "want", tmp_path / way / "got")
+
+
+def values_from_source(cluster):
+    get = build_opener(ProxyHandler({})).open
+    pages = [get(f"http://{worker['address']}/metrics").read().decode() for worker in cluster.nodes("worker")]
+    lines = [line for page in pages for line in page.splitlines()]
+    return sum(float(line.split()[-1]) for line in lines if line.startswith("baton_scan_source_values_total "))
+
+
+def test_workflows_share_cached_columns_until_those_change(tmp_path):
+    """The change leaves the footer and the other columns as they are."""
+    data, rows = tmp_path / "data", 200_000
+    data.mkdir()
+
+    def write(middle):
+        b = [*range(rows // 2), middle, *range(rows // 2 + 1, rows)]
+        table = pa.table({"aa": range(rows), "bb": b, "cc": range(rows), "dd": range(rows)})
+        pq.write_table(table, data / "t.parquet", compression="none", use_dictionary=False, write_statistics=False)
+
+    def columns_read(name, total):
+        workflow, before = tmp_path / f"{name}.yaml", values_from_source(cluster)
+        workflow.write_text(
+            "inputs: {t: t.parquet}\nloop: {iterations: 1}\nsinks: {out: {from: out}}\n"
+            f"steps:\n  out: SELECT sum({total}) AS x FROM t\n"
+        )
+        cluster.run(workflow, data, tmp_path / name / "got")
+        oracle.run(oracle.Workflow.parse(workflow.read_text()), data, tmp_path / name / "want")
+        oracle.compare(tmp_path / name / "want", tmp_path / name / "got")
+        return (values_from_source(cluster) - before) / rows
+
+    with Cluster(tmp_path / "cluster", 2) as cluster:
+        write(7)
+        assert columns_read("first", "aa + bb") == 2
+        assert columns_read("wider", "aa + bb + cc") == 1
+        write(8)
+        assert columns_read("changed", "aa + bb") == 1

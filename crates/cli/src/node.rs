@@ -63,9 +63,9 @@ pub struct WorkerArgs {
     /// Do not start, but report the crash of this very process, which listened there
     #[arg(long, hide = true, value_name = "ADDRESS")]
     report_crash: Option<SocketAddr>,
-    /// Get ready for a submission that is about to come
-    #[arg(long, hide = true)]
-    warm_up: bool,
+    /// Get ready for the submission in this file, which is about to come
+    #[arg(long, hide = true, value_name = "FILE", requires = "listen_fd")]
+    check_ahead: Option<PathBuf>,
     #[command(flatten)]
     exposure: Exposure,
     /// Further host names by which clients reach a worker without --tls, such as a proxy's, with commas between them
@@ -163,8 +163,10 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
         let own_names = [address, &args.listen].into_iter().filter_map(|it| Some(it.rsplit_once(':')?.0.to_owned()));
         let host_names = own_names.chain(args.allow_host.iter().cloned()).collect();
         let worker = baton_node::start(config, host, catalog.clone());
-        if args.warm_up {
-            tokio::spawn(worker.clone().warm_up());
+        if let Some(request) =
+            args.check_ahead.as_ref().and_then(|file| serde_json::from_slice(&std::fs::read(file).ok()?).ok())
+        {
+            tokio::spawn(worker.clone().check_ahead(request));
         }
         let guard = match credentials {
             Some(credentials) => Some(Guard::start(credentials, restrictions, worker.clone()).await),

@@ -9,13 +9,17 @@ use crate::{
     File, InputError, block_bytes,
     error::Result,
     file::fingerprint,
-    format, parallel,
+    format, is_bucket, parallel,
     source::{self, Fingerprints, Survey},
     store::{Coverage, folder::on_one_helper},
 };
 
 /// In the path of a stream, this stands for the number of a batch.
 pub(crate) const ITERATION: &str = "{iteration}";
+
+/// Beyond these a preview would take longer than the work that it lets begin early.
+const MOST_PREVIEWED_FILES: usize = 256;
+const MOST_PREVIEWED_BYTES: u64 = 16 << 20;
 
 /// A fixed input as it was at submission, or a stream's first batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +55,18 @@ impl Snapshot {
 pub fn pin(root: &str, path: &str) -> Result<Snapshot, InputError> {
     let listed = list(root, path)?;
     survey(root, path, digest(root, &listed, block_bytes(&listed), &[])?)
+}
+
+/// What pinning the input on this machine would give, without its files and its column fingerprints. It reads little
+/// more than footers, and gives `None` where that is not enough, or on any error.
+pub fn preview(root: &str, path: &str) -> Option<Snapshot> {
+    (!is_bucket(root)).then_some(())?;
+    let listed = list(root, path).ok().filter(|listed| listed.len() <= MOST_PREVIEWED_FILES)?;
+    let omitted = omissible_columns(root, &listed);
+    let read_whole = listed.iter().filter(|it| it.needs_digest() && (omitted.is_empty() || !it.may_omit_columns()));
+    (read_whole.map(|file| file.bytes).sum::<u64>() <= MOST_PREVIEWED_BYTES).then_some(())?;
+    let snapshot = survey(root, path, digest(root, &listed, block_bytes(&listed), &omitted).ok()?).ok()?;
+    Some(Snapshot { files: Vec::new(), column_fingerprints: Vec::new(), ..snapshot })
 }
 
 /// The files of the input at `path`, or of its first batch if it is a stream. There is at least one.

@@ -16,9 +16,11 @@ use futures::future::{maybe_done, try_join};
 use crate::{Parts, Worker, deliveries, unavailable};
 
 impl Worker {
-    /// Gets ready for a submission that is about to come.
-    pub async fn warm_up(self) {
-        self.parts.plans.warm_up().await;
+    /// Gets ready for a submission that is about to come. Nothing checks who asks, so no client may reach this.
+    pub async fn check_ahead(self, request: Submit) {
+        if request.validate().is_ok() {
+            self.parts.plans.check_ahead(&self.parts.inputs, request).await;
+        }
     }
 
     /// Accepts a run, unless there is one with that id, which must then be of the same request. Returns once the

@@ -17,6 +17,7 @@ pub mod demand;
 mod dry_run;
 mod pinning;
 mod plans;
+mod recent;
 mod submission;
 mod tuning;
 

@@ -1,7 +1,6 @@
 //! Compiling and planning. Every worker plans for itself, and remembers what it has lately made.
 
 use std::{
-    collections::VecDeque,
     pin::pin,
     sync::{
         Arc,
@@ -10,25 +9,23 @@ use std::{
     time::Duration,
 };
 
-use baton_host::{Host, Turn};
+use baton_host::{Host, Shared, Turn};
+use baton_inputs::{DataRoot, Inputs};
 use baton_operators::Program;
 use baton_plan::{Graph, Plan, Replan, Sizing};
 use baton_protocol::{
     Digest,
-    view::{Diagnostic, Refusal},
+    view::{Diagnostic, Refusal, Submit},
 };
-use parking_lot::Mutex;
-use tokio::{
-    sync::{OnceCell, mpsc},
-    time::timeout,
-};
+use baton_sql::InputPath;
+use tokio::{sync::OnceCell, time::timeout};
 
 use crate::{
     Definition, Summary,
     dry_run::{self, DryRuns},
+    recent::Recent,
 };
 
-const MAX_REMEMBERED: usize = 8;
 /// A longer workflow is neither remembered nor planned ahead of time.
 pub const MAX_WORKFLOW_BYTES: usize = 32 << 10;
 /// Nor is one remembered whose graph has a greater [`Graph::size`].
@@ -36,17 +33,27 @@ const MAX_GRAPH_SIZE: usize = 20_000;
 /// How long one run waits for what another is making of the same workflow.
 const SHARING_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// What this worker has lately made of workflows, the newest first.
+/// What this worker has lately made of workflows.
 pub struct Plans {
     pub(crate) host: Host,
     pub(crate) dry_runs: DryRuns,
-    made: Mutex<VecDeque<(Digest, Arc<Made>)>>,
+    /// By the workflow's text.
+    paths: Recent<OnceCell<Vec<InputPath>>>,
+    /// By the definition without its column fingerprints, which make no difference to a dry run.
+    checks: Recent<Check>,
+    made: Recent<Made>,
+}
+
+#[derive(Default)]
+struct Check {
+    /// Whether a dry run has shown that compiling is safe and quick.
+    may_compile: Shared<bool>,
+    /// Once it has passed one.
+    summary: OnceCell<Summary>,
 }
 
 #[derive(Default)]
 struct Made {
-    /// Once it has passed a dry run here.
-    summary: OnceCell<Summary>,
     graph: OnceCell<Result<Arc<Graph>, Vec<Diagnostic>>>,
     /// For the first sizing that was asked for.
     planned: OnceCell<(Arc<Program>, Arc<Plan>)>,
@@ -55,12 +62,33 @@ struct Made {
 impl Plans {
     /// With nothing remembered.
     pub fn new(host: &Host) -> Arc<Self> {
-        Arc::new(Self { host: host.clone(), dry_runs: DryRuns::new(host), made: Mutex::default() })
+        let (paths, checks, made) = Default::default();
+        Arc::new(Self { host: host.clone(), dry_runs: DryRuns::new(host), paths, checks, made })
     }
 
-    /// Starts a sandbox for a submission that is about to come.
-    pub async fn warm_up(&self) {
-        self.dry_runs.warm_up().await;
+    /// Makes the dry run of a submission that is about to come, from a preview of its inputs. The submission finds it
+    /// made, or under way, if its pins show the same inputs. Without a preview this only gets a sandbox ready.
+    pub async fn check_ahead(&self, inputs: &Arc<Inputs>, request: Submit) {
+        let turn = Turn::brief(&request.owner, &request.id);
+        let Ok(paths) = self.paths(turn, &request.workflow).await else { return };
+        let preview = move |root: &str| paths.iter().map(|it| baton_connectors::preview(root, &it.path)).collect();
+        match (DataRoot { inputs, name: &request.data, turn }).with(preview).await {
+            Some(inputs) if request.workflow.len() <= MAX_WORKFLOW_BYTES => {
+                let definition = Definition { workflow: request.workflow, data: request.data, inputs };
+                _ = self.check(turn, &definition, || ()).await;
+            }
+            _ => self.dry_runs.warm_up().await,
+        }
+    }
+
+    /// The workflow's inputs, as a sandbox has parsed them.
+    pub(crate) async fn paths(&self, turn: Turn, workflow: &str) -> Result<Vec<InputPath>, Refusal> {
+        let parse = || {
+            let workflow = workflow.to_owned();
+            self.dry_runs.run(turn, move || dry_run::inputs(workflow))
+        };
+        let key = (workflow.len() <= MAX_WORKFLOW_BYTES).then(|| Digest::of(workflow.as_bytes()));
+        self.paths.get(key).get_or_try_init(parse).await.cloned()
     }
 
     /// Makes the workflow's dry run, unless it has lately passed one. If that shows early on that compiling is safe,
@@ -71,17 +99,19 @@ impl Plans {
         definition: &Definition,
         may_compile: impl FnOnce(),
     ) -> Result<Summary, Refusal> {
-        let (compiled, mut has_compiled) = mpsc::channel(1);
-        let dry_run = move || {
-            let definition = definition.clone();
-            self.dry_runs.run(turn, move || dry_run::check(definition, || _ = compiled.try_send(())))
+        let mut definition = definition.clone();
+        definition.inputs.iter_mut().for_each(|input| input.column_fingerprints.clear());
+        let check = self.checks.get(key_of(&definition));
+        let dry_run = || {
+            let check = check.clone();
+            let compiled = move || check.may_compile.update(|may_compile| *may_compile = true);
+            self.dry_runs.run(turn, move || dry_run::check(definition, compiled))
         };
-        let made = self.made_of(definition);
-        let mut summary = pin!(made.summary.get_or_try_init(dry_run));
+        let mut summary = pin!(check.summary.get_or_try_init(dry_run));
         tokio::select! {
             biased;
             summary = &mut summary => return summary.cloned(),
-            Some(()) = has_compiled.recv() => may_compile(),
+            () = check.may_compile.until(|may_compile| *may_compile) => may_compile(),
         }
         summary.await.cloned()
     }
@@ -131,20 +161,16 @@ impl Plans {
     }
 
     fn made_of(&self, definition: &Definition) -> Arc<Made> {
-        if definition.workflow_bytes() > MAX_WORKFLOW_BYTES {
-            return Arc::default();
-        }
-        let (digest, mut all) = (definition.digest(), self.made.lock());
-        let known = all.iter().position(|(known, _)| *known == digest).and_then(|position| all.remove(position));
-        all.truncate(MAX_REMEMBERED - 1);
-        all.push_front(known.unwrap_or((digest, Arc::default())));
-        all[0].1.clone()
+        self.made.get(key_of(definition))
     }
 
     fn forget(&self, definition: &Definition) {
-        let digest = definition.digest();
-        self.made.lock().retain(|(known, _)| *known != digest);
+        self.made.forget(definition.digest());
     }
+}
+
+fn key_of(definition: &Definition) -> Option<Digest> {
+    (definition.workflow_bytes() <= MAX_WORKFLOW_BYTES).then(|| definition.digest())
 }
 
 /// What is in `cell`, or is being made for it. Another run's job may hang, and must not hold this one up for good.

@@ -162,8 +162,7 @@ impl Submission {
         may_compile: impl FnOnce(&Definition),
     ) -> Result<(Self, Summary, Sources), Refusal> {
         let (host, turn) = (&plans.host, Turn::brief(&request.owner, &request.id));
-        let workflow = request.workflow.clone();
-        let paths = plans.dry_runs.run(turn, move || dry_run::inputs(workflow)).await?;
+        let paths = plans.paths(turn, &request.workflow).await?;
         // Before any file is looked at, as even a diagnostic would tell of its columns.
         let sources =
             clearance.sources(&request.data, &Vec::from_iter(paths.iter().map(|input| input.path.clone())))?;

@@ -83,7 +83,7 @@ impl Job<'_> {
         interrupt: &mut Interrupt,
         mut watch: impl FnMut(&Attached, &RunStatus),
     ) -> Result<Outcome> {
-        let cluster = Attached::start(self.submission.workers.unwrap_or(2), memory_bytes).await?;
+        let cluster = Attached::start(&self.submission, memory_bytes).await?;
         let follow = async {
             let client = cluster.client()?;
             let submitter = cluster.submitting_client().await?;

@@ -14,6 +14,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use baton_client::{Access, Client, Transport};
+use baton_protocol::view::Submit;
 use futures::future::try_join_all;
 use rayon::prelude::*;
 use tempfile::TempDir;
@@ -34,6 +35,8 @@ const DEATHS_EACH: usize = 4;
 
 /// For a worker to start, and for a client to get an answer.
 const TIMEOUT: Duration = Duration::from_secs(120);
+
+const SUBMISSION_FILE: &str = "submission.json";
 
 /// Removing a file can mean a wait for the disk to discard its blocks, and a run leaves hundreds.
 const REMOVING_THREADS: usize = 24;
@@ -59,12 +62,15 @@ struct Shared {
 }
 
 impl Attached {
-    /// Returns at once. The nodes come up side by side.
-    pub async fn start(workers: usize, memory_bytes: Option<u64>) -> Result<Self> {
+    /// Returns at once. The nodes come up side by side, and meanwhile the first worker checks the `submission`.
+    pub async fn start(submission: &Submit, memory_bytes: Option<u64>) -> Result<Self> {
+        let workers = submission.workers.unwrap_or(2);
         if workers < 2 {
             bail!("a version is saved on two machines, so a run needs at least two workers; give --workers 2");
         }
         let scratch = tempfile::Builder::new().prefix("baton-").tempdir().context("cannot make a temporary folder")?;
+        // Without the file the check only comes later.
+        let _ = fs::write(scratch.path().join(SUBMISSION_FILE), serde_json::to_vec(submission)?);
         let (catalog_listener, catalog_address) = listen().await?;
         let (lifeline, _lifeline) = io::pipe()?;
         let settings = Settings {
@@ -102,7 +108,7 @@ impl Attached {
         Ok(())
     }
 
-    /// A client of the first worker, which has a sandbox ready, once that knows of all workers, so that all take part in
+    /// A client of the first worker, which has begun the dry run, once that knows of all workers, so that all take part in
     /// the first run. They may not be witnesses yet: the submission is checked meanwhile, and waits for that to be saved.
     pub async fn submitting_client(&self) -> Result<Client> {
         let client = Client::plain(&self.workers[0].address, TIMEOUT)?;
@@ -202,7 +208,9 @@ struct Supervisor {
 impl Supervisor {
     fn spawn(&self) -> Result<Child> {
         let mut command = self.node.command(&self.shared.settings)?;
-        command.args(self.takes_submission.then_some("--warm-up"));
+        if self.takes_submission {
+            command.arg("--check-ahead").arg(self.shared.scratch.join(SUBMISSION_FILE));
+        }
         // No later run will come for what these workers could cache.
         let Config { cache_memory, cache_disk, .. } = config::get();
         command.env("BATON_CACHE_MEMORY", cache_memory.unwrap_or(0).to_string());

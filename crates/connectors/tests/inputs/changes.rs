@@ -130,7 +130,9 @@ fn a_column_has_one_fingerprint_whichever_others_are_pinned_and_another_once_it_
         listed.iter().zip(&pinned).for_each(|(listed, pinned)| cache.insert(data.root(), listed, &omitted, pinned));
         survey(data.root(), "t", pinned).unwrap()
     };
-    let whole = data.pin("t").unwrap();
+    let (whole, mut previewed) = (data.pin("t").unwrap(), baton_connectors::preview(data.root(), "t").unwrap());
+    (previewed.files, previewed.column_fingerprints) = (whole.files.clone(), whole.column_fingerprints.clone());
+    assert_eq!(previewed, whole);
     let equal_columns = |other: &Snapshot| {
         assert_eq!(other.fingerprint, whole.fingerprint);
         [0, 1, 2].map(|column| other.column_fingerprints[column] == whole.column_fingerprints[column])
