@@ -3,7 +3,7 @@
 
 use std::{collections::HashSet, ops::Range};
 
-use super::{chunks::HEADER_BYTES, footer::Footer};
+use super::{chunks::HEADER_BYTES, fetch::coalesced, footer::Footer};
 use crate::{File, source::Fingerprints};
 
 /// All that a reader of any columns but the `omitted` may touch.
@@ -35,5 +35,7 @@ fn ranges_by_column(footer: &Footer) -> Vec<Vec<Range<u64>>> {
         columns[leaves.get_column_root_idx(leaf)]
             .push(start..start.saturating_add(length).saturating_add(HEADER_BYTES));
     }
-    columns
+    // A hostile footer may give every chunk the whole file, which must not be gone through once for each.
+    columns.iter_mut().for_each(|ranges| ranges.sort_unstable_by_key(|range| range.start));
+    columns.into_iter().map(|ranges| coalesced(ranges, 0, u64::MAX)).collect()
 }

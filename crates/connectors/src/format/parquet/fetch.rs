@@ -117,7 +117,7 @@ impl Stream {
 }
 
 /// Joins sorted ranges that are at most `gap_bytes` apart, into ranges of up to `most_bytes`.
-fn coalesced(mut ranges: Vec<Range<u64>>, gap_bytes: u64, most_bytes: u64) -> Vec<Range<u64>> {
+pub(super) fn coalesced(mut ranges: Vec<Range<u64>>, gap_bytes: u64, most_bytes: u64) -> Vec<Range<u64>> {
     ranges.dedup_by(|next, last| {
         let joins = next.start <= last.end + gap_bytes && next.end - last.start <= most_bytes;
         last.end = if joins { last.end.max(next.end) } else { last.end };
