@@ -19,7 +19,8 @@ impl Worker {
     /// Gets ready for a submission that is about to come. Nothing checks who asks, so no client may reach this.
     pub async fn check_ahead(self, request: Submit) {
         if request.validate().is_ok() {
-            self.parts.plans.check_ahead(&self.parts.inputs, request).await;
+            let Parts { plans, inputs, coordinator, .. } = &*self.parts;
+            plans.check_ahead(inputs, &request, |definition| compile_ahead(coordinator, &request, definition)).await;
         }
     }
 

@@ -39,43 +39,42 @@ pub struct Plans {
     pub(crate) dry_runs: DryRuns,
     /// By the workflow's text.
     paths: Recent<OnceCell<Vec<InputPath>>>,
-    /// By the definition without its column fingerprints, which make no difference to a dry run.
-    checks: Recent<Check>,
-    made: Recent<Made>,
+    /// By the definition without its column fingerprints, which make no difference to a dry run or to compiling.
+    compiled: Recent<Compiled>,
+    /// By the whole definition, and for the first sizing that was asked for.
+    planned: Recent<OnceCell<(Arc<Program>, Arc<Plan>)>>,
 }
 
 #[derive(Default)]
-struct Check {
-    /// Whether a dry run has shown that compiling is safe and quick.
+struct Compiled {
+    /// Whether a dry run here has shown that compiling is safe and quick.
     may_compile: Shared<bool>,
     /// Once it has passed one.
     summary: OnceCell<Summary>,
-}
-
-#[derive(Default)]
-struct Made {
     graph: OnceCell<Result<Arc<Graph>, Vec<Diagnostic>>>,
-    /// For the first sizing that was asked for.
-    planned: OnceCell<(Arc<Program>, Arc<Plan>)>,
 }
 
 impl Plans {
     /// With nothing remembered.
     pub fn new(host: &Host) -> Arc<Self> {
-        let (paths, checks, made) = Default::default();
-        Arc::new(Self { host: host.clone(), dry_runs: DryRuns::new(host), paths, checks, made })
+        let (paths, compiled, planned) = Default::default();
+        Arc::new(Self { host: host.clone(), dry_runs: DryRuns::new(host), paths, compiled, planned })
     }
 
     /// Makes the dry run of a submission that is about to come, from a preview of its inputs. The submission finds it
     /// made, or under way, if its pins show the same inputs. Without a preview this only gets a sandbox ready.
-    pub async fn check_ahead(&self, inputs: &Arc<Inputs>, request: Submit) {
+    /// `may_compile` is called whenever it has proved safe for any worker to compile the workflow.
+    pub async fn check_ahead(&self, inputs: &Arc<Inputs>, request: &Submit, may_compile: impl Fn(&Definition)) {
         let turn = Turn::brief(&request.owner, &request.id);
         let Ok(paths) = self.paths(turn, &request.workflow).await else { return };
         let preview = move |root: &str| paths.iter().map(|it| baton_connectors::preview(root, &it.path)).collect();
         match (DataRoot { inputs, name: &request.data, turn }).with(preview).await {
             Some(inputs) if request.workflow.len() <= MAX_WORKFLOW_BYTES => {
-                let definition = Definition { workflow: request.workflow, data: request.data, inputs };
-                _ = self.check(turn, &definition, || ()).await;
+                let definition = Definition { workflow: request.workflow.clone(), data: request.data.clone(), inputs };
+                if self.check(turn, &definition, || may_compile(&definition)).await.is_ok() {
+                    // More workers may have started meanwhile.
+                    may_compile(&definition);
+                }
             }
             _ => self.dry_runs.warm_up().await,
         }
@@ -99,9 +98,8 @@ impl Plans {
         definition: &Definition,
         may_compile: impl FnOnce(),
     ) -> Result<Summary, Refusal> {
-        let mut definition = definition.clone();
-        definition.inputs.iter_mut().for_each(|input| input.column_fingerprints.clear());
-        let check = self.checks.get(key_of(&definition));
+        let definition = without_column_fingerprints(definition);
+        let check = self.compiled.get(key_of(&definition));
         let dry_run = || {
             let check = check.clone();
             let compiled = move || check.may_compile.update(|may_compile| *may_compile = true);
@@ -123,13 +121,14 @@ impl Plans {
         }
     }
 
-    /// The workflow's graph, or its diagnostics.
+    /// The workflow's graph without column fingerprints, or its diagnostics.
     async fn graph(&self, turn: Turn, definition: &Definition) -> Result<Arc<Graph>, Vec<Diagnostic>> {
+        let definition = without_column_fingerprints(definition);
         let compile = || {
             let definition = definition.clone();
             self.host.compute(turn, move || definition.compile())
         };
-        get_or_make(&self.made_of(definition).graph, compile).await
+        get_or_make(&self.compiled.get(key_of(&definition)).graph, compile).await
     }
 
     /// Its plan, unless it has errors.
@@ -142,9 +141,14 @@ impl Plans {
     ) -> Option<(Arc<Program>, Arc<Plan>)> {
         let graph = self.graph(turn, definition).await.ok()?;
         let plan = || {
-            let (graph, revision) = (graph.clone(), revision.clone());
+            let (graph, pinned, revision) = (graph.clone(), definition.inputs.clone(), revision.clone());
             self.host.compute(turn, move || {
-                let plan = Arc::new(baton_optimizer::replanned(graph, sizing, revision));
+                let mut graph = Graph::clone(&graph);
+                assert_eq!(graph.inputs.len(), pinned.len(), "a graph has its definition's inputs, in order");
+                for (input, pinned) in graph.inputs.iter_mut().zip(pinned) {
+                    input.column_fingerprints = pinned.column_fingerprints;
+                }
+                let plan = Arc::new(baton_optimizer::replanned(graph.into(), sizing, revision));
                 (Program::new(plan.clone()), plan)
             })
         };
@@ -155,18 +159,19 @@ impl Plans {
         if is_large || *revision != Replan::default() {
             return Some(plan().await);
         }
-        let made = self.made_of(definition);
-        let first = get_or_make(&made.planned, plan).await;
+        let first = get_or_make(&self.planned.get(key_of(definition)), plan).await;
         Some(if first.1.sizing == sizing { first } else { plan().await })
     }
 
-    fn made_of(&self, definition: &Definition) -> Arc<Made> {
-        self.made.get(key_of(definition))
-    }
-
     fn forget(&self, definition: &Definition) {
-        self.made.forget(definition.digest());
+        self.compiled.forget(without_column_fingerprints(definition).digest());
     }
+}
+
+fn without_column_fingerprints(definition: &Definition) -> Definition {
+    let mut definition = definition.clone();
+    definition.inputs.iter_mut().for_each(|input| input.column_fingerprints.clear());
+    definition
 }
 
 fn key_of(definition: &Definition) -> Option<Digest> {
