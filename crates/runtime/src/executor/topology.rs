@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_columns::{Batch, Column};
 use baton_operators::{Destinations, Output};
-use baton_plan::{EdgeId, Placement, Plan, Route, Scope, Target};
+use baton_plan::{EdgeId, Placement, Plan, Role, Route, Scope, Target};
 use baton_protocol::{Rank, Version, frame::Data, gateways::Gateways, grid::Grid};
 use baton_submission::Tuning;
 
@@ -249,6 +249,13 @@ impl Topology {
         matches!(self.plan.edges[edge], baton_plan::Edge { route: Route::Local, to: Target::Table(_), .. })
     }
 
+    /// Whether the edge fills a sink whose rows then go to other workers to be sorted.
+    fn is_shipped(&self, edge: EdgeId) -> bool {
+        let Target::Table(table) = self.plan.edges[edge].to else { return false };
+        let table = &self.plan.tables[table];
+        matches!(table.role, Role::Sink(_)) && table.placement != Placement::Coordinator
+    }
+
     fn widening(&self, edge: EdgeId) -> usize {
         match self.scope(edge) {
             _ if self.workers <= WIDE_WORKER_GROUP => 1,
@@ -259,10 +266,13 @@ impl Topology {
 
     /// Each edge of a scope gets an equal part of the credit, and each of its channels an equal part of that. This goes
     /// by the coordinator, which has the most channels, so that both ends of a channel come to the same window.
+    ///
+    /// A part is left over for each sink. Its rows wait at their receivers too, though on no channel.
     fn share_out_credit(&self, tuning: &Tuning) -> Vec<usize> {
         let edges = 0..self.plan.edges.len();
+        let has_part = |edge| !self.is_free(edge) || self.is_shipped(edge);
         let window = |edge: EdgeId| {
-            let rivals = edges.clone().filter(|&other| self.scope(other) == self.scope(edge) && !self.is_free(other));
+            let rivals = edges.clone().filter(|&other| self.scope(other) == self.scope(edge) && has_part(other));
             let channels = (0..self.workers).filter(|&from| self.has_channel(edge, from, self.coordinator));
             let least = tuning.min_window_bytes * self.widening(edge);
             (tuning.credit_bytes / rivals.count().max(1) / channels.count().max(1)).max(least)
