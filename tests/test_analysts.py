@@ -125,7 +125,11 @@ def peak_bytes(node):
 @pytest.mark.parametrize("key", ["claim_id / 100", "channel"], ids=["bit by bit", "in one batch"])
 @pytest.mark.parametrize("what", TOO_LARGE)
 def test_a_run_that_outgrows_its_workers_is_paused_alone(tmp_path, data, what, key):
-    bad = BAD.format(**USUAL | TOO_LARGE[what] | {"key": key})
+    steps = USUAL | TOO_LARGE[what] | {"key": key}
+    if what == "sink" and key != "channel":
+        # These 200 million pairs alone fit, as a sink is sorted in ranges.
+        steps["out"] = "SELECT a, b, repeat('x', 1000) AS note FROM pairs"
+    bad = BAD.format(**steps)
     with Cluster(tmp_path / "cluster", 2, "--memory", "600MiB") as cluster:
         office = Office(cluster, tmp_path, data)
         office.submit("bad", "bob", bad, data="synthetic:claims=2000000")

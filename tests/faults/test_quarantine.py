@@ -15,11 +15,12 @@ from harness.postgres import Postgres
 from .fleet import Fleet, kill, start
 
 PLAIN = load_case("loop/two_sinks_fed_by_day")
-# Only a row of the third batch gives the words `DEADLY-302`.
+# Only a row of the third batch gives the words `DEADLY-302`. The last `||` has a lane copy them with `memcpy`, as
+# their text is too long to be held inline.
+LOUD = "  loud: SELECT upper('deadly-' || id || ' words') || '!' AS words FROM today\n"
 DEADLY = dataclasses.replace(
     PLAIN,
-    workflow=PLAIN.workflow.replace("  total: ", "  loud: SELECT upper('deadly-' || id) AS words FROM today\n  total: ")
-    + "  loud: {from: loud}\n",
+    workflow=PLAIN.workflow.replace("  total: ", LOUD + "  total: ") + "  loud: {from: loud}\n",
 )
 QUARANTINED = "it crashes workers"
 
