@@ -129,7 +129,7 @@ impl Executor {
         }
         let (limit, name) = (limit >> 20, &self.fleet.me.name);
         let disk = if is_exhausted { ", whose disk can take no more" } else { "" };
-        Err(EvalError::NoRoom(format!("one of its tables takes over {limit} MiB on {name}{disk}")))
+        Err(EvalError::NoRoom(format!("its tables take over {limit} MiB on {name}{disk}")))
     }
 }
 

@@ -40,7 +40,10 @@ impl Opened {
         let (executor, target) = (&self.executor, Target::Table(table));
         let count = executor.topology.parts(target);
         let mut arrived = vec![Vec::new(); count];
-        for (part, spill_buffer) in self.gather(target, 0, executor.tables.keeping(table), &AtomicU64::new(0)).await? {
+        // Tables that must stay in memory are limited together: each of many may be too small to be blamed for filling it.
+        let (keeping, own_bytes) = (executor.tables.keeping(table), AtomicU64::new(0));
+        let gathered_bytes = if keeping.may_spill() { &own_bytes } else { &self.resident_bytes };
+        for (part, spill_buffer) in self.gather(target, 0, keeping, gathered_bytes).await? {
             arrived[part % count].push(spill_buffer);
         }
         let Executor { memory, plan, start, topology, .. } = &**executor;
@@ -152,6 +155,10 @@ impl Opened {
             Supply::Build => Some(built),
         };
         let parts = parts.ok_or_else(Fault::not_kept)?;
+        // Or each resume of a run that was paused for its tables would add some more of them.
+        if !tables.keeping(table).may_spill() {
+            self.resident_bytes.fetch_add(parts.iter().map(|(_, part)| part.bytes() as u64).sum(), Relaxed);
+        }
         if self.is_read_by_the_loop(table) {
             movable.lock().extend(parts.clone());
         }

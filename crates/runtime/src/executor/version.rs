@@ -3,7 +3,7 @@
 //! All of its stages and tables are under way at once, each waiting for what it needs. Several versions are under way
 //! at once too, and meet only where they take turns on a channel, and in the carried tables.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicU64};
 
 use arrow::array::RecordBatch;
 use baton_columns::{Batch, Iteration, ipc};
@@ -31,6 +31,8 @@ pub(super) struct Opened {
     pub work: Work,
     pub begun: Begun,
     pub built: Built,
+    /// The size of all its tables that cannot be spilled.
+    pub resident_bytes: AtomicU64,
 }
 
 /// An `Open` has come round the back edge.
@@ -50,6 +52,7 @@ pub(super) fn open(
         digest: Digest::of_parts(&encoded_state),
         begun: executor.ahead.open(version),
         built: Built::default(),
+        resident_bytes: 0.into(),
         version,
         last,
         encoded_state,

@@ -76,7 +76,7 @@ impl Keeping {
         Self { up_to_percent, weight: if is_looked_up { LOOKUP_WEIGHT } else { 1 } }
     }
 
-    fn may_spill(self) -> bool {
+    pub fn may_spill(self) -> bool {
         self.up_to_percent != Self::RESIDENT.up_to_percent
     }
 }
