@@ -88,6 +88,9 @@ one run and are gone, so they cache no columns and write no files.
   although it fits, and it read everything twice after a death. Now such runs use whatever memory is in fact spare.
 - A thief could steal while it was below its bound, and so end above it. The next run then took a split away from it. A test
   that counts every value found that.
+- We let the files of prepared tables outlive a deleted run, and two older tests of `delete` failed. Now a table's file is
+  named after a run, and goes when that run is deleted. Columns are copies of the inputs and belong to no run, so they stay.
+  A worker that is away until the run's tombstone has expired keeps such files until they are evicted.
 
 ## Not done
 

@@ -106,7 +106,7 @@ pub fn start(config: Config, host: Host, catalog: Arc<dyn Catalog>) -> Worker {
     dispatcher.0.get_or_init(|| services);
 
     cluster.start();
-    executors.start();
+    executors.start(registry.clone());
     coordinator.start();
     let heir = coordinator.clone();
     queue.start(move |id| baton_coordinator::consider(&heir, id));

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, atomic::AtomicU64},
 };
 
-use baton_cluster::Fleet;
+use baton_cluster::{Fleet, Registry};
 use baton_host::{
     Host, Shared, Turn,
     crash::{attribute, attribute_future},
@@ -77,9 +77,9 @@ impl Executors {
     }
 
     /// Starts the tasks that give memory back, and write the cache to disk, while there are no executors.
-    pub fn start(self: &Arc<Self>) {
+    pub fn start(self: &Arc<Self>, registry: Arc<Registry>) {
         self.host.spawn(rest_when_idle(self.clone()));
-        self.host.spawn(write_when_idle(self.clone()));
+        self.host.spawn(write_when_idle(self.clone(), registry));
     }
 
     /// The executor of the epoch with this fence, if the worker is in it.

@@ -65,7 +65,12 @@ impl Opened {
         let parts =
             Parts::from_iter(arrived.into_iter().map(|rows| Stored::new(plan.tables[table].schema.clone(), rows)));
         if is_kept(plan, table) {
-            memory.cache.keep_built_by(Key::whole(plan, table, &start.worker_group), start.fence, parts.clone());
+            memory.cache.keep_table(
+                Key::whole(plan, table, &start.worker_group),
+                &start.run,
+                start.fence,
+                parts.clone(),
+            );
         }
         executor.tables.set(table, self.version, parts);
         Ok(())
@@ -89,7 +94,7 @@ impl Opened {
     /// A part is kept at once, so that it outlives the epoch even if the rest of its table is never finished.
     async fn finish_part(&self, table: TableId, key: Key, rows: Vec<Arc<SpillBuffer>>) -> Result<Keyed, Fault> {
         let part = Stored::new(self.executor.plan.tables[table].schema.clone(), self.arranged(table, rows).await?);
-        self.executor.memory.cache.keep(key, vec![part.clone()]);
+        self.executor.memory.cache.keep_table(key, &self.executor.start.run, 0, vec![part.clone()]);
         Ok((key, part))
     }
 

@@ -35,7 +35,12 @@ impl Executor {
                 let buffer_all = || Ok::<_, Fault>(batches.into_iter().map(spill_buffer).collect::<Option<Vec<_>>>());
                 spill_buffers.extend(self.compute(URGENT, None, buffer_all).await.ok()??);
             }
-            cache.keep(key, vec![Stored::new(self.plan.tables[table].schema.clone(), spill_buffers)]);
+            cache.keep_table(
+                key,
+                &self.start.run,
+                0,
+                vec![Stored::new(self.plan.tables[table].schema.clone(), spill_buffers)],
+            );
         }
         Some(())
     }

@@ -47,7 +47,7 @@ impl Opened {
             let batches = batches.ok_or(Fault::RetryableFailure(RetryableFailure::DamagedCache))?;
             let spill_buffers = batches.iter().map(Batch::compact).map(|batch| memory.buffer(batch, keeping)).collect();
             let parts = vec![Stored::new(executor.plan.tables[table].schema.clone(), spill_buffers)];
-            memory.cache.keep(key, parts.clone());
+            memory.cache.keep_table(key, &executor.start.run, 0, parts.clone());
             executor.pinned.lock().parts.insert(key, parts);
             Ok(())
         };

@@ -1,15 +1,17 @@
 //! The cache's files on the worker's disk. Each is one entry, and its name holds the entry's key and its size, so a new
 //! process learns what it has from a listing. No file is ever fsynced, and none is believed before it is checked.
+//!
+//! The name of a table's file ends with the run that it was written for. A column belongs to no run.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
 use baton_columns::Batch;
 use baton_host::Host;
-use baton_protocol::codec;
+use baton_protocol::{checkpoint::RunKey, codec};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
@@ -41,9 +43,10 @@ struct Index {
     garbage: Vec<String>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct File {
     bytes: u64,
+    run: Option<RunKey>,
     /// The file with the least is the first to go.
     worth: u64,
 }
@@ -57,8 +60,8 @@ impl Files {
 
     /// The bytes of the entry's file, if there is one. They have yet to pass [`Self::decode`].
     pub async fn read(&self, key: Key) -> Option<Bytes> {
-        let file = *self.index.lock().by_key.get(&key)?;
-        self.host.disk.read(&self.path(key, file.bytes)).await.inspect_err(|_| self.reject(key)).ok()
+        let path = self.path(key, self.index.lock().by_key.get(&key)?);
+        self.host.disk.read(&path).await.inspect_err(|_| self.reject(key)).ok()
     }
 
     /// The entry's batches, if the file is sound. This belongs on a compute thread.
@@ -77,6 +80,17 @@ impl Files {
     pub fn forget_tables(&self) {
         let keys = Vec::from_iter(self.index.lock().by_key.keys().copied().filter(|key| !key.is_column()));
         keys.into_iter().for_each(|key| self.forget(key));
+    }
+
+    /// The runs that have files.
+    pub(super) fn runs(&self) -> BTreeSet<RunKey> {
+        let index = self.index.lock();
+        BTreeSet::from_iter(index.by_key.values().flat_map(|file| &file.run)).into_iter().cloned().collect()
+    }
+
+    pub(super) fn keys_of_run(&self, run: &RunKey) -> Vec<Key> {
+        let index = self.index.lock();
+        index.by_key.iter().filter(|(_, file)| file.run.as_ref() == Some(run)).map(|(key, _)| *key).collect()
     }
 
     pub(super) fn keys(&self, fingerprint: u128) -> Vec<Key> {
@@ -104,20 +118,20 @@ impl Files {
     /// Finds the files that earlier processes have left. Those of another build are garbage.
     pub(super) async fn list(&self) -> io::Result<()> {
         for path in self.host.disk.list(FOLDER).await? {
-            match parse(&path).filter(|&(key, bytes)| self.path(key, bytes) == path) {
-                Some((key, bytes)) => self.add(key, bytes, 0),
+            match parse(&path).filter(|(key, file)| self.path(*key, file) == path) {
+                Some((key, file)) => self.add(key, file),
                 None => self.index.lock().garbage.push(path),
             }
         }
         Ok(())
     }
 
-    pub(super) async fn write(&self, key: Key, batches: Vec<Batch>, clock: u64) -> io::Result<()> {
+    pub(super) async fn write(&self, key: Key, run: Option<RunKey>, batches: Vec<Batch>, clock: u64) -> io::Result<()> {
         let build = self.host.runtime.build_id();
-        let file = self.host.compute_when_idle(move || format::encode(build, key, &batches)).await;
-        let bytes = file.len() as u64;
-        self.host.disk.write_when_idle(&self.path(key, bytes), file).await?;
-        self.add(key, bytes, clock);
+        let contents = self.host.compute_when_idle(move || format::encode(build, key, &batches)).await;
+        let file = File { bytes: contents.len() as u64, run, worth: worth(key, clock) };
+        self.host.disk.write_when_idle(&self.path(key, &file), contents).await?;
+        self.add(key, file);
         Ok(())
     }
 
@@ -128,7 +142,7 @@ impl Files {
             return true;
         }
         let limit = newcomer.map_or(u64::MAX, |(key, clock)| worth(key, clock));
-        let mut files = Vec::from_iter(self.index.lock().by_key.iter().map(|(key, file)| (*key, *file)));
+        let mut files = Vec::from_iter(self.index.lock().by_key.iter().map(|(key, file)| (*key, file.clone())));
         files.retain(|(_, file)| file.worth < limit);
         files.sort_by_key(|(_, file)| file.worth);
         let mut freed_bytes = 0;
@@ -151,12 +165,12 @@ impl Files {
         }
     }
 
-    fn add(&self, key: Key, bytes: u64, clock: u64) {
+    fn add(&self, key: Key, file: File) {
         self.forget(key);
-        let (mut index, path) = (self.index.lock(), self.path(key, bytes));
+        let (mut index, path) = (self.index.lock(), self.path(key, &file));
         index.garbage.retain(|garbage| *garbage != path);
-        index.bytes += bytes.max(LEAST_FILE_BYTES);
-        index.by_key.insert(key, File { bytes, worth: worth(key, clock) });
+        index.bytes += file.bytes.max(LEAST_FILE_BYTES);
+        index.by_key.insert(key, file);
     }
 
     fn reject(&self, key: Key) {
@@ -166,16 +180,17 @@ impl Files {
 
     pub(super) fn forget(&self, key: Key) {
         let mut index = self.index.lock();
-        if let Some(File { bytes, .. }) = index.by_key.remove(&key) {
-            index.bytes -= bytes.max(LEAST_FILE_BYTES);
-            index.garbage.push(self.path(key, bytes));
+        if let Some(file) = index.by_key.remove(&key) {
+            index.bytes -= file.bytes.max(LEAST_FILE_BYTES);
+            index.garbage.push(self.path(key, &file));
         }
     }
 
-    fn path(&self, key: Key, bytes: u64) -> String {
+    fn path(&self, key: Key, File { bytes, run, .. }: &File) -> String {
         let kind = if key.is_column() { "columns" } else { "tables" };
+        let run = run.as_ref().map_or(String::new(), |run| format!("+{}@{}", run.id, run.generation));
         let key = String::from_iter(codec::encode(&key).iter().map(|byte| format!("{byte:02x}")));
-        format!("{FOLDER}/{:032x}/{kind}/{key}-{bytes}", self.host.runtime.build_id())
+        format!("{FOLDER}/{:032x}/{kind}/{key}-{bytes}{run}", self.host.runtime.build_id())
     }
 }
 
@@ -183,9 +198,12 @@ fn worth(key: Key, clock: u64) -> u64 {
     clock + if key.is_column() { COLUMN_ADVANTAGE } else { 0 }
 }
 
-fn parse(path: &str) -> Option<(Key, u64)> {
-    let (key, bytes) = path.rsplit_once('/')?.1.split_once('-')?;
+fn parse(path: &str) -> Option<(Key, File)> {
+    let (key, rest) = path.rsplit_once('/')?.1.split_once('-')?;
+    let (bytes, run) = rest.split_once('+').map_or((rest, None), |(bytes, run)| (bytes, run.split_once('@')));
+    let run = run.and_then(|(id, generation)| Some(RunKey { id: id.into(), generation: generation.parse().ok()? }));
     let byte = |digits| u8::from_str_radix(str::from_utf8(digits).ok()?, 16).ok();
     let key: Vec<u8> = key.as_bytes().chunks(2).map(byte).collect::<Option<_>>()?;
-    Some((codec::decode(&key).ok()?, bytes.parse::<u32>().ok()?.into()))
+    let key = codec::decode(&key).ok()?;
+    Some((key, File { bytes: bytes.parse::<u32>().ok()?.into(), run, worth: worth(key, 0) }))
 }

@@ -26,7 +26,7 @@ use std::{
 };
 
 use baton_host::Host;
-use baton_protocol::Fence;
+use baton_protocol::{Fence, checkpoint::RunKey};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -107,6 +107,8 @@ struct Entry {
     bytes: u64,
     /// For a share, the epoch that has built it.
     built_by: Fence,
+    /// For a table, the last run that has used it. Its file will be that run's.
+    run: Option<RunKey>,
     last_use: u64,
 }
 
@@ -148,13 +150,18 @@ impl Cache {
     }
 
     pub fn keep(&self, key: Key, parts: Parts) {
-        self.keep_built_by(key, 0, parts);
+        self.insert(key, None, 0, parts);
     }
 
-    pub fn keep_built_by(&self, key: Key, built_by: Fence, parts: Parts) {
+    /// The same for a prepared table, whose file is removed when `run` is deleted.
+    pub fn keep_table(&self, key: Key, run: &RunKey, built_by: Fence, parts: Parts) {
+        self.insert(key, Some(run.clone()), built_by, parts);
+    }
+
+    fn insert(&self, key: Key, run: Option<RunKey>, built_by: Fence, parts: Parts) {
         let bytes = ENTRY_BYTES + parts.iter().map(|part| part.bytes() as u64).sum::<u64>();
         let mut entries = self.entries.lock();
-        let entry = Entry { parts, skipper: None, bytes, built_by, last_use: entries.clock };
+        let entry = Entry { parts, skipper: None, bytes, built_by, run, last_use: entries.clock };
         entries.by_key.insert(key, entry);
         if self.files.wants(key, bytes) {
             entries.unwritten.entry(key).or_insert_with(Instant::now);

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_plan::{Placement, Plan, Scope, Source, TableId, Target, fingerprint_fetches};
+use tokio::time::Instant;
 
 use super::{
     Cache, Entries, Extent, Key, is_kept, is_resumable, is_split_wise, key::column_digest, of_fingerprint,
@@ -112,7 +113,13 @@ impl Pinning<'_> {
 
     fn pin(&mut self, key: Key) {
         self.touch(key, self.entries.clock);
-        self.pinned.parts.extend(self.entries.by_key.get(&key).map(|entry| (key, entry.parts.clone())));
+        let Some(entry) = self.entries.by_key.get_mut(&key) else { return };
+        self.pinned.parts.insert(key, entry.parts.clone());
+        // Its file may have gone with an earlier run.
+        entry.run = Some(self.start.run.clone());
+        if self.cache.files.wants(key, entry.bytes) {
+            self.entries.unwritten.entry(key).or_insert_with(Instant::now);
+        }
     }
 
     fn touch(&mut self, key: Key, clock: u64) {

@@ -160,7 +160,14 @@ impl Drop for SkipperLoan {
         let (bytes, parts) = (skipper.bytes(), std::mem::take(&mut self.source));
         let skipper = Some(Box::new(Kept { skipper, recipe, run, _counted: self.memory.count(bytes) }));
         let entries = &mut *self.memory.cache.entries.lock();
-        let entry = Entry { parts, skipper, bytes: ENTRY_BYTES + bytes as u64, built_by: 0, last_use: entries.clock };
+        let entry = Entry {
+            parts,
+            skipper,
+            bytes: ENTRY_BYTES + bytes as u64,
+            built_by: 0,
+            run: None,
+            last_use: entries.clock,
+        };
         entries.by_key.insert(key, entry);
     }
 }

@@ -2,11 +2,14 @@
 //!
 //! It stays out of the way of runs: it writes while the worker has none, and otherwise only what has waited long or is
 //! about to be dropped from memory. It leaves part of the disk free, and removes files when others take of that part.
+//! It also removes the tables of deleted runs.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use baton_cluster::Registry;
 use baton_columns::Batch;
 use baton_host::{Disk, Space};
+use baton_protocol::checkpoint::RunKey;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Cache, Key};
@@ -24,7 +27,7 @@ const FAILURE_PAUSE: Duration = Duration::from_secs(10);
 const RESERVE_DIVISOR: u64 = 4;
 const MOST_RESERVE_BYTES: u64 = 16 << 30;
 
-pub(crate) async fn write_when_idle(executors: Arc<Executors>) {
+pub(crate) async fn write_when_idle(executors: Arc<Executors>, registry: Arc<Registry>) {
     let (memory, disk) = (&executors.memory, &*executors.host.disk);
     let cache = &memory.cache;
     while cache.files.list().await.is_err() {
@@ -46,6 +49,7 @@ pub(crate) async fn write_when_idle(executors: Arc<Executors>) {
         }
         let wait = if executors.count() == 0 || now < hurried_until { Duration::ZERO } else { LONGEST_WAIT };
         let Some(key) = cache.next_to_write(wait).filter(|_| now >= paused_until) else {
+            forget_deleted_runs(&executors, &registry).await;
             let _ = timeout(LOOK_GAP, memory.spilling.notified()).await;
             continue;
         };
@@ -54,6 +58,21 @@ pub(crate) async fn write_when_idle(executors: Arc<Executors>) {
             paused_until = Instant::now() + FAILURE_PAUSE;
         }
         cache.entries.lock().unwritten.remove(&key);
+    }
+}
+
+/// A file that another run's plan has a use for stays until that epoch ends, as its coordinator may count on it.
+async fn forget_deleted_runs(executors: &Executors, registry: &Registry) {
+    let files = &executors.memory.cache.files;
+    for run in files.runs() {
+        let record = registry.witness.recall(&run.id).await;
+        if record.is_some_and(|record| record.run > run || (record.run == run && record.is_deleted())) {
+            let running = executors.all();
+            let tables = running.iter().flat_map(|executor| &executor.plan.tables);
+            let in_use = BTreeSet::from_iter(tables.map(|table| table.fingerprint));
+            let unused = files.keys_of_run(&run).into_iter().filter(|key| !in_use.contains(&key.fingerprint));
+            unused.for_each(|key| files.forget(key));
+        }
     }
 }
 
@@ -67,19 +86,19 @@ impl Cache {
 
     /// Leaves out an entry that finds no room, or whose rows have been spilled.
     async fn write(&self, disk: &dyn Disk, key: Key) -> std::io::Result<()> {
-        let Some((batches, bytes, last_use)) = self.batches_of(key) else { return Ok(()) };
+        let Some((batches, bytes, run, last_use)) = self.batches_of(key) else { return Ok(()) };
         if self.files.evict(self.lacking_bytes(disk, bytes, |reserve| reserve).await, Some((key, last_use))) {
             self.files.remove_garbage().await;
-            self.files.write(key, batches, last_use).await?;
+            self.files.write(key, run, batches, last_use).await?;
         }
         Ok(())
     }
 
-    fn batches_of(&self, key: Key) -> Option<(Vec<Batch>, u64, u64)> {
+    fn batches_of(&self, key: Key) -> Option<(Vec<Batch>, u64, Option<RunKey>, u64)> {
         let entries = self.entries.lock();
         let entry = entries.by_key.get(&key).filter(|entry| entry.parts.len() == 1)?;
         let batches = entry.parts[0].spill_buffers.iter().map(|buffer| buffer.batch()).collect::<Option<_>>()?;
-        Some((batches, entry.bytes, entry.last_use))
+        Some((batches, entry.bytes, entry.run.clone(), entry.last_use))
     }
 
     /// How much must go, so that `more_bytes` fit in the budget and leave free what `kept` makes of the reserve.
