@@ -10,7 +10,7 @@ use super::{
     spread::{Move, Spread},
     traffic,
 };
-use crate::analysis::Facts;
+use crate::{analysis::Facts, rewrite::descent::descend};
 
 /// Lists the choices of one node.
 pub(super) struct Chooser<'a> {
@@ -241,8 +241,8 @@ impl Chooser<'_> {
             let is_thinned = how == Move::Coordinator && matches!(self.facts.limits[self.node], Some(Limit::Rows(_)));
             let load =
                 if is_thinned { self.prices.thinned(load, from, self.facts.estimates[self.node].rows) } else { load };
-            let cost =
-                self.prices.moving(load, from, &how, &spread) + self.prices.work(&spread, load.rows * cost::SORT);
+            let sorting = if how == Move::Stay && self.is_presorted() { cost::PRESORTED } else { cost::SORT };
+            let cost = self.prices.moving(load, from, &how, &spread) + self.prices.work(&spread, load.rows * sorting);
             Choice::new(Method::moving(vec![how]), spread, cost)
         };
         // Range buckets are there to part the rows of a hot key, which sharding by less than all of the key would undo.
@@ -251,6 +251,24 @@ impl Chooser<'_> {
             return vec![choice(if is_parted { Move::Stay } else { Move::Hash(partition_by.to_vec()) })];
         }
         self.gatherings(input, partition_by).into_iter().map(choice).collect()
+    }
+
+    /// Whether the node is a window over the shards of a prepared table, by columns of that table. Each shard is then
+    /// sorted once, before the loop: see [`baton_plan::Plan::sort_key`].
+    fn is_presorted(&self) -> bool {
+        let graph = self.facts.graph();
+        let Relation::Window(input, window) = &graph.nodes[self.node].relation else { return false };
+        let Some(first) = window.order_by.first().filter(|first| !first.descending) else { return false };
+        let (mut node, mut keys) = (*input, Vec::from_iter(window.partition_by.iter().chain([&first.value]).cloned()));
+        while self.facts.scoped.handed_over(node).is_none() {
+            let method = &self.placed[node].method;
+            let Some(descent) = descend(graph, node, &keys, |_| false) else { return false };
+            if descent.side != usize::from(method.is_flipped) || method.moves[descent.side] != Move::Stay {
+                return false;
+            }
+            (node, keys) = (descent.input, descent.exprs);
+        }
+        self.placed[node].method.keeps_shards && keys.iter().all(|key| key.as_column().is_some())
     }
 
     fn is_range_bucket(&self, node: NodeId, key: &Expr) -> bool {

@@ -42,7 +42,7 @@ pub(super) const PASSING: f64 = 1.2;
 /// Sending and indexing fixed rows by a mask, against doing that with the rows themselves.
 pub(super) const MASKED: f64 = 0.3;
 /// A wrong guess about so few rows cannot cost much.
-pub(super) const FEW_ROWS: f64 = 100_000.0;
+pub(crate) const FEW_ROWS: f64 = 100_000.0;
 /// A row that waits while its key is sorted and asked for, and then picks up its match.
 pub(super) const FETCHED_ROW: f64 = 30.0;
 /// The wait for the last answers, which nothing overlaps.
@@ -55,6 +55,8 @@ const PACKED_SHARE: f64 = 0.5;
 pub(super) const OUT_OF_MEMORY: f64 = 1e6;
 /// A row that is sorted.
 pub(super) const SORT: f64 = 80.0;
+/// A row of a window that comes in its order already.
+pub(super) const PRESORTED: f64 = 20.0;
 /// One column of a row that is read from its file.
 pub(super) const DECODED_VALUE: f64 = 25.0;
 /// A row of a carried table that is read from a checkpoint, sent to its shard and indexed.

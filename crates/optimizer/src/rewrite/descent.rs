@@ -3,7 +3,7 @@
 use baton_plan::{Expr, Graph, JoinKind, Node, NodeId, Relation, columns_of, fields_of, schema_of, try_inline};
 
 /// The same values, one node further down.
-pub(super) struct Descent {
+pub(crate) struct Descent {
     /// The position of that node among the inputs.
     pub side: usize,
     /// That node.
@@ -14,7 +14,7 @@ pub(super) struct Descent {
 
 /// The input that has the values of `exprs` too, if each of the node's rows comes from one of that input's. They pass
 /// through those computed columns of a projection that `may_repeat` allows to be computed again.
-pub(super) fn descend(
+pub(crate) fn descend(
     graph: &Graph,
     node: NodeId,
     exprs: &[Expr],

@@ -6,7 +6,7 @@
 mod builder;
 pub(crate) mod cheap_tests;
 pub(crate) mod constant_keys;
-mod descent;
+pub(crate) mod descent;
 pub(crate) mod disjunctions;
 pub(crate) mod distinct;
 pub(crate) mod early_text;

@@ -39,6 +39,29 @@ fn fixed_tables_are_joined_before_the_loop_in_whatever_order_they_were_written()
 }
 
 #[test]
+fn a_cheap_test_of_the_policies_does_not_keep_their_join_with_the_claims_in_the_loop() {
+    let plan = usual_plan(include_str!("../../../../bench/workflows/trusted.yaml"));
+    assert!(runs_once(&plan, "on policy_id"));
+}
+
+#[test]
+fn a_window_in_the_order_of_prepared_columns_gets_sorted_shards_even_for_few_iterations() {
+    let workflow =
+        include_str!("../../../../bench/workflows/velocity.yaml").replace("iterations: 20", "iterations: 12");
+    assert!(usual_plan(&workflow).to_string().contains("streaming"));
+}
+
+#[test]
+fn a_percentile_of_small_partitions_sorts_only_the_range_buckets_near_it() {
+    let plan = with_steps(&[
+        "ranked: SELECT claim_id, percent_rank() OVER (PARTITION BY claim_id % 2000 ORDER BY amount_cents * $iteration) \
+         AS standing FROM claims",
+        "out: SELECT claim_id FROM ranked WHERE standing > 0.99",
+    ]);
+    assert!(plan.to_string().contains("range_bucket"));
+}
+
+#[test]
 fn a_join_whose_key_may_be_an_error_keeps_its_place() {
     let plan = |key: &str| {
         let query = format!(

@@ -4,7 +4,7 @@
 
 use std::{cmp::Ordering, collections::BTreeMap, ops::Add};
 
-use baton_plan::JoinKind;
+use baton_plan::{Expr, JoinKind};
 
 use super::{
     Tables, Tree,
@@ -18,6 +18,8 @@ use crate::{
 
 /// A row that comes out of a join, whose columns are gathered when a later operator reads them.
 const OUTPUT_ROW: f64 = 4.0;
+/// The share that is assumed to pass a condition of the loop where [`Model::is_costly_if_mild`].
+const MILD: f64 = 0.5;
 /// Keeps products of many tables finite.
 const MOST_ROWS: f64 = 1e30;
 
@@ -104,10 +106,30 @@ impl<'a> Model<'a> {
         let factors = factors.map(|(table, rows)| table.attachment.as_ref().map_or(*rows, |it| attached(it, *rows)));
         let share = |condition: &Condition| {
             let is_in_loop = condition.varies || members(condition.needs).any(|table| joins.tables[table].varies);
-            if is_in_loop { FLAGGED } else { all.share(&condition.test).unwrap_or(SELECTIVITY) }
+            match is_in_loop {
+                true if Self::is_costly_if_mild(joins, &table_rows, condition) => MILD,
+                true => FLAGGED,
+                false => all.share(&condition.test).unwrap_or(SELECTIVITY),
+            }
         };
         let (factors, shares) = (factors.collect(), joins.conditions.iter().map(share).collect());
         Self { joins, iterations: iterations.max(1) as f64, table_rows, factors, edges, shares }
+    }
+
+    /// Whether a cheap condition of the loop picks rows of a large fixed table, which is joined with a far larger one.
+    ///
+    /// Nothing tells how many rows pass it. If few do, little is lost by joining the two tables before the loop, because
+    /// an iteration then skips the rows that are settled. If most do, a join inside the loop is ruinous. So it is priced
+    /// as if many passed.
+    fn is_costly_if_mild(joins: &JoinGraph, table_rows: &[f64], condition: &Condition) -> bool {
+        let largest_fixed = |tables: Tables| {
+            members(tables).filter(|at| !joins.tables[*at].varies).map(|at| table_rows[at]).fold(0.0, f64::max)
+        };
+        let (tested, largest) = (largest_fixed(condition.needs), largest_fixed(joins.all_tables()));
+        let reads_one_row = members(condition.needs).all(|at| !joins.tables[at].varies || table_rows[at] <= 1.0);
+        condition.test.effort() < Expr::CALL_EFFORT
+            && reads_one_row
+            && (cost::FEW_ROWS..largest / 2.0).contains(&tested)
     }
 
     /// With every condition that can be tested by then, but for those that wait for the loop.

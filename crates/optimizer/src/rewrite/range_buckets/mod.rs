@@ -24,6 +24,9 @@ use crate::analysis::Facts;
 /// With fewer rows in all, or in the average partition, the counting costs more than it can save.
 const LEAST_ROWS: f64 = 200_000.0;
 const LEAST_PARTITION_ROWS: f64 = 16_000.0;
+/// Where most range buckets will be settled, counting spares nearly all rows their way to another worker and their sort.
+/// That pays for far smaller partitions.
+const LEAST_SETTLING_PARTITION_ROWS: f64 = 2_000.0;
 /// A prepared table is sharded and sorted once, and range buckets are in each iteration. It takes so many lanes for
 /// that to be faster than one lane with a third of the rows.
 const LEAST_LANES_TO_SORT_AGAIN: usize = 32;
@@ -114,7 +117,8 @@ impl Method {
         let beats_prepared = settling.is_some()
             || sizing.workers * sizing.threads >= LEAST_LANES_TO_SORT_AGAIN
             || !has_prepared_order(facts, *input, window);
-        let pays = is_large && partition_rows >= LEAST_PARTITION_ROWS && beats_prepared;
+        let least_rows = if settling.is_some() { LEAST_SETTLING_PARTITION_ROWS } else { LEAST_PARTITION_ROWS };
+        let pays = is_large && partition_rows >= least_rows && beats_prepared;
         let bits = (partition_rows.log2() as i32 - RANGE_BUCKET_ROWS_BITS).clamp(3, 12);
         let is_possible = baton_plan::has_range_buckets(&window.order_by[0].value.data_type);
         (is_possible && (pays || must_cut)).then_some(Self::Cut(Bucketing { bits, ways, settling }.into()))
