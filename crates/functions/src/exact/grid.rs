@@ -69,6 +69,17 @@ impl Grid {
         sums
     }
 
+    /// The sums of the coarse and of the fine parts before each term, and then of all. The difference of two is exact.
+    pub fn running_totals(self, terms: &[f64]) -> Vec<[f64; 2]> {
+        let (mut totals, mut sums) = (Vec::with_capacity(terms.len() + 1), [0.0; 2]);
+        totals.push(sums);
+        totals.extend(terms.iter().map(move |&term| {
+            self.add(&mut sums, term);
+            sums
+        }));
+        totals
+    }
+
     #[inline(always)]
     pub fn remainder(self, term: f64) -> f64 {
         self.cut(term)[2]
@@ -112,6 +123,11 @@ mod tests {
                 }
                 grid.total(&terms).into_iter().for_each(|sum| difference.add(sum, -1));
                 assert_eq!(difference.round(), 0.0, "exponent {exponent}, spread {spread}");
+                let (totals, rows) = (grid.running_totals(&terms), random.random_range(0..terms.len())..terms.len());
+                assert_eq!(
+                    [0, 1].map(|part| totals[rows.end][part] - totals[rows.start][part]),
+                    grid.total(&terms[rows])
+                );
             }
         }
         assert!([f64::MAX, f64::INFINITY, -f64::NAN].iter().all(|&term| Grid::new(&[1.0, term]).is_none()));

@@ -19,6 +19,8 @@ use crate::{
 
 /// With fewer rows for each group than this, a batch is added a term at a time.
 const ROWS_PER_GRID_GROUP: usize = 16;
+/// The same if each group's rows are together.
+const ROWS_PER_GRID_RUN: usize = 4;
 
 pub(crate) struct FloatSums {
     is_mean: bool,
@@ -46,6 +48,13 @@ impl FloatSums {
             for (group, rows) in runs(groups, starts) {
                 grid.total(&terms[rows]).into_iter().for_each(|part| self.sums[group].add(part));
             }
+        } else if let Some((groups, starts)) = short_runs(grouping) {
+            // No branch depends on the length of a run, which the processor could not guess.
+            let totals = grid.running_totals(terms);
+            for (group, rows) in runs(groups, starts) {
+                let (before, after) = (totals[rows.start], totals[rows.end]);
+                [0, 1].into_iter().for_each(|part| self.sums[group].add(after[part] - before[part]));
+            }
         } else {
             let mut parts = vec![[0.0; 2]; self.sums.len()];
             grouping.each(&mut parts, terms, |parts, &term| grid.add(parts, term));
@@ -59,6 +68,12 @@ impl FloatSums {
             grouping.take(&Selection::from_mask(&inexact)).each(&mut self.sums, remainders, FloatSum::add);
         }
     }
+}
+
+/// The groups and the starts of the runs, if those are long enough to be worth adding up by themselves.
+fn short_runs(grouping: &Grouping) -> Option<(&[u32], &[u32])> {
+    let Grouping::Runs { groups, starts } = grouping else { return None };
+    (starts[groups.len()] as usize >= ROWS_PER_GRID_RUN * groups.len()).then_some((groups, starts))
 }
 
 impl Accumulator for FloatSums {
@@ -82,7 +97,7 @@ impl Accumulator for FloatSums {
         let values = &arguments[0];
         let terms = float_terms(values)?;
         let is_worth_a_grid = self.kernels == Kernels::Fast
-            && (grouping.has_long_runs() || terms.len() >= ROWS_PER_GRID_GROUP * self.sums.len());
+            && (short_runs(grouping).is_some() || terms.len() >= ROWS_PER_GRID_GROUP * self.sums.len());
         match is_worth_a_grid.then(|| Grid::new(&terms)).flatten() {
             Some(grid) => self.add_on_grid(grouping, &terms, grid),
             None => grouping.each(&mut self.sums, &terms, |sum, &term| sum.add(term)),
