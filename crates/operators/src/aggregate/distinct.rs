@@ -19,6 +19,8 @@ pub(super) struct Distinct {
     rows: usize,
     /// How many more rows a partial half will pass on as they are.
     passing_rows: usize,
+    /// Whether all rows of the lane so far went into those keys.
+    is_whole_lane: bool,
     /// About how much text, and how many lists, the keys have.
     long_bytes: usize,
 }
@@ -32,6 +34,7 @@ impl Distinct {
             spec,
             rows: 0,
             passing_rows: 0,
+            is_whole_lane: true,
             long_bytes: 0,
         }
     }
@@ -40,7 +43,7 @@ impl Distinct {
         if self.rows > 0 {
             self.spec.remember(self.seen.len(), self.rows, self.seen.is_scattered());
             self.spec.were_dense.store(self.seen.is_dense(), Relaxed);
-            *self = Self::new(self.spec.clone());
+            *self = Self { is_whole_lane: false, ..Self::new(self.spec.clone()) };
         }
     }
 }
@@ -86,6 +89,9 @@ impl Operation for Distinct {
     }
 
     fn finish(&mut self, _: &mut Downstream) -> Result<()> {
+        if let Some(trials) = self.spec.lane_trials().filter(|_| self.is_whole_lane) {
+            trials.end_lane(self.seen.len(), self.rows);
+        }
         self.forget();
         Ok(())
     }

@@ -20,6 +20,7 @@ use self::{
     distinct::Distinct,
     grouping::find_groups,
     radix_partitions::{Groups, RadixPartitions},
+    trial::Trials,
 };
 pub(crate) use self::{
     call::any_nulls,
@@ -41,9 +42,10 @@ const STREAMED_GROUPS: usize = BATCH_ROWS / 8;
 
 /// The operator for one lane.
 pub(crate) fn start(spec: Arc<AggregateSpec>) -> Box<dyn Operation> {
-    match spec.is_distinct() && !spec.starts_partitioned() {
+    let passing_rows = spec.lane_trials().map_or(0, Trials::begin_lane);
+    match spec.is_distinct() && !spec.starts_partitioned() && passing_rows == 0 {
         true => Box::new(Distinct::new(spec)),
-        false => Box::new(Aggregate::new(spec)),
+        false => Box::new(Aggregate { passing_rows, is_whole_lane: passing_rows == 0, ..Aggregate::new(spec) }),
     }
 }
 
@@ -59,6 +61,8 @@ struct Aggregate {
     rows: usize,
     /// How many more rows a partial aggregate will pass on as they are.
     passing_rows: usize,
+    /// Whether all rows of the lane so far went into these groups.
+    is_whole_lane: bool,
     /// About how much text, and how many lists, the groups in the table have kept.
     long_bytes: usize,
     /// A streaming aggregate's first batch of values, which needs no table if a punctuation comes next.
@@ -78,6 +82,7 @@ impl Aggregate {
             is_scattered: false,
             rows: 0,
             passing_rows: 0,
+            is_whole_lane: false,
             long_bytes: 0,
             first: None,
         }
@@ -149,7 +154,7 @@ impl Aggregate {
         let Some(groups) = groups else { return Ok(()) };
         if let Some(passing_rows) = self.spec.verdict(groups, self.rows) {
             self.flush(next)?;
-            self.passing_rows = passing_rows;
+            (self.passing_rows, self.is_whole_lane) = (passing_rows, false);
         } else if self.partitions.is_none() && self.is_scattered && self.spec.suits_partitioning(groups) {
             let mut partitions = RadixPartitions::new(&self.spec, groups);
             partitions.add(&self.take_groups()?.into_partials()?)?;
@@ -233,6 +238,7 @@ impl Operation for Aggregate {
     }
 
     fn merge(&mut self, partials: Batch, _: &mut Downstream) -> Result<()> {
+        self.is_whole_lane = false;
         self.rows += partials.rows();
         if let Some(partitions) = &mut self.partitions {
             return partitions.add(&partials);
@@ -252,6 +258,9 @@ impl Operation for Aggregate {
     fn finish(&mut self, next: &mut Downstream) -> Result<()> {
         self.add_first(next)?;
         let has_a_row_anyway = self.spec.aggregation.keys.is_empty() && self.spec.phase != Phase::Partial;
+        if let Some(trials) = self.spec.lane_trials().filter(|_| self.is_whole_lane && self.partitions.is_none()) {
+            trials.end_lane(self.groups.len(), self.rows);
+        }
         if self.rows > 0 || has_a_row_anyway { self.flush(next) } else { Ok(()) }
     }
 }

@@ -102,6 +102,11 @@ impl AggregateSpec {
         if self.phase == Phase::Partial { self.trials.verdict(groups, rows) } else { None }
     }
 
+    /// The trials by which whole lanes are judged. The stretches of a streaming aggregate are not whole lanes.
+    pub(super) fn lane_trials(&self) -> Option<&Trials> {
+        (self.phase == Phase::Partial && !self.is_streaming && self.kernels == Kernels::Fast).then_some(&self.trials)
+    }
+
     /// The keys of these rows, and then their arguments, or their states if they are partial groups.
     pub(super) fn evaluate(&self, batch: &Batch, iteration: &Iteration) -> Result<Batch> {
         match self.phase {

@@ -125,15 +125,57 @@ fn many_groups_in_no_order() {
         let aggregation = Aggregation { keys, calls };
         let whole = vec![Operator::Aggregate(aggregation.clone())];
         let halves = vec![Operator::PartialAggregate(aggregation.clone()), Operator::MergeAggregate(aggregation)];
-        let digest = |outputs: Vec<Output>| {
-            let hashes = outputs.iter().flat_map(|output| hash_rows(output.batch.columns(), output.batch.rows()));
-            hashes.fold((0, 0u64), |(rows, sum), hash| (rows + 1, sum.wrapping_add(hash)))
-        };
         let want = Chain::new(whole.clone()).outputs(Kernels::Plain, vec![input.clone()]).map(digest).ok();
         for operators in [whole, halves] {
             let versions = Chain::new(operators).versions(3, &input);
             assert!(versions.into_iter().all(|outputs| outputs.map(digest).ok() == want));
         }
+    });
+}
+
+/// The rows of a chain's outputs, and a digest of them in any order.
+fn digest(outputs: Vec<Output>) -> (usize, u64) {
+    let hashes = outputs.iter().flat_map(|output| hash_rows(output.batch.columns(), output.batch.rows()));
+    hashes.fold((0, 0), |(rows, sum), hash| (rows + 1, sum.wrapping_add(hash)))
+}
+
+#[test]
+fn after_a_short_lane_of_nearly_distinct_keys_the_partial_half_lets_rows_pass() {
+    let table = Table::of_ints((0..10_000).map(|row| [row * 7919 % 9_700, row]));
+    for_seeds(10, |random| {
+        let input = Batch::concat(&table.batches(random));
+        let calls = (0..random.random_range(0..3)).map(|_| model::any_call(random, table.column(1), false)).collect();
+        let aggregation = Aggregation { keys: table.columns(0..1), calls };
+        let versions = |operators| Chain::new(operators).versions(2, &input).into_iter().map(|it| digest(it.unwrap()));
+        let partial = Operator::PartialAggregate(aggregation.clone());
+        assert!(versions(vec![partial.clone()]).map(|(rows, _)| rows).eq([9_700, 10_000]));
+        let halves = versions(vec![partial, Operator::MergeAggregate(aggregation.clone())]);
+        assert!(halves.eq(versions(vec![Operator::Aggregate(aggregation)])));
+    });
+}
+
+#[test]
+fn float_sums_over_short_runs_are_those_of_the_plain_kernels() {
+    for_seeds(40, |random| {
+        let (rows, spread) = (5000, [1, 30, 300][random.random_range(0..3)]);
+        let keys =
+            (0..rows).scan(0i64, |key, _| Some(std::mem::replace(key, *key + i64::from(random.random_bool(0.1)))));
+        let keys = Column::from_ints(DataType::Int64, Ints::new(Vec::from_iter(keys)), None);
+        let term = |_| (random.random::<f64>() - 0.5) * 2f64.powi(random.random_range(-spread..spread));
+        let mut terms = Vec::from_iter((0..rows).map(term));
+        terms[77] = *[0.0, -0.0, 1.0, f64::NAN, f64::INFINITY, f64::MAX].choose(random).unwrap();
+        let nulls = random.random::<bool>().then(|| (0..rows).map(|row| row % 7 != 3).collect());
+        let input = Batch::new(vec![keys, Column::from_floats(terms, nulls)], rows);
+        let call = AggregateCall {
+            function: AggregateFunction::SUM,
+            arguments: vec![Expr::column(1, DataType::Float64)],
+            distinct: false,
+            data_type: DataType::Float64,
+        };
+        let aggregation = Aggregation { keys: vec![Expr::column(0, DataType::Int64)], calls: vec![call] };
+        let chain = Chain::new(vec![Operator::Aggregate(aggregation)]);
+        let [fast, plain] = KERNELS.map(|kernels| chain.outputs(kernels, vec![input.clone()]).map(digest).ok());
+        assert_eq!(fast, plain);
     });
 }
 
