@@ -7,7 +7,7 @@
 use std::{
     alloc::{GlobalAlloc, Layout},
     cell::UnsafeCell,
-    ffi::c_long,
+    ffi::{c_int, c_long},
     ptr::{self, null_mut},
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
@@ -38,6 +38,14 @@ const DEPTH: usize = 48;
 const SPARE_BYTES: usize = 4 << 20;
 const FRUGAL_SPARE_BYTES: usize = 1 << 20;
 
+/// Free memory goes back to the system after so many milliseconds. It then has to be zeroed again, and each iteration
+/// wants about as much as the one before has freed. A worker that is idle or near its budget does not wait for this.
+const PURGE_DELAY_MS: c_long = 10_000;
+/// mimalloc's own default.
+const FRUGAL_PURGE_DELAY_MS: c_long = 1_000;
+/// The number of `mi_option_purge_delay`.
+const PURGE_DELAY_OPTION: c_int = 15;
+
 static MOST_SPARE_BYTES: AtomicUsize = AtomicUsize::new(SPARE_BYTES);
 
 /// mimalloc, behind a stack of free blocks for each thread and size. For `#[global_allocator]`.
@@ -46,6 +54,9 @@ pub struct Allocator;
 impl Allocator {
     /// A frugal process has no huge pages, and keeps few free blocks. That costs page faults.
     pub fn set_frugal(is_frugal: bool) {
+        let delay = if is_frugal { FRUGAL_PURGE_DELAY_MS } else { PURGE_DELAY_MS };
+        // SAFETY: it may be called at any time. `MIMALLOC_PURGE_DELAY` still overrides it.
+        unsafe { mi_option_set_default(PURGE_DELAY_OPTION, delay) };
         let spare_bytes = if is_frugal { FRUGAL_SPARE_BYTES } else { SPARE_BYTES };
         if MOST_SPARE_BYTES.load(Relaxed) == spare_bytes {
             return;
@@ -68,6 +79,7 @@ impl Allocator {
 
 unsafe extern "C" {
     fn mi_collect(force: bool);
+    fn mi_option_set_default(option: c_int, value: c_long);
 }
 
 /// The stacks are arrays, and not lists through the blocks: following a pointer into a cold block stalls the thread.
@@ -258,6 +270,18 @@ mod tests {
             blocks.into_iter().for_each(|block| Allocator.dealloc(block, layout));
             assert_eq!(closest, Some(128 << 10));
         }
+    }
+
+    #[test]
+    fn the_number_of_the_purge_delay_is_that_of_this_mimalloc() {
+        unsafe extern "C" {
+            fn mi_option_get(option: c_int) -> c_long;
+        }
+        // SAFETY: it may be called at any time.
+        let delay = || unsafe { mi_option_get(PURGE_DELAY_OPTION) };
+        assert_eq!(delay(), FRUGAL_PURGE_DELAY_MS);
+        Allocator::set_frugal(false);
+        assert_eq!(delay(), PURGE_DELAY_MS);
     }
 
     #[test]
