@@ -136,18 +136,22 @@ impl Chooser<'_> {
         choices
     }
 
-    /// Each column of a later key. And several together, if a good share of the rows meet that key, and it has so many
-    /// values that a partial aggregate would not help.
+    /// Each column of a later key. And several together, if a good share of the rows may meet that key, and it has so
+    /// many values that a partial aggregate would not help.
     fn keys_to_shard_by(&self) -> BTreeSet<Vec<usize>> {
         let (own, needed) = (&self.facts.estimates[self.node], &self.facts.needs.outputs[self.node]);
-        let mut keys = BTreeSet::new();
+        // Where rows of an unknown number meet several keys, shards for one of them may only harm the others.
+        let guesses = self.facts.keys[self.node].iter().filter(|key| self.facts.estimates[key.keyed].is_wild_guess());
+        let (mut keys, is_only_guess) = (BTreeSet::new(), guesses.count() == 1);
         for key in &self.facts.keys[self.node] {
             let columns: Vec<usize> = key.columns.iter().copied().filter(|column| needed.contains(column)).collect();
             let values: Vec<Expr> =
                 columns.iter().map(|column| self.facts.graph().column(self.node, *column)).collect();
             keys.extend(columns.iter().map(|column| vec![*column]));
             let is_fine = own.groups(&values) * cost::CROWDED_ROWS_PER_KEY > own.rows;
-            if columns.len() > 1 && is_fine && 4.0 * self.facts.estimates[key.keyed].rows > own.rows {
+            let keyed = &self.facts.estimates[key.keyed];
+            if columns.len() > 1 && is_fine && (4.0 * keyed.rows > own.rows || (keyed.is_wild_guess() && is_only_guess))
+            {
                 keys.insert(columns);
             }
         }

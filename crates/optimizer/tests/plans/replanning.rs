@@ -1,6 +1,6 @@
 //! What replanning makes of counted rows.
 
-use baton_optimizer::{Replanning, plan, replan, replanned};
+use baton_optimizer::{DisabledRules, Replanning, plan, replan, replanned};
 use baton_plan::{Count, Plan, Route, RowCounter, Scope, Site, Sizing, Strategy};
 
 use super::{compile, example, sizing, usual_plan};
@@ -9,6 +9,12 @@ const EXAMPLES: [&str; 7] = ["calibrate", "rings", "daily", "offices", "bursts",
 
 /// Nearly all policies are `good`, where the first plan expects one in twenty.
 const TRUSTED: &str = include_str!("../../../../bench/workflows/trusted.yaml");
+
+/// Its plan with the join where it is written, inside the loop.
+fn trusted(sizing: Sizing) -> Plan {
+    let disabled_rules = "order-joins".parse::<DisabledRules>().unwrap().into();
+    plan(compile(TRUSTED, 10_000_000), Sizing { disabled_rules, ..sizing })
+}
 
 /// What the row counters show if each has these `rows`, evenly spread, and the most common value of each sample this
 /// `share`.
@@ -62,7 +68,7 @@ fn a_small_run_is_never_replanned_and_a_steady_one_once() {
 
 #[test]
 fn claims_are_prepared_anew_only_for_an_even_key_and_enough_iterations() {
-    let plan = usual_plan(TRUSTED);
+    let plan = trusted(sizing(4));
     let after =
         |share, iterations| improved(&plan, &shown(&plan, share, times(19.0)), iterations, Replanning::IfItPays);
     assert!(hashes_in_loop(&plan) && !hashes_in_loop(&after(0.01, 58).unwrap()));
@@ -132,7 +138,7 @@ fn a_plan_with_top_k_pushdown_is_replanned_like_any_other_and_can_keep_it() {
 #[test]
 fn a_broadcast_of_most_of_a_prepared_table_is_priced_as_a_mask_if_the_receivers_can_keep_it() {
     let price = |table_bytes| {
-        let plan = plan(compile(TRUSTED, 10_000_000), Sizing { table_bytes, ..sizing(4) });
+        let plan = trusted(Sizing { table_bytes, ..sizing(4) });
         let Some(better) = replan(&plan, &shown(&plan, 0.01, times(19.0)), 58, Replanning::Eagerly) else { return 100 };
         better.reason.rsplit("priced at ").next().unwrap().split('%').next().unwrap().parse::<u32>().unwrap()
     };
@@ -144,4 +150,12 @@ fn an_aggregate_that_no_one_reads_needs_no_memory() {
     let footprint = |text: &str| baton_optimizer::footprint_bytes(&compile(text, 10_000_000));
     let rings = example("rings");
     assert_eq!(footprint(&rings), footprint(&rings.replace(", max(amount_cents) AS top_cents", "")));
+}
+
+#[test]
+fn a_window_in_the_order_of_prepared_columns_gets_sorted_shards_even_for_few_iterations() {
+    let workflow = include_str!("../../../../bench/workflows/velocity.yaml").replace("iterations: 20", "iterations: 8");
+    let plan = usual_plan(&workflow);
+    let better = improved(&plan, &shown(&plan, 0.0, times(19.0)), 7, Replanning::IfItPays).unwrap_or(plan);
+    assert!(better.to_string().contains("streaming"));
 }

@@ -45,13 +45,6 @@ fn a_cheap_test_of_the_policies_does_not_keep_their_join_with_the_claims_in_the_
 }
 
 #[test]
-fn a_window_in_the_order_of_prepared_columns_gets_sorted_shards_even_for_few_iterations() {
-    let workflow =
-        include_str!("../../../../bench/workflows/velocity.yaml").replace("iterations: 20", "iterations: 12");
-    assert!(usual_plan(&workflow).to_string().contains("streaming"));
-}
-
-#[test]
 fn a_percentile_of_small_partitions_sorts_only_the_range_buckets_near_it() {
     let plan = with_steps(&[
         "ranked: SELECT claim_id, percent_rank() OVER (PARTITION BY claim_id % 2000 ORDER BY amount_cents * $iteration) \

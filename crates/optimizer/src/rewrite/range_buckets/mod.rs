@@ -19,7 +19,7 @@ use datafusion_expr::{WindowFrameBound as Bound, WindowFrameUnits};
 
 use self::{neighbours::Reach, settling::Settling};
 use super::{builder::Builder, descent::descend, rebuild_sized};
-use crate::analysis::Facts;
+use crate::analysis::{FLAGGED, Facts};
 
 /// With fewer rows in all, or in the average partition, the counting costs more than it can save.
 const LEAST_ROWS: f64 = 200_000.0;
@@ -98,11 +98,11 @@ impl Method {
         };
         let estimate = &facts.estimates[*input];
         // Of a ranking that is cut short, few rows are sent at all.
-        let is_large = estimate.rows >= LEAST_ROWS && facts.limits[node].is_none();
+        let is_large = |rows: f64| rows >= LEAST_ROWS && facts.limits[node].is_none();
 
         let keys = || window.partition_by.iter().chain(window.order_by.iter().map(|key| &key.value));
         let has_few_groups = facts.most_groups(*input, keys()) <= MOST_GROUPS.min(estimate.rows / LEAST_PEERS);
-        if (must_count || (is_large && has_few_groups))
+        if (must_count || (is_large(estimate.rows) && has_few_groups))
             && needed.iter().all(|at| peers::can_count(&window.calls[*at]))
             && keys().all(|key| !key.data_type.is_nested())
         {
@@ -113,12 +113,15 @@ impl Method {
             needed.into_iter().map(|at| Some((at, Way::of(&window.calls[at])?))).collect::<Option<_>>()?;
         let are_places = ways.iter().all(|(_, way)| matches!(way, Way::Place));
         let settling = are_places.then(|| Settling::of(facts, node, window)).flatten();
-        let partition_rows = estimate.rows / estimate.groups(&window.partition_by);
+        // Settling costs a few rows little, and spares many their sort. So it assumes that a guess is far too low.
+        let is_guess = settling.is_some() && estimate.is_wild_guess() && !facts.is_counted;
+        let rows = if is_guess { estimate.rows / FLAGGED } else { estimate.rows };
+        let partition_rows = rows / estimate.groups(&window.partition_by);
         let beats_prepared = settling.is_some()
             || sizing.workers * sizing.threads >= LEAST_LANES_TO_SORT_AGAIN
             || !has_prepared_order(facts, *input, window);
         let least_rows = if settling.is_some() { LEAST_SETTLING_PARTITION_ROWS } else { LEAST_PARTITION_ROWS };
-        let pays = is_large && partition_rows >= least_rows && beats_prepared;
+        let pays = is_large(rows) && partition_rows >= least_rows && beats_prepared;
         let bits = (partition_rows.log2() as i32 - RANGE_BUCKET_ROWS_BITS).clamp(3, 12);
         let is_possible = baton_plan::has_range_buckets(&window.order_by[0].value.data_type);
         (is_possible && (pays || must_cut)).then_some(Self::Cut(Bucketing { bits, ways, settling }.into()))
