@@ -32,6 +32,14 @@ pub(super) fn from_ints(column: &Column) -> Option<Column> {
     Some(Column::from_floats(floats, column.nulls().cloned()))
 }
 
+/// `floats * CAST(ints AS DOUBLE)` in one pass, if the columns have those types.
+pub(super) fn times_ints(floats: &Column, ints: &Column) -> Option<Column> {
+    (floats.data_type() == &DataType::Float64 && ints.data_type().is_integer()).then_some(())?;
+    let (x, y) = (simd::Side::Slots(&floats.floats()?[..]), ints.ints()?);
+    let products = with_ints!(y, |y| simd::zip(x, simd::Side::Slots(y), y.len(), |x, y| x * y.wide() as f64));
+    Some(Column::from_floats(products, both_valid(floats, ints)))
+}
+
 pub(super) fn range_bucket(column: &Column, buckets: RangeBuckets) -> Option<Column> {
     let range_buckets = Ints::new(simd::map(column.floats()?, move |value| buckets.of(value)));
     Some(Column::from_ints(DataType::Int32, range_buckets.narrowed(), column.nulls().cloned()))

@@ -108,8 +108,16 @@ pub(super) fn add_ints<T: Int>(constant: i64, terms: &[(i64, &Ints)], rows: usiz
 
 fn float_sum(terms: &[Term<Column>]) -> Option<Column> {
     let as_floats = |x: &Column| if x.data_type().is_integer() { floats::from_ints(x) } else { Some(x.clone()) };
-    let multiply = |x: &Column, y: &Column| floats::binary(Operator::Multiply, &as_floats(x)?, &as_floats(y)?);
+    let multiply = |x: &Column, y: &Column| {
+        floats::times_ints(x, y)
+            .or_else(|| floats::times_ints(y, x))
+            .or_else(|| floats::binary(Operator::Multiply, &as_floats(x)?, &as_floats(y)?))
+    };
     let split = terms.iter().map(|term| term.split(constant_float, multiply)).collect::<Option<Vec<_>>>()?;
+    // The product of two columns is already the result.
+    if let ([Term { is_subtracted: false, factors: (_, Some(_)) }], [(None, product)]) = (terms, &split[..]) {
+        return Some(product.clone());
+    }
     let mut weighted = Vec::with_capacity(terms.len());
     for (term, (weight, column)) in terms.iter().zip(&split) {
         let weight = weight.unwrap_or(1.0) * if term.is_subtracted { -1.0 } else { 1.0 };

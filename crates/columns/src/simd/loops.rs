@@ -31,7 +31,7 @@ pub fn extend<A: Copy, R>(out: &mut Vec<R>, values: &[A], f: impl Fn(A) -> R) {
 
 /// `f` of each row's pair.
 #[inline(always)]
-pub fn zip<A: Copy, R: Copy>(left: Side<A>, right: Side<A>, rows: usize, f: impl Fn(A, A) -> R) -> Vec<R> {
+pub fn zip<A: Copy, B: Copy, R: Copy>(left: Side<A>, right: Side<B>, rows: usize, f: impl Fn(A, B) -> R) -> Vec<R> {
     let (left, right) = match (left, right) {
         (Side::Constant(a), Side::Constant(b)) => return vec![f(a, b); rows],
         (Side::Constant(a), Side::Slots(right)) => return map(right, move |b| f(a, b)),
