@@ -24,6 +24,7 @@ the peak to 1,380 MiB: from 77 bytes a claim to 58. The two were not measured ap
 
 Giving freed memory back at once (`MIMALLOC_PURGE_DELAY=0`) lowers a worker's peak by 30 to 40 MiB at 10 million claims, and
 took 15.3 CPU seconds against 12.3 (one run each, a busy host). So a worker does that only [near its budget](spilling.md).
+Otherwise it [waits ten seconds](wrong-first-guesses.md#the-operators) while it is busy.
 
 ## Is the front end worth keeping?
 

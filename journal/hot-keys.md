@@ -61,6 +61,6 @@ on a host with no idle core: 8.3 to 12.4 s against 8.1 to 8.8, at a load of 140.
 - A window whose first `ORDER BY` value is a text, and a `RANGE` or `GROUPS` frame with an offset, unless the peers are counted.
 - `first_value` and the like over an unbounded frame, `IGNORE NULLS` in `lag`, and running `DISTINCT` aggregates. One such call
   keeps all calls of its window in one lane.
-- A window whose average partition is guessed at under 16,000 rows, and rows that all have one first `ORDER BY` value.
+- A window whose average partition is guessed at under 16,000 rows (2,000 if most range buckets would be settled), and rows that all have one first `ORDER BY` value.
 - With fewer than 32 lanes, a window whose partitions and order are those of a prepared table. That is sorted once, and range buckets
   would be in each iteration. The 32 is from arithmetic, and was not measured.

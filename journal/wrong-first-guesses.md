@@ -1,0 +1,56 @@
+# The workflows that were no faster than before
+
+After a round of work on skipping, fixed keys and joins, a comparison with commit 05b55ff showed ten workflows of
+`bench/workflows` that took as much processor time as before, or more. `trusted` took twice as much. This entry says what
+their profiles showed, and what we changed. No change knows anything about one workflow.
+
+## The measurement
+
+```sh
+baton gen /tmp/claims --claims 10000000 --seed 12 --streams
+taskset -c 16-31 bench/against /tmp/old/baton /tmp/claims bench/workflows/trusted.yaml ...
+```
+
+FIGURES
+
+## The first plan believed its guess
+
+The planner guesses that a condition inside the loop passes one row in twenty. If nearly all pass, the run counts them and
+[plans again](planning-again.md). By then it has run a few slow iterations, and it may have to prepare its tables a second time.
+In three places a first plan that is ready for many rows costs little if there are few.
+
+- **A join with a far larger table.** `trusted` tests the policies against the state, and then looks their claims up. At 16
+  lanes the replan that used to mend this was no longer made, and a truer price for sending fixed rows has since brought it
+  back. But the join need not be in the loop at all. `order-joins` now assumes that half the rows pass a cheap condition
+  on a large table that is joined with a far larger one, and so joins the two before the loop. We did not raise the share for
+  all conditions, because that would look up the policy of every claim in workflows that need it only for the flagged ones.
+- **Shards by several columns** were not considered unless a quarter of the rows were expected to meet that key. So `routes`
+  made its 49 million pairs twice. Now they are also considered if the number of rows is a guess. The first version of this
+  sharded `clearinghouse` by a hot key, which a test caught, and took 12.3 s of user time in place of 10.3. So it
+  applies only if those rows meet no other key.
+- **Range buckets that settle** spare most rows of a percentile their sort, and cost little if there are few rows. A first plan now
+  uses them if twenty times the guessed rows would justify them (`standing`). They are also used for partitions of 2,000 rows, where other
+  range buckets need 16,000.
+
+Two estimates were plainly wrong. Each column of a carried table was taken to be unique, so the 64 regions of `newcomers` seemed
+to be partitions of one row. A column that only copies an input's category now has that category's number of values. And a window
+over sorted shards was priced as if it sorted its rows. With 8 iterations `velocity` therefore shuffled all claims in each, and
+took longer than with 20.
+
+## The operators
+
+| what the profile showed | the change |
+| --- | --- |
+| The partial half of an aggregate judges itself after 95,000 groups. A lane that reads one batch of a stream ends before that, so `sprees` hashed 5.0 million rows into 4.8 million groups. | A lane that ends with over nine groups for ten rows lets the next 63 lanes pass their rows on as they are. |
+| An exact sum of floats over runs of ten rows added one term at a time, and mispredicted the end of each run. | It takes the differences of running totals, which are exact on the grid that long runs already use. |
+| `p_fraud * amount_cents` took three passes: the cast, the product, and a sum of one term. | It takes one. |
+| Up to 29% of the samples were the kernel zeroing pages. mimalloc gives free memory back after a second, and a later iteration asks for it again. | A busy worker waits ten seconds. One that is idle or near its budget gives memory back as before. With no giving back at all, 30 iterations of `sprees` took 5.1 s of system time in place of 12.7 (one run each, on a host so busy that an iteration took a second). Short runs on a quiet host will gain far less. |
+
+## Left
+
+- `row_number()` straight over the claims still decodes every column that could break a tie. The documents promise that damage
+  in such a column fails the run [under every plan](aimed-queries.md#the-last-three), and most of the cost is the decompression
+  that would notice it. We kept the promise. An analyst can avoid the cost by selecting the needed columns first.
+- `stumps` and `triage` have flat profiles, in which no kernel has more than 6%. Both filter out a few rows in a hundred, and then copy the
+  columns of all others, which takes about a tenth of their time. `percentile` spends most of its time on reading the claims.
+- We found no general gain for `upcoding` and `bursts`. In `upcoding` more than half of the threads' time is before the loop.
