@@ -1,7 +1,9 @@
 //! Guesses the size of each node. A wrong guess costs time, and never changes the answer.
 
 use arrow::datatypes::{DataType, Field};
-use baton_plan::{Expr, ExprKind, Graph, Join, JoinKind, Limit, NodeId, Relation, RuleFunction, Scope, columns_of};
+use baton_plan::{
+    AggregateFunction, Expr, ExprKind, Graph, Join, JoinKind, Limit, NodeId, Relation, RuleFunction, Scope, columns_of,
+};
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
@@ -26,6 +28,8 @@ const QUOTA: f64 = 500.0;
 const LIST_ITEMS: f64 = 3.0;
 /// The different scores that a rule set gives.
 pub(super) const SCORES: f64 = 1000.0;
+/// A column with more values than this in one batch of a stream may well have new ones in each.
+const MOST_CATEGORIES: f64 = 1000.0;
 /// Keeps chains of cross joins finite.
 const MOST_ROWS: f64 = 1e18;
 
@@ -215,11 +219,38 @@ fn distinct(graph: &Graph, domains: &Domains, all: &[Estimate], (node, column): 
             counts().fold(counts().sum::<f64>().min(guess), f64::max)
         }
         Relation::Aggregate(_, aggregation) if column >= aggregation.keys.len() => rows,
+        Relation::Carried(carried) if !graph.carried[*carried].key.contains(&column) => graph.carried[*carried]
+            .update
+            .and_then(|update| copied_categories(graph, domains, update, column))
+            .unwrap_or(rows),
         _ => graph.makers(node, column).first().map_or(rows, |(input, expr)| match &expr.kind {
             // The lists are nearly always unnested, and what counts then is the number of rules.
             ExprKind::Rules(call) if call.function == RuleFunction::Hit => state_rows(graph, call.state, all),
             _ => all[*input].values(expr),
         }),
+    }
+}
+
+/// How many values a column has, if it only ever holds those of an input's column that has few.
+fn copied_categories(graph: &Graph, domains: &Domains, node: NodeId, column: usize) -> Option<f64> {
+    match &graph.nodes[node].relation {
+        Relation::Input(input) => {
+            let values = distinct(graph, domains, &[], (node, column), graph.inputs[*input].rows as f64);
+            (values <= MOST_CATEGORIES).then_some(values.max(1.0))
+        }
+        Relation::Aggregate(input, aggregation) if column >= aggregation.keys.len() => {
+            let call = &aggregation.calls[column - aggregation.keys.len()];
+            [AggregateFunction::MIN, AggregateFunction::MAX].contains(&call.function).then_some(())?;
+            copied_categories(graph, domains, *input, call.arguments[0].as_column()?)
+        }
+        Relation::Window(input, _) if column >= graph.width(*input) => None,
+        _ => match &graph.makers(node, column)[..] {
+            [(input, made)] => {
+                let copied = if let ExprKind::Cast(value) = &made.kind { &**value } else { made };
+                copied_categories(graph, domains, *input, copied.as_column()?)
+            }
+            _ => None,
+        },
     }
 }
 

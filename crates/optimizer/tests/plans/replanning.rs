@@ -1,7 +1,7 @@
 //! What replanning makes of counted rows.
 
 use baton_optimizer::{DisabledRules, Replanning, plan, replan, replanned};
-use baton_plan::{Count, Plan, Route, RowCounter, Scope, Site, Sizing, Strategy};
+use baton_plan::{Count, Plan, Replan, Route, RowCounter, Scope, Site, Sizing, Strategy};
 
 use super::{compile, example, sizing, usual_plan};
 
@@ -158,4 +158,12 @@ fn a_window_in_the_order_of_prepared_columns_gets_sorted_shards_even_for_few_ite
     let plan = usual_plan(&workflow);
     let better = improved(&plan, &shown(&plan, 0.0, times(19.0)), 7, Replanning::IfItPays).unwrap_or(plan);
     assert!(better.to_string().contains("streaming"));
+}
+
+#[test]
+fn a_carried_table_that_has_grown_is_ranked_within_its_few_regions_by_range_buckets() {
+    let plan = usual_plan(include_str!("../../../../bench/workflows/newcomers.yaml"));
+    let Replan { counts, .. } = replan(&plan, &shown(&plan, 0.0, |_| 3e6), 50, Replanning::Eagerly).unwrap().replan;
+    let reshaped = Replan { shaping: counts.clone(), counts, ..Replan::default() };
+    assert!(replanned(plan.graph.clone(), plan.sizing, reshaped).to_string().contains("range_bucket"));
 }
