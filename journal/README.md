@@ -37,7 +37,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [lowering-sql](lowering-sql.md): DataFusion parses and types a query. Its optimizer is not run.
 - [sweeping-functions](sweeping-functions.md): Every function is called with constants and with columns, every hint is run, and `-0.0` keeps its sign.
 - [join-ordering](join-ordering.md): Joins are ordered by cost, and what else TPC-H and TPC-DS showed.
-- [wrong-first-guesses](wrong-first-guesses.md): Why ten workflows had gained nothing: first plans that believed a guess, and partial aggregates that never learnt.
+- [wrong-first-guesses](wrong-first-guesses.md): Why nine workflows had gained nothing: first plans that believed a guess, and partial aggregates that never learnt.
 - [planner](planner.md): Our own planner prices the whole run, and takes out of the loop what it can.
 - [planning-again](planning-again.md): A run counts its rows, and ends its epoch if another plan is clearly cheaper.
 - [one-optimizer](one-optimizer.md): Rewrites are named rules with switches, and replans count bytes. Why one replan was 2.4 times slower.

@@ -1,6 +1,6 @@
 # The workflows that were no faster than before
 
-After a round of work on skipping, fixed keys and joins, a comparison with commit 05b55ff showed ten workflows of
+After a round of work on skipping, fixed keys and joins, a comparison with commit 05b55ff showed nine workflows of
 `bench/workflows` that took as much processor time as before, or more. `trusted` took twice as much. This entry says what
 their profiles showed, and what we changed. No change knows anything about one workflow.
 
@@ -11,7 +11,16 @@ baton gen /tmp/claims --claims 10000000 --seed 12 --streams
 taskset -c 16-31 bench/against /tmp/old/baton /tmp/claims bench/workflows/trusted.yaml ...
 ```
 
-FIGURES
+The table has processor time in seconds, as the range of two runs in turns (`--turns 2`), with the digests compared. The host
+had a load average of 100 to 175 on 32 cores, and the new binary's crates without kernels were built at optimization level 1.
+The earlier ratios are from one turn on a quiet machine. A busy host favours the change to the allocator below, so the two
+ratios are not strictly comparable, and a difference of a tenth means little.
+
+| workflow | earlier ratio | 05b55ff | now | ratio |
+| --- | --- | --- | --- | --- |
+| `trusted` | 2.08 | 29.6 to 34.8 | 5.0 to 5.4 | 0.16 |
+| `newcomers` | 1.08 | 12.6 to 12.9 | 8.9 to 9.7 | 0.73 |
+| `triage` | 1.00 | 21.9 to 23.4 | 21.2 to 24.0 | 1.00 |
 
 ## The first plan believed its guess
 
