@@ -128,6 +128,10 @@ These are runs of `calibrate` on 40 million synthetic claims, one after another 
 | after: first run | 8.8 s | 2.8 s | 3.41 | 51.4 |
 | second and third | 5.2 and 4.8 s | 0.7 and 0.5 s | 0.45 | 51.9 |
 
+With 12 workers and 8 million claims, the passes read 3.0 rows for each claim in the first run. They read 1.4 in a second run
+that lost a worker in the loop, and 1.3 in each of two more. All four outputs were the same. So the boxes that are kept do
+not always spare a later run every pass over the whole table.
+
 This has not run on a fleet. `tests/faults/test_settled_rows.py` counts the rows in passes after a death and in a second run, and
 checks that a run with another start, another comparison or another joined table makes its own passes and is right.
 
@@ -150,3 +154,21 @@ round of repair. Now a holder asks the run's witnesses before it sends a file, a
 reproduced this on one host (`tests/faults/test_large_fleet.py`), where ten workers were still writing 2 MB a second
 minutes after the deletion of a small sink. We infer that it was the cause on the fleet, where we did
 not trace the traffic.
+
+That test also found a fault that had nothing to do with repair. A submission asked up to eight other machines what they
+see of its inputs, and drew them from all listed members. In a fleet that listed thousands of drained workers, it asked only
+those, and was refused. Members that drain are now asked last.
+
+## Two memory figures that we have not mended
+
+**Logistic spills.** We ran `calibrate` and then `logistic` over 62 million synthetic claims, on 2 one-thread workers of 3 GiB,
+which is the fleet's share for each worker. Logistic found all of its columns in memory, and each worker spilled 308 MB. Its prepared
+table takes 62 bytes a claim, or 1.9 GB on each worker, and prepared rows may take 1.7 GB of such a worker's memory. So the cache is
+not what makes it spill. Setting up its lanes took 0.5 s, against 0.05 s with no limit on memory, probably because a new
+lane first makes room. A narrower table would mend both.
+
+**The cache adds about 7 bytes a claim to calibrate's peak.** With 100 million synthetic claims on 2 workers of 3 threads, the
+peak of a first run was 45.7 bytes a claim, and 39.1 with `BATON_CACHE_MEMORY=0`. The prepared table does not share the policy's
+id, the claim's type and its channel. Dropping such columns once they are on disk would not lower that peak, as the
+disk is written only after the run or after 30 s. They would have to be written while the claims are loaded, and we have not
+measured what that costs.
