@@ -3,7 +3,7 @@
 //! A workflow often names the reasons beside the score, for every row, and then keeps one row in a hundred. Writing the
 //! lists costs more than testing the rules, so it waits until the rows are known.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::{
     array::{Int64Array, ListArray},
@@ -17,8 +17,8 @@ use crate::simd;
 /// The bits of so many rules take no more than a list of three.
 const MOST_KEPT_RULES: usize = 256;
 
-/// For each rule, its id and the rows of which it is true.
-pub(crate) struct Hits(Vec<(i64, BooleanBuffer)>);
+/// For each rule, its id and the rows of which it is true; and how many bits are set in all, once that has been counted.
+pub(crate) struct Hits(Vec<(i64, BooleanBuffer)>, OnceLock<usize>);
 
 impl Column {
     /// If it is a `rules_hit` that nobody has read, or a filter of one: the same rows, still unread, and free of the
@@ -34,7 +34,7 @@ impl Column {
 
     /// If it is a `rules_hit` that nobody has read: for each hit, its row and its rule's id. They come rule by rule.
     pub fn unnest_hits(&self) -> Option<(Selection, Column)> {
-        let Hits(rules) = self.as_unread_hits()?;
+        let Hits(rules, _) = self.as_unread_hits()?;
         let (mut rows, mut ids) = (Vec::new(), Vec::new());
         for (id, hit) in rules {
             rows.extend(simd::set_positions(hit, simd::count_set(hit)));
@@ -50,7 +50,7 @@ impl Hits {
     pub fn new(rules: Vec<(i64, BooleanBuffer)>) -> Option<Self> {
         let rows = rules.first().map_or(0, |(_, rows)| rows.len());
         let fits = |count: usize| count * size_of::<i64>() <= most_bytes(rows);
-        Some(Self(rules)).filter(|hits| fits(hits.0.len() * rows) || fits(hits.count()))
+        Some(Self(rules, OnceLock::new())).filter(|hits| fits(hits.0.len() * rows) || fits(hits.count()))
     }
 
     /// The rows of which this rule is true, if there is such a rule.
@@ -97,6 +97,6 @@ impl Hits {
     }
 
     fn count(&self) -> usize {
-        self.0.iter().map(|(_, rows)| simd::count_set(rows)).sum()
+        *self.1.get_or_init(|| self.0.iter().map(|(_, rows)| simd::count_set(rows)).sum())
     }
 }

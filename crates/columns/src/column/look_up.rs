@@ -1,5 +1,7 @@
 //! Sees a column as a look-up in another, whether or not it has been read since.
 
+use arrow::buffer::BooleanBuffer;
+
 use super::{Column, Form, Recipe, Selection};
 
 /// A column that was taken from a small one, and perhaps taken again since, as a join and then a filter do.
@@ -21,6 +23,12 @@ impl Column {
         let mut earlier = from.as_look_up(most_rows)?;
         earlier.selections.push(selection);
         Some(earlier)
+    }
+
+    /// If it is a filter of a column that is not itself taken from another: that column, and the rows that were kept.
+    pub fn as_filtered(&self) -> Option<(&Column, &BooleanBuffer)> {
+        let Form::Deferred(Recipe::Taken(from, selection), _) = &self.0.form else { return None };
+        matches!(from.0.form, Form::Stored(_)).then_some((from, selection.mask()?))
     }
 
     /// How it comes from a stored column of any size, if the first step from there was more than a filter.

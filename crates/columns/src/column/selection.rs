@@ -61,7 +61,8 @@ impl Selection {
         })
     }
 
-    pub(super) fn is_filter(&self) -> bool {
+    /// Whether it was made from a mask, and so ascends and repeats no row.
+    pub fn is_filter(&self) -> bool {
         self.0.mask.is_some()
     }
 

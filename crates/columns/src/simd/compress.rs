@@ -71,10 +71,12 @@ fn by_words(bits: &[u64], mask: &[u64]) -> Vec<u64> {
     let mut kept = vec![0; bits.len() + 1];
     let (mut length, mut open) = (0usize, 0u64);
     for (&bits, &mask) in bits.iter().zip(mask) {
-        let both = u128::from(open) | u128::from(_pext_u64(bits, mask)) << (length % 64);
-        kept[length / 64] = both as u64;
-        open = if length % 64 + mask.count_ones() as usize >= 64 { (both >> 64) as u64 } else { both as u64 };
-        length += mask.count_ones() as usize;
+        let (new, used, count) = (_pext_u64(bits, mask), length % 64, mask.count_ones() as usize);
+        let filled = open | new << used;
+        kept[length / 64] = filled;
+        // Whether a word fills up cannot be guessed.
+        open = std::hint::select_unpredictable(used + count >= 64, new >> 1 >> (63 - used), filled);
+        length += count;
     }
     kept[length / 64] = open;
     kept.truncate(length.div_ceil(64));

@@ -12,6 +12,8 @@ use baton_functions::ordering::bools_as_ints;
 
 /// Codes pay only if each can expect this many rows.
 const ROWS_PER_CODE: usize = 4;
+/// A tally is found by subtraction only if a filter has dropped at most one row in so many.
+const ROWS_PER_DROPPED_ROW: usize = 8;
 
 /// The key of each row of one batch. Two codes may stand for the same key, and a code need not be used.
 pub(crate) struct Codes {
@@ -76,7 +78,20 @@ impl Codes {
     /// How many rows have each code. A prepared column is counted only once, for all versions.
     pub fn tally(&self) -> Arc<[u32]> {
         let tally = || tally(&self.codes, self.count);
-        self.source.as_ref().map_or_else(tally, |column| column.tally(tally).clone())
+        self.source.as_ref().map_or_else(tally, |column| {
+            column.tally(|| self.tally_by_difference(column).unwrap_or_else(tally)).clone()
+        })
+    }
+
+    /// Where a filter has dropped few rows, the tally of all rows, which may be known, less that of the dropped ones.
+    fn tally_by_difference(&self, source: &Column) -> Option<Arc<[u32]>> {
+        let (all, kept) = source.as_filtered()?;
+        (ROWS_PER_DROPPED_ROW * (all.rows() - source.rows()) <= all.rows()).then_some(())?;
+        let all = Self::of(std::slice::from_ref(all), all.rows());
+        let all = all.filter(|all| all.source.is_some() && all.count == self.count)?;
+        let mut counts = all.tally().to_vec();
+        with_ints!(all.codes, |codes| (!kept).set_indices().for_each(|row| counts[codes[row].wide() as usize] -= 1));
+        Some(counts.into())
     }
 
     /// The codes that some row has, given the tally.

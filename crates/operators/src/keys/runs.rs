@@ -16,7 +16,9 @@ const SAMPLE_ROWS: usize = 128;
 pub(crate) fn run_starts(key: &[Column], rows: usize) -> Option<Vec<u32>> {
     let (slots, nulls) = match super::shared_selection(key) {
         // A join that repeats rows lists each one's copies together, and then no column need be read.
-        Some(selection) if starts_with_runs(selection.positions()) => (vec![selection.positions()], Vec::new()),
+        Some(selection) if !selection.is_filter() && starts_with_runs(selection.positions()) => {
+            (vec![selection.positions()], Vec::new())
+        }
         _ => (key.iter().map(slots).collect::<Option<Vec<_>>>()?, key.iter().filter_map(Column::nulls).collect()),
     };
     let changes = |rows: usize| {

@@ -22,7 +22,7 @@ const MOST_LEVELS: usize = 3;
 const TABLE_PART: usize = 7;
 /// A sample has one row in so many, within these bounds, from at most so many batches. Workers whose samples agree
 /// choose the same box, and then the loop waits for their passes once, and not for each in turn.
-const SAMPLE_GAP: usize = 1024;
+const SAMPLE_GAP: usize = 2048;
 const FEWEST_SAMPLE_ROWS: usize = 2048;
 const MOST_SAMPLE_ROWS: usize = 16384;
 const SAMPLE_PIECES: usize = 16;
