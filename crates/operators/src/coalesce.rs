@@ -12,8 +12,6 @@ use crate::waiting::Waiting;
 
 /// A batch with more rows than this is worth passing on by itself.
 const SMALL_ROWS: usize = BATCH_ROWS / 32;
-/// The same where the rules that are true of its rows are known already, and would have to be tested again for a copy.
-const SMALL_SCORED_ROWS: usize = 64;
 const FULL_ROWS: usize = BATCH_ROWS / 4;
 const FULL_BYTES: usize = 1 << 20;
 
@@ -24,23 +22,20 @@ pub(crate) struct Coalescer {
     read: Read,
     /// Whether a reader knows fixed columns by their digests, which joining them with others would change.
     passes_fixed: bool,
-    small_rows: usize,
     /// The first small batch is not copied unless a second one comes.
     first: Option<Batch>,
     waiting: Waiting,
 }
 
 impl Coalescer {
-    /// `reuses_hits` says that a reader applies rules which an earlier operator has applied to the same rows.
-    pub fn new(read: Read, passes_fixed: bool, reuses_hits: bool) -> Self {
-        let small_rows = if reuses_hits { SMALL_SCORED_ROWS } else { SMALL_ROWS };
-        Self { read, passes_fixed, small_rows, first: None, waiting: Waiting::default() }
+    pub fn new(read: Read, passes_fixed: bool) -> Self {
+        Self { read, passes_fixed, first: None, waiting: Waiting::default() }
     }
 
     /// The batches to pass on now, in order.
     pub fn push(&mut self, batch: Batch) -> [Option<Batch>; 2] {
         let is_fixed = || Lineage::among(batch.columns()).is_some_and(|(_, lineage)| lineage.is_dense());
-        if batch.rows() > self.small_rows || batch.is_too_wide() || (self.passes_fixed && is_fixed()) {
+        if batch.rows() > SMALL_ROWS || batch.is_too_wide() || (self.passes_fixed && is_fixed()) {
             return [self.take(), Some(batch)];
         }
         let Some(first) = &self.first else {

@@ -62,8 +62,6 @@ struct CompiledReaders {
     coalesces: Option<Read>,
     /// Whether any of them, or of their readers, has fixed keys.
     has_fixed_keys: bool,
-    /// Whether any of them applies rules, as an operator before them has done.
-    reuses_hits: bool,
 }
 
 /// Makes an operator with nothing accumulated, given the stage's tables.
@@ -208,10 +206,7 @@ fn start(readers: &CompiledReaders, tables: &Tables, is_last: bool, unwanted: &[
     };
     Readers {
         nodes: readers.pipes.iter().filter(|pipe| pipe.is_wanted(unwanted)).map(node).collect(),
-        coalescer: readers
-            .coalesces
-            .clone()
-            .map(|read| Coalescer::new(read, readers.has_fixed_keys, readers.reuses_hits)),
+        coalescer: readers.coalesces.clone().map(|read| Coalescer::new(read, readers.has_fixed_keys)),
     }
 }
 
@@ -225,11 +220,14 @@ struct Compiler<'a> {
 }
 
 impl Compiler<'_> {
+    /// `are_scored` says that an earlier operator has applied rules to their rows.
     fn readers(&mut self, pipes: &[Pipe], may_be_sparse: bool, are_scored: bool) -> CompiledReaders {
         // These gather their rows anyway.
         let gathers = |pipe: &Pipe| matches!(pipe.operator, Operator::Send(_) | Operator::Window(_));
-        let coalesces =
-            (may_be_sparse && self.kernels == Kernels::Fast && !pipes.iter().all(gathers)).then(|| read_by(pipes));
+        // These know which rules were true only of rows that have not been copied, so their rows are coalesced afterwards.
+        let reuse_hits = are_scored && pipes.iter().all(applies_rules);
+        let coalesces = (may_be_sparse && self.kernels == Kernels::Fast && !reuse_hits && !pipes.iter().all(gathers))
+            .then(|| read_by(pipes));
         let compile = |pipe: &Pipe| {
             self.operators += 1;
             CompiledPipe {
@@ -240,7 +238,7 @@ impl Compiler<'_> {
                 skips_readers_at_last: matches!(pipe.operator, Operator::UnlessLast),
                 readers: self.readers(
                     &pipe.readers,
-                    gives_few_at_a_time(&pipe.operator),
+                    gives_few_at_a_time(&pipe.operator) || (may_be_sparse && reuse_hits),
                     are_scored || applies_rules(pipe),
                 ),
             }
@@ -248,8 +246,7 @@ impl Compiler<'_> {
         let compiled: Vec<CompiledPipe> = pipes.iter().map(compile).collect();
         let has_fixed_keys = self.kernels == Kernels::Fast
             && pipes.iter().zip(&compiled).any(|(pipe, of)| pipe.reuse.has_fixed_keys || of.readers.has_fixed_keys);
-        let reuses_hits = are_scored && pipes.iter().any(applies_rules);
-        CompiledReaders { pipes: compiled, coalesces, has_fixed_keys, reuses_hits }
+        CompiledReaders { pipes: compiled, coalesces, has_fixed_keys }
     }
 
     fn operator(&mut self, pipe: &Pipe) -> Starter {

@@ -21,7 +21,8 @@ impl Waiting {
     }
 
     /// Likewise, but a column keeps its codes if it has the dictionary of the same column of `kept`, which the caller
-    /// holds anyway. Few rows of a large dictionary would otherwise be written out as texts.
+    /// holds anyway. Few rows of a large dictionary would otherwise be written out as texts. A `rules_hit` that nobody
+    /// has read stays one bit for each rule.
     pub fn add_like(&mut self, batch: &Batch, kept: &Batch) {
         let column = |(column, kept): (&Column, &Column)| {
             if column.as_constant().is_none()
@@ -35,7 +36,7 @@ impl Waiting {
                 let values = Values::Dictionary(Ints::new(codes.to_buffer::<i32>().to_vec()), own.clone());
                 return Column::new(column.data_type().clone(), values, column.nulls().cloned());
             }
-            let column = column.materialise();
+            let column = column.detached_hits().unwrap_or_else(|| column.materialise());
             self.bytes += column.bytes();
             column
         };

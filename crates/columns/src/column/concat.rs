@@ -11,6 +11,7 @@ use super::{Column, Dictionary, Ints, Values, compact::detached_text, convert, d
 
 impl Column {
     /// The rows of all parts, in order, materialised. There is at least one part, and they have one type.
+    /// Unread calls of `rules_hit` may stay unread, as their bits refer to no other column.
     pub fn concat(parts: &[Column]) -> Self {
         let data_type = parts[0].data_type();
         let rows = parts.iter().map(Column::rows).sum();
@@ -25,7 +26,8 @@ impl Column {
         {
             return Self::constant(value.clone(), rows);
         }
-        Self::new(data_type.clone(), values(&filled, rows), nulls(&filled, rows))
+        Self::concat_hits(&filled, rows)
+            .unwrap_or_else(|| Self::new(data_type.clone(), values(&filled, rows), nulls(&filled, rows)))
     }
 }
 

@@ -6,7 +6,7 @@
 use std::sync::{Arc, OnceLock};
 
 use arrow::{
-    array::{Int64Array, ListArray},
+    array::{BooleanBufferBuilder, Int64Array, ListArray},
     buffer::{BooleanBuffer, OffsetBuffer},
     datatypes::{DataType, Field},
 };
@@ -30,6 +30,19 @@ impl Column {
         let from = from.detached_hits().filter(|_| selection.is_filter())?;
         let taken = |(id, rows): &(i64, BooleanBuffer)| (*id, gather::selected_bits(rows, selection));
         Some(Self::from_hits(Hits::new(from.as_unread_hits()?.0.iter().map(taken).collect())?, self.rows()))
+    }
+
+    /// If all parts are unread calls of `rules_hit` with the same few rules: their rows, still unread.
+    pub(super) fn concat_hits(parts: &[&Column], rows: usize) -> Option<Column> {
+        let parts = parts.iter().map(|part| Some(&part.as_unread_hits()?.0)).collect::<Option<Vec<_>>>()?;
+        let ids = |part: usize| parts[part].iter().map(|(id, _)| *id);
+        (parts[0].len() <= MOST_KEPT_RULES && (1..parts.len()).all(|part| ids(part).eq(ids(0)))).then_some(())?;
+        let joined = |(rule, id): (usize, i64)| {
+            let mut bits = BooleanBufferBuilder::new(rows);
+            parts.iter().for_each(|part| bits.append_buffer(&part[rule].1));
+            (id, bits.finish())
+        };
+        Some(Self::from_hits(Hits::new(ids(0).enumerate().map(joined).collect())?, rows))
     }
 
     /// If it is a `rules_hit` that nobody has read: for each hit, its row and its rule's id. They come rule by rule.

@@ -15,7 +15,7 @@ use super::{
     kernels::check,
     random::{COLUMNS, Random},
 };
-use crate::{Batch, Evaluator, Iteration, Kernels, RuleCache, Selection};
+use crate::{Batch, Column, Evaluator, Iteration, Kernels, RuleCache, Selection};
 
 fn table(ids: Vec<Option<i64>>, predicates: Vec<String>, weights: ArrayRef) -> Vec<RecordBatch> {
     let (ids, predicates) = (Arc::new(Int64Array::from(ids)), Arc::new(StringArray::from(predicates)));
@@ -59,6 +59,19 @@ fn true_rules_are_added_and_listed_by_id() {
         assert_eq!(run(&score(), &version(&[])).unwrap(), "0 0 0 0");
         assert!(run(&score(), &version(&[(Some(1), "0", i64::MAX), (Some(2), "1", 1)])).is_err());
     }
+}
+
+#[test]
+fn unread_hits_are_joined_end_to_end() {
+    let hit = rules(RuleFunction::Hit, &[DataType::Int64], 1, &DataType::new_list(DataType::Int64, true));
+    let with_id = |id| version(&[(Some(8), "0", 1), (Some(id), "1", 1)]);
+    let hit = Evaluator::with_kernels(&[hit], Kernels::Fast);
+    let hits = |values: &[i64], id| {
+        hit.evaluate(&Batch::new(vec![ints(values)], values.len()), &with_id(id)).unwrap().remove(0)
+    };
+    let joined = |parts: &[Column]| show(&Column::concat(parts)).join(" ");
+    assert_eq!(joined(&[hits(&[9, 0, 1], 3), hits(&[1, 7], 3)]), "[3, 8] [] [8] [8] [3, 8]");
+    assert_eq!(joined(&[hits(&[9], 3), hits(&[9], 4)]), "[3, 8] [4, 8]");
 }
 
 #[test]
