@@ -155,7 +155,9 @@ impl Skipper {
     /// The state has left the box at this depth. If that came too soon to repay the pass, the next attempt is warier.
     fn judge(&mut self, depth: usize) {
         let (level, input) = (&self.levels[depth], self.input(depth));
-        let saved = (self.newest - level.made_in) as f64 * (1.0 - level.remainder.rows as f64 / input.rows as f64);
+        // A box around the first state has served all versions that have it, whichever of them came first.
+        let since = if level.made_in <= self.spec.in_flight { 1 } else { level.made_in };
+        let saved = (self.newest - since) as f64 * (1.0 - level.remainder.rows as f64 / input.rows as f64);
         let attempts = &mut self.attempts[depth];
         if saved > PASS_COST {
             *attempts =
