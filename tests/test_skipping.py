@@ -26,6 +26,23 @@ data:
     SELECT i // 8 AS k, CAST(CASE WHEN i < 300000 THEN 951 + i % 3 ELSE hash(i) % 1000 END AS BIGINT) AS a
     FROM range(1500000) t(i) ORDER BY hash(i, 1)
 """
+# One row in 150 has 32 * 32 * 4 matches.
+FAN_OUT = """name: fan_out
+inputs: {events: events/}
+loop: {iterations: 12}
+state:
+  many: {start: "SELECT 0 AS g, id AS n, id / 2e0 AS w FROM events WHERE id < 32", next: SELECT * FROM many}
+  few: {start: "SELECT 0 AS g, id AS n, id / 2e0 AS w FROM events WHERE id < 4", next: SELECT * FROM few}
+steps:
+  total: >
+    SELECT sum(e.x * a.w + b.w * c.w) AS total, count(*) AS n
+    FROM events e JOIN many a ON a.g = e.id % 150
+    JOIN many b ON b.g = e.id % 150 AND b.n + e.p > a.n JOIN few c ON c.g = e.id % 150 AND c.n + e.p > b.n
+sinks: {total: {from: total}}
+---
+data:
+  events/: SELECT i AS id, i % 997 AS p, i % 64 / 4e0 AS x FROM range(48000) t(i)
+"""
 
 
 def pytest_generate_tests(metafunc):
@@ -85,6 +102,14 @@ def test_a_streaming_aggregate_gets_each_group_once(skipping, not_skipping, tmp_
     """A punctuation would finish the settled groups before their rows in doubt have come."""
     share = compare(skipping, not_skipping, *Case.parse("streaming", STREAMING).write(tmp_path), tmp_path)
     assert "(streaming)" in skipping.command("explain", tmp_path.name).stdout and share < 0.7
+
+
+def test_a_chain_of_joins_with_many_matches_is_proved_in_bounded_memory(not_skipping, tmp_path):
+    with Cluster(tmp_path / "cluster", 2, "--memory", "256MiB", threads=1) as small:
+        compare(small, not_skipping, *Case.parse("fan-out", FAN_OUT).write(tmp_path), tmp_path)
+        nodes = json.loads((small.folder / "cluster.json").read_text())["nodes"]
+        statuses = [Path(f"/proc/{node['pid']}/status").read_text() for node in nodes if node["role"] == "worker"]
+        assert max(int(status.split("VmHWM:")[1].split()[0]) for status in statuses) < 400 << 10
 
 
 @pytest.mark.parametrize(

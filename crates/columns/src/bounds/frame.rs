@@ -36,6 +36,8 @@ impl BoundsFrame<'_> {
             is_exact.push(match node.form.step {
                 Step::Column(position) => columns[position].is_exact() && columns[position].fails.is_empty(),
                 Step::Iteration | Step::Rules(_) => false,
+                // The batch may have rows that never get here, and for which the result would be of any size.
+                Step::Apply(ref function) if function.may_explode() => false,
                 _ => node.form.arguments.iter().all(|&argument| is_exact[argument]),
             });
         }

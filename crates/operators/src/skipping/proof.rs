@@ -17,6 +17,11 @@ use crate::Part;
 
 /// If fewer than one row in so many gets past an operator, running those costs less than bounding all rows.
 const SPARSE_GAP: usize = 256;
+/// A join's readers are visited once for each match, over the whole batch, and a chain of joins multiplies that. So a
+/// proof makes at most so many more visits than there are operators, and holds at most so many bytes for each row.
+/// Beyond either limit, the rows that get to an operator are in doubt.
+const MOST_EXTRA_VISITS: usize = 256;
+const MOST_BYTES_PER_ROW: usize = 1024;
 
 /// What all proofs for one box have in common.
 pub(super) struct Premises {
@@ -71,6 +76,8 @@ pub(super) struct Proof<'a> {
     pub leaving: Vec<(usize, Mask)>,
     /// How many rows each operator was the first to put in doubt.
     pub doubted: Vec<usize>,
+    /// What the contributions take.
+    bytes: usize,
 }
 
 impl Reach {
@@ -96,6 +103,7 @@ impl<'a> Proof<'a> {
             entering: Vec::new(),
             leaving: Vec::new(),
             doubted: vec![0; premises.spec.operators],
+            bytes: 0,
         };
         let columns = Vec::from_iter(batch.columns().iter().cloned().map(Bounds::exact));
         let all = Reach { maybe: Mask::All, surely: Mask::All };
@@ -134,7 +142,9 @@ impl<'a> Proof<'a> {
 
     fn visit(&mut self, step: &'a Step, columns: &[Bounds], reach: &Reach) {
         let open = reach.maybe.without(&self.doubt);
-        if open.count(self.rows) <= self.rows / SPARSE_GAP {
+        let is_exhausted = self.entering.len() >= self.doubted.len() + MOST_EXTRA_VISITS
+            || self.bytes > self.rows * MOST_BYTES_PER_ROW;
+        if is_exhausted || open.count(self.rows) <= self.rows / SPARSE_GAP {
             return self.put_in_doubt(step, &open);
         }
         self.entering.push((step.position, reach.surely.clone()));
@@ -153,6 +163,7 @@ impl<'a> Proof<'a> {
                 let varying = values.iter().fold(reach.surely.complement(), |all, it| all.or(&it.varying_rows()));
                 self.put_in_doubt(step, &open.and(&varying));
                 let values = Batch::new(values.iter().map(|value| value.values().clone()).collect(), self.rows);
+                self.bytes += values.bytes();
                 let (position, rows) = (step.position, reach.surely.clone());
                 self.contributions.push(Contribution { position, aggregation, values, rows });
             }
