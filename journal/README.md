@@ -63,6 +63,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [fixed-keys](fixed-keys.md): Keys that are the same in every iteration are numbered, matched and sent once, and sorted groups are finished batch by batch.
 - [many-groups](many-groups.md): Keys in order need no table, and groups in no order are radix partitioned and grouped in the cache.
 - [settled-rows](settled-rows.md): An iteration runs only the rows whose contribution is in doubt.
+- [rows-in-doubt](rows-in-doubt.md): What a loop still costs once most rows are skipped, and how that was cut.
 - [sieve](sieve.md): The special case for `rule_score` that came before it, and was removed.
 - [top-k-pushdown](top-k-pushdown.md): A queue ranks first, and joins only the rows that are near its top.
 - [hot-keys](hot-keys.md): Hot keys are not detected: each operator has a way in which they do not matter.

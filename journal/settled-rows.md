@@ -29,7 +29,7 @@ box, runs the ordinary operators over the copies, and merges the settled groups 
 - **A partial top-k settles rows as well.** A row that is sure to be worse than k others of its group is dropped.
 - **Boxes nest**, three deep at most. A wide one lasts, and a narrow one is made from its rows in doubt.
 - **A sample chooses the box.** Each number gets room for as far as it has ranged lately. Boxes meant for 4 to 64 versions are
-  tried on 2,048 rows, and a small cost model takes the best, or none. With none, it asks again after 4, 8, 16 versions.
+  tried on 2,048 to 16,384 rows, and a small cost model takes the best, or none. With none, it asks again after 4, 8, 16 versions.
 - **Copies take at most a seventh of what the table takes.** Beyond that a box keeps one bit for each row.
 
 On `calibrate` with 10 million claims, a worker made three passes over all its rows in the 100 versions (at versions 1, 4 and
@@ -62,6 +62,8 @@ With the scan mostly gone, the 1% of flagged rows were most of `calibrate`'s loo
   has fewer lanes. Together with its sending, its share of the loop fell only from about a quarter to a fifth.
 - Each worker had a lane for each thread in every stage after a shuffle, because that went by the size of the input. In a
   loop that skips rows it now goes by the rows that those stages are expected to get.
+
+[A second round](rows-in-doubt.md) cut these costs further.
 
 ## Figures
 
@@ -112,20 +114,29 @@ We planted nine bugs, one at a time, and ran the 50 random workflows of `test_sk
 | An end that is NaN or infinite is believed | none |
 
 A random workflow often has one reader that keeps all rows in doubt, and then it tests nothing of the others. So we added a
-test with each kind of reader by itself, which catches the anti join and `$last`. The third is still not caught there. NaN
-compares as the greatest number, which makes that bug harmless for most expressions. We did not plant it under the test of bounds.
+test with each kind of reader by itself, which catches the anti join and `$last`. The third is not caught there, because NaN
+compares as the greatest number, which makes that bug harmless for most expressions. Both tests in `columns/src/tests/bounds.rs`
+fail when it is planted, and one of them was written for it.
+
+A tenth bug was planted later: a lane that gets only the rows in doubt is given the punctuations of the whole table.
+`test_a_streaming_aggregate_gets_each_group_once` catches it.
 
 ## What we got wrong
 
 - The first version used the tracking evaluator to find the rows for which a fixed part fails. That evaluator lets the right
   side of an `OR` make up for an error on the left, so it missed failures that the fast plan raises. The test of bounds found it.
+- A join's readers were visited once for each match, with a limit for each join but none for a chain of joins. An independent
+  check made a worker with a budget of 256 MiB take 1.2 GiB that way. A proof now has a limit on its visits and on its bytes.
+- A proof evaluates its expressions for the whole batch, including rows that a filter drops first. The same check made it wait 10 s
+  for a `repeat` of a length that no surviving row had. Functions whose result can be of any size are no longer evaluated
+  in a proof. Other costly functions still are.
 - We expected the pass to be the main cost. At 40 million claims all passes together were a fifth to a third of the loop.
 
 ## What is left
 
 - One step that needs every row, such as the mean score, stops all skipping in its stage (`variants/mean_score`, and
   `examples/logistic`). An integer sum that is linear in the state could be settled as one sum for each coefficient.
-- A rule that is added or dropped costs one plain iteration and one pass (`variants/rules_come_and_go`).
+- A rule that is added or dropped costs one pass (`variants/rules_come_and_go`).
 - A box knows nothing of how numbers move together. In `calibrate` the weights and the cutoffs fall together, which would
   allow a far longer life.
 - Boxes now [outlast an epoch and a run](keeping-work.md#boxes), but not a worker's loss of a split.
