@@ -82,6 +82,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [a-crowded-fleet](a-crowded-fleet.md): Under load runs get lean placements, and small runs the fast and idle machines.
 - [starting-a-run](starting-a-run.md): The worker group plans while the submission is still being checked and saved.
 - [limits-on-compiling](limits-on-compiling.md): A workflow is compiled and planned in a child process before any worker sees it.
+- [pins-by-column](pins-by-column.md): Only readable columns are digested, and each is cached by its own contents.
 - [the-cost-of-a-start](the-cost-of-a-start.md): What the checks before a run cost, and which of them now overlap.
 - [bad-neighbours](bad-neighbours.md): A long job gives way, and a run that outgrows a worker is paused.
 - [containing-a-run](containing-a-run.md): Work of unknown cost goes to a child process, and only what is known to be cheap stays in the worker.

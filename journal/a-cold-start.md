@@ -110,5 +110,6 @@ It took 245 s of processor time in place of 43.
 
 - A window that breaks ties by all remaining columns still decodes them all, so that damage in them fails every plan alike. A
   `row_number()` straight over the claims takes 2.2 times the processor time that it took at 05b55ff. Most of that is Snappy.
-- The dry run still follows the pinning, and could overlap with it.
-- A workflow that reads the notes and one that does not have different pins, and so share no cached columns.
+- On a running cluster the dry run still follows the pinning. [`baton run` overlaps them](the-cost-of-a-start.md#a-second-round-the-dry-run-while-the-cluster-starts).
+
+Since this was written, [pins are by column](pins-by-column.md), so any column can be left out and workflows still share the cached ones.

@@ -95,6 +95,29 @@ five queries fetch, and take the same time as without, within the noise of that 
 - With those prices mended, 4 workers of 8 threads fetched the policies of 40 million claims. The broadcast was charged
   for a hash table that is never built when the key is sorted.
 
+## A second look at the processor time
+
+On the 320 workers, 27% of the samples of loading were the kernel clearing fresh pages. An operator's time in `baton explain` includes
+such faults, so they are probably much of the fetch's 200 ns. None of the fetch's own functions that the profile names had over 2%.
+
+We had suspected a peak of short-lived buffers. But 4 workers that fetched for 25 million claims each peaked at 927 MiB, of which
+the prepared claims alone take about 675. So most of the memory that is touched is kept, and smaller windows could save little.
+
+Three things changed, and the wire form stayed as it was.
+
+- Integers are packed and unpacked eight at a time, by code that is compiled for each width. Their unary parts go eight to a word.
+- The deal into buckets prefetches each bucket's next cache line.
+- A broadcast table of numbers takes the narrowest word that holds a row (`operators/src/join/packed.rs`). A row of under 16 bits then takes
+  2 bytes for each key, where it took 8. This aims at the join to 10 million providers, and was not timed at that size.
+
+One iteration of calibrate on 40 million synthetic claims took 8.3 to 9.1 s of user time, against 8.5 to 10.1 s before. The two binaries ran at
+the same time, four times, on a host with a load of about 150. The new one was faster each time, by 1 to 11%.
+
+    BATON_STRATEGY=fetch baton run c1.yaml --data synthetic:claims=40000000,seed=3 --out O --workers 16 --memory 2GiB
+
+Here `c1.yaml` is calibrate with `iterations: 1`. Sorting the keys is now the largest part of the fetch. In a small program of its own it took about 11 ns
+a key. Neither other numbers of buckets, nor remembering each row's place in the deal, gained more than a tenth there, so neither was built.
+
 ## Not done
 
 - **Asking for less.** A few bits of each policy can show that most claims will never be flagged, and only the rest would

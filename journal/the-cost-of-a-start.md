@@ -78,3 +78,44 @@ with the cluster's folders in memory, showed the gain again: 155 ms against 185.
 **Wrong guesses.** We suspected the allocator's count of bytes, but it sits behind the per-thread stacks of free blocks, and
 does not show in a profile. We thought that the client made a dry run too, but only `baton check` and the like do. And
 `strace` showed 15 ms between asking for a sandbox and its `execve`, which is probably the tracer's own cost.
+
+## A second round: the dry run while the cluster starts
+
+`baton run` was still about 30 ms slower than 05b55ff on 20,000 claims. This is one run of one iteration under `strace`, the fastest of
+eight on a busy host. Its planner was built with little optimization, so the dry run looks longer than it is.
+
+| ms | what happened |
+| --- | --- |
+| 0 to 20 | the command and its five nodes start |
+| 20 to 53 | the workers are listed in the catalog, and the client submits |
+| 53 to 94 | the sandbox warms up and parses the workflow, and the inputs are pinned; the catalog's recovery runs beside that |
+| 94 to 158 | the dry run |
+| 158 to 186 | the submission and the record are saved, and witnessed |
+| 186 to 220 | the run, its last commit, and the download |
+| 220 to 305 | the nodes are killed, the output is written, and the cluster's folders are removed |
+
+The dry run needs only what the inputs' footers say. Since [pins are by column](pins-by-column.md), that is all of a definition but its column
+fingerprints. So `baton run` now hands the submission to its first worker as that starts. The worker previews the inputs from their footers,
+makes the dry run, and tells the others to compile. The real submission finds both done or under way, **if its pins give the same
+definition**. Otherwise it makes a dry run of its own, so the preview vouches for nothing. Workers add the column fingerprints when they plan.
+There is no preview of a bucket, of an input with over 256 files, or of one with over 16 MiB that would have to be read whole. A workflow that
+is refused has its dry run twice.
+
+A stream's batches were pinned ahead only with up to three versions in flight, and otherwise one version after another. Now those of the next
+three versions are pinned side by side. [An earlier try](inputs-by-content.md#many-streams) of that gained nothing, when the loop was slower.
+
+The host had a load of 60 to 180, so **these figures are weak, and none is from a quiet machine**. They are medians in ms from `bench/cold-start`.
+
+| | 05b55ff | before | after |
+| --- | --- | --- | --- |
+| one iteration of calibrate on 20,000 claims, load 70, before workers compiled from the preview | 196 | 229 | 189 |
+| the same at load 180, with that | 368 | 527 | 466 |
+| `daily` on 10 million claims, load 70 | 1,600 | 1,376 | 1,327 |
+| `offices` on 10 million claims, load 70 | 1,001 | 1,075 | 1,132 |
+| the same at load 180 | 6,573 | 6,110 | 6,559 |
+
+So the tiny run gained, and **pinning ahead is again not shown to help**: `offices` took 5% more processor time in both sittings. The cost of
+containment was not measured again.
+
+**Wrong guesses.** Clearing huge pages is 31% of a tiny run's samples, but without them (`MIMALLOC_ALLOW_THP=0`) it took the same 129 ms. Removing the
+folders took 70 ms in the trace above, but with them in memory the median was 127 ms against 129. It is slow only while others keep the disk busy.
