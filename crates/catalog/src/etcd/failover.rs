@@ -2,6 +2,8 @@
 //!
 //! A paused or cut-off member looks just like a slow one. So a request is not given up after a short wait: the next
 //! member is asked as well, and the first answer wins. Only what is safe to do twice may be sent this way.
+//!
+//! A call that has asked every member in vain opens the [`Breaker`], and no call sends more until that has closed.
 
 use std::{
     sync::atomic::{AtomicUsize, Ordering},
@@ -14,7 +16,10 @@ use futures::{
 };
 use tokio::time::{Instant, sleep_until};
 
-use super::gateway::{Failure, Gateway};
+use super::{
+    breaker::Breaker,
+    gateway::{Failure, Gateway},
+};
 use crate::Unavailable;
 
 /// The wait before a second member is asked. It doubles once, so that an overloaded cluster is not buried.
@@ -24,6 +29,7 @@ pub(super) struct Members {
     gateways: Vec<Gateway>,
     /// The member that last answered first.
     preferred: AtomicUsize,
+    breaker: Breaker,
 }
 
 pub(super) struct Answer<'a, T> {
@@ -37,7 +43,8 @@ pub(super) struct Answer<'a, T> {
 
 impl Members {
     pub fn new(gateways: Vec<Gateway>) -> Members {
-        Members { preferred: AtomicUsize::new(rand::random_range(0..gateways.len())), gateways }
+        let preferred = AtomicUsize::new(rand::random_range(0..gateways.len()));
+        Members { gateways, preferred, breaker: Breaker::default() }
     }
 
     pub async fn ask<'a, T: 'a, F: Future<Output = Result<T, Failure>> + Send + 'a>(
@@ -45,7 +52,7 @@ impl Members {
         deadline: Instant,
         attempt: impl Fn(&'a Gateway) -> F,
     ) -> Result<Answer<'a, T>, Unavailable> {
-        let (count, first) = (self.gateways.len(), self.preferred.load(Ordering::Relaxed));
+        let (count, mut first) = (self.gateways.len(), 0);
         let mut attempts = FuturesUnordered::new();
         let (mut begun, mut any_lost, mut next_at) = (0, false, Instant::now());
         let mut reason = String::from("no member answered in time");
@@ -54,6 +61,12 @@ impl Members {
                 // A timer would round the first attempt's wait up to a millisecond.
                 if next_at > Instant::now() {
                     sleep_until(next_at).await;
+                }
+                if begun > 0 && begun % count == 0 {
+                    self.breaker.open(&self.gateways, self.preferred.load(Ordering::Relaxed));
+                }
+                if let Some(index) = self.breaker.closed().await {
+                    self.preferred.store(index, Ordering::Relaxed);
                 }
             };
             tokio::select! {
@@ -76,8 +89,15 @@ impl Members {
                         }
                     }
                 },
-                () = sleep_until(deadline) => return Err(Unavailable::no_quorum(reason)),
+                () = sleep_until(deadline) => {
+                    // A call that has only waited knows no reason of its own.
+                    let of_probes = self.breaker.last_failure().filter(|_| begun == 0);
+                    return Err(Unavailable::no_quorum(of_probes.unwrap_or(reason)));
+                }
                 () = is_due => {
+                    if begun % count == 0 {
+                        first = self.preferred.load(Ordering::Relaxed);
+                    }
                     let index = (first + begun) % count;
                     let outcome = attempt(&self.gateways[index]);
                     attempts.push(async move { (index, outcome.await) });

@@ -20,8 +20,10 @@ use super::{
 };
 
 const KEY: &str = "baton/incarnation";
-/// How often a client looks whether the launchers have written the new stamp.
-const POLL: Duration = Duration::from_millis(20);
+/// How often a client looks whether the launchers have written the new stamp. It slows down from the first to the
+/// second, as the launchers' write has to get past the reads of the whole fleet.
+const FIRST_POLL: Duration = Duration::from_millis(20);
+const SLOWEST_POLL: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Stamp {
@@ -83,12 +85,14 @@ impl Gateway {
 
     /// Repeats a transaction that only reads, until its answer comes with a current stamp. Gives the incarnation too.
     pub(super) async fn read_stamped(&self, transaction: &Value) -> Result<(Value, u64), Failure> {
+        let mut pause = FIRST_POLL;
         loop {
             let answer = self.call("kv/txn", transaction).await?;
             if let Some(stamp) = ObservedStamp::of(&answer).current() {
                 return Ok((answer, stamp.incarnation));
             }
-            sleep(POLL).await;
+            sleep(pause).await;
+            pause = SLOWEST_POLL.min(pause * 5 / 4);
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The catalog of a fleet: a client of etcd. Its reads are linearizable, which is etcd's default.
 
+mod breaker;
 mod failover;
 pub(crate) mod gateway;
 pub(crate) mod incarnation;

@@ -6,5 +6,6 @@ mod doubt;
 mod faults;
 mod interface;
 mod load;
+mod outage;
 mod partition;
 mod restore;
