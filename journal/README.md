@@ -28,7 +28,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 
 ## The catalog
 
-- [catalog](catalog.md): Revisions are random numbers, and a slow member is not given up on.
+- [catalog](catalog.md): Revisions are random numbers, a slow member is not given up on, and a circuit breaker holds retries back in an outage.
 - [returning-catalog-members](returning-catalog-members.md): An etcd member never trusts its disk, and comes back as a learner.
 - [a-catalog-that-forgets](a-catalog-that-forgets.md): A change is on two machines, and a restarted catalog hears all machines but one; orders are counted; tombstones go behind a horizon.
 

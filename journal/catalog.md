@@ -41,6 +41,41 @@ Sending a write twice is where a catalog can come to lie:
 - A creation or a removal can take effect twice, a late copy hitting the key's next life. These are sent once, to a
   member that has just answered a read.
 
+## A circuit breaker for outages
+
+An independent check on 64 workers with TLS killed two of three members for 13 s, and the catalog was unusable for 48 s
+after their restart. The members logged about 20,000 requests that their callers had abandoned. The client had two ways
+of multiplying its load just when etcd could least bear it:
+
+- A call without an answer sent another copy every 400 ms. A request that waits holds its HTTP/1.1 connection, and one
+  that is abandoned closes it, so each such copy cost a TLS handshake.
+- After an election, reads wait until a launcher has written the stamp that names the catalog's incarnation. Every copy of
+  every read looked for it each 20 ms. A launcher has one second to read the stamp, write it and read it again, so these
+  reads could hold up the very write that they waited for. This part is inferred from the code and the logs: the restarted
+  members were taking requests 18 s before any launcher reported a quorum.
+
+Now a call that has asked every member in vain opens a circuit breaker (`etcd/breaker.rs`). Until a probe finds a member
+that can serve a read, no call of that worker sends anything. The calls wait, up to their usual 5 s, and do not fail at
+once, so that an election still costs time and no errors. Each member has one probe at a time, with jitter. With a single
+probe for all members, a paused member would hold it for 5 s. The wait for the stamp grows by a quarter each time, up to 2 s.
+
+`bench/catalog-outage BATON WORKERS CLIENTS` repeats the outage on one host, with clients that ask one worker for a status.
+"Before" is commit 700f9a2. The host was busy (load average over 100).
+
+| | connections a second from that worker, before | after | from the restart to a write, before | after |
+| --- | --- | --- | --- | --- |
+| 4 workers, idle (three runs) | 2.5 to 2.6 | 0.2 | 0.7 to 1.3 s | 0.4 to 1.7 s |
+| 4 workers, 20 clients (three runs) | 64 to 67 | 0.2 | 1.5 to 1.7 s | 1.0 to 1.7 s |
+| 64 workers, 150 clients, all under `taskset` on two cores | 275 to 279 | 0.2 | no quorum after 80 s (two runs) | 9.5, 10.8 and 17.8 s |
+
+In a fourth run of the last row, the new build had not finished its first start after 110 s, before any fault. A swamped
+cluster of the old build had been left running on the same two cores. So the breaker does not save members that get no
+processor time. It has a price too: a probe that is lost in a partition is replaced only after 5 s, unless TCP gets it
+through sooner, where a call used to dial anew every 400 ms. That delay has not been measured.
+
+In `without_a_quorum_calls_share_one_probe_and_go_on_afterwards`, 50 calls may make one connection a second between them.
+Without the breaker they made 350 in 5 s.
+
 ## The JSON gateway, and redb
 
 etcd's gRPC clients need `protoc` to build. Its JSON gateway needs only the HTTP client that we have anyway. gRPC with
