@@ -20,6 +20,9 @@ ratios are not strictly comparable, and a difference of a tenth means little.
 | --- | --- | --- | --- | --- |
 | `trusted` | 2.08 | 29.6 to 34.8 | 5.0 to 5.4 | 0.16 |
 | `newcomers` | 1.08 | 12.6 to 12.9 | 8.9 to 9.7 | 0.73 |
+| `stumps` | 1.06 | 22.7 to 23.8 | 20.6 to 20.9 | 0.89 |
+| `percentile` | 1.04 | 2.4 to 2.8 | 2.5 to 2.6 | 0.96 |
+| `standing` | 1.00 | 17.2 to 19.9 | 12.2 to 13.3 | 0.69 |
 | `triage` | 1.00 | 21.9 to 23.4 | 21.2 to 24.0 | 1.00 |
 
 ## The first plan believed its guess
@@ -40,6 +43,11 @@ In three places a first plan that is ready for many rows costs little if there a
 - **Range buckets that settle** spare most rows of a percentile their sort, and cost little if there are few rows. A first plan now
   uses them if twenty times the guessed rows would justify them (`standing`). They are also used for partitions of 2,000 rows, where other
   range buckets need 16,000.
+
+An independent check found the opposite mistake in `order-joins`. Two tables had the key 0, for "unknown", in half their rows, and
+were joined with a state table that never has that key. The rule joined them with each other before the loop, and the run paused
+for lack of memory. The footers do not show such a key. So a join now stays in the loop if its key is also joined with a table that
+varies, or if it is expected to multiply its rows. The older rule `push-down` can still make this mistake.
 
 Two estimates were plainly wrong. Each column of a carried table was taken to be unique, so the 64 regions of `newcomers` seemed
 to be partitions of one row. A column that only copies an input's category now has that category's number of values. And a window

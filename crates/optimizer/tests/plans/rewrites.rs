@@ -55,6 +55,13 @@ fn a_percentile_of_small_partitions_sorts_only_the_range_buckets_near_it() {
 }
 
 #[test]
+fn a_join_on_a_key_that_the_state_picks_is_not_prepared_for_all_its_values() {
+    let plan = with_steps(&["out: SELECT sum(a.day * c.day) AS x FROM bar b JOIN claims a ON a.claim_id = b.cutoff \
+                             JOIN claims c ON c.claim_id = b.cutoff"]);
+    assert!(operators(&plan, Scope::Once, |it| matches!(it, Operator::Join(..) | Operator::Fetch(..))).is_empty());
+}
+
+#[test]
 fn a_join_whose_key_may_be_an_error_keeps_its_place() {
     let plan = |key: &str| {
         let query = format!(

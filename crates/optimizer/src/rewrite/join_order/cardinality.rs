@@ -20,6 +20,8 @@ use crate::{
 const OUTPUT_ROW: f64 = 4.0;
 /// The share that is assumed to pass a condition of the loop where [`Model::is_costly_if_mild`].
 const MILD: f64 = 0.5;
+/// A join is not taken out of the loop if it would give so many times the rows of its largest table.
+const MOST_PREPARED_GROWTH: f64 = 2.0;
 /// Keeps products of many tables finite.
 const MOST_ROWS: f64 = 1e30;
 
@@ -210,7 +212,28 @@ impl<'a> Model<'a> {
         let varying = tables().filter(|table| self.joins.tables[*table].varies).fold(0, |all, table| all | 1 << table);
         let largest = tables().max_by(|a, b| self.table_rows[*a].total_cmp(&self.table_rows[*b])).unwrap_or(0);
         let has_no_guess = varying & !(1 << largest) == 0 && self.joins.conditions.iter().all(|it| !it.varies);
-        has_no_guess || tree.joins_in_loop(varying).1 < self.joins.written.iter().filter(|join| join.varies).count()
+        let written_in_loop = self.joins.written.iter().filter(|join| join.varies).count();
+        (has_no_guess || tree.joins_in_loop(varying).1 < written_in_loop)
+            && (varying == 0 || self.safely_prepared(tree, varying).is_some())
+    }
+
+    /// The tables of `tree`, unless it takes a join out of the loop whose rows might not fit in memory. That is one that
+    /// multiplies its rows, or one on a key that is also joined with a `varying` table. As written, such a join sees only
+    /// the values that the loop asks for, and one of the others may be in half the rows of both sides.
+    fn safely_prepared(&self, tree: &Tree, varying: Tables) -> Option<Tables> {
+        let [left, right] = match tree {
+            Tree::Table(table) => return Some(1 << table),
+            Tree::Join(sides) => [self.safely_prepared(&sides[0], varying)?, self.safely_prepared(&sides[1], varying)?],
+        };
+        let (tables, JoinGraph { written, operands, .. }) = (left | right, self.joins);
+        if tables & varying != 0 || written.iter().any(|join| !join.varies && join.sides[0] | join.sides[1] == tables) {
+            return Some(tables);
+        }
+        let is_in = |class, side: Tables| operands.iter().any(|it| it.class == class && it.tables & side != 0);
+        let is_guarded = operands.iter().any(|key| [left, right, varying].iter().all(|side| is_in(key.class, *side)));
+        let largest = members(tables).map(|table| self.table_rows[table]).fold(1.0, f64::max);
+        let multiplies = self.joined_with(tables, false, |_| false).rows > MOST_PREPARED_GROWTH * largest;
+        (!is_guarded && !multiplies).then_some(tables)
     }
 
     pub fn price_as_written(&self) -> Price {
