@@ -20,10 +20,14 @@ ratios are not strictly comparable, and a difference of a tenth means little.
 | --- | --- | --- | --- | --- |
 | `trusted` | 2.08 | 29.6 to 34.8 | 5.0 to 5.4 | 0.16 |
 | `newcomers` | 1.08 | 12.6 to 12.9 | 8.9 to 9.7 | 0.73 |
+| `routes` | 1.09 | 34.9 to 35.3 | 19.1 to 19.3 | 0.55 |
 | `stumps` | 1.06 | 22.7 to 23.8 | 20.6 to 20.9 | 0.89 |
+| `budgets` | 1.04 | 24.3 to 29.6 | 20.5 to 25.8 | 0.86 |
 | `percentile` | 1.04 | 2.4 to 2.8 | 2.5 to 2.6 | 0.96 |
 | `standing` | 1.00 | 17.2 to 19.9 | 12.2 to 13.3 | 0.69 |
 | `triage` | 1.00 | 21.9 to 23.4 | 21.2 to 24.0 | 1.00 |
+| `zscore` | 1.00 | 12.3 to 12.6 | 11.9 to 12.5 | 0.98 |
+| `sprees` | 0.93 | 38.9 to 49.5 | 32.8 to 33.2 | 0.75 |
 
 ## The first plan believed its guess
 
@@ -68,6 +72,7 @@ took longer than with 20.
 - `row_number()` straight over the claims still decodes every column that could break a tie. The documents promise that damage
   in such a column fails the run [under every plan](aimed-queries.md#the-last-three), and most of the cost is the decompression
   that would notice it. We kept the promise. An analyst can avoid the cost by selecting the needed columns first.
-- `stumps` and `triage` have flat profiles, in which no kernel has more than 6%. Both filter out a few rows in a hundred, and then copy the
-  columns of all others, which takes about a tenth of their time. `percentile` spends most of its time on reading the claims.
+- `stumps` and `triage` have flat profiles, in which no kernel has more than 6%. Both filter out at most a few rows in a hundred, and then copy the
+  columns of all others, which takes up to a tenth of their time. `percentile` spends most of its time on reading the claims.
+- `zscore` was at 0.86 and 0.89 in two single turns, and at 0.98 in the table, so its gain is uncertain.
 - We found no general gain for `upcoding` and `bursts`. In `upcoding` more than half of the threads' time is before the loop.
