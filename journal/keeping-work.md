@@ -170,5 +170,10 @@ lane first makes room. A narrower table would mend both.
 **The cache adds about 7 bytes a claim to calibrate's peak.** With 100 million synthetic claims on 2 workers of 3 threads, the
 peak of a first run was 45.7 bytes a claim, and 39.1 with `BATON_CACHE_MEMORY=0`. The prepared table does not share the policy's
 id, the claim's type and its channel. Dropping such columns once they are on disk would not lower that peak, as the
-disk is written only after the run or after 30 s. They would have to be written while the claims are loaded, and we have not
-measured what that costs.
+disk is written only after the run or after 30 s. They have to be written while the claims are loaded.
+
+We built that, and did not keep it. A column that nothing used, of a split whose other columns a table shared, was written at
+once and then left memory. The peak fell from 45.0 and 46.5 bytes a claim to 39.5 and 39.8, with no processor time that we
+could measure on a busy host. But three tests of `tests/faults/test_cache.py` failed. After a death the survivors read those columns
+from disk, and when the disk filled, a later workflow read some of them from the source again. So the lower peak would have
+cost the assurance that a column which fits in memory is read only once. `BATON_CACHE_MEMORY=0` remains the way to the lower peak.
