@@ -121,7 +121,8 @@ impl Witness {
     }
 
     /// Without the catalog: a record and a watermark that are as new as any that a client has been shown, if every member
-    /// answers. One that is silent, dead or just started may have been the only one to see them.
+    /// answers. One that is silent, dead or just started may have been the only one to see them. One that was drained has
+    /// handed over its records, but not its watermarks, so without it only a watermark that covers the record will do.
     pub async fn canvass(&self, id: &str) -> Option<(RunRecord, HighWatermark)> {
         let members = self.fleet.known();
         let request = Request::Canvass(id.into(), members.len());
@@ -129,7 +130,7 @@ impl Witness {
             return None;
         }
         let ask = |member| timeout(WITNESS_TIMEOUT, self.fleet.call(member, &request));
-        let (mut watermarks, mut term) = (Vec::new(), 0);
+        let (mut watermarks, mut term, mut departed) = (Vec::new(), 0, Vec::new());
         for (member, reply) in members.iter().zip(join_all(members.iter().map(ask).collect::<Vec<_>>()).await) {
             match reply.ok()? {
                 Ok(Reply::Canvassed { record, watermark, promised }) => {
@@ -137,15 +138,20 @@ impl Witness {
                     watermarks.extend(watermark);
                     term = promised.max(term);
                 }
-                Err(error) if error.is_gone() && member.draining => {}
+                Err(error) if error.is_gone() && member.draining => departed.push(member),
                 _ => return None,
             }
+        }
+        // These may have died before they had handed over, and have been both witnesses of the newest record.
+        if machines(departed.iter().copied().filter(|member| !member.gone)) >= DURABLE_COPIES {
+            return None;
         }
         let was_asked = |name: &String| members.iter().any(|member| member.name == *name);
         // Our list of members may be as old as the record. A worker group that is all in it vouches for the rest.
         let record = self.recall(id).await.filter(|it| !it.workers.is_empty() && it.workers.iter().all(was_asked))?;
         let highest = watermarks.into_iter().max_by_key(|watermark| watermark.age);
-        HighWatermark::visible(highest, &record, term.max(record.term)).map(|visible| (record, visible))
+        let visible = HighWatermark::visible(highest, &record, term.max(record.term))?;
+        (departed.is_empty() || !visible.is_behind(&record)).then_some((record, visible))
     }
 
     /// Notes all the catalog's records.
