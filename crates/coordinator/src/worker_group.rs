@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::Duration,
 };
 
@@ -15,7 +16,7 @@ use baton_protocol::{
 use baton_runtime::RetryableFailure;
 use baton_submission::Submission;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::CoordinatorService;
 
@@ -24,6 +25,9 @@ const FAILURES_TO_BLOCK: u32 = 2;
 /// A coordinator cannot leave itself out. After this many it lets another coordinator.
 const FAILURES_TO_RESIGN: u32 = 4;
 const BLAME_TIME: Duration = Duration::from_secs(30);
+/// If no other machine has answered after this long, all members are called at once.
+const CALL_ALL_AFTER: Duration = Duration::from_millis(500);
+const ONE_MACHINE: &str = "too few workers: a run needs two machines to be saved, and only one is in reach";
 
 /// Blame for retryable failures that no death explains, nor any partial partition: a link that only loses packets, or a
 /// machine's own fault.
@@ -142,8 +146,46 @@ pub(crate) async fn gather(
 ) -> Result<Gathered, String> {
     let fleet = &service.fleet;
     let members = fleet.refresh().await.unwrap_or_else(|_| fleet.known());
+    let has_second_machine = AtomicBool::new(false);
+    tokio::select! {
+        biased;
+        gathered = ask_in_turn(service, &members, placement, wanted, submission, blocklist, &has_second_machine) => gathered,
+        () = until_found_alone(fleet, &members, &has_second_machine) => Err(ONE_MACHINE.into()),
+    }
+}
+
+/// Returns only if no other machine is in reach. A narrow run asks few workers at a time, and would wait for each silent
+/// one in turn. Called all at once, they become suspects together, and so cost little when their turns come.
+async fn until_found_alone(fleet: &Fleet, members: &[Member], has_second_machine: &AtomicBool) {
+    sleep(CALL_ALL_AFTER).await;
+    if !has_second_machine.load(Relaxed) {
+        let others = members.iter().filter(|member| !member.draining && member.machine != fleet.me.machine);
+        let answers = join_all(Vec::from_iter(others.map(|member| fleet.is_available(member)))).await;
+        if !answers.contains(&true) && !has_second_machine.load(Relaxed) {
+            return;
+        }
+    }
+    std::future::pending().await
+}
+
+/// Does the work of [`gather`], and asks no more workers at a time than are still wanted.
+async fn ask_in_turn(
+    service: &CoordinatorService,
+    members: &[Member],
+    placement: &[String],
+    wanted: usize,
+    submission: &Submission,
+    blocklist: &Blocklist,
+    has_second_machine: &AtomicBool,
+) -> Result<Gathered, String> {
+    let fleet = &service.fleet;
+    let health_check = async |member: &Member| {
+        let answer = fleet.health_check(member).await;
+        has_second_machine.fetch_or(answer.is_some() && member.machine != fleet.me.machine, Relaxed);
+        answer
+    };
     // The gaps in a placement are filled as the scheduler fills them, so that later runs find this one's tables.
-    let mut others = Vec::from_iter(WorkerRing::new(&members, submission.demand.data).around(placement));
+    let mut others = Vec::from_iter(WorkerRing::new(members, submission.demand.data).around(placement));
     others.retain(|member| !member.draining && member.name != fleet.me.name);
 
     let mut worker_group = vec![fleet.me.clone()];
@@ -168,7 +210,7 @@ pub(crate) async fn gather(
             break;
         }
         let asked: Vec<_> = untried.drain(..untried.len().min(wanted - worker_group.len())).collect();
-        let answers = asked.iter().map(|member| timeout(time_limit, fleet.health_check(member)));
+        let answers = asked.iter().map(|member| timeout(time_limit, health_check(member)));
         let answers = join_all(answers.collect::<Vec<_>>()).await;
         // If the next are as slow, the fault may well be this worker's.
         time_limit = Duration::MAX;
@@ -211,7 +253,7 @@ pub(crate) async fn gather(
             None => first_available(fleet, unlikely).await,
             found => found,
         };
-        let second = second.ok_or("too few workers: a run needs two machines to be saved, and only one is in reach")?;
+        let second = second.ok_or(ONE_MACHINE)?;
         // One that keeps failing still holds the second copy of what is saved. But it gets none of the work, or each of
         // its failures would end an epoch.
         if failures(&second) <= failures(&fleet.me) {
