@@ -2,30 +2,34 @@
 //! `Open`, heartbeats, `Stop`), and merges what everyone has for the coordinator (`Checkpoint`, counts). So the
 //! coordinator deals with one worker a row.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_host::Shared;
 use baton_plan::Count;
 use baton_protocol::{BEFORE_LOOP, Rank, Version, checkpoint::Checkpoints};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use super::{Executor, version};
 use crate::{
     fan_out,
-    message::{Body, Effort, Fault, Joined, Open, Request, Work},
+    message::{Body, Effort, Fault, Joined, Open, Request, RetryableFailure, Start, Work},
 };
 
 /// A hub passes checkpoints on once they have brought this many bytes, though more are to come.
 const MAX_MERGED_BYTES: usize = 1 << 20;
+/// The coordinator sends a heartbeat every 250 ms.
+const HEARTBEAT_OVERDUE: Duration = Duration::from_millis(350);
 
 /// Every worker has one. It stays empty unless the worker is a hub.
 #[derive(Default)]
 pub(super) struct Hub {
     /// How many heartbeats have come from the coordinator.
     heartbeats: Shared<u64>,
-    /// Whether an `Open` has come, which shows that the whole worker group has joined.
-    has_begun: Mutex<bool>,
+    /// Whether the whole row has joined. The first `Open` cannot be waited for to show that: it may have been sent
+    /// through a gateway that has already left the epoch, which only this hub's heartbeats can find out.
+    has_joined: Mutex<bool>,
     /// For each version until all of the row's have come: how many have been passed on, and those that have not.
     checkpoints: Mutex<BTreeMap<Version, (usize, Checkpoints)>>,
 }
@@ -58,6 +62,7 @@ impl Executor {
             let start =
                 |&other| fan_out::start(&self.fleet, &self.start.worker_group, self.topology.rank, other, &request);
             holdings.extend(try_join_all(others.iter().map(start).collect::<Vec<_>>()).await?.into_iter().flatten());
+            *self.hub.has_joined.lock() = true;
         }
         Ok(holdings)
     }
@@ -81,15 +86,23 @@ impl Executor {
     }
 
     /// One heartbeat for each of the coordinator's, so that the row misses a silent coordinator as soon as its hub
-    /// does.
+    /// does. While those are overdue the worker is called all the same, or their delay would hide its death.
     async fn pass_on_heartbeats(self: Arc<Self>, to: Rank) {
-        let mut passed_on = 0;
+        let (mut passed_on, Start { worker_group, fence, .. }) = (0, &self.start);
         loop {
-            passed_on = self.hub.heartbeats.wait(|heartbeats| (*heartbeats > passed_on).then_some(*heartbeats)).await;
-            let has_begun = *self.hub.has_begun.lock();
-            if let Err(retryable_failure) =
-                fan_out::heartbeat(&self.fleet, &self.start.worker_group, to, self.start.fence, has_begun).await
-            {
+            let next = self.hub.heartbeats.wait(move |heartbeats| (*heartbeats > passed_on).then_some(*heartbeats));
+            let outcome = match timeout(HEARTBEAT_OVERDUE, next).await {
+                Ok(heartbeats) => {
+                    passed_on = heartbeats;
+                    let has_joined = *self.hub.has_joined.lock();
+                    fan_out::heartbeat(&self.fleet, worker_group, to, *fence, has_joined).await
+                }
+                Err(_) => {
+                    let answer = self.fleet.call(&worker_group[to], &Request::IsRunning(*fence)).await;
+                    answer.map(drop).map_err(|error| RetryableFailure::lost(to, &error))
+                }
+            };
+            if let Err(retryable_failure) = outcome {
                 return self.report(BEFORE_LOOP, Fault::RetryableFailure(retryable_failure));
             }
         }
@@ -112,7 +125,6 @@ impl Executor {
     }
 
     pub(super) fn open_row(self: &Arc<Self>, open: &Open, row: Vec<(Rank, Work)>) -> Result<(), Fault> {
-        *self.hub.has_begun.lock() = true;
         for (rank, work) in row {
             let open = open.with(work);
             if rank == self.topology.rank {

@@ -30,7 +30,8 @@ pub enum Request {
     /// The coordinator is alive. Gets [`Reply::Alive`] from a worker that is still in the epoch, and else
     /// [`Reply::No`].
     Heartbeat(Fence),
-    /// To the coordinator, whose heartbeats are overdue. Gets [`Reply::Yes`] if the epoch goes on.
+    /// To the coordinator, or from a hub to its row, when heartbeats are overdue. Gets [`Reply::Yes`] from a worker that
+    /// is still in the epoch.
     IsRunning(Fence),
     /// How busy the epoch has kept the worker. Gets [`Reply::Efforts`].
     Effort(Fence),
