@@ -6,14 +6,15 @@ use baton_catalog::Unavailable;
 use baton_cluster::Entry;
 use baton_host::Shared;
 use baton_protocol::{Epoch, admission::Placement, record::RunRecord};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{CoordinatorService, Offer, Request, coordinate::coordinate, unreadable};
 
 /// A coordinator that does not write to its record is replaced as soon as the failure detector gives it up. Otherwise it
 /// may be waiting for a slow catalog, or be cut off from it, and gets this long.
 const LEASE: Duration = Duration::from_secs(5);
-/// A call can also fail at once, for a reason that may be this worker's own. Then the coordinator gets this long.
+/// A call can also fail at once, for a reason that may be this worker's own, or because an earlier call has already waited.
+/// So the coordinator always gets this long, which is more than the time between two of its writes.
 const UNREACHABLE_LEASE: Duration = Duration::from_millis(1200);
 const LOOK_GAP: Duration = Duration::from_millis(200);
 
@@ -123,7 +124,11 @@ async fn vacancy(service: &CoordinatorService, id: &str) -> Result<Option<Epoch>
             Ok(Ok(true)) => since.elapsed() >= LEASE,
             Ok(Ok(_)) => return Ok(Some(record.epoch)),
             Ok(Err(error)) if error.is_gone() => return Ok(Some(record.epoch)),
-            Ok(Err(error)) => error.is_silent() || since.elapsed() >= UNREACHABLE_LEASE,
+            Ok(Err(error)) if error.is_silent() => {
+                sleep_until(since + UNREACHABLE_LEASE).await;
+                true
+            }
+            Ok(Err(_)) => since.elapsed() >= UNREACHABLE_LEASE,
             Err(_) => true,
         };
         if service.registry.get(id).await?.record.is_none_or(|now| now.sequence != record.sequence) {
