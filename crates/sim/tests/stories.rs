@@ -118,3 +118,23 @@ fn what_workers_have_kept_changes_no_answer() {
 fn a_run_that_waits_for_the_last_witness_pauses_and_keeps_its_coordinator() {
     check("last_witness", 10, ("runs that were paused for lack of witnesses", 10));
 }
+
+#[test]
+fn what_a_drained_worker_has_shown_is_not_taken_back_without_the_catalog() {
+    check("drained_coordinator", 10, ("runs that were asked for without their coordinator and the catalog", 10));
+}
+
+#[test]
+fn a_narrow_run_does_not_wait_for_each_silent_worker_in_turn() {
+    check("silent_fleet", 10, ("narrow runs that were left with one machine", 10));
+}
+
+#[test]
+fn a_hub_notices_that_its_gateway_has_left_before_the_first_version() {
+    check("restarted_gateway", 40, ("workers that were restarted as their epoch began", 40));
+}
+
+#[test]
+fn a_bystander_does_not_replace_a_coordinator_that_renews_its_lease() {
+    check("hasty_takeover", 10, ("coordinators that a bystander could not reach", 10));
+}

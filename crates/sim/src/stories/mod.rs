@@ -7,8 +7,10 @@ mod absent_replicas;
 mod bad_mounts;
 mod blank_workers;
 mod congestion;
+mod drained_coordinator;
 mod flaky_witnesses;
 mod half_cut_off;
+mod hasty_takeover;
 mod kept_work;
 mod last_witness;
 mod late_witnesses;
@@ -16,8 +18,10 @@ mod lone_reader;
 mod lone_submission;
 mod old_records;
 mod replaced_witnesses;
+mod restarted_gateway;
 mod restored_backup;
 mod runaway_run;
+mod silent_fleet;
 mod twin_submissions;
 mod unknown_witness;
 
@@ -55,6 +59,10 @@ const STORIES: &[(&str, Story)] = &[
     ("congestion", |cluster, seed| congestion::story(cluster, seed).boxed()),
     ("kept_work", |cluster, seed| kept_work::story(cluster, seed).boxed()),
     ("last_witness", |cluster, seed| last_witness::story(cluster, seed).boxed()),
+    ("drained_coordinator", |cluster, seed| drained_coordinator::story(cluster, seed).boxed()),
+    ("silent_fleet", |cluster, seed| silent_fleet::story(cluster, seed).boxed()),
+    ("restarted_gateway", |cluster, seed| restarted_gateway::story(cluster, seed).boxed()),
+    ("hasty_takeover", |cluster, seed| hasty_takeover::story(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.
