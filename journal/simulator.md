@@ -53,15 +53,16 @@ workers was isolated, so the others could never enrol and no run could save its 
 had their names on its disk, but each attempt to enrol forgot the answers to the earlier ones; now an answer counts until the
 worker that gave it restarts (`cluster/enrolment.rs`).
 
-## Two sweeps of 50,000 seeds
+## Three sweeps of 50,000 seeds
 
 Each was `cargo run --release --example simulate -- FIRST --count 50000`, in slices on 10 machines of 8 cores, where it takes
-about four minutes. Each story also ran with 300 new seeds. No seed gave a wrong row.
+about four minutes. Each story also ran with about 300 new seeds. No seed gave a wrong row.
 
 | commit | first seed | failures | what became of them |
 | --- | --- | --- | --- |
 | fad8ed1 | 200000 | 7, of which 5 broke a promise or lost sight of a run | [All were mended](a-catalog-that-forgets.md), one of them without a test. |
 | f1ae5af | 300000 | 11, and one of the story `flapping` | See below. All were waits that did not end, or took too long. |
+| f09d16f9 | 400000 | 13, and one each of the stories `half_cut_off` and `congestion` | See [below](#the-third-sweep). One took back a version that a client had seen. Two still fail. |
 
 Five of the second sweep's failures were the check's own mistake: it waited for the status of a run that had been deleted
 (b691905). Five pass since 57a3d72, the fix to enrolment that is described above, though only two of those were traced to it.
@@ -80,6 +81,21 @@ The last two took longer to understand. Each is now a test in `crates/sim/tests/
   coordinator owned half of the rows, and its rows to itself were cut into slices, each of which was charged for the whole
   dictionary that they share: 197 bytes, where the same rows from another worker cost 49. With the simulator's window of 64 bytes,
   that halved the channel's speed. A slice is now charged its part of the batch, and the run takes 109 s.
+
+### The third sweep
+
+This was the first sweep with the [failure detector](slow-is-not-dead.md), resumed connections and gateways. Its 15 failures had six
+causes, of which five are mended. The sweep has not been repeated since. The last column says how many seeds of a new story fail
+without the fix; `cargo test --release --test stories` runs those seeds.
+
+| seeds | what happened | mended by | story |
+| --- | --- | --- | --- |
+| 429723 | Only a run's coordinator knew the run's high watermark. It was drained and taken away. A worker that could not reach the catalog then asked all the others, and showed version 0 after a client had seen 6. Nothing saved was lost. | If a drained worker cannot be asked, and the highest watermark found is behind the record, the request is refused. | `drained_coordinator`, 5 of 10 |
+| 407465, 407736, 407842, 411547, 411724, 412153, 422657, 422997, 438896, 444276 | One machine was left, and after 20 s the run still said that it was running. A narrow run asks only as many workers at a time as it lacks, and a worker that hears no one now takes 4 s to give up each. Three of the ten were traced to this, and all pass with the fix. | If no other machine has answered after 0.5 s, all members are called at once. | `silent_fleet`, 10 of 10 |
+| 400846 | A run hung for good. A worker joined an epoch and left it at once, as it was cut off from the coordinator. Its hub overlooked that until the first `Open` should come, but that `Open` was sent through the same worker, as a gateway. | A hub takes a refused heartbeat for a loss as soon as its own row has joined. | `restarted_gateway`, 4 of 40 |
+| 3001040140 | A worker on the other side of a partition replaced a healthy coordinator, and could not reach the saved files. Its call failed almost at once, because an earlier call had been waiting, so the coordinator had no time to show itself alive in the catalog. | A silent coordinator always gets 1.2 s to write its record. | `hasty_takeover`, 7 of 10 |
+| 3015040038 | A death was noticed after 2.9 s, and the next epoch came later than the 3 s allowed. A hub called its row only to pass on the coordinator's heartbeats, and for 0.65 s it made no call. We infer that a heartbeat was waiting for TCP's timer. | A hub also calls its row when a heartbeat is 0.1 s late. | None. Only `congestion` covers it, and 1 seed of 320 failed there. |
+| 400594, 418441 | **These still fail.** Every disk but one is replaced by an empty one, and the last one is full for good. New workers become witnesses only when an old witness has written down their names, which this one cannot do. The runs pause and say that too few workers have a change on disk. | Nothing. We found no way to do without that write that we could show to be safe. | |
 
 ## The checks can fail
 

@@ -39,7 +39,7 @@ The timeout no longer grows with the worker group. These other timeouts could al
 
 | timeout | before | now |
 | --- | --- | --- |
-| A coordinator does not answer, and has not written its record. | replaced after 1.2 s | replaced on the detector's verdict, or after 5 s |
+| A coordinator does not answer, and has not written its record. | replaced after 1.2 s | replaced on the detector's verdict but no sooner than that, or else after 5 s |
 | A worker gets no heartbeats. | leaves the epoch after 5 s | asks the coordinator first, and stays if the epoch goes on |
 | A worker misses heartbeats for a moment. | reads the catalog when its turn comes | does so only if it still misses them |
 | A coordinator asks eight bystanders whether it is itself cut off. | the first eight, mostly on one machine | one on each of eight machines |

@@ -6,7 +6,6 @@ use std::{sync::Arc, time::Duration};
 use futures::future::join;
 use tokio::time::{sleep, timeout};
 
-use super::start_machines;
 use crate::{cluster::Cluster, data, run::Run, scenario::in_time, workflows, world::Moment};
 
 const WORKERS: usize = 4;
@@ -15,9 +14,9 @@ const TIME_TO_JOIN: Duration = Duration::from_millis(200);
 
 pub async fn story(cluster: Arc<Cluster>, _: u64) {
     let (world, chance) = (&cluster.world, &cluster.world.chance);
-    (0..2).for_each(|machine| _ = cluster.add(machine));
-    start_machines(&cluster, 2).await;
-    sleep(Duration::from_secs(3)).await;
+    // Each machine is then one row of the grid.
+    (0..WORKERS).for_each(|worker| _ = cluster.add(worker / 2));
+    sleep(Duration::from_secs(5)).await;
     let run = Run::new(&cluster, "run".into(), workflows::named("thresholds"), data::complete(), Some(WORKERS));
     let restart = async {
         let claimed = timeout(Duration::from_secs(60), world.await_moment(Moment::Claimed, 0)).await;
