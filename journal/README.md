@@ -15,10 +15,11 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [what-a-checkpoint-is](what-a-checkpoint-is.md): One checkpoint at a time, in files named by their digests, committed by one swap.
 - [large-sinks](large-sinks.md): A sample sort in which a small sink is its own sample; workers save their ranges, and clients fetch from all of them.
 - [who-coordinates-a-run](who-coordinates-a-run.md): The cluster has no leader: any worker may claim a run, and its fence decides.
-- [lost-shards](lost-shards.md): A lost shard is scanned again. A spare copy was quicker, and not worth its memory.
+- [lost-shards](lost-shards.md): A lost shard is built again from its input. A spare copy was quicker, and not worth its memory.
+- [keeping-work](keeping-work.md): Columns and prepared tables are cached in memory and on disk, so a death costs only the dead machine's share.
+- [resuming-a-shuffle](resuming-a-shuffle.md): A shuffle before the loop is cut into waves, and a new epoch sends only what has not arrived.
 - [peer-connections](peer-connections.md): No heartbeats between pairs: one is owed only while something is outstanding.
 - [slow-is-not-dead](slow-is-not-dead.md): A quiet peer is probed by datagram before it is given up, connections are resumed, and a pair of machines shares a link.
-- [small-exchanges](small-exchanges.md): A few rows for each of hundreds of workers are cut into batches in two steps, by the grid's relays.
 - [a-worker-that-cannot-read](a-worker-that-cannot-read.md): It remembers the data root, and every coordinator leaves it out until that answers.
 - [a-machine-that-keeps-failing](a-machine-that-keeps-failing.md): It is left out for twice as long each time, and a run grows only when that pays.
 - [a-run-that-crashes-workers](a-run-that-crashes-workers.md): A dying worker reports whose work it was doing, and a run that two crashes single out is paused.
@@ -42,13 +43,12 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [planning-again](planning-again.md): A run counts its rows, and ends its epoch if another plan is clearly cheaper.
 - [one-optimizer](one-optimizer.md): Rewrites are named rules with switches, and replans count bytes. Why one replan was 2.4 times slower.
 - [errors-as-values](errors-as-values.md): An error fails a run only if it reaches a result, and a second plan finds out whether it does.
-- [keeping-work](keeping-work.md): Columns and prepared tables are cached in memory and on disk, so a death costs only the dead machine's share.
-- [resuming-a-shuffle](resuming-a-shuffle.md): A shuffle before the loop is cut into waves, and a new epoch sends only what has not arrived.
 - [cache-keys](cache-keys.md): Every cache with its key; the wrong answers that came of incomplete keys, and how they are tested for.
 - [exact-sums](exact-sums.md): A float sum is exact, and rounded once.
 - [aggregate-functions](aggregate-functions.md): Each aggregate is behind one trait; the variance is exact; a struct for partial sums was twice as slow.
 - [inputs-by-content](inputs-by-content.md): Files are known by digests of their blocks, and no one machine's view of them is believed.
 - [a-cold-start](a-cold-start.md): Fewer bytes are touched, unread texts are not pinned, and flat Parquet columns have a decoder of our own.
+- [pins-by-column](pins-by-column.md): Only readable columns are digested, and each is cached by its own contents.
 - [reading-inputs](reading-inputs.md): Where files are cut, and how CSV is typed.
 - [sources-and-sinks](sources-and-sinks.md): A format, a store and a database are each one folder behind a trait, and a new format is sandboxed by default.
 - [reading-from-s3](reading-from-s3.md): Versions are pinned, the decoders are the same, and no row group is cut.
@@ -75,6 +75,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 ## Many machines, many analysts
 
 - [mesh-or-grid](mesh-or-grid.md): From 48 workers on, markers and quiet channels go through a grid.
+- [small-exchanges](small-exchanges.md): A few rows for each of hundreds of workers are cut into batches in two steps, by the grid's relays.
 - [loading-a-wide-run](loading-a-wide-run.md): The loop joins shards into parts, and a wide worker group is wary of broadcasts.
 - [fetching-by-key](fetching-by-key.md): Claims stay where they are read, and fetch the columns of their policies.
 - [slow-machines](slow-machines.md): Shards move off a slow machine, and the fast ones read more.
@@ -82,7 +83,6 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [a-crowded-fleet](a-crowded-fleet.md): Under load runs get lean placements, and small runs the fast and idle machines.
 - [starting-a-run](starting-a-run.md): The worker group plans while the submission is still being checked and saved.
 - [limits-on-compiling](limits-on-compiling.md): A workflow is compiled and planned in a child process before any worker sees it.
-- [pins-by-column](pins-by-column.md): Only readable columns are digested, and each is cached by its own contents.
 - [the-cost-of-a-start](the-cost-of-a-start.md): What the checks before a run cost, and which of them now overlap.
 - [bad-neighbours](bad-neighbours.md): A long job gives way, and a run that outgrows a worker is paused.
 - [containing-a-run](containing-a-run.md): Work of unknown cost goes to a child process, and only what is known to be cheap stays in the worker.

@@ -1,5 +1,7 @@
 # What a cold run costs before its loop
 
+The section on pinning is superseded by [pins-by-column](pins-by-column.md): any column can now be left out, and workflows still share the cached ones.
+
 A cold run finds nothing in memory. Before its first iteration it pins its inputs, which means that it takes digests of
 their contents. Then it reads and decodes them, joins them, and keeps the result as a prepared table. Once the loop had
 become cheap, this was most of calibrate's cost. This entry says where the time went and what was done about it.
@@ -111,5 +113,3 @@ It took 245 s of processor time in place of 43.
 - A window that breaks ties by all remaining columns still decodes them all, so that damage in them fails every plan alike. A
   `row_number()` straight over the claims takes 2.2 times the processor time that it took at 05b55ff. Most of that is Snappy.
 - On a running cluster the dry run still follows the pinning. [`baton run` overlaps them](the-cost-of-a-start.md#a-second-round-the-dry-run-while-the-cluster-starts).
-
-Since this was written, [pins are by column](pins-by-column.md), so any column can be left out and workflows still share the cached ones.

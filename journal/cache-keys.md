@@ -62,8 +62,9 @@ way is taken, and not the rows.
 
 | cache | lives for | key | verdict |
 | --- | --- | --- | --- |
-| prepared tables (`runtime/src/memory/cache/key.rs`) | the process; the disk, for one build of the program | fingerprint, and the shard and shard count, the split, or the worker group and the build | **fixed**, in the fingerprint and in the split |
-| columns of inputs (the same file) | the same | the input's fingerprint, the whole split, and the column's position, name and type | exact |
+| prepared tables (`runtime/src/memory/cache/key.rs`) | the process; the disk, for one build of the program | fingerprint, and the shard and shard count, the split, or the worker group and the build | **fixed**, in the fingerprint and in the split; but see "Still open" |
+| columns of inputs (the same file) | the same | the input's fingerprint, the whole split, and the column's position, name, type and [own fingerprint](pins-by-column.md) | exact |
+| digests of large input files (`connectors/src/store/folder/digest_cache.rs`) | the process | the data root, the path, the columns that were left out, the size of a block, and the file's inode, size and times | [trusts the file system](../docs/guarantees.md#inputs); readers still check every block |
 | fetched matches (`runtime/src/memory/cache/matches.rs`) | the process | the fingerprints of the table's rows, of its key and of each column; the digest of a batch's keys | exact |
 | waves of a shuffle (`runtime/src/executor/waves.rs`) | the work before a run's loop | the run, all that its plan is made from, the shuffle, the splits of every wave, the shard and the wave | exact |
 | numbers of groups, matches and routes of fixed keys (`operators/src/key_cache.rs`); fixed columns that were sent (`runtime/src/executor/fixed_columns.rs`) | an epoch | the operator or the edge, and a digest of the types and values of the columns; for a match, also the index itself | added later; see [fixed keys](fixed-keys.md) |
@@ -71,11 +72,15 @@ way is taken, and not the rows.
 | a run by its id (`frontend/src/submit.rs`) | the catalog | id, checked against the request's digest | **fixed** |
 | rule cache between epochs (`runtime/src/memory/rules.rs`) | a run | the run, and the digest of its workflow and inputs | **fixed** |
 | DataFusion's computed columns | a query | their names | **fixed**, but see below |
-| graphs and plans (`submission/src/plans.rs`) | the process | digest of the serialized workflow and inputs; the whole `Sizing`; a revised plan is not kept | exact |
+| graphs and plans (`submission/src/plans.rs`) | the process | digest of the serialized workflow and inputs; the whole `Sizing`; a revised plan is not kept. A graph's key leaves out the columns' fingerprints, which are added when it is planned | exact |
+| a workflow's input paths, and the result of its dry run (the same file) | the process | digest of its text; the same key as its graph | exact |
 | submissions (`submission/src/cache.rs`), checkpoint files | the process, the disk | digest of their bytes | exact |
 | equal operators (`sql/src/algebra/emit.rs`, `optimizer/src/rewrite/merge.rs`, `cut/draft.rs`) | a plan | the whole operator with its inputs and types, by derived equality | exact |
 | equal expressions (`columns/src/eval/dag.rs`, `optimizer/src/rewrite/hoist.rs`) | a plan | the whole expression with its type; floats compare by their bits | exact |
 | join indexes (`operators/src/part.rs`) | the table's part | the key's expressions, none of which depends on the version, and the kernels | exact |
+| packed rows of a lookup table (the same file) | the table's part, until the loop begins | the column that is their key | exact |
+| group numbers of keys that a join has looked up (`operators/src/keys/looked_up.rs`) | a key table | the joined table's columns, which it holds, and the position of the row in them | exact |
+| the rules that were true of the batch scored last (`columns/src/rules/scored.rs`) | a thread, until its next batch | the predicates, compared by equality; the version and `$last`; and the columns themselves, which weak references keep from reuse | exact |
 | parsed predicates, and bound rule sets (`columns/src/rules/cache.rs`, `rules/iteration.rs`) | a run, a version | the text or the state table, and the names and types of the columns in scope | exact |
 | rows of an unchanged rule (`rules/predicate.rs`) | a run | the predicate, and its columns' serial numbers, which are never reused; a predicate cannot read `$iteration` | exact |
 | answers of a text column (`column/answers.rs`) | the column | the whole condition; its 64-bit hash only makes the comparison quick | exact |
@@ -92,10 +97,14 @@ way is taken, and not the rows.
 | `why` | | It keeps nothing, and reads the saved versions each time. | |
 
 Fingerprints and digests have 128 bits of XXH3, which guards against accidents and not against an attacker. The
-fingerprint of an input's files, on which all prepared tables rest, is in [reading-inputs](reading-inputs.md).
+fingerprint of an input's files, on which all prepared tables rest, is in [inputs-by-content](inputs-by-content.md) and
+[pins-by-column](pins-by-column.md).
 
 **Still open.** Two `GROUP BY` keys, or two named windows, that differ only in brackets, casts or subqueries are refused
 as duplicates. That is an error at submission, and not a wrong answer.
+
+A prepared table's fingerprint also leaves out the columns that a scan decodes only to find damage in them (`checked_columns`).
+The table's rows do not depend on those, but whether the run fails does. So a warm run can succeed where a cold one reports a damaged file.
 
 ## The test
 

@@ -27,6 +27,7 @@ were made by the fleet's own controls, and need the like on yours.
 | c1453e9 | 7 workers and 3 members on one host, beside the scenes and a whole CI run | 55 | 427 | 0 | 0.11 s, 3.4 s |
 | 26e5fda | [12 machines](#orders-postgresql-and-followers-on-12-machines) | 46 | 493, and 216 that were given orders | 0 | 0.30 s, 10.4 s |
 | afb6dde | 12 new machines | 46 | 318, and 207 that were given orders | 0 | 0.27 s, 7.3 s |
+| f6c8eed and f8b0f3a | [64 workers on 12 machines](#caches-gateways-and-large-runs-on-64-workers) | 44 | 107, 110 that were given orders, and 41 large ones | **2**: findings 16 and 17 | 2.07 s, 49.8 s, at f6c8eed |
 
 The 16 were virtual machines: 12 workers and 3 etcd members of one core each, and one of four cores for the clients and
 PostgreSQL. Four analysts kept up to four runs going on 100,000 claims, for 12 minutes. All four rounds of 103 had the same faults,
@@ -59,7 +60,7 @@ that uses the grid and has 4 MiB a worker. It has run twice on real machines. Ho
 ## What is promised, and what checks it
 
 Names are functions of `tests/faults/promises.py` and `access.py`. `test_checker.py` shows that each catches a forged history.
-One was broken, once: see finding 12.
+Two have been broken: see findings 12 and 16.
 
 | promise | checked by |
 | --- | --- |
@@ -88,7 +89,7 @@ One was broken, once: see finding 12.
 | A run whose replicas have all lost their disks outlives the catalog's loss too | `replanning` empties three disks and then sets the catalog back, but does not aim at replicas; `test_saving.py` does |
 | A run that does not move says why; a follower is not left behind | no limit is promised, so the verdict lists each wait of over 8 s with its reason |
 
-What this record cannot show:
+What the record of the rounds up to c1453e9 cannot show:
 
 - **That a saved version was on two disks, and that lost copies are made again.** Baton computes again what it has lost,
   so a client would see the same rows either way. `test_saving.py` removes the inputs first, and the simulator looks at the disks.
@@ -363,6 +364,61 @@ What this check does not cover:
 - On these machines: TLS and tokens, S3, spilling, `baton forget`, a machine that is replaced, slow disks, lossy networks and clocks that are wrong.
 - The wait of `results --follow`, and of a follower that reaches only some workers. Only `state --follow` is timed, and it reaches them all.
 - That a machine which keeps crashing at most doubles a run's time. The runs here are too short to show it.
+
+## Caches, gateways and large runs, on 64 workers
+
+After 700f9a2 the engine got a cache on disk, a new failure detector, resumed connections, gateways, joins that fetch by key, large
+sinks and the skipping of settled rows. Someone who wrote none of that checked the promises again, on 12 virtual machines: 3 etcd members,
+8 machines of 8 workers each, and one for the clients and PostgreSQL. With 64 workers a run can use the grid and its gateways. There were two scenes.
+
+- **Many small runs, at f6c8eed.** The fleet used TLS, and had tiny splits, waves and ranges, so that 2 million claims would exercise them.
+  Three analysts made 107 runs, of which 89 finished, 4 were cancelled and 14 failed as they should. Another 110 runs were given
+  orders. `faults.check` judged the record.
+- **Large cold runs, at f8b0f3a.** There were 41 runs of 150 million synthetic claims, mostly two at a time. Each answer was compared with that of 700f9a2.
+
+| faults in both scenes | count |
+| --- | --- |
+| kills of workers, machines or members | 8 |
+| pauses | 5 |
+| destruction of the sockets between workers, with `ss -K` | 2 |
+| partitions | 6 |
+| lossy networks | 3 |
+| power losses | 6 |
+| old, empty, damaged or full disks | 9 |
+| caches that were damaged, swapped or removed | 5 |
+| all | 44 |
+
+**No answer was wrong, and no saved version was lost.** The check had four findings, numbered on from those above.
+
+16. **Promise 5 was broken: a pause was reported late.** With the machine of every worker cut from the others, nothing was saved, but all three runs
+    in progress said `running` for 14 to 15 s, where the checker allows 10. The failure detector gave up only 16 peers every 1.75 s, so the
+    delay grew with the fleet. [Mended](slow-is-not-dead.md#failure-detection) in 28889fb. The simulator then found
+    [a second cause](simulator.md#the-third-sweep) of a late pause, which 6660d02 mended.
+17. **A broken connection ended the epoch**, though the architecture says that it does not. In both scenes, the runs in progress lost up to four epochs
+    in the 3 s in which sockets were destroyed. An aborted socket was not dialled again, as a reset one was. Mended in 28889fb.
+18. **The catalog was slow to come back.** Two of three members were killed for 13 s, and clients had no usable catalog for 48 s after their
+    restart. No limit is promised for that. The workers' retries seem to have swamped etcd, and 7536099 gave them
+    [a circuit breaker](catalog.md#a-circuit-breaker-for-outages). Its effect has been measured on one host only.
+19. **A check of the simulator had been weakened.** In 5db2e38 the simulated operator was allowed to `forget` the last witness. After that, no
+    check demanded that a run without witnesses pauses, says why and keeps its coordinator, so by reading, the test of that fix would have passed without it.
+    8b2502f added the story `last_witness`, which demands all three before the operator acts. Someone who did not write that story has
+    read it, and not run it.
+
+The fixes came after both scenes, and this entry has no run of the scenes with them. The scenes' own workflows and timetables are not in
+the repository, so the commands in `tests/README.md` repeat the method and not these very rounds.
+
+### A search for wrong answers
+
+At the same time, someone else who wrote none of the new code tried to make it give a wrong answer. They aimed random and hand-written workflows
+at skipping, fixed keys, join ordering, fetches, decimals, the Parquet decoder, pins and the cache. They ran on several builds from around f8b0f3a, under
+various settings, some with workers being killed, and their rows and outcomes were compared with those of 700f9a2. Over 7,000 comparisons
+found **no wrong row**. A mistake that both builds share would not have shown. The search did find three defects of memory and time.
+
+| what it found | what became of it |
+| --- | --- |
+| A proof over a chain of joins with repeated keys took memory that nothing bounded or claimed: 1.2 GiB in a worker of 256 MiB, for 48,000 rows. | b8d906e bounds a proof's visits and bytes. That workflow now takes 142 MB. |
+| A proof evaluated a costly call for rows that a filter drops first, so a run of 0.2 s took 10 s. | Since b8d906e a proof evaluates no function whose result can be of any size. [Other costly ones](settled-rows.md#what-we-got-wrong) it still does. |
+| `order-joins` took a many-to-many join out of the loop, ahead of the state table that guarded it. A run that had taken 1.3 s paused for lack of room. | Mended in 85f81d1. The older rule `push-down` [can still do the same](../docs/limitations.md#speed-and-memory). |
 
 ## What went wrong with the check itself
 

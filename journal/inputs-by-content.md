@@ -1,5 +1,8 @@
 # Inputs are known by their contents
 
+Partly superseded: columns that a workflow cannot read are now [left out of its pins](pins-by-column.md), and files on a local disk
+[need no wait](a-cold-start.md#pinning-only-what-can-be-read).
+
 A run must read the same bytes every time that it reads an input: after a crash, on another machine, and when a later
 run reuses its prepared tables. This entry is about how Baton knows that, and about who is believed when machines
 disagree. [docs/guarantees.md](../docs/guarantees.md#inputs) states the result and what it assumes.
@@ -201,9 +204,6 @@ has these causes, as far as a profile on a busy host shows.
 The screening of Parquet footers and page headers was a suspect too, but none of its functions is among the profile's first 40.
 
 ## What is left
-
-Since this was written, bulky columns that a workflow cannot read are left out of its pins, and files on a local disk need no
-wait. [a-cold-start](a-cold-start.md#pinning-only-what-can-be-read) says how.
 
 - The hang in the tests is made by a preloaded library. No real NFS server has been stopped, and the simulator has no hangs.
 - Two machines with the same bad copy are believed if they are the first to answer.

@@ -112,8 +112,7 @@ anyway, and the join has a Bloom filter of its own.
 
 ## Left
 
-- Pinning digests all numeric columns of a file, also those that the query does not read. In the profiles of TPC-DS 25,
-  37 and 54, copying and hashing the files is the largest item. Leaving those columns out would give each workflow its own
-  fingerprint of an input, so that workflows could share less of what is cached.
+- When these figures were taken, pinning digested all numeric columns of a file, which was the largest item in the profiles of
+  TPC-DS 25, 37 and 54. It now [leaves out those that the query does not read](pins-by-column.md).
 - A rollup aggregates its input once for each level.
 - As keys, and in `min` and `max`, decimals still take the general path.

@@ -1,5 +1,7 @@
 # What a run of billions of claims spent its time on
 
+Partly superseded: a join before the loop now mostly [fetches by key](fetching-by-key.md), in place of the shuffle that is measured here.
+
 This entry reports the first runs on dozens of real machines, and the costs that showed only there. A shard is a
 partition of a table by the hash of a key, and an exchange sends rows from every shard to the shard that owns their next
 key.

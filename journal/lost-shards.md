@@ -1,5 +1,8 @@
 # Restoring a lost shard
 
+Partly superseded: the rescan now reads from [a cache of columns](keeping-work.md), and no longer from the source. Claims also
+mostly [stay where they are read](fetching-by-key.md), so they are in no shard.
+
 Before its loop, a run reads and joins its inputs once, and keeps the result in the workers' memory as prepared tables,
 partitioned into shards by a key. This entry compares ways to rebuild the shards that are lost when a worker dies.
 
@@ -26,8 +29,6 @@ a shuffle, and the next saved version has to wait for them.
 save. And every run pays for them, also the many in which nothing dies: twice the memory for prepared tables, and
 their size once more over the network. On a machine of 4 GiB with 0.7 GB of prepared claims, that is the room for a
 second analyst's tables. This part is arithmetic: the spare copy was not run on a fleet.
-
-**Since then** the rescan reads from [a cache of columns](keeping-work.md), and no longer from the source.
 
 **What stayed of 2.** Copying a shard while the loop runs is just what moving it off a slow machine needs: see
 [slow-machines.md](slow-machines.md).

@@ -1,5 +1,7 @@
 # Wide worker groups: a mesh, or a grid
 
+The grid has since been given [bundles](small-exchanges.md) and [gateways](slow-is-not-dead.md#a-link-for-each-pair-of-workers-or-of-machines), and timeouts no longer grow with its size.
+
 In each iteration, every channel between two workers carries markers that open and close the iteration, even if it
 carries no rows. With hundreds of workers those small messages cost more than the work. This entry compares sending them
 directly between all pairs (a mesh) with arranging the workers in rows and columns, and merging the markers on the way

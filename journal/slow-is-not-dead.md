@@ -23,8 +23,8 @@ workers on third machines are asked to ping it too, and to say when they last ha
 | what the worker learns | verdict |
 | --- | --- |
 | The suspect answers, by datagram or on any connection. | It is only slow. |
-| A helper has tried, and no one has heard from the suspect. | It has failed, after 1.5 s. If this worker has had a false suspicion in the last 10 s, after 2.25 s. |
-| A helper hears the suspect, or no helper answers. | The fault is on the way, or at this worker. After 4 s the two count as cut off from each other. |
+| One of those three has tried, and no one has heard from the suspect. | It has failed, after 1.5 s. If this worker has had a false suspicion in the last 10 s, after 2.25 s. |
+| One of them hears the suspect, or none of them answers. | The fault is on the way, or at this worker. After 4 s the two count as cut off from each other. |
 
 This is the probing of SWIM (Das, Gupta and Motivala, 2002), with the negative answers and the local health of Lifeguard
 (arXiv 1707.00788). I did not use a library such as `foca` or `chitchat`, and did not measure one. Most of what those do is to

@@ -1,5 +1,7 @@
 # What a checkpoint is, and where it is kept
 
+Partly superseded: [large sinks](large-sinks.md) are now sorted and saved by all workers, and not by the coordinator.
+
 Baton releases an iteration's output only after a checkpoint that contains it is on the disks of two machines. The
 checkpoint's files are on the workers. The catalog (etcd) holds one small record for each run, which names the newest
 checkpoint. This entry explains how checkpoints are cut, named, placed and removed.
