@@ -85,7 +85,8 @@ The last two took longer to understand. Each is now a test in `crates/sim/tests/
 ### The third sweep
 
 This was the first sweep with the [failure detector](slow-is-not-dead.md), resumed connections and gateways. Its 15 failures had six
-causes, of which five are mended. The sweep has not been repeated since. The last column says how many seeds of a new story fail
+causes, of which five are mended. The whole sweep has not been repeated since. At 6854a4c4, seeds 500000 to 502999 passed, and so
+did 100 further seeds of each story that is named below, and of `half_cut_off`. The last column says how many seeds of a new story fail
 without the fix; `cargo test --release --test stories` runs those seeds.
 
 | seeds | what happened | mended by | story |
