@@ -56,6 +56,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 ## Speed on one machine
 
 - [baseline](baseline.md): The first version's commit, and its time.
+- [earlier-figures](earlier-figures.md): The times on one machine up to 05b55ff, against DuckDB and Spark, and what the later checks first cost.
 - [bottlenecks](bottlenecks.md): Each bottleneck since, in turn.
 - [unseen-workflows](unseen-workflows.md): Eight new workflows, four held out by lot; what the other four showed to be slow.
 - [rule-evaluation](rule-evaluation.md): Vectorised kernels, against compiled code and remembered results.

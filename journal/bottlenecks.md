@@ -4,7 +4,7 @@ This is the history of making Baton fast on one machine: each bottleneck that a 
 and what it gained. The main job is `examples/calibrate.yaml`; the other names are workflows in `examples/` and
 `bench/workflows`.
 
-From the [baseline](baseline.md)'s 9.1 s to the figures in [docs/performance.md](../docs/performance.md). The tools were
+From the [baseline](baseline.md)'s 9.1 s to the figures in [earlier-figures](earlier-figures.md#on-one-machine). The tools were
 `perf record` over a whole `baton run`, and later `baton run --explain`. Times are for 10 million claims on 16 cores of a
 quiet host, and CPU seconds are from a busy one.
 

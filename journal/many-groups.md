@@ -11,7 +11,7 @@ in no order, Baton still needed 63 to 78% of DuckDB's processor time.
 
 All figures are processor seconds, user and system, of a whole `baton run --workers 4` over 10 million claims on 16 cores.
 The host had 32 cores and a load of 50 to 150. **Elapsed times meant nothing there**, and even processor time grew with
-the load: one binary took 21 and 29 s for `reach`. For elapsed times see [performance](../docs/performance.md).
+the load: one binary took 21 and 29 s for `reach`. For elapsed times see [the figures of that time](earlier-figures.md#other-workflows).
 
 ## Results
 

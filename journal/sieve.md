@@ -56,7 +56,7 @@ memory does without. Where rules change too fast a sieve is tried about four tim
 against 0.67 to 0.70, and `manyrules` (10 iterations) 0.86 to 0.91 s against 0.80.
 
 It is why `calibrate` misses its 60 bytes a claim. 100 million claims on a running cluster of 4 workers and 16 cores, at c1453e9 with
-two switches added for the purpose; three turns on another host than that of `docs/performance.md`, with the same digests:
+two switches added for the purpose; three turns on another host than that of [the figures of that time](earlier-figures.md#on-one-machine), with the same digests:
 
 | | seconds | bytes a claim |
 | --- | --- | --- |

@@ -5,6 +5,7 @@
 through. Each was put in series with the others. On a quiet host `baton run` of calibrate became 62 ms slower on 20,000
 claims, and 94 ms slower on 10 million. The aim was to win that back without dropping a check, and to hold the cost of
 containment to 3%. **About half of the first figure and a fifth of the second came back, and the 3% is not shown to be met.**
+[A later measurement](#containment-measured-again) found 4.0%.
 
 ## Where the time went
 
@@ -119,3 +120,19 @@ containment was not measured again.
 
 **Wrong guesses.** Clearing huge pages is 31% of a tiny run's samples, but without them (`MIMALLOC_ALLOW_THP=0`) it took the same 129 ms. Removing the
 folders took 70 ms in the trace above, but with them in memory the median was 127 ms against 129. It is slow only while others keep the disk busy.
+
+## Containment, measured again
+
+At cb4532a, on a quiet machine, we timed calibrate on 10 million claims and 16 cores, in 30 turns with a binary that was built with
+`bench/without-containment.patch`. Both gave the same digest.
+
+    baton gen /tmp/claims --claims 10000000 --seed 141 --streams
+    taskset -c 0-15 bench/cold-start examples/calibrate.yaml /tmp/claims BINARY PATCHED_BINARY --turns 30
+
+| | with containment | without | ratio |
+| --- | --- | --- | --- |
+| whole command, median in ms (quartiles) | 490 (475 to 505) | 471 (458 to 488) | 1.040 |
+| processor time in seconds, the sandboxes' included | 4.48 | 4.37 | 1.025 |
+
+**Containment costs 4.0% of the wall time, so the aim of 3% is missed.** The cost is 19 ms, about what it was before, but the run
+has become shorter. The quartiles still overlap.

@@ -9,7 +9,7 @@ checkpoint. This entry explains how checkpoints are cut, named, placed and remov
 **Problem.** An iteration takes a few milliseconds, and a durable write with a commit takes as long or longer. Saving must
 not set the pace. And disks come back old, empty or damaged, so a record of where copies are is soon false.
 
-**Decisions.** These were reasoned out; `docs/performance.md` has what saving costs.
+**Decisions.** These were reasoned out; [earlier-figures](earlier-figures.md#on-one-machine) has what saving costs.
 
 - **One checkpoint at a time, of all versions that are complete.** The other choice, a commit for each version, would be
   hundreds of etcd writes a second for one run. Here a slow disk makes checkpoints larger, and the loop no slower, up to
