@@ -471,7 +471,7 @@ components:
         sorted_rows: {type: integer}
     Stage:
       type: object
-      required: [when, title, input, rows, bytes, scanned, busy_s, reading_s, done_after_s, slowest, progress, operators]
+      required: [when, title, input, rows, bytes, scanned, busy_s, reading_s, settling_s, settling_rows, skipping, done_after_s, slowest, progress, operators]
       properties:
         when: {enum: [once, in_loop, until]}
         title: {type: string}
@@ -488,6 +488,9 @@ components:
             memory: {$ref: "#/components/schemas/Amount"}
         busy_s: {type: number}
         reading_s: {type: number}
+        settling_s: {type: number, description: The part of busy_s that went into finding the rows that it can skip.}
+        settling_rows: {type: integer, description: The rows that those passes have read.}
+        skipping: {type: array, items: {type: string}, description: "Which rows it can skip, or why it can skip none."}
         done_after_s: {type: number}
         slowest: {oneOf: [{type: array, prefixItems: [{type: string}, {type: number}], items: false}, {type: "null"}]}
         progress: {oneOf: [{$ref: "#/components/schemas/Progress"}, {type: "null"}]}
