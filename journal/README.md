@@ -56,6 +56,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 ## Speed on one machine
 
 - [baseline](baseline.md): The first version's commit, and its time.
+- [earlier-fleet-figures](earlier-fleet-figures.md): The times on up to 64 one-core machines, of 1,000 processes, and of 120 analysts, before 05b55ff.
 - [earlier-figures](earlier-figures.md): The times on one machine up to 05b55ff, against DuckDB and Spark, and what the later checks first cost.
 - [bottlenecks](bottlenecks.md): Each bottleneck since, in turn.
 - [unseen-workflows](unseen-workflows.md): Eight new workflows, four held out by lot; what the other four showed to be slow.

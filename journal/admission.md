@@ -68,7 +68,7 @@ what follows.
 
 ## What 58 machines showed
 
-The figures are in [docs/performance.md](../docs/performance.md#120-analysts). Rehearsals on one busy host gave right
+The figures are in [another entry](earlier-fleet-figures.md#120-analysts). Rehearsals on one busy host gave right
 answers and no usable times: small runs took 2 to 8 times their time alone at the median, with the host's load.
 
 - **Shards kept moving.** Other runs made workers look slow, and coordinators moved shards 92 times in the first loop: 5 to 9 epochs

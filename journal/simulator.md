@@ -63,6 +63,7 @@ about four minutes. Each story also ran with about 300 new seeds. No seed gave a
 | fad8ed1 | 200000 | 7, of which 5 broke a promise or lost sight of a run | [All were mended](a-catalog-that-forgets.md), one of them without a test. |
 | f1ae5af | 300000 | 11, and one of the story `flapping` | See below. All were waits that did not end, or took too long. |
 | f09d16f9 | 400000 | 13, and one each of the stories `half_cut_off` and `congestion` | See [below](#the-third-sweep). One took back a version that a client had seen. Two still fail. |
+| b90ce791 | 600000 | 1; the stories were not swept | See [below](#the-fourth-sweep). It still fails. |
 
 Five of the second sweep's failures were the check's own mistake: it waited for the status of a run that had been deleted
 (b691905). Five pass since 57a3d72, the fix to enrolment that is described above, though only two of those were traced to it.
@@ -97,6 +98,14 @@ without the fix; `cargo test --release --test stories` runs those seeds.
 | 3001040140 | A worker on the other side of a partition replaced a healthy coordinator, and could not reach the saved files. Its call failed almost at once, because an earlier call had been waiting, so the coordinator had no time to show itself alive in the catalog. | A silent coordinator always gets 1.2 s to write its record. | `hasty_takeover`, 7 of 10 |
 | 3015040038 | A death was noticed after 2.9 s, and the next epoch came later than the 3 s allowed. A hub called its row only to pass on the coordinator's heartbeats, and for 0.65 s it made no call. We infer that a heartbeat was waiting for TCP's timer. | A hub also calls its row when a heartbeat is 0.1 s late. | None. Only `congestion` covers it, and 1 seed of 320 failed there. |
 | 400594, 418441 | **These still fail.** Every disk but one is replaced by an empty one, and the last one is full for good. New workers become witnesses only when an old witness has written down their names, which this one cannot do. The runs pause and say that too few workers have a change on disk. | Nothing. We found no way to do without that write that we could show to be safe. | |
+
+## The fourth sweep
+
+Of 50,028 seeds from 600000, only **642006** fails. The coordinator's machine loses its power, one machine is left, and 20 s later the
+status still says `running`. The log shows the survivor writing the run's record every second or two, with the dead coordinator still
+named in it. `vacancy` in `coordinator/takeover.rs` looks only at the record's sequence number, so it would take any such write for the
+coordinator's renewal of its lease. We have not found what makes those writes; a client that repeats an order is our guess, and the catalog
+does not restart. It has not been mended. Nothing was saved or lost.
 
 ## The checks can fail
 
