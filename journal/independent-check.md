@@ -404,7 +404,18 @@ sinks and the skipping of settled rows. Someone who wrote none of that checked t
     8b2502f added the story `last_witness`, which demands all three before the operator acts. Someone who did not write that story has
     read it, and not run it.
 
-The fixes came after both scenes, and this entry has no run of the scenes with them. The scenes' own workflows and timetables are not in
+**The first scene was repeated once at b90ce791, after the last fixes, by someone else again, and no promise was broken.** It had 211 runs,
+and 153 more that tested orders. With every machine cut off, runs were paused within 8.5 and 9.1 s, which is close to the limit of 10, and
+no larger fleet was tried. No destroyed socket ended an epoch. The catalog was usable 1.8 s after its two members were back, where it had
+taken 50 s. The checker ran out of memory on this record, and judged it at a second attempt, with a smaller cache of files and the same checks.
+The second scene was not repeated.
+
+The same person read the tests that had been changed since. The new workloads of `test_quarantine.py` and `test_analysts.py` (939c2e91) are as
+strict as before. `test_text.py` no longer looks for a deleted run's text in cached input columns, which do outlive a delete. f09d16f9 made the
+random scores avoid a difference in `round` between Baton and the oracle, which was weaker, so the case `rounding_near_a_tie` now fixes
+Baton's result.
+
+The scenes' own workflows and timetables are not in
 the repository, so the commands in `tests/README.md` repeat the method and not these very rounds.
 
 ### A search for wrong answers
