@@ -1,0 +1,18 @@
+# C12: Memory is not counted for the query in `until`, which has no limit of time either
+
+**State:** open. **Against:** P75, P77.
+
+**How it showed.** A forgotten join condition in `until` kills the coordinator, or takes one of its threads for good.
+The same query that pauses a run with `too little room` as a step has no limit at all in `loop.until`. 1. A window over
+a cross join of a state table of 20,000 rows grows until the worker is killed. 2. `count(*)` over a cross join of three
+such tables goes on after `baton cancel` and `baton delete`. Only a restart of the worker gets the thread back. After
+three such cancelled runs, two workers of two threads accepted no submission.
+
+**Cause.** crates/runtime/src/executor/until.rs, `run_until`, drives its lanes without `Lane::supervise`, and collects
+all their output in a plain vector. So nothing is claimed, the thread is not offered, and the end of the epoch is not
+noticed. The cause comes from reading the code, and may be incomplete.
+
+**Fix.** None yet.
+
+**Test.** `tests/known_bugs/hostile/until-runs-with-no-limit-on-memory-or-time.py`, which is expected to fail:
+`scripts/known-bugs C12`. Default settings hit it alike, as the memory grows without bound.
