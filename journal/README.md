@@ -97,6 +97,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [types](types.md): A column keeps its unit and time zone from an input to every output, or is refused by name.
 - [access](access.md): Full ports close the heaviest caller's connections, no route can skip the audit, and runs are judged by the names of their inputs.
 - [security](security.md): TLS below the `Host` interface, signed tokens, and links judged after opening.
+- [digests](digests.md): What is saved or shared is named by BLAKE3; where a weak hash remains, and why it may.
 - [errors-are-data](errors-are-data.md): An error's message is kept with the run's files; the catalog, logs and terminals get bounded text.
 - [configuration-and-libraries](configuration-and-libraries.md): Settings are one clap struct; metrics and tables use libraries, and tokens and the OpenAPI file do not.
 - [python-client](python-client.md): The Python client runs the command.

@@ -96,7 +96,7 @@ way is taken, and not the rows.
 | which runs prepare the same tables (`submission/src/demand.rs`) | the queue | digest of the fingerprints | speed only |
 | `why` | | It keeps nothing, and reads the saved versions each time. | |
 
-Fingerprints and digests have 128 bits of XXH3, which guards against accidents and not against an attacker. The
+Fingerprints and digests had 128 bits of XXH3, which an attacker could forge. They are now [BLAKE3](digests.md). The
 fingerprint of an input's files, on which all prepared tables rest, is in [inputs-by-content](inputs-by-content.md) and
 [pins-by-column](pins-by-column.md).
 

@@ -8,6 +8,21 @@ import oracle
 from harness import Cluster, write_data
 
 NUMBERS = {"t/": "SELECT i AS id, i % 3 AS d, [i * 10 + 1, i * 10 + 2, i * 10 + 3] AS items FROM range(6) AS t(i)"}
+# As a constant of a plan, it had the same XXH3 digest as 'phone'.
+TWIN_OF_PHONE = (
+    "iK2ZWeqhFWCEPyYngFb51yBMWXaSCrUZoL8g5ubbbPIa84yRHzGc5l5rKupFswgPxNFKdG31uC8UpeM6NS4L5NXD"
+    "vmWAcM1MKHx5AbZXkAFuLNJtM1HA7VTtSkCNQHmxr5oEdw9T9NWBwuNWRKzRXZA7M5FULqDNGmuxZ40sY4pqGk34"
+    "HaRyLBzv3NLUS59V5o5qQfHZDeTtbgumbAuhUyuUEM5xWT1PzsJ2N49hFWktIfnreFVpO9PsObAUOjOXoriO8BkD"
+    "dHxZvl2Q4Te7t121JeSt6D0rP9JrvjBA2GdDWhWc7zYr2lXe0XMaw6qZDJVkLqYDYMFopR6qN8NAXnLuN4tZvmPJ"
+    "Cc3pGrigSchEGl9YcymwgnKR5BLmFg8QysGFbuN3z5sbkm2uZKYivBnrRg1y7Jw641RIFXIpeUcfikk6InrWvMG1"
+    "qxvvhsp38MX9T4FiLJXgucAey3Yj1ivhNLY7yeKJoKf8rx5sczzJ\u0374Y1Yc0saNQafAh04YcmpYLAkhCkRpkV2gB69"
+    "yZI60sJqTEugnPu7>w%\u0374Y1\u021f~\u026d:01uMDhqnYNX5I3SEQwqlIntmpxf0rfWCfPKPv8oy9t_)j+\u0374Y1\u021f~\u0276s0dZMfpobZ"
+    "pzerJ3eUebOasWYwFE32jgGXYueG8QllXF=b(\u0374Y1\u021f~\u0246tiNjI6UcXu05NZR6J18VSnltBIkdT3QpqXeR9CZBJqI:A"
+    "+a\u0374Y1\u021f~\u026f-.wKbdSwLiLiiq1rzKzlNfoFalHuG5P6C7ROUopuFREW?cA\u0374Y1\u021f~\u0249kl@eWGP4xkGXY4nttSt2JxkSSVD"
+    "Mf2h5M9GKyljqBn8/&J>\u0374Y1\u021f~\u026czbcUcHfZqOgrV6f9iXN19QRSfC27p2y8Z5Bzk6uCiN6F9nhBMIA\u021f~\u0241n65Ja9mH"
+    "CLbbOMp1qnlsjImrtLWq1RCY3Z2kIwFA2hXnK4ynsZg5ZbhKVaIs9RWUPieGxKZtBGRwWHuahCTCwtIzvYURKFhP"
+    "6yynJarOMU4V1UGm7D"
+)
 
 
 @pytest.fixture(scope="module")
@@ -41,6 +56,12 @@ def test_two_unnests_of_one_list_are_different_columns(answer):
     pairs = "FROM t, unnest(items) a(low), unnest(items) b(high) WHERE low < high AND id = 0"
     assert answer(f"SELECT DISTINCT low AS item {pairs}") == [(1,), (2,)]
     assert answer(f"SELECT DISTINCT high AS item {pairs}") == [(2,), (3,)]
+
+
+def test_a_constant_that_is_made_to_collide_does_not_take_the_place_of_another(answer):
+    watched = "SELECT channel FROM (VALUES ('{}'), ('mail')) AS w(channel)"
+    assert (TWIN_OF_PHONE,) in answer(watched.format(TWIN_OF_PHONE))
+    assert answer(watched.format("phone")) == [("mail",), ("phone",)]
 
 
 def test_one_instant_in_two_time_zones_is_two_values(answer):

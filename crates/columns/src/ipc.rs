@@ -8,8 +8,8 @@ use arrow::{
     ipc::{reader::StreamReader, writer::StreamWriter},
     row::{RowConverter, SortField},
 };
+use baton_digest::Digest;
 use bytes::Bytes;
-use xxhash_rust::xxh3::Xxh3;
 
 use crate::Batch;
 
@@ -41,24 +41,8 @@ pub fn from_wire(schema: &SchemaRef, rows: Bytes) -> Result<RecordBatch, ArrowEr
 
 /// A digest of the rows themselves. Their encoded bytes also depend on how they were cut into batches, and on what
 /// happens to lie under a NULL.
-pub struct RowDigest(RowConverter, Xxh3);
-
-impl RowDigest {
-    /// For rows with these columns.
-    pub fn new(schema: &SchemaRef) -> Result<Self, ArrowError> {
-        let fields = schema.fields().iter().map(|field| SortField::new(field.data_type().clone()));
-        Ok(Self(RowConverter::new(fields.collect())?, Xxh3::new()))
-    }
-
-    /// Adds the next rows.
-    pub fn add(&mut self, batch: &RecordBatch) -> Result<(), ArrowError> {
-        let rows = self.0.convert_columns(batch.columns())?.try_into_binary()?;
-        self.1.update(rows.value_data());
-        Ok(())
-    }
-
-    /// The digest of all the rows that were added.
-    pub fn finish(self) -> u128 {
-        self.1.digest128()
-    }
+pub fn digest_rows(batch: &RecordBatch) -> Result<Digest, ArrowError> {
+    let fields = batch.schema_ref().fields().iter().map(|field| SortField::new(field.data_type().clone()));
+    let rows = RowConverter::new(fields.collect())?.convert_columns(batch.columns())?.try_into_binary()?;
+    Ok(Digest::of(rows.value_data()))
 }

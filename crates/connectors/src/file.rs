@@ -2,8 +2,8 @@
 
 use std::{fs::Metadata, hash::Hash, ops::Range, os::unix::fs::MetadataExt};
 
+use baton_digest::{Digest, Digester};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::Xxh3;
 
 use crate::store::folder::Digests;
 
@@ -46,15 +46,13 @@ impl File {
 }
 
 pub(crate) fn fingerprint(value: impl Hash) -> u128 {
-    let mut hasher = Xxh3::new();
-    value.hash(&mut hasher);
-    hasher.digest128()
+    Digest::of_value(value).0
 }
 
 /// A digest of the files' paths and sizes, and of their contents as far as those have been pinned. It is the same on
 /// every machine that has a true copy.
 pub fn identity(files: &[File]) -> u128 {
-    let mut hasher = Xxh3::new();
+    let mut digester = Digester::default();
     for file in files {
         let contents = match &file.revision {
             Revision::Contents(digests) => digests.as_bytes(),
@@ -62,11 +60,10 @@ pub fn identity(files: &[File]) -> u128 {
             Revision::Listed(_) | Revision::Synthetic => &[],
         };
         for part in [file.path.as_bytes(), &file.bytes.to_le_bytes(), contents] {
-            hasher.update(&(part.len() as u64).to_le_bytes());
-            hasher.update(part);
+            digester.add(part);
         }
     }
-    hasher.digest128()
+    digester.digest().0
 }
 
 /// What tells one write of a file from another.

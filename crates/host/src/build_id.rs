@@ -2,13 +2,14 @@
 
 use std::sync::LazyLock;
 
-use xxhash_rust::xxh3::xxh3_128;
+use baton_digest::Digest;
 
 /// The digest of the build id that the linker has put into the program. Without one it is a random number, so that a
 /// process then trusts nothing that an earlier one has left.
 pub(crate) fn build_id() -> u128 {
-    static ID: LazyLock<u128> =
-        LazyLock::new(|| note_segments().into_iter().find_map(find_build_id).map_or_else(rand::random, xxh3_128));
+    static ID: LazyLock<u128> = LazyLock::new(|| {
+        note_segments().into_iter().find_map(find_build_id).map_or_else(rand::random, |id| Digest::of(id).0)
+    });
     *ID
 }
 

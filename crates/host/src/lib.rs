@@ -109,7 +109,7 @@ pub struct Turn {
 impl Turn {
     /// For a short job of this analyst's run that only this worker does.
     pub fn brief(analyst: &str, id: &str) -> Self {
-        let number = |name: &str| xxhash_rust::xxh3::xxh3_128(name.as_bytes()) as u64;
+        let number = |name: &str| baton_digest::Digest::of(name.as_bytes()).0 as u64;
         Self { analyst: number(analyst), run: number(id), workers: 1, is_brief: true, rank: 0 }
     }
 }

@@ -13,9 +13,9 @@
 
 use std::{any::Any, hash::Hash, mem::discriminant};
 
+use baton_digest::Digest;
 use datafusion_common::ScalarValue;
 use datafusion_expr::SimpleScalarUDF;
-use xxhash_rust::xxh3::Xxh3;
 
 use crate::{
     AggregateCall, Aggregation, Constant, Edge, Expr, ExprKind, Input, Join, JoinKind, Operator, Pipe, Plan, Route,
@@ -281,7 +281,5 @@ fn each<T>(items: &[T], print: impl Fn(&T) -> u128) -> Vec<u128> {
 }
 
 pub(crate) fn hash(value: impl Hash) -> u128 {
-    let mut hasher = Xxh3::new();
-    value.hash(&mut hasher);
-    hasher.digest128()
+    Digest::of_value(value).0
 }

@@ -20,7 +20,6 @@ pub mod copies;
 pub mod crashes;
 pub mod credit;
 pub mod delivery;
-mod digest;
 pub mod explanation;
 pub mod failure;
 pub mod frame;
@@ -46,7 +45,7 @@ pub mod text;
 pub mod view;
 pub mod watermark;
 
-pub use digest::Digest;
+pub use baton_digest::Digest;
 
 /// Version `i` is the state that iteration `i` uses. They count from 1.
 pub type Version = u64;

@@ -3,8 +3,8 @@
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{Array, StringViewArray};
+use baton_digest::Digest;
 use hashbrown::{HashTable, hash_table::Entry};
-use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::hash::{hash_text, hash_texts};
 
@@ -37,7 +37,7 @@ impl Dictionary {
                 bytes.extend_from_slice(&(text.len() as u32).to_le_bytes());
                 bytes.extend_from_slice(text);
             }
-            xxh3_128_with_seed(&bytes, 0)
+            Digest::of(&bytes).0
         })
     }
 

@@ -13,7 +13,7 @@ use arrow::{
     array::BooleanBufferBuilder,
     buffer::{BooleanBuffer, Buffer},
 };
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
+use baton_digest::{Digest, Digester};
 
 use super::{Column, Form, Int, Recipe, Selection, Values};
 use crate::with_ints;
@@ -44,11 +44,8 @@ impl Column {
     /// differently have different digests.
     fn digest(&self) -> u128 {
         *self.0.fixedness.digest.get_or_init(|| {
-            let mut hasher = Xxh3Default::new();
-            let mut add = |bytes: &[u8]| {
-                hasher.update(&bytes.len().to_le_bytes());
-                hasher.update(bytes);
-            };
+            let mut digester = Digester::default();
+            let mut add = |bytes: &[u8]| digester.add(bytes);
             add(format!("{:?} {} {}", self.data_type(), self.rows(), self.as_constant().is_some()).as_bytes());
             // One row says all about a constant.
             let stored = if self.as_constant().is_some() { self.slice(0, self.rows().min(1)) } else { self.clone() };
@@ -68,7 +65,7 @@ impl Column {
                 }
                 Values::Arrow(_) => unreachable!("no lineage leads to an array"),
             }
-            hasher.digest128()
+            digester.digest().0
         })
     }
 
@@ -135,7 +132,7 @@ impl Lineage {
 
     /// A digest of their types and values.
     pub fn digest(&self) -> u128 {
-        xxh3_128(&self.bases.iter().flat_map(|base| base.digest().to_le_bytes()).collect::<Vec<u8>>())
+        Digest::of_parts(self.bases.iter().map(|base| base.digest().to_le_bytes())).0
     }
 
     /// Whether the columns are the fixed ones themselves.

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 
 use arrow::{array::BooleanBufferBuilder, buffer::BooleanBuffer, datatypes::DataType};
 use baton_columns::{Batch, Column, Int, Ints, Iteration, Kernels, Lineage, Selection, simd, with_ints};
-use xxhash_rust::xxh3::xxh3_128;
+use baton_digest::Digest;
 
 use super::index::{Found, Index, Keys};
 use crate::{
@@ -59,7 +59,7 @@ impl FixedJoinSpec {
             return None;
         }
         let address = Arc::as_ptr(keys) as usize as u128;
-        let name = xxh3_128(&[address.to_le_bytes(), lineage.digest().to_le_bytes()].concat());
+        let name = Digest::of_value((address, lineage.digest())).0;
         let matches = entries.get::<Matches>(name).or_else(|| {
             let first_met = || entries.get_or_make(address, 0, || (entries.version, Arc::downgrade(keys)));
             let will_stay = self.is_lasting || index.is_fixed || first_met()?.0 != entries.version;
@@ -91,7 +91,7 @@ impl FixedJoinSpec {
         let mut pieces = right.batches().iter().map(piece).collect::<Option<Vec<_>>>()?;
         // They arrive in any order.
         pieces.sort_by_key(|(digest, lineage, _)| (lineage.bases()[0].ints().map(|ints| ints.get(0)), *digest));
-        let name = xxh3_128(&pieces.iter().flat_map(|(digest, ..)| digest.to_le_bytes()).collect::<Vec<u8>>());
+        let name = Digest::of_parts(pieces.iter().map(|(digest, ..)| digest.to_le_bytes())).0;
         let lineages: Vec<&Lineage> = pieces.iter().map(|(_, lineage, _)| lineage).collect();
         let bases = || lineages.iter().flat_map(|lineage| lineage.bases());
         let bytes = bases().map(|base| base.bytes() + INDEX_BYTES * base.rows()).sum();

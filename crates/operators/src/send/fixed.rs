@@ -4,6 +4,7 @@
 //! The pieces are never joined with other rows, because the receivers know them by their digests.
 
 use baton_columns::{Batch, Column, Lineage, Selection, simd};
+use baton_digest::Digest;
 
 use super::{PIECE_ROWS, Routing};
 use crate::{fixed::fixed_copy, join::ranks, keys::MISSING, lane::Downstream, order::Buckets};
@@ -46,7 +47,7 @@ pub(super) fn split(
     let Some(routing) = routing else { return Some(vec![(None, whole())]) };
     let key = Lineage::of(batch.project(&routing.key).columns())
         .filter(|_| routing.key.iter().all(|at| positions.contains(at)))?;
-    let name = lineage.digest().wrapping_add(key.digest().rotate_left(1));
+    let name = Digest::of_value((lineage.digest(), key.digest())).0;
     let cut = entries.get::<Cut>(name).or_else(|| {
         let cut = Cut::new(batch, (&positions, &lineage), routing, next);
         let pieces = if let Cut::Pieces(pieces) = &cut { &pieces[..] } else { &[] };

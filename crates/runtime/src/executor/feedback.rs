@@ -118,11 +118,7 @@ async fn collect_output(
 ) -> Result<(), Fault> {
     let (executor, version, state) = (&opened.executor, opened.version, opened.state.clone());
     let digest_state = move || {
-        state.iter().try_fold(Digest::default(), |digest, table| {
-            let mut rows = ipc::RowDigest::new(&table.schema())?;
-            rows.add(table)?;
-            Ok::<_, Fault>(digest.then(Digest(rows.finish())))
-        })
+        state.iter().try_fold(Digest::default(), |digest, table| Ok::<_, Fault>(digest.then(ipc::digest_rows(table)?)))
     };
     let state_bytes = opened.encoded_state.iter().map(Bytes::len).sum();
     let sinks = try_join_all(sinks.into_iter().map(|(sort, rows)| sort.lead(rows)).collect::<Vec<_>>());

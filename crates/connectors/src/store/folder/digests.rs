@@ -6,9 +6,9 @@
 
 use std::{fs, ops::Range, os::unix::fs::FileExt, path::Path};
 
+use baton_digest::Digest;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::{FILES_PER_CALL, mount};
 use crate::{
@@ -23,12 +23,12 @@ use crate::{
 /// A reader reads whole blocks, so small ones waste less. But the digests are part of the submission, in the catalog.
 const BLOCK_BYTES: Range<u64> = 64 << 10..4 << 20;
 /// Blocks grow so that an input has no more than these: 4 MiB of digests.
-const MOST_BLOCKS: u64 = 1 << 19;
+const MOST_BLOCKS: u64 = 1 << 18;
 /// What one thread digests at a time. It is a multiple of every block size.
 const SEGMENT_BYTES: u64 = 4 << 20;
 /// Starting a thread and its helper costs about as much as one group.
 const GROUPS_PER_THREAD: usize = 2;
-const DIGEST_BYTES: usize = 8;
+const DIGEST_BYTES: usize = 16;
 /// Stands in the list for a block that was left out.
 const OMITTED: [u8; DIGEST_BYTES] = [0; DIGEST_BYTES];
 
@@ -36,7 +36,7 @@ const OMITTED: [u8; DIGEST_BYTES] = [0; DIGEST_BYTES];
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Digests {
     block_bytes: u64,
-    /// 64 bits of XXH3 for each block, and then for the tail.
+    /// A [`Digest`] for each block, and then for the tail.
     list: Bytes,
 }
 
@@ -82,7 +82,7 @@ fn touched(range: &Range<u64>, block_bytes: u64, blocks: usize) -> Range<usize> 
 
 /// It is never [`OMITTED`].
 fn digest_of(bytes: &[u8]) -> [u8; DIGEST_BYTES] {
-    xxh3_64(bytes).max(1).to_le_bytes()
+    Digest::of(bytes).0.max(1).to_le_bytes()
 }
 
 /// The size of the blocks for an input with these files.
@@ -176,4 +176,9 @@ fn digest_segment(root: &Path, Segment { file, start, known }: &Segment, block_b
         return Err(InputError::unsettled(&file.path, "it is being written"));
     }
     list.map(Vec::into_flattened).map_err(io)
+}
+
+#[test]
+fn a_block_is_known_by_128_bits_of_blake3() {
+    assert_eq!(digest_of(&[0]), 0x2d3a_dedf_f11b_61f1_4c88_6e35_afa0_3673_u128.to_le_bytes());
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use arrow::buffer::BooleanBuffer;
 use baton_columns::{Batch, Column, Iteration, Lineage, simd};
+use baton_digest::Digest;
 use baton_functions::Grouping;
 
 use super::{
@@ -48,8 +49,8 @@ pub(super) struct Totals {
     batches: usize,
     /// The batches that they have put off, with the columns that they read.
     put_off: Vec<(Arc<RowGroups>, Batch)>,
-    /// Of all their batches so far, in any order. `None` once one has not been fixed and whole.
-    digest: Option<u128>,
+    /// Of each of their batches so far. `None` once one has not been fixed and whole.
+    digests: Option<Vec<u128>>,
 }
 
 impl Totals {
@@ -64,7 +65,7 @@ impl Totals {
             numbering,
             batches: 0,
             put_off: Vec::new(),
-            digest: Some(0),
+            digests: Some(Vec::new()),
         }
     }
 
@@ -85,8 +86,11 @@ impl Totals {
         if self.varying.iter().zip(spec.varying.each(&varying)).any(|(call, values)| call.must_track(values)) {
             self.catch_up(iteration)?;
         }
-        let digest = self.digest.and_then(|_| whole_digest(lineage, &inputs));
-        self.digest = self.digest.zip(digest).map(|(earlier, digest)| earlier.wrapping_add(digest));
+        let digest = self.digests.as_ref().and_then(|_| whole_digest(lineage, &inputs));
+        match self.digests.as_mut().zip(digest) {
+            Some((earlier, digest)) => earlier.push(digest),
+            None => self.digests = None,
+        }
         if digest.is_some() {
             self.put_off.push((rows.clone(), inputs.clone()));
             if self.varying.is_empty() {
@@ -117,7 +121,8 @@ impl Totals {
     pub fn finish(mut self, wants_states: bool, iteration: &Iteration) -> Result<Vec<Batch>> {
         let (spec, numbering) = (self.spec.clone(), &*self.numbering.clone());
         // What is remembered is in the form that the operator usually gives.
-        let digest = self.digest.filter(|_| wants_states == (spec.plain.phase == Phase::Partial));
+        let digest =
+            self.digests.take().map(in_any_order).filter(|_| wants_states == (spec.plain.phase == Phase::Partial));
         let known = numbering.fixed_results.get().filter(|known| Some(known.digest) == digest);
         let mut seen = known.and_then(|known| known.seen.clone());
         if known.is_none() {
@@ -181,6 +186,12 @@ fn update<'a>(
 fn whole_digest(key: &Lineage, inputs: &Batch) -> Option<u128> {
     let all = key.is_whole().then(|| Lineage::of(&[key.bases(), inputs.columns()].concat()))??;
     all.is_whole().then(|| all.digest())
+}
+
+/// A sum would not do, as batches can be made up whose digests have a given sum.
+fn in_any_order(mut digests: Vec<u128>) -> u128 {
+    digests.sort_unstable();
+    Digest::of_value(digests).0
 }
 
 /// For each batch of the numbering's keys, those rows of the columns of each call.

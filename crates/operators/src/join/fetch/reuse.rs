@@ -5,7 +5,7 @@
 
 use arrow::datatypes::ToByteSlice;
 use baton_columns::{Batch, Column, with_ints};
-use xxhash_rust::xxh3::Xxh3;
+use baton_digest::Digester;
 
 use super::{FetchSpec, Origin};
 
@@ -47,15 +47,15 @@ impl<'a> Cached<'a> {
 /// Of a batch's keys, if their matches can be kept. Equal keys that are stored differently are only a miss.
 pub(super) fn digest(spec: &FetchSpec, key: &Batch) -> Option<u128> {
     let column = spec.has_sorted_key.then(|| key.column(0))?;
-    let mut hasher = Xxh3::new();
+    let mut digester = Digester::default();
+    with_ints!(column.ints()?, |slots| digester.add(slots.to_byte_slice()));
+    digester.add(&(key.rows() as u64).to_le_bytes());
     // A fetch that asks only whether there is a match never learns of a second one.
-    hasher.update(&[spec.asks_for_existence.into(), column.nulls().is_some().into()]);
-    hasher.update(&(key.rows() as u64).to_le_bytes());
+    digester.add(&[spec.asks_for_existence.into()]);
     if let Some(nulls) = column.nulls() {
-        nulls.inner().bit_chunks().iter_padded().for_each(|bits| hasher.update(&bits.to_le_bytes()));
+        digester.add(Vec::from_iter(nulls.inner().bit_chunks().iter_padded()).to_byte_slice());
     }
-    with_ints!(column.ints()?, |slots| hasher.update(slots.to_byte_slice()));
-    Some(hasher.digest128())
+    Some(digester.digest().0)
 }
 
 fn apart(matches: Batch) -> (Batch, Column) {

@@ -1,12 +1,9 @@
 //! The names of what a worker keeps. A name holds all that the rows depend on, so equal names mean equal rows.
 
-use std::hash::Hash;
-
 use baton_connectors::Split;
 use baton_plan::{Placement, Plan, Role, Route, Scope, Source, TableId, Target};
 use baton_protocol::{Digest, codec, copies::Member};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::Xxh3;
 
 use crate::message::Start;
 
@@ -55,12 +52,15 @@ impl SplitKey {
         let (earlier, fingerprint) = (&plan.graph.inputs[..input], plan.graph.inputs[input].fingerprint);
         let twins_before = earlier.iter().filter(|other| other.fingerprint == fingerprint).count();
         let key = Self::of(plan, input, split);
-        Self { digest: digest((key.digest, twins_before)), ..key }
+        Self { digest: Digest::of_value((key.digest, twins_before)), ..key }
     }
 
     /// As its columns are named. One file can give other rows as part of another input, whose columns it is read as.
     pub fn of(plan: &Plan, input: usize, split: &Split) -> Self {
-        Self { target_bytes: split.target_bytes, digest: digest((plan.graph.inputs[input].fingerprint, split.place())) }
+        Self {
+            target_bytes: split.target_bytes,
+            digest: Digest::of_value((plan.graph.inputs[input].fingerprint, split.place())),
+        }
     }
 }
 
@@ -153,10 +153,4 @@ pub fn is_resumable(plan: &Plan, target: Target) -> bool {
         && placement == Placement::Sharded
         && sender.scope == Scope::Once
         && matches!(sender.source, Source::Inputs { .. })
-}
-
-fn digest(value: impl Hash) -> Digest {
-    let mut hasher = Xxh3::new();
-    value.hash(&mut hasher);
-    Digest(hasher.digest128())
 }
