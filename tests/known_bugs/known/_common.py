@@ -246,7 +246,8 @@ class Fleet(Client):
     def __init__(self, folder, workers, *options):
         self.folder = Path(folder)
         self.catalog = Node(self.folder, "catalog", "catalog")
-        shared = ["--threads", 1, "--catalog", f"embedded://{self.catalog.address}", *options]
+        shared = ["--threads", 1, "--catalog", f"embedded://{self.catalog.address}", "--bootstrap-expect", workers]
+        shared += options
         self.workers = [
             Node(self.folder, f"w{n}", "worker", "--name", f"w{n}", "--machine", f"m{n}", *shared)
             for n in range(workers)

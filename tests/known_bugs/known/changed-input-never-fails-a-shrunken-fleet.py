@@ -22,7 +22,7 @@ PATIENCE_S = 45
 
 
 def attempt(folder, drained):
-    fleet = Fleet(folder, 2 + drained, "--bootstrap-expect", 2 + drained)
+    fleet = Fleet(folder, 2 + drained)
     for worker in fleet.workers:
         worker.variables = {"BATON_CACHE_DISK": "0"}
     fleet.start()
