@@ -180,8 +180,8 @@ change is undone. Nothing on such a worker or in such a catalog differs from a n
 | **the number of workers to expect, like Consul's `bootstrap_expect`** | Chosen. It can stay in the unit file. If that many workers all have empty disks, no disk is left that knows better. |
 
 It is the same rule as before: all must be heard when empty disks are all there is. The number only stands in for the list
-of members that no one remembers. Its default is 2, which every fleet has. What remains is that two empty workers
-*without* the option still found a cluster if they come first. `baton up` and `baton run` pass the true number.
+of members that no one remembers. Its default was 2 at first, so two empty workers without the option still founded a
+cluster if they came first ([L12](bugs/L12-blank-workers-found-a-second-cluster.md)). Now it has none. `baton up` and `baton run` pass the true number.
 
 ### A reader without two witnesses
 

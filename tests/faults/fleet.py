@@ -106,7 +106,7 @@ class Fleet(Client):
     """
 
     def __init__(self, folder, workers=5, *, machines=None, spares=0, members=3, threads=2, network=None, **variables):
-        self._threads = threads
+        self._threads, self._founders = threads, workers
         self.folder, self.network, self.processes = Path(folder), network or Loopback(), Processes(**variables)
         (self.folder / "logs").mkdir(parents=True)
         self.members = [Node(self, f"catalog-{n}") for n in range(members)]
@@ -134,6 +134,8 @@ class Fleet(Client):
             str(self._threads),
             "--catalog",
             f"etcd://{self._members}",
+            "--bootstrap-expect",
+            str(self._founders),
         ]
         return worker
 

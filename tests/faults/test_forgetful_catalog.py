@@ -111,7 +111,7 @@ def test_runs_wait_for_witnesses_that_start_late_after_a_power_cut(how, tmp_path
         assert any(all(worker.name in reason for worker in late) for reason in reasons), reasons
 
 
-@pytest.mark.parametrize("new, options", [(1, []), (2, ["--bootstrap-expect", "5"])], ids=["one", "two"])
+@pytest.mark.parametrize("new, options", [(1, []), (2, []), (2, ["--bootstrap-expect", "5"])], ids=["1", "2", "told"])
 def test_workers_with_empty_disks_do_not_take_an_emptied_catalog_for_a_new_cluster(new, options, tmp_path):
     with Fleet(tmp_path, 3, spares=new, members=1) as fleet:
         old, blank = fleet.workers[:3], fleet.workers[3:]
@@ -121,7 +121,8 @@ def test_workers_with_empty_disks_do_not_take_an_emptied_catalog_for_a_new_clust
         kill(fleet.nodes)
         fleet.members[0].wipe()
         for worker in blank:
-            worker.arguments += options
+            option = worker.arguments.index("--bootstrap-expect")
+            worker.arguments[option : option + 2] = options
         start(fleet.members + blank)
 
         def has_said_why():

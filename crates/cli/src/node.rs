@@ -12,7 +12,6 @@ use baton_host::{
 use baton_node::Config;
 use baton_protocol::{
     bounds::{MAX_ADDRESS_BYTES, MAX_LABEL_BYTES},
-    recovery::DEFAULT_BOOTSTRAP_EXPECT,
     text::{Text, escape},
 };
 use tokio::net::TcpListener;
@@ -49,9 +48,9 @@ pub struct WorkerArgs {
     /// Workers that can fail together get one label, and count as one replica [default: the host's name]
     #[arg(long, value_name = "LABEL")]
     machine: Option<String>,
-    /// How many workers the fleet has. Workers with empty disks start a new cluster only once this many answer
-    #[arg(long, value_name = "N", value_parser = parse_count, default_value_t = DEFAULT_BOOTSTRAP_EXPECT)]
-    bootstrap_expect: usize,
+    /// How many workers the fleet has. A new cluster needs it, and begins once this many answer
+    #[arg(long, value_name = "N", value_parser = parse_count)]
+    bootstrap_expect: Option<usize>,
     /// The worker's memory budget [default: most of the machine's]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<u64>,

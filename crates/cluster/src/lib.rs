@@ -66,13 +66,19 @@ pub struct Cluster {
     pub local_store: Arc<LocalStore>,
     /// Those on all workers.
     pub store: Store,
-    bootstrap_expect: usize,
+    bootstrap_expect: Option<usize>,
 }
 
 impl Cluster {
     /// For the worker `me`. Nothing happens until [`Cluster::start`]. If no worker that answers has its disk,
-    /// `bootstrap_expect` workers must answer before the catalog is believed.
-    pub fn new(me: Member, host: &Host, peers: Peers, catalog: Arc<dyn Catalog>, bootstrap_expect: usize) -> Arc<Self> {
+    /// `bootstrap_expect` workers must answer before the catalog is believed. With no number, none are enough.
+    pub fn new(
+        me: Member,
+        host: &Host,
+        peers: Peers,
+        catalog: Arc<dyn Catalog>,
+        bootstrap_expect: Option<usize>,
+    ) -> Arc<Self> {
         let local_store = Arc::new(LocalStore::new(host.clone(), me.machine.clone()));
         let fleet = Arc::new(Fleet::new(me, host.clone(), peers, catalog.clone()));
         let store = Store::new(host.clone(), local_store.clone(), fleet.clone());

@@ -92,7 +92,7 @@ pub enum Reply {
         /// What it has on disk.
         state: Box<WitnessState>,
         /// See [`Cluster::new`].
-        bootstrap_expect: usize,
+        bootstrap_expect: Option<usize>,
     },
     /// The witness refuses earlier terms from now on.
     Promised {

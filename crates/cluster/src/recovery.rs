@@ -25,6 +25,8 @@ const RETRY: Duration = Duration::from_millis(250);
 const FIRST_RETRY: Duration = Duration::from_millis(2);
 /// A caller is told after this long what the recovery is waiting for. The recovery goes on.
 const TIMEOUT: Duration = Duration::from_secs(1);
+/// The log says so too, after this long and then ever more seldom.
+const FIRST_WARNING: Duration = Duration::from_secs(5);
 const NAMES_SHOWN: usize = 20;
 
 /// Says whether the catalog can be believed, and has it recovered if not.
@@ -150,7 +152,7 @@ impl Recovery {
     async fn round(&self, term: &mut Term, quorum: &mut Quorum, request: Request) -> Result<bool, Unavailable> {
         let call = async |member: Member| (self.fleet.call(&member, &request).await, member.name);
         let (mut calls, mut called, mut failed) = (FuturesUnordered::new(), BTreeSet::new(), Vec::new());
-        let began = Instant::now();
+        let (began, mut warn_after) = (Instant::now(), FIRST_WARNING);
         loop {
             let (found, ..) = self.current_term().await?;
             if found.number != term.number || found.is_recovered {
@@ -187,7 +189,12 @@ impl Recovery {
                     _ => failed.push(asked),
                 }
             }
-            self.awaited.update(|awaited| *awaited = Some(reason_to_wait(quorum)));
+            let reason = reason_to_wait(quorum);
+            if began.elapsed() > warn_after {
+                reason.iter().for_each(|reason| tracing::warn!("{reason}"));
+                warn_after *= 4;
+            }
+            self.awaited.update(|awaited| *awaited = Some(reason));
         }
     }
 
@@ -219,13 +226,15 @@ impl Recovery {
 fn reason_to_wait(quorum: &Quorum) -> Option<String> {
     let awaited = Vec::from_iter(quorum.absent().map(|member| member.name.as_str()));
     if awaited.is_empty() {
-        return (quorum.unnamed() > 0).then(|| {
-            format!(
-                "too few workers: all that answer have empty disks, so this is a new cluster or one whose other machines \
-                 have its data. Start at least {} more, or give the workers a lower --bootstrap-expect",
-                quorum.unnamed()
-            )
-        });
+        let remedy = match quorum.unnamed() {
+            Some(0) => return None,
+            Some(more) => format!("Start at least {more} more, or give the workers a lower --bootstrap-expect"),
+            None => "Start those, or give the workers of a new cluster --bootstrap-expect with their number".into(),
+        };
+        return Some(format!(
+            "too few workers: all that answer have empty disks, so this is a new cluster or one whose other machines \
+             have its data. {remedy}"
+        ));
     }
     let mut names = awaited[..awaited.len().min(NAMES_SHOWN)].join(", ");
     if awaited.len() > NAMES_SHOWN {

@@ -40,8 +40,9 @@ pub struct Config {
     pub host_name: String,
     /// Where its peers reach it.
     pub address: String,
-    /// If no worker that answers has its disk, so many must answer before the catalog is believed.
-    pub bootstrap_expect: usize,
+    /// If no worker that answers has its disk, so many must answer before the catalog is believed. With no number, it
+    /// founds no cluster.
+    pub bootstrap_expect: Option<usize>,
     /// Its memory budget.
     pub memory_bytes: u64,
     /// How much its cache may keep.

@@ -12,7 +12,8 @@
 //!
 //! The witnesses also remember who the machines are. If every worker that answers has an empty disk, no one does, and
 //! the fleet may be new or may have lost its catalog. So each worker is told how many workers to expect, as with
-//! Consul's `bootstrap_expect`, and a cluster is founded only when so many have answered.
+//! Consul's `bootstrap_expect`, and a cluster is founded only when so many have answered. Workers that have been told
+//! no number found none.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,10 +23,6 @@ use crate::{
     checkpoint::RunKey,
     copies::{DURABLE_COPIES, Member},
 };
-
-/// How many workers it takes to found a cluster, unless an operator says otherwise. One lost disk then never founds
-/// one.
-pub const DEFAULT_BOOTSTRAP_EXPECT: usize = DURABLE_COPIES;
 
 /// Orders terms. The upper half counts them. The lower half differs each time, so that a catalog which has forgotten a
 /// term does not use its number again.
@@ -132,7 +129,7 @@ pub struct Quorum {
     /// Whether any witness has remembered who the others are.
     has_recalled: bool,
     /// The most workers that any has been told to expect.
-    expected: usize,
+    expected: Option<usize>,
     /// Those that have shown an empty disk, or have been declared gone.
     without_data: BTreeSet<String>,
 }
@@ -158,7 +155,7 @@ impl Quorum {
     }
 
     /// Notes how many workers one of them has been told to expect.
-    pub fn expect(&mut self, workers: usize) {
+    pub fn expect(&mut self, workers: Option<usize>) {
         self.expected = self.expected.max(workers);
     }
 
@@ -195,9 +192,10 @@ impl Quorum {
         self.witnesses().map(|listing| &listing.member).filter(|member| !self.heard.contains_key(&member.name))
     }
 
-    /// How many more workers must answer, though no one knows their names. Any of them may have the cluster's data.
-    pub fn unnamed(&self) -> usize {
-        if self.has_recalled { 0 } else { self.expected.saturating_sub(self.without_data.len()) }
+    /// How many more workers must answer, though no one knows their names. Any of them may have the cluster's data. It is
+    /// `None` if no one has been told the number either.
+    pub fn unnamed(&self) -> Option<usize> {
+        if self.has_recalled { Some(0) } else { Some(self.expected?.saturating_sub(self.without_data.len())) }
     }
 
     /// Whether any two machines include one that has been heard. A witness that has lost its disk is as good as
@@ -212,7 +210,7 @@ impl Quorum {
         let with_disks =
             self.witnesses().filter(|listing| !listing.has_empty_disk).map(|listing| &listing.member.machine);
         let has_two = BTreeSet::from_iter(with_disks).difference(&missed).count() >= DURABLE_COPIES;
-        self.unnamed() == 0 && (self.absent().next().is_none() || (missed.len() < DURABLE_COPIES && has_two))
+        self.unnamed() == Some(0) && (self.absent().next().is_none() || (missed.len() < DURABLE_COPIES && has_two))
     }
 
     fn witnesses(&self) -> impl Iterator<Item = &Listing> {
@@ -254,6 +252,7 @@ mod tests {
     fn quorum(machines: &str, answers: &str) -> Quorum {
         let (members, mut quorum) = (members(machines), Quorum::default());
         quorum.list(&members, &Term::default());
+        quorum.expect(Some(1));
         for (member, answer) in members.iter().zip(answers.chars()).filter(|(_, answer)| *answer != '-') {
             let state = WitnessState { is_enrolled: true, members: members.clone(), ..WitnessState::default() };
             quorum.recall(&member.name, &if answer == 'e' { WitnessState::default() } else { state });
@@ -278,8 +277,7 @@ mod tests {
     fn empty_disks_found_a_cluster_only_if_they_are_all_that_is_expected() {
         for (machines, answers, is_reached) in [("ab", "ee", false), ("abc", "eee", true), ("ab", "eg", true)] {
             let mut quorum = quorum(machines, answers);
-            quorum.expect(3);
-            quorum.expect(2);
+            [Some(3), Some(2), None].into_iter().for_each(|workers| quorum.expect(workers));
             assert_eq!(quorum.is_reached(), is_reached, "{answers}");
             quorum.list(&[], &Term { excused: ["lost".into()].into(), ..Term::default() });
             assert!(quorum.is_reached());

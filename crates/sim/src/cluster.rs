@@ -25,8 +25,8 @@ pub struct Cluster {
     pub least_memory_bytes: Mutex<u64>,
     /// Whether every worker starts with the smaller budget.
     pub has_little_memory: Mutex<bool>,
-    /// What workers are told in place of the number of nodes.
-    pub bootstrap_expect: Mutex<Option<usize>>,
+    /// Whether a worker that starts is not told the number of nodes.
+    pub is_size_untold: Mutex<bool>,
     /// The fault that lasts until the runs have ended, and its machine.
     pub lasting_fault: Mutex<Option<(Fault, MachineId)>>,
 }
@@ -65,7 +65,7 @@ impl Cluster {
             nodes: Mutex::default(),
             least_memory_bytes: Mutex::default(),
             has_little_memory: Mutex::default(),
-            bootstrap_expect: Mutex::default(),
+            is_size_untold: Mutex::default(),
             lasting_fault: Mutex::default(),
         })
     }
@@ -81,7 +81,7 @@ impl Cluster {
 
     /// Starts a worker on the node's disk, unless one is running.
     pub fn start(&self, node: NodeId) {
-        let bootstrap_expect = self.bootstrap_expect.lock().unwrap_or(self.nodes.lock().len());
+        let bootstrap_expect = (!*self.is_size_untold.lock()).then_some(self.nodes.lock().len());
         let state = &mut self.nodes.lock()[node];
         if state.worker.is_some() || state.role == Role::Gone {
             return;

@@ -3,10 +3,7 @@
 
 use std::sync::Arc;
 
-use baton_protocol::{
-    recovery::DEFAULT_BOOTSTRAP_EXPECT,
-    view::{Control, Refusal},
-};
+use baton_protocol::view::{Control, Refusal};
 use futures::future::join3;
 use tokio::time::sleep;
 
@@ -18,9 +15,6 @@ use crate::{
 
 pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     let (world, chance) = (&cluster.world, &cluster.world.chance);
-    // Workers that are not told the size of their fleet are safe from one empty disk, and the others from any number.
-    let is_size_known = chance.one_in(2);
-    *cluster.bootstrap_expect.lock() = (!is_size_known).then_some(DEFAULT_BOOTSTRAP_EXPECT);
     start_machines(&cluster, chance.pick(&[2, 3, 5])).await;
     let stream = Arriving::new(seed).expect("/tmp can be written");
     let run = Run::new(&cluster, "run".into(), workflows::named("history"), stream.root(), None);
@@ -34,8 +28,8 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     let old = cluster.nodes();
     cluster.machines().into_iter().for_each(|machine| cluster.cut_power(machine));
     lose_catalog(world);
-    let count = if is_size_known { chance.within(1..=6) } else { 1 };
-    let new = Vec::from_iter((0..count).map(|_| cluster.add(cluster.new_machine())));
+    *cluster.is_size_untold.lock() = chance.one_in(2);
+    let new = Vec::from_iter((0..chance.within(1..=6)).map(|_| cluster.add(cluster.new_machine())));
 
     let boot = async {
         sleep(chance.millis(5000..=60_000)).await;
