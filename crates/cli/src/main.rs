@@ -89,7 +89,7 @@ enum Command {
     /// Revoke every token that has been made for someone
     Revoke(trust::RevokeArgs),
     /// Run one worker of a fleet
-    Worker(node::WorkerArgs),
+    Worker(Box<node::WorkerArgs>),
     /// Run a fleet's catalog, or one etcd member of it
     Catalog(node::CatalogArgs),
     /// Print a shell completion script
@@ -150,7 +150,7 @@ fn dispatch(command: Command, format: Format) -> Result<()> {
         Command::Certs(args) => trust::certs(args, format),
         Command::Token(args) => trust::token(args, format),
         Command::Revoke(args) => block_on(trust::revoke(args, format)),
-        Command::Worker(args) => node::worker(args),
+        Command::Worker(args) => node::worker(*args),
         Command::Catalog(args) => node::catalog(args),
         Command::Completions(args) => describe::completions(args, Cli::command()),
         Command::Schema => describe::schema(format),
