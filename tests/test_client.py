@@ -9,6 +9,7 @@ import subprocess
 import urllib.error
 import urllib.request
 
+import pyarrow.parquet as pq
 import pytest
 
 import oracle
@@ -96,6 +97,18 @@ def test_results_refuse_the_folder_of_a_deleted_run_with_the_same_id(cluster, tm
     second.advance(second.last)
     refused = cluster.command("results", second.id, "--out", got, check=False)
     assert refused.returncode != 0 and "another run" in refused.stderr
+
+
+def test_a_refused_run_leaves_the_output_that_it_was_to_replace(cluster, tmp_path):
+    def run(query):
+        path = tmp_path / "replacing.yaml"
+        path.write_text(f"loop: {{iterations: 1}}\nsteps: {{s: {query}}}\nsinks: {{s: {{from: s}}}}")
+        done = cluster.command("run", path, "--data", tmp_path, "--out", tmp_path / "out", "--overwrite", check=False)
+        return done.returncode, [pq.read_table(file)["x"].to_pylist() for file in tmp_path.glob("out/sinks/s/*")]
+
+    assert run("SELECT 1 AS x") == (0, [[1]])
+    assert run("SELECT mistyped AS x") == (1, [[1]])
+    assert run("SELECT 2 AS x") == (0, [[2]])
 
 
 def test_a_proxy_in_the_environment_is_not_used(cluster):

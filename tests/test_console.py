@@ -1,5 +1,6 @@
 """The web console, in a real browser against a real cluster. Any error in a page fails its test."""
 
+import json
 import os
 import re
 import shutil
@@ -152,6 +153,36 @@ def test_rule_sets_are_compared_and_data_is_only_ever_text(page, cluster, tmp_pa
     expect(page.locator("aside")).to_contain_text("2 of 3 rules hit the row")
     with pytest.raises(Exception, match="TrustedHTML"):
         page.evaluate("document.body.innerHTML = 'markup'")
+
+
+def show_queue(page, cluster, folder, query):
+    workflow = {"loop": {"iterations": 1}, "steps": {"s": query}, "sinks": {"s": {"from": "s"}}}
+    (folder / "queue.yaml").write_text(json.dumps(workflow))
+    run = cluster.submit(folder / "queue.yaml", folder)
+    cluster.wait_for_phase(run, "finished")
+    page.goto(address(cluster, f"runs/{run}/queue"))
+
+
+def test_a_long_decimal_keeps_its_digits_and_opens_its_own_claim(page, cluster, tmp_path):
+    amount = "0.12345678901234567891"
+    columns = f"CAST(id AS DECIMAL(38, 10)) AS claim_id, holder, CAST('{amount}' AS DECIMAL(38, 20)) AS amount"
+    rows = f"(VALUES ({BIG - 1}, 'honest'), ({BIG}, 'suspect')) t(id, holder)"
+    show_queue(page, cluster, tmp_path, f"SELECT {columns} FROM {rows}")
+    page.locator("tr.clickable", has_text="suspect").click()
+    expect(page.locator("aside")).to_contain_text("The row in version 1")
+    assert "suspect" in page.locator("aside").inner_text()
+    assert cells(page.locator("tr.clickable")) == [[f"{BIG - 1}", "honest", amount], [f"{BIG}", "suspect", amount]]
+
+
+def test_paging_skips_no_row_where_a_worker_cuts_pages_short(page, cluster, tmp_path):
+    # As a worker does when the rows are very wide.
+    page.route("**/sinks/s?*", lambda route: route.continue_(url=route.request.url.replace("limit=25", "limit=11")))
+    show_queue(page, cluster, tmp_path, "SELECT value AS claim_id FROM range(40)")
+    first_cells = page.locator("tr.clickable td:first-child")
+    for button, rows in [("Next", (0, 11)), ("Next", (11, 22)), ("Next", (22, 33)), ("Previous", (33, 40))]:
+        expect(first_cells).to_have_text([str(row) for row in range(*rows)])
+        page.get_by_role("button", name=button, exact=True).click()
+    expect(first_cells.filter(has_text="32")).to_have_count(1)
 
 
 def test_a_view_follows_a_run_and_shows_only_what_is_saved(page, cluster, tmp_path):

@@ -294,6 +294,100 @@ def test_run_makes_the_tables_and_waits_for_every_kind_of_value_over_tls(databas
     ]
 
 
+def send(cluster, folder, table, query):
+    sinks = {"s": {"from": "s", "postgres": {"connection": "claims", "table": table}}}
+    (path := folder / "send.yaml").write_text(
+        yaml.safe_dump({"loop": {"iterations": 1}, "steps": {"s": query}, "sinks": sinks})
+    )
+    return cluster.submit(path, folder)
+
+
+def outcome(cluster, run):
+    """Why delivery waits, or None once the first version has arrived."""
+    return wait_for("the delivery", lambda: ((it := delivery(cluster, run))["version"] or it["reason"]) and it)[
+        "reason"
+    ]
+
+
+INSTANT = """arrow_cast(1709208000000000, 'Timestamp(Microsecond, Some("+09:00"))')"""
+# A column's type, a value that it holds, and one that it would change.
+NARROWER = [
+    ("real", "16777216", "16777217"),
+    ("real", "5e-1", "1e-1"),
+    ("double precision", "9007199254740992", "9007199254740993"),
+    ("numeric(10, 2)", "25e-2", "125e-3"),
+    ("numeric(10, 2)", "CAST(1.25 AS DECIMAL(9, 3))", "CAST(1.255 AS DECIMAL(9, 3))"),
+    ("date", "TIMESTAMP '2024-02-29 00:00:00'", "TIMESTAMP '2024-02-29 23:59:58'"),
+    ("timestamp", "DATE '2024-02-29'", INSTANT),
+    ("timestamptz(0)", INSTANT, "TIMESTAMP '2024-02-29 12:00:00'"),
+    ("time(0)", "TIME '12:00:00'", "TIME '12:00:00.5'"),
+    ("bigint", "'1234'", "'01234'"),
+    ("varchar(4)", r"'a\t' || chr(9)", "'abcd '"),
+    ("boolean", "'true'", "1"),
+    ("real[]", "[1, NULL]", "[1, 16777217]"),
+]
+
+
+def test_a_table_that_would_change_a_value_gets_a_reason_in_its_place(database, cluster, tmp_path):
+    for number, (kind, kept, changed) in enumerate(NARROWER):
+        table = f"narrow{number}"
+        database.query(f"CREATE TABLE {table} (_run text, _uid text, _version bigint, _row bigint, a int, x {kind})")
+        runs = [send(cluster, tmp_path, table, f"SELECT 1 AS a, {value} AS x") for value in (kept, changed)]
+        assert outcome(cluster, runs[0]) is None, kind
+        assert "which would change a value" in (outcome(cluster, runs[1]) or ""), kind
+        assert database.query(f"SELECT _run FROM {table}") == [(runs[0],)]
+    database.query(f"ALTER TABLE {table} ALTER x TYPE bigint[]")
+    wait_for("the mended table to take the row", lambda: delivery(cluster, runs[1])["version"])
+    assert database.query(f"SELECT x FROM {table} WHERE _run = %s", runs[1]) == [([1, 16777217],)]
+
+
+def test_no_run_makes_a_table_that_hides_another(database, cluster, tmp_path):
+    assert outcome(cluster, send(cluster, tmp_path, "z", "SELECT 1 AS id")) is None
+    # The role's own schema comes first on its search path.
+    database.query("CREATE SCHEMA baton; CREATE SCHEMA elsewhere")
+    assert "would hide" in (outcome(cluster, send(cluster, tmp_path, "baton.z", "SELECT 2 AS id")) or "")
+    assert outcome(cluster, send(cluster, tmp_path, "elsewhere.z", "SELECT 3 AS id")) is None
+    assert outcome(cluster, send(cluster, tmp_path, "z", "SELECT 4 AS id")) is None
+    assert database.query("SELECT id FROM public.z ORDER BY id") == [(1,), (4,)]
+
+
+def test_a_table_that_is_dropped_in_mid_run_is_made_again(database, cluster, tmp_path):
+    run = fed_run(cluster, tmp_path)
+    run.advance(2)
+    wait_for_tables(database, cluster, run, 2)
+    database.query("DROP TABLE totals")
+    run.finish()
+    wait_for("the rest", lambda: delivery(cluster, run.id)["version"] == run.last)
+    want = oracle.read_output(run.want)["sinks/totals"]["_version"].to_pylist()
+    assert database.query("SELECT _version FROM totals ORDER BY 1") == [(version,) for version in want if version > 2]
+
+
+def test_a_locked_progress_table_leaves_no_session_behind(database, cluster, tmp_path):
+    run = fed_run(cluster, tmp_path)
+    run.advance(2)
+    wait_for_tables(database, cluster, run, 2)
+    waiting = "SELECT pid, query_start FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+    with database.connect() as administrator:
+        administrator.execute("BEGIN; LOCK TABLE baton_progress")
+        first = set(wait_for("a session to wait for the lock", lambda: database.query(waiting)))
+        wait_for("it to give up", lambda: not first & set(database.query(waiting)))
+    run.finish()
+    wait_for_tables(database, cluster, run, run.last)
+
+
+def test_a_long_commit_is_not_ended_by_the_next_attempt(database, cluster, tmp_path):
+    database.query(GATE.format(MOMENTS["in_commit"]) + "; INSERT INTO gate VALUES (true)")
+    run = fed_run(cluster, tmp_path)
+    run.advance(1)
+    at_gate = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+    (committer,) = wait_for("the commit", lambda: database.query(at_gate))
+    os.kill(sink_writer(cluster)["pid"], signal.SIGKILL)
+    wait_for("two more attempts", lambda: (database.folder / "log").read_text().count("due to lock timeout") >= 2)
+    assert database.query("SELECT FROM pg_stat_activity WHERE pid = %s", *committer)
+    database.query("DELETE FROM gate")
+    wait_for_tables(database, cluster, run, 1)
+
+
 def test_a_connection_that_cannot_work_says_why_and_gives_nothing_away(database, tmp_path):
     stranger = make_certificate(tmp_path, "stranger")
     urls = {

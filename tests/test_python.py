@@ -61,6 +61,17 @@ def test_values_and_columns_survive(cluster, tmp_path):
     assert run.results("none").to_polars().columns == ["_version", "id", "text", "list"]
 
 
+def test_ids_inside_lists_structs_and_maps_reach_pandas_whole(cluster, tmp_path):
+    rows = "(VALUES (9007199254740993), (NULL)) t(id)"
+    query = f"SELECT id, [id] AS many, named_struct('id', id) AS one, MAP {{'id': id}} AS named FROM {rows}"
+    workflow = {"loop": {"iterations": 1}, "steps": {"s": query}, "sinks": {"s": {"from": "s"}}}
+    run = baton.Cluster(cluster.file).submit(workflow, tmp_path)
+    run.wait(progress=False)
+    frame = run.results("s").to_pandas()
+    ids = frame.many[0][0], frame.one[0]["id"], dict(frame.named[0])["id"]
+    assert [int(it) for it in ids] == [9007199254740993] * 3
+
+
 def test_zones_and_units_survive(cluster, tmp_path):
     filed = pandas.Series([pandas.Timestamp("2019-12-31 19:00", tz="America/New_York"), None])
     frame = pandas.DataFrame({"filed": filed, "wait": pandas.Series([5, None], dtype="timedelta64[ms]")})

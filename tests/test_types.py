@@ -196,8 +196,21 @@ def test_computed_types_are_written_with_their_meaning_and_keep_their_digest(clu
     assert got.to_pylist() == [{name: value for name, (_, value, _) in COMPUTED.items()}]
     types = duckdb.connect().sql(f"DESCRIBE FROM '{tmp_path}/out/sinks/s/*.parquet'").fetchall()
     assert [column[1] for column in types[1:]] == [name for _, _, name in COMPUTED.values()]
-    # As the release 05b55ff gave it, which wrote several of these as plain integers.
-    assert baton("digest", tmp_path / "out").stdout.strip() == "bd2dd141450b1117d2bebcfff0181c09"
+    # It goes by the types that the run gave the columns, and not by how a release writes them to Parquet.
+    assert baton("digest", tmp_path / "out").stdout.strip() == "970e5502cb6cdc33699572883161b7fe"
+
+
+def test_the_same_bits_with_another_meaning_have_another_digest(cluster, tmp_path):
+    values = ["CAST(12.34 AS DECIMAL(10, 2))", "CAST(1.234 AS DECIMAL(10, 3))", "0", "0e0", "CAST(0 AS INT)"]
+    values += ["DATE '1970-01-01'", "to_timestamp_seconds(0)", "to_timestamp_millis(0)"]
+    values += ["CAST(to_timestamp(0) AS TIMESTAMPTZ)", f"[{values[0]}]", f"[{values[1]}]"]
+    values += ["named_struct('a', 0)", "named_struct('b', 0)"]
+    digests = set()
+    for number, column in enumerate([*(f"{value} AS x" for value in values), "0 AS y"]):
+        (folder := tmp_path / str(number)).mkdir()
+        answer(cluster, folder, steps={"s": f"SELECT {column}"}, sinks={"s": {"from": "s"}})
+        digests.add(baton("digest", folder / "out").stdout)
+    assert len(digests) == len(values) + 1
 
 
 @pytest.mark.parametrize(

@@ -3,6 +3,7 @@
 import json
 
 import pytest
+import yaml
 
 import oracle
 from harness.command import ROOT
@@ -70,6 +71,60 @@ def test_a_key_may_have_several_columns(cluster, calibrated):
 def test_why_says_what_is_wrong(cluster, calibrated, arguments, message):
     done = cluster.command("why", calibrated[0], *arguments, check=False)
     assert done.returncode == 1 and message in done.stderr
+
+
+def finish(cluster, folder, query, **sections):
+    workflow = {"loop": {"iterations": 1}, "steps": {"s": query}, "sinks": {"s": {"from": "s"}}} | sections
+    (folder / "why.yaml").write_text(yaml.safe_dump(workflow))
+    run = cluster.submit(folder / "why.yaml", folder)
+    cluster.wait_for_phase(run, "finished")
+    return run
+
+
+# A value, keys that mean it besides the one that is shown, and keys that only come close.
+KEYS = {
+    "bytes": ("decode('0b9eff', 'hex')", ["0B9EFF"], ["0b9e", "0b9ef"]),
+    "fixed": ("arrow_cast(decode('0b9eff', 'hex'), 'FixedSizeBinary(3)')", [], ["0b9e"]),
+    "whole": ("CAST(124 AS DECIMAL(38, 0))", ["124.00", "1.24e2", "+124"], ["123.6", "124.4", "1.241e2"]),
+    "cents": ("CAST(-0.05 AS DECIMAL(9, 2))", ["-.050", "-5e-2"], ["-0.051", "0.05"]),
+    "zero": ("round(-2e-1)", ["0", "-0"], ["0.1"]),
+    "nan": ("-CAST('NaN' AS FLOAT)", [], ["0"]),
+    "day": ("DATE '2024-02-29'", [], ["2024-02-29T12:00:00"]),
+    "second": ("to_timestamp_seconds(86400)", ["1970-01-02 00:00:00.000"], ["1970-01-02T00:00:00.5"]),
+    "far": ("arrow_cast(9000000000000000, 'Timestamp(Second, None)')", [], []),
+    "length": ("arrow_cast(90, 'Duration(Second)')", [], ["PT91S"]),
+    "a=b": ("'c=d'", [], ["c"]),
+}
+
+
+def test_why_finds_each_value_by_the_text_that_is_shown_and_by_no_other(cluster, tmp_path):
+    columns = ", ".join(f'{sql} AS "{name}"' for name, (sql, _, _) in KEYS.items())
+    run = finish(cluster, tmp_path, f"SELECT 1 AS id, {columns}")
+    (shown,) = why(cluster, run, "s", 1)[0]["found"]["rows"]
+    for name, (_, same, close) in KEYS.items():
+        for key in [shown[name], *same]:
+            assert why(cluster, run, "s", f"{name}={key}")
+        for key in close:
+            assert cluster.command("why", run, "s", f"{name}={key}", check=False).returncode == 1, key
+
+
+@pytest.mark.parametrize(
+    ("in_state", "in_sink", "cutoffs"),
+    [
+        ("CAST(value AS DOUBLE)", "round(-2e-1)", [0]),
+        ("CAST(value AS DECIMAL(10, 0))", "7", [7]),
+        ("CAST(value AS DOUBLE)", "7", [7]),
+        ("value", "75e-1", []),
+        ("to_timestamp_seconds(value)", "to_timestamp_millis(7000)", [7]),
+        ("CAST(to_timestamp_seconds(value * 86400) AS DATE)", "to_timestamp_millis(86400000)", [1]),
+        ("CAST(nullif(value, 3) AS TINYINT)", "1000", []),
+    ],
+)
+def test_why_matches_the_states_key_as_a_join_does(in_state, in_sink, cutoffs, cluster, tmp_path):
+    state = {"thresholds": {"start": f"SELECT {in_state} AS band, value AS cutoff FROM range(10)"}}
+    run = finish(cluster, tmp_path, f"SELECT 1 AS id, {in_sink} AS band", state=state)
+    (thresholds,) = why(cluster, run, "s", 1)[0]["in_force"]
+    assert [row["cutoff"] for row in thresholds["table"]["rows"]] == cutoffs
 
 
 def test_why_sees_only_saved_versions(cluster, tmp_path):

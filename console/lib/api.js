@@ -1,5 +1,6 @@
 // Requests to the worker that served the page. An outage is waited out, and a refusal is thrown.
 
+import { LongNumber } from "./format.js";
 import { askForToken, token } from "./token.js";
 
 const RETRY_MS = 1000;
@@ -55,10 +56,14 @@ async function attempt(url, token, signal) {
   }
 }
 
-/** An id above 2^53 would be rounded to its neighbour's, and a click would then ask about the wrong claim. */
+/** A long id would be rounded to its neighbour's, and a click would then ask about the wrong claim. */
 function parse(text) {
-  const exactly = (_, value, { source } = {}) => (/^-?\d{16,}$/.test(source) ? BigInt(source) : value);
-  return JSON.parse(text, /[:,[]-?\d{16,}/.test(text) ? exactly : undefined);
+  const exactly = (_, value, { source } = {}) => {
+    if (!/^-?[\d.]{16,}$/.test(source)) return value;
+    const digits = source.includes(".") ? source.replace(/\.?0*$/, "") : source;
+    return digits === String(value) ? value : new LongNumber(digits);
+  };
+  return JSON.parse(text, /[:,[]-?[\d.]{16,}/.test(text) ? exactly : undefined);
 }
 
 async function sleep(ms, signal) {

@@ -6,7 +6,19 @@ export const whole = (number) => number.toLocaleString("en");
 export const roughly = (number) => short.format(number);
 export const count = (number, noun) => `${whole(number)} ${noun}${number === 1 ? "" : "s"}`;
 export const time = (seconds) => (seconds < 1 ? `${(seconds * 1e3).toFixed(1)} ms` : `${seconds.toFixed(2)} s`);
-export const isNumber = (value) => typeof value === "number" || typeof value === "bigint";
+export const isNumber = (value) => typeof value === "number" || value instanceof LongNumber;
+
+/** A number that a double cannot hold. It is plotted as the nearest, and shown with all its digits. */
+export class LongNumber extends Number {
+  constructor(digits) {
+    super(digits);
+    this.digits = digits;
+  }
+
+  toString() {
+    return this.digits;
+  }
+}
 
 export function bytes(number) {
   const power = Math.min(4, Math.floor(Math.log2(Math.max(1, number)) / 10));
@@ -17,7 +29,7 @@ export function bytes(number) {
 export function text(value) {
   if (value === null || value === undefined) return "NULL";
   if (Array.isArray(value)) return `[${value.map(text).join(", ")}]`;
-  if (typeof value !== "object") return String(value);
+  if (typeof value !== "object" || isNumber(value)) return String(value);
   return `{${Object.entries(value)
     .map(([name, field]) => `${name}: ${text(field)}`)
     .join(", ")}}`;

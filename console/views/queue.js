@@ -13,10 +13,9 @@ export async function queue({ place, signal, draw, live, tables }) {
   const sink = tables.sinks.find(({ name }) => name === place.query.sink) ?? tables.sinks[0];
   if (!sink) return draw(h("div.card", empty("This workflow has no sink.")));
   const version = place.number("version", Infinity, 1, live.status.saved_version);
-  const offset = place.number("offset", 0, 0, Number.MAX_SAFE_INTEGER);
   const here = place.with({ sink: sink.name, version });
   const path = ["runs", place.run, "sinks", sink.name];
-  const { table: page } = await get(path, { version, offset, limit: PAGE_ROWS }, signal);
+  const { offset, page } = await pageAt(place, path, version, signal);
 
   const keyOf = (row) => (row[sink.key] === null ? undefined : `${sink.key}=${text(row[sink.key])}`);
   const clickable = (row) => {
@@ -60,14 +59,24 @@ export async function queue({ place, signal, draw, live, tables }) {
   if (why) await search(why, path, signal, redraw);
 }
 
+/** A worker cuts a page of wide rows short. The page before a row must still reach that row, which `end` names. */
+async function pageAt(place, path, version, signal) {
+  const [first, end] = ["offset", "end"].map((name) => place.number(name, 0, 0, Number.MAX_SAFE_INTEGER));
+  for (let offset = first; ;) {
+    const { table: page } = await get(path, { version, offset, limit: PAGE_ROWS }, signal);
+    if (!page.rows.length || offset + page.rows.length >= Math.min(end, page.total)) return { offset, page };
+    offset += page.rows.length;
+  }
+}
+
 function pager(here, offset, { rows, total }) {
-  const button = (label, to, isDisabled) =>
-    h("button", { onclick: () => here.with({ offset: Math.max(0, to) }).go(), disabled: isDisabled }, label);
+  const button = (label, to, isDisabled, end) =>
+    h("button", { onclick: () => here.with({ offset: Math.max(0, to), end }).go(), disabled: isDisabled }, label);
   return [
     h("span.quiet", rows.length ? `${whole(offset + 1)}–${whole(offset + rows.length)} of ${whole(total)}` : ""),
     button("First", 0, offset === 0),
-    button("Previous", offset - PAGE_ROWS, offset === 0),
-    button("Next", offset + PAGE_ROWS, offset + PAGE_ROWS >= total),
+    button("Previous", offset - PAGE_ROWS, offset === 0, offset),
+    button("Next", offset + rows.length, offset + rows.length >= total),
   ];
 }
 

@@ -29,10 +29,10 @@ class Rows:
         return self._table
 
     def to_pandas(self) -> "pandas.DataFrame":
-        """An integer or boolean column that has NULLs gets pandas' nullable type, as floats would round large ids."""
+        """Lists, structs, maps, and integers and booleans with NULLs keep Arrow's types, as floats would round ids."""
         import pandas
 
-        frame = self._table.to_pandas()
+        frame = self._table.to_pandas(types_mapper=lambda it: pandas.ArrowDtype(it) if pa.types.is_nested(it) else None)
         for name, column in zip(self._table.column_names, self._table.columns, strict=True):
             if column.null_count and (pa.types.is_integer(column.type) or pa.types.is_boolean(column.type)):
                 nullable = pandas.ArrowDtype(column.type)

@@ -52,7 +52,7 @@ pub trait Session: Send + Sync {
     /// of all the sessions that begin at the same progress, at most one may ever commit.
     async fn begin(&self, run: &Run, from: Version, to: Version) -> Result<bool>;
 
-    /// Adds rows to a table, within the transaction.
+    /// Adds rows to a table, within the transaction. It fails if the table would change a value.
     async fn append(&self, table: &Delivery, schema: &Schema, rows: Encoded) -> Result<()>;
 
     /// Makes the rows and the progress visible and durable, all or none.

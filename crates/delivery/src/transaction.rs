@@ -24,9 +24,8 @@ pub async fn write(
     let positions = Vec::from_iter(run.sinks.iter().map(|sink| position(sink).expect("a page has each sink")));
     let table = |(sink, &position): (_, &usize)| Ok((sink, schema_of(&page.columns.sinks[position].arrow)?));
     let tables = run.sinks.iter().zip(&positions).map(table).collect::<Result<Vec<_>>>()?;
-    if delivered == 0 {
-        session.prepare(run, &tables).await?;
-    }
+    // Each time, as a table may have been dropped.
+    session.prepare(run, &tables).await?;
     for (saved, expected) in page.versions.iter().zip(delivered + 1..) {
         assert_eq!(saved.version, expected, "a page holds consecutive versions from the one asked for");
         let is_empty = positions.iter().all(|&position| saved.sinks[position].is_empty());

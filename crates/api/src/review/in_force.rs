@@ -15,7 +15,7 @@ use arrow::{
 };
 use baton_protocol::review::{InForce, Sink, StateTable};
 
-use super::{MAX_ROWS, rows::stretch};
+use super::{MAX_ROWS, equality::comparable, rows::stretch};
 
 pub fn in_force(
     table: &StateTable,
@@ -53,22 +53,28 @@ fn hits_first(rules: &RecordBatch, lists: &[&ArrayRef]) -> Result<(RecordBatch, 
 /// The rows that agree with one of `found` in the key columns that both have; and those columns.
 fn matching(state: &RecordBatch, found: &RecordBatch) -> Result<(RecordBatch, Vec<String>), ArrowError> {
     let (mut names, mut ours, mut theirs) = (Vec::new(), Vec::new(), Vec::new());
+    // A value that the common type cannot hold equals none on the other side, not even a NULL.
+    let (mut ours_fit, mut theirs_fit) = (vec![true; state.num_rows()], vec![true; found.num_rows()]);
+    let note_misfits = |fits: &mut [bool], before: &ArrayRef, after: &ArrayRef| {
+        (0..fits.len()).for_each(|row| fits[row] &= after.is_valid(row) || before.is_null(row));
+    };
     for (field, column) in state.schema_ref().fields().iter().zip(state.columns()).take(key_length(state)?) {
         let Some(other) = found.column_by_name(field.name()) else { continue };
-        let is_alike = |holds: fn(&DataType) -> bool| holds(other.data_type()) && holds(column.data_type());
-        if other.data_type() == column.data_type() || is_alike(DataType::is_integer) || is_alike(DataType::is_string) {
-            names.push(field.name().clone());
-            ours.push(column.clone());
-            theirs.push(cast(other, column.data_type())?);
-        }
+        let Some([our, their]) = comparable(column, other) else { continue };
+        note_misfits(&mut ours_fit, column, &our);
+        note_misfits(&mut theirs_fit, other, &their);
+        names.push(field.name().clone());
+        ours.push(our);
+        theirs.push(their);
     }
     if names.is_empty() {
         return Ok((state.clone(), names));
     }
     let converter = RowConverter::new(ours.iter().map(|column| SortField::new(column.data_type().clone())).collect())?;
     let (ours, theirs) = (converter.convert_columns(&ours)?, converter.convert_columns(&theirs)?);
-    let wanted: BTreeSet<_> = theirs.iter().collect();
-    let matches = BooleanArray::from(Vec::from_iter(ours.iter().map(|row| wanted.contains(&row))));
+    let wanted: BTreeSet<_> = theirs.iter().zip(theirs_fit).filter_map(|(row, fits)| fits.then_some(row)).collect();
+    let matches = ours.iter().zip(ours_fit).map(|(row, fits)| fits && wanted.contains(&row));
+    let matches = BooleanArray::from(Vec::from_iter(matches));
     Ok((filter_record_batch(state, &matches)?, names))
 }
 

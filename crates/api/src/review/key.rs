@@ -1,11 +1,14 @@
 //! Which rows a reviewer asks about.
 
 use arrow::{
-    array::{ArrayRef, BooleanArray, RecordBatch, Scalar, StringArray},
-    compute::{CastOptions, and, cast_with_options, filter_record_batch, kernels::cmp::not_distinct},
-    datatypes::Schema,
+    array::{Array, ArrayRef, BooleanArray, RecordBatch, Scalar},
+    compute::{and, filter_record_batch, kernels::cmp::not_distinct},
+    datatypes::{FieldRef, Schema},
     error::ArrowError,
 };
+use baton_types::{Style, formatter};
+
+use super::{equality::canonical, literal};
 
 /// Columns of a sink, and the values that they must have.
 pub struct Key(Vec<Term>);
@@ -14,7 +17,8 @@ struct Term {
     column: String,
     position: usize,
     text: String,
-    value: Scalar<ArrayRef>,
+    /// Arrow cannot read all the times that Baton shows, such as durations and far years. Those are found by their text.
+    value: Option<ArrayRef>,
 }
 
 impl Key {
@@ -24,7 +28,13 @@ impl Key {
             return Err(format!("give a key, such as `{unnamed}=7`"));
         }
         let term = |term: &String| {
-            let (column, text) = term.split_once('=').unwrap_or((unnamed, term));
+            // A column's name may have an `=` too.
+            let named = |field: &FieldRef| {
+                let (column, rest) = term.split_at_checked(field.name().len())?;
+                Some((column, rest.strip_prefix('=').filter(|_| column == field.name())?))
+            };
+            let named = columns.fields().iter().filter_map(named).max_by_key(|(column, _)| column.len());
+            let (column, text) = named.or(term.split_once('=')).unwrap_or((unnamed, term));
             let (position, field) = columns.column_with_name(column).ok_or_else(|| {
                 let names: Vec<_> = columns.fields().iter().map(|field| field.name().as_str()).collect();
                 format!("the sink has no column `{column}`; it has: {}", names.join(", "))
@@ -32,10 +42,11 @@ impl Key {
             if field.data_type().is_nested() {
                 return Err(format!("`{column}` is a list or the like, and cannot be a key"));
             }
-            let strictly = CastOptions { safe: false, ..CastOptions::default() };
-            let value = cast_with_options(&StringArray::from(vec![text]), field.data_type(), &strictly)
-                .map_err(|_| format!("`{text}` is no value of `{column}`, whose type is {}", field.data_type()))?;
-            Ok(Term { column: column.into(), position, text: text.into(), value: Scalar::new(value) })
+            let value = literal::parse(text, field.data_type());
+            if value.is_none() && !field.data_type().is_temporal() {
+                return Err(format!("`{text}` is no value of `{column}`, whose type is {}", field.data_type()));
+            }
+            Ok(Term { column: column.into(), position, text: text.into(), value })
         };
         terms.iter().map(term).collect::<Result<_, _>>().map(Self)
     }
@@ -48,8 +59,19 @@ impl Key {
     pub fn find(&self, batch: &RecordBatch) -> Result<RecordBatch, ArrowError> {
         let mut matches = BooleanArray::from(vec![true; batch.num_rows()]);
         for term in &self.0 {
-            matches = and(&matches, &not_distinct(batch.column(term.position), &term.value)?)?;
+            matches = and(&matches, &term.matches(batch.column(term.position))?)?;
         }
         filter_record_batch(batch, &matches)
+    }
+}
+
+impl Term {
+    fn matches(&self, column: &ArrayRef) -> Result<BooleanArray, ArrowError> {
+        if let Some(value) = &self.value {
+            return not_distinct(&canonical(column)?, &Scalar::new(canonical(value)?));
+        }
+        let shown = formatter(column, Style::Iso)?;
+        let is_match = |row| column.is_valid(row) && shown.value(row).to_string() == self.text;
+        Ok(Vec::from_iter((0..column.len()).map(is_match)).into())
     }
 }

@@ -2,8 +2,10 @@
 //!
 //! They get rows only from [`Worker::read`] and [`Worker::sink_rows`], so they show nothing that is not saved.
 
+mod equality;
 mod in_force;
 mod key;
+mod literal;
 mod rows;
 mod why;
 

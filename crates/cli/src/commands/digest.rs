@@ -6,7 +6,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use arrow::row::{RowConverter, SortField};
+use arrow::{
+    datatypes::{DataType, Fields},
+    row::{RowConverter, SortField},
+};
 use baton_protocol::Digest;
 use baton_types::{PLAN_SCHEMA_KEY, convert_for_file, decode_schema};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
@@ -29,8 +32,10 @@ pub fn digest(args: Args, format: Format) -> Result<()> {
     for kind in kinds.iter().filter(|kind| kind.is_dir()) {
         for table in entries(kind)? {
             hasher.update(table.strip_prefix(&args.out)?.as_os_str().as_encoded_bytes());
+            let mut columns = String::new();
             for file in entries(&table)? {
-                rows += add_rows(&file, &mut hasher).with_context(|| format!("cannot read {}", file.display()))?;
+                rows += add_rows(&file, &mut columns, &mut hasher)
+                    .with_context(|| format!("cannot read {}", file.display()))?;
             }
         }
     }
@@ -40,14 +45,19 @@ pub fn digest(args: Args, format: Format) -> Result<()> {
 }
 
 /// Row by row, as where one file ends and the next begins depends on timing. Values count in the types that
-/// the run gave them, so the digest does not depend on how a release of Baton writes those types to Parquet.
-fn add_rows(file: &Path, hasher: &mut Xxh3) -> Result<usize> {
+/// the run gave them, so the digest does not depend on how a release of Baton writes those types to Parquet. `columns` describes those of the file before.
+fn add_rows(file: &Path, columns: &mut String, hasher: &mut Xxh3) -> Result<usize> {
     let reader = ParquetRecordBatchReaderBuilder::try_new(File::open(file)?)?;
     let mut footer = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
     let schema = match footer.find(|pair| pair.key == PLAN_SCHEMA_KEY).and_then(|pair| pair.value.as_deref()) {
         Some(encoded) => decode_schema(encoded).map_err(anyhow::Error::msg)?.into(),
         None => reader.schema().clone(),
     };
+    let described = describe_all(schema.fields());
+    if *columns != described {
+        hasher.update(described.as_bytes());
+        *columns = described;
+    }
     let fields = schema.fields().iter().map(|field| SortField::new(field.data_type().clone()));
     let (converter, mut rows) = (RowConverter::new(fields.collect())?, 0);
     for batch in reader.build()? {
@@ -61,6 +71,26 @@ fn add_rows(file: &Path, hasher: &mut Xxh3) -> Result<usize> {
         rows += batch.num_rows();
     }
     Ok(rows)
+}
+
+fn describe_all(fields: &Fields) -> String {
+    let fields = fields.iter().map(|field| format!("{:?} {}", field.name(), describe(field.data_type())));
+    format!("({})", Vec::from_iter(fields).join(", "))
+}
+
+/// What the stored bits mean: 1234 may be 12.34, 1.234 or a time. What does not bear on that is left out, such as a
+/// decimal's precision, or whether a field may be NULL.
+fn describe(data_type: &DataType) -> String {
+    match data_type {
+        DataType::Decimal32(_, scale)
+        | DataType::Decimal64(_, scale)
+        | DataType::Decimal128(_, scale)
+        | DataType::Decimal256(_, scale) => format!("Decimal({scale})"),
+        DataType::List(item) => format!("List({})", describe(item.data_type())),
+        DataType::Map(entries, _) => format!("Map{}", describe(entries.data_type())),
+        DataType::Struct(fields) => describe_all(fields),
+        other => other.to_string(),
+    }
 }
 
 fn entries(folder: &Path) -> Result<Vec<PathBuf>> {

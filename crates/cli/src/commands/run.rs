@@ -58,11 +58,12 @@ pub async fn run(args: Args, format: Format) -> Result<()> {
     let default_workers = if resources::cores() < 8 { 2 } else { 4 };
     let workers = args.workers.or(args.cluster.is_none().then_some(default_workers));
     let submission = source.submission(args.id, workers);
-    if args.overwrite {
-        Output::clear(&args.out)?;
-    }
-    let output = Output::open(&args.out, &submission.id)
-        .map_err(|error| anyhow!("{error}\n(--overwrite replaces an earlier run's output)"))?;
+    let output = if args.overwrite {
+        Output::replacing(&args.out)?
+    } else {
+        Output::open(&args.out, &submission.id)
+            .map_err(|error| anyhow!("{error}\n(--overwrite replaces an earlier run's output)"))?
+    };
     let job = Job { source: &source, submission, output, format, explain: args.explain };
     let interrupt = &mut Interrupt::catch()?;
     let outcome = match &args.cluster {

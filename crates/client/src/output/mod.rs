@@ -9,36 +9,40 @@
 //! ```
 //!
 //! The files' names are the record of what has been written, so a kill at any moment leaves nothing to repair, and a
-//! file that has appeared is never changed or removed.
+//! file that has appeared is never changed or removed. All access goes through `folder`, which cannot leave it.
 
 mod encode;
+mod folder;
+mod notes;
 mod numbers;
 mod table;
 #[cfg(test)]
 mod tests;
 
 use std::{
-    collections::BTreeMap,
     fs::{self, File, TryLockError},
-    io::{self, Write},
-    path::{Path, PathBuf},
+    io::Write,
+    path::Path,
 };
 
 use baton_protocol::{
     Version,
     checkpoint::SinkBatch,
-    view::{EmptyTables, NamedTable, Page},
+    view::{EmptyTables, Page},
 };
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use table::{Progress, Table};
+use folder::{Folder, failed};
+use notes::{Owner, ProgressNote};
+use serde::Serialize;
+use table::Table;
 
 use crate::Error;
 
+const KINDS: [&str; 2] = ["sinks", "state"];
 const OWN: &str = ".baton";
-const OWNER: &str = ".baton/run.json";
-const PROGRESS: &str = ".baton/progress.json";
-const TEMPORARY: &str = ".baton/tmp";
+const OWNER: &str = "run.json";
+const PROGRESS: &str = "progress.json";
+const DRAFTS: &str = "tmp";
 
 /// Gets the rows of some batches of the sink at this position. Each batch comes with the page that has listed it.
 pub(crate) type Fetch<'a> = &'a (dyn Fn(usize, &[(&Page, &SinkBatch)]) -> Fetched + Sync);
@@ -48,8 +52,12 @@ pub(crate) type Fetched = Box<dyn Iterator<Item = Result<Bytes, Error>>>;
 
 /// A folder of one run's output, locked against other writers.
 pub struct Output {
-    root: PathBuf,
+    root: Folder,
+    own: Folder,
+    drafts: Folder,
     owner: Option<Owner>,
+    /// The run whose output goes as soon as the new one is known to exist.
+    replaced: Option<Owner>,
     tables: Vec<Table>,
     /// Every table without its rows, once a page has come.
     columns: Option<EmptyTables>,
@@ -58,42 +66,53 @@ pub struct Output {
     _lock: File,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Owner {
-    id: String,
-    uid: String,
-    /// Each table's folder, such as `sinks/review_queue`.
-    tables: Vec<String>,
-}
-
 impl Output {
     /// Opens or makes the folder for the run `id`, and refuses one that holds anything else's output.
     pub fn open(root: &Path, id: &str) -> Result<Self, Error> {
-        let is_new = !root.exists();
-        let _lock = lock(root)?;
-        let owner = read_json(&root.join(OWNER));
-        let mut output = Self { root: root.to_owned(), owner, tables: Vec::new(), columns: None, is_new, _lock };
+        let mut output = Self::lock(root)?;
+        output.owner = output.read_owner()?;
         match &output.owner {
             Some(owner) if owner.id != id => return Err(taken(root, &format!("the output of the run `{}`", owner.id))),
-            None if holds_files(&root.join("sinks")) || holds_files(&root.join("state")) => {
-                return Err(taken(root, "other files under sinks/ or state/"));
-            }
-            _ => {}
+            Some(_) => output.open_tables()?,
+            None => output.refuse_other_files()?,
         }
-        remove(&root.join(TEMPORARY))?;
-        fs::create_dir(root.join(TEMPORARY)).map_err(failed(root))?;
-        output.open_tables()?;
         Ok(output)
     }
 
-    /// Removes an earlier run's output from the folder, and nothing else.
-    pub fn clear(root: &Path) -> Result<(), Error> {
-        let _lock = lock(root)?;
-        let Some(owner) = read_json::<Owner>(&root.join(OWNER)) else { return Ok(()) };
-        for table in &owner.tables {
-            remove(&root.join(table))?;
+    /// Opens or makes the folder for a new run. An earlier run's output stays until the new one's first page comes, so
+    /// a submission that is refused destroys nothing.
+    pub fn replacing(root: &Path) -> Result<Self, Error> {
+        let mut output = Self::lock(root)?;
+        output.replaced = output.read_owner()?;
+        output.refuse_other_files()?;
+        Ok(output)
+    }
+
+    fn lock(path: &Path) -> Result<Self, Error> {
+        let is_new = !path.exists();
+        let root = Folder::open(path)?;
+        let own = root.folder(OWN)?;
+        let _lock = wait_for_lock(own.lock_file("lock")?, path)?;
+        own.remove(DRAFTS)?;
+        let drafts = own.folder(DRAFTS)?;
+        Ok(Self { root, own, drafts, owner: None, replaced: None, tables: Vec::new(), columns: None, is_new, _lock })
+    }
+
+    fn read_owner(&self) -> Result<Option<Owner>, Error> {
+        self.own.read(OWNER)?.map(|text| Owner::parse(&text).ok_or_else(|| self.damaged())).transpose()
+    }
+
+    fn refuse_other_files(&self) -> Result<(), Error> {
+        for kind in KINDS {
+            let Some(folder) = self.root.existing(kind)? else { continue };
+            for name in folder.names()? {
+                let is_replaced = self.replaced.iter().flat_map(Owner::tables).any(|table| table == (kind, &name));
+                if !is_replaced && folder.has_files_in(&name)? {
+                    return Err(taken(self.root.path(), "other files under sinks/ or state/"));
+                }
+            }
         }
-        [PROGRESS, OWNER].iter().try_for_each(|file| remove(&root.join(file)))
+        Ok(())
     }
 
     /// The first version that some table lacks.
@@ -109,7 +128,7 @@ impl Output {
             return Ok(0);
         }
         let rows = side_by_side(&mut self.tables, |table| {
-            let rows = table.append(pages, fetch)?;
+            let rows = table.append(&self.root, &self.drafts, pages, fetch)?;
             Ok(if table.is_sink() { rows } else { 0 })
         })?;
         self.note_progress();
@@ -119,28 +138,26 @@ impl Output {
     /// Gives an empty file to each table that has none.
     pub(crate) fn finish(mut self) -> Result<(), Error> {
         if let Some(columns) = &self.columns {
-            self.tables.iter_mut().try_for_each(|table| table.ensure_file(columns))?;
+            self.tables.iter_mut().try_for_each(|table| table.ensure_file(&self.root, &self.drafts, columns))?;
         }
         Ok(())
     }
 
     fn claim(&mut self, page: &Page) -> Result<(), Error> {
-        let status = &page.status;
+        let run = Owner::of(page);
         match &self.owner {
-            Some(owner) if owner.uid == status.uid => {}
-            Some(owner) => return Err(taken(&self.root, &format!("the output of another run named {}", owner.id))),
+            Some(owner) if *owner == run => {}
+            Some(owner) if owner.uid == run.uid => return Err(self.damaged()),
+            Some(owner) => {
+                return Err(taken(self.root.path(), &format!("the output of another run named {}", owner.id)));
+            }
             None => {
-                let folders = |kind: &str, tables: &[NamedTable]| -> Vec<String> {
-                    tables.iter().map(|table| format!("{kind}/{}", table.name)).collect()
-                };
-                let tables = [folders("sinks", &page.columns.sinks), folders("state", &page.columns.state)].concat();
-                let owner = Owner { id: status.id.clone(), uid: status.uid.clone(), tables };
-                remove(&self.root.join(PROGRESS))?;
-                let text = serde_json::to_vec(&owner).expect("an owner is plain data");
-                let temporary = self.root.join(TEMPORARY).join("run");
-                let path = self.root.join(OWNER);
-                publish(&temporary, &path, |mut file| file.write_all(&text).map_err(failed(&path)))?;
-                self.owner = Some(owner);
+                for (kind, name) in self.replaced.iter().flat_map(Owner::tables) {
+                    self.root.folder(kind)?.remove(name)?;
+                }
+                self.own.remove(PROGRESS)?;
+                self.write_note(OWNER, &run)?;
+                self.owner = Some(run);
                 self.open_tables()?;
             }
         }
@@ -150,33 +167,43 @@ impl Output {
 
     fn open_tables(&mut self) -> Result<(), Error> {
         let Some(owner) = &self.owner else { return Ok(()) };
-        for kind in ["sinks", "state"] {
-            fs::create_dir_all(self.root.join(kind)).map_err(failed(&self.root))?;
+        for kind in KINDS {
+            self.root.folder(kind)?;
         }
-        let noted: BTreeMap<String, Progress> = read_json(&self.root.join(PROGRESS)).unwrap_or_default();
-        for (index, name) in owner.tables.iter().enumerate() {
-            let temporary = self.root.join(TEMPORARY).join(index.to_string());
-            self.tables.push(Table::open(&self.root, name, temporary, noted.get(name))?);
-        }
+        let noted = ProgressNote::parse(&self.own.read(PROGRESS)?.unwrap_or_default(), owner);
+        let tables = owner.tables().map(|(kind, name)| Table::open(&self.root, kind, name, &noted));
+        self.tables = tables.collect::<Result<_, _>>()?;
         Ok(())
     }
 
-    /// This only spares the next reader some fetching, so it may be lost, torn or fail.
+    /// This only spares the next reader some fetching, so it may be lost or fail.
     fn note_progress(&self) {
-        if self.tables.iter().any(|table| table.progress().seen > table.progress().in_files) {
-            let noted: BTreeMap<_, _> = self.tables.iter().map(|table| (table.name(), table.progress())).collect();
-            let _ = fs::write(self.root.join(PROGRESS), serde_json::json!(noted).to_string());
+        if let Some(owner) = &self.owner
+            && self.tables.iter().any(|table| table.progress().seen > table.progress().in_files)
+        {
+            let tables = self.tables.iter().map(|table| (table.path(), table.progress())).collect();
+            let _ = self.write_note(PROGRESS, &ProgressNote::new(owner, tables));
         }
+    }
+
+    fn write_note(&self, name: &str, note: &impl Serialize) -> Result<(), Error> {
+        let (text, path) = (serde_json::to_vec(note).expect("a note is plain data"), self.own.path().join(name));
+        self.own.publish(name, (&self.drafts, name), |mut file| file.write_all(&text).map_err(failed(&path)))
+    }
+
+    fn damaged(&self) -> Error {
+        let (file, root) = (self.own.path().join(OWNER), self.root.path());
+        Error::Output(format!("{} is damaged; remove {}, or choose another --out", file.display(), root.display()))
     }
 }
 
 impl Drop for Output {
     /// A run that was refused leaves nothing behind.
     fn drop(&mut self) {
-        if self.owner.is_none() {
-            let _ = fs::remove_dir_all(self.root.join(OWN));
+        if matches!(self.own.read(OWNER), Ok(None)) {
+            let _ = self.root.remove(OWN);
             if self.is_new {
-                let _ = fs::remove_dir(&self.root);
+                let _ = fs::remove_dir(self.root.path());
             }
         }
     }
@@ -194,16 +221,7 @@ fn side_by_side(tables: &mut [Table], work: impl Fn(&mut Table) -> Result<u64, E
     })
 }
 
-/// Makes a file appear whole or not at all, also across a power cut.
-fn publish(temporary: &Path, path: &Path, fill: impl FnOnce(&File) -> Result<(), Error>) -> Result<(), Error> {
-    let file = File::create(temporary).map_err(failed(path))?;
-    fill(&file).inspect_err(|_| drop(fs::remove_file(temporary)))?;
-    file.sync_data().and_then(|()| fs::rename(temporary, path)).map_err(failed(path))
-}
-
-fn lock(root: &Path) -> Result<File, Error> {
-    fs::create_dir_all(root.join(OWN)).map_err(failed(root))?;
-    let file = File::create(root.join(OWN).join("lock")).map_err(failed(root))?;
+fn wait_for_lock(file: File, root: &Path) -> Result<File, Error> {
     // A writer that was killed a moment ago holds the lock until its last write has returned.
     for _ in 0..500 {
         match file.try_lock() {
@@ -215,26 +233,6 @@ fn lock(root: &Path) -> Result<File, Error> {
     Err(Error::Output(format!("another command is writing to {}; let it end, or choose another --out", root.display())))
 }
 
-fn holds_files(folder: &Path) -> bool {
-    let mut entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    entries.any(|entry| !entry.file_type().is_ok_and(|kind| kind.is_dir()) || holds_files(&entry.path()))
-}
-
-fn read_json<T: serde::de::DeserializeOwned>(path: &Path) -> Option<T> {
-    serde_json::from_slice(&fs::read(path).ok()?).ok()
-}
-
-fn remove(path: &Path) -> Result<(), Error> {
-    match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(failed(path)(error)),
-        _ => Ok(()),
-    }
-}
-
 fn taken(root: &Path, what: &str) -> Error {
     Error::Output(format!("{} already holds {what}; remove it, or choose another --out", root.display()))
-}
-
-fn failed(path: &Path) -> impl Fn(io::Error) -> Error {
-    move |error| Error::Output(format!("cannot write {}: {error}", path.display()))
 }

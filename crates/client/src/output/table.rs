@@ -1,9 +1,6 @@
 //! One table's files.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
+use std::collections::BTreeMap;
 
 use baton_columns::{Kernels, ipc};
 use baton_protocol::{
@@ -15,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Fetch,
     encode::{Encoder, Piece, Rows},
-    failed, publish,
+    folder::Folder,
 };
 use crate::Error;
 
@@ -28,41 +25,42 @@ pub struct Progress {
     pub seen: Version,
 }
 
-/// The folder of one sink or state table.
+/// One sink or state table. Its folder is opened only while it is used, as a run may have very many.
 pub struct Table {
-    /// Such as `sinks/review_queue`.
+    /// `sinks` or `state`.
+    kind: String,
     name: String,
-    folder: PathBuf,
-    temporary: PathBuf,
+    /// The name of the file that is being written.
+    draft: String,
     progress: Progress,
 }
 
 impl Table {
     /// Finds out how far the table has got. What was `noted` counts only if the files bear it out.
-    pub fn open(root: &Path, name: &str, temporary: PathBuf, noted: Option<&Progress>) -> Result<Self, Error> {
-        let folder = root.join(name);
-        fs::create_dir_all(&folder).map_err(failed(&folder))?;
-        let mut ranges = Vec::new();
-        for entry in fs::read_dir(&folder).map_err(failed(&folder))? {
-            ranges.extend(entry.map_err(failed(&folder))?.file_name().to_str().and_then(parse_file_name));
-        }
+    pub fn open(root: &Folder, kind: &str, name: &str, noted: &BTreeMap<String, Progress>) -> Result<Self, Error> {
+        let (draft, progress) = (format!("{:016x}", rand::random::<u64>()), Progress { in_files: 0, seen: 0 });
+        let mut table = Self { kind: kind.into(), name: name.into(), draft, progress };
+        let folder = table.folder(root)?;
+        let mut ranges = Vec::from_iter(folder.names()?.iter().filter_map(|name| parse_file_name(name)));
         ranges.sort_unstable();
         let mut in_files = 0;
         for (first, last) in ranges.into_iter().filter(|&range| range != (0, 0)) {
-            if first != in_files + 1 {
-                let (folder, missing) = (folder.display(), in_files + 1);
+            if first != in_files + 1 || last < first {
+                let (folder, missing) = (folder.path().display(), in_files + 1);
                 return Err(Error::Output(format!(
                     "{folder} has lost the file with version {missing}; remove that folder to download it again"
                 )));
             }
             in_files = last;
         }
-        let seen = noted.filter(|noted| noted.in_files == in_files).map_or(in_files, |noted| noted.seen);
-        Ok(Self { name: name.to_owned(), folder, temporary, progress: Progress { in_files, seen } })
+        let noted = noted.get(&table.path()).filter(|noted| noted.in_files == in_files);
+        table.progress = Progress { in_files, seen: noted.map_or(in_files, |noted| noted.seen) };
+        Ok(table)
     }
 
-    pub fn name(&self) -> &str {
-        &self.name
+    /// Such as `sinks/review_queue`.
+    pub fn path(&self) -> String {
+        format!("{}/{}", self.kind, self.name)
     }
 
     pub fn progress(&self) -> Progress {
@@ -70,11 +68,11 @@ impl Table {
     }
 
     pub fn is_sink(&self) -> bool {
-        self.name.starts_with("sinks/")
+        self.kind == "sinks"
     }
 
     /// Writes the pages' new versions as one file, unless they have no rows. Tells how many they have.
-    pub fn append(&mut self, pages: &[Page], fetch: Fetch) -> Result<u64, Error> {
+    pub fn append(&mut self, root: &Folder, drafts: &Folder, pages: &[Page], fetch: Fetch) -> Result<u64, Error> {
         let (position, encoder) = self.find_in(&pages[0].columns)?;
         let versions = pages.iter().flat_map(|page| page.versions.iter().map(move |saved| (page, saved)));
         let new = Vec::from_iter(versions.filter(|(_, saved)| saved.version > self.progress.seen));
@@ -101,7 +99,7 @@ impl Table {
             (pieces.iter().map(|piece| piece.count).sum(), Box::new(pieces.into_iter().map(Ok)))
         };
         if count > 0 {
-            self.write_file(&file_name(first, seen), &encoder, count, pieces)?;
+            self.write_file(root, drafts, &file_name(first, seen), &encoder, count, pieces)?;
             self.progress.in_files = seen;
         }
         self.progress.seen = seen;
@@ -110,22 +108,29 @@ impl Table {
 
     /// Writes an empty file if there is no other, so that readers find the table's columns. It sorts before any
     /// that come later, and stays: a reader may have listed it.
-    pub fn ensure_file(&mut self, columns: &EmptyTables) -> Result<(), Error> {
-        if self.progress.in_files > 0 || self.folder.join(file_name(0, 0)).exists() {
+    pub fn ensure_file(&mut self, root: &Folder, drafts: &Folder, columns: &EmptyTables) -> Result<(), Error> {
+        if self.progress.in_files > 0 || self.folder(root)?.names()?.contains(&file_name(0, 0)) {
             return Ok(());
         }
-        self.write_file(&file_name(0, 0), &self.find_in(columns)?.1, 0, std::iter::empty())
+        self.write_file(root, drafts, &file_name(0, 0), &self.find_in(columns)?.1, 0, std::iter::empty())
+    }
+
+    fn folder(&self, root: &Folder) -> Result<Folder, Error> {
+        root.folder(&self.kind)?.folder(&self.name)
     }
 
     fn write_file(
         &self,
+        root: &Folder,
+        drafts: &Folder,
         name: &str,
         encoder: &Encoder,
         count: u64,
         pieces: impl Iterator<Item = Result<Piece, Error>>,
     ) -> Result<(), Error> {
-        let path = self.folder.join(name);
-        publish(&self.temporary, &path, |file| {
+        let folder = self.folder(root)?;
+        let path = folder.path().join(name);
+        folder.publish(name, (drafts, &self.draft), |file| {
             let mut failure = None;
             let pieces = pieces.map_while(|piece| piece.map_err(|error| failure = Some(error)).ok());
             let written = encoder.write(file, count, pieces);
@@ -137,14 +142,13 @@ impl Table {
     /// The table's position among the run's sinks or state tables, and an encoder for its columns.
     fn find_in(&self, columns: &EmptyTables) -> Result<(usize, Encoder), Error> {
         let tables = if self.is_sink() { &columns.sinks } else { &columns.state };
-        let name = self.name.split_once('/').map(|(_, name)| name);
-        let position = tables.iter().position(|table| Some(table.name.as_str()) == name);
-        let position = position.expect("every page has every table of its run");
+        let position = tables.iter().position(|table| table.name == self.name);
+        let position = position.expect("the folder's tables have been compared with the run's");
         Ok((position, Encoder::new(&tables[position].arrow, Kernels::configured()).map_err(self.unreadable())?))
     }
 
     fn unreadable(&self) -> impl Fn(arrow::error::ArrowError) -> Error {
-        |error| Error::Output(format!("the cluster sent rows of {} that cannot be read: {error}", self.name))
+        |error| Error::Output(format!("the cluster sent rows of {} that cannot be read: {error}", self.path()))
     }
 }
 

@@ -1,4 +1,4 @@
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{collections::BTreeMap, ops::RangeInclusive, os::unix::fs::symlink, path::PathBuf, sync::Arc};
 
 use arrow::{
     array::{ArrayRef, AsArray, Int64Array, RecordBatch},
@@ -8,7 +8,7 @@ use arrow::{
 use baton_columns::{Batch, ipc};
 use baton_protocol::{
     checkpoint::Place,
-    view::{Phase, RunStatus, SavedVersion},
+    view::{NamedTable, Phase, RunStatus, SavedVersion},
 };
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
@@ -112,13 +112,85 @@ fn carries_on_after_a_kill_between_two_tables() {
 }
 
 #[test]
-fn refuses_another_runs_folder_until_it_is_cleared() {
+fn refuses_another_runs_folder_unless_it_is_replaced() {
     let root = tempfile::tempdir().unwrap();
     fetch(root.path(), 3);
     assert!(Output::open(root.path(), "other").is_err());
     assert!(Output::open(root.path(), "run").unwrap().write(&[page("b", 4..=4)], &inline).is_err());
-    Output::clear(root.path()).unwrap();
-    assert_eq!(Output::open(root.path(), "other").unwrap().next_version(), 1);
+    let mut output = Output::replacing(root.path()).unwrap();
+    assert_eq!(output.next_version(), 1);
+    output.write(&[page("b", 1..=1)], &inline).unwrap();
+    assert_eq!(["sinks/q", "state/s"].map(|table| versions_in(&root.path().join(table))), [vec![], vec![1]]);
+}
+
+#[test]
+fn an_earlier_output_stays_until_its_replacement_exists() {
+    let root = tempfile::tempdir().unwrap();
+    fetch(root.path(), 3);
+    drop(Output::replacing(root.path()).unwrap());
+    assert_eq!(fetch(root.path(), 6), 4);
+    assert_eq!(versions_in(&root.path().join("sinks/q")), [3, 6]);
+}
+
+#[test]
+fn any_bad_bit_in_the_folders_notes_gives_an_error_or_the_right_rows() {
+    for note in [OWNER, PROGRESS] {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path().join(OWN).join(note);
+        fetch(root.path(), 3);
+        fetch(root.path(), 4);
+        let sound = fs::read(&path).unwrap();
+        for bit in 0..sound.len() * 8 {
+            let mut damaged = sound.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            fs::write(&path, damaged).unwrap();
+            let Ok(mut output) = Output::open(root.path(), "run") else { continue };
+            if output.claim(&page("a", 5..=5)).is_ok() {
+                let seen = Vec::from_iter(output.tables.iter().map(|table| table.progress().seen));
+                assert!(matches!(seen[..], [3 | 4, 4]), "bit {bit} of {note}");
+            }
+        }
+    }
+}
+
+/// Each part of the folder in turn becomes a link to another run's output, before the folder is opened or after.
+#[test]
+fn nothing_is_written_or_removed_through_a_link() {
+    fn contents(path: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+        if path.is_dir() {
+            return files(path).iter().flat_map(|path| contents(path)).collect();
+        }
+        vec![(path.to_owned(), fs::read(path).unwrap())]
+    }
+    let parts = ["sinks", "sinks/q", ".baton", ".baton/lock", ".baton/tmp", ".baton/run.json", ".baton/progress.json"];
+    for (part, is_replaced, is_late) in parts.iter().flat_map(|part| (0..4).map(move |n| (part, n < 2, n % 2 == 0))) {
+        let [root, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        fetch(root.path(), 5);
+        fetch(other.path(), 2);
+        fs::write(other.path().join(".baton/lock"), "precious").unwrap();
+        let before = contents(other.path());
+        let link = || {
+            fs::rename(root.path().join(part), root.path().join("aside")).unwrap();
+            symlink(other.path().join(part), root.path().join(part)).unwrap();
+        };
+        (!is_late).then(link);
+        let opened = if is_replaced { Output::replacing(root.path()) } else { Output::open(root.path(), "run") };
+        is_late.then(link);
+        let _ = opened.and_then(|mut output| output.write(&[page("a", 1..=8)], &inline));
+        assert_eq!(contents(other.path()), before, "{part}");
+    }
+}
+
+#[test]
+fn a_listed_table_outside_the_folder_is_refused() {
+    let parent = tempfile::tempdir().unwrap();
+    let (root, outside) = (parent.path().join("out"), parent.path().join("home"));
+    fetch(&root, 3);
+    for table in ["../home", "sinks/../../home", "sinks/..", outside.to_str().unwrap()] {
+        let owner = serde_json::json!({"id": "run", "uid": "a", "tables": ["sinks/q", "state/s", table]});
+        fs::write(root.join(OWN).join(OWNER), owner.to_string()).unwrap();
+        assert!(Output::open(&root, "run").is_err() && Output::replacing(&root).is_err() && !outside.exists());
+    }
 }
 
 #[test]

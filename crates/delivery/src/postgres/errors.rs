@@ -9,11 +9,17 @@ use crate::sink::{Result, RetryableFailure};
 
 /// For a statement that moves no rows.
 pub const TIMEOUT: Duration = Duration::from_secs(5);
+/// For a statement over one piece of rows, and for a `COMMIT`.
+pub const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The SQLSTATE with which Baton itself refuses to make a table.
+pub const WOULD_HIDE: &str = "BA001";
 
 impl From<tokio_postgres::Error> for RetryableFailure {
     fn from(error: tokio_postgres::Error) -> Self {
         match (error.as_db_error(), error.source()) {
             (Some(said), _) if *said.code() == SqlState::LOCK_NOT_AVAILABLE => Self::Locked,
+            (Some(said), _) if said.code().code() == WOULD_HIDE => Self::Other(said.message().into()),
             // Its own words would name the user.
             (Some(said), _) if said.code().code().starts_with("28") => {
                 Self::Other("the database refuses the connection's credentials".into())

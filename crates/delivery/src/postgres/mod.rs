@@ -1,8 +1,9 @@
 //! Tables in PostgreSQL.
 //!
-//! A transaction is `BEGIN`, an `UPDATE` of the run's row in the progress table, a `COPY` for each sink, and `COMMIT`.
+//! A transaction is `BEGIN`, an `UPDATE` of the run's row in the progress table, a `COPY` for each piece of rows, and `COMMIT`.
 
 mod errors;
+mod exactness;
 mod rows;
 mod session;
 mod types;

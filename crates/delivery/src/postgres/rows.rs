@@ -10,6 +10,7 @@ use arrow::{
     error::ArrowError,
     util::display::ArrayFormatter,
 };
+use baton_protocol::delivery::ADDED_COLUMNS;
 use baton_types::{Style, formatter};
 
 use crate::sink::Origin;
@@ -35,6 +36,13 @@ pub fn encode(batch: &RecordBatch, origin: &Origin, emit: fn(&[u8])) -> Result<(
         }
     }
     Ok(())
+}
+
+/// The values of the sink's column at `position` in lines that [`encode`] has made, without the NULLs.
+pub fn values_of(lines: &[u8], position: usize) -> Vec<String> {
+    let lines = String::from_utf8_lossy(lines);
+    let fields = lines.lines().filter_map(|line| line.split('\t').nth(ADDED_COLUMNS.len() + position));
+    fields.filter(|field| *field != "\\N").map(unescape).collect()
 }
 
 /// A column's values, as PostgreSQL reads them.
@@ -103,4 +111,9 @@ fn escape(value: &str, out: &mut String) {
             other => out.push(other),
         }
     }
+}
+
+fn unescape(field: &str) -> String {
+    let between_backslashes = |part: &str| part.replace("\\t", "\t").replace("\\n", "\n").replace("\\r", "\r");
+    Vec::from_iter(field.split("\\\\").map(between_backslashes)).join("\\")
 }

@@ -1,6 +1,6 @@
 //! Every statement that a sink writer sends.
 
-use std::{collections::BTreeMap, pin::pin, time::Duration};
+use std::{collections::BTreeMap, pin::pin};
 
 use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use async_trait::async_trait;
@@ -11,10 +11,11 @@ use baton_protocol::{
 use bytes::Bytes;
 use futures::SinkExt;
 use tokio::task::JoinSet;
-use tokio_postgres::{Client, error::SqlState};
+use tokio_postgres::{Client, SimpleQueryMessage, error::SqlState};
 
 use super::{
-    errors::{promptly, within},
+    errors::{WOULD_HIDE, WRITE_TIMEOUT, promptly, within},
+    exactness::doubtful_columns,
     types::column_type,
 };
 use crate::{
@@ -22,9 +23,8 @@ use crate::{
     sink::{Result, Run, Session},
 };
 
-/// For one piece of a `COPY`, and for a `COMMIT`.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
-/// Shorter than the timeout for a statement, so that a lock is told from silence.
+/// Shorter than the timeout for a statement, so that a lock is told from silence. Every statement that can
+/// wait for a lock needs it: the server does not notice that the client of a waiting session has gone.
 const LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '2s'";
 
 /// Dropping it closes the socket, which rolls back what was not committed.
@@ -40,14 +40,20 @@ impl Session for PostgresSession {
     }
 
     async fn progress(&self, connection: &str, uids: &[&str]) -> Result<BTreeMap<String, Version>> {
-        let query = format!("SELECT uid, version FROM {PROGRESS_TABLE} WHERE connection = $1 AND uid = ANY($2)");
-        let rows = promptly(async {
-            match self.client.query(&query, &[&connection, &uids]).await {
+        // Neither can hold a quote.
+        let mine = format!("connection = '{connection}' AND uid IN ('{}')", uids.join("', '"));
+        let script = format!("{LOCK_TIMEOUT}; SELECT uid, version FROM {PROGRESS_TABLE} WHERE {mine}");
+        let answers = promptly(async {
+            match self.client.simple_query(&script).await {
                 Err(error) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => Ok(Vec::new()),
                 outcome => outcome,
             }
         });
-        rows.await?.iter().map(|row| Ok((row.try_get(0)?, row.try_get::<_, i64>(1)?.max(0) as Version))).collect()
+        let progress = |answer: &SimpleQueryMessage| match answer {
+            SimpleQueryMessage::Row(row) => Some((row.get(0)?.to_owned(), row.get(1)?.parse().ok()?)),
+            _ => None,
+        };
+        Ok(answers.await?.iter().filter_map(progress).collect())
     }
 
     /// It is one message, so that a sink writer that freezes cannot be holding its locks.
@@ -63,10 +69,9 @@ impl Session for PostgresSession {
         }
         let mut script = format!("{LOCK_TIMEOUT};");
         for (table, columns) in tables {
-            // `IF NOT EXISTS` alone needs the right to create tables, and fails if two sessions do it at once.
+            // `IF NOT EXISTS` alone needs the right to create tables.
             if promptly(self.client.query_one("SELECT to_regclass($1) IS NULL", &[&table])).await?.try_get(0)? {
-                script += "SELECT pg_advisory_xact_lock(hashtext('baton'));";
-                script += &format!("CREATE TABLE IF NOT EXISTS {table} ({columns});");
+                script += &creation(&table, &columns);
             }
         }
         // None of these three can hold a quote.
@@ -90,13 +95,21 @@ impl Session for PostgresSession {
     }
 
     async fn append(&self, table: &Delivery, schema: &Schema, mut rows: Encoded) -> Result<()> {
-        let statement = copy_statement(table, schema);
-        let mut copy = pin!(promptly(self.client.copy_in::<_, Bytes>(&statement)).await?);
+        let (statement, mut doubtful) = (copy_statement(table, schema), None);
         while let Some((piece, rest)) = rows.next().await? {
+            let piece = Bytes::from(piece);
             rows = rest;
-            within(WRITE_TIMEOUT, copy.send(piece.into())).await?;
+            let mut copy = pin!(promptly(self.client.copy_in::<_, Bytes>(&statement)).await?);
+            within(WRITE_TIMEOUT, copy.send(piece.clone())).await?;
+            within(WRITE_TIMEOUT, copy.finish()).await?;
+            if doubtful.is_none() {
+                doubtful = Some(doubtful_columns(&self.client, &table_name(table), schema).await?);
+            }
+            for column in doubtful.iter().flatten() {
+                column.check(&self.client, &piece).await?;
+            }
         }
-        within(WRITE_TIMEOUT, copy.finish()).await.map(drop)
+        Ok(())
     }
 
     async fn commit(&self) -> Result<()> {
@@ -104,10 +117,27 @@ impl Session for PostgresSession {
     }
 
     /// No timeout of the server's would end them: none is acted on while a `COPY` waits for its client.
+    /// A session that is at work is left alone, as it may be in a long `COMMIT`, which succeeds without its client.
     async fn abort_others(&self, run: &Run) -> Result<()> {
-        let abort = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = $1";
+        let abort = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity \
+                     WHERE application_name = $1 AND wait_event_type = 'Client'";
         promptly(self.client.execute(abort, &[&session_name(run)])).await.map(drop)
     }
+}
+
+/// Makes a table, unless it would come ahead of another on the search path. That would give a name without a schema a
+/// new meaning, and so take the rows of other runs. The lock is there because two sessions cannot do this at once.
+fn creation(table: &str, columns: &str) -> String {
+    let bare = table.rsplit('.').next().unwrap_or(table);
+    format!(
+        "SELECT pg_advisory_xact_lock(hashtext('baton')); \
+         SELECT set_config('baton.meant', coalesce(to_regclass('{bare}')::oid::text, ''), true); \
+         CREATE TABLE IF NOT EXISTS {table} ({columns}); \
+         DO $$ BEGIN IF current_setting('baton.meant') NOT IN ('', to_regclass('{bare}')::oid::text) THEN \
+             RAISE SQLSTATE '{WOULD_HIDE}' \
+             USING MESSAGE = 'a new table {table} would hide the {bare} that is later on the search path'; \
+         END IF; END $$;"
+    )
 }
 
 fn session_name(run: &Run) -> String {

@@ -97,8 +97,7 @@ async fn prepare(root: &Path, claims: u64) -> Result<Source> {
 impl Demo {
     async fn run(&mut self, out: &Path, watch: impl FnMut(&Attached, &RunStatus)) -> Result<Findings> {
         let submission = self.source.submission(None, Some(self.workers));
-        Output::clear(out)?;
-        let output = Output::open(out, &submission.id)?;
+        let output = Output::replacing(out)?;
         let job = Job { source: &self.source, submission, output, format: self.format, explain: false };
         let Outcome { status, rows, seconds } = job.run_here(None, &mut self.interrupt, watch).await?;
         fail_if_cut_short(&status)?;

@@ -1,0 +1,81 @@
+//! Finds out whether a table has kept the values that it was sent.
+//!
+//! `COPY` reads text into whatever type a column has, and rounds or cuts it without an error. A table may have been
+//! made by hand, or for another run. So where a column's type is not the one that Baton would have given it, the
+//! database is asked whether each value comes back from that type unchanged.
+
+use arrow::datatypes::{DataType, Field, Schema};
+use tokio_postgres::{Client, Row};
+
+use super::{
+    errors::{WRITE_TIMEOUT, promptly, within},
+    rows::values_of,
+    types::column_type,
+};
+use crate::sink::{Result, RetryableFailure};
+
+/// For each column: its name, its type, and whether it or its items are numbers, and instants.
+const COLUMNS: &str = "\
+    SELECT a.attname::text, format_type(a.atttypid, a.atttypmod), item.typcategory = 'N', \
+           item.typoutput = 'timestamptz_out'::regproc \
+    FROM pg_attribute a JOIN pg_type whole ON whole.oid = a.atttypid \
+    JOIN pg_type item ON item.oid = CASE whole.typcategory WHEN 'A' THEN whole.typelem ELSE whole.oid END \
+    WHERE a.attrelid = to_regclass($1) AND a.attnum > 0 AND NOT a.attisdropped";
+
+/// These keep a value's text, or the JSON that it spells.
+const VERBATIM: [&str; 4] = ["text", "character varying", "json", "jsonb"];
+
+/// A column of the table that might change the sink's values.
+pub struct DoubtfulColumn {
+    /// Its place among the sink's columns.
+    position: usize,
+    /// Whether any of the texts in `$1` comes back as another value.
+    query: String,
+    complaint: String,
+}
+
+/// The transaction must have written to the table already, so that no one can alter it any more.
+pub async fn doubtful_columns(client: &Client, table: &str, schema: &Schema) -> Result<Vec<DoubtfulColumn>> {
+    let mut doubtful = Vec::new();
+    for column in promptly(client.query(COLUMNS, &[&table])).await? {
+        if let Some((position, field)) = schema.column_with_name(column.try_get(0)?) {
+            doubtful.extend(DoubtfulColumn::of(position, field, &column, table)?);
+        }
+    }
+    Ok(doubtful)
+}
+
+impl DoubtfulColumn {
+    fn of(position: usize, field: &Field, column: &Row, table: &str) -> Result<Option<Self>> {
+        let (ours, theirs): (String, &str) = (column_type(field.data_type()), column.try_get(1)?);
+        if theirs == ours || VERBATIM.contains(&theirs) {
+            return Ok(None);
+        }
+        let name = field.name();
+        let complaint =
+            format!("the column \"{name}\" of {table} is {theirs}, which would change a value: make it {ours}");
+        let item = if let DataType::List(item) = field.data_type() { item.data_type() } else { field.data_type() };
+        // The session's time zone would stand in for the missing one, and the value would seem to come back.
+        if item.is_temporal() && matches!(item, DataType::Timestamp(_, Some(_))) != column.try_get::<_, bool>(3)? {
+            return Err(RetryableFailure::Other(complaint));
+        }
+        // A float's text is only the shortest that identifies it, so numbers are cast directly.
+        let by_way_of = if item.is_numeric() && column.try_get(2)? { "" } else { "::text" };
+        let is_changed = format!("value::{theirs}{by_way_of}::{ours} IS DISTINCT FROM value::{ours}");
+        let query = format!("SELECT EXISTS (SELECT FROM unnest($1::text[]) value WHERE {is_changed})");
+        Ok(Some(Self { position, query, complaint }))
+    }
+
+    /// Fails if the column has changed a value in these lines of a `COPY`.
+    pub async fn check(&self, client: &Client, lines: &[u8]) -> Result<()> {
+        let values = values_of(lines, self.position);
+        let is_changed = within(WRITE_TIMEOUT, async {
+            match client.query_one(&self.query, &[&values]).await {
+                // Class 22 is that of values that cannot be cast: what the table has is not even of the sink's type.
+                Err(error) if error.code().is_some_and(|code| code.code().starts_with("22")) => Ok(true),
+                answer => answer?.try_get(0),
+            }
+        });
+        if is_changed.await? { Err(RetryableFailure::Other(self.complaint.clone())) } else { Ok(()) }
+    }
+}
