@@ -165,6 +165,7 @@ fn nothing_is_written_or_removed_through_a_link() {
     let parts = ["sinks", "sinks/q", ".baton", ".baton/lock", ".baton/tmp", ".baton/run.json", ".baton/progress.json"];
     for (part, is_replaced, is_late) in parts.iter().flat_map(|part| (0..4).map(move |n| (part, n < 2, n % 2 == 0))) {
         let [root, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        fetch(root.path(), 3);
         fetch(root.path(), 5);
         fetch(other.path(), 2);
         fs::write(other.path().join(".baton/lock"), "precious").unwrap();
