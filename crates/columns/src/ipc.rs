@@ -39,6 +39,11 @@ pub fn from_wire(schema: &SchemaRef, rows: Bytes) -> Result<RecordBatch, ArrowEr
     batch.to_arrow(schema).map_err(|error| ArrowError::ExternalError(error.into()))
 }
 
+/// See [`Batch::arrow_bytes`].
+pub fn arrow_bytes(rows: &RecordBatch) -> usize {
+    Batch::from_arrow(rows).arrow_bytes()
+}
+
 /// A digest of the rows themselves. Their encoded bytes also depend on how they were cut into batches, and on what
 /// happens to lie under a NULL.
 pub fn digest_rows(batch: &RecordBatch) -> Result<Digest, ArrowError> {

@@ -18,6 +18,7 @@
 //! | `hash` | hashes of single values |
 //! | `column` | one column, and the ways to store it |
 //! | `batch` | columns of equal length |
+//! | `cut` | batches in pieces of a bounded size |
 //! | `row_hash` | hashes of keys |
 //! | `row_packing` | several columns of integers in one |
 //! | `wire` | batches as bytes, for the network and for disks |
@@ -32,6 +33,7 @@ mod allocator;
 mod batch;
 mod bounds;
 mod column;
+mod cut;
 mod eval;
 mod evaluator;
 mod fast;

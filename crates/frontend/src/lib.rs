@@ -38,7 +38,7 @@ use baton_submission::{Plans, Submissions};
 use crate::pages::Misses;
 
 pub use baton_columns::ipc::{
-    decode as decode_table, encode as encode_table, from_wire as decode_sink_rows, schema_of,
+    arrow_bytes, decode as decode_table, encode as encode_table, from_wire as decode_sink_rows, schema_of,
 };
 
 pub use crate::{metrics::WorkerMetrics, runs::Terms};

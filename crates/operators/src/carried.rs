@@ -26,23 +26,57 @@ pub fn update(table: &CarriedTable, old: &Part, update: &Part) -> Result<Part> {
     apply(table, old, &update.whole()).map_err(|error| error.within(&format!("update of `{}`", table.name)))
 }
 
-/// The table that saved rows describe. Each is followed by the version that wrote it, and a key's newest wins.
-pub fn restore(table: &CarriedTable, saved: &Part) -> Part {
-    let saved = saved.whole();
-    let (versions, columns) = saved.columns().split_last().expect("a saved row has a version");
-    let versions = versions.ints().expect("a version is an integer").to_buffer::<i64>();
-    let (keys, ids) = KeyTable::of(saved.project(&table.key).columns(), saved.rows(), Kernels::configured())
+/// The table that the saved rows so far describe. Each is followed by the version that wrote it, and a key's newest
+/// wins. So they may come in any order.
+pub struct Restored<'a> {
+    table: &'a CarriedTable,
+    /// The newest row of each key, with its version.
+    rows: Option<Batch>,
+}
+
+impl<'a> Restored<'a> {
+    /// Before any row has come.
+    pub fn new(table: &'a CarriedTable) -> Self {
+        Self { table, rows: None }
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        self.rows.as_ref().map_or(0, Batch::bytes)
+    }
+
+    /// Takes in more rows, of which there is at least one batch. The table is copied one column at a time.
+    pub fn add(&mut self, saved: Vec<Batch>) {
+        let mut columns = vec![Vec::new(); self.table.schema.fields().len() + 1];
+        for batch in self.rows.take().into_iter().chain(saved) {
+            columns.iter_mut().zip(batch.columns()).for_each(|(parts, column)| parts.push(column.clone()));
+        }
+        let key = Vec::from_iter(self.table.key.iter().map(|&at| Column::concat(&columns[at])));
+        let newest = newest_rows(&key, &Column::concat(&columns[columns.len() - 1]));
+        drop(key);
+        let keep = |parts: Vec<Column>| Column::concat(&parts).take(&newest).materialise();
+        self.rows = Some(Batch::new(columns.into_iter().map(keep).collect(), newest.rows()));
+    }
+
+    /// The table, without the versions.
+    pub fn finish(self) -> Part {
+        let columns = Vec::from_iter(0..self.table.schema.fields().len());
+        Part::new(self.table.schema.clone(), Vec::from_iter(self.rows.map(|rows| rows.project(&columns))))
+    }
+}
+
+fn newest_rows(key: &[Column], versions: &Column) -> Selection {
+    let (keys, ids) = KeyTable::of(key, versions.rows(), Kernels::configured())
         .expect("these keys were compared before they were saved");
-    let mut newest = vec![MISSING; keys.len()];
+    let (versions, mut newest) = (versions.ints().expect("a version is an integer"), vec![MISSING; keys.len()]);
     for (row, id) in ids.into_iter().enumerate() {
         let best = &mut newest[id as usize];
-        if *best == MISSING || versions[row] > versions[*best as usize] {
+        if *best == MISSING || versions.get(row) > versions.get(*best as usize) {
             *best = row as u32;
         }
     }
     newest.retain(|&row| row != MISSING);
-    let rows = Batch::new(columns.to_vec(), saved.rows()).take(&Selection::new(newest));
-    Part::new(table.schema.clone(), vec![rows.materialise()])
+    Selection::new(newest)
 }
 
 /// Every row keeps its place. So each version inherits the index of the one before, and adds the new keys to that.

@@ -9,7 +9,7 @@ mod literal;
 mod rows;
 mod why;
 
-use arrow::{compute::concat_batches, error::ArrowError};
+use arrow::error::ArrowError;
 use axum::{
     Extension, Json, Router,
     extract::{Path, Query, rejection::QueryRejection},
@@ -103,8 +103,7 @@ impl Excerpt {
         let stretch = || {
             let schema = schema_of(&self.columns)?;
             let batches = self.batches.into_iter().map(|rows| decode_sink_rows(&schema, rows));
-            let all = concat_batches(&schema, &batches.collect::<Result<Vec<_>, _>>()?)?;
-            rows::stretch(&all, self.skipped, self.limit)
+            rows::stretch(&rows::excerpt(&schema, batches, self.skipped, self.limit)?, 0, self.limit)
         };
         Ok(Released { version: self.version, table: Rows { total: self.total, ..stretch().map_err(unreadable)? } })
     }

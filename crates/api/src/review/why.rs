@@ -3,13 +3,13 @@
 //! A version may have more rows than a worker can hold. So its batches are fetched and filtered a few at a time, and
 //! only the rows that match are kept for the answer.
 
-use arrow::{array::RecordBatch, compute::concat_batches, error::ArrowError};
+use arrow::error::ArrowError;
 use axum::{
     Extension,
     extract::{Path, Query, rejection::QueryRejection},
     response::Response,
 };
-use baton_frontend::{Worker, decode_sink_rows, decode_table, encode_table, schema_of};
+use baton_frontend::{Worker, arrow_bytes, decode_sink_rows, decode_table, encode_table, schema_of};
 use baton_protocol::{
     Version,
     checkpoint::{SinkBatch, pack},
@@ -21,7 +21,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_ROWS, in_force::in_force, key::Key, read, rows, unreadable};
+use super::{MAX_EXCERPT_BYTES, MAX_ROWS, in_force::in_force, key::Key, read, rows, unreadable};
 use crate::{
     answer::Answer,
     render::{View, compute, render},
@@ -33,6 +33,8 @@ const MAX_ANSWER_BYTES: usize = 2 << 20;
 const MAX_SEARCHED_BYTES: u64 = 64 << 20;
 /// One sandbox filters about this much.
 const FILTER_BYTES: usize = 4 << 20;
+/// A file counts as no less, because a small one may take as long to search as any, if its rows repeat a long text.
+const LEAST_FILE_BYTES: usize = FILTER_BYTES / 32;
 const FILTERS_AT_ONCE: usize = 4;
 
 /// The query is `from`, and one `key` or more.
@@ -69,7 +71,7 @@ pub(super) async fn why(
     Ok(render(View::Why(Search { page, tables, sink, question, matches, from }.into())).await?)
 }
 
-/// The rows of these batches that have the key. Once a version has enough for an answer, the rest are only counted.
+/// The rows of these batches that have the key.
 async fn find(
     worker: &Worker,
     page: &Page,
@@ -85,19 +87,12 @@ async fn find(
         let reply = compute(View::Matches(Filter { question: question.clone(), batches })).await?;
         Ok::<Vec<Matches>, Refusal>(codec::decode(&reply).expect("this same program has encoded it"))
     };
-    let groups = pack(batches, FILTER_BYTES, |(_, batch)| batch.stored_bytes() as usize);
+    let least_bytes = |batch: &SinkBatch| batch.file().map_or(0, |_| LEAST_FILE_BYTES);
+    let groups = pack(batches, FILTER_BYTES, |(_, batch)| least_bytes(batch).max(batch.stored_bytes() as usize));
     let mut filtered = stream::iter(groups.into_iter().map(filter).collect::<Vec<_>>()).buffered(FILTERS_AT_ONCE);
     let mut all = Vec::<Matches>::new();
     while let Some(found) = filtered.try_next().await? {
-        for matches in found {
-            match all.last_mut().filter(|last| last.version == matches.version) {
-                Some(last) => {
-                    last.first.extend(matches.first.into_iter().filter(|_| last.total < MAX_ROWS));
-                    last.total += matches.total;
-                }
-                None => all.push(matches),
-            }
-        }
+        found.into_iter().for_each(|matches| matches.add_to(&mut all));
     }
     Ok(all)
 }
@@ -117,8 +112,22 @@ struct Question {
 pub struct Matches {
     version: Version,
     total: usize,
-    /// Arrow streams with all of them, or with at least the first [`MAX_ROWS`].
+    /// What the rows of `first` take in Arrow.
+    bytes: usize,
+    /// Arrow streams with all of them, or with at least as many as an answer shows.
     first: Vec<Bytes>,
+}
+
+impl Matches {
+    /// Appends them to those of earlier batches. Once a version has enough for an answer, the rest are only counted.
+    fn add_to(self, all: &mut Vec<Self>) {
+        let Some(last) = all.last_mut().filter(|last| last.version == self.version) else { return all.push(self) };
+        if last.total < MAX_ROWS && last.bytes < MAX_EXCERPT_BYTES {
+            last.first.extend(self.first);
+            last.bytes += self.bytes;
+        }
+        last.total += self.total;
+    }
 }
 
 /// A search in some batches.
@@ -150,12 +159,18 @@ impl Question {
 impl Filter {
     pub fn run(self) -> Result<Vec<Matches>, Refusal> {
         let (key, schema) = (self.question.key()?, schema_of(&self.question.columns).map_err(unreadable)?);
-        let filter = |(version, rows)| {
+        let mut all = Vec::new();
+        let mut filter = |(version, rows)| {
             let found = key.find(&decode_sink_rows(&schema, rows)?)?;
-            let first = vec![encode_table(&schema, &[found.slice(0, found.num_rows().min(MAX_ROWS))])?];
-            Ok((found.num_rows() > 0).then_some(Matches { version, total: found.num_rows(), first }))
+            let (total, first) = (found.num_rows(), found.slice(0, found.num_rows().min(MAX_ROWS)));
+            if total > 0 {
+                let (bytes, first) = (arrow_bytes(&first), vec![encode_table(&schema, &[first])?]);
+                Matches { version, total, bytes, first }.add_to(&mut all);
+            }
+            Ok(())
         };
-        self.batches.into_iter().map(filter).filter_map(Result::transpose).collect::<Result<_, _>>().map_err(unreadable)
+        self.batches.into_iter().try_for_each(&mut filter).map_err(unreadable)?;
+        Ok(all)
     }
 }
 
@@ -179,8 +194,8 @@ impl Search {
 
     /// The state is shown as it bears on the rows that are shown, so that it does not depend on how they were saved.
     fn appearance(&self, saved: &SavedVersion, matches: &Matches) -> Result<Appearance, ArrowError> {
-        let first = matches.first.iter().map(|rows| decode_table(rows)).collect::<Result<Vec<RecordBatch>, _>>()?;
-        let found = concat_batches(&first[0].schema(), &first)?.slice(0, matches.total.min(MAX_ROWS));
+        let first = matches.first.iter().map(|rows| decode_table(rows));
+        let found = rows::excerpt(&schema_of(&self.question.columns)?, first, 0, MAX_ROWS)?;
         let sink = &self.tables.sinks[self.sink];
         let of_table = |(table, state): (_, &NamedTable)| in_force(table, &decode_table(&state.arrow)?, sink, &found);
         let in_force = self.tables.state.iter().zip(&saved.state).map(of_table).collect::<Result<_, _>>()?;

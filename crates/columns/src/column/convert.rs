@@ -247,7 +247,9 @@ fn with_nulls(text: &StringViewArray, nulls: Option<NullBuffer>) -> StringViewAr
 
 fn utf8(text: &StringViewArray, nulls: Option<NullBuffer>) -> Result<StringArray, EvalError> {
     let total: usize = text.lengths().map(|length| length as usize).sum();
-    let most_bytes = (8 * super::width::most_bytes(text.len())).min(i32::MAX as usize);
+    // The limit is on what repetition makes of a text. Bytes that are there already, as a file's are, may be copied once.
+    let held_bytes = text.data_buffers().iter().map(|buffer| buffer.len()).sum::<usize>() + text.views().inner().len();
+    let most_bytes = (8 * super::width::most_bytes(text.len())).max(held_bytes).min(i32::MAX as usize);
     if total > most_bytes {
         return Err(EvalError::NoRoom(format!("one batch of a column holds over {} MiB of text", most_bytes >> 20)));
     }

@@ -6,6 +6,7 @@ use arrow::array::{Array, StringViewArray};
 use baton_digest::Digest;
 use hashbrown::{HashTable, hash_table::Entry};
 
+use super::{Ints, gather};
 use crate::hash::{hash_text, hash_texts};
 
 /// At least one text, and no NULL. They are in no order, **may repeat**, and need not all be used by a row.
@@ -44,6 +45,16 @@ impl Dictionary {
     /// The length of the longest text.
     pub(crate) fn longest(&self) -> usize {
         *self.longest.get_or_init(|| self.values.lengths().max().unwrap_or(0) as usize)
+    }
+
+    /// The texts that these codes stand for, each once and without a copy, and the codes as positions among those.
+    pub(crate) fn used_by(&self, codes: &Ints) -> (Ints, StringViewArray) {
+        let codes = codes.to_buffer::<i32>();
+        let mut used = codes.to_vec();
+        used.sort_unstable();
+        used.dedup();
+        let positions = Vec::from_iter(codes.iter().map(|code| used.partition_point(|other| other < code) as i32));
+        (Ints::new(positions), gather::text(&self.values, &Ints::new(used)))
     }
 
     /// [`crate::hash_text`] of each text.

@@ -54,6 +54,10 @@ impl Batch {
 /// Fewer integers than this would not make up for the longer header of the packed form.
 const LEAST_PACKED: usize = 16;
 
+/// A dictionary with a longer text is written without those that no row has. Written whole it could dwarf a slice of
+/// its rows, and so could the copies of one text if it were not written at all.
+const LONG_TEXT_BYTES: usize = 1024;
+
 /// How numbers are written.
 #[derive(Clone, Copy, PartialEq)]
 enum Layout {
@@ -114,10 +118,12 @@ impl Writer {
             Values::Int(ints) => self.ints(ints),
             Values::Float(floats) => self.slots(floats.inner()),
             Values::Bool(bools) => self.bits(bools),
+            Values::Dictionary(codes, dictionary) if rows > 0 && dictionary.longest() > LONG_TEXT_BYTES => {
+                let (codes, texts) = dictionary.used_by(codes);
+                self.coded(&codes, &texts);
+            }
             Values::Dictionary(codes, dictionary) if dictionary.values().len() < rows => {
-                self.count(dictionary.values().len());
-                self.text(dictionary.values());
-                self.ints(codes);
+                self.coded(codes, dictionary.values());
             }
             Values::Dictionary(codes, dictionary) => {
                 self.count(0);
@@ -129,6 +135,12 @@ impl Writer {
             }
             Values::Arrow(_) => unreachable!("an array has a form of its own"),
         }
+    }
+
+    fn coded(&mut self, codes: &Ints, texts: &StringViewArray) {
+        self.count(texts.len());
+        self.text(texts);
+        self.ints(codes);
     }
 
     fn ints(&mut self, ints: &Ints) {

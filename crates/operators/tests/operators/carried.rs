@@ -3,7 +3,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use arrow::datatypes::DataType;
 use baton_operators::{Part, carried};
 use baton_plan::CarriedTable;
-use rand::Rng;
+use rand::{Rng, seq::SliceRandom};
 
 use crate::{
     model::{self, assert_same_rows},
@@ -38,7 +38,10 @@ fn updates_and_a_restore_keep_each_keys_newest_row() {
             let newest = |group: Vec<Row>| group[group.len() - 1][..3].to_vec();
             let want: Vec<Row> = model::groups(&saved.rows, keys).into_iter().map(newest).collect();
             assert_same_rows(rows(part.insert(new.unwrap())), want.clone());
-            assert_same_rows(rows(&carried::restore(&table, &saved.part(random))), want);
+            let (mut restored, mut batches) = (carried::Restored::new(&table), saved.part(random).batches().to_vec());
+            batches.shuffle(random);
+            batches.chunks(random.random_range(1..4)).for_each(|some| restored.add(some.to_vec()));
+            assert_same_rows(rows(&restored.finish()), want);
         }
     });
 }

@@ -80,6 +80,11 @@ impl Claim {
         Err(EvalError::NoRoom(format!("it has come to about {own} MiB at once, and {name} has {budget} MiB in all")))
     }
 
+    /// The same, for so many bytes more.
+    pub fn grow(&mut self, bytes: usize) -> Result<(), EvalError> {
+        self.resize(self.bytes as usize + bytes)
+    }
+
     /// Gives what the whole run holds.
     fn set(&self, bytes: u64) -> u64 {
         let change = bytes.wrapping_sub(self.bytes);

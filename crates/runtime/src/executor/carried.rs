@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_columns::{Batch, Column};
 use baton_operators::{Part, carried};
-use baton_plan::{CarriedTable, Role, TableId};
+use baton_plan::{CarriedTable, EvalError, Role, TableId};
 use baton_protocol::{
     BEFORE_LOOP, Version,
     checkpoint::{CarriedBatch, CarriedRows, Checkpoints, FileName, is_snapshot, pack},
@@ -24,6 +24,10 @@ use crate::{
 const ROUND_DIVISOR: u64 = 64;
 /// About what a row of an update takes beside its values: its place in the table, and its key in two hash tables.
 const UPDATE_ROW_BYTES: usize = 48;
+/// However unevenly long values are spread, a saved batch takes no more than this many times the usual size.
+const READING_FACTOR: usize = 8;
+/// A restore takes in saved rows of this part of the table's size at a time. Each step copies the table.
+const RESTORE_DIVISOR: usize = 4;
 
 /// What this version's checkpoint needs of this worker's carried rows, for each table.
 pub(super) struct Unsaved {
@@ -49,19 +53,20 @@ async fn hand_on(opened: &Opened, table: usize) -> Result<(Parts, Parts), Fault>
     let (mut changes, first) = (Parts::new(), executor.start.first);
     let id = executor.tables.with_role(Role::Carried(table)).expect("every carried table is in the plan");
     let next = if version == BEFORE_LOOP && first == 1 {
-        let start = |table: &_, _, rows: &_| Ok(carried::start(table, rows)?);
+        let start =
+            |executor: &_, table: &_, _, rows: &_| with_loaded(executor, rows, |rows| carried::start(table, rows));
         for_each_shard(opened, table, id, executor.tables.joined(&get(Role::StartCarried(table)).await), start).await?
     } else if version == BEFORE_LOOP {
-        let restore = |table: &_, _, rows: &_| Ok(carried::restore(table, rows));
+        let restore = |executor: &_, table: &_, _, saved: &_| restore(executor, table, saved);
         for_each_shard(opened, table, id, executor.tables.joined(&get(Role::SavedCarried(table)).await), restore)
             .await?
     } else if executor.plan.graph.carried[table].update.is_some() {
         changes = get(Role::Update(table)).await;
-        let (changes, executor) = (changes.clone(), executor.clone());
-        let update = move |table: &_, part: usize, old: &_| {
-            let changes = &changes[part];
-            let _claim = executor.claim(changes.bytes() + UPDATE_ROW_BYTES * changes.rows())?;
-            Ok(carried::update(table, old, &*changes.load()?)?)
+        let changes = changes.clone();
+        let update = move |executor: &Arc<Executor>, table: &_, part: usize, old: &_| {
+            let _claim = executor.claim(changes[part].bytes() + UPDATE_ROW_BYTES * changes[part].rows())?;
+            let changes = changes[part].load()?;
+            with_loaded(executor, old, |old| carried::update(table, old, &changes))
         };
         for_each_shard(opened, table, id, get(Role::Carried(table)).await, update).await?
     } else {
@@ -76,17 +81,43 @@ async fn for_each_shard(
     table: usize,
     id: TableId,
     parts: Parts,
-    change: impl Fn(&CarriedTable, usize, &Part) -> Result<Part, Fault> + Clone + Send + 'static,
+    change: impl Fn(&Arc<Executor>, &CarriedTable, usize, &Stored) -> Result<Part, Fault> + Clone + Send + 'static,
 ) -> Result<Parts, Fault> {
     let shard = |(part, rows): (usize, Arc<Stored>)| {
         let (executor, change) = (opened.executor.clone(), change.clone());
         opened.executor.compute(opened.version, None, move || {
-            let _claim = executor.claim(rows.loading_bytes())?;
-            let changed = change(&executor.plan.graph.carried[table], part, &*rows.load()?)?;
+            let changed = change(&executor, &executor.plan.graph.carried[table], part, &rows)?;
             Ok(executor.memory.store(changed, executor.tables.keeping(id)))
         })
     };
     try_join_all(parts.into_iter().enumerate().map(shard).collect::<Vec<_>>()).await
+}
+
+fn with_loaded(
+    executor: &Arc<Executor>,
+    rows: &Stored,
+    change: impl FnOnce(&Part) -> Result<Part, EvalError>,
+) -> Result<Part, Fault> {
+    let _claim = executor.claim(rows.loading_bytes())?;
+    Ok(change(&*rows.load()?)?)
+}
+
+/// The saved rows of a shard are a snapshot and all changes since, which may be five times the shard. So they are taken
+/// in a few at a time, as they were when the run made them, and a restore needs no more memory than an update does.
+fn restore(executor: &Arc<Executor>, table: &CarriedTable, saved: &Stored) -> Result<Part, Fault> {
+    let (mut restored, mut unread) = (carried::Restored::new(table), saved.spill_buffers.iter().peekable());
+    let mut claim = executor.claim(0)?;
+    while unread.peek().is_some() {
+        let step_bytes = (restored.bytes() / RESTORE_DIVISOR).max(executor.start.tuning.file_bytes);
+        let (mut batches, mut bytes) = (Vec::new(), 0);
+        while let Some(buffer) = unread.next_if(|_| bytes < step_bytes) {
+            bytes += buffer.bytes + UPDATE_ROW_BYTES * buffer.rows;
+            claim.resize(restored.bytes() + bytes)?;
+            batches.push(buffer.load()?);
+        }
+        restored.add(batches);
+    }
+    Ok(restored.finish())
 }
 
 /// This worker's share of the version's checkpoint.
@@ -145,6 +176,7 @@ fn encoded(
     Box::new(spill_buffers.into_iter().flat_map(move |(table, spill_buffer)| {
         let (batch, fault) = spill_buffer.load().map_or_else(|fault| (None, Some(fault)), |batch| (Some(batch), None));
         let batches = batch.into_iter().flat_map(move |batch| slices(batch, most_bytes));
+        let batches = batches.flat_map(move |batch| batch.cut(READING_FACTOR * most_bytes, Batch::unshared_bytes));
         batches.map(move |batch| Ok(CarriedBatch { table, version, rows: batch.encode() })).chain(fault.map(Err))
     }))
 }

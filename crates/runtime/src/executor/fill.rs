@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use baton_plan::{Placement, TableId, Target};
+use baton_plan::{Placement, Role, TableId, Target};
 use baton_protocol::frame::Data;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -111,6 +111,8 @@ impl Opened {
             if let Target::Table(_) = target { 0..self.executor.topology.parts(target) } else { queue..queue + 1 };
         let resumed = self.resume(target, parts)?.map(|Resumed { kept, arrivals }| (kept, Some(arrivals)));
         let (mut gathered, mut arrivals) = resumed.unwrap_or_default();
+        let tables = &self.executor.plan.tables;
+        let is_saved = matches!(target, Target::Table(table) if matches!(tables[table].role, Role::SavedCarried(_)));
         loop {
             let Taken { rows, is_last, waves, whole_waves } = self.executor.take(target, self.version, queue).await;
             let (memory, bytes) = (self.executor.memory.clone(), rows.iter().map(|data| data.bytes).sum());
@@ -126,7 +128,11 @@ impl Opened {
                 self.executor.compute(self.version, None, buffer_all).await
             }?;
             let bytes = spill_buffers.iter().map(|(_, spill_buffer)| spill_buffer.bytes as u64).sum::<u64>();
-            self.executor.check_table(gathered_bytes.fetch_add(bytes, Relaxed) + bytes)?;
+            let all_bytes = gathered_bytes.fetch_add(bytes, Relaxed) + bytes;
+            // A checkpoint is as large as its run was allowed to grow, so only a full disk can keep it out.
+            if !is_saved || self.executor.memory.is_exhausted() {
+                self.executor.check_table(all_bytes)?;
+            }
             if let Some(arrivals) = &mut arrivals {
                 let rows = spill_buffers.iter().zip(waves);
                 rows.for_each(|((part, spill_buffer), wave)| arrivals.add(wave, *part, Some(spill_buffer.clone())));

@@ -18,7 +18,7 @@ use std::sync::{
 use baton_columns::{Allocator, Batch, Column, RuleCache};
 use baton_host::{Disk, Host, Spilled};
 use baton_operators::{KeyCache, Part, Reservation};
-use baton_plan::{Placement, Plan, Scope, TableId};
+use baton_plan::{Placement, Plan, Role, Scope, TableId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -41,6 +41,8 @@ const LEAST_TABLES_DIVISOR: u64 = 16;
 const READER_BYTES: u64 = 48 << 20;
 /// A join keeps its table's rows once more, in one piece, and an index.
 const LOOKUP_WEIGHT: u64 = 3;
+/// The rows of a checkpoint stay in memory while the tables' budget is no fuller than this.
+const SAVED_ROWS_PERCENT: u64 = 25;
 
 /// How the rows of a table are kept.
 #[derive(Clone, Copy, Debug)]
@@ -70,6 +72,8 @@ impl Keeping {
         let up_to_percent = match (table.placement, table.scope) {
             // Every lane needs all of it at once. The planner makes such a table only of what it expects to be small.
             (Placement::Replicated | Placement::Coordinator, _) if is_looked_up => Self::RESIDENT.up_to_percent,
+            // Several times the carried table, and read once. The room is for the table that is made of it.
+            _ if matches!(table.role, Role::SavedCarried(_)) => SAVED_ROWS_PERCENT,
             (_, Scope::Once) => Self::PREPARED.up_to_percent,
             _ => Self::PASSING.up_to_percent,
         };
@@ -206,7 +210,7 @@ impl Memory {
 
     /// Puts a batch to rest. This may write to disk, so it belongs on a compute thread unless there is room.
     pub(crate) fn buffer(&self, batch: Batch, keeping: Keeping) -> Arc<SpillBuffer> {
-        let (rows, bytes) = (batch.rows(), batch.bytes());
+        let bytes = batch.bytes();
         // The columns that come from the cache have been counted, and their weight is all that is left to add.
         let shared = batch.columns().iter().filter(|column| column.is_shareable()).map(Column::bytes).sum::<usize>();
         let counted = (bytes * keeping.weight as usize).saturating_sub(shared);
@@ -215,7 +219,7 @@ impl Memory {
         while !self.is_within_count(added, keeping) && evict(&self.cache) {}
         // With a full disk the rows stay in memory after all: that may cost time, where giving up would cost the run.
         if let Some(spilled) = (!self.has_room(added, keeping)).then(|| self.spill(&batch)).flatten() {
-            return SpillBuffer::on_disk(rows, bytes, spilled);
+            return SpillBuffer::on_disk(&batch, spilled);
         }
         let spill_buffer = SpillBuffer::in_memory(batch, bytes, Counted::new(counted as u64, &self.held_bytes));
         if keeping.may_spill() {

@@ -23,12 +23,9 @@ pub(crate) struct SpillBuffer {
 
 enum Place {
     /// `holders` are the parts that have the batch too, and perhaps an index of it.
-    Memory {
-        batch: Batch,
-        holders: Vec<Weak<Stored>>,
-        _counted: Counted,
-    },
-    Disk(Arc<dyn Spilled>),
+    Memory { batch: Batch, holders: Vec<Weak<Stored>>, _counted: Counted },
+    /// With its [`Batch::written_bytes`], which nobody could tell without reading it back.
+    Disk(Arc<dyn Spilled>, usize),
 }
 
 /// Bytes that are part of a total until this is dropped.
@@ -53,8 +50,18 @@ impl SpillBuffer {
         Arc::new(Self { rows, bytes, place: Mutex::new(place) })
     }
 
-    pub(super) fn on_disk(rows: usize, bytes: usize, spilled: Box<dyn Spilled>) -> Arc<Self> {
-        Arc::new(Self { rows, bytes, place: Mutex::new(Place::Disk(spilled.into())) })
+    pub(super) fn on_disk(batch: &Batch, spilled: Box<dyn Spilled>) -> Arc<Self> {
+        let place = Place::Disk(spilled.into(), batch.written_bytes());
+        Arc::new(Self { rows: batch.rows(), bytes: batch.bytes(), place: Mutex::new(place) })
+    }
+
+    /// See [`Batch::written_bytes`]. It is the same wherever the rows are.
+    pub fn written_bytes(&self) -> usize {
+        let batch = match &*self.place.lock() {
+            Place::Memory { batch, .. } => batch.clone(),
+            Place::Disk(_, bytes) => return *bytes,
+        };
+        batch.written_bytes()
     }
 
     /// Its rows, unless they are on disk.
@@ -66,7 +73,7 @@ impl SpillBuffer {
     pub fn load(&self) -> Result<Batch, Fault> {
         let spilled = match &*self.place.lock() {
             Place::Memory { batch, .. } => return Ok(batch.clone()),
-            Place::Disk(spilled) => spilled.clone(),
+            Place::Disk(spilled, _) => spilled.clone(),
         };
         let batch = spilled.read().ok().and_then(|bytes| Batch::decode_spilled(bytes.into()).ok());
         batch.ok_or(Fault::RetryableFailure(RetryableFailure::DamagedSpill))
@@ -74,7 +81,8 @@ impl SpillBuffer {
 
     /// Its rows have been written to disk, so it lets go of them, and so do the parts that it is in.
     pub(super) fn move_to(&self, spilled: Box<dyn Spilled>) {
-        let before = std::mem::replace(&mut *self.place.lock(), Place::Disk(spilled.into()));
+        let on_disk = Place::Disk(spilled.into(), self.written_bytes());
+        let before = std::mem::replace(&mut *self.place.lock(), on_disk);
         if let Place::Memory { holders, .. } = before {
             holders.iter().filter_map(Weak::upgrade).for_each(|holder| holder.let_go());
         }

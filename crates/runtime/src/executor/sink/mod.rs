@@ -215,7 +215,7 @@ const ROW_BYTES: usize = 8;
 
 /// The size by which rows are cut into ranges and files.
 fn size_of_rows(buffer: &SpillBuffer) -> usize {
-    buffer.batch().map_or(buffer.bytes, |batch| batch.written_bytes()) + ROW_BYTES * buffer.rows
+    buffer.written_bytes() + ROW_BYTES * buffer.rows
 }
 
 /// A lower bound on that, for which no row is read. Rows on disk are never quick to work on.

@@ -1,9 +1,14 @@
 //! The first step: each worker tells the coordinator what it has.
 
+use std::sync::Arc;
+
 use baton_columns::{Batch, Selection, hash_int};
 
-use super::{Buffers, Sort, least_bytes, size_of_rows};
-use crate::message::{Fault, Offer, Offers, SinkStep};
+use super::{Buffers, ROW_BYTES, Sort, least_bytes, size_of_rows};
+use crate::{
+    executor::{Executor, allowance::Claim},
+    message::{Fault, Offer, Offers, SinkStep},
+};
 
 /// A table may outgrow its limit so many times by repeating its texts, which take little room until they are saved.
 const REPETITION_FACTOR: u64 = 4;
@@ -66,7 +71,22 @@ impl Sort {
     }
 }
 
+/// All the rows, with a claim for putting them in another order and encoding them. A text that they share is not copied
+/// by that, so it counts once.
+pub(super) fn claim_and_concat(executor: &Arc<Executor>, buffers: &Buffers) -> Result<(Claim, Batch), Fault> {
+    let working_bytes = |bytes: usize, rows: usize| 3 * (bytes + ROW_BYTES * rows);
+    let mut claim = executor.claim(buffers.iter().map(|buffer| working_bytes(buffer.bytes, buffer.rows)).sum())?;
+    let batch = concat(buffers)?;
+    claim.resize(working_bytes(batch.bytes(), batch.rows()))?;
+    Ok((claim, batch))
+}
+
+/// What that claim lacks for one encoded slice of the rows, which has its own copy of the texts that they share.
+pub(super) fn repeated_bytes(slice: &Batch, encoded: &[u8]) -> usize {
+    encoded.len().saturating_sub(slice.unshared_bytes())
+}
+
 /// All the rows, of which there are some.
-pub(super) fn concat(buffers: &Buffers) -> Result<Batch, Fault> {
+fn concat(buffers: &Buffers) -> Result<Batch, Fault> {
     Ok(Batch::concat(&buffers.iter().map(|buffer| buffer.load()).collect::<Result<Vec<_>, _>>()?))
 }

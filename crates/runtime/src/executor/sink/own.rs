@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed};
 
-use baton_columns::hash_rows;
+use baton_columns::{Batch, hash_rows};
 use baton_protocol::{
     Rank,
     checkpoint::{Place, SinkBatch},
@@ -10,12 +10,19 @@ use baton_protocol::{
 };
 use futures::future::{join_all, try_join_all};
 
-use super::{Arrived, Buffers, Sort, offer::concat, size_of_rows};
+use super::{
+    Arrived, Buffers, Sort,
+    offer::{claim_and_concat, repeated_bytes},
+    size_of_rows,
+};
 use crate::{
     executor::inlet::Rows,
     memory::Keeping,
     message::{Fault, Shipment, SinkStep, Sorted},
 };
+
+/// A reader turns a saved batch into Arrow in one piece. That may take this many times the usual size of a file.
+const READING_FACTOR: usize = 2;
 
 impl Sort {
     /// The first shipment of a version starts the owner's task. That version need not be open here.
@@ -80,26 +87,27 @@ impl Sort {
         Ok(sorted)
     }
 
-    /// Sorts and encodes the rows of one range. They are cut into batches that each fit a file, and are left inline.
+    /// Sorts and encodes the rows of one range. They are cut into batches that each fit a file and a reader, and are
+    /// left inline.
     pub(super) fn sort_range(&self, buffers: &Buffers) -> Result<Sorted, Fault> {
         let (executor, bytes) = (&self.executor, buffers.iter().map(|buffer| size_of_rows(buffer)).sum::<usize>());
         if bytes == 0 {
             return Ok(Sorted::default());
         }
-        let _claim = executor.claim(3 * bytes)?;
-        let sorted = self.order().sort(&concat(buffers)?)?;
+        let (mut claim, unsorted) = claim_and_concat(executor, buffers)?;
+        let sorted = self.order().sort(&unsorted)?;
+        drop(unsorted);
         executor.executors.sorted_sink_rows.fetch_add(sorted.rows() as u64, Relaxed);
         executor.meter.add_sorted_rows(sorted.rows());
-        let step = sorted.rows().div_ceil(bytes.div_ceil(executor.start.tuning.file_bytes));
+        let (rows, file_bytes) = (sorted.rows(), executor.start.tuning.file_bytes);
+        let step = rows.div_ceil(bytes.div_ceil(file_bytes));
+        let even = (0..rows).step_by(step).map(|first| sorted.slice(first, step.min(rows - first)));
         let mut result = Sorted::default();
-        for first in (0..sorted.rows()).step_by(step) {
-            let batch = sorted.slice(first, step.min(sorted.rows() - first));
+        for batch in even.flat_map(|batch| batch.cut(READING_FACTOR * file_bytes, Batch::arrow_bytes)) {
             result.hash_sum += hash_rows(batch.columns(), batch.rows()).into_iter().map(u128::from).sum::<u128>();
-            result.batches.push(SinkBatch {
-                offset: 0,
-                rows: batch.rows() as u64,
-                place: Place::Inline(batch.encode_packed()),
-            });
+            let encoded = batch.encode_packed();
+            claim.grow(repeated_bytes(&batch, &encoded))?;
+            result.batches.push(SinkBatch { offset: 0, rows: batch.rows() as u64, place: Place::Inline(encoded) });
         }
         Ok(result)
     }

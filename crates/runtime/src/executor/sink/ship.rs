@@ -3,7 +3,11 @@
 use baton_columns::Batch;
 use baton_protocol::Rank;
 
-use super::{Buffers, Sort, offer::concat, size_of_rows};
+use super::{
+    Buffers, Sort,
+    offer::{claim_and_concat, repeated_bytes},
+    size_of_rows,
+};
 use crate::{
     executor::{inlet::Rows, topology::slices},
     message::{Fault, Shipment, SinkStep, Splitters},
@@ -57,8 +61,7 @@ impl Sort {
             taken.push(buffer);
         }
         taken.reverse();
-        let _claim = self.executor.claim(3 * bytes)?;
-        let batch = concat(&taken)?;
+        let (mut claim, batch) = claim_and_concat(&self.executor, &taken)?;
         drop(taken);
         let Splitters { assignment, rows, .. } = splitters;
         let ranges = match Batch::decode(rows.clone()).map_err(Fault::garbled)? {
@@ -72,10 +75,11 @@ impl Sort {
                 // A slice would keep all the other rows in memory.
                 pieces.push((range, Rows::Batch(rows.compact())));
             } else {
-                pieces.extend(
-                    slices(rows, 2 * MESSAGE_BYTES)
-                        .map(|rows| (range, Rows::Encoded(self.executor.topology.encode(&rows)))),
-                );
+                for rows in slices(rows, 2 * MESSAGE_BYTES) {
+                    let encoded = self.executor.topology.encode(&rows);
+                    claim.grow(repeated_bytes(&rows, &encoded))?;
+                    pieces.push((range, Rows::Encoded(encoded)));
+                }
             }
         }
         Ok(by_owner)
