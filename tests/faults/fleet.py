@@ -250,13 +250,18 @@ class Fleet(Client):
 
 def stallable_disks(cache):
     """The variables with which a fleet's `stall_disk` works."""
+    return preloaded(cache, "stall_fsync")
+
+
+def preloaded(cache, name):
+    """The variables that load the C file of this name into every node."""
 
     def compile_into(folder):
         folder.mkdir()
-        source = Path(__file__).with_name("stall_fsync.c")
-        subprocess.run(["cc", "-shared", "-fPIC", source, "-o", folder / "stall_fsync.so"], check=True)
+        source = Path(__file__).with_name(f"{name}.c")
+        subprocess.run(["cc", "-shared", "-fPIC", source, "-o", folder / f"{name}.so"], check=True)
 
-    return {"LD_PRELOAD": str(made_once(cache / "preload", compile_into) / "stall_fsync.so")}
+    return {"LD_PRELOAD": str(made_once(cache / f"preload-{name}", compile_into) / f"{name}.so")}
 
 
 @contextlib.contextmanager

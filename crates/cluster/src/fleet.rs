@@ -12,7 +12,7 @@ use std::{
 use async_trait::async_trait;
 use baton_catalog::{Catalog, Revision, Unavailable};
 use baton_host::{Host, Shared};
-use baton_net::{NetError, Peers};
+use baton_net::{Link, NetError, Peers, peer_id};
 use baton_protocol::{
     backoff::{BackedOff, Backoff, Failures},
     copies::Member,
@@ -40,12 +40,11 @@ const SUSPECT_TIMEOUT: Duration = Duration::from_millis(50);
 pub struct Fleet {
     /// This worker.
     pub me: Member,
-    /// Its connections.
-    pub peers: Peers,
     /// The machine that this worker runs on.
     pub host: Host,
     /// The members that it cannot reach, although others can.
     pub partial_partitions: PartialPartitions,
+    peers: Peers,
     catalog: Arc<dyn Catalog>,
     /// By name. No one is ever dropped, so a catalog that has lost its list does not take ours with it.
     members: Mutex<Arc<[Member]>>,
@@ -128,7 +127,7 @@ impl Fleet {
     pub fn learn(&self, members: &[Member]) {
         for member in members {
             if self.lives.lock().insert(member.name.clone(), member.life).is_some_and(|life| life != member.life) {
-                self.peers.hang_up(&member.address);
+                self.peers.hang_up(&peer_id(&member.name, &member.address));
             }
         }
         self.remember(members);
@@ -224,7 +223,7 @@ impl Fleet {
     }
 
     /// Lists a worker as asked to hand over its work and its files.
-    pub async fn drain(&self, member: &Member) -> Result<(), Unavailable> {
+    pub(crate) async fn drain(&self, member: &Member) -> Result<(), Unavailable> {
         self.register(&Member { draining: true, ..member.clone() }).await
     }
 
@@ -282,12 +281,17 @@ impl Fleet {
 
     /// The same, for a worker that may not be a known member.
     pub async fn call_at<R: Rpc>(&self, name: &str, address: &str, request: &R) -> Result<R::Reply, NetError> {
-        let answer = self.peers.call(address, request.traffic(), rpc::encode(request)).await;
+        let answer = self.peers.call(&peer_id(name, address), request.traffic(), rpc::encode(request)).await;
         match answer {
             Ok(_) => drop(self.suspects.lock().remove(name)),
             Err(_) => self.suspect(name),
         }
         Ok(rpc::decode_reply::<R>(&answer?))
+    }
+
+    /// The link to `member`.
+    pub fn link(&self, member: &Member) -> Link {
+        self.peers.link(&peer_id(&member.name, &member.address))
     }
 
     /// Whether `member` answers and will take work.
@@ -312,7 +316,9 @@ impl Fleet {
         let by_name: BTreeMap<_, _> = list(&members).into_iter().map(|member| (member.name.clone(), member)).collect();
         *members = by_name.into_values().collect();
         self.observe_failures(members.iter());
-        self.peers.set_members(members.iter().filter(|member| !member.gone).map(|it| (&*it.address, &*it.machine)));
+        self.peers.set_members(
+            members.iter().filter(|member| !member.gone).map(|it| (peer_id(&it.name, &it.address), &*it.machine)),
+        );
         members.clone()
     }
 }

@@ -78,8 +78,7 @@ impl KeptRecords {
         let newest = newer().unwrap_or(record);
         let (is_in_second_file, is_in_both) = (!kept.is_in_second_file, !is_news(kept.record.as_ref(), &newest));
         let path = path(&newest.run.id, is_in_second_file);
-        self.disk.write(&path, codec::seal(&newest)).await?;
-        self.disk.sync(&path).await?;
+        self.disk.write_durably(&path, codec::seal(&newest)).await?;
         *kept = Kept { record: Some(newest), is_in_second_file, is_in_both };
         Ok(())
     }
@@ -102,8 +101,8 @@ impl KeptRecords {
                     // After any other error the file may be sound, and a write could tear it.
                     Err(error) => error.kind() == io::ErrorKind::NotFound,
                 };
-                if is_spoilt && self.disk.write(&path, codec::seal(record)).await.is_ok() {
-                    let _ = self.disk.sync(&path).await;
+                if is_spoilt {
+                    let _ = self.disk.write_durably(&path, codec::seal(record)).await;
                 }
             }
         }

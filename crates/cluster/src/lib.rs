@@ -7,6 +7,7 @@
 //! | files | what they hold |
 //! | --- | --- |
 //! | `fleet`, `partial_partitions` | the members, calls to them, and which of them do not answer |
+//! | `identity`, `drains` | which cluster this worker belongs to; who may leave it |
 //! | `rpc`, `message` | typed calls, which the crates above use too; and this crate's own |
 //! | `registry`, `horizon`, `event_log` | the runs' records in the catalog, when tombstones go, and the log of changes |
 //! | `witness`, `witness_state`, `kept`, `enrolment` | the copies of those records on this worker's disk |
@@ -16,10 +17,12 @@
 //! | `repair`, `spares` | background tasks that replace lost copies of files, and remove old ones |
 
 mod crash_log;
+mod drains;
 mod enrolment;
 mod event_log;
 mod fleet;
 mod horizon;
+mod identity;
 mod kept;
 mod message;
 pub mod partial_partitions;
@@ -92,6 +95,7 @@ impl Cluster {
         let (host, fleet, witness) = (&self.fleet.host, self.fleet.clone(), self.registry.witness.clone());
         host.spawn(async move { fleet.join().await });
         host.spawn(enrolment::run(self.registry.clone()));
+        host.spawn(repair::watch_disk(self.clone()));
         host.spawn(repair::run(self.clone()));
         host.spawn(spares::run(self.clone()));
         host.spawn(async move { witness.read_disk().await });

@@ -16,6 +16,8 @@ use crate::{Cluster, enrolment, partial_partitions, revocations, rpc::Rpc};
 
 /// How long a [`Request::Watch`] is held.
 const WATCH_TIME: Duration = Duration::from_secs(1);
+/// The names of so many files make a small message.
+const FEW_NAMES: usize = 256;
 
 /// A call to another worker as a member of the cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -116,7 +118,12 @@ impl Rpc for Request {
     }
 
     fn traffic(&self) -> Traffic {
-        if matches!(self, Self::LocalStore(_)) { Traffic::Bulk } else { Traffic::Control }
+        match self {
+            // A commit waits for this, so it should not queue behind files.
+            Self::LocalStore(baton_store::Request::Lacks(_, names)) if names.len() <= FEW_NAMES => Traffic::Control,
+            Self::LocalStore(_) => Traffic::Bulk,
+            _ => Traffic::Control,
+        }
     }
 }
 
@@ -164,8 +171,8 @@ impl Cluster {
             Request::Recall(id) => Reply::Record(witness.recall(&id).await.map(Box::new)),
             Request::Watch(id, sequence) => yes_or_no(timeout(WATCH_TIME, witness.watch(&id, sequence)).await.is_ok()),
             // Nor may others count on the copies that it has, or two that drain could each leave a file to the other.
-            Request::LocalStore(baton_store::Request::Put(..) | baton_store::Request::Lacks(..))
-                if fleet.is_draining() =>
+            Request::LocalStore(request)
+                if fleet.is_draining() && !matches!(request, baton_store::Request::Get(..)) =>
             {
                 Reply::LocalStore(baton_store::Reply::Failed("it is being drained".into()))
             }

@@ -3,30 +3,46 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
-use baton_catalog::Unavailable;
+use baton_catalog::{Era, Unavailable};
 use baton_protocol::{
     checkpoint::{FileName, Head, RunKey},
     copies::DURABLE_COPIES,
     record::RunRecord,
 };
-use baton_store::{LocalStores, Request};
-use futures::{FutureExt, future::join_all};
-use tokio::time::{Instant, sleep};
+use baton_store::{LocalStores, Purpose, Request};
+use futures::{FutureExt, StreamExt, future::join_all, stream};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{Cluster, enrolment};
 
 const PAUSE: Duration = Duration::from_secs(1);
 /// A local store with many runs is gone through more slowly, so that repair stays cheap.
 const PAUSE_PER_RUN: Duration = Duration::from_millis(20);
+const LISTING_PAUSE_PER_RUN: Duration = Duration::from_millis(5);
+/// So that a run whose replicas are slow holds up no other.
+const RUNS_AT_ONCE: usize = 8;
+/// A search waits for every member that is alive, even if its disk has stalled. The next round tries again.
+const LOAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each member lengthens the time between one worker's questions to the witnesses by this.
 const INQUIRY_GAP_PER_MEMBER: Duration = Duration::from_millis(50);
 /// How much is read back in one round, to find damage before a reader does.
 const SCRUB_BYTES: usize = 4 << 20;
 const SCRUB_FILES: usize = 32;
+
+/// What is remembered of a run from one round to the next.
+#[derive(Default)]
+struct Known {
+    head: Option<KnownHead>,
+    /// The era of the catalog in which that was seen to have the submission.
+    has_submission_in: Option<Era>,
+}
 
 /// A run's newest head that this worker has read.
 struct KnownHead {
@@ -35,23 +51,25 @@ struct KnownHead {
     files: BTreeSet<FileName>,
 }
 
-pub(crate) async fn run(cluster: Arc<Cluster>) {
-    let mut heads = BTreeMap::new();
-    let (mut scrubbed, mut scrubbed_records, mut inquired_at) = (0, 0, Instant::now());
-    let (mut in_catalog, mut era) = (BTreeSet::new(), cluster.registry.era());
+/// Looks at the disk. This has a task of its own, so that a failed disk is noticed however long a round of repair takes.
+pub(crate) async fn watch_disk(cluster: Arc<Cluster>) {
+    let (mut scrubbed, mut scrubbed_records) = (0, 0);
     loop {
         if let Err(error) = cluster.local_store.discover().await {
             tracing::warn!(%error, "cannot list the checkpoint files");
         }
-        sleep(PAUSE).await;
         let inventory = cluster.local_store.inventory();
-        heads.retain(|run, _| inventory.iter().any(|(held, _)| held == run));
-        if std::mem::replace(&mut era, cluster.registry.era()) != era {
-            in_catalog.clear();
-        }
-        in_catalog.retain(|run: &RunKey| inventory.iter().any(|(held, _)| held == run));
+        sleep(PAUSE + LISTING_PAUSE_PER_RUN * inventory.len() as u32).await;
         scrub(&cluster, &inventory, &mut scrubbed).await;
         cluster.registry.witness.scrub(&mut scrubbed_records).await;
+    }
+}
+
+pub(crate) async fn run(cluster: Arc<Cluster>) {
+    let (mut known, mut inquired_at) = (BTreeMap::<RunKey, Known>::new(), Instant::now());
+    loop {
+        sleep(PAUSE).await;
+        let inventory = cluster.local_store.inventory();
         if !inventory.is_empty() {
             recheck_suspects(&cluster).await;
         }
@@ -62,14 +80,32 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
         if inventory.is_empty() && cluster.fleet.is_draining() && !cluster.fleet.has_retired() {
             let _ = enrolment::hand_over(&cluster.registry).await;
         }
-        let mut has_quorum = true;
-        for (run, files) in inventory {
-            has_quorum = has_quorum && restore_submission(&cluster, &run, &files, &mut in_catalog).await.is_ok();
-            let files = remove_garbage(&cluster, &run, files, &mut heads).await;
-            repair(&cluster, &run, &files).await;
-            sleep(PAUSE_PER_RUN).await;
+        let (began, has_quorum) = (Instant::now(), AtomicBool::new(true));
+        let mut rounds = Vec::new();
+        for ((run, files), place) in inventory.into_iter().zip(0..) {
+            let known = known.remove(&run).unwrap_or_default();
+            rounds.push(look_after(&cluster, run, files, known, began + PAUSE_PER_RUN * place, &has_quorum));
         }
+        known = stream::iter(rounds).buffer_unordered(RUNS_AT_ONCE).collect().await;
     }
+}
+
+/// One run's part of a round, which begins no sooner than `due`.
+async fn look_after(
+    cluster: &Cluster,
+    run: RunKey,
+    files: Vec<FileName>,
+    mut known: Known,
+    due: Instant,
+    has_quorum: &AtomicBool,
+) -> (RunKey, Known) {
+    sleep_until(due).await;
+    if has_quorum.load(Relaxed) {
+        has_quorum.fetch_and(restore_submission(cluster, &run, &files, &mut known).await.is_ok(), Relaxed);
+    }
+    let files = remove_garbage(cluster, &run, files, &mut known.head).await;
+    repair(cluster, &run, &files).await;
+    (run, known)
 }
 
 async fn scrub(cluster: &Cluster, inventory: &[(RunKey, Vec<FileName>)], position: &mut usize) {
@@ -111,8 +147,9 @@ async fn restore_submission(
     cluster: &Cluster,
     run: &RunKey,
     files: &[FileName],
-    in_catalog: &mut BTreeSet<RunKey>,
+    remembered: &mut Known,
 ) -> Result<(), Unavailable> {
+    let era = cluster.registry.era();
     let Some(known) = cluster.registry.witness.recall(&run.id).await.filter(|known| known.run == *run) else {
         return Ok(());
     };
@@ -124,11 +161,11 @@ async fn restore_submission(
         {
             cluster.local_store.handle(Request::Put(run.clone(), known.submission_file(), bytes)).await;
         }
-    } else if !in_catalog.contains(run) {
+    } else if remembered.has_submission_in != Some(era) {
         if let Some(record) = cluster.registry.get(&run.id).await?.live() {
             cluster.submissions.restore(record).await?;
         }
-        in_catalog.insert(run.clone());
+        remembered.has_submission_in = Some(era);
     }
     Ok(())
 }
@@ -138,7 +175,7 @@ async fn remove_garbage(
     cluster: &Cluster,
     run: &RunKey,
     files: Vec<FileName>,
-    heads: &mut BTreeMap<RunKey, KnownHead>,
+    newest: &mut Option<KnownHead>,
 ) -> Vec<FileName> {
     let Some(record) = cluster.registry.witness.recall(&run.id).await.filter(|record| record.run >= *run) else {
         if !is_long_gone(cluster, run).await.unwrap_or(false) {
@@ -152,11 +189,13 @@ async fn remove_garbage(
     let is_deleted = record.is_deleted() || record.run != *run;
     let mut known = None;
     if let Some(saved) = record.saved.filter(|_| !is_deleted) {
-        if heads.get(run).is_none_or(|known| known.name != saved.head) {
-            let Ok(head) = cluster.store.load::<Head>(run, &[saved.head]).await else { return files };
-            heads.insert(run.clone(), KnownHead { name: saved.head, files: head.files(), head });
+        if newest.as_ref().is_none_or(|known| known.name != saved.head) {
+            let Ok(Ok(head)) = timeout(LOAD_TIMEOUT, cluster.store.load::<Head>(run, &[saved.head])).await else {
+                return files;
+            };
+            *newest = Some(KnownHead { name: saved.head, files: head.files(), head });
         }
-        known = heads.get(run);
+        known = newest.as_ref();
     }
     let is_named = |file: &_| known.is_some_and(|known| known.files.contains(file) || known.head.has_sink_file(file));
     let (kept, garbage): (Vec<_>, Vec<_>) =
@@ -208,8 +247,9 @@ async fn repair(cluster: &Cluster, run: &RunKey, files: &[FileName]) {
         cluster.registry.witness.consult(&run.id).map(|record| !record.is_some_and(is_deleted)).boxed().shared();
     for group in files.chunk_by(|a, b| a.group == b.group) {
         // Asked first: had this worker learnt of it halfway, it might have counted its own copy.
-        let is_draining = cluster.fleet.is_draining();
-        if cluster.store.repair(run, group[0].group, group, is_wanted.clone()).await >= DURABLE_COPIES && is_draining {
+        let purpose = if cluster.fleet.is_draining() { Purpose::Handover } else { Purpose::Upkeep };
+        let machines = cluster.store.repair(run, group, purpose, is_wanted.clone()).await;
+        if machines >= DURABLE_COPIES && purpose == Purpose::Handover {
             for file in group {
                 cluster.local_store.remove(run, file).await;
             }

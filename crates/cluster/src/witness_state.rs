@@ -1,7 +1,7 @@
 //! A witness's [`WitnessState`], in memory and on its disk. Two files take turns, as a power cut may tear the one that
 //! is being written.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 use baton_host::{Disk, Shared};
 use baton_protocol::{
@@ -9,7 +9,6 @@ use baton_protocol::{
     horizon::Horizon,
     recovery::{Revocations, TermNumber, WitnessState},
 };
-use futures::TryFutureExt;
 
 use crate::read_back::ReadBack;
 
@@ -30,7 +29,7 @@ impl StoredState {
 
     /// Recalls what an earlier process wrote. This comes before all else.
     pub async fn read_disk(&self, read_back: &ReadBack) -> WitnessState {
-        let mut written = self.written.lock().await;
+        let (mut written, mut is_fsynced) = (self.written.lock().await, true);
         for path in [path(0), path(1)] {
             let found = read_back
                 .insist(&path, || self.disk.read(&path))
@@ -38,13 +37,14 @@ impl StoredState {
                 .and_then(|bytes| codec::unseal::<(u64, WitnessState)>(&bytes));
             if let Some(found) = found.filter(|found| found.0 > written.0) {
                 // The earlier process may have died before its fsync, and the other file is written over next.
-                let _ = self.disk.sync(&path).await;
+                is_fsynced = self.disk.sync(&path).await.is_ok();
                 *written = found;
             }
         }
         self.newest.update(|newest| *newest = (true, written.1.clone()));
         self.is_enrolled.update(|is_enrolled| *is_enrolled = written.1.is_enrolled);
-        written.1.clone()
+        // What could not be fsynced does not count as written, so the next update writes it again.
+        if is_fsynced { written.1.clone() } else { std::mem::take(&mut written.1) }
     }
 
     pub async fn get(&self) -> WitnessState {
@@ -62,6 +62,11 @@ impl StoredState {
     /// See [`WitnessState::promised`]. It is 0 until the disk has been read.
     pub fn promised(&self) -> TermNumber {
         self.newest.peek(|(_, state)| state.promised)
+    }
+
+    /// See [`WitnessState::origins`]. There are none until the disk has been read.
+    pub fn origins(&self) -> BTreeSet<u64> {
+        self.newest.peek(|(_, state)| state.origins.clone())
     }
 
     /// Makes a promise in memory alone. The disk must have been read.
@@ -101,7 +106,7 @@ impl StoredState {
             return Ok(());
         }
         let path = path(next.0);
-        let outcome = self.disk.write(&path, codec::seal(&next)).and_then(|()| self.disk.sync(&path)).await;
+        let outcome = self.disk.write_durably(&path, codec::seal(&next)).await;
         self.is_enrolled.update(|is_enrolled| *is_enrolled = next.1.is_enrolled);
         outcome.map(|()| *written = next)
     }

@@ -16,6 +16,7 @@
 //! | `readings` | a run's counts of rows and time, which are archived when it ends |
 
 mod coordinate;
+mod durability;
 mod epoch;
 mod failures;
 mod forecast;

@@ -12,10 +12,7 @@ use baton_protocol::{
 };
 use baton_store::{Missing, Store};
 
-use crate::{
-    CoordinatorService,
-    lease::{Deposed, Lease},
-};
+use crate::CoordinatorService;
 
 /// Why an epoch is a replay, and what it must come to.
 pub(crate) struct Replay {
@@ -24,23 +21,22 @@ pub(crate) struct Replay {
 }
 
 impl Replay {
-    /// Ends the replay, which has `made` this checkpoint and come to this `ending`.
-    pub async fn end(&self, lease: &Lease, made: Option<Saved>, ending: Option<Ending>) -> Result<(), Deposed> {
+    /// Ends the replay in `record`. It has `made` this checkpoint, and come to this `ending`.
+    pub fn end(&self, record: &mut RunRecord, made: Option<Saved>, ending: Option<&Ending>) {
         let outcome = |saved: &Saved| (saved.head.version, saved.history);
         let same = made.filter(|made| outcome(made) == outcome(&self.saved));
-        let error = match &ending {
+        let error = match ending {
             Some(Ending::Failed(failure)) => failure.summary(),
             _ => "they came out differently, so an input has changed",
         };
-        let change = |record: &mut RunRecord| match same {
+        match same {
             Some(saved) => {
                 record.commit(saved);
                 record.missing = None;
                 record.coordinator.take_if(|_| record.held || record.phase.has_ended());
             }
             None => record.give_up_replay(error, reason(&self.missing, error)),
-        };
-        lease.write(change).await
+        }
     }
 }
 

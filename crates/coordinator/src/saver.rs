@@ -18,6 +18,7 @@ use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
 use crate::{
+    durability::Durability,
     lease::{Deposed, Lease},
     loop_end::LoopEnd,
     replay::Replay,
@@ -46,6 +47,7 @@ pub(crate) struct Saver<'a> {
     replay: Option<&'a Replay>,
     /// What the head names, and is not durable yet.
     unwritten: Vec<(FileName, Bytes)>,
+    durability: Durability<'a>,
 }
 
 impl<'a> Saver<'a> {
@@ -54,6 +56,7 @@ impl<'a> Saver<'a> {
         let file_bytes = lease.service.tuning.file_bytes;
         let output_bytes = lease.record().usage.output_bytes;
         Self {
+            durability: Durability::new(lease, loop_end, &head),
             lease,
             loop_end,
             file_bytes,
@@ -66,7 +69,7 @@ impl<'a> Saver<'a> {
         }
     }
 
-    /// Returns when the run has ended, or what was lost has been saved again.
+    /// Returns when the run has ended, what was lost has been saved again, or a file of the checkpoint is out of reach.
     pub async fn run(mut self) -> Result<(), Deposed> {
         let ledger = &self.loop_end.ledger;
         loop {
@@ -78,13 +81,10 @@ impl<'a> Saver<'a> {
             let saved = if cut.versions.is_empty() { None } else { Some(self.write(cut).await) };
             if let Some(replay) = self.replay {
                 if ending.is_some() || self.head.version == replay.saved.head.version {
-                    return replay.end(self.lease, saved, ending).await;
+                    return self.record(saved, |record| replay.end(record, saved, ending.as_ref())).await.map(drop);
                 }
-            } else {
-                self.commit(saved, ending.as_ref()).await?;
-                if ending.is_some() {
-                    return Ok(());
-                }
+            } else if !self.commit(saved, ending.as_ref()).await? || ending.is_some() {
+                return Ok(());
             }
             ledger.update(Ledger::saved);
             let gap = CHECKPOINT_GAP.max(CHECKPOINT_GAP_PER_RUN * self.lease.reservation.admitted() as u32);
@@ -92,7 +92,8 @@ impl<'a> Saver<'a> {
         }
     }
 
-    async fn commit(&self, saved: Option<Saved>, ending: Option<&Ending>) -> Result<(), Deposed> {
+    /// Gives whether it could.
+    async fn commit(&mut self, saved: Option<Saved>, ending: Option<&Ending>) -> Result<bool, Deposed> {
         let before = self.lease.record().saved_version();
         // Rows may be delivered as soon as they are saved, so from then on the run must never be accepted anew.
         if before == 0 && saved.is_some() {
@@ -106,21 +107,35 @@ impl<'a> Saver<'a> {
             ),
             _ => None,
         };
+        let (output_bytes, loop_end) = (self.output_bytes, self.loop_end);
         let change = |record: &mut RunRecord| {
             if !record.is_stopped() {
                 record.error_file = error_file;
             }
             saved.into_iter().for_each(|saved| record.commit(saved));
-            record.usage.output_bytes = self.output_bytes;
-            self.loop_end.report(record);
+            record.usage.output_bytes = output_bytes;
+            loop_end.report(record);
             ending.into_iter().for_each(|ending| record.end(ending.clone()));
         };
-        self.lease.write(change).await?;
-        self.trace("committed", before + 1);
-        Ok(())
+        let is_committed = self.record(saved, change).await?;
+        if is_committed {
+            self.trace("committed", before + 1);
+        }
+        Ok(is_committed)
     }
 
-    /// Makes a checkpoint of the cut, and returns once all of it is durable.
+    /// Makes the `change` that names `saved`, and gives whether it could. If no copy of one of the files is in reach,
+    /// the next epoch must compute it again.
+    async fn record(&mut self, saved: Option<Saved>, change: impl Fn(&mut RunRecord)) -> Result<bool, Deposed> {
+        let Some(saved) = saved else { return self.lease.write(change).await.map(|()| true) };
+        let Err(missing) = self.durability.commit((saved.head, &self.head), change).await? else { return Ok(true) };
+        if self.replay.is_none() {
+            self.lease.write(|record| record.missing = Some(missing.file)).await?;
+        }
+        Ok(false)
+    }
+
+    /// Makes a checkpoint of the cut, and returns once its new files are durable.
     async fn write(&mut self, cut: Cut<Vec<Bytes>, (VersionOutput, Digest)>) -> Saved {
         let first = self.head.version + 1;
         self.head.version += cut.versions.len() as Version;
@@ -130,6 +145,7 @@ impl<'a> Saver<'a> {
             let (output, digest) = complete.output;
             self.history = self.history.then(digest);
             self.output_bytes += output.stored_bytes();
+            self.durability.add(&output);
             outputs.push(output);
             if complete.checkpoints.snapshots == complete.checkpoints.workers {
                 self.head.carried.clear();
@@ -173,7 +189,8 @@ impl<'a> Saver<'a> {
             let files =
                 contents.chunks(2 * self.file_bytes).map(|chunk| self.add_file(contents.slice_ref(chunk))).collect();
             let last = first + versions.len() as Version - 1;
-            self.head.segments.push(Segment { first, last, fence: self.lease.fence, files });
+            let has_sink_files = versions.iter().flat_map(VersionOutput::files).next().is_some();
+            self.head.segments.push(Segment { first, last, fence: self.lease.fence, files, has_sink_files });
             self.tail = if contents.len() < self.file_bytes / SMALL_SEGMENT_DIVISOR { versions } else { Vec::new() };
         }
         assert_eq!(self.head.segments.last().map(|segment| segment.last), Some(self.head.version), "no gap is saved");

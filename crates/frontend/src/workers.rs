@@ -1,10 +1,7 @@
 //! What clients ask about the workers.
 
-use baton_cluster::{Reply, Request, machines};
-use baton_protocol::{
-    copies::DURABLE_COPIES,
-    view::{Refusal, WorkerAddress, WorkerStatus},
-};
+use baton_cluster::{Reply, Request};
+use baton_protocol::view::{Refusal, WorkerAddress, WorkerStatus};
 use futures::future::join_all;
 
 use crate::{Worker, unavailable};
@@ -53,12 +50,11 @@ impl Worker {
         let members = fleet.refresh().await.map_err(unavailable)?;
         let member = members.iter().find(|member| member.name == name);
         let member = member.ok_or_else(|| Refusal::NotFound(format!("there is no worker {name}")))?;
-        if machines(members.iter().filter(|other| !other.draining && other.name != name)) < DURABLE_COPIES {
+        if !self.parts.registry.drain(member).await.map_err(unavailable)? {
             return Err(Refusal::Invalid(format!(
                 "without {name} there would be fewer than two machines; add one first"
             )));
         }
-        fleet.drain(member).await.map_err(unavailable)?;
         let _ = fleet.call(member, &Request::Refresh).await;
         Ok(())
     }

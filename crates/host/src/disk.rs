@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File, TryLockError},
-    io::{self, ErrorKind},
+    io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -17,6 +17,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::{
     Disk, Space, Spilled, idle,
+    naming::Namings,
     spill::{self, SpillFiles},
 };
 
@@ -33,6 +34,7 @@ struct Files {
     /// Held exclusively to remove empty folders, so that none goes just as a file is moving in.
     layout: RwLock<()>,
     writes: AtomicU64,
+    namings: Namings,
     spill: SpillFiles,
 }
 
@@ -63,7 +65,8 @@ impl Folder {
         unless_absent(fs::remove_dir_all(root.join(INCOMING)))?;
         let root = std::path::absolute(root)?;
         let spill = SpillFiles::new(root.join(SPILL));
-        Ok(Folder(Arc::new(Files { root, spill, lock, layout: RwLock::new(()), writes: AtomicU64::new(0) })))
+        let (layout, writes, namings) = Default::default();
+        Ok(Folder(Arc::new(Files { root, spill, lock, layout, writes, namings })))
     }
 
     /// Does `work` on a thread that may block.
@@ -100,14 +103,23 @@ impl Disk for Folder {
         receiver.await.map_err(io::Error::other)?
     }
 
+    async fn write_durably(&self, path: &str, contents: Bytes) -> io::Result<()> {
+        let fill = move |temporary: &Path| {
+            let mut file = File::create(temporary)?;
+            file.write_all(&contents)?;
+            file.sync_all()
+        };
+        self.at(path, |files, path| files.stage(fill, |temporary| files.move_in_durably(temporary, path))).await
+    }
+
     async fn space(&self) -> Option<Space> {
         self.at("", |_, root| spill::space(&File::open(root)?)).await.ok()?
     }
 
     async fn sync(&self, path: &str) -> io::Result<()> {
         self.at(path, |files, path| {
-            let mut file_and_folders = path.ancestors().take_while(|name| name.starts_with(&files.root));
-            file_and_folders.try_for_each(|name| File::open(name)?.sync_all())
+            File::open(path)?.sync_all()?;
+            files.namings.begin()?.sync(files.folders_of(path))
         })
         .await
     }
@@ -122,14 +134,14 @@ impl Disk for Folder {
 
     async fn sync_removals(&self) -> io::Result<()> {
         self.at("", |files, root| {
-            let _layout = files.layout.read();
+            let (_layout, naming) = (files.layout.read(), files.namings.begin()?);
             for entry in fs::read_dir(root)? {
                 let entry = entry?;
                 if entry.file_type()?.is_dir() {
-                    File::open(entry.path())?.sync_all()?;
+                    naming.sync([entry.path()])?;
                 }
             }
-            File::open(root)?.sync_all()
+            naming.sync([root])
         })
         .await
     }
@@ -147,8 +159,13 @@ impl Disk for Folder {
 
 impl Files {
     fn write(&self, path: &Path, fill: impl Fn(&Path) -> io::Result<()>) -> io::Result<()> {
+        self.stage(fill, |temporary| self.move_in(temporary, path))
+    }
+
+    /// Has a temporary file filled, and then moved into its place.
+    fn stage(&self, fill: impl Fn(&Path) -> io::Result<()>, place: impl Fn(&Path) -> io::Result<()>) -> io::Result<()> {
         let temporary = self.root.join(INCOMING).join(self.writes.fetch_add(1, Ordering::Relaxed).to_string());
-        let attempt = || fill(&temporary).and_then(|()| self.move_in(&temporary, path));
+        let attempt = || fill(&temporary).and_then(|()| place(&temporary));
         let outcome = match attempt() {
             Err(error) if error.kind() == ErrorKind::NotFound => self.recreate().and_then(|()| attempt()),
             outcome => outcome,
@@ -165,6 +182,24 @@ impl Files {
             }
             outcome => outcome,
         }
+    }
+
+    /// A name that the disk has failed to take is taken back, or a later process would find it and believe it.
+    fn move_in_durably(&self, temporary: &Path, path: &Path) -> io::Result<()> {
+        let (naming, former) = (self.namings.begin()?, temporary.with_extension("former"));
+        let kept = fs::hard_link(path, &former);
+        let outcome = self.move_in(temporary, path).and_then(|()| naming.sync(self.folders_of(path)));
+        let _ = match &kept {
+            Ok(()) if outcome.is_err() => fs::rename(&former, path),
+            Err(error) if outcome.is_err() && error.kind() == ErrorKind::NotFound => self.remove(path),
+            _ => Ok(()),
+        };
+        let _ = kept.and_then(|()| fs::remove_file(&former));
+        outcome
+    }
+
+    fn folders_of<'a>(&self, path: &'a Path) -> impl Iterator<Item = &'a Path> {
+        path.ancestors().skip(1).take_while(|name| name.starts_with(&self.root))
     }
 
     /// For the first write, and for the first after somebody has emptied or removed the folder.
@@ -219,9 +254,11 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let disk = Folder::open(dir.path()).unwrap();
         for path in ["runs/b/2", "runs/a/1", "top", "runs/a/1"] {
-            disk.write(path, Bytes::from(path)).await.unwrap();
+            disk.write(path, Bytes::new()).await.unwrap();
+            disk.write_durably(path, Bytes::from(path)).await.unwrap();
             disk.sync(path).await.unwrap();
         }
+        assert_eq!(fs::read_dir(dir.path().join(INCOMING)).unwrap().count(), 0);
         assert_eq!(disk.list("").await.unwrap(), ["runs/a/1", "runs/b/2", "top"]);
         assert_eq!(disk.read("runs/b/2").await.unwrap(), "runs/b/2");
         for path in ["runs/b/2", "runs/b/2"] {

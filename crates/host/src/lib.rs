@@ -8,6 +8,7 @@ mod build_id;
 pub mod crash;
 mod disk;
 mod idle;
+mod naming;
 mod pool;
 mod port;
 mod real;
@@ -180,17 +181,21 @@ pub trait Network: Send + Sync {
 /// Whole files in one folder. A path has `/` between its parts, and folders come and go with their files.
 #[async_trait]
 pub trait Disk: Send + Sync {
-    /// Creates or replaces a file, whole or not at all. A power cut may undo or damage it until `sync` has returned.
+    /// Creates or replaces a file, whole or not at all. A power cut may undo or damage it.
     async fn write(&self, path: &str, contents: Bytes) -> io::Result<()>;
     /// The same, with the lowest priority, and in steps so small that no `sync` has to wait long for it.
     async fn write_when_idle(&self, path: &str, contents: Bytes) -> io::Result<()> {
         self.write(path, contents).await
     }
+    /// Creates or replaces a file so that it survives a power cut, or leaves it as it was. The bytes get their name only
+    /// once they are fsynced, so no one, and no later process, can read back bytes that the disk has failed to take.
+    async fn write_durably(&self, path: &str, contents: Bytes) -> io::Result<()>;
     /// How large and how full the file system is, if it tells.
     async fn space(&self) -> Option<Space> {
         None
     }
-    /// Makes a file and its name survive a power cut.
+    /// Makes a file and its name survive a power cut, in case their writer died before it had. Once this has failed, a
+    /// second call may succeed and write nothing, so the file must be written again.
     async fn sync(&self, path: &str) -> io::Result<()>;
     /// All of a file.
     async fn read(&self, path: &str) -> io::Result<Bytes>;

@@ -23,6 +23,10 @@ struct Counter(AtomicUsize);
 
 #[async_trait]
 impl Service for Counter {
+    fn cluster(&self) -> Vec<u64> {
+        vec![1]
+    }
+
     fn message(&self, _: Bytes) {
         self.0.fetch_add(1, Ordering::Relaxed);
     }

@@ -20,7 +20,7 @@ const MAX_REQUESTS_IN_PROGRESS: usize = 1 << 16;
 /// The other end, and what it is owed.
 pub(crate) struct Caller {
     pub outbox: Outbox,
-    address: String,
+    id: String,
     debt: Mutex<Debt>,
     began_owing: Notify,
 }
@@ -32,8 +32,8 @@ struct Debt {
 }
 
 impl Caller {
-    pub fn new(address: String) -> Arc<Self> {
-        Arc::new(Self { address, outbox: Outbox::default(), debt: Mutex::default(), began_owing: Notify::new() })
+    pub fn new(id: String) -> Arc<Self> {
+        Arc::new(Self { id, outbox: Outbox::default(), debt: Mutex::default(), began_owing: Notify::new() })
     }
 
     pub async fn listen(
@@ -58,7 +58,7 @@ impl Caller {
             if let Err(cause) = read.await {
                 return cause;
             }
-            node.detector.hear(&self.address);
+            node.detector.hear(&self.id);
             let mut debt = self.debt.lock();
             let was_settled = std::mem::replace(&mut debt.read_bytes, reader.offset()) == self.outbox.reported();
             drop(debt);

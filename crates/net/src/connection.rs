@@ -15,6 +15,7 @@ use crate::{
     Cause, NetError,
     failure_detector::FailureDetector,
     frame::{Frame, Kind},
+    identity::address_of,
     outbox::Outbox,
 };
 
@@ -29,7 +30,8 @@ const ACK_IN_PASSING_BYTES: u64 = 256;
 const ACK_ALONE_BYTES: u64 = 16 << 10;
 
 pub(crate) struct Connection {
-    pub address: Arc<str>,
+    /// Its id.
+    pub peer: Arc<str>,
     pub outbox: Outbox,
     /// None for a node's connection to itself, which is neither watched nor paced.
     detector: Option<Arc<FailureDetector>>,
@@ -59,9 +61,9 @@ struct Owed {
 }
 
 impl Connection {
-    pub fn new(address: &str, detector: Option<Arc<FailureDetector>>) -> Arc<Connection> {
+    pub fn new(peer: &str, detector: Option<Arc<FailureDetector>>) -> Arc<Connection> {
         Arc::new_cyclic(|this| Connection {
-            address: address.into(),
+            peer: peer.into(),
             outbox: Outbox::default(),
             detector,
             this: this.clone(),
@@ -207,7 +209,7 @@ impl Connection {
 
     /// Breaks the connection. The first cause is the one that is kept.
     pub fn fail(&self, cause: Cause) {
-        if self.error.set(NetError { address: self.address.to_string(), cause }).is_ok() {
+        if self.error.set(NetError { address: address_of(&self.peer).into(), cause }).is_ok() {
             self.outbox.close();
             self.broke.notify_waiters();
         }

@@ -15,7 +15,7 @@ pub struct NetError {
 impl NetError {
     /// Whether the process is known to be dead, and not merely silent. Another may have taken its address since.
     pub fn is_gone(&self) -> bool {
-        self.cause == Cause::Gone
+        matches!(self.cause, Cause::Gone | Cause::Stranger(_))
     }
 
     /// Whether the failure detector has given the peer up.
@@ -30,6 +30,9 @@ pub enum Cause {
     /// Refused, or answered by another process than before.
     #[error("is gone")]
     Gone,
+    /// Another worker has its address, or one of another cluster, and has said this.
+    #[error("is gone: {0}")]
+    Stranger(String),
     /// No sign of life in time: dead, paused or cut off.
     #[error("is silent")]
     Silent,

@@ -32,7 +32,8 @@ pub(crate) enum Kind {
     AckRequest,
     /// The answer to a hello, with a number as in an `Ack`. Like `GoAway`, it is not itself counted.
     Welcome,
-    /// The answer to a hello that would resume a connection which this process does not have.
+    /// The answer to a hello that would resume a connection which this process does not have. With a body, it
+    /// says that this process is not the one that was meant.
     Unknown,
 }
 

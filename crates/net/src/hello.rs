@@ -1,4 +1,4 @@
-//! The first bytes on a socket. They say which connection it is to carry, and from where on.
+//! The first bytes on a socket. They say who calls whom, which connection it is to carry, and from where on.
 //!
 //! ```text
 //! PEER_BYTE | "baton" | protocol version: u16 | the rest's length: u16 | Hello | its checksum: u64
@@ -13,15 +13,17 @@ use xxhash_rust::xxh3::xxh3_64;
 const MAGIC: [u8; 6] = [PEER_BYTE, b'b', b'a', b't', b'o', b'n'];
 /// Goes up with any change to what nodes send each other, also inside messages.
 pub(crate) const PROTOCOL_VERSION: u16 = 7;
-/// More than any two host names with their ports, and the numbers.
-const MAX_HELLO_BYTES: u16 = 1024;
+/// More than any two ids, and the numbers.
+const MAX_HELLO_BYTES: u16 = 4096;
 const CHECKSUM_BYTES: u16 = 8;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
-    /// The address that was dialled.
+    /// The id of the node that is meant.
     pub to: String,
     pub from: String,
+    /// See [`Service::cluster`](crate::Service::cluster).
+    pub cluster: Vec<u64>,
     /// A random number, which is the same on all sockets of the connection.
     pub connection: u64,
     /// Counts those sockets, so that a hello that was held up cannot displace a later one.
@@ -62,10 +64,5 @@ pub(crate) async fn expect(socket: &mut Socket, own_address: &str) -> Result<Hel
     socket.take(length.min(MAX_HELLO_BYTES).into()).read_to_end(&mut rest).await.map_err(cut_short)?;
     let checked = rest.split_last_chunk().filter(|(rest, checksum)| xxh3_64(rest).to_le_bytes() == **checksum);
     let checked = checked.filter(|_| rest.len() == usize::from(length));
-    let hello: Hello = checked.and_then(|(rest, _)| postcard::from_bytes(rest).ok()).ok_or("the hello is damaged")?;
-    // A name may come to point at another machine, which must not be counted as the one that was meant.
-    if hello.to != own_address {
-        return Err(format!("this is {own_address}, not {:.100}", hello.to.escape_debug().to_string()));
-    }
-    Ok(hello)
+    Ok(checked.and_then(|(rest, _)| postcard::from_bytes(rest).ok()).ok_or("the hello is damaged")?)
 }

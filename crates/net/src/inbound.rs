@@ -20,6 +20,7 @@ use crate::{
     caller::Caller,
     frame::{Frame, Kind},
     hello::{self, Hello},
+    identity::{Identity, address_of},
     reader::Reader,
     writer::{lay_out, write},
 };
@@ -36,7 +37,7 @@ const FAREWELL_WITHIN: Duration = Duration::from_secs(2);
 struct Server {
     node: Arc<Node>,
     service: Arc<dyn Service>,
-    /// By the caller's address and its number for the connection: where a new socket for it goes.
+    /// By the caller's id and its number for the connection: where a new socket for it goes.
     connections: Mutex<BTreeMap<(String, u64), Sockets>>,
     suspended: Semaphore,
 }
@@ -55,7 +56,7 @@ pub(crate) async fn accept_all(node: Arc<Node>, service: Arc<dyn Service>) {
         awaited.push_front(place);
         let this = server.clone();
         server.node.host.spawn(async move {
-            if let Some((socket, hello)) = greet(socket, &this.node.own_address, evicted).await {
+            if let Some((socket, hello)) = greet(socket, &this.node.identity, evicted).await {
                 // In a box, so that a socket that never says hello holds none of its memory.
                 Box::pin(this.take(socket, hello)).await;
             }
@@ -63,21 +64,25 @@ pub(crate) async fn accept_all(node: Arc<Node>, service: Arc<dyn Service>) {
     }
 }
 
-/// The socket, once a good hello has come.
-async fn greet(mut socket: Socket, own_address: &str, mut evicted: oneshot::Receiver<()>) -> Option<(Socket, Hello)> {
+/// The socket, once a good hello has come from a node that means this one.
+async fn greet(mut socket: Socket, own: &Identity, mut evicted: oneshot::Receiver<()>) -> Option<(Socket, Hello)> {
     let greeting = tokio::select! {
         biased;
-        greeting = hello::expect(&mut socket, own_address) => greeting,
+        greeting = hello::expect(&mut socket, address_of(&own.id)) => greeting,
         () = stay_awake_for(HELLO_WITHIN_S) => Err("no hello came".into()),
         _ = &mut evicted => return None,
     };
-    let reason = match greeting {
-        Ok(hello) => return Some((socket, hello)),
-        Err(reason) => reason,
+    let last = match greeting {
+        Ok(hello) => match own.check(&hello.to, &hello.cluster) {
+            Ok(()) => return Some((socket, hello)),
+            // This is not logged, as a dead worker's address is called for as long as that worker is listed.
+            Err(reason) => Frame { kind: Kind::Unknown, number: 0, parts: vec![reason.into()] },
+        },
+        Err(reason) => go_away(reason),
     };
     tokio::select! {
         biased;
-        () = hang_up(socket, go_away(reason)) => None,
+        () = hang_up(socket, last) => None,
         _ = evicted => None,
     }
 }

@@ -10,6 +10,7 @@
 //!
 //! | files | what they hold |
 //! | --- | --- |
+//! | `identity` | who a node is, and the refusal of strangers |
 //! | `hello`, `frame`, `reader`, `writer` | the bytes on a socket |
 //! | `outbox`, `retransmit`, `pacer` | what one end has yet to send or may have to send again, and when bulk may leave |
 //! | `connection`, `outbound` | the end that dials |
@@ -22,6 +23,7 @@ mod error;
 mod failure_detector;
 mod frame;
 mod hello;
+mod identity;
 mod inbound;
 mod outbound;
 mod outbox;
@@ -30,25 +32,25 @@ mod reader;
 mod retransmit;
 mod writer;
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, Weak},
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use async_trait::async_trait;
 use baton_host::Host;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::{connection::Connection, failure_detector::FailureDetector, pacer::Pacer};
+use crate::{connection::Connection, failure_detector::FailureDetector, identity::Identity, pacer::Pacer};
 pub use crate::{
     error::{Cause, NetError},
     frame::MAX_MESSAGE_BYTES,
+    identity::peer_id,
 };
 
 /// What a node does with what it is sent.
 #[async_trait]
 pub trait Service: Send + Sync {
+    /// Random numbers that only nodes of this one's cluster know. Two nodes talk only if they have one in common.
+    fn cluster(&self) -> Vec<u64>;
     /// Takes the next message of a link. It must not block.
     fn message(&self, message: Bytes);
     /// Answers a call. It runs in a task of its own, and to its end even if the caller has gone.
@@ -70,10 +72,8 @@ pub struct Peers(Arc<Node>);
 
 struct Node {
     host: Host,
-    own_address: Arc<str>,
-    /// The accepting task owns the service, which usually owns a `Peers`.
-    service: Weak<dyn Service>,
-    /// By address: one table for each class of `Traffic`, and then the links.
+    identity: Identity,
+    /// By peer: one table for each class of `Traffic`, and then the links.
     connections: [Mutex<BTreeMap<String, Arc<Connection>>>; 3],
     detector: Arc<FailureDetector>,
     pacer: Arc<Pacer>,
@@ -82,53 +82,52 @@ struct Node {
 const LINKS: usize = 2;
 
 impl Peers {
-    /// Starts serving. Peers must dial `own_address`, letter for letter.
-    pub fn start(host: Host, own_address: String, service: Arc<dyn Service>) -> Peers {
-        let own_address = Arc::<str>::from(own_address);
+    /// Starts serving. Peers must ask for `own_id`, letter for letter. See [`peer_id`].
+    pub fn start(host: Host, own_id: String, service: Arc<dyn Service>) -> Peers {
+        let identity = Identity { id: own_id.into(), service: Arc::downgrade(&service) };
         let node = Arc::new(Node {
-            detector: FailureDetector::start(&host, own_address.clone()),
+            detector: FailureDetector::start(&host, identity.clone()),
             pacer: Pacer::new(host.runtime.threads()),
-            service: Arc::downgrade(&service),
             connections: Default::default(),
-            own_address,
+            identity,
             host,
         });
         node.host.spawn(inbound::accept_all(node.clone(), service));
         Peers(node)
     }
 
-    /// Takes the address and the machine of each node of the cluster, this one too. These are asked to check a
+    /// Takes the id and the machine of each node of the cluster, this one too. These are asked to check a
     /// suspicion, and only their probes are answered.
-    pub fn set_members<'a>(&self, members: impl Iterator<Item = (&'a str, &'a str)>) {
+    pub fn set_members<'a>(&self, members: impl Iterator<Item = (String, &'a str)>) {
         self.0.detector.set_members(members);
     }
 
     /// Sends a request, and waits for the reply for as long as the peer shows signs of life. After an error, or if
     /// the future is dropped, the peer may or may not act on the request, and never twice.
-    pub async fn call(&self, address: &str, traffic: Traffic, request: Bytes) -> Result<Bytes, NetError> {
-        self.connection(traffic as usize, address).call(request).await
+    pub async fn call(&self, peer: &str, traffic: Traffic, request: Bytes) -> Result<Bytes, NetError> {
+        self.connection(traffic as usize, peer).call(request).await
     }
 
-    /// The link to `address`. It is dialled now, unless there is one that has not broken.
-    pub fn link(&self, address: &str) -> Link {
-        Link(self.connection(LINKS, address))
+    /// The link to `peer`. It is dialled now, unless there is one that has not broken.
+    pub fn link(&self, peer: &str) -> Link {
+        Link(self.connection(LINKS, peer))
     }
 
-    /// The process at `address` has been replaced. After a power cut, the connections to it would look sound until they
+    /// The process of `peer` has been replaced. After a power cut, the connections to it would look sound until they
     /// are used. Those that wait for an answer will find out for themselves.
-    pub fn hang_up(&self, address: &str) {
-        let connections = self.0.connections.iter().filter_map(|table| table.lock().get(address).cloned());
+    pub fn hang_up(&self, peer: &str) {
+        let connections = self.0.connections.iter().filter_map(|table| table.lock().get(peer).cloned());
         connections.filter(|connection| connection.is_idle()).for_each(|connection| connection.fail(Cause::Gone));
     }
 
-    fn connection(&self, table: usize, address: &str) -> Arc<Connection> {
+    fn connection(&self, table: usize, peer: &str) -> Arc<Connection> {
         let mut connections = self.0.connections[table].lock();
-        if let Some(connection) = connections.get(address).filter(|connection| connection.error().is_none()) {
+        if let Some(connection) = connections.get(peer).filter(|connection| connection.error().is_none()) {
             return connection.clone();
         }
-        let is_remote = *address != *self.0.own_address;
-        let connection = Connection::new(address, is_remote.then(|| self.0.detector.clone()));
-        connections.insert(address.into(), connection.clone());
+        let is_remote = *peer != *self.0.identity.id;
+        let connection = Connection::new(peer, is_remote.then(|| self.0.detector.clone()));
+        connections.insert(peer.into(), connection.clone());
         drop(connections);
         self.0.host.spawn(self.0.clone().drive(table, connection.clone()));
         connection
@@ -138,7 +137,7 @@ impl Peers {
 impl Node {
     async fn drive(self: Arc<Self>, table: usize, connection: Arc<Connection>) {
         let carry = async {
-            match self.service.upgrade().filter(|_| connection.address == self.own_address) {
+            match self.identity.service.upgrade().filter(|_| connection.peer == self.identity.id) {
                 Some(service) => outbound::loop_back(&self.host, service, &connection).await,
                 None => outbound::carry(&self, &connection).await,
             }
@@ -149,8 +148,8 @@ impl Node {
             cause = carry => connection.fail(cause),
         }
         let mut connections = self.connections[table].lock();
-        if connections.get(&*connection.address).is_some_and(|current| Arc::ptr_eq(current, &connection)) {
-            connections.remove(&*connection.address);
+        if connections.get(&*connection.peer).is_some_and(|current| Arc::ptr_eq(current, &connection)) {
+            connections.remove(&*connection.peer);
         }
     }
 }

@@ -14,6 +14,7 @@ use crate::{
     failure_detector::TICK,
     frame::{HEADER_BYTES, Header, Kind},
     hello::Hello,
+    identity::address_of,
     reader::Reader,
 };
 
@@ -50,8 +51,9 @@ impl From<std::io::Error> for End {
 
 /// Carries frames until something goes wrong that a new socket cannot mend.
 pub(crate) async fn carry(node: &Node, connection: &Connection) -> Cause {
-    let (to, from) = (connection.address.to_string(), node.own_address.to_string());
-    let mut hello = Hello { to, from, connection: node.host.runtime.random(), attempt: 0, resumes_at: None };
+    let (to, from) = (connection.peer.to_string(), node.identity.id.to_string());
+    let mut hello =
+        Hello { to, from, cluster: Vec::new(), connection: node.host.runtime.random(), attempt: 0, resumes_at: None };
     let (mut reader, mut was_closed, mut short_lives) = (Reader::default(), false, 0);
     loop {
         connection.await_welcome(was_closed);
@@ -84,7 +86,8 @@ async fn carry_on_one_socket(
     hello: &mut Hello,
     reader: &mut Reader,
 ) -> Result<Infallible, End> {
-    let mut socket = node.host.network.connect(&connection.address).await?;
+    let mut socket = node.host.network.connect(address_of(&connection.peer)).await?;
+    hello.cluster = node.identity.cluster();
     socket.write_all(&hello.encode()).await?;
     socket.flush().await?;
     // No frame leaves before the welcome. So a connection that was never welcomed can be begun again with whatever
@@ -118,7 +121,8 @@ async fn expect_welcome(socket: &mut Socket) -> Result<u64, End> {
     header.check(&body)?;
     match header.kind {
         Kind::Welcome => Ok(header.number),
-        Kind::Unknown => Err(End::Fatal(Cause::Gone)),
+        Kind::Unknown if body.is_empty() => Err(End::Fatal(Cause::Gone)),
+        Kind::Unknown => Err(Cause::Stranger(String::from_utf8_lossy(&body).into()).into()),
         Kind::GoAway => Err(Cause::Rejected(String::from_utf8_lossy(&body).into()).into()),
         _ => Err(Cause::Garbled("a frame before the welcome").into()),
     }
@@ -143,7 +147,7 @@ async fn listen(
         if let Err(cause) = read.await {
             return cause;
         }
-        node.detector.hear(&connection.address);
+        node.detector.hear(&connection.peer);
         connection.note_read(reader.offset(), reader.missing_bytes() > 0);
     }
 }

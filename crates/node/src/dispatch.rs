@@ -30,6 +30,10 @@ pub(crate) struct Services {
 
 #[async_trait]
 impl Service for Dispatcher {
+    fn cluster(&self) -> Vec<u64> {
+        self.0.get().map(|services| services.cluster.ids()).unwrap_or_default()
+    }
+
     fn message(&self, bytes: Bytes) {
         match codec::decode(&bytes) {
             Ok(message) => self.0.get().map_or((), |services| services.executors.receive(message)),

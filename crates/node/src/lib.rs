@@ -15,7 +15,7 @@ use baton_coordinator::{CoordinatorService, CoordinatorTasks, Readings, Unreport
 use baton_frontend::{Parts, Worker};
 use baton_host::Host;
 use baton_inputs::Inputs;
-use baton_net::Peers;
+use baton_net::{Peers, peer_id};
 use baton_protocol::{copies::Member, crashes::Crash, quota::Quota};
 use baton_runtime::{Executors, Memory};
 use baton_scheduler::AdmissionQueue;
@@ -76,7 +76,7 @@ pub fn start(config: Config, host: Host, catalog: Arc<dyn Catalog>) -> Worker {
         gone: false,
     };
     let dispatcher = Arc::new(Dispatcher::default());
-    let peers = Peers::start(host.clone(), me.address.clone(), dispatcher.clone());
+    let peers = Peers::start(host.clone(), peer_id(&me.name, &me.address), dispatcher.clone());
 
     let cluster = Cluster::new(me, &host, peers, catalog.clone(), config.bootstrap_expect);
     let Cluster { fleet, registry, store, .. } = &*cluster;

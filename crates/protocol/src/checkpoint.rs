@@ -111,6 +111,8 @@ pub struct Segment {
     pub fence: Fence,
     /// Its bytes, cut into files of bounded size.
     pub files: Vec<FileName>,
+    /// Whether it names files of large sinks. If not, no one need read it to know what the checkpoint consists of.
+    pub has_sink_files: bool,
 }
 
 /// What clients get of one version.
@@ -218,6 +220,11 @@ impl SinkBatch {
 }
 
 impl VersionOutput {
+    /// The files of its large sinks.
+    pub fn files(&self) -> impl Iterator<Item = FileName> {
+        self.sinks.iter().flatten().filter_map(SinkBatch::file)
+    }
+
     /// How many bytes one copy of it takes on disk, with its sinks' files, but for a few of framing.
     pub fn stored_bytes(&self) -> u64 {
         let state = self.state.iter().map(|table| table.len() as u64);
@@ -304,7 +311,8 @@ mod tests {
     fn a_sink_file_is_kept_only_if_its_epoch_saved_its_version() {
         // Both epochs have the number 1, as after the catalog has gone back in time.
         let file = |group, version| FileName { group, epoch: 1, version, digest: Digest(7) };
-        let segment = |fence, first, last| Segment { first, last, fence, files: vec![file(0, last)] };
+        let segment =
+            |fence, first, last| Segment { first, last, fence, files: vec![file(0, last)], has_sink_files: true };
         let head = Head { version: 9, segments: vec![segment(1, 1, 4), segment(3, 5, 9)], ..Head::default() };
         let has = |kind, fence, version| head.has_sink_file(&file(Origin::new(kind, "w1", fence).group(), version));
         assert!(has(Kind::Sink, 1, 4) && has(Kind::Sink, 3, 5));

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use crate::{
     faults::Fault,
-    world::{Drive, MachineId, NodeId, Owner, Process, ProcessId, World},
+    world::{Drive, Files, MachineId, NodeId, Owner, Process, ProcessId, World},
 };
 
 pub struct Cluster {
@@ -33,6 +33,7 @@ pub struct Cluster {
 
 struct Node {
     machine: MachineId,
+    address: String,
     lives: u64,
     worker: Option<Worker>,
     role: Role,
@@ -53,10 +54,6 @@ pub fn name(node: NodeId) -> String {
     format!("w{node}")
 }
 
-fn address(node: NodeId) -> String {
-    format!("w{node}:7000")
-}
-
 impl Cluster {
     pub fn new(world: Arc<World>, tuning: Tuning) -> Arc<Self> {
         Arc::new(Self {
@@ -72,8 +69,28 @@ impl Cluster {
 
     /// Starts a node with an empty disk.
     pub fn add(&self, machine: MachineId) -> NodeId {
+        let address = format!("w{}:7000", self.nodes.lock().len());
+        self.add_at(machine, address)
+    }
+
+    /// A node dies for good, with its disk. Another takes its address, under a new name and on a new machine.
+    pub fn replace(&self, node: NodeId) -> NodeId {
+        self.lose(node);
+        let address = self.nodes.lock()[node].address.clone();
+        self.add_at(self.new_machine(), address)
+    }
+
+    /// A node dies for good, with its disk.
+    pub fn lose(&self, node: NodeId) {
+        self.kill(node);
+        self.set_role(node, Role::Gone);
+        self.world.drives.lock()[node].replace(Files::new());
+    }
+
+    fn add_at(&self, machine: MachineId, address: String) -> NodeId {
         self.world.drives.lock().push(Drive::new(machine));
-        self.nodes.lock().push(Node { machine, lives: 0, worker: None, role: Role::Staying, last_crash: None });
+        let node = Node { machine, address, lives: 0, worker: None, role: Role::Staying, last_crash: None };
+        self.nodes.lock().push(node);
         let node = self.nodes.lock().len() - 1;
         self.start(node);
         node
@@ -87,7 +104,7 @@ impl Cluster {
             return;
         }
         state.lives += 1;
-        let process = Process::start(&self.world, ProcessId { node, life: state.lives }, state.machine, &address(node));
+        let process = Process::start(&self.world, ProcessId { node, life: state.lives }, state.machine, &state.address);
         let machine = format!("m{}", state.machine);
         tracing::info!(threads = baton_host::Runtime::threads(&*process), "w{node} starts on {machine}");
         let budgets = if *self.has_little_memory.lock() { [64 << 10; 3] } else { [64 << 10, 1 << 30, 1 << 30] };
@@ -95,7 +112,7 @@ impl Cluster {
             name: name(node),
             host_name: machine.clone(),
             machine,
-            address: address(node),
+            address: state.address.clone(),
             bootstrap_expect,
             // With the smaller budget nearly every table is spilled.
             memory_bytes: self.world.chance.pick(&budgets).max(*self.least_memory_bytes.lock()),
@@ -112,7 +129,8 @@ impl Cluster {
 
     /// Like SIGKILL: connections close, and what was written stays.
     pub fn kill(&self, node: NodeId) {
-        self.world.wires.lock().stop_listening(&address(node));
+        let address = self.nodes.lock()[node].address.clone();
+        self.world.wires.lock().stop_listening(&address);
         self.world.scheduler.kill(self.process(node));
         let worker = self.nodes.lock()[node].worker.take();
         drop(worker);

@@ -229,11 +229,7 @@ fn strike_nodes(cluster: &Arc<Cluster>, fault: Fault, node: NodeId) -> Remedy {
             world.scheduler.freeze(process);
             return Box::new(move |cluster| cluster.world.scheduler.thaw(process));
         }
-        Loss if is_spare => {
-            cluster.kill(node);
-            cluster.set_role(node, Role::Gone);
-            world.drives.lock()[node].replace(Files::new());
-        }
+        Loss if is_spare => cluster.lose(node),
         Drain if is_spare => crate::clients::drain(cluster, node),
         Join | Drain => {
             cluster.add(if world.chance.one_in(3) { cluster.machine(node) } else { cluster.new_machine() });

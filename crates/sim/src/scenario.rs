@@ -259,7 +259,7 @@ async fn read_again(cluster: &Cluster, runs: &[Arc<Run>]) {
 }
 
 /// Waits until drains have finished and the disks are in order.
-async fn settle(cluster: &Cluster) {
+pub async fn settle(cluster: &Cluster) {
     let world = &cluster.world;
     let check = || {
         let draining = cluster.nodes().into_iter().find(|&node| cluster.role(node) == Role::Draining);

@@ -138,3 +138,28 @@ fn a_hub_notices_that_its_gateway_has_left_before_the_first_version() {
 fn a_bystander_does_not_replace_a_coordinator_that_renews_its_lease() {
     check("hasty_takeover", 10, ("coordinators that a bystander could not reach", 10));
 }
+
+#[test]
+fn a_commit_waits_until_its_inherited_files_are_on_two_machines() {
+    check("inherited_files", 20, ("runs that went on with an emptied machine", 20));
+}
+
+#[test]
+fn a_second_fsync_after_a_failed_one_is_not_believed() {
+    check("failed_fsync", 10, ("runs that outlasted failed fsyncs", 10));
+}
+
+#[test]
+fn a_new_name_at_an_old_address_is_not_taken_for_the_old_one() {
+    check("reused_addresses", 5, ("names that were forgotten though their address answers", 10));
+}
+
+#[test]
+fn a_dead_or_stalled_disk_does_not_keep_the_others_from_repairing() {
+    check("bad_disk", 6, ("repairs beside a bad disk", 6));
+}
+
+#[test]
+fn two_drains_at_once_leave_two_machines() {
+    check("twin_drains", 20, ("drains that were refused for another", 20));
+}

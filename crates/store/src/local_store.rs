@@ -1,12 +1,14 @@
 //! The files on one worker's disk.
 //!
 //! The disk may be old, empty or damaged. So a file is checked against the digest in its name whenever it is read,
-//! and the local store claims to have only what it has checked and fsynced since the worker started.
+//! and the local store claims to have only what it has checked and fsynced since the worker started, and since the disk
+//! last gave an error or lost a file.
 
 use std::{
     collections::BTreeMap,
-    io,
+    io::{self, ErrorKind},
     sync::atomic::{AtomicBool, Ordering::SeqCst},
+    time::Duration,
 };
 
 use baton_host::Host;
@@ -19,12 +21,17 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
-use crate::turns::Turns;
+use crate::{
+    inventory::{Inventory, Standing},
+    turns::Turns,
+};
 
 /// The number changes with the format of the files, so that a worker never reads another format's.
 const FOLDER: &str = "checkpoints-4";
 /// A disk that is this far behind refuses more, and the writer turns to another machine.
 const MAX_WRITING_BYTES: usize = 256 << 20;
+/// A disk that has left a call unanswered for this long vouches for nothing until it answers.
+const STALLED_AFTER: Duration = Duration::from_secs(10);
 
 /// What one worker asks of another's local store.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,6 +42,8 @@ pub enum Request {
     Get(RunKey, FileName),
     /// Say which of these files are not there.
     Lacks(RunKey, Vec<FileName>),
+    /// The same, but read each of them first.
+    Verify(RunKey, Vec<FileName>),
 }
 
 /// The answer to a [`Request`].
@@ -44,18 +53,31 @@ pub enum Reply {
     Fsynced(String),
     /// The file.
     Contents(Bytes),
-    /// The files that are not there.
-    Lacking(Vec<FileName>),
+    /// There is no such file to send.
+    Lacking,
+    /// Which of the files are there.
+    Holding(Holding),
     /// The file could not be written or read.
     Failed(String),
+}
+
+/// A local store's word that it has all the files that it was asked about, whole and fsynced, but for some.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holding {
+    /// The label of its machine.
+    pub machine: String,
+    /// Its earlier answers with the same stamp still stand, for every file that is not garbage. The stamp is drawn when
+    /// the worker starts, and changes when its disk gives an error or loses a file.
+    pub stamp: u64,
+    /// Those that it does not have.
+    pub lacking: Vec<FileName>,
 }
 
 /// See the module.
 pub struct LocalStore {
     host: Host,
     machine: String,
-    /// For each file, whether it is known to be whole and fsynced.
-    files: Mutex<BTreeMap<RunKey, BTreeMap<FileName, bool>>>,
+    known: Mutex<Inventory>,
     writing_bytes: Semaphore,
     turns: Turns,
     has_discovered: AtomicBool,
@@ -65,9 +87,9 @@ impl LocalStore {
     /// An empty local store, until [`LocalStore::discover`] is called.
     pub fn new(host: Host, machine: String) -> Self {
         Self {
+            known: Mutex::new(Inventory { stamp: host.runtime.random(), files: BTreeMap::new() }),
             host,
             machine,
-            files: Mutex::default(),
             writing_bytes: Semaphore::new(MAX_WRITING_BYTES),
             turns: Turns::default(),
             has_discovered: false.into(),
@@ -76,54 +98,46 @@ impl LocalStore {
 
     /// Takes stock of the disk: what is no longer there is forgotten, and what is new has yet to be checked.
     pub async fn discover(&self) -> io::Result<()> {
+        let _turn = self.turns.take(FOLDER.into()).await;
         let before = self.inventory();
-        let paths = self.host.disk.list(FOLDER).await?;
-        let mut files = self.files.lock();
+        let paths = self.host.disk.list(FOLDER).await.inspect_err(|_| self.known.lock().doubt_all())?;
+        let mut known = self.known.lock();
         for (run, name) in paths.iter().filter_map(|path| parse_path(path)) {
-            files.entry(run).or_default().entry(name).or_insert(false);
+            known.files.entry(run).or_default().entry(name).or_insert(Standing::Unchecked);
         }
-        drop(files);
+        drop(known);
         self.has_discovered.store(true, SeqCst);
         for (run, names) in before {
             let gone = names.iter().filter(|name| paths.binary_search(&path_of(&run, name)).is_err());
-            gone.for_each(|name| self.forget(&run, name));
+            gone.for_each(|name| self.known.lock().lose(&run, name));
         }
         Ok(())
     }
 
     /// The files that are here, by run.
     pub fn inventory(&self) -> Vec<(RunKey, Vec<FileName>)> {
-        self.files.lock().iter().map(|(run, files)| (run.clone(), files.keys().copied().collect())).collect()
+        self.known.lock().files.iter().map(|(run, files)| (run.clone(), files.keys().copied().collect())).collect()
     }
 
     /// Whether there is certainly no file here, and none being written.
     pub fn is_empty(&self) -> bool {
         let is_writing = self.writing_bytes.available_permits() < MAX_WRITING_BYTES;
-        self.has_discovered.load(SeqCst) && !is_writing && self.files.lock().is_empty()
+        self.has_discovered.load(SeqCst) && !is_writing && self.known.lock().files.is_empty()
     }
 
     /// Answers a peer.
     pub async fn handle(&self, request: Request) -> Reply {
-        match request {
-            Request::Put(run, name, contents) => match self.put(run, name, contents).await {
-                Ok(()) => Reply::Fsynced(self.machine.clone()),
-                Err(error) => Reply::Failed(error.to_string()),
-            },
-            Request::Get(run, name) => match self.try_get(&run, &name).await {
-                Ok(Some(contents)) => Reply::Contents(contents),
-                Ok(None) => Reply::Lacking(vec![name]),
-                Err(error) => Reply::Failed(error.to_string()),
-            },
-            Request::Lacks(run, names) => {
-                let mut lacking = Vec::new();
-                for name in names {
-                    if !self.has(&run, &name).await {
-                        lacking.push(name);
-                    }
-                }
-                Reply::Lacking(lacking)
+        let outcome = match request {
+            Request::Put(run, name, contents) => {
+                self.put(&run, name, contents).await.map(|()| Reply::Fsynced(self.machine.clone()))
             }
-        }
+            Request::Get(run, name) => {
+                self.try_get(&run, &name).await.map(|it| it.map_or(Reply::Lacking, Reply::Contents))
+            }
+            Request::Lacks(run, names) => self.holding(&run, names, false).await.map(Reply::Holding),
+            Request::Verify(run, names) => self.holding(&run, names, true).await.map(Reply::Holding),
+        };
+        outcome.unwrap_or_else(|error| Reply::Failed(error.to_string()))
     }
 
     /// A file's contents. A damaged file is removed, so that its other replicas find it lacking.
@@ -133,7 +147,7 @@ impl LocalStore {
 
     /// Whether the file is believed to be here. The disk is not asked.
     pub fn lists(&self, run: &RunKey, name: &FileName) -> bool {
-        self.files.lock().get(run).is_some_and(|files| files.contains_key(name))
+        self.known.lock().standing(run, name).is_some()
     }
 
     async fn try_get(&self, run: &RunKey, name: &FileName) -> io::Result<Option<Bytes>> {
@@ -150,19 +164,62 @@ impl LocalStore {
         self.unlink(run, name).await;
     }
 
-    async fn put(&self, run: RunKey, name: FileName, contents: Bytes) -> io::Result<()> {
+    async fn put(&self, run: &RunKey, name: FileName, contents: Bytes) -> io::Result<()> {
         if !is_valid_id(&run.id) || Digest::of(&contents) != name.digest {
             return Err(io::Error::other("the file does not match its name"));
         }
         let bytes = contents.len().min(MAX_WRITING_BYTES) as u32;
         let _room = self.writing_bytes.try_acquire_many(bytes).map_err(|_| io::Error::other("the disk is too slow"))?;
-        let _turn = self.turns.take(path_of(&run, &name)).await;
-        // Writing over a good copy would leave it open to a power cut until the fsync. One that cannot be read just now
-        // may be good, and someone may be counting on it.
-        if self.read(&run, &name).await?.is_none() {
-            self.host.disk.write(&path_of(&run, &name), contents).await?;
+        let _turn = self.turns.take(path_of(run, &name)).await;
+        // A good copy will do, also on a disk that has no room for another.
+        if self.check(run, name).await { Ok(()) } else { self.write(run, name, contents).await }
+    }
+
+    async fn holding(&self, run: &RunKey, names: Vec<FileName>, reads_all: bool) -> io::Result<Holding> {
+        if self.turns.longest() > STALLED_AFTER {
+            return Err(io::Error::other("the disk does not answer"));
         }
-        self.secure(run, name).await
+        let is_unchecked = |name: &FileName| reads_all || !self.known.lock().vouches_for(run, name);
+        for name in names.iter().filter(|name| self.lists(run, name) && is_unchecked(name)) {
+            let _turn = self.turns.take(path_of(run, name)).await;
+            // Another may have checked it meanwhile.
+            if is_unchecked(name) {
+                self.check(run, *name).await;
+            }
+        }
+        let known = self.known.lock();
+        let lacking = names.into_iter().filter(|name| !known.vouches_for(run, name)).collect();
+        Ok(Holding { machine: self.machine.clone(), stamp: known.stamp, lacking })
+    }
+
+    /// Gives whether there is a good copy here, and makes it durable if so. The caller has the file's turn.
+    async fn check(&self, run: &RunKey, name: FileName) -> bool {
+        let stamp = self.known.lock().stamp;
+        let Ok(Some(contents)) = self.read(run, &name).await else { return false };
+        let standing = self.known.lock().standing(run, &name);
+        if standing == Some(Standing::Unwritten) {
+            return self.write(run, name, contents).await.is_ok();
+        }
+        let is_durable =
+            standing == Some(Standing::Checked(stamp)) || self.host.disk.sync(&path_of(run, &name)).await.is_ok();
+        let mut known = self.known.lock();
+        known.set(run, name, if is_durable { Standing::Checked(stamp) } else { Standing::Unwritten });
+        if !is_durable {
+            known.doubt_all();
+        }
+        is_durable
+    }
+
+    async fn write(&self, run: &RunKey, name: FileName, contents: Bytes) -> io::Result<()> {
+        let stamp = self.known.lock().stamp;
+        let outcome = self.host.disk.write_durably(&path_of(run, &name), contents).await;
+        match outcome.as_ref().map_err(io::Error::kind) {
+            Ok(()) => self.known.lock().set(run, name, Standing::Checked(stamp)),
+            // A full disk still has what it had.
+            Err(ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {}
+            Err(_) => self.known.lock().doubt_all(),
+        }
+        outcome
     }
 
     /// Gives `None` if there is certainly no good copy here.
@@ -171,52 +228,25 @@ impl LocalStore {
             Ok(contents) if Digest::of(&contents) == name.digest => Ok(Some(contents)),
             Ok(_) => {
                 tracing::warn!(file = path_of(run, name), "a checkpoint file is damaged; it will be copied again");
+                self.known.lock().lose(run, name);
                 self.unlink(run, name).await;
                 Ok(None)
             }
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                self.forget(run, name);
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                self.known.lock().lose(run, name);
                 Ok(None)
             }
             Err(error) => {
-                self.doubt(run, name);
+                self.known.lock().doubt(run, name);
                 Err(error)
             }
         }
     }
 
     async fn unlink(&self, run: &RunKey, name: &FileName) {
-        self.forget(run, name);
+        self.known.lock().forget(run, name);
         if let Err(error) = self.host.disk.remove(&path_of(run, name)).await {
             tracing::warn!(file = path_of(run, name), %error, "cannot remove a checkpoint file");
-        }
-    }
-
-    async fn has(&self, run: &RunKey, name: &FileName) -> bool {
-        let known = self.files.lock().get(run).and_then(|files| files.get(name).copied());
-        match known {
-            Some(false) => self.get(run, name).await.is_some() && self.secure(run.clone(), *name).await.is_ok(),
-            known => known.is_some(),
-        }
-    }
-
-    async fn secure(&self, run: RunKey, name: FileName) -> io::Result<()> {
-        self.host.disk.sync(&path_of(&run, &name)).await?;
-        self.files.lock().entry(run).or_default().insert(name, true);
-        Ok(())
-    }
-
-    /// The file stays in the inventory, or a worker that drains would seem to have handed it over.
-    fn doubt(&self, run: &RunKey, name: &FileName) {
-        if let Some(is_secure) = self.files.lock().get_mut(run).and_then(|files| files.get_mut(name)) {
-            *is_secure = false;
-        }
-    }
-
-    fn forget(&self, run: &RunKey, name: &FileName) {
-        let mut files = self.files.lock();
-        if files.get_mut(run).is_some_and(|files| files.remove(name).is_some() && files.is_empty()) {
-            files.remove(run);
         }
     }
 }

@@ -93,7 +93,7 @@ impl Store {
                     return Ok(contents);
                 }
                 Ok(Some((member, reply))) => {
-                    if !matches!(reply, Reply::Lacking(_)) {
+                    if !matches!(reply, Reply::Lacking) {
                         unheard.insert(member.name.clone());
                     }
                     asked.extend(untried.next().map(ask));

@@ -1,12 +1,12 @@
-//! Writing a file to several machines, and replacing lost copies.
+//! Writing a file to several machines.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use baton_host::Host;
 use baton_protocol::{
     checkpoint::{FileName, RunKey},
-    copies::{Copies, DURABLE_COPIES, Member, WANTED_COPIES, replicas},
+    copies::{Copies, DURABLE_COPIES, Member, replicas},
 };
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::select_ok, stream::FuturesUnordered};
@@ -15,14 +15,12 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{LocalStore, Reply, Request, search::Suppliers};
+use crate::{LocalStore, Reply, Request, repair::Overdue, search::Suppliers};
 
 /// After this long without an answer, another machine is asked as well.
 const TIMEOUT: Duration = Duration::from_millis(400);
 /// How long the spare copy is waited for once a file is durable. After that it is left to repair.
 const SPARE_COPY_TIME: Duration = Duration::from_secs(5);
-/// Repair passes over a local store that takes longer than this to answer.
-const REPAIR_TIMEOUT: Duration = Duration::from_secs(20);
 /// A pause's reason names so many of the members that failed.
 const NAMED_FAILURES: usize = 3;
 
@@ -48,16 +46,17 @@ pub struct NotDurable {
 /// See the module.
 #[derive(Clone)]
 pub struct Store {
-    host: Host,
+    pub(crate) host: Host,
     pub(crate) local_store: Arc<LocalStore>,
     pub(crate) local_stores: Arc<dyn LocalStores>,
     pub(crate) suppliers: Arc<Suppliers>,
+    pub(crate) overdue: Arc<Overdue>,
 }
 
 impl Store {
     /// A store for the worker that has `local_store`.
     pub fn new(host: Host, local_store: Arc<LocalStore>, local_stores: Arc<dyn LocalStores>) -> Self {
-        Self { host, local_store, local_stores, suppliers: Arc::default() }
+        Self { host, local_store, local_stores, suppliers: Arc::default(), overdue: Arc::default() }
     }
 
     /// Returns once the file is durable. The spare copy is finished in the background.
@@ -86,58 +85,6 @@ impl Store {
         select_ok([self.put(run, name, contents.clone()).boxed(), here.boxed()]).await.map(drop)
     }
 
-    /// Sees to it that the first machines in reach have these files of one group, which this worker has. Gives on how
-    /// many machines they all are, not counting members that drain. `is_wanted` is awaited only if a file is lacking, and
-    /// says whether to send it.
-    pub async fn repair(
-        &self,
-        run: &RunKey,
-        group: usize,
-        names: &[FileName],
-        is_wanted: impl Future<Output = bool> + Clone,
-    ) -> usize {
-        let members = self.local_stores.members();
-        let (mut machines, mut complete) = (BTreeSet::new(), 0);
-        for member in replicas(&members, run, group) {
-            if machines.len() == WANTED_COPIES || member.draining {
-                break;
-            }
-            let is_worth_asking = !machines.contains(&member.machine) && !self.local_stores.is_suspect(member);
-            if is_worth_asking && let Some(has_all) = self.supply(member, run, names, is_wanted.clone()).await {
-                machines.insert(&member.machine);
-                complete += usize::from(has_all);
-            }
-        }
-        complete
-    }
-
-    /// Gives whether the member now has all the files, or `None` if it takes none.
-    async fn supply(
-        &self,
-        member: &Member,
-        run: &RunKey,
-        names: &[FileName],
-        is_wanted: impl Future<Output = bool>,
-    ) -> Option<bool> {
-        let ask = |request| timeout(REPAIR_TIMEOUT, self.local_stores.ask(member, request));
-        let Ok(Reply::Lacking(lacking)) = ask(Request::Lacks(run.clone(), names.to_vec())).await else { return None };
-        if !lacking.is_empty() && !is_wanted.await {
-            return Some(false);
-        }
-        let mut has_all = true;
-        for name in lacking {
-            // Our own copy is damaged, or cannot be read just now.
-            let Some(contents) = self.local_store.get(run, &name).await else {
-                has_all = false;
-                continue;
-            };
-            if !matches!(ask(Request::Put(run.clone(), name, contents)).await, Ok(Reply::Fsynced(_))) {
-                return None;
-            }
-        }
-        Some(has_all)
-    }
-
     async fn spread(
         self,
         run: RunKey,
@@ -154,7 +101,7 @@ impl Store {
                 let reply = self.local_stores.ask(member, Request::Put(run.clone(), name, contents.clone()));
                 asked.push(async move { (member, reply.await) });
             }
-            match timeout(TIMEOUT + Duration::from_micros(contents.len() as u64 / 10), asked.next()).await {
+            match timeout(TIMEOUT + time_to_send(&contents), asked.next()).await {
                 Ok(Some((member, Reply::Fsynced(machine)))) => copies.answered(member, Some(machine)),
                 Ok(Some((member, reply))) => {
                     copies.answered(member, None);
@@ -177,6 +124,11 @@ impl Store {
         order.sort_by_cached_key(|member| self.local_stores.is_suspect(member));
         order
     }
+}
+
+/// What is allowed for a file's size, which is 10 MB a second.
+pub(crate) fn time_to_send(contents: &[u8]) -> Duration {
+    Duration::from_micros(contents.len() as u64 / 10)
 }
 
 /// Each failure is whether the member is out of reach, its name, and the cause. Those that answered come first: a

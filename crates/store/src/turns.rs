@@ -3,14 +3,18 @@
 //! Otherwise two writers of a file both find it absent, and the slower writes over the copy that the quicker has
 //! already reported as fsynced.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::Instant};
 
 #[derive(Default)]
 pub(crate) struct Turns {
-    busy: Mutex<BTreeSet<String>>,
+    /// By path, when its turn began.
+    busy: Mutex<BTreeMap<String, Instant>>,
     freed: Notify,
 }
 
@@ -24,11 +28,17 @@ impl Turns {
     pub async fn take(&self, path: String) -> Turn<'_> {
         loop {
             let freed = self.freed.notified();
-            if self.busy.lock().insert(path.clone()) {
+            if let Entry::Vacant(free) = self.busy.lock().entry(path.clone()) {
+                free.insert(Instant::now());
                 return Turn { turns: self, path };
             }
             freed.await;
         }
+    }
+
+    /// For how long the oldest turn has been going on.
+    pub fn longest(&self) -> Duration {
+        self.busy.lock().values().min().map_or(Duration::ZERO, Instant::elapsed)
     }
 }
 

@@ -41,7 +41,7 @@ fn a_damaged_file_is_never_served_and_is_reported_as_lacking() {
             local_store.remove(&run, &name).await;
             answers
         });
-        prop_assert!(matches!(reply, Reply::Lacking(lacking) if lacking.is_empty() == wanted.is_some()), "lacking");
+        prop_assert!(matches!(reply, Reply::Holding(it) if it.lacking.is_empty() == wanted.is_some()), "lacking");
         prop_assert_eq!(served, wanted);
     });
 }

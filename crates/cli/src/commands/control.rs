@@ -67,6 +67,10 @@ pub async fn drain(args: DrainArgs, format: Format) -> Result<()> {
             format.answer(worker, format_args!("{name} {text}"));
             return Ok(());
         }
+        // A worker that has started again is listed afresh.
+        if !worker.draining {
+            client.drain(name).await?;
+        }
         let obstacle = obstacle(worker, &workers);
         if said.replace(obstacle) != Some(obstacle) {
             show::note(format_args!("waiting for {name} to hand over{obstacle}"));

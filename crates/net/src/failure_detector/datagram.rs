@@ -9,8 +9,9 @@ use crate::hello::PROTOCOL_VERSION;
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Datagram<'a> {
     pub from: &'a str,
-    /// A name may come to point at another machine, which must not answer for the one that was meant.
+    /// Another node may have the address by now, and must not answer for the one that was meant.
     pub to: &'a str,
+    pub cluster: Vec<u64>,
     pub probe: Probe,
 }
 
@@ -20,9 +21,9 @@ pub(super) enum Probe {
     /// Gets an `Ack` with the same number, which is the sender's tick.
     Ping(u64),
     Ack(u64),
-    /// Asks a helper to ping this address, and gets a `Report`.
+    /// Asks a helper to ping this peer, and gets a `Report`.
     PingRequest(String),
-    /// How many milliseconds ago the helper last had anything from this address.
+    /// How many milliseconds ago the helper last had anything from this peer.
     Report(String, Option<u64>),
 }
 

@@ -24,9 +24,12 @@ use tokio::{
 
 use self::{
     datagram::{Datagram, Probe},
-    suspicion::{Address, PING_FROM_TICKS, Suspicions, Waiting},
+    suspicion::{PING_FROM_TICKS, PeerId, Suspicions, Waiting},
 };
-use crate::connection::Connection;
+use crate::{
+    connection::Connection,
+    identity::{Identity, address_of},
+};
 
 pub(crate) const TICK: Duration = Duration::from_millis(125);
 /// After a tick that took longer, this node has been paused or starved, and what it has not heard proves nothing.
@@ -34,7 +37,7 @@ const LATE_TICK: Duration = Duration::from_millis(500);
 
 pub(crate) struct FailureDetector {
     host: Host,
-    own_address: Address,
+    own: Identity,
     /// Those that have begun to wait since the last tick, or were still waiting then.
     watched: Mutex<Vec<Weak<Connection>>>,
     began_watching: Notify,
@@ -43,36 +46,36 @@ pub(crate) struct FailureDetector {
 
 #[derive(Default)]
 struct State {
-    /// In the order of their addresses.
+    /// In the order of their ids.
     members: Vec<Member>,
     suspicions: Suspicions,
 }
 
 struct Member {
-    address: Address,
+    id: PeerId,
     machine: String,
     heard_at: Option<Instant>,
 }
 
 impl FailureDetector {
-    pub fn start(host: &Host, own_address: Address) -> Arc<Self> {
+    pub fn start(host: &Host, own: Identity) -> Arc<Self> {
         let (watched, began_watching, state) = Default::default();
-        let detector = Arc::new(Self { host: host.clone(), own_address, watched, began_watching, state });
+        let detector = Arc::new(Self { host: host.clone(), own, watched, began_watching, state });
         host.spawn(detector.clone().answer_probes());
         host.spawn(detector.clone().keep_watch());
         detector
     }
 
-    /// Takes each member's address and machine.
-    pub fn set_members<'a>(&self, members: impl Iterator<Item = (&'a str, &'a str)>) {
+    /// Takes each member's id and machine.
+    pub fn set_members<'a>(&self, members: impl Iterator<Item = (String, &'a str)>) {
         let mut state = self.state.lock();
-        let member = |(address, machine): (&str, &str)| Member {
-            address: address.into(),
+        let member = |(id, machine): (String, &str)| Member {
+            heard_at: state.member(&id).and_then(|member| member.heard_at),
+            id: id.into(),
             machine: machine.into(),
-            heard_at: state.member(address).and_then(|member| member.heard_at),
         };
         let mut members: Vec<_> = members.map(member).collect();
-        members.sort_by(|a, b| a.address.cmp(&b.address));
+        members.sort_by(|a, b| a.id.cmp(&b.id));
         state.members = members;
     }
 
@@ -85,11 +88,11 @@ impl FailureDetector {
         watched.push(connection);
     }
 
-    /// Bytes have come from this address, so this node can vouch for it.
-    pub fn hear(&self, address: &str) {
+    /// Bytes have come from this peer, so this node can vouch for it.
+    pub fn hear(&self, id: &str) {
         let mut state = self.state.lock();
-        state.suspicions.hear(address);
-        if let Some(position) = state.position(address) {
+        state.suspicions.hear(id);
+        if let Some(position) = state.position(id) {
             state.members[position].heard_at = Some(Instant::now());
         }
     }
@@ -108,11 +111,11 @@ impl FailureDetector {
 
     fn tick(&self, is_late: bool) {
         let watched = Vec::from_iter(mem::take(&mut *self.watched.lock()).iter().filter_map(Weak::upgrade));
-        let mut waiting = BTreeMap::<Address, Waiting>::new();
+        let mut waiting = BTreeMap::<PeerId, Waiting>::new();
         let mut stuck = Vec::new();
         for connection in watched {
             let Some(stuck_ticks) = connection.tick(is_late) else { continue };
-            let peer = waiting.entry(connection.address.clone()).or_default();
+            let peer = waiting.entry(connection.peer.clone()).or_default();
             peer.has_progress |= stuck_ticks == 0;
             peer.is_stuck |= stuck_ticks >= PING_FROM_TICKS;
             stuck.extend((stuck_ticks > 0).then_some(connection));
@@ -123,13 +126,13 @@ impl FailureDetector {
             suspicions.restart();
         }
         let actions = suspicions.tick(&waiting, |suspect| self.pick_helper(&state, suspect));
-        let stuck = Vec::from_iter(stuck.into_iter().map(|it| (suspicions.is_path_clear(&it.address), it)));
+        let stuck = Vec::from_iter(stuck.into_iter().map(|it| (suspicions.is_path_clear(&it.peer), it)));
         state.suspicions = suspicions;
         drop(state);
 
         actions.probes.into_iter().for_each(|(to, probe)| self.send(&to, probe));
         for (is_path_clear, connection) in stuck {
-            if actions.failed.contains(&connection.address) {
+            if actions.failed.contains(&connection.peer) {
                 connection.give_up();
             } else if is_path_clear {
                 connection.redial_if_stuck();
@@ -138,17 +141,17 @@ impl FailureDetector {
     }
 
     /// A worker on the suspect's machine fails with it, and one on this machine has this node's network.
-    fn pick_helper(&self, state: &State, suspect: &str) -> Option<Address> {
-        let machines = [suspect, &self.own_address].map(|it| state.member(it).map(|member| &member.machine));
+    fn pick_helper(&self, state: &State, suspect: &str) -> Option<PeerId> {
+        let machines = [suspect, &self.own.id].map(|it| state.member(it).map(|member| &member.machine));
         let first = self.host.runtime.random() as usize % state.members.len().max(1);
         let mut members = state.members[first..].iter().chain(&state.members[..first]);
-        members.find(|member| !machines.contains(&Some(&member.machine))).map(|member| member.address.clone())
+        members.find(|member| !machines.contains(&Some(&member.machine))).map(|member| member.id.clone())
     }
 
     async fn answer_probes(self: Arc<Self>) {
         loop {
             let bytes = self.host.network.receive_datagram().await;
-            if let Some(datagram) = Datagram::decode(&bytes).filter(|it| *it.to == *self.own_address) {
+            if let Some(datagram) = Datagram::decode(&bytes).filter(|it| self.own.check(it.to, &it.cluster).is_ok()) {
                 self.answer(datagram.from, datagram.probe);
             }
         }
@@ -158,7 +161,7 @@ impl FailureDetector {
     fn answer(&self, from: &str, probe: Probe) {
         self.hear(from);
         let mut state = self.state.lock();
-        let member = state.member(from).map(|member| member.address.clone());
+        let member = state.member(from).map(|member| member.id.clone());
         match (probe, member) {
             (Probe::Ack(tick), _) => state.suspicions.take_ack(from, tick),
             (_, None) => {}
@@ -173,16 +176,17 @@ impl FailureDetector {
     }
 
     fn send(&self, to: &str, probe: Probe) {
-        self.host.network.send_datagram(to, Datagram { from: &self.own_address, to, probe }.encode());
+        let datagram = Datagram { from: &self.own.id, to, cluster: self.own.cluster(), probe };
+        self.host.network.send_datagram(address_of(to), datagram.encode());
     }
 }
 
 impl State {
-    fn position(&self, address: &str) -> Option<usize> {
-        self.members.binary_search_by(|member| (*member.address).cmp(address)).ok()
+    fn position(&self, id: &str) -> Option<usize> {
+        self.members.binary_search_by(|member| (*member.id).cmp(id)).ok()
     }
 
-    fn member(&self, address: &str) -> Option<&Member> {
-        self.position(address).map(|position| &self.members[position])
+    fn member(&self, id: &str) -> Option<&Member> {
+        self.position(id).map(|position| &self.members[position])
     }
 }

@@ -35,7 +35,7 @@ const MOST_PROBED: usize = 16;
 const PROMPT_TICKS: u64 = 2;
 const CLEAR_TICKS: u64 = 8;
 
-pub(super) type Address = Arc<str>;
+pub(super) type PeerId = Arc<str>;
 
 /// The connections to one peer that have waited for it in the last tick.
 #[derive(Clone, Copy, Default)]
@@ -49,9 +49,9 @@ pub(super) struct Waiting {
 #[derive(Default)]
 pub(super) struct Suspicions {
     now: u64,
-    suspects: BTreeMap<Address, Suspect>,
+    suspects: BTreeMap<PeerId, Suspect>,
     /// Those that have failed, and have not answered since. They get no benefit of the doubt a second time.
-    failed: BTreeSet<Address>,
+    failed: BTreeSet<PeerId>,
     congested_until: u64,
     /// When any peer last answered a ping.
     answered_at: u64,
@@ -66,59 +66,59 @@ struct Suspect {
     /// Since this node or any helper had anything from it.
     unheard_ticks: u32,
     /// How many reports each helper has given.
-    reports: BTreeMap<Address, u32>,
+    reports: BTreeMap<PeerId, u32>,
     clear_until: u64,
 }
 
 /// What is to be done after a tick.
 #[derive(Default)]
 pub(super) struct Actions {
-    pub probes: Vec<(Address, Probe)>,
-    pub failed: Vec<Address>,
+    pub probes: Vec<(PeerId, Probe)>,
+    pub failed: Vec<PeerId>,
 }
 
 impl Suspicions {
     /// `pick_helper` draws a node that shares no machine with this one or with the suspect, if there is any.
     pub fn tick(
         &mut self,
-        waiting: &BTreeMap<Address, Waiting>,
-        pick_helper: impl Fn(&str) -> Option<Address>,
+        waiting: &BTreeMap<PeerId, Waiting>,
+        pick_helper: impl Fn(&str) -> Option<PeerId>,
     ) -> Actions {
         self.now += 1;
         let mut due = Vec::new();
-        for (address, &Waiting { has_progress, is_stuck }) in waiting {
+        for (id, &Waiting { has_progress, is_stuck }) in waiting {
             if has_progress {
-                self.acquit(address);
+                self.acquit(id);
             }
-            let suspect = self.suspects.entry(address.clone()).or_default();
+            let suspect = self.suspects.entry(id.clone()).or_default();
             suspect.quiet_ticks += u32::from(!has_progress);
             suspect.unheard_ticks += u32::from(!has_progress);
             if suspect.quiet_ticks >= PING_FROM_TICKS || (is_stuck && self.now.is_multiple_of(PING_FROM_TICKS.into())) {
-                due.push((Reverse(suspect.quiet_ticks), address));
+                due.push((Reverse(suspect.quiet_ticks), id));
             }
         }
-        self.suspects.retain(|address, _| waiting.contains_key(address));
+        self.suspects.retain(|id, _| waiting.contains_key(id));
         due.sort_unstable();
 
         let (mut actions, mut probed) = (Actions::default(), 0);
-        for (_, address) in due {
-            if self.has_failed(address, || pick_helper(address).is_some()) {
-                let Suspect { quiet_ticks, unheard_ticks, .. } = self.suspects.remove(address).unwrap_or_default();
-                if !self.failed.contains(address) {
-                    tracing::info!(peer = %address, quiet = ?TICK * quiet_ticks, unheard = ?TICK * unheard_ticks, "a peer is given up");
+        for (_, id) in due {
+            if self.has_failed(id, || pick_helper(id).is_some()) {
+                let Suspect { quiet_ticks, unheard_ticks, .. } = self.suspects.remove(id).unwrap_or_default();
+                if !self.failed.contains(id) {
+                    tracing::info!(peer = %id, quiet = ?TICK * quiet_ticks, unheard = ?TICK * unheard_ticks, "a peer is given up");
                 }
-                self.failed.insert(address.clone());
-                actions.failed.push(address.clone());
+                self.failed.insert(id.clone());
+                actions.failed.push(id.clone());
             } else if probed < MOST_PROBED {
                 probed += 1;
-                self.probe(address, &pick_helper, &mut actions.probes);
+                self.probe(id, &pick_helper, &mut actions.probes);
             }
         }
         actions
     }
 
-    fn has_failed(&self, address: &str, has_helpers: impl Fn() -> bool) -> bool {
-        let suspect = &self.suspects[address];
+    fn has_failed(&self, id: &str, has_helpers: impl Fn() -> bool) -> bool {
+        let suspect = &self.suspects[id];
         let limit = if self.now < self.congested_until { FAILED_TICKS_IF_CONGESTED } else { FAILED_TICKS };
         let is_confirmed = || match has_helpers() {
             true => suspect.unheard_ticks >= limit && suspect.reports.values().any(|&it| it >= REPORTS_TO_CONFIRM),
@@ -133,31 +133,25 @@ impl Suspicions {
                 suspect.pings >= pinged_ticks / 2 || self.now - self.answered_at >= pinged_ticks.into();
             suspect.quiet_ticks >= ticks && has_been_asked
         };
-        has_been_quiet(CUT_OFF_TICKS)
-            || (has_been_quiet(FAILED_TICKS) && (self.failed.contains(address) || is_confirmed()))
+        has_been_quiet(CUT_OFF_TICKS) || (has_been_quiet(FAILED_TICKS) && (self.failed.contains(id) || is_confirmed()))
     }
 
-    fn probe(
-        &mut self,
-        address: &Address,
-        pick_helper: impl Fn(&str) -> Option<Address>,
-        probes: &mut Vec<(Address, Probe)>,
-    ) {
-        let suspect = self.suspects.get_mut(address).expect("whoever is waited for has an entry");
+    fn probe(&mut self, id: &PeerId, pick_helper: impl Fn(&str) -> Option<PeerId>, probes: &mut Vec<(PeerId, Probe)>) {
+        let suspect = self.suspects.get_mut(id).expect("whoever is waited for has an entry");
         suspect.pings += 1;
-        probes.push((address.clone(), Probe::Ping(self.now)));
+        probes.push((id.clone(), Probe::Ping(self.now)));
         if suspect.quiet_ticks >= ASK_HELPERS_FROM_TICKS {
             // Helpers that answer are kept. The others may have failed too, and are drawn again.
             let mut helpers = BTreeSet::from_iter(suspect.reports.keys().take(HELPERS).cloned());
-            helpers.extend((helpers.len()..HELPERS).filter_map(|_| pick_helper(address)));
-            probes.extend(helpers.into_iter().map(|helper| (helper, Probe::PingRequest(address.to_string()))));
+            helpers.extend((helpers.len()..HELPERS).filter_map(|_| pick_helper(id)));
+            probes.extend(helpers.into_iter().map(|helper| (helper, Probe::PingRequest(id.to_string()))));
         }
     }
 
     /// The peer has shown that it hears this node.
-    fn acquit(&mut self, address: &str) {
-        let had_failed = self.failed.remove(address);
-        let Some(suspect) = self.suspects.get_mut(address) else { return };
+    fn acquit(&mut self, id: &str) {
+        let had_failed = self.failed.remove(id);
+        let Some(suspect) = self.suspects.get_mut(id) else { return };
         if suspect.quiet_ticks >= ASK_HELPERS_FROM_TICKS && !had_failed {
             self.congested_until = self.now + CONGESTED_TICKS;
         }
@@ -180,7 +174,7 @@ impl Suspicions {
         }
     }
 
-    pub fn take_report(&mut self, helper: Address, about: &str, heard_ago_ms: Option<u64>) {
+    pub fn take_report(&mut self, helper: PeerId, about: &str, heard_ago_ms: Option<u64>) {
         let Some(suspect) = self.suspects.get_mut(about) else { return };
         *suspect.reports.entry(helper).or_default() += 1;
         let ticks = heard_ago_ms.and_then(|ms| u32::try_from(ms.div_ceil(TICK.as_millis() as u64)).ok());
@@ -188,8 +182,8 @@ impl Suspicions {
     }
 
     /// Whether pings get to the peer and back at once. A connection that is stuck even so is waiting for TCP's timer.
-    pub fn is_path_clear(&self, address: &str) -> bool {
-        self.suspects.get(address).is_some_and(|suspect| self.now < suspect.clear_until)
+    pub fn is_path_clear(&self, id: &str) -> bool {
+        self.suspects.get(id).is_some_and(|suspect| self.now < suspect.clear_until)
     }
 
     /// Begins all counts again.
@@ -202,7 +196,7 @@ impl Suspicions {
 mod tests {
     use super::*;
 
-    fn waiting_for(peers: usize) -> BTreeMap<Address, Waiting> {
+    fn waiting_for(peers: usize) -> BTreeMap<PeerId, Waiting> {
         (0..peers).map(|peer| (peer.to_string().into(), Waiting::default())).collect()
     }
 

@@ -3,7 +3,10 @@
 mod resuming;
 mod wires;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use baton_host::{Host, Network};
 use baton_net::{Cause, MAX_MESSAGE_BYTES, Peers, Traffic};
@@ -140,12 +143,36 @@ async fn the_wrong_node_and_the_wrong_version_are_refused_in_words() {
     let (wires, a, _b) = pair();
     let _c = wires.node_known_as("d", "c");
     let error = a.peers.call("d", Traffic::Bulk, pattern(1 << 20)).await.unwrap_err();
-    assert_eq!(error.to_string(), "d hung up: this is c, not d");
+    assert_eq!(error.to_string(), "d is gone: this is c, not d");
 
     let (mut socket, mut answer) = (a.machine.connect("b").await.unwrap(), Vec::new());
     socket.write_all(b"\xB7baton\xFF\x00\x01\x00b").await.unwrap();
     socket.read_to_end(&mut answer).await.unwrap();
     assert!(String::from_utf8_lossy(&answer).contains("and its caller version 255"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_worker_at_the_address_is_not_taken_for_the_one_that_was_meant() {
+    let (wires, a, _b) = pair();
+    let _new = wires.node_known_as("c", "new@c");
+    assert_eq!(a.peers.call("new@c", Traffic::Control, pattern(1)).await, Ok(pattern(1)));
+    let error = a.peers.call("old@c", Traffic::Control, pattern(1)).await.unwrap_err();
+    assert!(error.is_gone() && error.to_string() == "c is gone: this is new@c, not old@c");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_of_another_cluster_takes_no_message_and_answers_no_probe() {
+    let (wires, a, b) = pair();
+    let earlier = a.peers.link("b");
+    sleep(MINUTE).await;
+    b.echo.1.store(7, Ordering::Relaxed);
+    assert!(a.peers.call("b", Traffic::Control, pattern(1)).await.unwrap_err().is_gone());
+    assert!(b.peers.link("a").broken().await.is_gone());
+
+    // Had its probes been answered, this would end as a connection that is stuck.
+    wires.conditions.lock().stuck_sockets = usize::MAX;
+    earlier.send(0, &[pattern(1)]);
+    assert_eq!((earlier.broken().await.cause, b.echo.0.lock().len()), (Cause::Silent, 0));
 }
 
 /// What a link with these messages puts on the wire to "b".

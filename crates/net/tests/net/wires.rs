@@ -60,12 +60,17 @@ pub struct Wires {
     mailboxes: Arc<Mutex<BTreeMap<String, mpsc::UnboundedSender<Bytes>>>>,
 }
 
-/// Keeps the messages that it gets. Echoes a request, after as many seconds as its first byte says.
+/// Keeps the messages that it gets. Echoes a request, after as many seconds as its first byte says. The number is its
+/// cluster.
 #[derive(Default)]
-pub struct Echo(pub Mutex<Vec<Bytes>>);
+pub struct Echo(pub Mutex<Vec<Bytes>>, pub AtomicU64);
 
 #[async_trait]
 impl Service for Echo {
+    fn cluster(&self) -> Vec<u64> {
+        vec![self.1.load(Relaxed)]
+    }
+
     fn message(&self, message: Bytes) {
         self.0.lock().push(message);
     }
@@ -103,7 +108,7 @@ impl Wires {
         self.node_known_as(address, address)
     }
 
-    pub fn node_known_as(&self, address: &str, own_address: &str) -> Node {
+    pub fn node_known_as(&self, address: &str, own_id: &str) -> Node {
         let (sender, incoming) = mpsc::unbounded_channel();
         self.listeners.lock().insert(address.into(), sender);
         let (sender, datagrams) = mpsc::unbounded_channel();
@@ -112,8 +117,8 @@ impl Wires {
         let machine = Arc::new(Machine { wires: self.clone(), incoming, datagrams, tasks, random });
         let host = Host { runtime: machine.clone(), network: machine.clone(), disk: Arc::new(NoDisk) };
         let echo = Arc::new(Echo::default());
-        let peers = Peers::start(host, own_address.into(), echo.clone());
-        peers.set_members([("a", "a"), ("b", "b")].into_iter());
+        let peers = Peers::start(host, own_id.into(), echo.clone());
+        peers.set_members(["a", "b"].into_iter().map(|name| (name.into(), name)));
         Node { peers, echo, machine }
     }
 
@@ -238,6 +243,10 @@ impl baton_host::Disk for NoDisk {
     }
 
     async fn write(&self, _: &str, _: Bytes) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    async fn write_durably(&self, _: &str, _: Bytes) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())
     }
 

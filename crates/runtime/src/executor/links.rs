@@ -37,7 +37,7 @@ impl Executor {
 
     pub(super) fn link(self: &Arc<Self>, to: Rank) -> &Link {
         self.links[to].get_or_init(|| {
-            let link = self.fleet.peers.link(&self.start.worker_group[to].address);
+            let link = self.fleet.link(&self.start.worker_group[to]);
             let (executor, watched) = (self.clone(), link.clone());
             self.spawn(async move {
                 let error = watched.broken().await;

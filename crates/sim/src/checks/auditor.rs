@@ -34,6 +34,8 @@ pub struct Auditor {
     /// The catalog has gone back in time amid other faults. A version that was shown while no two machines could take
     /// its record may then have to be saved again, and files of forgotten epochs may stay. Nothing else is excused.
     pub may_have_forgotten: bool,
+    /// Every loss of a file so far is long past, or came with a restart. So no commit may count on a lost copy.
+    pub are_losses_known: bool,
     has_gone_back: bool,
     /// When the last fault began, and from then on the longest that a run has gone without saving.
     pub recovery: Option<(Duration, Duration)>,
@@ -143,7 +145,8 @@ impl Auditor {
             books.files = durable::files_of(&drives, run, saved.head)?;
             // A checkpoint that the catalog has forgotten may have replaced earlier files, and had them removed.
             books.files.retain(|file| !self.may_have_forgotten || file.epoch == saved.head.epoch);
-            books.files.iter().try_for_each(|file| durable::check_copies(&drives, run, file, Destroyed::Counts))?;
+            let destroyed = if self.are_losses_known { Destroyed::DoesNotCount } else { Destroyed::Counts };
+            books.files.iter().try_for_each(|file| durable::check_copies(&drives, run, file, destroyed))?;
             world.count("commits");
             world.mark(Moment::Committed, writer);
         } else if old.and_then(|old| old.saved).is_some_and(|old| old.head != saved.head) {

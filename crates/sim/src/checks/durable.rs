@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use baton_protocol::{
     Digest, Version,
-    checkpoint::{FileName, Head, RunKey, SinkBatch, VersionOutput},
+    checkpoint::{FileName, Head, RunKey, VersionOutput},
     codec::decode,
 };
 use baton_store::path_of;
@@ -38,7 +38,7 @@ pub fn files_of(drives: &[Drive], run: &RunKey, head: FileName) -> Result<BTreeS
         let Some(parts) = parts.collect::<Option<Vec<_>>>() else { continue };
         let outputs: Vec<VersionOutput> =
             decode(&parts.concat()).map_err(|error| Violation::new(RULE, format!("{segment:?}: {error}")))?;
-        files.extend(outputs.iter().flat_map(|output| output.sinks.iter().flatten()).filter_map(SinkBatch::file));
+        files.extend(outputs.iter().flat_map(VersionOutput::files));
     }
     Ok(files.into_iter().chain([head]).collect())
 }

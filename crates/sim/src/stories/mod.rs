@@ -4,13 +4,16 @@
 //! is swept and replayed like any other seed.
 
 mod absent_replicas;
+mod bad_disk;
 mod bad_mounts;
 mod blank_workers;
 mod congestion;
 mod drained_coordinator;
+mod failed_fsync;
 mod flaky_witnesses;
 mod half_cut_off;
 mod hasty_takeover;
+mod inherited_files;
 mod kept_work;
 mod last_witness;
 mod late_witnesses;
@@ -20,19 +23,28 @@ mod old_records;
 mod replaced_witnesses;
 mod restarted_gateway;
 mod restored_backup;
+mod reused_addresses;
 mod runaway_run;
 mod silent_fleet;
+mod twin_drains;
 mod twin_submissions;
 mod unknown_witness;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::{
     FutureExt,
     future::{BoxFuture, join_all},
 };
+use tokio::time::sleep;
 
-use crate::{cluster::Cluster, scenario::stormy_story};
+use crate::{
+    cluster::Cluster,
+    data::{self, Arriving, DAYS},
+    run::Run,
+    scenario::{in_time, stormy_story},
+    workflows,
+};
 
 const FIRST_STORY_SEED: u64 = 3_000_000_000;
 const SEEDS_PER_STORY: u64 = 1_000_000;
@@ -63,6 +75,11 @@ const STORIES: &[(&str, Story)] = &[
     ("silent_fleet", |cluster, seed| silent_fleet::story(cluster, seed).boxed()),
     ("restarted_gateway", |cluster, seed| restarted_gateway::story(cluster, seed).boxed()),
     ("hasty_takeover", |cluster, seed| hasty_takeover::story(cluster, seed).boxed()),
+    ("inherited_files", |cluster, seed| inherited_files::story(cluster, seed).boxed()),
+    ("failed_fsync", |cluster, seed| failed_fsync::story(cluster, seed).boxed()),
+    ("reused_addresses", |cluster, seed| reused_addresses::story(cluster, seed).boxed()),
+    ("bad_disk", |cluster, seed| bad_disk::story(cluster, seed).boxed()),
+    ("twin_drains", |cluster, seed| twin_drains::story(cluster, seed).boxed()),
 ];
 
 /// The first seed of the story with this name.
@@ -81,4 +98,37 @@ async fn start_machines(cluster: &Cluster, machines: usize) {
     let nodes = Vec::from_iter((0..machines).map(|machine| cluster.add(machine)));
     join_all(nodes.into_iter().map(|node| cluster.request(node, |worker| async move { worker.ready().await }.boxed())))
         .await;
+}
+
+/// Runs so many short runs to their ends.
+async fn finish_runs(cluster: &Arc<Cluster>, count: usize) {
+    for number in 0..count {
+        let run = Run::new(cluster, format!("run-{number}"), workflows::named("settles"), data::complete(), None);
+        in_time(cluster, "a run without faults", async {
+            run.submit().await;
+            run.follow().await;
+        })
+        .await;
+    }
+}
+
+/// Starts a run over a stream, and waits until it has saved all the days that there are so far.
+async fn stream_up_to(cluster: &Arc<Cluster>, seed: u64, day: u64) -> (Arriving, Arc<Run>) {
+    let stream = Arriving::new(seed).expect("/tmp can be written");
+    (2..=day).for_each(|day| stream.deliver(day).expect("/tmp can be written"));
+    let run = Run::new(cluster, "run".into(), workflows::named("history"), stream.root(), None);
+    in_time(cluster, "the first versions", async {
+        run.submit().await;
+        while run.status().await.saved_version < day {
+            sleep(Duration::from_millis(200)).await;
+        }
+    })
+    .await;
+    (stream, run)
+}
+
+/// Delivers the days from `first` on, and reads all of the run.
+async fn finish_stream(cluster: &Cluster, stream: &Arriving, run: &Run, first: u64) {
+    (first..=DAYS).for_each(|day| stream.deliver(day).expect("/tmp can be written"));
+    in_time(cluster, "the rest of the stream", run.follow()).await;
 }

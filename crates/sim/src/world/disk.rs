@@ -3,11 +3,13 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::{self, ErrorKind},
+    time::Duration,
 };
 
 use async_trait::async_trait;
 use baton_host::{Disk, Spilled};
 use bytes::Bytes;
+use tokio::time::sleep;
 
 use super::{Chance, MachineId, Moment, Owner, Process, World};
 
@@ -27,6 +29,8 @@ pub struct Drive {
     before: Files,
     /// Files that were fsynced, and that a fault then destroyed. No worker is to blame for these.
     destroyed: BTreeSet<String>,
+    /// Files whose fsync has failed. As on Linux, they can still be read, and a second fsync writes nothing.
+    unwritten: BTreeSet<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -39,6 +43,12 @@ pub enum DriveHealth {
     Slow(u64),
     /// One call in three fails.
     Flaky,
+    /// The first fsync after each write fails.
+    LosingWrites,
+    /// Every call fails.
+    Dead,
+    /// No call returns, until the disk has another health.
+    Stalled,
 }
 
 impl Drive {
@@ -67,6 +77,7 @@ impl Drive {
 
     /// Each change that was not fsynced is kept, undone or torn.
     pub fn cut_power(&mut self, chance: &Chance) {
+        self.unwritten.clear();
         let unsynced = self.files.keys().chain(self.before.keys()).filter(|path| !self.fsynced.contains(*path));
         for path in unsynced.cloned().collect::<BTreeSet<_>>() {
             let (before, now) = (self.before.remove(&path), self.files.remove(&path));
@@ -86,7 +97,7 @@ impl Drive {
     pub fn replace(&mut self, files: Files) {
         self.destroyed.append(&mut self.fsynced);
         (self.fsynced, self.before) = (files.keys().cloned().collect(), Files::new());
-        self.files = files;
+        (self.files, self.unwritten) = (files, BTreeSet::new());
     }
 
     /// Spoils one file in `one_in`.
@@ -103,6 +114,7 @@ impl Drive {
     }
 
     fn change(&mut self, path: &str, contents: Option<Bytes>) {
+        self.unwritten.remove(path);
         let old = match contents {
             Some(contents) => self.files.insert(path.into(), contents),
             None => self.files.remove(path),
@@ -111,6 +123,10 @@ impl Drive {
             self.before.insert(path.into(), old);
         }
     }
+}
+
+fn io_error() -> io::Error {
+    io::Error::other("input/output error")
 }
 
 fn spoil(contents: &[u8], chance: &Chance) -> Bytes {
@@ -135,8 +151,11 @@ impl Process {
         let health = world.drives.lock()[node].health;
         let result = self.world.start(Owner::Process(self.id), async move {
             world.dawdle(world.pace.disk + if let DriveHealth::Slow(more) = health { more } else { 0 }).await;
-            if health == DriveHealth::Flaky && world.chance.one_in(3) {
-                return Err(io::Error::other("input/output error"));
+            while world.drives.lock()[node].health == DriveHealth::Stalled {
+                sleep(Duration::from_secs(1)).await;
+            }
+            if health == DriveHealth::Dead || (health == DriveHealth::Flaky && world.chance.one_in(3)) {
+                return Err(io_error());
             }
             call(&world, &path)
         });
@@ -176,11 +195,38 @@ impl Disk for Process {
         self.on_drive(path, write).await
     }
 
+    async fn write_durably(&self, path: &str, contents: Bytes) -> io::Result<()> {
+        let node = self.id.node;
+        // This is harsher than a real disk: a power cut before the end may also tear the file, unless it was the same.
+        let write = move |world: &World, path: &str| {
+            let drive = &mut world.drives.lock()[node];
+            match drive.health {
+                DriveHealth::Full => return Err(ErrorKind::StorageFull.into()),
+                DriveHealth::LosingWrites => return Err(io_error()),
+                _ => {}
+            }
+            tracing::debug!(path, bytes = contents.len(), "written");
+            if drive.durable(path) != Some(&contents) {
+                drive.change(path, Some(contents));
+            }
+            world.mark(Moment::Written, node);
+            Ok(())
+        };
+        self.on_drive(path, write).await?;
+        self.sync(path).await
+    }
+
     async fn sync(&self, path: &str) -> io::Result<()> {
         let node = self.id.node;
         let sync = move |world: &World, path: &str| {
             let drive = &mut world.drives.lock()[node];
             drive.files.get(path).ok_or(ErrorKind::NotFound)?;
+            if drive.unwritten.contains(path) {
+                return Ok(());
+            } else if drive.health == DriveHealth::LosingWrites && !drive.fsynced.contains(path) {
+                drive.unwritten.insert(path.into());
+                return Err(io_error());
+            }
             tracing::debug!(path, "fsynced");
             drive.before.remove(path);
             drive.fsynced.insert(path.into());

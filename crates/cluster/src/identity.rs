@@ -1,0 +1,18 @@
+//! Which cluster a worker belongs to. No one configures that: it is the cluster of the catalog that the worker was given.
+
+use crate::Cluster;
+
+impl Cluster {
+    /// Numbers of which any two workers of one cluster have one in common, and workers of two clusters none.
+    ///
+    /// The [origins](baton_protocol::recovery::Term::origins) are on the disk, so they serve while the catalog is away.
+    /// A worker with an empty disk has none until the catalog has recovered, and must take part in that recovery. It is
+    /// known by the catalog's incarnation. One that has neither its disk nor an answer from the catalog talks to no one.
+    pub fn ids(&self) -> Vec<u64> {
+        let mut ids = self.registry.witness.state.origins();
+        ids.extend(self.registry.recovery.trusted().iter().flat_map(|trust| &trust.term.origins));
+        let era = self.registry.era();
+        ids.extend((era.changes > 0).then_some(era.incarnation));
+        ids.into_iter().collect()
+    }
+}

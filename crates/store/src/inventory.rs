@@ -1,0 +1,62 @@
+//! Which files a worker has, and which of them it may vouch for.
+
+use std::collections::BTreeMap;
+
+use baton_protocol::checkpoint::{FileName, RunKey};
+
+/// What is known of a file that is listed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Standing {
+    /// It was found on the disk.
+    Unchecked,
+    /// It was whole and fsynced under this stamp.
+    Checked(u64),
+    /// Its fsync has failed. Another would succeed and write nothing, so it must be written again.
+    Unwritten,
+}
+
+/// A file in doubt stays listed, or a worker that drains would seem to have handed it over.
+pub(crate) struct Inventory {
+    /// See [`Holding::stamp`](crate::Holding::stamp).
+    pub stamp: u64,
+    pub files: BTreeMap<RunKey, BTreeMap<FileName, Standing>>,
+}
+
+impl Inventory {
+    pub fn standing(&self, run: &RunKey, name: &FileName) -> Option<Standing> {
+        self.files.get(run)?.get(name).copied()
+    }
+
+    pub fn vouches_for(&self, run: &RunKey, name: &FileName) -> bool {
+        self.standing(run, name) == Some(Standing::Checked(self.stamp))
+    }
+
+    pub fn set(&mut self, run: &RunKey, name: FileName, standing: Standing) {
+        self.files.entry(run.clone()).or_default().insert(name, standing);
+    }
+
+    /// The disk has failed, so every file must be checked again before it counts.
+    pub fn doubt_all(&mut self) {
+        self.stamp = self.stamp.wrapping_add(1);
+    }
+
+    /// The disk has failed with this file. That is no news if the file was in doubt, or else one bad file would have
+    /// all others read again and again.
+    pub fn doubt(&mut self, run: &RunKey, name: &FileName) {
+        if self.vouches_for(run, name) {
+            self.doubt_all();
+        }
+    }
+
+    pub fn forget(&mut self, run: &RunKey, name: &FileName) {
+        if self.files.get_mut(run).is_some_and(|files| files.remove(name).is_some() && files.is_empty()) {
+            self.files.remove(run);
+        }
+    }
+
+    /// The file is gone or damaged, though no one has removed it.
+    pub fn lose(&mut self, run: &RunKey, name: &FileName) {
+        self.doubt(run, name);
+        self.forget(run, name);
+    }
+}

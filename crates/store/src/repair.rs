@@ -1,0 +1,126 @@
+//! Replacing lost copies.
+//!
+//! Repair goes through a worker's files for ever, so whatever it waited for each time would add up. It waits only briefly
+//! for an answer, and asks nothing more of a member until that has come. A stalled disk thus costs it one wait in all.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use baton_protocol::{
+    checkpoint::{FileName, RunKey},
+    copies::{DURABLE_COPIES, Member, WANTED_COPIES, replicas},
+};
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use crate::{Reply, Request, Store, spread::time_to_send};
+
+const PATIENCE: Duration = Duration::from_secs(2);
+/// A worker that drains can do nothing without the answers, so it waits this long. And a member that is overdue keeps
+/// its place this long, as long as the files are durable without it: a further copy would stay for good.
+const LONG_PATIENCE: Duration = Duration::from_secs(20);
+/// A member is asked to read so many files at a time.
+const VERIFIED_AT_ONCE: usize = 16;
+
+/// The members that owe repair an answer, and since when.
+#[derive(Default)]
+pub(crate) struct Overdue(Mutex<BTreeMap<String, Instant>>);
+
+/// Why files are repaired.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// This worker keeps its copies.
+    Upkeep,
+    /// It is about to remove them, so the others must read theirs first. Damage may not have been found yet.
+    Handover,
+}
+
+impl Store {
+    /// Sees to it that the first machines in reach have these files of one group, which this worker has. Gives how many
+    /// machines have said that they have them all, not counting members that drain. `is_wanted` is awaited only if a
+    /// file is lacking, and says whether to send it.
+    pub async fn repair(
+        &self,
+        run: &RunKey,
+        names: &[FileName],
+        purpose: Purpose,
+        is_wanted: impl Future<Output = bool> + Clone,
+    ) -> usize {
+        let members = self.local_stores.members();
+        let (mut machines, mut complete, mut awaited) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        for member in replicas(&members, run, names[0].group) {
+            let taken = if complete.len() < DURABLE_COPIES { machines.len() } else { machines.union(&awaited).count() };
+            if taken >= WANTED_COPIES || member.draining {
+                break;
+            } else if machines.contains(&member.machine) || self.local_stores.is_suspect(member) {
+                continue;
+            }
+            if let Some((machine, has_all)) = self.supply(member, run, names, purpose, is_wanted.clone()).await {
+                complete.extend(has_all.then(|| machine.clone()));
+                machines.insert(machine);
+            } else if self.overdue.0.lock().get(&member.name).is_some_and(|since| since.elapsed() < LONG_PATIENCE) {
+                awaited.insert(member.machine.clone());
+            }
+        }
+        complete.len()
+    }
+
+    /// Gives the member's machine, by its own word, and whether it now has all the files; or `None` if it takes none.
+    async fn supply(
+        &self,
+        member: &Member,
+        run: &RunKey,
+        names: &[FileName],
+        purpose: Purpose,
+        is_wanted: impl Future<Output = bool>,
+    ) -> Option<(String, bool)> {
+        let (patience, questions) = match purpose {
+            Purpose::Upkeep => (PATIENCE, vec![Request::Lacks(run.clone(), names.to_vec())]),
+            Purpose::Handover => {
+                let verify = |names: &[FileName]| Request::Verify(run.clone(), names.to_vec());
+                (LONG_PATIENCE, names.chunks(VERIFIED_AT_ONCE).map(verify).collect())
+            }
+        };
+        let (mut machine, mut lacking) = (None, Vec::new());
+        for question in questions {
+            let Reply::Holding(holding) = self.ask_within(patience, member, question).await? else { return None };
+            machine = Some(holding.machine);
+            lacking.extend(holding.lacking);
+        }
+        let (machine, mut has_all) = (machine?, true);
+        if !lacking.is_empty() && !is_wanted.await {
+            return Some((machine, false));
+        }
+        for name in lacking {
+            // Our own copy is damaged, or cannot be read just now.
+            let Some(contents) = self.local_store.get(run, &name).await else {
+                has_all = false;
+                continue;
+            };
+            let (patience, put) = (patience + time_to_send(&contents), Request::Put(run.clone(), name, contents));
+            if !matches!(self.ask_within(patience, member, put).await?, Reply::Fsynced(label) if label == machine) {
+                return None;
+            }
+        }
+        Some((machine, has_all))
+    }
+
+    /// Gives `None` if the member is overdue, or becomes so.
+    async fn ask_within(&self, patience: Duration, member: &Member, request: Request) -> Option<Reply> {
+        if self.overdue.0.lock().contains_key(&member.name) {
+            return None;
+        }
+        let (local_stores, asked) = (self.local_stores.clone(), member.clone());
+        let mut call = async move { local_stores.ask(&asked, request).await }.boxed();
+        if let Ok(reply) = timeout(patience, &mut call).await {
+            return Some(reply);
+        }
+        let (overdue, name) = (self.overdue.clone(), member.name.clone());
+        overdue.0.lock().entry(name.clone()).or_insert_with(Instant::now);
+        self.host.spawn(call.map(move |_| _ = overdue.0.lock().remove(&name)));
+        None
+    }
+}

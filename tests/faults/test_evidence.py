@@ -1,0 +1,74 @@
+"""A copy counts only on the word of a sound disk, and of a node that is the one that was meant."""
+
+import json
+import subprocess
+
+import pytest
+
+from harness import wait_for
+from harness.feed import FedRun
+
+from .fleet import Fleet, preloaded
+
+
+def listed(fleet, worker):
+    workers = map(json.loads, fleet.command("status", "--workers", "--json").stdout.splitlines())
+    return next(it for it in workers if it["name"] == worker.name)
+
+
+@pytest.mark.parametrize("failing", ["files", "folders"])
+def test_what_a_disk_has_failed_to_take_cannot_be_found_and_believed_later(failing, cache, tmp_path):
+    flag = tmp_path / "failing"
+    fleet = Fleet(tmp_path, 2, members=1, **preloaded(cache, "fail_fsync"))
+    worker = fleet.workers[1]
+    worker.variables["FAIL_FSYNC_WHILE"] = str(flag)
+
+    def unsaved_files():
+        names = [file.name for file in worker.files() if "@" in file.parent.name]
+        return [name for name in names if int(name.split("-")[2]) > 4]
+
+    with fleet:
+        run = FedRun(fleet, tmp_path / "run")
+        run.advance(4)
+        flag.write_text("files" if failing == "files" else "")
+        run.feed(5)
+        fleet.wait_for_status(run.id, "the disk's error", lambda it: "Input/output error" in (it["reason"] or ""))
+        wait_for("the files to be taken back", lambda: not unsaved_files())
+        assert fleet.status(run.id)["saved_version"] == 4
+        flag.unlink()
+        run.finish()
+
+
+def test_a_worker_of_another_cluster_at_a_dead_workers_address_is_a_stranger(tmp_path):
+    with Fleet(tmp_path / "older", 3, members=1) as older, Fleet(tmp_path / "younger", 2, spares=1, members=1) as younger:
+        dead, heir = older.workers[2], younger.workers[2]
+        dead.kill()
+        heir.address = dead.address
+        heir.start()
+        younger.wait_for_workers()
+        older.addresses = ",".join(worker.address for worker in older.workers[:2])
+
+        assert not listed(older, dead)["up"]
+        run = FedRun(older, tmp_path / "run")
+        run.finish()
+        assert not any(run.id in str(file) for file in heir.files())
+
+
+def test_a_drain_goes_on_after_its_worker_has_restarted(tmp_path):
+    with Fleet(tmp_path, 3, members=1) as fleet:
+        leaver, _, needed = fleet.workers
+        FedRun(fleet, tmp_path / "run").finish()
+        # The handover cannot end while this one is frozen.
+        needed.pause()
+        command = [fleet.binary, "drain", leaver.name, "--cluster", fleet.workers[1].address]
+        with subprocess.Popen(command) as drain:
+            try:
+                wait_for("the drain to begin", lambda: listed(fleet, leaver)["draining"])
+                leaver.kill()
+                leaver.start()
+                wait_for("the restart", lambda: listed(fleet, leaver)["up"])
+                needed.wake()
+                wait_for("the drain to end", lambda: drain.poll() is not None)
+            finally:
+                drain.kill()
+        assert drain.returncode == 0 and listed(fleet, leaver)["drained"]
