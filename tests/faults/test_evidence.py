@@ -40,7 +40,8 @@ def test_what_a_disk_has_failed_to_take_cannot_be_found_and_believed_later(faili
 
 
 def test_a_worker_of_another_cluster_at_a_dead_workers_address_is_a_stranger(tmp_path):
-    with Fleet(tmp_path / "older", 3, members=1) as older, Fleet(tmp_path / "younger", 2, spares=1, members=1) as younger:
+    older, younger = Fleet(tmp_path / "older", 3, members=1), Fleet(tmp_path / "younger", 2, spares=1, members=1)
+    with older, younger:
         dead, heir = older.workers[2], younger.workers[2]
         dead.kill()
         heir.address = dead.address
