@@ -70,6 +70,7 @@ paths:
       description: "If a run has the id already, no second one starts. If that run has another workflow or data root, the request is refused as invalid."
       parameters:
         - {name: orders, in: query, schema: {type: integer}, description: "How many orders the id has had: 0 for a new one. With it, a late copy of this request cannot start the run again after a delete."}
+        - $ref: "#/components/parameters/command"
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Submit"}}}}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/RunStatus"}}}}
@@ -90,6 +91,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/id"
         - $ref: "#/components/parameters/orders"
+        - $ref: "#/components/parameters/command"
+        - $ref: "#/components/parameters/meant"
         - {name: force, in: query, schema: {type: boolean}, description: Drop such versions for good.}
       responses:
         "200": {description: Done., content: {application/json: {schema: {type: "null"}}}}
@@ -103,6 +106,8 @@ paths:
         - $ref: "#/components/parameters/id"
         - {name: control, in: path, required: true, schema: {enum: [pause, resume, cancel]}}
         - $ref: "#/components/parameters/orders"
+        - $ref: "#/components/parameters/command"
+        - $ref: "#/components/parameters/meant"
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/RunStatus"}}}}
         default: {$ref: "#/components/responses/Refused"}
@@ -253,7 +258,9 @@ components:
     sink: {name: sink, in: path, required: true, schema: {type: string}}
     from: {name: from, in: query, schema: {type: integer, minimum: 1}, description: "The first version. Left out, the newest that is saved."}
     wait_ms: {name: wait_ms, in: query, schema: {type: integer}, description: How long to wait for it to be saved. At most 30 s count.}
-    orders: {name: orders, in: query, schema: {type: integer}, description: "The run's `orders`, as last seen. If another has come since, the answer is 503."}
+    orders: {name: orders, in: query, schema: {type: integer}, description: "The run's `orders`, as last seen. If another has come since, the answer is 503, or 409 if `command` is given."}
+    command: {name: command, in: query, schema: {type: integer, minimum: 0}, description: "A random number below 2^64, the same in every attempt. Together with `orders`, which changes only after a 409, it has the request carried out at most once."}
+    meant: {name: uid, in: query, schema: {type: string}, description: "The run's `uid`. If another run has the id by now, the answer is 404."}
   responses:
     Refused:
       description: Not done; but after 503, a change may or may not have been made.
@@ -268,7 +275,7 @@ components:
         unauthenticated: {type: string, description: 401. The token is missing or bad.}
         forbidden: {type: string, description: "403. Only the run's owner, an admin or certain groups may do that; or the request is from another site's page."}
         not_found: {type: string, description: 404. There is no such thing.}
-        outdated: {type: integer, description: "409. A deleted run had the id. To use it again, quote this number as `orders`."}
+        outdated: {type: integer, description: "409. The request has not been carried out, as the id has had other orders. To go on, quote this number as `orders`."}
         diagnostics: {type: array, items: {$ref: "#/components/schemas/Diagnostic"}, description: 422. The workflow has errors.}
         unavailable: {type: string, description: 503. This worker cannot answer now.}
     Diagnostic:

@@ -91,7 +91,7 @@ def test_every_answer_is_as_described(secured, claims):
 
     endless = "loop: {iterations: 1000000000}"
     orders = ask("submit", submission | {"id": "b", "workflow": endless, "owner": "x", "workers": 2})["orders"]
-    ask("control", id="b", control="pause", orders=orders)
+    ask("control", id="b", control="pause", orders=orders, command=7, uid=secured.status("b")["uid"])
     for name in ("runs", "metrics", "clusterMetrics"):
         ask(name)
     ask("control", id="a", control="pause", status=400)

@@ -85,8 +85,7 @@ class Run:
         self._order("delete", *(["--force"] if force else []))
 
     def _order(self, verb: str, *options: str) -> dict[str, Any]:
-        self.status()  # The id may be another run's by now.
-        return self._caller.answer(verb, *options, "--", self.id)
+        return self._caller.answer(verb, *options, f"--uid={self._uid}", "--", self.id)
 
     def _read(self, table: str, version: int | Literal["newest"] | None) -> Rows:
         if version == "newest":

@@ -20,6 +20,7 @@ use baton_protocol::{
     checkpoint::{Place, SinkBatch},
     codec,
     explanation::Explanation,
+    orders::{CommandId, Quote},
     view::{Control, Page, Read, Refusal, Revoke, Role, RunStatus, Submit, WorkerAddress, WorkerStatus},
 };
 use serde::Deserialize;
@@ -76,12 +77,12 @@ fn guarded(guard: Option<Arc<Guard>>, metrics: Arc<Metrics>) -> Router {
 async fn submit(
     Extension(worker): Extension<Worker>,
     Extension(caller): Extension<Caller>,
-    query: Result<Query<OrderQuery>, QueryRejection>,
+    query: Result<Query<Quote>, QueryRejection>,
     body: Result<Json<Submit>, JsonRejection>,
 ) -> Answer<Json<RunStatus>> {
     let submit = body?.0;
     let submit = Submit { owner: caller.name().map_or(submit.owner, str::to_owned), ..submit };
-    let status = worker.submit(submit, query?.orders).await?;
+    let status = worker.submit(submit, query?.0).await?;
     // They would take another's rows for the answer to their own workflow.
     if caller.name().is_some_and(|name| name != status.owner) {
         let RunStatus { id, owner, .. } = status;
@@ -106,16 +107,19 @@ async fn role(Extension(worker): Extension<Worker>, Path(id): Path<String>) -> J
     Json(worker.role(&id).await)
 }
 
-/// See [`RunStatus::orders`].
+/// See [`Terms`].
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct OrderQuery {
     orders: Option<u64>,
+    command: Option<CommandId>,
+    uid: Option<String>,
 }
 
 impl OrderQuery {
-    fn terms(&self, caller: &Caller) -> Terms {
-        Terms { orders: self.orders, owner: caller.confined_to().map(str::to_owned) }
+    fn terms(self, caller: &Caller) -> Terms {
+        let Self { orders, command, uid } = self;
+        Terms { quote: Quote { orders, command }, uid, owner: caller.confined_to().map(str::to_owned) }
     }
 }
 
@@ -130,7 +134,7 @@ async fn control(
     query: Result<Query<OrderQuery>, QueryRejection>,
 ) -> Answer<Json<RunStatus>> {
     let (id, control) = path?.0;
-    Ok(Json(worker.control(&id, control, query?.terms(&caller)).await?))
+    Ok(Json(worker.control(&id, control, query?.0.terms(&caller)).await?))
 }
 
 /// An [`OrderQuery`], and whether versions may go that have not reached their database.
@@ -138,6 +142,8 @@ async fn control(
 #[serde(default, deny_unknown_fields)]
 struct DeleteQuery {
     orders: Option<u64>,
+    command: Option<CommandId>,
+    uid: Option<String>,
     force: bool,
 }
 
@@ -147,8 +153,8 @@ async fn delete(
     Path(id): Path<String>,
     query: Result<Query<DeleteQuery>, QueryRejection>,
 ) -> Answer<Json<()>> {
-    let DeleteQuery { orders, force } = query?.0;
-    Ok(Json(worker.delete(&id, OrderQuery { orders }.terms(&caller), force).await?))
+    let DeleteQuery { orders, command, uid, force } = query?.0;
+    Ok(Json(worker.delete(&id, OrderQuery { orders, command, uid }.terms(&caller), force).await?))
 }
 
 async fn addresses(Extension(worker): Extension<Worker>) -> Answer<Json<Vec<WorkerAddress>>> {

@@ -67,11 +67,11 @@ enum Command {
     /// Print a digest of the rows in an output folder, to compare two outputs
     Digest(digest::Args),
     /// Stop a run at a saved version
-    Pause(args::RunArgs),
+    Pause(control::OrderArgs),
     /// Continue a paused run
-    Resume(args::RunArgs),
+    Resume(control::OrderArgs),
     /// End a run at a saved version; what it released stays
-    Cancel(args::RunArgs),
+    Cancel(control::OrderArgs),
     /// Remove a run and all that it released
     Delete(control::DeleteArgs),
     /// Start a cluster on this host, or restart those of its nodes that are down

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use baton_protocol::{
     Version,
     explanation::Explanation,
+    orders::CommandId,
     review::Why,
     view::{Control, Page, Read, Refusal, Revoke, RunStatus, Submit, WorkerAddress, WorkerStatus},
 };
@@ -30,6 +31,8 @@ const STATUS_HEDGE_DELAY: Duration = Duration::from_millis(500);
 const PAGE_HEDGE_DELAY: Duration = Duration::from_millis(1500);
 /// The same for a batch of a sink, which its holder only has to read from its disk.
 const ROWS_HEDGE_DELAY: Duration = Duration::from_millis(700);
+
+const NO_QUORUM: &str = "no catalog quorum";
 
 /// A cluster. Every call is safe to repeat, and is repeated until a node carries it out or time is up.
 #[derive(Clone)]
@@ -65,10 +68,10 @@ impl Client {
         self.nodes.lock().shuffle();
         // It may have to look at a great many input files.
         let limit = Duration::from_secs(900);
-        // Most ids are new. An attempt that quotes the id's orders cannot start the run again once it is deleted.
-        let mut orders = 0;
+        // Most ids are new.
+        let (command, mut orders) = (rand::random(), 0);
         loop {
-            let (json, query) = (Some(serde_json::json!(submit)), vec![("orders", orders.to_string())]);
+            let (json, query) = (Some(serde_json::json!(submit)), quote(command, orders));
             let request = Request { json, query, limit, ..Request::new(Method::POST, &["v1", "runs"]) };
             match self.persist(|failures| self.attempt_submit(&submit.id, &request, failures)).await {
                 Err(Error::Refused(Refusal::Outdated(count))) => orders = count,
@@ -111,29 +114,28 @@ impl Client {
         self.call(Request::new(Method::GET, &["v1", "addresses"])).await
     }
 
-    /// Pauses, resumes or cancels a run.
-    pub async fn control(&self, id: &str, control: Control) -> Result<RunStatus, Error> {
+    /// Pauses, resumes or cancels a run: the one with this `uid`, or else the one that has the id now.
+    pub async fn control(&self, id: &str, uid: Option<&str>, control: Control) -> Result<RunStatus, Error> {
         let verb = match control {
             Control::Pause => "pause",
             Control::Resume => "resume",
             Control::Cancel => "cancel",
         };
-        let path = &["v1", "runs", id, verb];
-        self.persist(|failures| self.attempt_order(id, Request::new(Method::POST, path), failures)).await
+        let run = self.meant(id, uid).await?;
+        self.order(&run, || Request::new(Method::POST, &["v1", "runs", id, verb])).await
     }
 
-    /// Removes a run and all that it released; with `force`, also versions that have not been delivered.
-    pub async fn delete(&self, id: &str, force: bool) -> Result<(), Error> {
-        self.persist(|failures| async move {
-            let mut request = Request::new(Method::DELETE, &["v1", "runs", id]);
-            request.query.push(("force", force.to_string()));
-            match self.attempt_order(id, request, failures).await {
-                // An earlier attempt may have worked, and only its answer been lost.
-                Err(Error::Refused(Refusal::NotFound(_))) if failures > 0 => Ok(()),
-                outcome => outcome,
-            }
-        })
-        .await
+    /// Likewise removes a run and all that it released; with `force`, also versions that have not been delivered.
+    pub async fn delete(&self, id: &str, uid: Option<&str>, force: bool) -> Result<(), Error> {
+        let request = || Request {
+            query: vec![("force", force.to_string())],
+            ..Request::new(Method::DELETE, &["v1", "runs", id])
+        };
+        match self.order(&self.meant(id, uid).await?, request).await {
+            // It was there a moment ago. An earlier attempt may have worked, and only its answer been lost.
+            Err(Error::Refused(Refusal::NotFound(_))) => Ok(()),
+            outcome => outcome,
+        }
     }
 
     /// Asks a worker to hand over its work and its copies.
@@ -300,16 +302,40 @@ impl Client {
         }
     }
 
-    /// Quotes [`RunStatus::orders`], so that an attempt which is given up on is void once another has succeeded.
-    async fn attempt_order<T: DeserializeOwned>(
-        &self,
-        id: &str,
-        mut order: Request,
-        failures: u32,
-    ) -> Result<T, Error> {
-        let status = self.attempt_status(id, failures).await?;
-        order.query.push(("orders", status.orders.to_string()));
-        self.attempt_json(&order, failures).await
+    /// The run that an order is for. What the workers remember without the catalog may be of an earlier run.
+    async fn meant(&self, id: &str, uid: Option<&str>) -> Result<RunStatus, Error> {
+        let attempt = |failures| async move {
+            match self.attempt_status(id, failures).await? {
+                RunStatus { unconfirmed: true, reason, .. } => {
+                    let reason = reason.filter(|reason| reason.starts_with(NO_QUORUM));
+                    Err(Refusal::Unavailable(reason.unwrap_or_else(|| NO_QUORUM.into())).into())
+                }
+                run if uid.is_none_or(|uid| uid == run.uid) => Ok(run),
+                _ => Err(Refusal::NotFound(format!("run {id} was deleted, and another has its id")).into()),
+            }
+        };
+        self.persist(attempt).await
+    }
+
+    /// Has an order carried out at most once, and only on this run. See [`baton_protocol::orders`].
+    async fn order<T: DeserializeOwned>(&self, run: &RunStatus, request: impl Fn() -> Request) -> Result<T, Error> {
+        let (command, mut orders) = (rand::random(), run.orders);
+        loop {
+            let mut order = request();
+            order.query.extend(quote(command, orders).into_iter().chain([("uid", run.uid.clone())]));
+            let order = &order;
+            let attempt = |failures| async move {
+                // Whatever the answer is, it finds a node that reaches the catalog.
+                if failures > 0 {
+                    self.attempt_status(&run.id, failures).await.err().filter(Error::is_outage).map_or(Ok(()), Err)?;
+                }
+                self.attempt_json(order, failures).await
+            };
+            match self.persist(attempt).await {
+                Err(Error::Refused(Refusal::Outdated(count))) => orders = count,
+                outcome => return outcome,
+            }
+        }
     }
 
     async fn attempt_json<T: DeserializeOwned>(&self, request: &Request, failures: u32) -> Result<T, Error> {
@@ -359,6 +385,10 @@ impl Client {
         }
         outcome
     }
+}
+
+fn quote(command: CommandId, orders: u64) -> Vec<(&'static str, String)> {
+    vec![("orders", orders.to_string()), ("command", command.to_string())]
 }
 
 /// How long a node may be silent. If every node seems silent they may only be busy, so each failure buys more time.

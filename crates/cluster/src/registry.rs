@@ -131,6 +131,11 @@ impl Registry {
         HighWatermark::visible(watermark, record, record.term).ok_or(obstacle)
     }
 
+    /// Whether [`Registry::visible`] is known to give all of the record. This calls no one.
+    pub fn is_all_visible(&self, record: &RunRecord) -> bool {
+        self.witness.watermarks.known(&record.run.id).is_some_and(|known| known.has_all_of(record))
+    }
+
     fn refuse(&self, shortfall: Shortfall) -> Unavailable {
         match shortfall {
             Shortfall::TooFewMachines => {

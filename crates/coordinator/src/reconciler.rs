@@ -63,7 +63,7 @@ impl Rounds {
 /// One round. Gives how many entries it has read.
 async fn reconcile(service: &Arc<CoordinatorService>) -> Result<usize, Unavailable> {
     let members = service.fleet.read_all().await?;
-    let (mut entries, mut sequences, mut tombstones) = (members.len(), BTreeMap::new(), Vec::new());
+    let (mut entries, mut renewals, mut tombstones) = (members.len(), BTreeMap::new(), Vec::new());
     for is_first in [true, false] {
         let mut records = service.registry.list().await?;
         entries += records.len();
@@ -78,7 +78,7 @@ async fn reconcile(service: &Arc<CoordinatorService>) -> Result<usize, Unavailab
             records.retain(|record| !queue.contains_key(&record.run.id));
         }
         for record in &records {
-            let has_stood_still = sequences.insert(record.run.clone(), record.sequence) == Some(record.sequence);
+            let has_stood_still = renewals.insert(record.run.clone(), record.renewals()) == Some(record.renewals());
             if has_stood_still
                 || record.coordinator.as_ref().is_some_and(|coordinator| coordinator.name == service.fleet.me.name)
             {

@@ -131,7 +131,9 @@ async fn vacancy(service: &CoordinatorService, id: &str) -> Result<Option<Epoch>
             Ok(Err(_)) => since.elapsed() >= UNREACHABLE_LEASE,
             Err(_) => true,
         };
-        if service.registry.get(id).await?.record.is_none_or(|now| now.sequence != record.sequence) {
+        let is_unchanged =
+            |now: RunRecord| now.renewals() == record.renewals() && now.coordinator == record.coordinator;
+        if !service.registry.get(id).await?.record.is_some_and(is_unchanged) {
             return Ok(None);
         } else if has_run_out {
             service.fleet.suspect(&coordinator.name);

@@ -50,7 +50,7 @@ impl SinkWriter {
         let mut tasks = JoinSet::new();
         let mut under_way = BTreeMap::<String, AbortHandle>::new();
         loop {
-            let Ok(mut runs) = self.worker.runs().await else {
+            let Ok(mut runs) = self.worker.runs_to_deliver().await else {
                 sleep(IDLE_PAUSE).await;
                 continue;
             };

@@ -1,19 +1,26 @@
 //! Asking how a run stands, and steering it.
 
-use baton_cluster::run_errors;
+use baton_cluster::{Entry, run_errors};
 use baton_coordinator::consider;
 use baton_protocol::{
+    orders::Quote,
     record::RunRecord,
     view::{Control, Phase, Refusal, Role, RunStatus},
 };
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{Worker, deliveries, unavailable};
+
+/// So many runs of a list wait for their witnesses at a time.
+const SHOWN_AT_ONCE: usize = 64;
 
 /// What must be true of a run for a pause, resume, cancel or delete to be carried out.
 #[derive(Clone, Debug, Default)]
 pub struct Terms {
-    /// The [`RunStatus::orders`] that the client last saw.
-    pub orders: Option<u64>,
+    /// See [`baton_protocol::orders`].
+    pub quote: Quote,
+    /// The [`RunStatus::uid`] of the run that is meant. Left out, it is the one that has the id when the request comes.
+    pub uid: Option<String>,
     /// Its owner, unless the client may steer anyone's.
     pub owner: Option<String>,
 }
@@ -44,7 +51,7 @@ impl Worker {
                 self.check_access(&record)?;
                 record.report(Phase::Paused, Some(no_quorum.to_string()));
                 let mut status = RunStatus { unconfirmed: true, ..run_errors::status_without_data(&record) };
-                if visible.is_behind(&record) {
+                if visible.is_behind(&record) || visible.withholds_order {
                     status = RunStatus { reason: Some(no_quorum.to_string()), ..status.up_to(visible) };
                 }
                 status.deliveries.iter_mut().for_each(|delivery| delivery.reason = Some(no_quorum.to_string()));
@@ -79,21 +86,45 @@ impl Worker {
 
     /// Every run that the client may read, by id. A failed one has only the summary of its error.
     pub async fn runs(&self) -> Result<Vec<RunStatus>, Refusal> {
-        let records = self.parts.registry.list().await.map_err(unavailable)?;
-        let is_shown = |record: &&RunRecord| !record.is_deleted() && self.may_read(record);
-        let mut runs: Vec<_> = records.iter().filter(is_shown).map(RunRecord::status).collect();
+        let mut runs = self.visible_runs(|record| self.may_read(record)).await?;
         deliveries::describe(&self.parts, &mut runs).await;
         baton_scheduler::add_places(&self.parts.fleet, &mut runs).await;
         Ok(runs)
     }
 
+    /// The runs that have sinks in a database, as the catalog has them. This waits for no witness, so it may be ahead of
+    /// what can be read, and is not for clients.
+    pub async fn runs_to_deliver(&self) -> Result<Vec<RunStatus>, Refusal> {
+        let records = self.parts.registry.list().await.map_err(unavailable)?;
+        let is_delivered = |record: &&RunRecord| !record.is_deleted() && !record.facts.destinations.is_empty();
+        Ok(records.iter().filter(is_delivered).map(RunRecord::status).collect())
+    }
+
     /// The phase of every run, whoever may read it, in no order that would tell which run has which.
     pub async fn phases(&self) -> Result<Vec<Phase>, Refusal> {
-        let records = self.parts.registry.list().await.map_err(unavailable)?;
-        let mut phases =
-            Vec::from_iter(records.iter().filter(|record| !record.is_deleted()).map(|record| record.phase));
+        let mut phases = Vec::from_iter(self.visible_runs(|_| true).await?.iter().map(|run| run.phase));
         phases.sort_by_key(|&phase| phase as u8);
         Ok(phases)
+    }
+
+    /// Some of the runs, each as far as [`Worker::status`] would show it.
+    async fn visible_runs(&self, is_wanted: impl Fn(&RunRecord) -> bool) -> Result<Vec<RunStatus>, Refusal> {
+        let registry = &self.parts.registry;
+        let show = async |record: RunRecord| {
+            if registry.is_all_visible(&record) {
+                return Ok(Some(record.status()));
+            }
+            // A listed record may be of an earlier term, which witnesses would refuse.
+            let entry = registry.get(&record.run.id).await?;
+            let Some(record) = entry.live().filter(|record| is_wanted(record)) else { return Ok(None) };
+            registry.visible(record).await.map(|visible| Some(record.status().up_to(visible)))
+        };
+        let mut records = registry.list().await.map_err(unavailable)?;
+        records.retain(|record| !record.is_deleted() && is_wanted(record));
+        let shown = stream::iter(Vec::from_iter(records.into_iter().map(show))).buffer_unordered(SHOWN_AT_ONCE);
+        let mut runs = Vec::from_iter(shown.try_collect::<Vec<_>>().await.map_err(unavailable)?.into_iter().flatten());
+        runs.sort_by(|one, other| one.id.cmp(&other.id));
+        Ok(runs)
     }
 
     /// Pauses, resumes or cancels a run. No version is saved after a pause or a cancel has returned.
@@ -117,9 +148,10 @@ impl Worker {
     }
 
     /// Ends a run if it is going, and has its output removed. Only by `force` do versions go that a database lacks.
-    pub async fn delete(&self, id: &str, terms: Terms, force: bool) -> Result<(), Refusal> {
+    pub async fn delete(&self, id: &str, mut terms: Terms, force: bool) -> Result<(), Refusal> {
         let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
-        let reports = deliveries::reports(&self.parts, self.existing(&entry, id).await?).await.map_err(unavailable)?;
+        let record = self.meant(&entry, id, &mut terms.uid).await?;
+        let reports = deliveries::reports(&self.parts, record).await.map_err(unavailable)?;
         let delete = |record: &mut RunRecord| {
             // Judged on the very record that is swapped, as a version may be saved at any moment.
             if !force {
@@ -139,22 +171,38 @@ impl Worker {
         Ok(())
     }
 
+    /// The entry's run, if it has this `uid`. With none, it is the one that is meant from now on.
+    async fn meant<'a>(&self, entry: &'a Entry, id: &str, uid: &mut Option<String>) -> Result<&'a RunRecord, Refusal> {
+        if let Some(record) = entry.live() {
+            let found = record.facts.submission.to_string();
+            if *uid.get_or_insert_with(|| found.clone()) != found {
+                self.parts.registry.confirm(record).await.map_err(unavailable)?;
+                return Err(Refusal::NotFound(format!("run {id} was deleted, and another has its id")));
+            }
+        }
+        self.existing(entry, id).await
+    }
+
+    /// Gives the record as it was written; or as it is now, if another copy of the request has been carried out.
     async fn change(
         &self,
         id: &str,
-        Terms { orders, owner }: Terms,
+        Terms { quote, mut uid, owner }: Terms,
         change: impl Fn(&mut RunRecord) -> Result<(), Refusal>,
     ) -> Result<RunRecord, Refusal> {
         loop {
             let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
-            let before = self.existing(&entry, id).await?;
+            let before = self.meant(&entry, id, &mut uid).await?;
             let mut record = before.clone();
             // Judged on the very record that is swapped, as the id may pass to another owner at any moment.
             if owner.as_ref().is_some_and(|owner| **owner != *record.facts.owner) {
                 let owner = &record.facts.owner;
                 return Err(Refusal::Forbidden(format!("run {id} is {owner}'s; only they or an admin may do that")));
             }
-            record.take_order(orders)?;
+            if quote.is_carried_out(&record) {
+                return Ok(record);
+            }
+            record.take_order(quote)?;
             if let Err(refusal) = change(&mut record) {
                 // "It has ended" must not be taken back either.
                 self.parts.registry.confirm(before).await.map_err(unavailable)?;

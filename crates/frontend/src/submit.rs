@@ -7,6 +7,7 @@ use baton_cluster::{Entry, run_errors};
 use baton_coordinator::{begin, compile_ahead, consider, plan_ahead};
 use baton_protocol::{
     Digest, codec,
+    orders::Quote,
     record::{Facts, RunRecord},
     view::{Refusal, RunStatus, Submit},
 };
@@ -25,8 +26,8 @@ impl Worker {
     }
 
     /// Accepts a run, unless there is one with that id, which must then be of the same request. Returns once the
-    /// submission is durable. `orders` is how many the client thinks that the id has had: see [`Refusal::Outdated`].
-    pub async fn submit(&self, request: Submit, orders: Option<u64>) -> Result<RunStatus, Refusal> {
+    /// submission is durable. See [`baton_protocol::orders`] for the `quote`.
+    pub async fn submit(&self, request: Submit, quote: Quote) -> Result<RunStatus, Refusal> {
         let (parts, id) = (&self.parts, &request.id);
         request.validate()?;
         let mut checked = pin!(maybe_done(async {
@@ -54,9 +55,8 @@ impl Worker {
         let (entry, horizon) = found.map_err(unavailable)?;
         if let Some(record) = entry.live() {
             return self.show_as_asked(record, &request).await;
-        } else if orders.is_some_and(|orders| orders != entry.orders()) {
-            return Err(Refusal::Outdated(entry.orders()));
         }
+        self.check_free(&entry, id, quote).await?;
         checked.as_mut().await;
         let (submission, summary, sources) = checked.take_output().expect("it is done")?;
 
@@ -75,17 +75,31 @@ impl Worker {
             .destinations
             .iter()
             .try_for_each(|destination| self.clearance.check_connection(&destination.connection))?;
-        let record = RunRecord::new(id.clone(), facts, entry.record.as_ref(), &horizon);
+        let mut record = RunRecord::new(id.clone(), facts, entry.record.as_ref(), &horizon);
+        record.note_command(quote.command);
         parts.submissions.save(&record, submission, &bytes).await.map_err(Refusal::Unavailable)?;
 
+        let quote = Quote { orders: Some(entry.orders()), ..quote };
         let entry = create(parts, entry, &record).await.map_err(unavailable)?;
-        let live = entry.live().cloned().ok_or(Refusal::Outdated(entry.orders()));
+        let live = match entry.live() {
+            Some(live) => Ok(live.clone()),
+            None => self.check_free(&entry, id, quote).await.and(Err(Refusal::Outdated(entry.orders()))),
+        };
         match live.as_ref().ok().filter(|live| live.facts == record.facts) {
             Some(own) if own.epoch == 0 => begin(&parts.coordinator, id, entry),
             Some(_) => consider(&parts.coordinator, id),
             None => parts.submissions.remove(record.facts.submission).await.map_err(unavailable)?,
         }
         self.show_as_asked(&live?, &request).await
+    }
+
+    /// Whether a request may begin a run under an id that has none.
+    async fn check_free(&self, entry: &Entry, id: &str, quote: Quote) -> Result<(), Refusal> {
+        if let Some(tombstone) = entry.record.as_ref().filter(|tombstone| quote.is_carried_out(tombstone)) {
+            self.parts.registry.confirm(tombstone).await.map_err(unavailable)?;
+            return Err(Refusal::NotFound(format!("run {id} was accepted, and has been deleted since")));
+        }
+        quote.check(id, entry.orders())
     }
 
     /// The status of the run that has the request's id, unless the client would take another's rows for its answer.

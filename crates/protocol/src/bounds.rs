@@ -94,6 +94,7 @@ mod tests {
             term: MOST,
             sequence: MOST,
             orders: MOST,
+            commands: vec![Some(MOST); 1 + crate::orders::RECENT_COMMANDS],
             phase: Phase::Cancelled,
             reason: Some(full()),
             error_file: Some(file),

@@ -29,6 +29,7 @@ pub mod halt;
 pub mod horizon;
 pub mod layout;
 pub mod ledger;
+pub mod orders;
 pub mod origin;
 pub mod partial_partitions;
 pub mod quota;

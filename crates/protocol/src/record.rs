@@ -16,6 +16,7 @@ use crate::{
     horizon::Horizon,
     layout::Layout,
     ledger::Ending,
+    orders::CommandId,
     quota::Usage,
     recovery::TermNumber,
     replans::Replans,
@@ -37,11 +38,13 @@ pub struct RunRecord {
     /// The [term](crate::recovery) in which this was written.
     #[serde(default)]
     pub term: TermNumber,
-    /// Counts the writes to this id. It shows that the coordinator is alive, and that the catalog has not gone back in
-    /// time.
+    /// Counts the writes to this id. It shows that the catalog has not gone back in time.
     pub sequence: u64,
     /// Counts what users have asked of this id. See [`RunStatus::orders`].
     pub orders: u64,
+    /// The commands of the first of those and of the newest, if they named one. See [`crate::orders`].
+    #[serde(default)]
+    pub commands: Vec<Option<CommandId>>,
     /// Where the run is in its life.
     pub phase: Phase,
     /// Why it is waiting, paused or failed. It never quotes the run's data.
@@ -150,6 +153,7 @@ impl RunRecord {
             term: 0,
             sequence: deleted.map_or(horizon.first_sequence(), |old| old.sequence),
             orders: deleted.map_or(1, |old| old.orders + 1),
+            commands: deleted.map_or_else(Vec::new, |old| old.commands.clone()),
             phase: Phase::Queued,
             reason: None,
             error_file: None,
@@ -298,15 +302,6 @@ impl RunRecord {
         }
     }
 
-    /// Counts an order, unless another has been carried out since its sender saw `seen` of them.
-    pub fn take_order(&mut self, seen: Option<u64>) -> Result<(), Refusal> {
-        if seen.is_some_and(|seen| seen != self.orders) {
-            return Err(Refusal::Unavailable(format!("run {} has just had another order; ask again", self.run.id)));
-        }
-        self.orders += 1;
-        Ok(())
-    }
-
     /// Does as a user asks. Asking twice is no error, so a client may retry.
     pub fn control(&mut self, control: Control) -> Result<(), Refusal> {
         let was_halted = control == Control::Resume && self.lift_halt();
@@ -393,6 +388,7 @@ fn table_bytes(members: &[Member]) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::orders::{Quote, RECENT_COMMANDS};
 
     fn led_under(fence: Fence) -> RunRecord {
         let (name, owner, destinations, sources) = Default::default();
@@ -439,7 +435,7 @@ mod tests {
     #[test]
     fn a_late_copy_of_an_order_is_refused_also_by_the_next_run_with_that_id() {
         let mut record = led_under(7);
-        let seen = Some(record.orders);
+        let seen = Quote { orders: Some(record.orders), command: None };
         record.take_order(seen).unwrap();
         assert!(record.take_order(seen).is_err());
         let mut next = RunRecord::new("run".into(), record.facts.clone(), Some(&record), &Horizon::default());
@@ -447,11 +443,29 @@ mod tests {
     }
 
     #[test]
+    fn a_command_is_invited_to_quote_a_new_count_only_while_the_record_would_show_it() {
+        let quote = |orders, command| Quote { orders: Some(orders), command: Some(command) };
+        let mut record = led_under(7);
+        record.note_command(Some(100));
+        record.take_order(quote(1, 200)).unwrap();
+        for _ in 1..RECENT_COMMANDS {
+            record.take_order(Quote::default()).unwrap();
+        }
+        assert!(quote(1, 200).is_carried_out(&record) && !quote(1, 300).is_carried_out(&record));
+        assert_eq!(record.take_order(quote(1, 300)), Err(Refusal::Outdated(record.orders)));
+
+        record.take_order(Quote::default()).unwrap();
+        assert!(matches!(record.take_order(quote(1, 200)), Err(Refusal::Invalid(_))));
+        assert!(quote(0, 100).is_carried_out(&record));
+        assert_eq!(quote(0, 300).check("run", record.orders), Err(Refusal::Outdated(record.orders)));
+    }
+
+    #[test]
     fn an_order_supersedes_a_commit_that_landed_in_its_place_but_nothing_of_a_later_term() {
         let (mut cancelled, mut committed) = (led_under(7), led_under(7));
         let head = FileName { group: 0, epoch: 1, version: 3, digest: Digest(2) };
         committed.commit(Saved { head, history: Digest(3) });
-        cancelled.take_order(None).and_then(|()| cancelled.control(Control::Cancel)).unwrap();
+        cancelled.take_order(Quote::default()).and_then(|()| cancelled.control(Control::Cancel)).unwrap();
         assert!(cancelled.supersedes(Some(&committed)) && !cancelled.supersedes(Some(&cancelled)));
         (cancelled.sequence, committed.term) = (9, 1);
         assert!(!cancelled.supersedes(Some(&committed)));

@@ -134,6 +134,10 @@ pub struct RunStatus {
 impl RunStatus {
     /// The run as it may be shown if its [high watermark](crate::watermark) is this.
     pub fn up_to(mut self, watermark: crate::watermark::HighWatermark) -> Self {
+        if watermark.withholds_order && !self.phase.has_ended() {
+            let reason = "too few workers: two machines must have a pause or a resume on disk before it is shown";
+            (self.phase, self.reason) = (Phase::Paused, Some(reason.into()));
+        }
         if self.phase.has_ended() && !watermark.has_ended {
             let reason = "too few workers: two machines must have the end of the run on disk before it is shown";
             (self.phase, self.reason) = (Phase::Paused, Some(reason.into()));
@@ -310,9 +314,9 @@ pub enum Refusal {
     /// There is no such run or worker.
     #[error("{0}")]
     NotFound(String),
-    /// A submission quoted another count of orders than the id has had, which is this. It may be a late copy of the
-    /// one that began a run which has since been deleted. A client that still wants the run quotes this count.
-    #[error("the id belonged to a run that is now deleted; to use it again, quote orders={0}")]
+    /// A request quoted another count of orders than the id has had, which is this. It may be a late copy, such as of the
+    /// submission of a run that has since been deleted. A client that still wants it carried out quotes this count.
+    #[error("the id has had other orders, and its run may have been deleted; to go on, quote orders={0}")]
     Outdated(u64),
     /// This node cannot answer now. Another may, or this one later. A change may or may not have been made.
     #[error("{0}")]

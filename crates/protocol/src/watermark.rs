@@ -1,8 +1,8 @@
 //! Which versions a reader may be shown.
 //!
 //! A commit is in the catalog before the run's witnesses have it, and a catalog that goes back may lose it in between. So
-//! a version, or the end of a run, is shown only once two witnesses have it, and the run's **high watermark** in the
-//! catalog says so, as in Kafka. A worker that cannot reach two witnesses shows the run up to its watermark. That is never
+//! a version, a pause, a resume or an end is shown only once two witnesses have it, and the run's **high watermark** in
+//! the catalog says so, as in Kafka. A worker that cannot reach two witnesses shows the run up to its watermark. That is never
 //! less than any client has seen, and no recovery can take it back.
 
 use serde::{Deserialize, Serialize};
@@ -19,13 +19,20 @@ pub struct HighWatermark {
     pub version: Version,
     /// Whether it says that the run has finished, failed or been cancelled.
     pub has_ended: bool,
+    /// Its count of orders, and whether it was [held](RunRecord::held).
+    #[serde(default)]
+    steering: (u64, bool),
+    /// Set by [`HighWatermark::visible`] if the run has been paused or resumed since.
+    #[serde(skip)]
+    pub withholds_order: bool,
 }
 
 impl HighWatermark {
     /// The watermark once two witnesses have `record`.
     pub fn at(record: &RunRecord) -> Self {
         let (version, has_ended) = (record.saved_version(), record.phase.has_ended());
-        Self { age: record.age(), submission: record.facts.submission, version, has_ended }
+        let (submission, steering) = (record.facts.submission, (record.orders, record.held));
+        Self { age: record.age(), submission, version, has_ended, steering, withholds_order: false }
     }
 
     /// Whether the record has a version or an end that this lacks.
@@ -33,18 +40,25 @@ impl HighWatermark {
         (self.version, self.has_ended) < (record.saved_version(), record.phase.has_ended())
     }
 
+    /// Whether the record has nothing that a client may be told and this lacks.
+    pub fn has_all_of(&self, record: &RunRecord) -> bool {
+        (self.submission, self.steering) == (record.facts.submission, (record.orders, record.held))
+            && !self.is_behind(record)
+    }
+
     /// Whether it need not be raised for `record`.
     pub fn covers(&self, record: &RunRecord) -> bool {
-        let is_of_its_term = (self.age.0, self.submission) == (record.term, record.facts.submission);
-        self.age >= record.age() || (is_of_its_term && !self.is_behind(record))
+        self.age >= record.age() || (self.age.0 == record.term && self.has_all_of(record))
     }
 
     /// How much of the record may be shown, where `term` is the catalog's current one. That is unknown if the watermark
     /// is behind and is of an earlier term, as it may have gone back with the catalog.
     pub fn visible(watermark: Option<Self>, record: &RunRecord, term: TermNumber) -> Option<Self> {
         let whole = Self::at(record);
-        let nothing = Self { age: (0, 0), version: 0, has_ended: false, ..whole };
+        let nothing = Self { age: (0, 0), version: 0, has_ended: false, steering: (0, false), ..whole };
         let watermark = watermark.filter(|watermark| watermark.submission == whole.submission).unwrap_or(nothing);
-        if watermark.is_behind(record) { (watermark.age.0 >= term).then_some(watermark) } else { Some(whole) }
+        let withholds_order = watermark.age < record.age() && watermark.steering.1 != record.held;
+        let shown = if watermark.is_behind(record) { (watermark.age.0 >= term).then_some(watermark)? } else { whole };
+        Some(Self { withholds_order, ..shown })
     }
 }

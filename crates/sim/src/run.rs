@@ -6,6 +6,7 @@ use baton_frontend::{Terms, Worker};
 use baton_protocol::{
     Version,
     checkpoint::{Place, SinkBatch},
+    orders::Quote,
     view::{Control, Page, Phase, Read, Refusal, RunStatus, SavedVersion, Submit},
 };
 use bytes::Bytes;
@@ -95,17 +96,17 @@ impl Run {
     pub async fn submit(&self) {
         let seen = &self.seen();
         self.cluster.world.auditor.lock().deleted.remove(&self.submit.id);
-        let mut orders = 0;
+        let mut quote = self.quote(0);
         let answer = loop {
             if self.cluster.world.chance.one_in(4) {
-                self.send_late_copy(orders);
+                self.send_late_copy(quote);
             }
             let attempt = |worker: Worker| {
                 let submit = self.submit.clone();
-                async move { worker.submit(submit, Some(orders)).await }
+                async move { worker.submit(submit, quote).await }
             };
             match insist(&self.cluster, attempt).await {
-                Err(Refusal::Outdated(count)) => orders = count,
+                Err(Refusal::Outdated(count)) => quote.orders = Some(count),
                 answer => break answer,
             }
         };
@@ -142,13 +143,14 @@ impl Run {
     }
 
     /// An attempt that its client has given up on, and that some node gets round to.
-    fn send_late_copy(&self, orders: u64) {
+    fn send_late_copy(&self, quote: Quote) {
         let (cluster, submit) = (self.cluster.clone(), self.submit.clone());
         self.cluster.world.spawn(Owner::Outside, async move {
             let world = &cluster.world;
             world.dawdle(world.chance.any_scale(LATEST_COPY_MS)).await;
-            let attempt = async move |worker: Worker| worker.submit(submit, Some(orders)).await;
-            if let Some(Err(Refusal::Outdated(_))) = ask(&cluster, world.chance.pick(&cluster.nodes()), attempt).await {
+            let attempt = async move |worker: Worker| worker.submit(submit, quote).await;
+            let answer = ask(&cluster, world.chance.pick(&cluster.nodes()), attempt).await;
+            if let Some(Err(Refusal::Outdated(_) | Refusal::NotFound(_))) = answer {
                 world.count("late copies of a submission that were refused");
             }
         });
@@ -202,7 +204,7 @@ impl Run {
         world.count("requests to Delete");
         self.told.lock().has_asked_to_delete = true;
         self.delete().await;
-        self.send_late_copy(0);
+        self.send_late_copy(self.quote(0));
     }
 
     pub async fn delete(&self) {
@@ -290,23 +292,30 @@ impl Run {
         }
     }
 
-    /// Insists on an order, and quotes [`RunStatus::orders`] anew in each attempt, as the real client does.
+    /// Insists on an order, and quotes another count only when it is told to, as the real client does.
     async fn order<T: Send + 'static, F: Future<Output = Result<T, Refusal>> + Send + 'static>(
         &self,
         request: impl Fn(Worker, String, Terms) -> F,
     ) -> Result<T, Refusal> {
         let (cluster, chance) = (&self.cluster, &self.cluster.world.chance);
         let mut time_limit = ORDER_TIMEOUT;
+        let status = insist(cluster, |worker| self.with_id(|id| async move { worker.status(&id).await })).await?;
+        let mut quote = self.quote(status.orders);
         loop {
-            let status = insist(cluster, |worker| self.with_id(|id| async move { worker.status(&id).await })).await?;
-            let attempt =
-                |worker| self.with_id(|id| request(worker, id, Terms { orders: Some(status.orders), owner: None }));
+            let terms = Terms { quote, uid: Some(status.uid.clone()), owner: None };
+            let attempt = |worker| self.with_id(|id| request(worker, id, terms));
             match timeout(time_limit, ask(cluster, chance.pick(&cluster.nodes()), attempt)).await.ok().flatten() {
                 Some(Err(Refusal::Unavailable(_))) | None => sleep(chance.millis(1..=300)).await,
+                Some(Err(Refusal::Outdated(count))) => quote.orders = Some(count),
                 Some(answer) => return answer,
             }
             time_limit += ORDER_TIMEOUT;
         }
+    }
+
+    /// For a new command.
+    fn quote(&self, orders: u64) -> Quote {
+        Quote { orders: Some(orders), command: Some(self.cluster.world.chance.bits()) }
     }
 
     fn with_id<F>(&self, request: impl FnOnce(String) -> F) -> F {

@@ -106,12 +106,14 @@ fn add_cache(page: &Page, WorkerMetrics { cache, .. }: &WorkerMetrics) {
 
 async fn cluster(Extension(worker): Extension<Worker>) -> Page {
     let page = Page::default();
-    let answers = tokio::try_join!(worker.runs(), worker.phases(), worker.workers());
+    let (runs, workers) = tokio::join!(async { tokio::try_join!(worker.runs(), worker.phases()) }, worker.workers());
+    // The last machine may be unable to tell how far the runs can be shown, although the catalog answers.
+    let has_quorum = workers.is_ok() && (runs.is_ok() || worker.runs_to_deliver().await.is_ok());
     let help = "Whether the worker that was asked reaches a quorum. Without one, this is the only metric.";
-    page.gauge("baton_catalog_quorum", help, answers.is_ok().into());
-    if let Ok((runs, phases, workers)) = answers {
+    page.gauge("baton_catalog_quorum", help, has_quorum.into());
+    if let (Ok(workers), true) = (workers, has_quorum) {
         add_workers(&page, &workers);
-        add_runs(&page, &runs, &phases);
+        runs.iter().for_each(|(runs, phases)| add_runs(&page, runs, phases));
     }
     page
 }

@@ -15,9 +15,18 @@ use crate::{
 };
 
 #[derive(clap::Args)]
-pub struct DeleteArgs {
+pub struct OrderArgs {
     #[command(flatten)]
     run: RunArgs,
+    /// Only if the run has this `uid`, as `baton status --json` shows it, and is not a later one with the same id
+    #[arg(long)]
+    uid: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct DeleteArgs {
+    #[command(flatten)]
+    order: OrderArgs,
     /// Delete it even if some released versions have not reached their database; they then never will
     #[arg(long)]
     force: bool,
@@ -43,14 +52,14 @@ pub struct ForgetArgs {
     cluster: ClusterArgs,
 }
 
-pub async fn control(args: RunArgs, control: Control, format: Format) -> Result<()> {
-    let status = args.cluster.client()?.control(&args.id, control).await?;
+pub async fn control(OrderArgs { run, uid }: OrderArgs, control: Control, format: Format) -> Result<()> {
+    let status = run.cluster.client()?.control(&run.id, uid.as_deref(), control).await?;
     format.answer(&status, format_args!("{}: {}", status.id, show::status_line(&status)));
     Ok(())
 }
 
-pub async fn delete(DeleteArgs { run, force }: DeleteArgs, format: Format) -> Result<()> {
-    run.cluster.client()?.delete(&run.id, force).await?;
+pub async fn delete(DeleteArgs { order: OrderArgs { run, uid }, force }: DeleteArgs, format: Format) -> Result<()> {
+    run.cluster.client()?.delete(&run.id, uid.as_deref(), force).await?;
     format.answer(json!({ "id": run.id, "deleted": true }), format_args!("{}: deleted", run.id));
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! Two copies of one submission are under way. One is accepted, and the catalog goes back before the other has written.
 //! That one then finds the id free, and must not take the first one's place.
 
+use baton_protocol::orders::Quote;
 use std::{sync::Arc, time::Duration};
 
 use futures::future::join;
@@ -17,6 +18,8 @@ use crate::{
     world::{Owner, World},
 };
 
+const NEW_ID: Quote = Quote { orders: Some(0), command: None };
+
 pub async fn story(cluster: Arc<Cluster>, _seed: u64) {
     let (world, chance) = (&cluster.world, &cluster.world.chance);
     start_machines(&cluster, chance.pick(&[3, 4, 6])).await;
@@ -27,7 +30,7 @@ pub async fn story(cluster: Arc<Cluster>, _seed: u64) {
     // The twin has found the id free, and is writing the workflow, when its process freezes.
     let (node, this, submit) = (chance.pick(&cluster.nodes()), cluster.clone(), run.submit.clone());
     world.spawn(Owner::Outside, async move {
-        ask(&this, node, async |worker| worker.submit(submit, Some(0)).await).await;
+        ask(&this, node, async |worker| worker.submit(submit, NEW_ID).await).await;
     });
     let has = |world: &World, prefix| world.catalog.lock().entries.keys().any(|key| key.starts_with(prefix));
     while !has(world, "submissions/") {
@@ -40,7 +43,7 @@ pub async fn story(cluster: Arc<Cluster>, _seed: u64) {
 
     let other = cluster.nodes().into_iter().find(|&other| other != node).expect("there are several");
     let submit = run.submit.clone();
-    let first = ask(&cluster, other, async |worker| worker.submit(submit, Some(0)).await).await;
+    let first = ask(&cluster, other, async |worker| worker.submit(submit, NEW_ID).await).await;
     world.catalog.lock().go_back_to(backup);
     world.auditor.lock().catalog_went_back();
     world.scheduler.thaw(cluster.process(node));
