@@ -109,8 +109,6 @@ still spoils all rows, in every plan alike.
 
 ## What is left
 
-- Switching the rule `prune-rule-columns` off makes a run notice damage in columns that no rule names. docs/guarantees.md
-  says so.
 - A cast from a decimal of over 15 digits to a float is Arrow's, and need not give the nearest float.
 - An interval that only breaks a tie, or lies inside a list or a struct, is still compared by its fields. `to_timestamp` gives
   no zone. Both are in docs/workflows.md.

@@ -54,8 +54,8 @@ are equally wrong. **Most functions are still compared only with themselves, and
 The sweep also fails if an accepted call gives an error about types, or panics. `tests/test_accepted_types.py` does the same for aggregates, windows, joins
 and subqueries, with a column of each of 24 types. These passed `check` and then failed, and are now refused: the negative of a timestamp, an
 interval plus a number, `sum` of intervals, `to_date` and its kin of a type that they do not take, and `array_sum` and its kin of a list of lists.
-`arrow_field` and `arrow_metadata` are gone. One gap is known: a call is not tried at submission if a plain argument is computed from no column, as
-`$iteration` is, because its value may matter and is not known yet.
+`arrow_field` and `arrow_metadata` are gone. A call with an argument such as `$iteration`, whose value is not known yet, is
+[tried too](bugs/W38-accepted-call-can-never-run.md).
 
 ## `-0.0` and NaN as keys
 

@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import oracle
-from generator import Hazardous, Pipelines, Queries, Queues, Skips, random_case, random_joins
+from generator import Hazardous, Pipelines, Queries, Queues, Skips, random_case, random_corners, random_joins
 from harness import Case, Cluster, load_case, load_cases
 
 SHAPES = [Queries, Skips, Pipelines, Queues, Skips]
@@ -58,6 +58,12 @@ def test_random_joins_in_whatever_order_they_run(seed, check_every_way):
     case = Case.parse(f"joins/{seed}", random_joins(seed))
     print(case.workflow)
     check_every_way(case, files=1 + seed % 3)
+
+
+def test_random_corner_of_the_rule(seed, check_every_way):
+    case = Case.parse(f"corners/{seed}", random_corners(seed))
+    print(case.workflow)
+    check_every_way(case, files=1)
 
 
 # Each rule's bound drifts, and nearly all rows are far below the cutoff, so they are settled and skipped.
@@ -147,9 +153,14 @@ def test_a_tie_does_not_decide_whether_damage_is_noticed(column, saved, ids, con
     """A column that could break a tie is always read. One that only a rule could name is not read because of a tie."""
     workflow, data = Case.parse("tied", TIED.format(id=ids, condition=condition)).write(tmp_path, files=1)
     damage(data / "claims/part-000.parquet", column)
-    # Without the rule `prune-rule-columns`, a run reads every column that a rule could name.
-    ways = [way for name, way in other_ways.items() if column == "notes" or name != "fewer-rules"]
-    assert_saved_every_way(saved, 2, workflow, data, [cluster, *ways])
+    assert_saved_every_way(saved, 2, workflow, data, [cluster, *other_ways.values()])
+
+
+def test_no_switch_decides_whether_damage_is_noticed(tmp_path):
+    workflow, data = Case.parse("tied", TIED.format(id="i", condition="true")).write(tmp_path, files=1)
+    damage(data / "claims/part-000.parquet", "items")
+    with Cluster(tmp_path / "cluster", 2, BATON_DISABLED_RULES="all") as without_rules:
+        assert_saved_every_way(2, 2, workflow, data, [without_rules])
 
 
 @pytest.fixture(scope="module")

@@ -1,5 +1,6 @@
 """Random workflows, each a function of its seed. `python tests/generator SEED` prints one as a case file."""
 
+from .corners import random_corners
 from .hazards import Hazardous
 from .joins import random_joins
 from .pipelines import Pipelines
@@ -9,4 +10,14 @@ from .scorings import random_scoring
 from .skips import Skips
 from .workflows import random_case
 
-__all__ = ["Hazardous", "Pipelines", "Queries", "Queues", "Skips", "random_case", "random_joins", "random_scoring"]
+__all__ = [
+    "Hazardous",
+    "Pipelines",
+    "Queries",
+    "Queues",
+    "Skips",
+    "random_case",
+    "random_corners",
+    "random_joins",
+    "random_scoring",
+]

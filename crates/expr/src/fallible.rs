@@ -54,7 +54,11 @@ impl Expr {
 fn is_total(expr: &Expr) -> bool {
     use ExprKind::*;
     match &expr.kind {
-        Column(_) | Literal(_) | Iteration | Last | Not(_) | IsNull(_) | TryCast(_) | Case(..) | InList(..) => true,
+        Column(_) | Literal(_) | Iteration | Last | Not(_) | IsNull(_) | Case(..) | Try(_) | ErrorOf(..) => true,
+        // A kernel may fail for some item of a list or a struct, although it has a result for any plain value.
+        _ if expr.children().iter().any(|child| child.data_type.is_nested()) => false,
+        InList(..) => true,
+        TryCast(value) => gives_null_for_misfits(&value.data_type, &expr.data_type),
         Negate(_) => expr.data_type.is_floating(),
         Cast(value) => always_fits(&value.data_type, &expr.data_type),
         Binary(Operator::Plus | Operator::Minus | Operator::Multiply, ..) if expr.data_type == DataType::Int64 => {
@@ -66,7 +70,6 @@ fn is_total(expr: &Expr) -> bool {
             TOTAL.contains(&function.name())
                 || (expr.data_type.is_floating() && TOTAL_ON_FLOATS.contains(&function.name()))
         }
-        Try(_) | ErrorOf(..) => true,
         Rules(_) | Raise(..) => false,
         // These cannot fail, but the optimizer has put them where they belong, and this keeps its rules from moving
         // them.
@@ -104,6 +107,19 @@ fn magnitude(expr: &Expr) -> Option<i64> {
         (Binary(Operator::Plus | Operator::Minus, a, b), DataType::Int64) => magnitude(a)?.checked_add(magnitude(b)?),
         (Binary(Operator::Multiply, a, b), DataType::Int64) => magnitude(a)?.checked_mul(magnitude(b)?),
         _ => None,
+    }
+}
+
+/// Arrow fails in some casts even if it is asked for NULLs, so this lists those in which it is known not to.
+fn gives_null_for_misfits(from: &DataType, to: &DataType) -> bool {
+    use DataType::*;
+    let is_plain = |it: &DataType| it.is_integer() || it.is_floating() || matches!(it, Boolean | Utf8);
+    match (from, to) {
+        (Decimal256(_, scale), Decimal32(_, same) | Decimal64(_, same) | Decimal128(_, same)) => scale == same,
+        (Decimal256(_, scale), Decimal256(_, same)) => scale == same,
+        (Decimal256(_, 0), _) => to.is_integer(),
+        (Int64, Duration(_)) | (Utf8, Date32) => true,
+        _ => is_plain(from) && is_plain(to),
     }
 }
 

@@ -138,6 +138,18 @@ pub fn both(first: Expr, second: Expr) -> Expr {
     Expr { data_type: first.data_type.clone(), kind: ExprKind::Binary(Operator::And, first.into(), second.into()) }
 }
 
+/// The value of a `WHERE`, an `ON` or a `HAVING`. NULL counts as false there, so it too makes an error on the other side
+/// of an `AND` harmless.
+pub fn never_null(condition: &Expr) -> Expr {
+    let (operator, left, right) = match &condition.kind {
+        ExprKind::Binary(operator @ (Operator::And | Operator::Or), left, right) => {
+            (*operator, never_null(left), never_null(right))
+        }
+        _ => (Operator::IsNotDistinctFrom, condition.clone(), Expr::literal(true.into())),
+    };
+    Expr { kind: ExprKind::Binary(operator, left.into(), right.into()), data_type: DataType::Boolean }
+}
+
 /// The value as another type, unless it has that type already.
 pub fn cast(value: Expr, to: &DataType) -> Expr {
     if value.data_type == *to { value } else { Expr { kind: ExprKind::Cast(value.into()), data_type: to.clone() } }

@@ -18,6 +18,8 @@ pub(crate) enum When {
     Enabled,
     /// Likewise, and until this function says that the run has needed a column that the rule dropped.
     Speculative(fn(Sizing) -> bool),
+    /// Until then too, but without a switch. It decides which columns are decoded, and so which damage fails a run.
+    Binding(fn(Sizing) -> bool),
     /// Always, because the operators cannot run a graph that it would have changed.
     Required,
     /// Once an expression of the run has failed.
@@ -46,11 +48,7 @@ pub(crate) const RULES: &[Rule] = {
         // First, because the other rules change a node only if they know all of its readers.
         rule("merge-equal-nodes", Enabled, Graph(merge::merge_equal_nodes)),
         // These two come before errors are tracked, so that a dropped column gets no column for its errors.
-        rule(
-            "prune-rule-columns",
-            Speculative(|sizing| sizing.all_rule_columns),
-            Graph(rule_columns::prune_rule_columns),
-        ),
+        rule("prune-rule-columns", Binding(|sizing| sizing.all_rule_columns), Graph(rule_columns::prune_rule_columns)),
         rule(
             "prune-tie-breakers",
             Speculative(|sizing| sizing.all_tie_breakers),
@@ -78,6 +76,8 @@ pub(crate) const RULES: &[Rule] = {
         rule("filter-shared-steps", Enabled, Graph(shared_filters::filter_shared_steps)),
         // After push-down, which has brought the filters below the joins, where this looks for them.
         rule("infer-filters", Enabled, Graph(inferred_filters::infer_filters)),
+        // After the rules that filter tables, as it gives some a second reader. Before ordering, which it clears the way for.
+        rule("free-comma-joins", Enabled, Graph(comma_joins::free_comma_joins)),
         // After the rules that filter its tables, whose sizes it goes by.
         rule("order-joins", Enabled, Graph(join_order::order_joins)),
         // After ordering, which has put the joins that drop the most rows first.
@@ -127,6 +127,7 @@ fn active(graph: &Graph, sizing: Sizing) -> Vec<&'static Apply> {
     let is_active = |(position, rule): &(usize, &Rule)| match rule.when {
         When::Enabled => !disabled.contains(*position),
         When::Speculative(was_wrong) => !disabled.contains(*position) && !was_wrong(sizing),
+        When::Binding(was_wrong) => !was_wrong(sizing),
         When::Required => true,
         When::TrackingErrors => sizing.tracks_errors,
     };

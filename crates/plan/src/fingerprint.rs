@@ -234,7 +234,7 @@ impl Print {
 
     fn join(&self, right: &Print, join: &Join) -> Print {
         // Errors are tracked by operators of their own, so in a plan a subquery's join is like any other.
-        let Join { kind, keys, nulls_match, condition, is_subquery: _ } = join;
+        let Join { kind, keys, nulls_match, condition, is_subquery: _, domain: _ } = join;
         let sides = [("left", self), ("right", right)];
         let columns = sides.iter().flat_map(|(side, print)| print.columns.iter().map(move |column| (side, column)));
         let keys = each(keys, |key| hash((self.expr(&key.0), right.expr(&key.1))));
@@ -256,7 +256,7 @@ impl Print {
         Print::new((self.rows, &keys), keys.iter().chain(&calls))
     }
 
-    fn window(&self, Window { partition_by, order_by, tie_breakers, pruned, calls }: &Window) -> Print {
+    fn window(&self, Window { partition_by, domain: _, order_by, tie_breakers, pruned, calls }: &Window) -> Print {
         let ties = each(tie_breakers, |column| self.columns[*column]);
         let shape = hash((self.exprs(partition_by), self.order(order_by), ties, pruned.is_some()));
         let calls = each(calls, |WindowCall { function, frame, data_type }| {

@@ -167,6 +167,10 @@ pub struct Join {
     /// For a left join that gives each row the value of a correlated subquery. Each left row comes out once whatever
     /// it matches, so an error in the join spoils only the right's columns. Only the tracking of errors looks at this.
     pub is_subquery: bool,
+    /// A correlated subquery is evaluated for all outer rows at once. These values of the left and of the right say which
+    /// outer rows a row is for, and the join requires them to be equal. An error in a key stays among the rows that have
+    /// the same values. Only the tracking of errors looks at this, and later rules do not keep it up.
+    pub domain: Vec<(Expr, Expr)>,
 }
 
 /// The first four give the left's columns followed by the right's.
@@ -226,6 +230,8 @@ pub struct SortKey {
 pub struct Window {
     /// `PARTITION BY`.
     pub partition_by: Vec<Expr>,
+    /// Those of them that say which outer rows a row is for. See [`Join::domain`].
+    pub domain: Vec<Expr>,
     /// `ORDER BY`. Rows that are equal in these are peers.
     pub order_by: Vec<SortKey>,
     /// The columns that order peers, ascending with NULLs last. Empty if no call can tell peers apart.

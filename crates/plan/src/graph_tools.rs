@@ -51,9 +51,16 @@ impl Graph {
 
     /// The nodes whose rows are a result: of a `start`, a `next`, an `update`, a sink or `until`.
     pub fn roots(&self) -> Vec<NodeId> {
-        let state = self.state.iter().flat_map(|table| [table.start, table.next]);
-        let carried = self.carried.iter().flat_map(|table| [table.start].into_iter().chain(table.update));
-        state.chain(carried).chain(self.sinks.iter().map(|sink| sink.from)).chain(self.until).collect()
+        self.results().into_iter().map(|(root, _)| root).collect()
+    }
+
+    /// [`Graph::roots`], each with whether it is a `next` or an `update`.
+    pub fn results(&self) -> Vec<(NodeId, bool)> {
+        let state = self.state.iter().map(|table| (table.start, Some(table.next)));
+        let tables = state.chain(self.carried.iter().map(|table| (table.start, table.update)));
+        let tables = tables.flat_map(|(start, feedback)| [(start, false)].into_iter().chain(feedback.zip(Some(true))));
+        let others = self.sinks.iter().map(|sink| sink.from).chain(self.until);
+        tables.chain(others.map(|root| (root, false))).collect()
     }
 
     /// [`Graph::roots`], to rewrite.

@@ -4,6 +4,7 @@
 //! often. This crate has the types of both, and what can be asked of them. It makes no choices.
 
 mod explain;
+mod fallibility;
 mod fingerprint;
 mod graph;
 mod graph_tools;
@@ -19,6 +20,7 @@ mod validate;
 
 pub use baton_expr::*;
 pub use baton_functions::AggregateFunction;
+pub use fallibility::Fallibility;
 pub use fingerprint::{FetchFingerprint, fingerprint_column, fingerprint_fetches, fingerprint_tables};
 pub use graph::*;
 pub use graph_tools::{fields_of, schema_of};

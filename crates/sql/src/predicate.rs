@@ -104,7 +104,12 @@ fn predicate(text: &str, scope: &[ScopeColumn]) -> Result<Expr, SqlError> {
         ControlFlow::Continue(())
     });
     resolved.break_value().map_or(Ok(()), Err)?;
-    let column = |&id: &usize| Column { id, name: name_of(id).into(), data_type: scope[id].data_type.clone() };
+    let column = |&id: &usize| Column {
+        id,
+        name: name_of(id).into(),
+        data_type: scope[id].data_type.clone(),
+        is_of_domain: false,
+    };
     let columns: Vec<_> = named.iter().map(column).collect();
     let fields: Vec<_> =
         columns.iter().map(|column| Field::new(&*column.name, column.data_type.clone(), true)).collect();

@@ -88,8 +88,11 @@ fn no_prefix_of_a_workflow_panics() {
 
 #[test]
 fn a_comma_join_is_ordered_so_that_each_join_has_a_key() {
-    let joins = joins("SELECT a.id FROM claims a, claims b, claims c WHERE a.id = c.id AND b.id = c.amount + 1");
-    assert_eq!(joins.iter().map(|join| join.keys.len()).collect::<Vec<_>>(), [1, 1]);
+    // A key that may be an error keeps the written order. The optimizer's rule `free-comma-joins` takes over from there.
+    for (key, wanted) in [("c.amount / 2", [1, 1]), ("c.amount + 1", [0, 2])] {
+        let joins = joins(&format!("SELECT a.id FROM claims a, claims b, claims c WHERE a.id = c.id AND b.id = {key}"));
+        assert_eq!(joins.iter().map(|join| join.keys.len()).collect::<Vec<_>>(), wanted);
+    }
 }
 
 #[test]

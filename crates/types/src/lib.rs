@@ -18,4 +18,4 @@ pub use file::{PLAN_SCHEMA_KEY, convert_for_file, decode_schema};
 pub use mapping::{Unsupported, check_zone, in_file, in_plan};
 pub use nested::{convert_leaves, map_leaves};
 pub use text::{Style, cast_to_text, formatter};
-pub use zoned::{add_intervals, is_zoned_sum};
+pub use zoned::{add_intervals, is_zoned_sum, shifted_instants};

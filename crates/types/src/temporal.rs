@@ -16,9 +16,9 @@ use chrono::{DateTime, Datelike, Offset, TimeZone};
 use crate::Style;
 
 pub(crate) const SECOND: i128 = 1_000_000_000;
-const DAY: i128 = 86_400 * SECOND;
+pub(crate) const DAY: i128 = 86_400 * SECOND;
 /// The Gregorian calendar repeats itself after this many days.
-const DAYS_IN_400_YEARS: i128 = 146_097;
+pub(crate) const DAYS_IN_400_YEARS: i128 = 146_097;
 
 /// How many nanoseconds the unit has.
 pub(crate) fn nanoseconds(unit: &TimeUnit) -> i128 {

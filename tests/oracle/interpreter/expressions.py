@@ -137,6 +137,10 @@ class Scope:
                 return lambda row: constant
             case exp.Column() if node.name.startswith("__"):
                 return lambda row: self.query.parameters[node.name[2:]]
+            case exp.Column() if not positions(node, self.columns):
+                columns, values = self.query.outer
+                constant = values[positions(node, columns)[0]]
+                return lambda row: constant
             case exp.Column():
                 return operator.itemgetter(positions(node, self.columns)[0])
             case exp.And() | exp.Or():

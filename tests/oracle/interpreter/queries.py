@@ -5,14 +5,17 @@ from sqlglot import exp
 from . import groups
 from .expressions import Scope, operands, positions
 from .joins import Matcher, as_key, join, kept
-from .values import ERROR, Row, Table, aggregated
+from .values import ERROR, Row, Table, aggregated, settled_by
 
 
 class Query:
-    """`tables` are those that a query may read, and `parameters` has `iteration` and `last`."""
+    """`tables` are those that a query may read, and `parameters` has `iteration` and `last`.
 
-    def __init__(self, tables, parameters):
-        self.tables, self.parameters = tables, parameters
+    In a correlated subquery, `outer` has the columns and the values of the outer row.
+    """
+
+    def __init__(self, tables, parameters, outer=((), ())):
+        self.tables, self.parameters, self.outer = tables, parameters, outer
 
     def rows(self, node):
         match node:
@@ -28,7 +31,7 @@ class Query:
                 left, right = self.rows(node.left), self.rows(node.right)
                 both = Table(left.columns, left.rows + right.rows)
                 return Table(both.columns, groups.distinct(both)) if node.args["distinct"] else both
-        return Query(self.tables, self.parameters)._select(node)
+        return self._select(node)
 
     def _select(self, node):
         table = self._from(node)
@@ -48,7 +51,7 @@ class Query:
         kinds = [it.kind if it.kind in ("SEMI", "ANTI") else it.side or "INNER" for it in clauses]
         for at, (clause, kind) in enumerate(zip(clauses, kinds, strict=True)):
             right, conditions = self.rows(clause.this), operands(clause.args.get("on"))
-            if all(later == "INNER" for later in kinds[at:]):
+            if kind == "INNER" and not {"RIGHT", "FULL"} & set(kinds[at:]):
                 conditions += [it for it in _where(node) if as_key(it, table.columns, right.columns)]
             table = join(self, table, right, kind, conditions)
         return table
@@ -96,6 +99,8 @@ class Query:
     def subquery(self, node, outer):
         """`EXISTS`, `IN` or a scalar subquery, as a function of the outer row's values."""
         select = node.args["query"].this if isinstance(node, exp.In) else node.this
+        if _is_deeply_correlated(node, select):
+            return lambda values: self._for_outer_row(node, select, outer, values)
         if isinstance(node, exp.In):
             return self._membership(node, outer, self.rows(select).named("__list", ["item"]))
         inner = self._from(select)
@@ -103,8 +108,7 @@ class Query:
         if isinstance(node, exp.Exists):
             return matcher.has_match
         if all(positions(it, inner.columns) or it.name.startswith("__") for it in select.find_all(exp.Column)):
-            rows = self.rows(select).rows
-            value = ERROR if len(rows) > 1 or any(row.failed for row in rows) else rows[0].values[0] if rows else None
+            value = _only_value(self.rows(select).rows)
             return lambda values: value
         # A row with an error for a key might belong to any outer row.
         if matcher.with_bad_keys:
@@ -120,6 +124,16 @@ class Query:
 
         return total
 
+    def _for_outer_row(self, node, select, scope, values):
+        columns, earlier = self.outer
+        own = ([*scope.columns, *columns], (*values[: len(scope.columns)], *earlier))
+        table = Query(self.tables, self.parameters, own).rows(select)
+        if isinstance(node, exp.In):
+            return self._membership(node, scope, table.named("__list", ["item"]))(values)
+        if isinstance(node, exp.Exists):
+            return settled_by(True, (ERROR if row.failed else True for row in table.rows))
+        return _only_value(table.rows)
+
     def _membership(self, node, outer, items):
         value, equality = outer.value(node.this), exp.column("item", "__value").eq(exp.column("item", "__list"))
         matcher = Matcher(self, [("__value", "item")], items, [equality])
@@ -132,6 +146,18 @@ class Query:
             return ERROR if has_failed else None if items.rows and (own is None or has_null) else False
 
         return is_member
+
+
+def _is_deeply_correlated(node, select):
+    """Whether a subquery names an outer table, and is more than a join whose condition is the subquery's `WHERE`."""
+    own = {it.alias_or_name for it in select.find_all(exp.Table, exp.Subquery)}
+    outer = [it for it in select.find_all(exp.Column) if it.table and it.table not in own]
+    is_in_where = all(it.find_ancestor(exp.Where, exp.Select) is select.args.get("where") for it in outer)
+    return bool(outer) and (isinstance(node, exp.In) or not is_in_where or bool(select.args.get("having")))
+
+
+def _only_value(rows):
+    return ERROR if len(rows) > 1 or any(row.failed for row in rows) else rows[0].values[0] if rows else None
 
 
 def _where(node):

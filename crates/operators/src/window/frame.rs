@@ -5,13 +5,13 @@ use std::cmp::Ordering;
 use arrow::{
     array::{Array, ArrayRef, AsArray, make_comparator},
     buffer::BooleanBuffer,
-    compute::{SortOptions, cast, kernels::numeric},
+    compute::{SortOptions, cast},
     datatypes::{DataType, Decimal256Type, Float64Type, Int64Type, i256},
 };
 use baton_columns::{Column, Ints, Kernels, simd};
 use baton_functions::{decimal_scale, ordering::canonical};
 use baton_plan::EvalError;
-use baton_types::{add_intervals, is_zoned_sum};
+use baton_types::shifted_instants;
 use datafusion_common::ScalarValue;
 use datafusion_expr::{WindowFrame, WindowFrameBound, WindowFrameUnits};
 
@@ -199,18 +199,6 @@ fn shifted(values: &ArrayRef, offset: &ArrayRef, adds: bool) -> Result<(ArrayRef
         let targets = values.as_primitive::<Decimal256Type>().unary::<_, Decimal256Type>(|v| v.wrapping_add(offset));
         return Ok((values, std::sync::Arc::new(targets.with_data_type(wide))));
     }
-    if is_zoned_sum(data_type, offset.data_type()) {
-        let offsets = ScalarValue::try_from_array(offset, 0)?.to_array_of_size(values.len())?;
-        return Ok((values.clone(), add_intervals(values, &offsets, !adds)?));
-    }
-    // A date less some hours is not a date, so dates are measured as the instants at which they begin.
-    let values = match data_type {
-        DataType::Date32 | DataType::Date64 => {
-            cast(values, &DataType::Timestamp(arrow::datatypes::TimeUnit::Millisecond, None))?
-        }
-        _ => values.clone(),
-    };
-    let offset = arrow::array::Scalar::new(offset.clone());
-    let targets = if adds { numeric::add(&values, &offset)? } else { numeric::sub(&values, &offset)? };
-    Ok((values, targets))
+    let (instants, targets) = shifted_instants(values, offset, !adds)?;
+    Ok((std::sync::Arc::new(instants), std::sync::Arc::new(targets)))
 }

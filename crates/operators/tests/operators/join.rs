@@ -60,7 +60,7 @@ fn check(random: &mut StdRng, left: &Table, right: &Table) {
         want.extend(alone.map(|b| [&nulls[..], b].concat()));
     }
     let keys = left.columns(0..last).into_iter().zip(right.columns(0..last)).collect();
-    let join = Join { kind, keys, nulls_match, condition: condition.clone(), is_subquery: false };
+    let join = Join { kind, keys, nulls_match, condition: condition.clone(), is_subquery: false, domain: vec![] };
     assert_same_rows(chain(random, left, right, join.clone()).agreed_rows(random, left).unwrap(), want.clone());
     for kernels in KERNELS.into_iter().filter(|_| last > 0 && !kind.keeps_right_rows()) {
         assert_same_rows(fetch::rows(random, kernels, left, right, &join), want.clone());
@@ -159,6 +159,7 @@ fn a_condition_sees_only_rows_with_equal_keys() {
             nulls_match: false,
             condition: condition.clone(),
             is_subquery: false,
+            domain: vec![],
         };
         chain(random, &left, &right, join).agreed_rows(random, &left).unwrap();
     });
@@ -168,8 +169,14 @@ fn a_condition_sees_only_rows_with_equal_keys() {
 fn a_large_cross_join_comes_in_bounded_batches() {
     for_seeds(1, |random| {
         let (left, right) = (Table::of_ints((0..9).map(|at| [at])), Table::of_ints((0..50_000).map(|at| [at])));
-        let join =
-            Join { kind: JoinKind::Inner, keys: Vec::new(), nulls_match: false, condition: None, is_subquery: false };
+        let join = Join {
+            kind: JoinKind::Inner,
+            keys: Vec::new(),
+            nulls_match: false,
+            condition: None,
+            is_subquery: false,
+            domain: vec![],
+        };
         let batches = chain(random, &left, &right, join).batches(Kernels::Fast, left.batches(random)).unwrap();
         assert!(batches.iter().all(|batch| batch.rows() <= BATCH_ROWS));
         assert_eq!(batches.iter().map(|batch| batch.rows()).sum::<usize>(), 450_000);
@@ -207,7 +214,10 @@ fn a_large_table_of_numbers_before_the_loop() {
             lookups: vec![Arc::new(Part::new(schema(&types), batches))],
             types: [&left.types[..], &types].concat(),
             version: 0,
-            ..Chain::new(vec![Operator::Join(0, Join { kind, keys, nulls_match, condition: None, is_subquery: false })])
+            ..Chain::new(vec![Operator::Join(
+                0,
+                Join { kind, keys, nulls_match, condition: None, is_subquery: false, domain: vec![] },
+            )])
         };
         assert!(chain.agreed_rows(random, &left).unwrap().len() > 100);
     });

@@ -77,6 +77,7 @@ fn large_dictionaries_are_grouped_and_looked_up_as_their_texts_are() {
             nulls_match: false,
             condition: None,
             is_subquery: false,
+            domain: vec![],
         };
         let count = model::any_call(random, key.clone(), true);
         let operators =

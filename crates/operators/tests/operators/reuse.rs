@@ -200,6 +200,7 @@ fn a_join() {
             nulls_match: random.random(),
             condition: None,
             is_subquery: false,
+            domain: vec![],
         };
         let chain =
             Chain { types: [&left.types[..], &right.types].concat(), ..Chain::new(vec![Operator::Join(1, join)]) };

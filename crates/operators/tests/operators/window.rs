@@ -148,6 +148,7 @@ fn any_function_over_any_frame() {
             partition_by: table.columns(0..keys),
             order_by: table.any_order(random, keys..keys + ordered),
             pruned: None,
+            domain: vec![],
             tie_breakers,
             calls: vec![call.clone()],
         };
@@ -181,6 +182,7 @@ fn over_a_whole_partition_only_a_call_that_picks_a_row_tells_peers_apart() {
             partition_by: Vec::new(),
             order_by: vec![SortKey { value: table.column(0), descending: false, nulls_first: false }],
             pruned: None,
+            domain: vec![],
             tie_breakers: Vec::from_iter(tells.then_some(1)),
             calls: vec![call],
         };
@@ -206,6 +208,7 @@ fn sums_over_frames_of_ordinary_numbers_agree_on_both_paths() {
             partition_by: table.columns(0..1),
             order_by: table.any_order(random, 1..2),
             pruned: None,
+            domain: vec![],
             tie_breakers: vec![2],
             calls: vec![WindowCall { function: WindowFunction::Aggregate(sum), frame, data_type: DataType::Float64 }],
         };
@@ -222,6 +225,7 @@ fn many_rows_are_taken_a_few_partitions_at_a_time() {
                 partition_by: table.columns(0..1),
                 order_by: table.any_order(random, 1..2),
                 pruned: None,
+                domain: vec![],
                 tie_breakers: vec![2],
                 calls: vec![any_call(random, table.column(2), Some(&DataType::Int64))],
             };

@@ -3,7 +3,6 @@
 mod counted;
 mod domains;
 mod estimate;
-mod fallibility;
 mod footprint;
 mod keys;
 mod needs;
@@ -13,11 +12,10 @@ mod variety;
 
 use std::collections::BTreeSet;
 
-pub(crate) use baton_plan::NodeName as Name;
+pub(crate) use baton_plan::{Fallibility, NodeName as Name};
 use baton_plan::{Graph, Limit, NodeId};
 pub(crate) use counted::Samples;
 pub(crate) use estimate::{Estimate, FLAGGED, SELECTIVITY, estimate_unscoped, is_free_text};
-pub(crate) use fallibility::Fallibility;
 pub(crate) use needs::Needs;
 pub(crate) use selectivity::KeyValues;
 

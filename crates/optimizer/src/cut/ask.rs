@@ -55,6 +55,7 @@ impl Cutter<'_> {
             nulls_match: question.nulls_match,
             condition: None,
             is_subquery: false,
+            domain: vec![],
         };
         // Where the question is only whether a key is on a list, most are not, and to find that out costs less than the
         // next step.

@@ -59,6 +59,7 @@ impl Cutter<'_> {
             order_by: bind_order(&flow, &window.order_by),
             tie_breakers: window.tie_breakers.iter().map(|column| flow.position(*column)).collect(),
             pruned: window.pruned.clone(),
+            domain: vec![],
             calls: called.iter().map(bind_call).collect(),
         };
         let columns = self.facts.needs.inputs[node][0].iter().copied().chain(called).collect();

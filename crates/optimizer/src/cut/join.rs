@@ -54,6 +54,7 @@ impl Cutter<'_> {
             keys: join.keys.iter().map(key).collect(),
             nulls_match: join.nulls_match,
             is_subquery: false,
+            domain: vec![],
             condition: join.condition.as_ref().map(|condition| pair.bind(condition)),
         };
 

@@ -55,8 +55,13 @@ impl Builder<'_> {
 
     /// As [`Builder::append`], for the columns of that row of `table` which begins with `keys`. Without one, a row is dropped.
     pub fn join(&mut self, node: &mut NodeId, keys: &[Expr], table: NodeId) -> Vec<Expr> {
+        self.look_up(JoinKind::Inner, node, keys, table)
+    }
+
+    /// As [`Builder::join`], with an inner or a left join.
+    pub fn look_up(&mut self, kind: JoinKind, node: &mut NodeId, keys: &[Expr], table: NodeId) -> Vec<Expr> {
         let keys = keys.iter().cloned().zip(self.graph.columns(table)).collect();
-        let join = Join { kind: JoinKind::Inner, keys, nulls_match: true, condition: None, is_subquery: false };
+        let join = Join { kind, keys, nulls_match: true, condition: None, is_subquery: false, domain: vec![] };
         self.widen(node, Relation::Join(*node, table, join), self.fields(table))
     }
 
@@ -91,7 +96,7 @@ pub(super) fn aggregate(function: AggregateFunction, argument: Expr, data_type: 
 
 /// A window without calls, whose order leaves no tie that matters.
 pub(super) fn ordered(partition_by: Vec<Expr>, order_by: Vec<SortKey>) -> Window {
-    Window { partition_by, order_by, tie_breakers: Vec::new(), pruned: None, calls: Vec::new() }
+    Window { partition_by, order_by, tie_breakers: Vec::new(), pruned: None, domain: vec![], calls: Vec::new() }
 }
 
 /// `count(*)`.

@@ -83,7 +83,8 @@ fn counted_fields<'a>(arguments: &'a [Expr], calls: &[AggregateCall]) -> Option<
 
 fn join_on_keys(graph: &mut Graph, node: &Node, left: NodeId, right: NodeId, key_count: usize) -> NodeId {
     let keys = (0..key_count).map(|key| (graph.column(left, key), graph.column(right, key))).collect();
-    let join = Join { kind: JoinKind::Inner, keys, nulls_match: true, condition: None, is_subquery: false };
+    let join =
+        Join { kind: JoinKind::Inner, keys, nulls_match: true, condition: None, is_subquery: false, domain: vec![] };
     let schema = schema_of([left, right].into_iter().flat_map(|side| fields_of(&graph.nodes[side].schema)));
     graph.add(Node { relation: Relation::Join(left, right, join), schema, ..node.clone() })
 }

@@ -37,7 +37,7 @@ pub(crate) fn infer_filters(mut graph: Graph) -> Graph {
 
 /// For each join, what its two sides could be filtered by and are not yet.
 fn inferred(graph: &Graph) -> Vec<[Option<Expr>; 2]> {
-    let (errors, varies) = (Fallibility::of(graph), varying_nodes(graph));
+    let (errors, varies) = (Fallibility::of(&graph.nodes), varying_nodes(graph));
     let mut passed: Vec<Vec<Test>> = Vec::new();
     let mut inferred = vec![[None, None]; graph.nodes.len()];
     for (id, node) in graph.nodes.iter().enumerate() {

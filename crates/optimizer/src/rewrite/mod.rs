@@ -5,6 +5,7 @@
 
 mod builder;
 pub(crate) mod cheap_tests;
+pub(crate) mod comma_joins;
 pub(crate) mod constant_keys;
 pub(crate) mod descent;
 pub(crate) mod disjunctions;

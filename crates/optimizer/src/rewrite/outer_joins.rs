@@ -8,7 +8,7 @@ use crate::analysis::Fallibility;
 
 /// Works down from each filter and join, through the nodes that nothing else reads.
 pub(crate) fn simplify_outer_joins(mut graph: Graph) -> Graph {
-    let (readers, errors) = (graph.reader_counts(), Fallibility::of(&graph));
+    let (readers, errors) = (graph.reader_counts(), Fallibility::of(&graph.nodes));
     // For each node, the columns in which a NULL gets the row dropped later. None of them can hold an error.
     let mut required = vec![Columns::new(); graph.nodes.len()];
     for id in (0..graph.nodes.len()).rev() {

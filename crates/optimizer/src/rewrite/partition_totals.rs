@@ -45,7 +45,8 @@ fn join_totals(graph: &mut Graph, node: &Node, input: NodeId, aggregation: Aggre
     let totals = graph.add(Node { relation: Relation::Aggregate(input, aggregation), schema, ..node.clone() });
     let kept: Vec<usize> = (0..width).chain(width + keys.len()..fields.len()).collect();
     let keys = keys.into_iter().zip(graph.columns(totals)).collect();
-    let join = Join { kind: JoinKind::Inner, keys, nulls_match: true, condition: None, is_subquery: false };
+    let join =
+        Join { kind: JoinKind::Inner, keys, nulls_match: true, condition: None, is_subquery: false, domain: vec![] };
     let joined =
         graph.add(Node { relation: Relation::Join(input, totals, join), schema: schema_of(fields), ..node.clone() });
     let exprs = kept.into_iter().map(|column| graph.column(joined, column)).collect();

@@ -36,7 +36,8 @@ pub(crate) fn reduce_by_semi_joins(graph: Graph) -> Graph {
         return graph;
     }
     let (graph, estimates) = estimate_unscoped(graph, &varies);
-    let finder = Finder { errors: Fallibility::of(&graph), readers: graph.reader_counts(), graph: &graph, estimates };
+    let finder =
+        Finder { errors: Fallibility::of(&graph.nodes), readers: graph.reader_counts(), graph: &graph, estimates };
     let reductions: Vec<Option<Reduction>> = (0..varies.len())
         .map(|id| [1, 0].into_iter().filter(|_| !varies[id]).find_map(|side| finder.reduction(id, side)))
         .collect();
@@ -56,7 +57,8 @@ impl Reduction {
         let (owner, thinned) = (graph.nodes[moved[self.path[0].0]].clone(), moved[self.thinned.node]);
         let nulls_match = matches!(&owner.relation, Relation::Join(_, _, join) if join.nulls_match);
         let keys = self.thinned.keys.iter().cloned().zip(self.asking.keys.iter().cloned()).collect();
-        let join = Join { kind: JoinKind::Semi, keys, nulls_match, condition: None, is_subquery: false };
+        let join =
+            Join { kind: JoinKind::Semi, keys, nulls_match, condition: None, is_subquery: false, domain: vec![] };
         let relation = Relation::Join(thinned, moved[self.asking.node], join);
         let semi_join = graph.add(Node { relation, schema: graph.nodes[thinned].schema.clone(), ..owner });
         self.path.iter().rev().fold(semi_join, |below, &(passed, side)| {

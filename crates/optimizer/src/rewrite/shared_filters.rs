@@ -18,7 +18,7 @@ type Wanted = BTreeMap<usize, Vec<Expr>>;
 
 /// Adds a filter to each shared node before the loop whose readers all test one of its columns, and pushes it down.
 pub(crate) fn filter_shared_steps(graph: Graph) -> Graph {
-    let (readers, varies, errors) = (graph.reader_counts(), varying_nodes(&graph), Fallibility::of(&graph));
+    let (readers, varies, errors) = (graph.reader_counts(), varying_nodes(&graph), Fallibility::of(&graph.nodes));
     let wanted = wanted(&graph);
     let condition = |id: usize| {
         // A stored table has no work to save.

@@ -17,7 +17,6 @@ const OPTIONAL: &[(&str, &str)] = &[
          b: SELECT day, day + $iteration AS x FROM claims\n\
          out: SELECT x FROM a WHERE day > 3 UNION ALL SELECT x FROM b WHERE day < 2",
     ),
-    ("prune-rule-columns", "out: SELECT sum(rule_score(rules)) AS x FROM claims"),
     ("prune-tie-breakers", "out: SELECT row_number() OVER (PARTITION BY policy_id ORDER BY day) AS x FROM claims"),
     ("name-columns", "out: SELECT day + $iteration AS due, count(*) AS claims FROM claims GROUP BY 1"),
     (
@@ -49,6 +48,11 @@ const OPTIONAL: &[(&str, &str)] = &[
     (
         "infer-filters",
         "out: SELECT claim_id FROM claims c JOIN policies p ON c.policy_id = p.policy_id WHERE p.policy_id < 99",
+    ),
+    (
+        "free-comma-joins",
+        "out: SELECT a.claim_id FROM claims a, policies p, claims c \
+         WHERE a.claim_id = c.claim_id AND p.policy_id = c.policy_id + 1",
     ),
     (
         "order-joins",
@@ -102,6 +106,7 @@ const OPTIONAL: &[(&str, &str)] = &[
 
 /// Likewise for the rules that have none. Their snapshots have only the plan with the rule.
 const REQUIRED: &[(&str, &str)] = &[
+    ("prune-rule-columns", "out: SELECT sum(rule_score(rules)) AS x FROM claims"),
     ("track-errors", "out: SELECT 100 / (cutoff - $iteration) AS x FROM bar WHERE cutoff > 5"),
     ("compute-varying-keys", "out: SELECT claim_id FROM claims JOIN bar ON day + $iteration = cutoff"),
     ("split-distinct-aggregates", "out: SELECT count(DISTINCT policy_id + $iteration) AS x FROM claims"),
@@ -154,7 +159,7 @@ fn switches_are_read_as_they_are_written_and_unknown_names_are_refused() {
     for text in ["none", "random", "push-down", "flatten-unions,push-down-top-k"] {
         assert_eq!(text.parse::<DisabledRules>().unwrap().to_string(), text);
     }
-    for text in ["pushdown", "push-down,", "track-errors"] {
+    for text in ["pushdown", "push-down,", "track-errors", "prune-rule-columns"] {
         assert!(text.parse::<DisabledRules>().unwrap_err().contains("hoist-fixed-parts"));
     }
 }

@@ -19,7 +19,7 @@ use datafusion_expr::{ColumnarValue, Operator, ScalarUDF, Volatility, create_udf
 use super::{
     Column, Op, Rel,
     exact::{exact_key, value_of_key},
-    expr::{Substitution, aggregate, coalesce, integer, only_if, substitute, substituted, test},
+    expr::{Substitution, aggregate, attempt, coalesce, integer, only_if, substitute, substituted, test},
     joins::Key,
 };
 
@@ -92,13 +92,14 @@ impl Domain {
     /// An error counts as NULL here. As a value of the domain it might match any outer row, and would spoil them all. The
     /// outer row that holds it still gets it, through its own [`Self::keys`].
     fn values(&self) -> Rel {
-        let or_null = |key: Expr| Expr { data_type: key.data_type.clone(), kind: ExprKind::Try(Box::new(key)) };
-        let keys = self.new_copies().into_iter().zip(self.keys().into_iter().map(or_null)).collect();
+        let keys = self.new_copies().into_iter().zip(self.keys().into_iter().map(attempt)).collect();
         Rel::new(Op::Aggregate(self.outer.clone(), keys, vec![]))
     }
 
     fn new_copies(&self) -> Vec<Column> {
-        self.columns.iter().zip(self.keys()).map(|(column, key)| Column::new(&column.name, key.data_type)).collect()
+        let copy =
+            |(column, key): (&Column, Expr)| Column { is_of_domain: true, ..Column::new(&column.name, key.data_type) };
+        self.columns.iter().zip(self.keys()).map(copy).collect()
     }
 
     fn renaming(&self, copies: &[Column]) -> Substitution {
@@ -166,8 +167,10 @@ impl Domain {
         match kind {
             JoinKind::Right => (joined, right_copies),
             JoinKind::Full => {
-                let pairs = left_copies.iter().zip(&right_copies);
-                joined.compute(pairs.map(|(left, right)| (&*left.name, coalesce(left.expr(), right.expr()))))
+                let either =
+                    left_copies.iter().zip(&right_copies).map(|(left, right)| coalesce(left.expr(), right.expr()));
+                let copies = self.new_copies();
+                (joined.extend(copies.iter().cloned().zip(either).collect()), copies)
             }
             _ => (joined, left_copies),
         }

@@ -3,12 +3,13 @@
 use std::{collections::HashMap, sync::Arc};
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use baton_plan::{Aggregation, Expr, ExprKind, Join, JoinKind, Node, NodeId, Relation};
+use baton_plan::{Aggregation, Expr, ExprKind, Fallibility, Join, JoinKind, Node, NodeId, Relation};
+use datafusion_expr::Operator as Comparison;
 
 use super::{
     Column, Op, Rel,
-    expr::{Substitution, all, only_if, substituted},
-    joins::Key,
+    expr::{Substitution, all, behind_guards, equates_columns, substituted},
+    joins::{Key, connected_order, join_all},
     rel::Operator,
 };
 
@@ -59,6 +60,10 @@ impl<'a> Emitter<'a> {
         }
         let node = match &rel.op {
             Op::Node(node, _) => *node,
+            Op::Extend(input, computed) if computed.is_empty() => self.emit(input),
+            Op::Join { kind: JoinKind::Inner, .. } if let Some(reordered) = self.reordered(rel) => {
+                self.project(&reordered, &Vec::from_iter(rel.columns.iter().map(Column::expr)), schema_of(&rel.columns))
+            }
             _ => {
                 let relation = self.relation(rel);
                 self.add(relation, schema_of(&rel.columns))
@@ -66,6 +71,18 @@ impl<'a> Emitter<'a> {
         };
         self.emitted.insert(address, (rel.clone(), node));
         node
+    }
+
+    /// A chain of inner joins in an order with fewer cross joins, if there is one, and no key can be an error.
+    fn reordered(&mut self, rel: &Rel) -> Option<Rel> {
+        let (tables, conjuncts) = rel.inner_join_parts();
+        let order = Some(connected_order(&tables, &conjuncts)).filter(|order| !order.is_sorted())?;
+        let nodes: Vec<NodeId> = tables.iter().map(|table| self.emit(table)).collect();
+        let all = Fallibility::of(self.nodes);
+        let errors = nodes[1..].iter().fold(all[nodes[0]].clone(), |left, node| left.beside(&all[*node]));
+        let may_be_key = |it: &Expr| equates_columns(it) && !tables.iter().any(|table| table.covers(it));
+        let is_sound = conjuncts.iter().all(|(it, _)| !may_be_key(it) || !errors.spoils(&placed(it, &rel.columns)));
+        is_sound.then(|| join_all(order.into_iter().map(|at| tables[at].clone()).collect(), conjuncts))
     }
 
     fn relation(&mut self, rel: &Rel) -> Relation {
@@ -94,6 +111,8 @@ impl<'a> Emitter<'a> {
                 Relation::Aggregate(self.emit(&input), Aggregation { keys, calls })
             }
             Op::Window(input, mut window, _) => {
+                let is_of_domain = |key: &Expr| key.as_column().is_some_and(|at| input.columns[at].is_of_domain);
+                window.domain = window.partition_by.iter().filter(|key| is_of_domain(key)).cloned().collect();
                 window.tie_breakers.iter_mut().for_each(|id| *id = position(*id, &input.columns));
                 Relation::Window(self.emit(&input), window)
             }
@@ -123,14 +142,20 @@ impl<'a> Emitter<'a> {
         }
         let both = [&left.columns[..], &right.columns].concat();
         let condition = (!rest.is_empty()).then(|| placed(&all(rest), &both));
+        let is_of_domain = |key: &Key| {
+            let column = key.right.as_column().and_then(|id| right.column(id));
+            key.nulls_match && column.is_some_and(|column| column.is_of_domain)
+        };
+        let domain = on.iter().filter_map(|it| Key::of(it, left, right)).filter(is_of_domain);
+        let domain = domain.map(|key| (placed(key.left, &left.columns), placed(key.right, &right.columns))).collect();
+        let mut join = Join { kind, keys, nulls_match, condition, is_subquery, domain };
         let (left, right) = (self.emit(left), self.emit(right));
-        match condition {
-            // As a filter of its own, a condition that varies leaves the join to be done once.
-            Some(condition) if kind == JoinKind::Inner && !keys.is_empty() => {
-                let join = Relation::Join(left, right, Join { kind, keys, nulls_match, condition: None, is_subquery });
-                Relation::Filter(self.add(join, schema_of(&both)), condition)
+        // As a filter of its own, a condition that varies leaves the join to be done once.
+        match join.condition.take_if(|_| kind == JoinKind::Inner && !join.keys.is_empty()) {
+            Some(condition) => {
+                Relation::Filter(self.add(Relation::Join(left, right, join), schema_of(&both)), condition)
             }
-            condition => Relation::Join(left, right, Join { kind, keys, nulls_match, condition, is_subquery }),
+            None => Relation::Join(left, right, join),
         }
     }
 }
@@ -138,8 +163,7 @@ impl<'a> Emitter<'a> {
 /// A key is computed for every row of its side, so it takes along the guards that were written before it.
 fn guarded_key(key: &Expr, side: &Rel, earlier: &[Expr]) -> Expr {
     let guards: Vec<_> = earlier.iter().filter(|guard| side.covers(guard)).cloned().collect();
-    let key = if guards.is_empty() || !key.can_fail() { key.clone() } else { only_if(all(guards), key.clone()) };
-    placed(&key, &side.columns)
+    placed(&behind_guards(&guards, key.clone()), &side.columns)
 }
 
 fn schema_of(columns: &[Column]) -> SchemaRef {
@@ -154,6 +178,10 @@ fn position(id: usize, columns: &[Column]) -> usize {
 fn place(expr: &mut Expr, columns: &[Column]) {
     match &mut expr.kind {
         ExprKind::Column(id) => *id = position(*id, columns),
+        // The keys are chosen, so an equality that must not be one can have its usual form again.
+        ExprKind::Not(inner) if let ExprKind::Binary(Comparison::NotEq, a, b) = &inner.kind => {
+            expr.kind = ExprKind::Binary(Comparison::Eq, placed(a, columns).into(), placed(b, columns).into());
+        }
         _ => expr.children_mut().into_iter().for_each(|child| place(child, columns)),
     }
 }

@@ -93,6 +93,21 @@ pub fn only_if(condition: Expr, value: Expr) -> Expr {
     case(vec![(condition, value)], otherwise)
 }
 
+/// `value`, or NULL in place of an error.
+pub fn attempt(value: Expr) -> Expr {
+    Expr { data_type: value.data_type.clone(), kind: ExprKind::Try(Box::new(value)) }
+}
+
+/// A value that is computed for every row, but is needed only where all `guards` are true. Leaving it out elsewhere
+/// spares the run a second plan. A guard that is an error rules nothing out, and must not spoil the value.
+pub fn behind_guards(guards: &[Expr], value: Expr) -> Expr {
+    if guards.is_empty() || !value.can_fail() {
+        return value;
+    }
+    let may_hold = |guard: &Expr| test(attempt(is_true(guard.clone())), Operator::IsDistinctFrom, boolean(false));
+    only_if(all(guards.iter().map(may_hold).collect()), value)
+}
+
 pub fn coalesce(value: Expr, fallback: Expr) -> Expr {
     case(vec![(not(is_null(value.clone())), value)], fallback)
 }
@@ -207,6 +222,12 @@ pub fn substituted(expr: &Expr, values: &Substitution) -> Expr {
     let mut expr = expr.clone();
     substitute(&mut expr, values);
     expr
+}
+
+/// Whether it is an equality that could be the key of some join.
+pub fn equates_columns(conjunct: &Expr) -> bool {
+    matches!(&conjunct.kind, ExprKind::Binary(Operator::Eq | Operator::IsNotDistinctFrom, a, b)
+        if !columns_of(a).is_empty() && !columns_of(b).is_empty())
 }
 
 /// Whether it may give another value for the same row in another iteration.

@@ -1,5 +1,8 @@
 //! Places conditions in and below joins, and orders comma joins so that each has a key if it can.
 //!
+//! What becomes of an error in a key depends on the order of the joins. So they stay as written until they are emitted,
+//! when it is known which columns may hold errors.
+//!
 //! A conjunct that can fail stays behind those written before it, which may be its guards. That changes no outcome,
 //! but spares the run a second plan. The planner may still move it below a join.
 
@@ -8,7 +11,7 @@ use datafusion_expr::Operator;
 
 use super::{
     Column, Op, Rel,
-    expr::{columns_of, varies},
+    expr::{columns_of, equates_columns, varies},
 };
 
 /// An equality between the two sides of a join.
@@ -43,7 +46,8 @@ impl Rel {
                 // A correlated conjunct stays on top, where it can be lifted out of the subquery.
                 let own = take_in_order(&mut conjuncts, |conjunct| self.covers(conjunct), |_| false);
                 let (tables, on) = self.inner_join_parts();
-                join_all(tables, [on, own].concat())
+                let last = tables.len() - 1;
+                join_all(tables, on.into_iter().chain(own.into_iter().map(|conjunct| (conjunct, last))).collect())
             }
             Op::Join { left, right, kind: JoinKind::Right, on, mark, is_subquery } => {
                 let right = right.absorb(&mut conjuncts);
@@ -81,37 +85,64 @@ impl Rel {
     }
 
     /// Applies those conjuncts that need only this table. One that varies stays above the join, so that the join
-    /// may still be done once for all iterations.
+    /// may still be done once for all iterations. So does one without a column, which must also meet the other side's rows
+    /// with an error for a key. But one that may be a key of this table's own joins always goes to them.
     fn absorb(self, conjuncts: &mut Vec<Expr>) -> Rel {
-        let own = conjuncts.extract_if(.., |it| self.covers(it) && !it.can_fail() && !varies(it)).collect();
+        let may_be_key = |it: &Expr| matches!(self.op, Op::Join { .. }) && equates_columns(it);
+        let sinks = |it: &Expr| self.feeds(it) && self.covers(it) && (may_be_key(it) || !it.can_fail() && !varies(it));
+        let own = conjuncts.extract_if(.., |it| sinks(it)).collect();
         self.filter(own)
     }
 
-    /// The tables and the conjuncts of a chain of inner joins.
-    fn inner_join_parts(&self) -> (Vec<Rel>, Vec<Expr>) {
+    /// The same rows as one table, among whose joins no later condition becomes a key.
+    pub fn sealed(self) -> Rel {
+        if matches!(self.op, Op::Join { .. }) { Rel::new(Op::Extend(self, vec![])) } else { self }
+    }
+
+    /// The tables of a chain of inner joins, and its conjuncts, each with the position of the table that it joins.
+    pub(super) fn inner_join_parts(&self) -> (Vec<Rel>, Vec<(Expr, usize)>) {
         let Op::Join { left, right, kind: JoinKind::Inner, on, .. } = &self.op else {
             return (vec![self.clone()], vec![]);
         };
         let (mut tables, mut conjuncts) = left.inner_join_parts();
+        conjuncts.extend(on.iter().map(|conjunct| (conjunct.clone(), tables.len())));
         tables.push(right.clone());
-        conjuncts.extend(on.iter().cloned());
         (tables, conjuncts)
     }
 }
 
-/// Joins the tables as written, except that one without a key to those before it waits for one that has.
-fn join_all(tables: Vec<Rel>, mut conjuncts: Vec<Expr>) -> Rel {
+/// The tables as written, except that one without a key to those before it waits for one that has.
+pub(super) fn connected_order(tables: &[Rel], conjuncts: &[(Expr, usize)]) -> Vec<usize> {
+    let (mut order, mut waiting, mut left) = (vec![0], Vec::from_iter(1..tables.len()), tables[0].clone());
+    while !waiting.is_empty() {
+        let has_key = |at: &usize| conjuncts.iter().any(|(it, _)| Key::of(it, &left, &tables[*at]).is_some());
+        let next = waiting.remove(waiting.iter().position(has_key).unwrap_or(0));
+        left = inner_join(left, tables[next].clone(), vec![]);
+        order.push(next);
+    }
+    order
+}
+
+/// Joins the tables in this order, and tests each conjunct as early as it can.
+///
+/// One that names no column stays at its position. A later table's row with an error for a key would not meet it.
+pub(super) fn join_all(tables: Vec<Rel>, conjuncts: Vec<(Expr, usize)>) -> Rel {
+    let (gates, conjuncts): (Vec<_>, Vec<_>) = conjuncts.into_iter().partition(|(it, _)| columns_of(it).is_empty());
+    let mut conjuncts: Vec<Expr> = conjuncts.into_iter().map(|(conjunct, _)| conjunct).collect();
     let mut tables: Vec<Rel> = tables.into_iter().map(|table| table.absorb(&mut conjuncts)).collect();
-    let mut left = tables.remove(0);
-    while !tables.is_empty() {
-        let has_key = |table: &Rel| conjuncts.iter().any(|conjunct| Key::of(conjunct, &left, table).is_some());
-        let right = tables.remove(tables.iter().position(has_key).unwrap_or(0));
+    let (last, mut left) = (tables.len() - 1, tables.remove(0));
+    for (at, right) in (1..).zip(tables) {
         let is_at_hand = |id| left.column(id).or(right.column(id)).is_some();
-        let is_ready = |it: &Expr| tables.is_empty() || columns_of(it).into_iter().all(is_at_hand);
+        let is_ready = |it: &Expr| at == last || columns_of(it).into_iter().all(is_at_hand);
         let on = take_in_order(&mut conjuncts, is_ready, |it| Key::of(it, &left, &right).is_some());
-        left = Rel::new(Op::Join { left, right, kind: JoinKind::Inner, on, mark: None, is_subquery: false });
+        let gates = gates.iter().filter(|(_, position)| *position == at).map(|(gate, _)| gate.clone());
+        left = inner_join(left, right, gates.chain(on).collect());
     }
     left
+}
+
+fn inner_join(left: Rel, right: Rel, on: Vec<Expr>) -> Rel {
+    Rel::new(Op::Join { left, right, kind: JoinKind::Inner, on, mark: None, is_subquery: false })
 }
 
 /// Removes the conjuncts that are ready. One that can fail passes none that stays, unless it is urgent.

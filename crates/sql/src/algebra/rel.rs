@@ -20,18 +20,20 @@ pub struct Column {
     pub id: usize,
     pub name: Rc<str>,
     pub data_type: DataType,
+    /// Whether it says which outer row's subquery a row belongs to. See [`baton_plan::Join::domain`].
+    pub is_of_domain: bool,
 }
 
 impl Column {
     /// A column unlike any other. Only the order of ids reaches the graph, so it is the same on every worker.
     pub fn new(name: &str, data_type: DataType) -> Self {
         static NEXT_ID: AtomicUsize = AtomicUsize::new(0);
-        Self { id: NEXT_ID.fetch_add(1, Ordering::Relaxed), name: name.into(), data_type }
+        Self { id: NEXT_ID.fetch_add(1, Ordering::Relaxed), name: name.into(), data_type, is_of_domain: false }
     }
 
     /// Another column of the same name and type.
     pub fn twin(&self) -> Self {
-        Self::new(&self.name, self.data_type.clone())
+        Self { is_of_domain: self.is_of_domain, ..Self::new(&self.name, self.data_type.clone()) }
     }
 
     pub fn expr(&self) -> Expr {
@@ -175,7 +177,8 @@ impl Rel {
             frame: WindowFrame::new(None),
             data_type: DataType::Int64,
         };
-        let window = Window { partition_by, order_by, tie_breakers: vec![], pruned: None, calls: vec![call] };
+        let window =
+            Window { partition_by, order_by, tie_breakers: vec![], pruned: None, domain: vec![], calls: vec![call] };
         (Self::new(Op::Window(self, window, vec![number.clone()])), number)
     }
 }

@@ -4,7 +4,7 @@
 //! Every other subquery goes through a [`Domain`], which costs two more operators and always works.
 
 use arrow::datatypes::DataType;
-use baton_plan::{AggregateFunction, Expr, JoinKind};
+use baton_plan::{AggregateFunction, Expr, JoinKind, never_null};
 use datafusion_expr::Operator;
 
 use super::{
@@ -53,7 +53,7 @@ impl Rel {
             let row = if has_one_row(&subquery) { subquery } else { Rel::new(Op::Single(subquery, column.clone())) };
             return (self.cross_join(row), column.expr());
         }
-        let (totals, value) = peel(&subquery, column.expr()).unwrap_or_else(|| only_row(subquery, column));
+        let (totals, value) = peel(&subquery, column.expr(), vec![]).unwrap_or_else(|| only_row(subquery, column));
         (self.with_totals(totals), value)
     }
 
@@ -128,15 +128,18 @@ fn has_one_row(rel: &Rel) -> bool {
     }
 }
 
-/// If `rel` computes one row from an aggregate without keys: that aggregate, and `value` in terms of it.
-fn peel(rel: &Rel, value: Expr) -> Option<(Rel, Expr)> {
+/// If `rel` computes one row from an aggregate without keys: that aggregate, and `value` in terms of it. That is NULL
+/// unless the row meets the conditions in `rel`, and those in `later`.
+fn peel(rel: &Rel, value: Expr, later: Vec<Expr>) -> Option<(Rel, Expr)> {
     match &rel.op {
         Op::Extend(input, computed) => {
             let values = computed.iter().map(|(column, value)| (column.id, value.clone())).collect();
-            peel(input, substituted(&value, &values))
+            peel(input, substituted(&value, &values), later.iter().map(|it| substituted(it, &values)).collect())
         }
-        Op::Filter(input, conjuncts) => peel(input, only_if(all(conjuncts.clone()), value)),
-        Op::Aggregate(_, keys, _) if keys.is_empty() => Some((rel.clone(), value)),
+        Op::Filter(input, conjuncts) => peel(input, value, [conjuncts.clone(), later].concat()),
+        Op::Aggregate(_, keys, _) if keys.is_empty() => {
+            Some((rel.clone(), if later.is_empty() { value } else { only_if(never_null(&all(later)), value) }))
+        }
         _ => None,
     }
 }

@@ -46,7 +46,7 @@ fn fitted_offset(offset: &ScalarValue, key: &DataType) -> Result<ScalarValue> {
         (&Int64(Some(days)), DataType::Date32) if let Ok(days) = i32::try_from(days) => {
             Ok(ScalarValue::new_interval_mdn(0, days, 0))
         }
-        (IntervalMonthDayNano(_), _) => Ok(offset.clone()),
+        (IntervalMonthDayNano(_), DataType::Date32 | DataType::Timestamp(..)) => Ok(offset.clone()),
         _ => {
             let cause = format!("this offset of a RANGE frame cannot be measured on a {}", type_name(key));
             Err(SqlError::new(cause, "write digits for a number, and INTERVAL '2' HOUR or the like for a timestamp"))

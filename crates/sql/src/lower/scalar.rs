@@ -16,6 +16,7 @@ use super::{
     interval,
     operation::{binary, check_cast, in_list, negative, repeatable, try_cast},
     row::compare,
+    subquery::is_of_subqueries,
     trial::try_call,
 };
 use crate::{
@@ -48,7 +49,13 @@ impl Site<'_, '_> {
                     Operator::Or => self.guarded(&it.right, || not(is_true(left.clone())))?,
                     _ => self.expr(&it.right)?,
                 };
-                binary(left, it.op, right)?
+                match it.op.negate().filter(|_| matches!(it.op, Operator::Eq | Operator::IsNotDistinctFrom)) {
+                    // A subquery is joined in, but is no table. As a key, its error would make a failed row of its own.
+                    Some(unequal) if is_of_subqueries(&it.left) || is_of_subqueries(&it.right) => {
+                        not(binary(left, unequal, right)?)
+                    }
+                    _ => binary(left, it.op, right)?,
+                }
             }
             Like(like) => self.like(like)?,
             SimilarTo(like) => self.similar_to(like)?,
@@ -99,7 +106,7 @@ impl Site<'_, '_> {
     /// A select list, with the names in `schema`.
     pub(super) fn compute(mut self, exprs: &[df::Expr], schema: &DFSchema) -> Result<(Rel, Vec<Column>)> {
         let values = exprs.iter().map(|expr| self.uncast(expr)).collect::<Result<Vec<_>>>()?;
-        Ok(self.rel.compute(schema.fields().iter().map(|field| readable(field.name())).zip(values)))
+        Ok(self.rel.sealed().compute(schema.fields().iter().map(|field| readable(field.name())).zip(values)))
     }
 
     /// Leaves a bare column in the type that it has. That of a ranking is `Int64`, where DataFusion's is unsigned.

@@ -17,11 +17,14 @@ use crate::{
 impl Site<'_, '_> {
     /// The rows of which all `conditions` are true.
     pub(super) fn filter(mut self, conditions: &[&df::Expr]) -> Result<Rel> {
-        // What needs no subquery goes first, so that it can still sink into the joins below.
+        // What needs no subquery goes first, so that it can still sink into the joins below. What can fail stays behind
+        // a subquery, which may be its guard, unless it may be a key.
         let (mut first, mut later) = (vec![], vec![]);
         for written in conditions.iter().flat_map(|condition| split_conjunction(condition)) {
             match if has_subquery(written) { None } else { Some(self.condition(written)?) } {
-                Some(plain) if later.is_empty() || !plain.can_fail() => first.extend(conjuncts(plain)),
+                Some(plain) if later.is_empty() || !plain.can_fail() || equates_columns(&plain) => {
+                    first.extend(conjuncts(plain))
+                }
                 _ => later.push(written),
             }
         }
@@ -104,7 +107,7 @@ impl Site<'_, '_> {
     /// A value that is compared with a subquery. The join computes it for every row, so it takes its guards along.
     fn operand(&mut self, written: &df::Expr) -> Result<Expr> {
         let value = comparable(stored(self.expr(written)?));
-        Ok(if self.guards.is_empty() || !value.can_fail() { value } else { only_if(all(self.guards.clone()), value) })
+        Ok(behind_guards(&self.guards, value))
     }
 
     /// An expression that is reached only where `guard` is true.
@@ -137,6 +140,12 @@ fn equalities(values: Vec<Expr>, subquery: &Lowered) -> Vec<Expr> {
         .zip(subquery.scope.values())
         .map(|(value, item)| test(value, Operator::Eq, comparable(item)))
         .collect()
+}
+
+/// Whether a value comes from subqueries, and names no column beside them.
+pub(super) fn is_of_subqueries(expr: &df::Expr) -> bool {
+    let is_column = |part: &df::Expr| Ok(matches!(part, df::Expr::Column(_) | df::Expr::OuterReferenceColumn(..)));
+    has_subquery(expr) && !expr.exists(is_column).unwrap_or(true)
 }
 
 fn has_subquery(expr: &df::Expr) -> bool {

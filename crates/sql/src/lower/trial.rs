@@ -25,37 +25,51 @@ use crate::{
 
 /// Refuses a call that fails whatever the rows are.
 pub fn try_call(function: &ScalarUDF, arguments: &[Expr], data_type: &DataType) -> Result<()> {
+    let error_with =
+        |known: &dyn Fn(&Expr) -> Option<ScalarValue>| error_without_rows(function, arguments, data_type, known);
     // `to_date` and its kin are declared to take any types. They need no constants, so their types can be tried alone.
-    if function.name().starts_with("to_") && function.signature().type_signature == TypeSignature::VariadicAny {
-        try_without_values(function, arguments, data_type, |_| None)?;
-    }
-    // No function needs a list, a struct or a map to be constant, so those are always tried as columns.
-    let is_column = |argument: &Expr| argument.data_type.is_nested() || !columns_of(argument).is_empty();
-    // Anything else that names no column reaches the function as one value, which only the run knows.
-    let is_unknown = |argument: &Expr| !is_column(argument) && constant_of(argument).is_none();
-    if !arguments.iter().any(is_column) || arguments.iter().any(is_unknown) {
-        return Ok(());
-    }
-    // It might be a length, for which the function would set memory aside.
-    if arguments.iter().filter_map(constant_of).any(|known| matches!(known, ScalarValue::Int64(Some(1_000_000..)))) {
-        return Ok(());
-    }
-    try_without_values(function, arguments, data_type, |argument| {
-        constant_of(argument).filter(|_| !argument.data_type.is_nested())
-    })
+    let takes_any =
+        function.name().starts_with("to_") && function.signature().type_signature == TypeSignature::VariadicAny;
+    let of_types = takes_any.then(|| error_with(&|_| None)).flatten();
+    let of_values = || {
+        // A call of constants has a value, which may be an error.
+        arguments.iter().any(|it| is_column(it) || constant_of(it).is_none()).then_some(())?;
+        let cause = error_with(&known_value)?;
+        // An unknown value is not to blame if the call fails in the same way for a column and for a constant in its place.
+        let made_up = |it: &Expr| {
+            if is_column(it) { None } else { known_value(it).or_else(|| ScalarValue::new_default(&it.data_type).ok()) }
+        };
+        (error_with(&made_up)? == cause).then_some(cause)
+    };
+    let (Some(cause), name) = (of_types.or_else(of_values), function.name()) else { return Ok(()) };
+    let cause = format!("`{name}` cannot take these arguments: {cause}");
+    Err(SqlError::new(cause, "check them against DataFusion's description of the function").near(name))
 }
 
-/// Refuses a call that fails both on no row and on one of NULLs. `known` gives the arguments that are constants.
-fn try_without_values(
+/// No function needs a list, a struct or a map to be constant, so those are always tried as columns.
+fn is_column(argument: &Expr) -> bool {
+    argument.data_type.is_nested() || !columns_of(argument).is_empty()
+}
+
+/// The value of a constant that can be tried. Anything else that is no column, such as `$iteration`, reaches the function
+/// as one unknown value. A large number counts as such: it might be a length, for which the function would set memory aside.
+fn known_value(argument: &Expr) -> Option<ScalarValue> {
+    constant_of(argument)
+        .filter(|known| !is_column(argument) && !matches!(known, ScalarValue::Int64(Some(1_000_000..))))
+        .cloned()
+}
+
+/// Why a call fails, if it does both on no row and on one of NULLs. `known` gives the arguments that are constants.
+fn error_without_rows(
     function: &ScalarUDF,
     arguments: &[Expr],
     data_type: &DataType,
-    known: fn(&Expr) -> Option<&ScalarValue>,
-) -> Result<()> {
+    known: &dyn Fn(&Expr) -> Option<ScalarValue>,
+) -> Option<String> {
     let field = |data_type: &DataType| Arc::new(Field::new("value", data_type.clone(), true));
     let error_on = |rows| {
         let value = |argument: &Expr| match known(argument) {
-            Some(known) => ColumnarValue::Scalar(known.clone()),
+            Some(known) => ColumnarValue::Scalar(known),
             None => ColumnarValue::Array(new_null_array(&argument.data_type, rows)),
         };
         let call = ScalarFunctionArgs {
@@ -67,8 +81,5 @@ fn try_without_values(
         };
         catch_unwind(AssertUnwindSafe(|| function.invoke_with_args(call))).ok()?.err()
     };
-    let Some(error) = error_on(0).and_then(|_| error_on(1)) else { return Ok(()) };
-    let name = function.name();
-    let cause = format!("`{name}` cannot take these arguments: {}", SqlError::from(error).cause);
-    Err(SqlError::new(cause, "check them against DataFusion's description of the function").near(name))
+    error_on(0).and_then(|_| error_on(1)).map(|error| SqlError::from(error).cause)
 }

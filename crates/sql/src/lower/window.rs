@@ -36,7 +36,14 @@ impl Lowering<'_> {
                 }
                 None => {
                     windows.push((
-                        Window { partition_by, order_by, tie_breakers: vec![], pruned: None, calls: vec![call] },
+                        Window {
+                            partition_by,
+                            order_by,
+                            tie_breakers: vec![],
+                            pruned: None,
+                            domain: vec![],
+                            calls: vec![call],
+                        },
                         vec![column],
                     ));
                 }

@@ -7,7 +7,7 @@ use arrow::{
     util::display::{ArrayFormatter, FormatOptions},
 };
 use baton_columns::{Batch, Column, Evaluator, Iteration, Kernels, RuleCache};
-use baton_plan::{EvalError, Graph, NodeId, Relation};
+use baton_plan::{EvalError, Graph, Node, NodeId, Relation};
 use baton_sql::{InputFacts, Workflow};
 
 use crate::values::{Kind, Value};
@@ -85,6 +85,9 @@ impl Query {
         let has_any = |words: &[&str]| words.iter().any(|words| shown.to_lowercase().contains(words));
         if plain.value().is_none() && has_any(&NOT_ABOUT_VALUES) && !has_any(&ABOUT_VALUES) {
             return Err(format!("accepted, and then {shown}"));
+        }
+        if plain.value().is_none() && !self.0.nodes.iter().any(Node::can_fail) {
+            return Err(format!("the planner takes it to be infallible, but it gives {shown}"));
         }
         if plain.agrees_with(&fast) { Ok(plain) } else { Err(format!("plain {shown}, fast {fast:?}")) }
     }

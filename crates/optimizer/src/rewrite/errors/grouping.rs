@@ -5,7 +5,7 @@
 use arrow::datatypes::DataType;
 use baton_functions::Failure;
 use baton_plan::{
-    AggregateCall, AggregateFunction, Aggregation, Expr, ExprKind, NodeId, Relation, SortKey, Top, Window,
+    AggregateCall, AggregateFunction, Aggregation, Expr, ExprKind, JoinKind, NodeId, Relation, SortKey, Top, Window,
     WindowFunction, both,
 };
 use datafusion_expr::Operator;
@@ -65,7 +65,7 @@ impl Builder<'_> {
         }
 
         let (mut node, keys) = (input.node, partitions.keys.clone());
-        let mut shape = Window { partition_by: keys.clone(), order_by, ..window.clone() };
+        let mut shape = Window { partition_by: keys.clone(), domain: vec![], order_by, ..window.clone() };
         // An error breaks ties as NULL does, and then the errors themselves tell such rows apart.
         let tied = window.tie_breakers.iter().filter(|_| window.pruned.is_none());
         shape.tie_breakers.extend(tied.filter_map(|column| self.error_of(&input.columns[*column])?.as_column()));
@@ -75,7 +75,8 @@ impl Builder<'_> {
             let totals = partitions.finish(self, input.node);
             self.join(&mut node, &keys, totals);
         }
-        let everywhere = self.broadcast_error(&mut node, input.node, self.any_error(&partition_by));
+        let domain: Vec<Expr> = window.domain.iter().map(|value| input.bind(value)).collect();
+        let everywhere = self.broadcast_within(&mut node, input.node, [&domain; 2], self.any_error(&partition_by));
         let mut columns = input.columns;
         for ((result, error), call) in results.into_iter().zip(errors).zip(&window.calls) {
             let error = first_error([error.map(|error| error.renumbered(|at| first_total + at)), everywhere.clone()]);
@@ -113,6 +114,27 @@ impl Builder<'_> {
         all.least(error)?;
         let total = all.finish(self, source);
         self.join(node, &[], total).pop()
+    }
+
+    /// Likewise, but a row gets the error only from rows with the same value of the [domain](baton_plan::Join::domain), which is given
+    /// for `node` and for `source`. A row of `source` with an error for that value might have any.
+    pub(super) fn broadcast_within(
+        &mut self,
+        node: &mut NodeId,
+        source: NodeId,
+        [own, theirs]: [&Vec<Expr>; 2],
+        error: Option<Expr>,
+    ) -> Option<Expr> {
+        if own.is_empty() {
+            return self.broadcast_error(node, source, error);
+        }
+        let source = self.filter(source, is_set(error.as_ref()?));
+        let of_any = self.any_error(theirs).zip(error.clone()).map(|(lost, error)| only_if(is_set(&lost), error));
+        let of_any = self.broadcast_error(node, source, of_any);
+        let mut values = Groups::by(theirs.iter().map(attempt).collect());
+        values.least(error);
+        let (values, keys) = (values.finish(self, source), Vec::from_iter(own.iter().map(attempt)));
+        first_error([of_any, self.look_up(JoinKind::Left, node, &keys, values).pop()])
     }
 
     fn tracked_order(&self, input: &Rows, order_by: &[SortKey]) -> (Vec<SortKey>, Option<Expr>) {

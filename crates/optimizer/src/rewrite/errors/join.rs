@@ -2,7 +2,8 @@
 //!
 //! A pair has failed if either of its rows has, or if the condition is an error for it. A row with an error for a key
 //! could match any row of the other side. To pair it with them all could take for ever, so it is paired with one
-//! **placeholder**: a row whose columns all hold that error.
+//! **placeholder**: a row whose columns all hold that error. It is for the same outer rows, if the join has a
+//! [domain](Join::domain).
 
 use arrow::datatypes::DataType;
 use baton_plan::{Expr, Join, JoinKind, NodeId, Relation, both, inline};
@@ -18,6 +19,8 @@ struct Side {
     rows: Rows,
     /// NULL in place of an error.
     keys: Vec<Expr>,
+    /// Its half of [`Join::domain`].
+    domain: Vec<Expr>,
     /// The error of a row that is paired with a placeholder.
     key_error: Option<Expr>,
 }
@@ -33,13 +36,18 @@ impl Builder<'_> {
         if join.is_subquery {
             return self.tracked_subquery(left, right, join);
         }
-        let mut parts = vec![self.matches(&left, &right, join)];
+        let (mut parts, width) = (vec![self.matches(&left, &right, join)], of_left.len());
         for (at, side, other) in [(0, left, of_right), (1, right, of_left)] {
             let Some(error) = side.key_error else { continue };
             let node = self.filter(side.rows.node, is_set(&error).with_share(ERROR_SHARE));
             let own =
                 if is_padded(join.kind, at) { placeholder(&side.rows.columns, &error) } else { side.rows.columns };
-            parts.push(Rows { node, columns: pair(at, own, placeholder(&other, &error)), failure: Some(error) });
+            let mut columns = pair(at, own, placeholder(&other, &error));
+            for ((left, right), value) in join.domain.iter().zip(side.domain) {
+                let positions = left.as_column().into_iter().chain(right.as_column().map(|column| width + column));
+                positions.for_each(|position| columns[position] = value.clone());
+            }
+            parts.push(Rows { node, columns, failure: Some(error) });
         }
         parts
     }
@@ -48,7 +56,8 @@ impl Builder<'_> {
     /// any left row, and spoils the right's columns in all of them.
     fn tracked_subquery(&mut self, left: Side, right: Side, join: &Join) -> Vec<Rows> {
         let mut matched = Rows { failure: left.rows.failure.clone(), ..self.matches(&left, &right, join) };
-        let in_a_key = self.broadcast_error(&mut matched.node, right.rows.node, right.key_error);
+        let in_a_key =
+            self.broadcast_within(&mut matched.node, right.rows.node, [&left.domain, &right.domain], right.key_error);
         for column in &mut matched.columns[left.rows.columns.len()..] {
             *column = self.or_error(column.clone(), in_a_key.clone());
         }
@@ -67,7 +76,8 @@ impl Builder<'_> {
                 self.test(&inline(condition, &pair(at, rows.columns.clone(), placeholder(other, error))));
             key_error = Some(self.column(&mut rows.node, "key_error", only_if(may_hold, error.clone())));
         }
-        Side { rows, keys: keys.iter().map(attempt).collect(), key_error }
+        let domain = join.domain.iter().map(|(left, right)| rows.bind([left, right][at])).collect();
+        Side { rows, keys: keys.iter().map(attempt).collect(), domain, key_error }
     }
 
     /// The pairs of rows with good keys, and those of such rows that an outer join keeps without a match.
@@ -85,7 +95,10 @@ impl Builder<'_> {
         for (at, rows) in [own, &other].into_iter().enumerate() {
             // Had the pair not matched, these columns might have been NULL.
             let doubt = first_error([rows.failure.clone(), error.clone()]).filter(|_| is_padded(join.kind, at));
-            columns.extend(rows.columns.iter().map(|column| self.or_error(column.clone(), doubt.clone())));
+            for (position, column) in rows.columns.iter().enumerate() {
+                let is_of_domain = join.domain.iter().any(|(a, b)| [a, b][at].as_column() == Some(position));
+                columns.push(self.or_error(column.clone(), doubt.clone().filter(|_| !is_of_domain)));
+            }
         }
         let node = self.add_join(join.kind, nodes, [left, right], join, condition);
         Rows { node, columns, failure: first_error([own.failure.clone(), other.failure, error]) }
@@ -136,7 +149,8 @@ impl Builder<'_> {
             let has_failed_pair = self.graph.column(node, self.graph.width(node) - 1);
             in_a_pair = message.map(|message| only_if(has_failed_pair, message));
         }
-        let in_a_key = self.broadcast_error(&mut node, right.rows.node, right.key_error.clone());
+        let in_a_key =
+            self.broadcast_within(&mut node, right.rows.node, [&left.domain, &right.domain], right.key_error.clone());
         let of_others = first_error([in_a_pair, in_a_key]).map(|error| only_if(not(&found), error));
         let found = self.or_error(found, first_error([left.key_error, of_others]));
 
@@ -180,7 +194,7 @@ impl Builder<'_> {
             Relation::Join(
                 nodes[0],
                 nodes[1],
-                Join { kind, keys, nulls_match: like.nulls_match, condition, is_subquery: false },
+                Join { kind, keys, nulls_match: like.nulls_match, condition, is_subquery: false, domain: vec![] },
             ),
             fields,
         )

@@ -17,12 +17,14 @@ mod join;
 mod rows;
 mod strictness;
 
-use baton_plan::{Columns, Expr, Graph, NodeId, Relation};
+use arrow::datatypes::DataType;
+use baton_plan::{Columns, Expr, ExprKind, Graph, NodeId, Relation};
 use datafusion_common::ScalarValue;
 
-use self::rows::{Rows, attempt, first_error, raise};
+pub(super) use self::rows::null;
+use self::rows::{Rows, attempt, first_error, only_if, raise};
 use super::{
-    builder::{Builder, either, is_null},
+    builder::{Builder, either, is_null, not},
     drop_unread,
 };
 
@@ -35,8 +37,10 @@ pub(crate) fn track_errors(mut graph: Graph) -> Graph {
         let inputs: Vec<Rows> = owner.relation.inputs().into_iter().map(|input| tracked[input].clone()).collect();
         tracked.push(Builder { graph: &mut graph, owner }.track(inputs, strict));
     }
-    let roots = graph.roots();
-    let check = |root: NodeId| Builder { graph: &mut graph, owner: &originals[root] }.check(&tracked[root]);
+    let roots = graph.results();
+    let check = |(root, is_feedback): (NodeId, bool)| {
+        Builder { graph: &mut graph, owner: &originals[root] }.check(&tracked[root], is_feedback)
+    };
     let checked: Vec<NodeId> = roots.into_iter().map(check).collect();
     graph.roots_mut().into_iter().zip(checked).for_each(|(root, checked)| *root = checked);
     drop_unread(graph)
@@ -101,9 +105,14 @@ impl Builder<'_> {
     }
 
     /// The rows of a result. The node fails if any of them has failed, or holds an error.
-    fn check(&mut self, rows: &Rows) -> NodeId {
+    ///
+    /// The feedback of the last iteration is no result. The node tests that itself, since its rows may be a step's, and
+    /// later rules may merge it with an equal node or take it out of the loop.
+    fn check(&mut self, rows: &Rows, is_feedback: bool) -> NodeId {
         let errors = rows.columns.iter().map(|column| self.error_of(column));
         let Some(error) = first_error([rows.failure.clone()].into_iter().chain(errors)) else { return rows.node };
+        let is_last = Expr { kind: ExprKind::Last, data_type: DataType::Boolean };
+        let error = if is_feedback { only_if(not(&is_last), error) } else { error };
         let mut values: Vec<Expr> = rows.columns.iter().map(attempt).collect();
         values[0] = raise(values[0].clone(), error);
         self.finish(Relation::Project(rows.node, values))

@@ -3,7 +3,7 @@
 //! Here an **error** is an expression of type text that cannot fail. It gives a message, or NULL if all is well.
 
 use arrow::datatypes::DataType;
-use baton_plan::{Expr, ExprKind, NodeId, Relation, both, inline};
+use baton_plan::{Expr, ExprKind, NodeId, Relation, both, inline, never_null};
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
@@ -107,16 +107,6 @@ impl Builder<'_> {
     }
 }
 
-/// In a condition NULL counts as false, so it too makes an error on the other side of an `AND` harmless.
-fn never_null(condition: &Expr) -> Expr {
-    match &condition.kind {
-        ExprKind::Binary(operator @ (Operator::And | Operator::Or), left, right) => {
-            binary(*operator, &never_null(left), &never_null(right))
-        }
-        _ => binary(Operator::IsNotDistinctFrom, condition, &Expr::literal(true.into())),
-    }
-}
-
 /// The value, or NULL in place of an error.
 pub(super) fn attempt(value: &Expr) -> Expr {
     match &value.kind {
@@ -156,7 +146,7 @@ pub(super) fn only_if(condition: Expr, value: Expr) -> Expr {
     either(condition, value, otherwise)
 }
 
-pub(super) fn null(data_type: &DataType) -> Expr {
+pub(crate) fn null(data_type: &DataType) -> Expr {
     Expr { kind: ExprKind::Literal(null_value(data_type)), data_type: data_type.clone() }
 }
 

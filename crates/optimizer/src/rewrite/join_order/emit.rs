@@ -118,7 +118,8 @@ impl Emitter<'_> {
         // on the join's query, so it takes only that query's conditions.
         let condition = if keys.is_empty() { self.own_conditions(&pair, &mut origin) } else { None };
         let origin = origin.unwrap_or_else(|| self.graph.nodes[right.node].origin.clone());
-        let join = Join { kind: JoinKind::Inner, keys, nulls_match: false, condition, is_subquery: false };
+        let join =
+            Join { kind: JoinKind::Inner, keys, nulls_match: false, condition, is_subquery: false, domain: vec![] };
         Rows { node: self.add_join([left, right], join, origin), ..pair }
     }
 

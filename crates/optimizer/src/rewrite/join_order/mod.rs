@@ -57,7 +57,7 @@ fn members(mut tables: Tables) -> impl Iterator<Item = usize> {
 /// Reorders each tree of joins whose inner nodes have no other reader, if that is clearly cheaper.
 pub(crate) fn order_joins(graph: Graph) -> Graph {
     let varies = varying_nodes(&graph);
-    let join_graphs = JoinGraph::all(&graph, &varies, &Fallibility::of(&graph));
+    let join_graphs = JoinGraph::all(&graph, &varies, &Fallibility::of(&graph.nodes));
     if join_graphs.is_empty() {
         return graph;
     }

@@ -70,6 +70,7 @@ impl Builder<'_> {
             order_by: path.order_by.clone(),
             tie_breakers: Vec::new(),
             pruned: None,
+            domain: vec![],
             calls: Vec::new(),
         };
         let mut ranked = base;
@@ -107,7 +108,8 @@ impl Builder<'_> {
     /// The rows for which some row of `table` begins with `keys`; or, as an anti join, for which none does.
     fn among(&mut self, kind: JoinKind, rows: NodeId, keys: &[Expr], table: NodeId) -> NodeId {
         let keys = keys.iter().cloned().zip(self.graph.columns(table)).collect();
-        let join = baton_plan::Join { kind, keys, nulls_match: true, condition: None, is_subquery: false };
+        let join =
+            baton_plan::Join { kind, keys, nulls_match: true, condition: None, is_subquery: false, domain: vec![] };
         self.add(Relation::Join(rows, table, join), self.fields(rows))
     }
 }

@@ -72,8 +72,14 @@ impl Builder<'_> {
                 (aggregation.keys[at].clone(), [&join.keys[key].0, &join.keys[key].1][step.side].clone())
             };
             let keys = totals.keys.iter().map(pair).collect();
-            let semi =
-                Join { kind: JoinKind::Semi, keys, nulls_match: join.nulls_match, condition: None, is_subquery: false };
+            let semi = Join {
+                kind: JoinKind::Semi,
+                keys,
+                nulls_match: join.nulls_match,
+                condition: None,
+                is_subquery: false,
+                domain: vec![],
+            };
             builder.add(Relation::Join(rows, inputs[step.side], semi), builder.fields(rows))
         })
     }

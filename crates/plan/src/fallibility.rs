@@ -4,26 +4,31 @@
 //! which the joins were written. The rules that move joins, or conclude anything from their keys, leave such joins alone.
 
 use baton_functions::Failure;
-use baton_plan::{Expr, Graph, Join, JoinKind, NodeId, Relation};
+
+use crate::{Expr, Join, JoinKind, Node, NodeId, Relation};
 
 /// Where the rows of one node may have errors.
 #[derive(Clone)]
-pub(crate) struct Fallibility {
+pub struct Fallibility {
     columns: Vec<bool>,
     rows: bool,
 }
 
 impl Fallibility {
     /// For each node.
-    pub fn of(graph: &Graph) -> Vec<Self> {
-        let mut all = Vec::with_capacity(graph.nodes.len());
-        (0..graph.nodes.len()).for_each(|node| all.push(Self::of_node(graph, node, &all)));
+    pub fn of(nodes: &[Node]) -> Vec<Self> {
+        let mut all = Vec::with_capacity(nodes.len());
+        nodes.iter().for_each(|node| all.push(Self::of_node(node, &all)));
         all
     }
 
     /// Whether a value over the node's columns may be an error.
     pub fn spoils(&self, value: &Expr) -> bool {
-        value.can_fail() || value.any(&|part| part.as_column().is_some_and(|column| self.columns[column]))
+        match value.as_column() {
+            Some(column) => self.columns[column],
+            None if value.catches_errors() => false,
+            None => !value.is_total() || value.children().into_iter().any(|child| self.spoils(child)),
+        }
     }
 
     /// The columns of a pair of rows.
@@ -36,9 +41,10 @@ impl Fallibility {
         join.keys.iter().all(|key| !all[left].spoils(&key.0) && !all[right].spoils(&key.1))
     }
 
-    fn of_node(graph: &Graph, node: NodeId, all: &[Self]) -> Self {
-        let throughout = |has_errors: bool| Self { columns: vec![has_errors; graph.width(node)], rows: has_errors };
-        match &graph.nodes[node].relation {
+    fn of_node(node: &Node, all: &[Self]) -> Self {
+        let width = node.schema.fields().len();
+        let throughout = |has_errors: bool| Self { columns: vec![has_errors; width], rows: has_errors };
+        match &node.relation {
             Relation::Input(_)
             | Relation::State(_)
             | Relation::NewestState(_)
@@ -64,7 +70,7 @@ impl Fallibility {
             }
             Relation::Window(input, _) => {
                 let mut widened = all[*input].clone();
-                widened.columns.resize(graph.width(node), true);
+                widened.columns.resize(width, true);
                 widened
             }
             Relation::Unnest(input, lists) => {
@@ -72,7 +78,7 @@ impl Fallibility {
                 Self { rows: input.rows || lists.iter().any(|list| input.columns[*list]), ..input.clone() }
             }
             Relation::Top(input, _) => {
-                throughout(all[*input].rows || all[*input].columns.contains(&true) || graph.nodes[node].can_fail())
+                throughout(all[*input].rows || all[*input].columns.contains(&true) || node.can_fail())
             }
             Relation::Single(_) => throughout(true),
             Relation::Union(inputs) => inputs.iter().fold(throughout(false), |mut any, input| {
